@@ -1,0 +1,1 @@
+//! Chain nodes: sharded final state, witnesses and history.

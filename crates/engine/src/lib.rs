@@ -1,0 +1,1 @@
+//! Batch execution whose results equal plain serial execution.

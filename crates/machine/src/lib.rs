@@ -1,0 +1,1 @@
+//! The combined EVM, in which one transaction spans many chains.

@@ -1,0 +1,1 @@
+//! Mutually authenticated transport between nodes.

@@ -1,0 +1,69 @@
+//! The one binary encoding: a version byte, then postcard.
+
+use alloy_primitives::B256;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// The first byte of everything that [`encode`] writes.
+pub const FORMAT_VERSION: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("format version {0} is not supported; this release reads version {FORMAT_VERSION}")]
+    Version(u8),
+    #[error("malformed data: {0}")]
+    Malformed(String),
+    #[error("{0} bytes follow the end of the data")]
+    Trailing(usize),
+}
+
+impl DecodeError {
+    pub fn malformed(cause: impl ToString) -> Self {
+        Self::Malformed(cause.to_string())
+    }
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = vec![FORMAT_VERSION];
+    postcard::to_io(value, &mut bytes).expect("protocol types always serialise");
+    bytes
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match postcard::take_from_bytes(strip_version(bytes)?).map_err(DecodeError::malformed)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(DecodeError::Trailing(rest.len())),
+    }
+}
+
+/// What follows the version byte, if the version is supported.
+pub fn strip_version(bytes: &[u8]) -> Result<&[u8], DecodeError> {
+    match bytes {
+        [FORMAT_VERSION, body @ ..] => Ok(body),
+        [version, ..] => Err(DecodeError::Version(*version)),
+        [] => Err(DecodeError::malformed("empty")),
+    }
+}
+
+/// BLAKE3 of a value's encoding. The domain keeps hashes of different kinds of value apart.
+pub fn digest<T: Serialize + ?Sized>(domain: &str, value: &T) -> B256 {
+    hash_bytes(&encode(&(domain, value)))
+}
+
+pub fn hash_bytes(bytes: &[u8]) -> B256 {
+    B256::new(blake3::hash(bytes).into())
+}
+
+/// Encodes an EVM word without its leading zero bytes. Use as `#[serde(with = "codec::word")]`.
+pub mod word {
+    use alloy_primitives::U256;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(word: &U256, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&word.to_be_bytes::<32>()[32 - word.byte_len()..])
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<U256, D::Error> {
+        U256::try_from_be_slice(<&[u8]>::deserialize(deserializer)?)
+            .ok_or_else(|| D::Error::custom("a word has at most 32 bytes"))
+    }
+}

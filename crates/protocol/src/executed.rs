@@ -1,0 +1,81 @@
+//! Results of execution, before they are grouped by chain.
+
+use crate::{Call, Chain, ChainSet, Changes, Entry, EntryKind, Log, Part, Transaction, TxContext};
+use alloy_primitives::{Bytes, TxHash};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Everything that one transaction did, apart from its effect on state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Executed {
+    pub context: TxContext,
+    pub gas_used: u64,
+    /// Return or revert data.
+    pub output: Bytes,
+    /// Each chain's logs are in the order emitted.
+    pub logs: Vec<(Chain, Log)>,
+    /// In the order entered.
+    pub journal: Vec<Call>,
+}
+
+impl Executed {
+    /// The home chain and every chain that a call entered.
+    pub fn touched(&self) -> ChainSet {
+        self.journal.iter().map(|call| call.to_chain).chain([self.context.home]).collect()
+    }
+}
+
+/// The transactions of one frame, in order, and their net effect on each chain.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Batch {
+    pub transactions: Vec<Included>,
+    pub changes: BTreeMap<Chain, Changes>,
+    /// Revoked transactions that are no longer valid, with their home chains.
+    pub dropped: Vec<(Chain, TxHash)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Included {
+    pub transaction: Arc<Transaction>,
+    pub executed: Executed,
+    /// How many of its receipts reorgs have revoked.
+    pub revisions: u16,
+}
+
+impl Batch {
+    /// Groups the batch by chain, in ascending order, as frame number `frame` of its slot.
+    pub fn into_parts(self, frame: u32) -> Vec<Part> {
+        let mut parts = BTreeMap::new();
+        let empty = |chain: &Chain| Part::new(*chain, frame);
+        for (rank, included) in (0..).zip(self.transactions) {
+            for (chain, entry) in included.into_entries(rank) {
+                parts.entry(chain).or_insert_with_key(empty).entries.push(entry);
+            }
+        }
+        for (chain, changes) in self.changes.into_iter().filter(|(_, changes)| !changes.is_empty()) {
+            parts.entry(chain).or_insert_with_key(empty).changes = changes;
+        }
+        for (chain, hash) in self.dropped {
+            parts.entry(chain).or_insert_with_key(empty).dropped.push(hash);
+        }
+        parts.into_values().collect()
+    }
+}
+
+impl Included {
+    /// The transaction's entry on each chain that it touched.
+    pub fn into_entries(self, rank: u32) -> impl Iterator<Item = (Chain, Entry)> {
+        let touched = self.executed.touched();
+        let Executed { context, gas_used, output, mut logs, journal } = self.executed;
+        touched.iter().map(move |chain| {
+            let kind = if chain == context.home {
+                let (raw, output) = (self.transaction.raw.clone(), output.clone());
+                EntryKind::Home { raw, gas_used, output, revisions: self.revisions }
+            } else {
+                EntryKind::Guest
+            };
+            let logs = logs.extract_if(.., |(on, _)| *on == chain).map(|(_, log)| log).collect();
+            let calls = journal.iter().filter_map(|call| call.seen_from(chain)).collect();
+            (chain, Entry { rank, context, kind, logs, calls })
+        })
+    }
+}

@@ -1,0 +1,111 @@
+//! The state of slot 0.
+
+use crate::{Account, Chain, Key, SYSTEM_ADDRESS, Value};
+use alloy_primitives::{Address, B256, Bytes, U256, address, bytes, keccak256};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The version of a genesis file.
+pub const GENESIS_VERSION: u32 = 1;
+
+/// The system contract's code. The machine never runs it; it is there so that the account counts as a contract.
+pub const SYSTEM_CODE: Bytes = bytes!("0xfe");
+
+/// Where Foundry and other tools expect a CREATE2 factory.
+pub const CREATE2_FACTORY: Address = address!("0x4e59b44847b379578588920cA78FbF26c0B4956C");
+
+/// Takes a 32-byte salt followed by init code, and returns the new contract's 20-byte address.
+///
+/// ```text
+/// n = calldatasize - 32; calldatacopy(0, 32, n); a = create2(callvalue, 0, n, calldataload(0))
+/// if a == 0 { revert(0, 0) }; mstore(0, a); return(12, 20)
+/// ```
+pub const CREATE2_FACTORY_CODE: Bytes =
+    bytes!("0x5f35602036038060205f375f34f5806015575f5ffd5b5f526014600cf3");
+
+/// Genesis state that is produced on demand, because it may not fit in memory.
+pub trait GenesisState: Send + Sync {
+    /// How many chunks a chain's state comes in. Chunks can be produced in parallel, and no key is in two.
+    fn chunks(&self, chain: Chain) -> usize;
+
+    /// Gives `sink` each key of one chunk, once.
+    fn produce(&self, chain: Chain, chunk: usize, sink: &mut dyn FnMut(Key, Value));
+}
+
+/// The accounts that are listed one by one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+pub struct Genesis {
+    pub version: u32,
+    /// Accounts that every chain starts with.
+    #[serde(default)]
+    pub alloc: Alloc,
+    /// Accounts by chain number. They replace accounts of `alloc` that have the same address.
+    #[serde(default)]
+    pub chain_alloc: BTreeMap<Chain, Alloc>,
+}
+
+/// Geth's `alloc`.
+pub type Alloc = BTreeMap<Address, GenesisAccount>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GenesisAccount {
+    pub balance: U256,
+    pub nonce: alloy_primitives::U64,
+    #[serde(skip_serializing_if = "<[u8]>::is_empty")]
+    pub code: Bytes,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub storage: BTreeMap<U256, U256>,
+}
+
+impl GenesisAccount {
+    pub fn contract(code: Bytes) -> Self {
+        Self { nonce: alloy_primitives::U64::ONE, code, ..Self::default() }
+    }
+
+    fn code_hash(&self) -> Option<B256> {
+        (!self.code.is_empty()).then(|| keccak256(&self.code))
+    }
+}
+
+impl Default for Genesis {
+    fn default() -> Self {
+        Self { version: GENESIS_VERSION, alloc: Alloc::new(), chain_alloc: BTreeMap::new() }
+    }
+}
+
+impl Genesis {
+    /// A chain's listed accounts, with the CREATE2 factory and the system contract.
+    pub fn state(&self, chain: Chain) -> BTreeMap<Key, Value> {
+        let factory = GenesisAccount::contract(CREATE2_FACTORY_CODE);
+        let system = GenesisAccount::contract(SYSTEM_CODE);
+        let mut accounts = BTreeMap::from([(&CREATE2_FACTORY, &factory)]);
+        accounts.extend(&self.alloc);
+        accounts.extend(self.chain_alloc.get(&chain).into_iter().flatten());
+        accounts.insert(&SYSTEM_ADDRESS, &system);
+
+        let mut state = BTreeMap::new();
+        for (&address, listed) in accounts {
+            let code_hash = listed.code_hash();
+            let account = Account { nonce: listed.nonce.to(), balance: listed.balance, code_hash };
+            state.insert(Key::Account(address), Value::account(account));
+            state.extend(code_hash.map(|hash| (Key::Code(hash), Value::Code(listed.code.clone()))));
+            for (&slot, &word) in &listed.storage {
+                state.insert(Key::Storage(address, slot), Value::word(word));
+            }
+        }
+        state.retain(|_, value| *value != Value::Absent);
+        state
+    }
+}
+
+impl GenesisState for Genesis {
+    fn chunks(&self, _: Chain) -> usize {
+        1
+    }
+
+    fn produce(&self, chain: Chain, _: usize, sink: &mut dyn FnMut(Key, Value)) {
+        self.state(chain).into_iter().for_each(|(key, value)| sink(key, value));
+    }
+}

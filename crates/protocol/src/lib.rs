@@ -1,0 +1,46 @@
+//! What every Flotilla node agrees on: transactions, frames, records, the cross-chain journal, verdicts,
+//! the messages between roles, and their versioned encodings. Nothing here does I/O.
+//!
+//! A [`Transaction`] becomes an [`Executed`]. A [`Batch`] of those is split by chain into the [`Part`]s of
+//! a [`Frame`]. The [`Tip`] folds a slot's frames into one [`RecordHeader`], and a [`Verdict`] for each of
+//! its chains makes that record verified. Followers of the log see all this as [`Event`]s.
+
+pub mod cluster;
+pub mod codec;
+pub mod genesis;
+pub mod rpc;
+
+mod chain;
+mod event;
+mod executed;
+mod frame;
+mod journal;
+mod params;
+mod part;
+mod record;
+mod shard;
+mod state;
+mod tip;
+mod transaction;
+mod verdict;
+
+pub use chain::*;
+pub use event::*;
+pub use executed::*;
+pub use frame::*;
+pub use journal::*;
+pub use params::*;
+pub use part::*;
+pub use record::*;
+pub use shard::*;
+pub use state::*;
+pub use tip::*;
+pub use transaction::*;
+pub use verdict::*;
+
+/// A slot number, which is also the block number on every chain. Slot 0 is genesis.
+pub type Slot = u64;
+/// Counts builder takeovers. Only the holder of the newest epoch may append. Nobody holds epoch 0.
+pub type Epoch = u64;
+/// Counts reorgs.
+pub type Branch = u64;

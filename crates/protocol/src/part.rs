@@ -1,0 +1,163 @@
+//! One chain's part of one frame: all that is needed to serve, store or replay that chain.
+
+use crate::{Call, Chain, ChainSet, Changes, codec, codec::DecodeError};
+use alloy_primitives::{Address, B256, Bytes, TxHash};
+use serde::{Deserialize, Serialize};
+use std::{cell::RefCell, ops::AddAssign};
+use zstd::bulk::{Compressor, Decompressor};
+
+/// The most that a part may hold once decompressed.
+pub const MAX_PART_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub chain: Chain,
+    /// The frame's number within its slot.
+    pub frame: u32,
+    /// In strictly ascending [`Entry::order`].
+    pub entries: Vec<Entry>,
+    pub changes: Changes,
+    /// Revoked transactions of this chain that turned out to be no longer valid.
+    pub dropped: Vec<TxHash>,
+}
+
+/// One transaction as one chain saw it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The transaction's place in its frame.
+    pub rank: u32,
+    pub context: TxContext,
+    pub kind: EntryKind,
+    pub logs: Vec<Log>,
+    /// The calls that this chain made or received, in the order entered.
+    pub calls: Vec<Call>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    Home {
+        raw: Bytes,
+        gas_used: u64,
+        output: Bytes,
+        revisions: u16,
+    },
+    /// The transaction came from another chain.
+    Guest,
+}
+
+/// What every chain that a transaction touched must agree on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TxContext {
+    pub hash: TxHash,
+    pub signer: Address,
+    pub home: Chain,
+    pub declared: ChainSet,
+    /// The effective price, in wei.
+    pub gas_price: u128,
+    pub success: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Log {
+    pub address: Address,
+    pub topics: Vec<B256>,
+    pub data: Bytes,
+}
+
+/// Running counts within one chain's block, from which receipts take their indexes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// Transactions that the block lists; see [`Entry::is_listed`].
+    pub listed: u64,
+    /// Transactions whose home is this chain.
+    pub home: u64,
+    pub logs: u64,
+    pub gas_used: u64,
+}
+
+impl AddAssign for Totals {
+    fn add_assign(&mut self, more: Self) {
+        self.listed = self.listed.saturating_add(more.listed);
+        self.home = self.home.saturating_add(more.home);
+        self.logs = self.logs.saturating_add(more.logs);
+        self.gas_used = self.gas_used.saturating_add(more.gas_used);
+    }
+}
+
+impl Entry {
+    /// Sorts a frame's transactions into the published order. Builders never repeat a rank, but breaking
+    /// ties by home chain means that no verifier has to look at other chains to know that.
+    pub fn order(&self) -> (u32, Chain) {
+        (self.rank, self.context.home)
+    }
+
+    /// Whether the chain's block shows the transaction: always at home, elsewhere only if it succeeded.
+    pub fn is_listed(&self) -> bool {
+        self.context.success || self.kind != EntryKind::Guest
+    }
+
+    pub fn totals(&self) -> Totals {
+        let (home, gas_used) = match self.kind {
+            EntryKind::Home { gas_used, .. } => (1, gas_used),
+            EntryKind::Guest => (0, 0),
+        };
+        Totals { listed: self.is_listed().into(), home, logs: self.logs.len() as u64, gas_used }
+    }
+}
+
+impl Part {
+    pub fn new(chain: Chain, frame: u32) -> Self {
+        Self { chain, frame, entries: Vec::new(), changes: Changes::default(), dropped: Vec::new() }
+    }
+
+    pub fn totals(&self) -> Totals {
+        let mut totals = Totals::default();
+        self.entries.iter().for_each(|entry| totals += entry.totals());
+        totals
+    }
+
+    /// The part's bytes, and what a frame's header says of them.
+    pub fn encode(&self) -> (PartInfo, EncodedPart) {
+        let compressed = COMPRESSOR
+            .with_borrow_mut(|zstd| zstd.compress(&codec::encode(self)))
+            .expect("compressing in memory cannot fail");
+        let encoded = EncodedPart([&[codec::FORMAT_VERSION], &compressed[..]].concat().into());
+        let bytes = encoded.0.len() as u32;
+        (PartInfo { chain: self.chain, hash: encoded.hash(), bytes, totals: self.totals() }, encoded)
+    }
+}
+
+/// What a frame's header says of one of its parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartInfo {
+    pub chain: Chain,
+    pub hash: B256,
+    pub bytes: u32,
+    pub totals: Totals,
+}
+
+/// A [`Part`] as it is hashed, sent and stored: a version byte, then its encoding as one zstd frame.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncodedPart(pub bytes::Bytes);
+
+impl EncodedPart {
+    pub fn hash(&self) -> B256 {
+        codec::hash_bytes(&self.0)
+    }
+
+    pub fn decode(&self) -> Result<Part, DecodeError> {
+        let compressed = codec::strip_version(&self.0)?;
+        let size = match zstd::zstd_safe::get_frame_content_size(compressed) {
+            Ok(Some(size)) if size <= MAX_PART_BYTES as u64 => size as usize,
+            _ => return Err(DecodeError::malformed("a part's size is missing or over the limit")),
+        };
+        let plain = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, size));
+        codec::decode(&plain.map_err(DecodeError::malformed)?)
+    }
+}
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(1).expect("level 1 is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}

@@ -1,0 +1,88 @@
+//! What other roles ask of a chain node.
+//!
+//! State is spread over a chain's shards by key. History is spread too: the block of slot `s` is on shard
+//! `s mod shards`, and a transaction's index entry is on the shard that contains its hash.
+
+use crate::{Chain, EncodedPart, Key, RecordHash, Shard, Slot, Totals, Value, request};
+use alloy_primitives::TxHash;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ShardError {
+    #[error("this node does not hold that shard")]
+    NotHeld,
+    #[error("this node has not reached that slot yet")]
+    Behind,
+    #[error("that slot is older than the kept window, which starts at slot {oldest}")]
+    Pruned { oldest: Slot },
+    #[error("that record is not on this node's branch")]
+    OtherBranch,
+    #[error("the request is too large")]
+    TooLarge,
+    #[error("this node failed: {0}")]
+    Failed(String),
+}
+
+/// Reads keys of any shards on this node, all at one final slot in `oldest..=newest`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub oldest: Slot,
+    pub newest: Slot,
+    pub keys: Vec<(Chain, Key)>,
+}
+request!(Read, "shard.read", Result<Values, ShardError>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Values {
+    /// The final slot that was read.
+    pub slot: Slot,
+    /// One for each key.
+    pub values: Vec<Value>,
+}
+
+/// One shard's witness for a sealed record, which `flotilla-trie` decodes.
+/// The node waits a little for a record that it is still working on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Witness {
+    pub shard: Shard,
+    pub slot: Slot,
+    pub record: RecordHash,
+}
+request!(Witness, "shard.witness", Result<bytes::Bytes, ShardError>);
+
+/// Finds a transaction in a chain's final blocks. The node must have stored every slot up to `through`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Locate {
+    pub chain: Chain,
+    pub hash: TxHash,
+    pub through: Slot,
+}
+request!(Locate, "shard.locate", Result<Option<Location>, ShardError>);
+
+/// The newest part that has an entry for a transaction or, failing that, lists it as dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    pub slot: Slot,
+    pub frame: u32,
+}
+
+/// The parts of one final block, or only the one from `frame`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parts {
+    pub chain: Chain,
+    pub slot: Slot,
+    pub frame: Option<u32>,
+}
+request!(Parts, "shard.parts", Result<Vec<StoredPart>, ShardError>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredPart {
+    /// The totals of the block's earlier parts.
+    pub before: Totals,
+    pub part: EncodedPart,
+}
+
+/// The newest final slot that the node can serve on all its shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Progress;
+request!(Progress, "shard.progress", Result<Slot, ShardError>);

@@ -1,0 +1,109 @@
+//! One chain's state: a flat map from [`Key`] to [`Value`].
+
+use crate::{Chain, codec};
+use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Key {
+    Account(Address),
+    Storage(Address, #[serde(with = "codec::word")] U256),
+    /// Bytecode, under its Keccak hash.
+    Code(B256),
+}
+
+impl Key {
+    /// The key's place in its chain's trie. Its leading bits choose the shard.
+    pub fn path(&self) -> B256 {
+        // The three kinds hash inputs of different lengths, so they cannot collide.
+        match self {
+            Self::Account(address) => codec::hash_bytes(address.as_slice()),
+            Self::Code(hash) => codec::hash_bytes(hash.as_slice()),
+            Self::Storage(address, slot) => {
+                let mut input = [0; 52];
+                input[..20].copy_from_slice(address.as_slice());
+                input[20..].copy_from_slice(&slot.to_be_bytes::<32>());
+                codec::hash_bytes(&input)
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    pub nonce: u64,
+    #[serde(with = "codec::word")]
+    pub balance: U256,
+    /// `None` for an account with no code.
+    pub code_hash: Option<B256>,
+}
+
+impl Account {
+    /// The code hash as the EVM sees it.
+    pub fn evm_code_hash(&self) -> B256 {
+        self.code_hash.unwrap_or(KECCAK256_EMPTY)
+    }
+}
+
+/// What a key holds. Zero words and empty accounts are [`Value::Absent`]; the constructors see to that.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Value {
+    #[default]
+    Absent,
+    Account(Account),
+    Word(#[serde(with = "codec::word")] U256),
+    Code(Bytes),
+}
+
+impl Value {
+    pub fn word(word: U256) -> Self {
+        if word.is_zero() { Self::Absent } else { Self::Word(word) }
+    }
+
+    pub fn account(account: Account) -> Self {
+        if account == Account::default() { Self::Absent } else { Self::Account(account) }
+    }
+
+    pub fn as_word(&self) -> U256 {
+        if let Self::Word(word) = self { *word } else { U256::ZERO }
+    }
+
+    pub fn as_account(&self) -> Account {
+        if let Self::Account(account) = self { *account } else { Account::default() }
+    }
+
+    pub fn as_code(&self) -> Bytes {
+        if let Self::Code(code) = self { code.clone() } else { Bytes::new() }
+    }
+
+    /// The bytes that the trie's leaf commits to, or `None` if there is no leaf.
+    pub fn leaf_bytes(&self) -> Option<Vec<u8>> {
+        (*self != Self::Absent).then(|| codec::encode(self))
+    }
+}
+
+/// The state of all chains at one point in the order, as far as it is in memory.
+pub trait StateReader {
+    /// `None` means that the value is not in memory. It never stands for zero.
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value>;
+}
+
+/// What a run of transactions did to one chain's state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// Keys that were read and are not in `writes`, reads by reverted calls included. A published part
+    /// may leave out a key that an earlier part of its slot lists.
+    pub reads: Vec<Key>,
+    /// The last value of each key that ends up changed.
+    pub writes: Vec<(Key, Value)>,
+}
+
+impl Changes {
+    pub fn is_empty(&self) -> bool {
+        self.reads.is_empty() && self.writes.is_empty()
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.reads.iter().chain(self.writes.iter().map(|(key, _)| key))
+    }
+}

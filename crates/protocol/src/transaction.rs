@@ -1,0 +1,107 @@
+//! Signed Ethereum transactions, and the reasons to refuse one.
+
+use crate::{Chain, TX_GAS_CAP};
+use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
+use alloy_eips::Decodable2718;
+use alloy_primitives::{Address, B256, Bytes, Signature, TxHash, U256};
+use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
+use serde::{Deserialize, Serialize};
+
+/// The largest signed transaction, as in geth.
+pub const MAX_TX_BYTES: usize = 128 * 1024;
+
+/// A decoded transaction and its signer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transaction {
+    /// The signed EIP-2718 bytes.
+    pub raw: Bytes,
+    pub envelope: TxEnvelope,
+    pub hash: TxHash,
+    pub signer: Address,
+    /// The chain that it is signed for.
+    pub home: Chain,
+}
+
+impl Transaction {
+    /// Decodes signed bytes and recovers the signer.
+    pub fn recover(raw: Bytes) -> Result<Self, Refusal> {
+        let mut transaction = Self::with_signer(raw, Address::ZERO)?;
+        let envelope = &transaction.envelope;
+        transaction.signer =
+            recover_signer(envelope.signature(), envelope.signature_hash()).ok_or(Refusal::InvalidSender)?;
+        Ok(transaction)
+    }
+
+    /// Decodes signed bytes, trusting another node's word for the signer.
+    pub fn with_signer(raw: Bytes, signer: Address) -> Result<Self, Refusal> {
+        if raw.len() > MAX_TX_BYTES {
+            return Err(Refusal::Oversized);
+        }
+        if raw.first() == Some(&(TxType::Eip4844 as u8)) {
+            return Err(Refusal::UnsupportedType);
+        }
+        let envelope =
+            TxEnvelope::decode_2718_exact(&raw).map_err(|error| Refusal::Malformed(error.to_string()))?;
+        let chain_id = envelope.chain_id().ok_or(Refusal::Unprotected)?;
+        let home = Chain::from_id(chain_id).ok_or(Refusal::WrongChain(chain_id))?;
+        if envelope.gas_limit() > TX_GAS_CAP {
+            return Err(Refusal::GasCap);
+        }
+        Ok(Self { hash: *envelope.tx_hash(), raw, envelope, signer, home })
+    }
+
+    pub fn nonce(&self) -> u64 {
+        self.envelope.nonce()
+    }
+}
+
+/// The address that signed `hash`. Malleable (high `s`) signatures are rejected, as in EIP-2.
+pub fn recover_signer(signature: &Signature, hash: B256) -> Option<Address> {
+    if signature.normalize_s().is_some() {
+        return None;
+    }
+    let parity = if signature.v() { RecoveryId::One } else { RecoveryId::Zero };
+    let signature = RecoverableSignature::from_compact(&signature.as_bytes()[..64], parity).ok()?;
+    let key = signature.recover_ecdsa(secp256k1::Message::from_digest(hash.0)).ok()?;
+    Some(Address::from_raw_public_key(&key.serialize_uncompressed()[1..]))
+}
+
+/// Why a transaction was not executed. Clients match on the messages, so they keep geth's wording.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("invalid transaction encoding: {0}")]
+    Malformed(String),
+    #[error("oversized data: a transaction has at most {MAX_TX_BYTES} bytes")]
+    Oversized,
+    #[error("transaction type not supported")]
+    UnsupportedType,
+    #[error("only replay-protected (EIP-155) transactions allowed over RPC")]
+    Unprotected,
+    #[error("invalid sender: invalid chain id for signer: have {0}")]
+    WrongChain(u64),
+    #[error("invalid sender")]
+    InvalidSender,
+    #[error("transaction gas limit too high (cap: {TX_GAS_CAP})")]
+    GasCap,
+    #[error("nonce too low: next nonce {expected}, tx nonce {got}")]
+    NonceTooLow { expected: u64, got: u64 },
+    #[error("nonce too high: next nonce {expected}, tx nonce {got}")]
+    NonceTooHigh { expected: u64, got: u64 },
+    #[error("replacement transaction underpriced: a waiting transaction cannot be replaced")]
+    NonceTaken,
+    #[error("insufficient funds for gas * price + value: balance {balance}, tx cost {cost}")]
+    InsufficientFunds { balance: U256, cost: U256 },
+    #[error("intrinsic gas too low: gas {have}, minimum needed {want}")]
+    IntrinsicGas { have: u64, want: u64 },
+    #[error("max fee per gas less than block base fee")]
+    FeeCapTooLow,
+    #[error("max priority fee per gas higher than max fee per gas")]
+    TipAboveFeeCap,
+    /// Any other rule of Ethereum that the transaction breaks.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("overloaded: retry in {retry_after_ms} ms")]
+    Overloaded { retry_after_ms: u32 },
+    #[error("transaction set aside: executing it stops the builder")]
+    Poisonous,
+}

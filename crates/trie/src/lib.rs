@@ -1,0 +1,1 @@
+//! The binary Merkle trie and its witnesses.
