@@ -1,0 +1,29 @@
+// SPDX-License-Identifier: MIT OR Apache-2.0
+pragma solidity ^0.8.4;
+
+/// The system contract, at 0x000000000000000000000000000000000000f107 on every chain.
+interface IChains {
+    struct Leg { uint256 chainId; address to; uint256 value; bytes data; }
+
+    error UndeclaredChain(uint256 chainId);
+    error UnknownChain(uint256 chainId);
+
+    /// Only as a transaction's direct target. Calls each leg on its chain as the signer, spending the signer's
+    /// balance there. If any leg fails, all revert. One signature can therefore spend on every chain it names.
+    function run(Leg[] calldata legs) external returns (bytes[] memory results);
+
+    /// Synchronous call on another chain. Return data, revert data and native value pass through.
+    function callOn(uint256 chainId, address to, bytes calldata data) external payable returns (bytes memory);
+    function readOn(uint256 chainId, address to, bytes calldata data) external view returns (bytes memory);
+
+    /// The address that stands for (chainId, target) on every other chain; `target` itself on its own chain.
+    /// The last 20 bytes of keccak256(abi.encodePacked("flotilla.proxy", chainId, target)).
+    function proxyOf(uint256 chainId, address target) external view returns (address);
+
+    /// Puts forwarding code at that address, on the calling chain only. Anyone may call it, any number of times.
+    /// Ordinary calls to the proxy then continue on the other chain: `IERC20(proxy).balanceOf(x)`.
+    function open(uint256 chainId, address target) external returns (address proxy);
+
+    /// The inverse of `proxyOf` for an opened proxy, and zeros for any other address.
+    function remoteOf(address proxy) external view returns (uint256 chainId, address target);
+}
