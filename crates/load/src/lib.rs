@@ -1,1 +1,3 @@
 //! Workloads, open-loop load, fault injection and client histories.
+
+pub mod history;

@@ -1,0 +1,268 @@
+//! What clients sent and were told, as `flotilla check` judges it.
+//!
+//! A history is a directory of `*.history` files, one for each load generator. To merge the histories of
+//! several machines, copy their files into one directory. Times count from an origin that all files of a
+//! run share, and a [`SendId`] is unique across them.
+//!
+//! Items are in no particular order, except that a [`Sent`] precedes every [`Answer`] to it.
+
+mod file;
+
+pub use file::{HistoryError, Reader, Writer, files};
+
+use alloy_primitives::{Address, B256, TxHash, U256};
+use flotilla_protocol::{Branch, Chain, ChainSet, RecordHash, Slot, codec};
+use serde::{Deserialize, Serialize};
+
+/// Microseconds since [`Header::origin_unix_us`].
+pub type Micros = u64;
+/// Names one signed transaction. Sending the same bytes again does not make a new one.
+pub type SendId = u64;
+/// An index into [`Header::gateways`].
+pub type GatewayId = u16;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub workload: String,
+    pub origin_unix_us: u64,
+    /// How far this file's clock may be from any other's. Times within one file are on one clock.
+    pub clock_error_us: u64,
+    /// This file is from generator number `generator` of `generators`.
+    pub generator: u16,
+    pub generators: u16,
+    pub gateways: Vec<String>,
+    /// The slot that was open before anything was sent.
+    pub first_slot: Slot,
+    /// How long load was offered.
+    pub duration_us: Micros,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Item {
+    Sent(Sent),
+    Answer(Answer),
+    Head(Head),
+    Finality(Finality),
+    Reorg(ReorgNotice),
+    Status(StatusPoll),
+    Read(StateRead),
+    Probe(ProbeRead),
+    Fault(FaultNote),
+    /// The last item of a file whose generator finished.
+    End {
+        at: Micros,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sent {
+    pub id: SendId,
+    /// Commits to the signed bytes.
+    pub hash: TxHash,
+    pub signer: Address,
+    pub home: Chain,
+    pub nonce: u64,
+    pub declared: ChainSet,
+    pub class: Class,
+    pub plan: Plan,
+    pub scheduled: Micros,
+    /// Taken before the first byte left.
+    pub sent: Micros,
+}
+
+/// The first that fits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Class {
+    /// Not part of the workload: probes, and transactions given to a reorg or meant to stop a builder.
+    Probe,
+    /// Touches a named pool.
+    Hot,
+    Cross,
+    Cold,
+    Other,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Plan {
+    /// May still revert, on a slippage limit for example.
+    Succeed,
+    /// Its last leg reverts, so it must never succeed.
+    Fail,
+    /// It touches a chain that it did not declare, so it must never succeed.
+    Undeclared,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    pub id: SendId,
+    /// Taken after the answer arrived.
+    pub at: Micros,
+    pub gateway: GatewayId,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Receipt(Receipt),
+    /// Refused, and no earlier attempt had an unknown end: it must never execute.
+    Refused(String),
+    /// One attempt timed out, lost its connection, or was refused after such an attempt. It may execute.
+    Unknown(String),
+    /// The client learned that the newest receipt that it holds is on an abandoned branch.
+    Revoked,
+    /// Revoked, and the gateway says that it is no longer valid.
+    Dropped,
+}
+
+/// The home chain's receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub slot: Slot,
+    pub block_hash: B256,
+    /// `transactionIndex`.
+    pub index: u32,
+    pub success: bool,
+    pub gas_used: u64,
+    /// See [`LogsDigest`].
+    pub logs: u64,
+}
+
+/// A 64-bit digest of a receipt's logs, in order.
+#[derive(Default)]
+pub struct LogsDigest(blake3::Hasher);
+
+impl LogsDigest {
+    pub fn add(&mut self, address: &Address, topics: &[B256], data: &[u8]) {
+        self.0.update(address.as_slice()).update(&[topics.len() as u8]);
+        for topic in topics {
+            self.0.update(topic.as_slice());
+        }
+        self.0.update(&(data.len() as u64).to_le_bytes()).update(data);
+    }
+
+    pub fn finish(&self) -> u64 {
+        let mut head = [0; 8];
+        head.copy_from_slice(&self.0.finalize().as_bytes()[..8]);
+        u64::from_le_bytes(head)
+    }
+}
+
+/// One request: it left after `start`, and its answer had arrived by `end`. Failed requests are not recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Asked {
+    pub gateway: GatewayId,
+    pub start: Micros,
+    pub end: Micros,
+}
+
+/// An answer to `flotilla_getStatus`. Each gateway is polled throughout the run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub asked: Asked,
+    pub branch: Branch,
+    pub sealed: Slot,
+    pub verified: Slot,
+    pub finalized: Slot,
+}
+
+/// A gateway showed this slot as final. That is the finality notice for every receipt with one of its
+/// block hashes. Each gateway is asked about each slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finality {
+    pub asked: Asked,
+    pub slot: Slot,
+    pub record: RecordHash,
+    /// Block hashes and state roots, by [`Chain::index`].
+    pub blocks: Vec<(B256, B256)>,
+}
+
+/// An event of a gateway's `flotilla_reorgs` subscription.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReorgNotice {
+    pub at: Micros,
+    pub gateway: GatewayId,
+    /// The newest slot that stays.
+    pub fork: Slot,
+    pub dropped: Vec<RecordHash>,
+}
+
+/// An answer to `flotilla_getTransactionStatus`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatusPoll {
+    pub asked: Asked,
+    pub id: SendId,
+    pub state: TxState,
+    pub slot: Option<Slot>,
+    pub chains: ChainSet,
+    pub revisions: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TxState {
+    Unknown,
+    Pending,
+    Executed,
+    Revoked,
+    Dropped,
+    Final,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Level {
+    Latest,
+    Finalized,
+    /// A sealed slot, which may have been on a branch that was later abandoned.
+    Slot(Slot),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateRead {
+    pub asked: Asked,
+    pub level: Level,
+    pub chain: Chain,
+    pub query: Query,
+    #[serde(with = "codec::word")]
+    pub value: U256,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Query {
+    Balance(Address),
+    Nonce(Address),
+    Storage(Address, #[serde(with = "codec::word")] U256),
+}
+
+/// One `eth_call` that looked at the probe contract on every chain.
+///
+/// A probe transaction writes its [`SendId`] on each chain that it declares, and moves an amount between
+/// those chains' levels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeRead {
+    pub asked: Asked,
+    pub level: Level,
+    /// The probe transaction that was looked for.
+    pub id: SendId,
+    /// The chains that show its id: none, or all that it declared.
+    pub marked: ChainSet,
+    /// The wrapping sum of all chains' levels, which is zero on any one snapshot.
+    #[serde(with = "codec::word")]
+    pub total: U256,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultNote {
+    /// As in the workload file: `kill`, `pause`, `reorg` and so on.
+    pub kind: String,
+    /// As in the workload file. Empty for a reorg.
+    pub target: String,
+    /// The node that was hit. Empty for a reorg.
+    pub node: String,
+    /// The fault took effect between these two times.
+    pub start: Micros,
+    pub applied: Micros,
+    pub undone: Option<Micros>,
+    /// Whether it may cause a reorg: an operator's, or the log's answer to an invalid record.
+    pub reorgs: bool,
+}
