@@ -1,1 +1,25 @@
-//! Mutually authenticated transport between nodes.
+//! Request and response between nodes, over mutually authenticated TLS 1.3.
+//!
+//! A role is started with a [`Node`]. It answers requests by serving a [`Router`], and makes them through a
+//! [`Peer`]. Calls are independent: several may be in flight, in any order, and none is ever retried here.
+//! A failed call says whether the other side [may have run it](CallError::may_have_run).
+
+pub mod control;
+pub mod testing;
+
+mod client;
+mod connection;
+mod identity;
+mod isolation;
+mod network;
+mod node;
+mod router;
+mod server;
+mod wire;
+
+pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys};
+pub use network::{CallError, Channel, Network, Peer, Transport};
+pub use node::{Node, Ready};
+pub use router::{Refusal, Router};
+pub use server::{ServeError, listen_ip};
+pub use wire::MAX_MESSAGE_BYTES;

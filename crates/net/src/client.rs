@@ -1,0 +1,130 @@
+//! The pool of connections to each peer.
+//!
+//! Small calls share one connection. Once a method has carried a large message either way, its calls take
+//! turns on several others. So heartbeats never queue behind bulk data, and bulk data is not held to the
+//! speed of one TCP connection.
+
+use crate::{CallError, Caller, Channel, Identity, Transport, connection::Connection, isolation::Isolation};
+use bytes::Bytes;
+use flotilla_protocol::cluster::NodeSpec;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use std::{collections::HashMap, io, sync::Arc, time::Duration};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, timeout, timeout_at},
+};
+use tokio_rustls::TlsConnector;
+
+const BULK_BYTES: usize = 32 << 10;
+const BULK_LANES: usize = 4;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a failed attempt to connect, calls fail at once for this long.
+const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
+
+pub(crate) struct TlsTransport {
+    connector: TlsConnector,
+    isolation: Isolation,
+    pools: Mutex<HashMap<(String, String, u16), Arc<Pool>>>,
+}
+
+impl TlsTransport {
+    pub fn new(identity: &Identity, isolation: Isolation) -> Self {
+        Self { connector: identity.client.clone().into(), isolation, pools: Mutex::default() }
+    }
+}
+
+impl Transport for TlsTransport {
+    fn channel(&self, to: &NodeSpec) -> Arc<dyn Channel> {
+        let new = || Pool {
+            to: to.clone(),
+            connector: self.connector.clone(),
+            isolation: self.isolation.clone(),
+            lanes: Default::default(),
+            bulk_turns: Mutex::default(),
+        };
+        let key = (to.name.clone(), to.host.clone(), to.port);
+        self.pools.lock().entry(key).or_insert_with(|| new().into()).clone()
+    }
+}
+
+struct Pool {
+    to: NodeSpec,
+    connector: TlsConnector,
+    isolation: Isolation,
+    lanes: [tokio::sync::Mutex<Lane>; 1 + BULK_LANES],
+    /// For each bulk method, how many calls it has made.
+    bulk_turns: Mutex<HashMap<&'static str, usize>>,
+}
+
+#[derive(Default)]
+enum Lane {
+    #[default]
+    Unused,
+    Open(Arc<Connection>),
+    Failed {
+        at: Instant,
+        cause: String,
+    },
+}
+
+impl Pool {
+    fn note_size(&self, method: &'static str, message: &Bytes) {
+        if message.len() > BULK_BYTES {
+            self.bulk_turns.lock().entry(method).or_default();
+        }
+    }
+
+    fn choose_lane(&self, method: &'static str) -> usize {
+        self.bulk_turns.lock().get_mut(method).map_or(0, |turn| {
+            *turn += 1;
+            1 + *turn % BULK_LANES
+        })
+    }
+
+    async fn connection(&self, lane: usize) -> Result<Arc<Connection>, String> {
+        let mut lane = self.lanes[lane].lock().await;
+        match &*lane {
+            Lane::Open(connection) if connection.is_open() => return Ok(connection.clone()),
+            Lane::Failed { at, cause } if at.elapsed() < RECONNECT_PAUSE => return Err(cause.clone()),
+            _ => {}
+        }
+        let NodeSpec { name, host, port, .. } = &self.to;
+        let attempt = timeout(CONNECT_TIMEOUT, self.connect()).await.unwrap_or_else(|late| Err(late.into()));
+        let attempt = attempt.map_err(|error| format!("cannot reach {name} at {host}:{port}: {error}"));
+        *lane = match &attempt {
+            Ok(connection) => Lane::Open(connection.clone()),
+            Err(cause) => Lane::Failed { at: Instant::now(), cause: cause.clone() },
+        };
+        attempt
+    }
+
+    async fn connect(&self) -> io::Result<Arc<Connection>> {
+        self.isolation.wait_out().await;
+        let name = Caller::node(&self.to).server_name().map_err(io::Error::other)?;
+        let socket = TcpStream::connect((self.to.host.as_str(), self.to.port)).await?;
+        socket.set_nodelay(true)?;
+        Ok(Connection::start(self.connector.connect(name, socket).await?, self.isolation.clone()).into())
+    }
+}
+
+impl Channel for Pool {
+    fn exchange(
+        &self,
+        method: &'static str,
+        request: Bytes,
+        timeout: Duration,
+    ) -> BoxFuture<'_, Result<Bytes, CallError>> {
+        Box::pin(async move {
+            let deadline = Instant::now() + timeout.min(Duration::from_secs(86_400));
+            self.note_size(method, &request);
+            let connection = timeout_at(deadline, self.connection(self.choose_lane(method)))
+                .await
+                .unwrap_or_else(|_| Err(format!("timed out connecting to {}", self.to.name)))
+                .map_err(CallError::NotSent)?;
+            let response = connection.call(method, request, deadline).await?;
+            self.note_size(method, &response);
+            Ok(response)
+        })
+    }
+}

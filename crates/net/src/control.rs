@@ -1,0 +1,44 @@
+//! What every node answers for the operator, whatever its role.
+
+use crate::{Node, Router};
+use flotilla_protocol::request;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use std::{future::ready, time::Duration};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe;
+request!(Probe, "node.probe", Health);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    pub ready: bool,
+    /// User and system time of the whole process.
+    pub cpu_time: Duration,
+    pub pid: u32,
+}
+
+/// Silently cuts the node off from all others, though not from the operator. It replaces any earlier
+/// isolation, so a zero duration heals. The answer is false in a cluster without `fault_injection`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Isolate {
+    pub duration: Duration,
+}
+request!(Isolate, "node.isolate", bool);
+
+pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
+    let (readiness, isolation) = (node.ready.clone(), node.net.isolation.clone());
+    let allowed = node.cluster.fault_injection;
+    router
+        .route_operator(move |Probe| {
+            let cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+            ready(Health { ready: readiness.get(), cpu_time, pid: std::process::id() })
+        })
+        .route_operator(move |Isolate { duration }| {
+            if allowed {
+                tracing::warn!(?duration, "isolated by the operator");
+                isolation.start(duration);
+            }
+            ready(allowed)
+        })
+}

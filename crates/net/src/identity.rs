@@ -1,0 +1,199 @@
+//! Keys and certificates.
+//!
+//! One authority signs a certificate for each node and one for the operator. Its only subject name is
+//! `<name>.<role>.flotilla`, so a node learns a caller's role even if its own config does not list the caller.
+//! An identity file is PEM: the private key, its certificate, and then the authority's certificate.
+
+use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    server::WebPkiClientVerifier,
+    version::TLS13,
+};
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+/// The name of the identity that operator commands use.
+pub const OPERATOR: &str = "operator";
+const AUTHORITY: &str = "authority";
+const ROLES: [Role; 5] = [Role::Log, Role::Chain, Role::Builder, Role::Verifier, Role::Gateway];
+
+#[derive(Debug, thiserror::Error)]
+pub enum KeyError {
+    #[error("{path}: {cause}")]
+    File { path: PathBuf, cause: io::Error },
+    #[error(
+        "{0:?} cannot name a node: use letters, digits and hyphens, and not \"operator\" or \"authority\""
+    )]
+    Name(String),
+    #[error("bad key or certificate: {0}")]
+    Invalid(String),
+}
+
+fn invalid(cause: impl ToString) -> KeyError {
+    KeyError::Invalid(cause.to_string())
+}
+
+/// Who is at the other end of a connection, as its certificate proves.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Caller {
+    pub name: Arc<str>,
+    /// `None` for the operator.
+    pub role: Option<Role>,
+}
+
+impl Caller {
+    pub fn node(spec: &NodeSpec) -> Self {
+        Self { name: spec.name.as_str().into(), role: Some(spec.role) }
+    }
+
+    pub fn operator() -> Self {
+        Self { name: OPERATOR.into(), role: None }
+    }
+
+    pub fn is_operator(&self) -> bool {
+        self.role.is_none()
+    }
+
+    fn subject(&self) -> String {
+        let role = self.role.map_or(OPERATOR.into(), |role| role.to_string());
+        format!("{}.{role}.flotilla", self.name)
+    }
+
+    pub(crate) fn server_name(&self) -> Result<ServerName<'static>, KeyError> {
+        self.subject().try_into().map_err(|_| KeyError::Name(self.name.to_string()))
+    }
+
+    pub(crate) fn of_certificate(certificate: &CertificateDer) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let subject = certificate.valid_dns_names().next()?;
+        let (name, role) = subject.strip_suffix(".flotilla")?.rsplit_once('.')?;
+        let role = match role {
+            OPERATOR => None,
+            _ => Some(ROLES.into_iter().find(|known| known.to_string() == role)?),
+        };
+        Some(Self { name: name.into(), role })
+    }
+}
+
+/// Signs a cluster's identities. No running node needs it.
+pub struct Authority(KeyPair);
+
+impl Authority {
+    pub fn generate() -> Result<Self, KeyError> {
+        KeyPair::generate().map(Self).map_err(invalid)
+    }
+
+    /// A new identity, as the contents of its file.
+    pub fn issue(&self, holder: &Caller) -> Result<String, KeyError> {
+        let name = &*holder.name;
+        let reserved = !holder.is_operator() && [OPERATOR, AUTHORITY].contains(&name);
+        if reserved || !name.chars().all(|c| c.is_ascii_alphanumeric() || c == '-') {
+            return Err(KeyError::Name(name.into()));
+        }
+        holder.server_name()?;
+
+        let mut own = CertificateParams::default();
+        own.distinguished_name.push(DnType::CommonName, "Flotilla cluster authority");
+        own.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        let root = own.self_signed(&self.0).map_err(invalid)?;
+
+        let key = KeyPair::generate().map_err(invalid)?;
+        let mut params = CertificateParams::new([holder.subject()]).map_err(invalid)?;
+        params.distinguished_name.push(DnType::CommonName, name);
+        let certificate = params.signed_by(&key, &Issuer::from_params(&own, &self.0)).map_err(invalid)?;
+        Ok([key.serialize_pem(), certificate.pem(), root.pem()].concat())
+    }
+}
+
+/// Makes sure that `dir` holds `authority.pem`, `operator.pem` and `<name>.pem` for each node, readable only
+/// by their owner. Files that exist are kept, so this also issues keys for nodes added later.
+pub fn write_keys(dir: &Path, cluster: &Cluster) -> Result<(), KeyError> {
+    fs::create_dir_all(dir).map_err(file_error(dir))?;
+    create_missing(dir, AUTHORITY, || Ok(Authority::generate()?.0.serialize_pem()))?;
+    let authority = Authority(KeyPair::from_pem(&read(dir, AUTHORITY)?).map_err(invalid)?);
+    let mut holders = cluster.nodes.iter().map(Caller::node).chain([Caller::operator()]);
+    holders.try_for_each(|holder| {
+        let pem = authority.issue(&holder)?;
+        create_missing(dir, &holder.name, || Ok(pem))
+    })
+}
+
+fn file_error(path: &Path) -> impl Fn(io::Error) -> KeyError {
+    move |cause| KeyError::File { path: path.into(), cause }
+}
+
+fn read(dir: &Path, name: &str) -> Result<String, KeyError> {
+    let path = dir.join(format!("{name}.pem"));
+    fs::read_to_string(&path).map_err(file_error(&path))
+}
+
+fn create_missing(
+    dir: &Path,
+    name: &str,
+    contents: impl FnOnce() -> Result<String, KeyError>,
+) -> Result<(), KeyError> {
+    let path = dir.join(format!("{name}.pem"));
+    if path.exists() {
+        return Ok(());
+    }
+    let contents = contents()?;
+    let file = fs::File::options().write(true).create_new(true).mode(0o600).open(&path);
+    file.and_then(|mut file| file.write_all(contents.as_bytes()).and_then(|()| file.sync_all()))
+        .map_err(file_error(&path))
+}
+
+/// What one node, or the operator, needs to prove who it is and to recognise the rest of its cluster.
+#[derive(Clone)]
+pub struct Identity {
+    pub(crate) holder: Caller,
+    pub(crate) client: Arc<ClientConfig>,
+    pub(crate) server: Arc<ServerConfig>,
+}
+
+impl Identity {
+    /// Loads what [`write_keys`] wrote for a node's name or for [`OPERATOR`].
+    pub fn load(dir: &Path, name: &str) -> Result<Self, KeyError> {
+        Self::from_pem(&read(dir, name)?)
+    }
+
+    pub fn from_pem(pem: &str) -> Result<Self, KeyError> {
+        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(invalid)?;
+        let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+        let [own, root] = <[_; 2]>::try_from(certificates.map_err(invalid)?)
+            .map_err(|_| invalid("an identity has exactly two certificates"))?;
+        let holder =
+            Caller::of_certificate(&own).ok_or_else(|| invalid("it does not name a Flotilla node"))?;
+
+        let mut roots = RootCertStore::empty();
+        roots.add(root).map_err(invalid)?;
+        let roots = Arc::new(roots);
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, which this traffic does not need")]
+        let provider = Arc::new(rustls::crypto::CryptoProvider {
+            cipher_suites: vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            ..rustls::crypto::ring::default_provider()
+        });
+        let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .map_err(invalid)?
+            .with_client_cert_verifier(callers.build().map_err(invalid)?)
+            .with_single_cert(vec![own.clone()], key.clone_key())
+            .map_err(invalid)?;
+        server.send_tls13_tickets = 0;
+        let client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])
+            .map_err(invalid)?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![own], key)
+            .map_err(invalid)?;
+        Ok(Self { holder, client: client.into(), server: server.into() })
+    }
+}

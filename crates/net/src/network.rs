@@ -1,0 +1,112 @@
+//! Typed calls to other nodes.
+
+use crate::{Caller, Identity, MAX_MESSAGE_BYTES, Refusal, client::TlsTransport, isolation::Isolation};
+use bytes::Bytes;
+use flotilla_protocol::{cluster::NodeSpec, codec, rpc::Request};
+use futures::future::BoxFuture;
+use std::{sync::Arc, time::Duration};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The request never left this node.
+    #[error("not sent: {0}")]
+    NotSent(String),
+    /// The other node turned the request away without running it.
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    /// The request may or may not have run, and may still run later.
+    #[error("no answer: {0}")]
+    Unknown(String),
+}
+
+impl CallError {
+    pub fn may_have_run(&self) -> bool {
+        matches!(self, Self::Unknown(_))
+    }
+}
+
+impl From<Refusal> for CallError {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::HandlerFailed(cause) => Self::Unknown(cause),
+            _ => Self::Refused(refusal),
+        }
+    }
+}
+
+/// Carries encoded calls. Simulations supply their own, and deliver with [`Router::dispatch`](crate::Router).
+pub trait Transport: Send + Sync + 'static {
+    fn channel(&self, to: &NodeSpec) -> Arc<dyn Channel>;
+}
+
+/// A [`Transport`]'s way to one node.
+pub trait Channel: Send + Sync + 'static {
+    fn exchange(
+        &self,
+        method: &'static str,
+        request: Bytes,
+        timeout: Duration,
+    ) -> BoxFuture<'_, Result<Bytes, CallError>>;
+}
+
+/// One node's, or the operator's, access to the cluster. Clones share connections.
+#[derive(Clone)]
+pub struct Network {
+    holder: Caller,
+    transport: Arc<dyn Transport>,
+    pub(crate) identity: Option<Identity>,
+    pub(crate) isolation: Isolation,
+}
+
+impl Network {
+    pub fn new(identity: Identity) -> Self {
+        let isolation = Isolation::default();
+        let transport = Arc::new(TlsTransport::new(&identity, isolation.clone()));
+        Self { holder: identity.holder.clone(), transport, identity: Some(identity), isolation }
+    }
+
+    /// A network with no sockets.
+    pub fn simulated(holder: Caller, transport: Arc<dyn Transport>) -> Self {
+        Self { holder, transport, identity: None, isolation: Isolation::default() }
+    }
+
+    /// The name that other nodes see.
+    pub fn name(&self) -> &str {
+        &self.holder.name
+    }
+
+    /// Connects on first use, and again whenever needed.
+    pub fn peer(&self, spec: &NodeSpec) -> Peer {
+        Peer { name: spec.name.as_str().into(), channel: self.transport.channel(spec) }
+    }
+}
+
+/// Another node. Cheap to clone.
+#[derive(Clone)]
+pub struct Peer {
+    name: Arc<str>,
+    channel: Arc<dyn Channel>,
+}
+
+impl Peer {
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Sends `request` at most once. Dropping the future does not stop the other node's handler.
+    pub async fn call<R: Request>(&self, request: &R, timeout: Duration) -> Result<R::Response, CallError> {
+        const { assert!(R::METHOD.len() <= u8::MAX as usize) };
+        let request = codec::encode(request);
+        if request.len() > MAX_MESSAGE_BYTES {
+            return Err(CallError::NotSent("the request is over the size limit".into()));
+        }
+        let response = self.channel.exchange(R::METHOD, request.into(), timeout).await?;
+        codec::decode(&response).map_err(|error| CallError::Unknown(error.to_string()))
+    }
+}
+
+impl std::fmt::Debug for Peer {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.name)
+    }
+}

@@ -1,0 +1,41 @@
+//! What every role is started with.
+
+use crate::{Network, Router, ServeError, control, server};
+use flotilla_protocol::cluster::{Cluster, NodeSpec};
+use std::{path::PathBuf, sync::Arc};
+use tokio::sync::watch;
+
+#[derive(Clone)]
+pub struct Node {
+    pub spec: NodeSpec,
+    pub cluster: Arc<Cluster>,
+    pub data_dir: PathBuf,
+    pub net: Network,
+    pub ready: Ready,
+}
+
+impl Node {
+    /// Answers `router`'s requests and the [`control`] ones. Every role calls this once, as early as it can.
+    /// It returns only if it cannot listen. Dropping it closes its connections and stops their handlers.
+    pub async fn serve(&self, router: Router) -> Result<(), ServeError> {
+        server::serve(&self.spec, &self.net, control::add_routes(router, self)).await
+    }
+}
+
+/// Whether a node can do its job now. Starts false. Clones share the flag.
+#[derive(Clone, Debug, Default)]
+pub struct Ready(watch::Sender<bool>);
+
+impl Ready {
+    pub fn set(&self, ready: bool) {
+        self.0.send_if_modified(|flag| std::mem::replace(flag, ready) != ready);
+    }
+
+    pub fn get(&self) -> bool {
+        *self.0.borrow()
+    }
+
+    pub async fn wait(&self) {
+        _ = self.0.subscribe().wait_for(|ready| *ready).await;
+    }
+}

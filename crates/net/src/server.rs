@@ -1,0 +1,150 @@
+//! The answering end of connections.
+
+use crate::{
+    Caller, Network, Router,
+    isolation::Isolation,
+    wire::{self, Kind, MAX_IN_FLIGHT, Message},
+};
+use flotilla_protocol::{cluster::NodeSpec, codec};
+use socket2::{SockRef, TcpKeepalive};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+
+/// While a server is receiving or running a request, it shows that it is alive this often.
+pub(crate) const BEAT_INTERVAL: Duration = Duration::from_millis(500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds what callers can hold before they have proved who they are.
+const MAX_HANDSHAKES: usize = 1024;
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(15));
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: io::Error },
+    #[error("this node's key is for {0}")]
+    WrongIdentity(String),
+}
+
+/// Loopback if `host` is, and otherwise every interface.
+pub fn listen_ip(host: &str) -> IpAddr {
+    match host.parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => [0u16; 8].into(),
+        _ if host == "localhost" => [127, 0, 0, 1].into(),
+        _ => [0u8; 4].into(),
+    }
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
+
+pub(crate) async fn serve(spec: &NodeSpec, network: &Network, router: Router) -> Result<(), ServeError> {
+    let identity = network.identity.as_ref().filter(|identity| identity.holder == Caller::node(spec));
+    let identity = identity.ok_or_else(|| ServeError::WrongIdentity(network.name().into()))?;
+    let address = SocketAddr::new(listen_ip(&spec.host), spec.port);
+    let listener = listen(address).map_err(|cause| ServeError::Listen { address, cause })?;
+    let (acceptor, router) = (TlsAcceptor::from(identity.server.clone()), Arc::new(router));
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    let mut connections = JoinSet::new();
+    loop {
+        let (socket, from) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+        };
+        while connections.try_join_next().is_some() {}
+        let Ok(permit) = handshakes.clone().try_acquire_owned() else { continue };
+        let (acceptor, router, isolation) = (acceptor.clone(), router.clone(), network.isolation.clone());
+        connections.spawn(async move {
+            match authenticate(&acceptor, socket, permit).await {
+                Ok((stream, caller)) => {
+                    let isolation = if caller.is_operator() { Isolation::default() } else { isolation };
+                    let ended = answer(stream, &caller, &router, &isolation).await;
+                    tracing::debug!(caller = &*caller.name, ?ended, "connection closed");
+                }
+                Err(error) => {
+                    metrics::counter!("flotilla_net_failed_handshakes_total").increment(1);
+                    tracing::debug!(%from, %error, "turned a connection away");
+                }
+            }
+        });
+    }
+}
+
+async fn authenticate(
+    acceptor: &TlsAcceptor,
+    socket: TcpStream,
+    _permit: OwnedSemaphorePermit,
+) -> io::Result<(TlsStream<TcpStream>, Caller)> {
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let caller = certificate.and_then(Caller::of_certificate);
+    Ok((stream, caller.ok_or_else(|| io::Error::other("the certificate names no node"))?))
+}
+
+async fn answer(
+    stream: TlsStream<TcpStream>,
+    caller: &Caller,
+    router: &Arc<Router>,
+    isolation: &Isolation,
+) -> io::Result<()> {
+    let (reader, writer) = tokio::io::split(stream);
+    // Each running request reserves its reply's place. The spare places are for beats.
+    let (replies, mut queued) = mpsc::channel(MAX_IN_FLIGHT + 64);
+    let mut running = JoinSet::new();
+    let heard = AtomicBool::new(false);
+    let start = |Message { id, method, body, .. }| {
+        let place = replies.clone().try_reserve_owned();
+        let place = place.map_err(|_| io::Error::other("too many calls are in flight"))?;
+        let (router, caller) = (router.clone(), caller.clone());
+        while running.try_join_next().is_some() {}
+        running.spawn(async move {
+            place.send(match router.dispatch(&caller, &method, body).await {
+                Ok(response) => Message::reply(Kind::Response, id, response),
+                Err(refusal) => Message::reply(Kind::Refused, id, codec::encode(&refusal).into()),
+            });
+        });
+        Ok(())
+    };
+    let beat = async {
+        loop {
+            sleep(BEAT_INTERVAL).await;
+            let busy = heard.swap(false, Relaxed) || replies.capacity() < replies.max_capacity();
+            if busy {
+                _ = replies.try_send(Message::reply(Kind::Beat, 0, Default::default()));
+            }
+        }
+    };
+    let ended = tokio::select! {
+        ended = wire::read_messages(reader, isolation, || heard.store(true, Relaxed), start) => ended,
+        ended = wire::write_messages(writer, isolation, &mut queued) => ended,
+        ended = beat => ended,
+    };
+    // A lost connection must not stop a handler halfway. Only the end of the server does.
+    drop(queued);
+    while running.join_next().await.is_some() {}
+    ended
+}

@@ -1,0 +1,150 @@
+//! Messages on a connection.
+//!
+//! Each is `kind: u8, method length: u8, body length: u32, call id: u64` (little-endian), then the method's
+//! name, then the body. Bodies are in the protocol's versioned encoding.
+
+use crate::isolation::Isolation;
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use std::io;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter},
+    sync::mpsc,
+};
+
+/// The largest request or response.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+/// The most calls that one connection carries at once.
+pub(crate) const MAX_IN_FLIGHT: usize = 4096;
+const HEADER_BYTES: usize = 14;
+const BUFFER_BYTES: usize = 16 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Request = 1,
+    Response,
+    /// The body is a [`Refusal`](crate::Refusal).
+    Refused,
+    /// The server is alive.
+    Beat,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Message {
+    pub kind: Kind,
+    pub id: u64,
+    pub method: Bytes,
+    pub body: Bytes,
+}
+
+impl Message {
+    pub fn reply(kind: Kind, id: u64, body: Bytes) -> Self {
+        Self { kind, id, method: Bytes::new(), body }
+    }
+
+    fn header(&self) -> [u8; HEADER_BYTES] {
+        let mut header = [0; HEADER_BYTES];
+        let mut rest = &mut header[..];
+        rest.put_u8(self.kind as u8);
+        rest.put_u8(self.method.len() as u8);
+        rest.put_u32_le(self.body.len() as u32);
+        rest.put_u64_le(self.id);
+        header
+    }
+
+    /// Takes the first message off `buffer` if all of it is there, and otherwise makes room for it.
+    fn take(buffer: &mut BytesMut) -> io::Result<Option<Self>> {
+        let Some(mut header) = buffer.get(..HEADER_BYTES) else { return Ok(None) };
+        let kinds = [Kind::Request, Kind::Response, Kind::Refused, Kind::Beat];
+        let tag = header.get_u8();
+        let kind = kinds.into_iter().find(|kind| *kind as u8 == tag);
+        let kind = kind.ok_or_else(|| io::Error::other("unknown kind of message"))?;
+        let (method, body) = (usize::from(header.get_u8()), header.get_u32_le() as usize);
+        let id = header.get_u64_le();
+        if body > MAX_MESSAGE_BYTES {
+            return Err(io::Error::other("a message is over the size limit"));
+        }
+        if let Some(missing @ 1..) = (HEADER_BYTES + method + body).checked_sub(buffer.len()) {
+            buffer.reserve(missing);
+            return Ok(None);
+        }
+        buffer.advance(HEADER_BYTES);
+        let method = buffer.split_to(method).freeze();
+        let message = Self { kind, id, method, body: buffer.split_to(body).freeze() };
+        if body > 64 * BUFFER_BYTES {
+            // Otherwise an idle connection would keep its largest message's memory.
+            *buffer = BytesMut::from(&buffer[..]);
+        }
+        Ok(Some(message))
+    }
+}
+
+/// Hands over each message that arrives, and reports every sign of life, until the connection fails.
+pub(crate) async fn read_messages(
+    mut stream: impl AsyncRead + Unpin,
+    isolation: &Isolation,
+    on_bytes: impl Fn(),
+    mut on_message: impl FnMut(Message) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut buffer = BytesMut::new();
+    loop {
+        if buffer.capacity() == buffer.len() {
+            buffer.reserve(BUFFER_BYTES);
+        }
+        let read = stream.read_buf(&mut buffer).await;
+        isolation.wait_out().await;
+        if read? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        on_bytes();
+        while let Some(message) = Message::take(&mut buffer)? {
+            on_message(message)?;
+        }
+    }
+}
+
+/// Sends queued messages, those that are waiting together in one write.
+pub(crate) async fn write_messages(
+    stream: impl AsyncWrite + Unpin,
+    isolation: &Isolation,
+    queue: &mut mpsc::Receiver<Message>,
+) -> io::Result<()> {
+    let mut stream = BufWriter::with_capacity(BUFFER_BYTES, stream);
+    let mut batch = Vec::new();
+    while queue.recv_many(&mut batch, 64).await > 0 {
+        isolation.wait_out().await;
+        for message in batch.drain(..) {
+            stream.write_all(&message.header()).await?;
+            stream.write_all(&message.method).await?;
+            stream.write_all(&message.body).await?;
+            metrics::counter!("flotilla_net_sent_bytes_total").increment(message.body.len() as u64);
+        }
+        stream.flush().await?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn a_message_survives_any_split(id: u64, method in "[a-z.]{0,20}", body: Vec<u8>, step in 1..40usize) {
+            let sent = Message { kind: Kind::Request, id, method: method.into(), body: body.into() };
+            let (mut buffer, mut received) = (BytesMut::new(), Vec::new());
+            for chunk in [&sent.header()[..], &sent.method, &sent.body].concat().chunks(step) {
+                buffer.put(chunk);
+                received.extend(Message::take(&mut buffer).unwrap());
+            }
+            prop_assert_eq!(received, [sent]);
+        }
+
+        #[test]
+        fn noise_never_claims_more_than_the_limit(kind in 0..6u8, noise: Vec<u8>) {
+            let mut buffer = BytesMut::from(&[&[kind], &noise[..]].concat()[..]);
+            while let Ok(Some(_)) = Message::take(&mut buffer) {}
+            prop_assert!(buffer.capacity() <= MAX_MESSAGE_BYTES + 1024);
+        }
+    }
+}

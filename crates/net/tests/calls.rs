@@ -1,0 +1,137 @@
+use bytes::Bytes;
+use flotilla_net::{
+    CallError, Caller, Identity, Network, OPERATOR, Peer, Refusal, Router,
+    control::{Isolate, Probe},
+    testing::{TestCluster, cluster, specs},
+    write_keys,
+};
+use flotilla_protocol::{Params, cluster::Role, request};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tokio::{task::JoinHandle, time::sleep};
+
+const LONG: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+struct Echo(Bytes, Duration);
+request!(Echo, "echo", Bytes);
+
+#[derive(Serialize, Deserialize)]
+struct WhoAmI;
+request!(WhoAmI, "who", String);
+
+fn two_nodes() -> TestCluster {
+    TestCluster::new(Params::default(), [specs(Role::Log, 1), specs(Role::Verifier, 1)].concat())
+}
+
+fn server_of(test: &TestCluster, network: &Network) -> Peer {
+    network.peer(&test.cluster.nodes[0])
+}
+
+async fn start(test: &TestCluster) -> JoinHandle<()> {
+    let node = test.node("log-0");
+    let router = Router::new()
+        .route(|Echo(bytes, delay)| async move {
+            sleep(delay).await;
+            bytes
+        })
+        .route_role(Role::Verifier, |caller, WhoAmI| async move { caller.name.to_string() });
+    let server = tokio::spawn(async move { node.serve(router).await.unwrap() });
+    while server_of(test, &test.operator()).call(&Probe, LONG).await.is_err() {
+        sleep(Duration::from_millis(5)).await;
+    }
+    server
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_calls_of_all_sizes_get_their_own_answers() {
+    let test = two_nodes();
+    let _server = start(&test).await;
+    let peer = &server_of(&test, &test.node("verifier-0").net);
+    let calls = (0..200u8).map(|n| async move {
+        let sent = Bytes::from(vec![n; 1 << (n % 22)]);
+        let delay = Duration::from_millis(u64::from(n % 7));
+        assert_eq!(peer.call(&Echo(sent.clone(), delay), LONG).await.unwrap(), sent);
+    });
+    futures::future::join_all(calls).await;
+}
+
+#[tokio::test]
+async fn handlers_know_their_callers_and_roles_are_enforced() {
+    let test = two_nodes();
+    let _server = start(&test).await;
+    let (verifier, operator) = (test.node("verifier-0").net, test.operator());
+    assert_eq!(server_of(&test, &verifier).call(&WhoAmI, LONG).await.unwrap(), "verifier-0");
+    let forbidden = CallError::Refused(Refusal::Forbidden);
+    assert_eq!(server_of(&test, &operator).call(&WhoAmI, LONG).await.unwrap_err(), forbidden);
+    assert_eq!(server_of(&test, &verifier).call(&Probe, LONG).await.unwrap_err(), forbidden);
+}
+
+#[tokio::test]
+async fn a_key_from_another_cluster_is_refused() {
+    let test = two_nodes();
+    let _server = start(&test).await;
+    let foreign = flotilla_net::Authority::generate().unwrap().issue(&Caller::operator()).unwrap();
+    let stranger = Network::new(Identity::from_pem(&foreign).unwrap());
+    assert!(matches!(server_of(&test, &stranger).call(&Probe, LONG).await, Err(CallError::NotSent(_))));
+}
+
+#[tokio::test]
+async fn the_server_checks_the_client_too() {
+    let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let test = two_nodes();
+    write_keys(ours.path(), &test.cluster).unwrap();
+    write_keys(theirs.path(), &test.cluster).unwrap();
+    let mut node = test.node("log-0");
+    node.net = Network::new(Identity::load(ours.path(), "log-0").unwrap());
+    tokio::spawn(async move { node.serve(Router::new()).await });
+    let operator = Network::new(Identity::load(ours.path(), OPERATOR).unwrap());
+    while server_of(&test, &operator).call(&Probe, LONG).await.is_err() {}
+
+    // This caller trusts our authority, but its own certificate is from another.
+    let read = |dir: &tempfile::TempDir| std::fs::read_to_string(dir.path().join("operator.pem")).unwrap();
+    let split = |pem: String| {
+        let (own, root) = pem.split_at(pem.rfind("-----BEGIN").unwrap());
+        (own.to_owned(), root.to_owned())
+    };
+    let mixed = Identity::from_pem(&(split(read(&theirs)).0 + &split(read(&ours)).1)).unwrap();
+    assert!(server_of(&test, &Network::new(mixed)).call(&Probe, LONG).await.is_err());
+}
+
+#[tokio::test]
+async fn errors_tell_unsent_from_unknown_and_calls_reconnect() {
+    let test = two_nodes();
+    let peer = server_of(&test, &test.node("verifier-0").net);
+    assert!(!peer.call(&WhoAmI, LONG).await.unwrap_err().may_have_run());
+    let server = start(&test).await;
+    while peer.call(&WhoAmI, LONG).await.is_err() {}
+    let slow = Echo(Bytes::new(), LONG);
+    assert!(peer.call(&slow, Duration::from_millis(50)).await.unwrap_err().may_have_run());
+    server.abort();
+    _ = server.await;
+    let _server = start(&test).await;
+    while peer.call(&WhoAmI, LONG).await.is_err() {}
+}
+
+#[tokio::test]
+async fn a_long_poll_survives_but_an_isolated_node_is_noticed() {
+    let test = two_nodes();
+    let _server = start(&test).await;
+    let peer = server_of(&test, &test.node("verifier-0").net);
+    peer.call(&Echo(Bytes::new(), Duration::from_secs(5)), LONG).await.unwrap();
+    let operator = server_of(&test, &test.operator());
+    assert!(operator.call(&Isolate { duration: LONG }, LONG).await.unwrap());
+    let error = peer.call(&WhoAmI, LONG).await.unwrap_err();
+    assert!(error.to_string().contains("fell silent"), "{error}");
+    operator.call(&Isolate { duration: Duration::ZERO }, LONG).await.unwrap();
+    peer.call(&WhoAmI, LONG).await.unwrap();
+}
+
+#[tokio::test]
+async fn isolation_needs_fault_injection() {
+    let mut config = cluster(Params::default(), specs(Role::Log, 1));
+    config.fault_injection = false;
+    let test = TestCluster::of(config);
+    let _server = start(&test).await;
+    assert!(!server_of(&test, &test.operator()).call(&Isolate { duration: LONG }, LONG).await.unwrap());
+}
