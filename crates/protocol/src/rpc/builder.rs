@@ -1,10 +1,25 @@
 //! What gateways and operators ask of a builder. Receipts never come this way: they come from the log.
+//!
+//! # When a refusal is definite
+//!
+//! The same transaction can reach a builder twice: from two gateways, after a takeover, or while a reorg
+//! has revoked it. So a refusal is ordered against the log, as a receipt is.
+//!
+//! - A copy of a transaction that is waiting joins it, whatever the load, and shares its outcome.
+//! - The builder holds a refusal back until every frame that it executed earlier is committed and no redo
+//!   is unfinished. If those frames are abandoned instead, it takes the transaction up again.
+//! - It then reports the refusal with the log index [`Refused::through`]. Any copy that this builder has
+//!   executed is in a frame at or before that index, and it will execute no other unless sent one again.
+//!
+//! A gateway may therefore report a refusal once it has followed the log to `through` without seeing the
+//! transaction in a frame, provided that it has not since sent the transaction to a later builder.
 
-use crate::{Epoch, Refusal, request};
+use crate::{Epoch, LogIndex, Refusal, request};
 use alloy_primitives::{Address, Bytes, TxHash};
 use serde::{Deserialize, Serialize};
 
-/// Hands transactions to the holder of `epoch`. Sending one again in the same epoch is harmless.
+/// Hands transactions to the holder of `epoch`. Each ends in a frame or among the session's [`Refusals`],
+/// unless the epoch ends first. After any failure, send the same batch again: a repeat is harmless.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit {
     pub epoch: Epoch,
@@ -20,20 +35,28 @@ request!(Submit, "builder.submit", Result<(), NotBuilding>);
 pub struct Submission {
     pub raw: Bytes,
     pub signer: Address,
-    /// How many earlier builders were given this transaction and did not publish it.
+    /// How many earlier builders may have received this transaction, and did not publish it. It may be
+    /// what stopped them, so the builder tries it out first. That is slow: count only real attempts.
     pub earlier_builders: u8,
 }
 
-/// Waits for the session's refusals after the first `seen`, or returns none after a while.
-/// This builder will not execute a refused transaction unless it is submitted again.
+/// Waits up to a second for the session's refusals after the first `seen`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Refusals {
     pub epoch: Epoch,
     pub session: u64,
     pub seen: u64,
 }
-request!(Refusals, "builder.refusals", Result<Vec<(TxHash, Refusal)>, NotBuilding>);
+request!(Refusals, "builder.refusals", Result<Refused, NotBuilding>);
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Refused {
+    /// The index of an event that a follower of frames sees, or 0.
+    pub through: LogIndex,
+    pub refusals: Vec<(TxHash, Refusal)>,
+}
+
+/// Ask again until the log shows a later epoch: the builder may not have caught up with this one yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("this builder is not building in that epoch")]
 pub struct NotBuilding;
