@@ -1,0 +1,172 @@
+//! Hashing many nodes at once, which SIMD makes several times cheaper than one by one.
+
+use crate::node::{EMPTY_ROOT, Kind, LEAF_FLAG, Leaf, split};
+use alloy_primitives::B256;
+use blake3::{IncrementCounter, platform::Platform};
+use flotilla_protocol::codec::hash_bytes;
+
+/// BLAKE3's initial state, and its flags for a message of one block.
+const IV: [u32; 8] =
+    [0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19];
+const CHUNK_START_END_ROOT: u8 = 0b1011;
+
+/// A plan is worth running at this many nodes: enough to fill the vector lanes, and still in cache.
+const FULL_PLAN: usize = 4096;
+
+/// Hashes each block into a node of the given kind.
+fn hash_blocks(blocks: &[[u8; 64]], kind: Kind) -> Vec<[u8; 32]> {
+    let inputs: Vec<_> = blocks.iter().collect();
+    let mut hashes = vec![[0; 32]; blocks.len()];
+    let out = hashes.as_flattened_mut();
+    Platform::detect().hash_many(&inputs, &IV, 0, IncrementCounter::No, CHUNK_START_END_ROOT, 0, 0, out);
+    let flag = if kind == Kind::Leaf { LEAF_FLAG } else { 0 };
+    hashes.iter_mut().for_each(|hash| hash[0] = hash[0] & !LEAF_FLAG | flag);
+    hashes
+}
+
+fn block(left: &B256, right: &B256) -> [u8; 64] {
+    let mut block = [0; 64];
+    block[..32].copy_from_slice(left.as_slice());
+    block[32..].copy_from_slice(right.as_slice());
+    block
+}
+
+/// The parent of each pair of siblings.
+pub(crate) fn join_pairs<'a>(pairs: impl Iterator<Item = &'a [B256; 2]> + Clone) -> Vec<B256> {
+    let blocks: Vec<_> = pairs.clone().map(|[left, right]| block(left, right)).collect();
+    let parent = |(pair, branch): (&[B256; 2], [u8; 32])| {
+        Kind::collapse(pair.each_ref().map(Kind::of)).map_or(branch.into(), |only| pair[only])
+    };
+    pairs.zip(hash_blocks(&blocks, Kind::Branch)).map(parent).collect()
+}
+
+/// A node of a [`Plan`]. Its kind is known at once, and its hash when the plan has run.
+#[derive(Clone, Copy)]
+pub(crate) struct Node {
+    index: u32,
+    /// How many rounds of hashing come before this node is known.
+    height: u16,
+    pub kind: Kind,
+}
+
+impl Node {
+    pub const EMPTY: Self = Self { index: 0, height: 0, kind: Kind::Empty };
+}
+
+/// A leaf by its path and the hash of its value.
+pub(crate) type HashedLeaf = (B256, B256);
+
+pub(crate) fn hashed(leaf: &Leaf) -> HashedLeaf {
+    (*leaf.path, hash_bytes(leaf.value))
+}
+
+/// Nodes to be hashed, gathered into rounds whose members do not depend on each other.
+pub(crate) struct Plan {
+    hashes: Vec<B256>,
+    leaves: Vec<u32>,
+    leaf_blocks: Vec<[u8; 64]>,
+    /// By height: a branch's index, and its children's.
+    branches: Vec<Vec<[u32; 3]>>,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self { hashes: vec![EMPTY_ROOT], leaves: Vec::new(), leaf_blocks: Vec::new(), branches: Vec::new() }
+    }
+}
+
+impl Plan {
+    fn push(&mut self, hash: B256, kind: Kind, height: u16) -> Node {
+        self.hashes.push(hash);
+        Node { index: self.hashes.len() as u32 - 1, height, kind }
+    }
+
+    pub fn known(&mut self, hash: B256) -> Node {
+        self.push(hash, Kind::of(&hash), 0)
+    }
+
+    pub fn join(&mut self, children: [Node; 2]) -> Node {
+        if let Some(only) = Kind::collapse(children.map(|child| child.kind)) {
+            return children[only];
+        }
+        let [left, right] = children;
+        let round = left.height.max(right.height);
+        let branch = self.push(EMPTY_ROOT, Kind::Branch, round + 1);
+        if self.branches.len() <= round.into() {
+            self.branches.push(Vec::new());
+        }
+        self.branches[usize::from(round)].push([branch.index, left.index, right.index]);
+        branch
+    }
+
+    /// The subtree of these leaves, which are distinct, in order, and alike in their first `depth` bits.
+    pub fn subtree(&mut self, depth: usize, leaves: &[HashedLeaf]) -> Node {
+        match leaves {
+            [] => Node::EMPTY,
+            [(path, value)] => {
+                let leaf = self.push(EMPTY_ROOT, Kind::Leaf, 0);
+                self.leaves.push(leaf.index);
+                self.leaf_blocks.push(block(path, value));
+                leaf
+            }
+            _ => {
+                let children = split(leaves, depth, |leaf| &leaf.0).map(|half| self.subtree(depth + 1, half));
+                self.join(children)
+            }
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.hashes.len() >= FULL_PLAN
+    }
+
+    /// Hashes every node, lends `read` the results, and starts afresh.
+    pub fn run<T>(&mut self, read: impl FnOnce(&dyn Fn(Node) -> B256) -> T) -> T {
+        let Self { hashes, leaves, leaf_blocks: blocks, branches } = self;
+        for (index, hash) in leaves.drain(..).zip(hash_blocks(blocks, Kind::Leaf)) {
+            hashes[index as usize] = hash.into();
+        }
+        for round in branches.iter_mut().filter(|round| !round.is_empty()) {
+            blocks.clear();
+            blocks.extend(round.iter().map(|&[_, l, r]| block(&hashes[l as usize], &hashes[r as usize])));
+            for ([index, ..], hash) in round.drain(..).zip(hash_blocks(blocks, Kind::Branch)) {
+                hashes[index as usize] = hash.into();
+            }
+        }
+        let result = read(&|node| hashes[node.index as usize]);
+        hashes.truncate(1);
+        blocks.clear();
+        result
+    }
+}
+
+/// Hashes whole subtrees, one after another.
+#[derive(Default)]
+pub struct BucketHasher {
+    plan: Plan,
+    leaves: Vec<HashedLeaf>,
+    pending: Vec<Node>,
+    roots: Vec<B256>,
+}
+
+impl BucketHasher {
+    /// Adds the subtree of these leaves, which are distinct, in order, and alike in their first `depth` bits.
+    pub fn push<'a>(&mut self, depth: u8, leaves: impl IntoIterator<Item = Leaf<'a>>) {
+        self.leaves.clear();
+        self.leaves.extend(leaves.into_iter().map(|leaf| hashed(&leaf)));
+        self.pending.push(self.plan.subtree(depth.into(), &self.leaves));
+        if self.plan.is_full() {
+            self.flush();
+        }
+    }
+
+    /// The root of each subtree.
+    pub fn finish(mut self) -> Vec<B256> {
+        self.flush();
+        self.roots
+    }
+
+    fn flush(&mut self) {
+        self.plan.run(|hash| self.roots.extend(self.pending.drain(..).map(hash)));
+    }
+}
