@@ -1,1 +1,21 @@
 //! The head state of all chains: unfinal layers over a cache over shard reads.
+//!
+//! - [`View`] is the state in memory. It does no I/O, and says which keys it lacks.
+//! - [`Shards`] asks the chain nodes for those keys, and for witnesses and history.
+//! - [`SharedView`] joins the two for many readers and one writer.
+
+mod history;
+mod layers;
+mod replicas;
+mod shards;
+mod shared;
+mod table;
+mod view;
+
+pub use layers::{Gone, Point};
+pub use shards::{FetchError, Fetched, Shards, Unfetched};
+pub use shared::{LoadError, SharedView, Snapshot};
+pub use view::{At, View};
+
+/// A key of one chain.
+pub type ChainKey = (flotilla_protocol::Chain, flotilla_protocol::Key);

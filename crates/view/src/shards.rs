@@ -1,0 +1,298 @@
+//! The client for chain nodes.
+//!
+//! A request goes to one copy. If that fails, or takes much longer than it usually does, another copy is
+//! asked too and the first good answer wins. The loser is then asked last for a while.
+
+use crate::{
+    ChainKey,
+    replicas::{NodeId, Replicas},
+};
+use alloy_primitives::TxHash;
+use flotilla_net::Network;
+use flotilla_protocol::{
+    Chain, Shard, Slot, Value,
+    cluster::Cluster,
+    rpc::{
+        Request,
+        shard::{Locate, Location, Parts, Progress, Read, ShardError, StoredPart, Witness},
+    },
+};
+use futures::{
+    FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt,
+    future::{BoxFuture, join_all, select_ok},
+    stream::{self, FuturesUnordered},
+};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::RangeInclusive,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+/// The most keys in one request.
+const MAX_READ_KEYS: usize = 4096;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How long to wait for one copy.
+#[derive(Clone, Copy)]
+struct Waits {
+    /// Before asking another too. `None` goes by the node's recent answers.
+    hedge: Option<Duration>,
+    give_up: Duration,
+}
+
+const SMALL: Waits = Waits { hedge: None, give_up: Duration::from_secs(3) };
+const BLOCK: Waits = Waits { hedge: Some(Duration::from_millis(500)), give_up: Duration::from_secs(20) };
+/// A witness is large, and the node may still be working on it.
+const WITNESS: Waits = Waits { hedge: Some(Duration::from_millis(1500)), give_up: Duration::from_secs(20) };
+
+/// Why no copy answered: what the last one to fail said.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FetchError {
+    #[error("no chain node is left to ask for {0}")]
+    NoCopy(Shard),
+    #[error("chain node {node} did not answer: {cause}")]
+    Unreachable { node: String, cause: String },
+    #[error("chain node {node}: {error}")]
+    Refused { node: String, error: ShardError },
+}
+
+/// Values of keys as of one final slot.
+#[derive(Clone, Debug)]
+pub struct Fetched {
+    pub slot: Slot,
+    pub keys: Vec<ChainKey>,
+    /// One for each key.
+    pub values: Vec<Value>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Unfetched {
+    pub keys: Vec<ChainKey>,
+    pub error: FetchError,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Shards {
+    replicas: Arc<Replicas>,
+    turn: Arc<AtomicUsize>,
+}
+
+impl Shards {
+    pub fn new(network: &Network, cluster: &Cluster) -> Self {
+        Self { replicas: Arc::new(Replicas::new(network, cluster)), turn: Arc::default() }
+    }
+
+    /// Reads keys at final slots in `window`, with one request for each node. Answers come as they
+    /// arrive, so a slow shard holds up only the keys that went with it. Each key is in one answer.
+    pub fn read(
+        &self,
+        window: RangeInclusive<Slot>,
+        keys: Vec<ChainKey>,
+    ) -> impl Stream<Item = Result<Fetched, Unfetched>> + Send + '_ {
+        self.read_untried(window, keys, Vec::new()).flat_map(stream::iter)
+    }
+
+    /// Reads keys at exactly one final slot, and returns their values in the same order.
+    pub async fn read_at(&self, slot: Slot, keys: &[ChainKey]) -> Result<Vec<Value>, FetchError> {
+        let answers = self.read(slot..=slot, keys.to_vec()).map_err(|unfetched| unfetched.error);
+        let answers: Vec<Fetched> = answers.try_collect().await?;
+        let values: HashMap<_, _> = answers.iter().flat_map(|one| one.keys.iter().zip(&one.values)).collect();
+        Ok(keys.iter().map(|key| values[key].clone()).collect())
+    }
+
+    /// A witness and the name of the node that gave it. To ask another copy, put that name in `avoid`.
+    pub async fn witness(
+        &self,
+        request: &Witness,
+        avoid: &[String],
+    ) -> Result<(bytes::Bytes, String), FetchError> {
+        let nodes = &self.replicas.nodes;
+        let avoided = (0..nodes.len()).filter(|id| avoid.contains(&nodes[*id].name)).collect();
+        let (witness, node) = self.ask(request.shard, request, WITNESS, avoided).await?;
+        Ok((witness, nodes[node].name.clone()))
+    }
+
+    /// Finds a transaction in a chain's final blocks, which must reach to `through` at least.
+    pub async fn locate(
+        &self,
+        chain: Chain,
+        hash: TxHash,
+        through: Slot,
+    ) -> Result<Option<Location>, FetchError> {
+        let shard = Shard::of(chain, self.replicas.bits(chain), &hash);
+        Ok(self.ask(shard, &Locate { chain, hash, through }, SMALL, Vec::new()).await?.0)
+    }
+
+    /// The parts of one final block, or only the one from `frame`.
+    pub async fn parts(
+        &self,
+        chain: Chain,
+        slot: Slot,
+        frame: Option<u32>,
+    ) -> Result<Vec<StoredPart>, FetchError> {
+        let bits = self.replicas.bits(chain);
+        let shard = Shard { chain, bits, index: (slot % (1 << bits)) as u8 };
+        let waits = if frame.is_some() { SMALL } else { BLOCK };
+        Ok(self.ask(shard, &Parts { chain, slot, frame }, waits, Vec::new()).await?.0)
+    }
+
+    /// The newest final slot that some copy of every shard can serve, if each has a copy that answers.
+    pub async fn progress(&self) -> Option<Slot> {
+        let waits = Waits { give_up: PROGRESS_INTERVAL, ..SMALL };
+        let ask = |node| self.call(node, &Progress, waits).map(Result::ok);
+        let reached = join_all((0..self.replicas.nodes.len()).map(ask)).await;
+        self.replicas.by_shard().map(|holders| holders.iter().filter_map(|id| reached[*id]).max()).min()?
+    }
+
+    /// Polls [`Self::progress`] for ever. That also finds dead nodes before a read has to.
+    pub fn watch_progress(&self) -> impl Stream<Item = Slot> + Send + '_ {
+        stream::repeat(()).filter_map(|()| sleep(PROGRESS_INTERVAL).then(|()| self.progress()))
+    }
+
+    fn shard_of(&self, (chain, key): &ChainKey) -> Shard {
+        match self.replicas.bits(*chain) {
+            0 => Shard { chain: *chain, bits: 0, index: 0 },
+            bits => Shard::of(*chain, bits, &key.path()),
+        }
+    }
+
+    fn read_untried(
+        &self,
+        window: RangeInclusive<Slot>,
+        keys: Vec<ChainKey>,
+        tried: Vec<NodeId>,
+    ) -> FuturesUnordered<BoxFuture<'_, Vec<Result<Fetched, Unfetched>>>> {
+        let turn = self.turn.fetch_add(1, Relaxed);
+        let mut chosen = HashMap::<_, _, foldhash::fast::RandomState>::default();
+        let mut by_node = BTreeMap::<_, Vec<_>>::new();
+        for key in keys {
+            let shard = self.shard_of(&key);
+            let node = chosen.entry(shard).or_insert_with(|| self.replicas.choose(shard, turn, &tried));
+            by_node.entry(node.ok_or(shard)).or_default().push(key);
+        }
+        let requests =
+            by_node.iter().flat_map(|(node, keys)| keys.chunks(MAX_READ_KEYS).map(|keys| (*node, keys)));
+        let start = |(node, keys): (_, &[ChainKey])| {
+            let request = Read { oldest: *window.start(), newest: *window.end(), keys: keys.to_vec() };
+            self.read_from(node, request, tried.clone()).boxed()
+        };
+        requests.map(start).collect()
+    }
+
+    /// Reads from `node`, and from other copies if need be.
+    async fn read_from(
+        &self,
+        node: Result<NodeId, Shard>,
+        request: Read,
+        mut tried: Vec<NodeId>,
+    ) -> Vec<Result<Fetched, Unfetched>> {
+        let node = match node {
+            Ok(node) => node,
+            Err(shard) => {
+                return vec![Err(Unfetched { keys: request.keys, error: FetchError::NoCopy(shard) })];
+            }
+        };
+        let window = request.oldest..=request.newest;
+        let first = async {
+            let answer = self.call(node, &request, SMALL).await?;
+            if answer.values.len() != request.keys.len() || !window.contains(&answer.slot) {
+                return Err(
+                    self.refused(node, ShardError::Failed("its answer does not fit the request".into()))
+                );
+            }
+            Ok(vec![Ok(Fetched { slot: answer.slot, keys: request.keys.clone(), values: answer.values })])
+        };
+        tried.push(node);
+        let others = async {
+            let answers = self.read_untried(window.clone(), request.keys.clone(), tried).concat().await;
+            // Any values are worth having: they end the wait for all but the shards that are really down.
+            match answers.first() {
+                Some(Err(failed)) if answers.iter().all(Result::is_err) => Err(failed.error.clone()),
+                _ => Ok(answers),
+            }
+        };
+        let answers = self.hedge(node, SMALL, first, others).await;
+        answers.unwrap_or_else(|error| vec![Err(Unfetched { keys: request.keys, error })])
+    }
+
+    /// Asks the copies of `shard` that are not in `tried`, and says which one answered.
+    fn ask<'a, T: Send + 'a, R: Request<Response = Result<T, ShardError>>>(
+        &'a self,
+        shard: Shard,
+        request: &'a R,
+        waits: Waits,
+        mut tried: Vec<NodeId>,
+    ) -> BoxFuture<'a, Result<(T, NodeId), FetchError>> {
+        Box::pin(async move {
+            let turn = self.turn.fetch_add(1, Relaxed);
+            let node = self.replicas.choose(shard, turn, &tried).ok_or(FetchError::NoCopy(shard))?;
+            tried.push(node);
+            let first = self.call(node, request, waits).map_ok(|answer| (answer, node));
+            self.hedge(node, waits, first, self.ask(shard, request, waits, tried)).await
+        })
+    }
+
+    /// Runs `first`, which asks `node`, and then `others` too if that fails or is slow.
+    async fn hedge<T>(
+        &self,
+        node: NodeId,
+        waits: Waits,
+        first: impl Future<Output = Result<T, FetchError>> + Send,
+        others: impl Future<Output = Result<T, FetchError>> + Send,
+    ) -> Result<T, FetchError> {
+        let replica = &self.replicas.nodes[node];
+        let mut first = pin!(first);
+        match timeout(waits.hedge.unwrap_or_else(|| replica.patience()), &mut first).await {
+            Ok(Ok(answer)) => Ok(answer),
+            Ok(Err(error)) => others.await.map_err(|later| error.or_later(later)),
+            Err(_) => {
+                metrics::counter!("flotilla_view_hedges_total").increment(1);
+                let others = pin!(others.inspect_ok(|_| replica.shun()));
+                select_ok([first.left_future(), others.right_future()]).await.map(|(answer, _)| answer)
+            }
+        }
+    }
+
+    async fn call<T, R: Request<Response = Result<T, ShardError>>>(
+        &self,
+        node: NodeId,
+        request: &R,
+        waits: Waits,
+    ) -> Result<T, FetchError> {
+        let replica = &self.replicas.nodes[node];
+        let started = Instant::now();
+        let answer = replica.peer.call(request, waits.give_up).await.map_err(|error| {
+            replica.shun();
+            FetchError::Unreachable { node: replica.name.clone(), cause: error.to_string() }
+        })?;
+        if waits.hedge.is_none() {
+            replica.answered(started.elapsed());
+        }
+        answer.map_err(|error| self.refused(node, error))
+    }
+
+    fn refused(&self, node: NodeId, error: ShardError) -> FetchError {
+        let replica = &self.replicas.nodes[node];
+        if matches!(error, ShardError::Behind | ShardError::NotHeld | ShardError::Failed(_)) {
+            replica.shun();
+        }
+        FetchError::Refused { node: replica.name.clone(), error }
+    }
+}
+
+impl FetchError {
+    /// Whichever of two failures says more.
+    fn or_later(self, later: Self) -> Self {
+        match (&self, &later) {
+            (_, Self::NoCopy(_)) | (Self::Refused { .. }, Self::Unreachable { .. }) => self,
+            _ => later,
+        }
+    }
+}

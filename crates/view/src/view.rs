@@ -1,0 +1,217 @@
+//! The state in memory.
+//!
+//! A view holds every write since the end of one final slot, its *horizon*, and a cache of values as of
+//! the horizon. Each key has one entry with all its versions, so a read at any point is one lookup, and
+//! dropping layers touches no key.
+
+use crate::{
+    ChainKey, Fetched,
+    layers::{Gone, Layers, Point, Stamp},
+    table::Table,
+};
+use flotilla_protocol::{Chain, Changes, Event, Key, Slot, StateReader, Value};
+use std::ops::{Range, RangeInclusive};
+
+/// The horizon stays this many slots behind what shards can serve. That leaves time for reads in flight,
+/// and lets a copy that lags a little answer too.
+const HORIZON_MARGIN: Slot = 1;
+
+/// As a [`StateReader`], gives the state at the head.
+pub struct View {
+    table: Table,
+    layers: Layers,
+    head: Stamp,
+    final_slot: Slot,
+    abandoned: Vec<Range<Stamp>>,
+    /// Once the table has swept this far, no version has an abandoned stamp.
+    abandoned_until: u64,
+}
+
+/// A view's state at one [`Point`].
+#[derive(Clone, Copy)]
+pub struct At<'a> {
+    view: &'a View,
+    stamp: Stamp,
+}
+
+impl View {
+    /// A view at genesis. The limit covers cached keys. Writes since the horizon come on top, and the
+    /// log's limit on unfinal slots bounds those.
+    pub fn new(cache_mib: u64) -> Self {
+        let table = Table::new((cache_mib as usize).saturating_mul(1 << 20));
+        Self {
+            table,
+            layers: Layers::new(),
+            head: 0,
+            final_slot: 0,
+            abandoned: Vec::new(),
+            abandoned_until: 0,
+        }
+    }
+
+    /// The oldest slot whose end can be read.
+    pub fn horizon(&self) -> Slot {
+        self.layers.horizon()
+    }
+
+    pub fn final_slot(&self) -> Slot {
+        self.final_slot
+    }
+
+    pub fn head(&self) -> Point {
+        self.layers.head()
+    }
+
+    /// The end of a sealed slot, if it is held.
+    pub fn end_of(&self, slot: Slot) -> Option<Point> {
+        self.before_frame(slot.checked_add(1)?, 0)
+    }
+
+    /// The point after a slot's first `frames` frames, if it is held.
+    pub fn before_frame(&self, slot: Slot, frames: u32) -> Option<Point> {
+        self.layers.point(slot, frames)
+    }
+
+    pub fn at(&self, point: Point) -> Result<At<'_>, Gone> {
+        self.layers.check(point)?;
+        Ok(At { view: self, stamp: point.stamp })
+    }
+
+    /// How many keys are in memory, pinned ones included.
+    pub fn keys(&self) -> usize {
+        self.table.len()
+    }
+
+    /// Roughly what the evictable keys take.
+    pub fn cached_bytes(&self) -> usize {
+        self.table.cached_bytes()
+    }
+
+    /// Adds one frame to the open slot.
+    pub fn apply<'a>(&mut self, frame: impl IntoIterator<Item = (Chain, &'a Changes)>) {
+        self.head = self.layers.push_frame();
+        for (chain, changes) in frame {
+            for (key, value) in &changes.writes {
+                self.table.write(chain, *key, self.head, value.clone());
+            }
+        }
+        self.sweep();
+    }
+
+    /// Follows any event but a frame, which its follower decodes and passes to [`Self::apply`].
+    pub fn observe(&mut self, event: &Event) {
+        match event {
+            Event::Start { base, .. } => self.restart(base.slot()),
+            Event::Sealed { .. } => self.seal(),
+            Event::Final { slot } => self.finalize(*slot),
+            Event::Reorg(reorg) => {
+                let fork = self.end_of(reorg.fork.slot());
+                fork.and_then(|fork| self.rewind(fork).ok()).expect("a reorg forks from a slot that is held");
+            }
+            Event::CaughtUp { .. }
+            | Event::Epoch(_)
+            | Event::Heartbeat
+            | Event::Frame(_)
+            | Event::Verified { .. } => {}
+        }
+    }
+
+    /// Ends the open slot, and opens the next.
+    pub fn seal(&mut self) {
+        self.layers.seal();
+    }
+
+    /// Notes that a sealed slot is final.
+    pub fn finalize(&mut self, slot: Slot) {
+        assert!(slot < self.head().slot(), "only a sealed slot can be final");
+        self.final_slot = self.final_slot.max(slot);
+    }
+
+    /// Drops everything after `to` in one step, reopening its slot. Refuses to touch a final slot.
+    pub fn rewind(&mut self, to: Point) -> Result<(), Gone> {
+        self.layers.check(to)?;
+        if to.slot() <= self.final_slot {
+            return Err(Gone);
+        }
+        let stamps = self.layers.rewind(to);
+        self.head = to.stamp;
+        if !stamps.is_empty() {
+            self.abandoned.retain(|earlier| earlier.start < stamps.start);
+            self.abandoned.push(stamps);
+            self.abandoned_until = self.table.next_lap();
+        }
+        Ok(())
+    }
+
+    /// Forgets all that came after the final slot `base`. The cache survives unless slots were missed.
+    pub fn restart(&mut self, base: Slot) {
+        let is_known =
+            base == self.final_slot && self.end_of(base).is_some_and(|end| self.rewind(end).is_ok());
+        if !is_known {
+            self.forget(base);
+        }
+    }
+
+    /// Forgets everything, cached values too, and opens the slot after the final slot `base`.
+    pub fn forget(&mut self, base: Slot) {
+        self.table.clear();
+        self.layers.restart(base);
+        self.abandoned.clear();
+        self.head = self.layers.head().stamp;
+        self.final_slot = base;
+    }
+
+    /// Notes that every shard can serve `slot`, so that keys written long enough ago may be evicted.
+    pub fn release(&mut self, slot: Slot) {
+        self.layers.advance_horizon(slot.min(self.final_slot).saturating_sub(HORIZON_MARGIN));
+    }
+
+    /// The final slots at which shards may read the keys that are missing at `point`.
+    pub fn window(&self, point: Point) -> Result<RangeInclusive<Slot>, Gone> {
+        self.layers.check(point)?;
+        Ok(self.horizon()..=self.final_slot.min(point.slot() - 1))
+    }
+
+    /// Caches what shards answered. An answer counts only if its slot is final here and every later
+    /// layer is still held. Otherwise a write could fall between the two, so the keys must be fetched again.
+    pub fn install(&mut self, fetched: Fetched) -> Result<(), Vec<ChainKey>> {
+        let Fetched { slot, keys, values } = fetched;
+        let Some(end) = self.end_of(slot).filter(|_| slot <= self.final_slot) else { return Err(keys) };
+        self.sweep();
+        for ((chain, key), value) in keys.into_iter().zip(values) {
+            self.table.fill(chain, key, end.stamp, value, &self.abandoned);
+        }
+        Ok(())
+    }
+
+    /// Whether the key's value at the head is in memory. Like a read, this keeps it there for longer.
+    pub fn contains(&self, chain: Chain, key: &Key) -> bool {
+        self.value(chain, key, self.head).is_some()
+    }
+
+    #[inline]
+    fn value(&self, chain: Chain, key: &Key, stamp: Stamp) -> Option<&Value> {
+        self.table.get(chain, key)?.at(stamp, &self.abandoned)
+    }
+
+    fn sweep(&mut self) {
+        self.table.sweep(self.layers.horizon_stamp(), &self.abandoned);
+        if self.table.swept() >= self.abandoned_until {
+            self.abandoned.clear();
+        }
+    }
+}
+
+impl StateReader for View {
+    #[inline]
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        self.value(chain, key, self.head).cloned()
+    }
+}
+
+impl StateReader for At<'_> {
+    #[inline]
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        self.view.value(chain, key, self.stamp).cloned()
+    }
+}
