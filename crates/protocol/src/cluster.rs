@@ -1,8 +1,8 @@
 //! Which nodes a cluster has, where they listen, and what each holds.
 
-use crate::{Chain, Params, Shard};
+use crate::{Chain, MAX_CHAINS, MAX_SHARD_BITS, Params, Shard, TX_GAS_CAP};
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{collections::HashSet, fmt};
 
 /// The version of a cluster's config file.
 pub const CONFIG_VERSION: u32 = 1;
@@ -68,7 +68,78 @@ impl fmt::Display for Role {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConfigError {
+    #[error("`params.{0}` must be {1}")]
+    Param(&'static str, String),
+    #[error("node {0:?}: {1}")]
+    Node(String, &'static str),
+    #[error("a cluster needs at least {1} {0} nodes")]
+    TooFew(Role, usize),
+    #[error("3 or 5 log nodes must have `voter = true`")]
+    Voters,
+    #[error("no node holds {0}")]
+    Unheld(Shard),
+}
+
 impl Cluster {
+    /// Checks what every role assumes of the config.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let Params { chains, slot_ms, slot_gas_limit, max_unfinal_slots, .. } = self.params;
+        let ranges = [
+            ("chains", chains.into(), 1..=MAX_CHAINS.into()),
+            ("slot_ms", slot_ms, 100..=60_000),
+            ("slot_gas_limit", slot_gas_limit, TX_GAS_CAP..=1 << 50),
+            ("max_unfinal_slots", max_unfinal_slots, 8..=1024),
+        ];
+        if let Some((key, _, range)) = ranges.iter().find(|(_, value, range)| !range.contains(value)) {
+            return Err(ConfigError::Param(key, format!("from {} to {}", range.start(), range.end())));
+        }
+        // Two verifiers are needed to settle a dispute.
+        let least = [(Role::Log, 3), (Role::Builder, 1), (Role::Verifier, 2), (Role::Gateway, 1)];
+        if let Some((role, count)) =
+            least.into_iter().find(|(role, count)| self.with_role(*role).count() < *count)
+        {
+            return Err(ConfigError::TooFew(role, count));
+        }
+        if ![3, 5].contains(&self.with_role(Role::Log).filter(|node| node.voter).count()) {
+            return Err(ConfigError::Voters);
+        }
+        self.validate_nodes()
+    }
+
+    fn validate_nodes(&self) -> Result<(), ConfigError> {
+        let chains = self.params.all_chains();
+        let shards = |chain| Shard::all(chain, self.shard_bits(chain).min(MAX_SHARD_BITS));
+        let all: HashSet<Shard> = chains.iter().flat_map(shards).collect();
+        let (mut names, mut ports, mut unheld) = (HashSet::new(), HashSet::new(), all.clone());
+        for node in &self.nodes {
+            let mut own_ports = node.rpc_port.into_iter().chain([node.port, node.metrics_port]);
+            let rules = [
+                (names.insert(&node.name), "`name` is used twice"),
+                (own_ports.all(|port| ports.insert((&node.host, port))), "a port is used twice on its host"),
+                (node.threads > 0, "`threads` must be above 0"),
+                (
+                    node.rpc_port.is_some() == (node.role == Role::Gateway),
+                    "gateways, and only they, have `rpc_port`",
+                ),
+                (
+                    node.shards.is_empty() != (node.role == Role::Chain),
+                    "chain nodes, and only they, have `shards`",
+                ),
+                (
+                    node.shards.iter().all(|shard| all.contains(shard)),
+                    "`shards` do not fit the chains' other shards",
+                ),
+            ];
+            if let Some((_, broken)) = rules.into_iter().find(|(holds, _)| !holds) {
+                return Err(ConfigError::Node(node.name.clone(), broken));
+            }
+            node.shards.iter().for_each(|shard| _ = unheld.remove(shard));
+        }
+        unheld.into_iter().min().map_or(Ok(()), |shard| Err(ConfigError::Unheld(shard)))
+    }
+
     pub fn node(&self, name: &str) -> Option<&NodeSpec> {
         self.nodes.iter().find(|node| node.name == name)
     }

@@ -75,7 +75,19 @@ impl Default for Genesis {
     }
 }
 
+/// The machine tells a used address by its nonce or code, so it could not see that this one has storage.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("account {0} has `storage` but neither `code` nor a `nonce`")]
+pub struct OrphanStorage(pub Address);
+
 impl Genesis {
+    pub fn validate(&self) -> Result<(), OrphanStorage> {
+        let mut accounts = self.alloc.iter().chain(self.chain_alloc.values().flatten());
+        let orphan =
+            accounts.find(|(_, it)| !it.storage.is_empty() && it.code.is_empty() && it.nonce.is_zero());
+        orphan.map_or(Ok(()), |(address, _)| Err(OrphanStorage(*address)))
+    }
+
     /// A chain's listed accounts, with the CREATE2 factory and the system contract.
     pub fn state(&self, chain: Chain) -> BTreeMap<Key, Value> {
         let factory = GenesisAccount::contract(CREATE2_FACTORY_CODE);

@@ -106,6 +106,10 @@ impl RecordHeader {
         self.blocks.iter().fold(0, |sum, block| sum.saturating_add(block.totals.home))
     }
 
+    pub fn gas_used(&self) -> u64 {
+        self.blocks.iter().fold(0, |sum, block| sum.saturating_add(block.totals.gas_used))
+    }
+
     /// The slot that opens on top of this record.
     pub fn child(&self, branch: Branch, timestamp: u64) -> SlotEnv {
         let kept = &self.env.ancestors[self.env.ancestors.len().saturating_sub(BLOCK_HASH_WINDOW - 1)..];

@@ -36,7 +36,7 @@ impl Tip {
     }
 
     pub fn gas_used(&self) -> u64 {
-        self.open.blocks.iter().fold(0, |sum, block| sum.saturating_add(block.totals.gas_used))
+        self.open.gas_used()
     }
 
     /// Where the next frame or the seal goes.
