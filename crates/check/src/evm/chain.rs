@@ -1,0 +1,121 @@
+//! One chain's revm, over the judge's state. It is stock, but for noting storage accesses in the journal.
+
+use super::journal::Journal;
+use crate::state::ChainState;
+use alloy_primitives::{Address, B256, KECCAK256_EMPTY, U256, map::HashMap};
+use flotilla_protocol::{Account, Key, SlotEnv, Value};
+use revm::{
+    Context, Database, MainBuilder, MainContext, MainnetEvm,
+    bytecode::{Bytecode, opcode},
+    context::{BlockEnv, CfgEnv, JournalTr, LocalContext, TxEnv},
+    interpreter::{
+        Instruction, InstructionContext, InstructionExecResult, instructions::host,
+        interpreter::EthInterpreter,
+    },
+    primitives::hardfork::SpecId,
+    state::AccountInfo,
+};
+use std::{cell::RefCell, convert::Infallible, rc::Rc};
+
+pub type SharedJournal = Rc<RefCell<Journal>>;
+pub type ChainContext = Context<BlockEnv, TxEnv, CfgEnv, Store, revm::Journal<Store>, SharedJournal>;
+pub type ChainEvm = MainnetEvm<ChainContext>;
+
+pub struct Store {
+    pub state: ChainState,
+    pub slot: SlotEnv,
+    analysed: HashMap<B256, Bytecode>,
+}
+
+/// All chains must share `memory`, because a callee reads its input from its caller's.
+pub fn new_evm(state: ChainState, slot: SlotEnv, journal: SharedJournal, memory: LocalContext) -> ChainEvm {
+    let cfg = CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(state.chain().id());
+    let store = Store { state, slot, analysed: HashMap::default() };
+    let mut evm = Context::mainnet()
+        .with_cfg(cfg)
+        .with_db(store)
+        .with_chain(journal)
+        .with_local(memory)
+        .build_mainnet();
+    evm.ctx.journaled_state.warm_precompiles(evm.precompiles.warm_addresses());
+    let instructions = evm.instruction.instruction_table_mut();
+    instructions[opcode::SLOAD as usize] = Instruction::new(sload);
+    instructions[opcode::SSTORE as usize] = Instruction::new(sstore);
+    evm
+}
+
+type Step<'a> = InstructionContext<'a, ChainContext, EthInterpreter>;
+
+fn sload(Step { interpreter, host }: Step<'_>) -> InstructionExecResult {
+    let slot = interpreter.stack.peek(0)?;
+    host::sload(Step { interpreter, host })?;
+    host.chain.borrow_mut().read((interpreter.input.target_address, slot), interpreter.stack.peek(0)?);
+    Ok(())
+}
+
+fn sstore(Step { interpreter, host }: Step<'_>) -> InstructionExecResult {
+    let (slot, value) = (interpreter.stack.peek(0)?, interpreter.stack.peek(1)?);
+    host::sstore(Step { interpreter, host })?;
+    host.chain.borrow_mut().write((interpreter.input.target_address, slot), value);
+    Ok(())
+}
+
+/// What a transaction did to one chain's native coin.
+#[derive(Default)]
+pub struct CoinFlow {
+    /// Wrapping.
+    pub removed: U256,
+    pub self_destructed: bool,
+}
+
+/// Ends the transaction on this chain and writes its changes to the state.
+pub fn commit(context: &mut ChainContext, flow: &mut CoinFlow) {
+    let accounts = context.journaled_state.finalize();
+    let state = &mut context.journaled_state.database.state;
+    for (address, account) in accounts.into_iter().filter(|(_, account)| account.is_touched()) {
+        let mut after = Account::default();
+        if account.is_selfdestructed() {
+            flow.self_destructed = true;
+        } else {
+            let AccountInfo { nonce, balance, code_hash, .. } = account.info;
+            after =
+                Account { nonce, balance, code_hash: (code_hash != KECCAK256_EMPTY).then_some(code_hash) };
+            for (slot, word) in account.changed_storage_slots() {
+                state.set(Key::Storage(address, *slot), Value::word(word.present_value));
+            }
+        }
+        let before = state.set(Key::Account(address), Value::account(after)).as_account();
+        flow.removed += before.balance.wrapping_sub(after.balance);
+        if let Some((hash, code)) =
+            after.code_hash.zip(account.info.code).filter(|_| after.code_hash != before.code_hash)
+        {
+            state.set(Key::Code(hash), Value::Code(code.original_bytes()));
+        }
+    }
+}
+
+impl Database for Store {
+    type Error = Infallible;
+
+    fn basic(&mut self, address: Address) -> Result<Option<AccountInfo>, Infallible> {
+        let Value::Account(account) = self.state.get(&Key::Account(address)) else { return Ok(None) };
+        let code = account.code_hash.map_or(Ok(Bytecode::default()), |hash| self.code_by_hash(hash))?;
+        Ok(Some(AccountInfo::new(account.balance, account.nonce, account.evm_code_hash(), code)))
+    }
+
+    fn code_by_hash(&mut self, hash: B256) -> Result<Bytecode, Infallible> {
+        let analyse = || {
+            let code = self.state.get(&Key::Code(hash)).as_code();
+            Bytecode::new_raw_checked(code.clone()).unwrap_or_else(|_| Bytecode::new_legacy(code))
+        };
+        Ok(self.analysed.entry(hash).or_insert_with(analyse).clone())
+    }
+
+    fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {
+        Ok(self.state.get(&Key::Storage(address, slot)).as_word())
+    }
+
+    fn block_hash(&mut self, number: u64) -> Result<B256, Infallible> {
+        Ok(self.slot.ancestor_hash(self.state.chain(), number))
+    }
+}

@@ -1,0 +1,201 @@
+//! A second implementation of the combined machine, written from `docs/contracts.md` alone.
+//!
+//! Each chain has its own stock revm, which does all that Ethereum specifies. Calls nest on the Rust stack.
+//! A frame takes a snapshot of the other declared chains when it starts, and restores it if it fails.
+
+mod abi;
+mod chain;
+mod crossing;
+mod frames;
+mod journal;
+mod system;
+
+use crate::state::{ChainState, Origin};
+use alloy_consensus::Transaction as _;
+use alloy_primitives::{Address, U256};
+use chain::{ChainContext, ChainEvm, CoinFlow, SharedJournal};
+use flotilla_protocol::{
+    Chain, ChainSet, Executed, Log, Params, RecordHeader, SYSTEM_ADDRESS, SlotEnv, Transaction, TxContext,
+};
+use revm::{
+    context::{
+        BlockEnv, JournalTr, LocalContext, TxEnv,
+        result::{EVMError, ExecutionResult},
+    },
+    context_interface::either::Either,
+    handler::{EthFrame, Handler, MainnetHandler},
+};
+use std::convert::Infallible;
+
+/// Enough stack for calls 1,024 deep.
+pub const STACK_BYTES: usize = 256 << 20;
+
+type Invalid = EVMError<Infallible>;
+
+/// Every chain of the network.
+pub struct Network {
+    params: Params,
+    chains: Vec<ChainEvm>,
+    journal: SharedJournal,
+    /// Interpreters to use again.
+    spare_frames: Vec<EthFrame>,
+    // The rest describes the transaction under way.
+    signer: Address,
+    declared: ChainSet,
+    /// Where `tx.origin` is the signer itself.
+    origin_chain: Chain,
+    /// The undeclared chain that it reached for, once it has.
+    undeclared: Option<Chain>,
+}
+
+pub struct Outcome {
+    pub executed: Executed,
+    /// Native coin that `SELFDESTRUCT` burned.
+    pub destroyed: U256,
+}
+
+impl Network {
+    /// Takes one origin for each chain, in order.
+    pub fn new(params: &Params, origins: &[Origin]) -> Self {
+        let (journal, memory) = (SharedJournal::default(), LocalContext::default());
+        let slot = RecordHeader::genesis(params).env;
+        let new_evm = |origin: &Origin| {
+            chain::new_evm(ChainState::new(origin.clone()), slot.clone(), journal.clone(), memory.clone())
+        };
+        Self {
+            params: params.clone(),
+            chains: origins.iter().map(new_evm).collect(),
+            journal,
+            spare_frames: Vec::new(),
+            signer: Address::ZERO,
+            declared: ChainSet::EMPTY,
+            origin_chain: Chain::new(1).expect("there is a chain 1"),
+            undeclared: None,
+        }
+    }
+
+    pub fn open_slot(&mut self, slot: &SlotEnv) {
+        for evm in &mut self.chains {
+            evm.ctx.journaled_state.database.slot = slot.clone();
+            evm.ctx.block = BlockEnv {
+                number: U256::from(slot.slot),
+                timestamp: U256::from(slot.timestamp),
+                beneficiary: self.params.coinbase,
+                gas_limit: self.params.slot_gas_limit,
+                basefee: self.params.base_fee,
+                prevrandao: Some(slot.seed()),
+                ..BlockEnv::default()
+            };
+        }
+    }
+
+    pub fn states(&mut self) -> impl Iterator<Item = &mut ChainState> {
+        self.chains.iter_mut().map(|evm| &mut evm.ctx.journaled_state.database.state)
+    }
+
+    /// Applies a transaction whose home is in this network. One that is invalid changes nothing.
+    pub fn execute(&mut self, transaction: &Transaction) -> Result<Outcome, String> {
+        let Transaction { hash, signer, home, .. } = *transaction;
+        let (declared, coinbase) = (self.declaration(transaction), self.params.coinbase);
+        let gas_price = transaction.envelope.effective_gas_price(Some(self.params.base_fee));
+        (self.signer, self.declared, self.origin_chain, self.undeclared) = (signer, declared, home, None);
+        for chain in declared.iter() {
+            let context = self.context(chain);
+            context.tx =
+                if chain == home { tx_env(transaction) } else { TxEnv { gas_price, ..TxEnv::default() } };
+            context.journaled_state.warm_coinbase_account(coinbase);
+        }
+
+        let result = self.transact(home);
+        let (mut logs, mut flow) = (Vec::new(), CoinFlow::default());
+        for chain in declared.iter() {
+            let context = self.context(chain);
+            let emitted = match &result {
+                Ok(result) if chain == home => result.logs().to_vec(),
+                Ok(_) => context.journaled_state.take_logs(),
+                Err(_) => {
+                    context.journaled_state.discard_tx();
+                    Vec::new()
+                }
+            };
+            logs.extend(emitted.into_iter().map(|log| {
+                let (topics, data) = log.data.split();
+                (chain, Log { address: log.address, topics, data })
+            }));
+            chain::commit(context, &mut flow);
+        }
+
+        let result = result.map_err(|invalid| invalid.to_string())?;
+        let (success, gas_used) = (result.is_success(), result.tx_gas_used());
+        let fee = U256::from(gas_used) * U256::from(self.params.base_fee);
+        let executed = Executed {
+            context: TxContext { hash, signer, home, declared, gas_price, success },
+            gas_used,
+            output: result.into_output().unwrap_or_default(),
+            logs,
+            journal: self.journal.borrow_mut().take(),
+        };
+        Ok(Outcome {
+            executed,
+            destroyed: if flow.self_destructed { flow.removed - fee } else { U256::ZERO },
+        })
+    }
+
+    /// revm's own steps at home, with [`Self::run_frame`] in place of its frame loop.
+    fn transact(&mut self, home: Chain) -> Result<ExecutionResult, Invalid> {
+        const PAID_UP_FRONT: &str = "before Amsterdam, intrinsic gas covers everything up to the first frame";
+        let mut revm = MainnetHandler::<ChainEvm, Invalid, EthFrame>::default();
+        let evm = &mut self.chains[home.index()];
+        let intrinsic = revm.validate(evm)?;
+        let mut gas = revm.tx_gas(evm, &intrinsic);
+        let refund = revm.pre_execution(evm, &mut gas)?.expect(PAID_UP_FRONT).eip7702_refund;
+        let first = revm.first_frame_input(evm, &mut gas)?.expect(PAID_UP_FRONT);
+
+        let mut result = self.run_frame(home, first);
+
+        let evm = &mut self.chains[home.index()];
+        revm.last_frame_result(evm, &mut result, &mut gas)?;
+        let gas = revm.post_execution(evm, &mut result, intrinsic, refund as i64)?;
+        revm.execution_result(evm, result, gas)
+    }
+
+    fn declaration(&self, Transaction { envelope, home, .. }: &Transaction) -> ChainSet {
+        let listed = envelope.access_list().into_iter().flat_map(|list| list.iter());
+        let listed = listed.filter(|item| item.address == SYSTEM_ADDRESS).flat_map(|item| &item.storage_keys);
+        let mut ids: Vec<U256> = listed.map(|&key| key.into()).collect();
+        if envelope.to() == Some(SYSTEM_ADDRESS)
+            && let Some(abi::Function::Run(legs)) = abi::Function::decode(envelope.input())
+        {
+            ids.extend(legs.iter().map(|leg| leg.chainId));
+        }
+        ids.into_iter().filter_map(|id| self.chain_of(id)).chain([*home]).collect()
+    }
+
+    fn chain_of(&self, id: U256) -> Option<Chain> {
+        Chain::from_word(id).filter(|chain| chain.index() < self.chains.len())
+    }
+
+    fn context(&mut self, chain: Chain) -> &mut ChainContext {
+        &mut self.chains[chain.index()].ctx
+    }
+}
+
+fn tx_env(Transaction { envelope, signer, .. }: &Transaction) -> TxEnv {
+    let authorizations = envelope.authorization_list().unwrap_or_default();
+    TxEnv {
+        tx_type: envelope.tx_type() as u8,
+        caller: *signer,
+        gas_limit: envelope.gas_limit(),
+        gas_price: envelope.max_fee_per_gas(),
+        gas_priority_fee: envelope.max_priority_fee_per_gas(),
+        kind: envelope.kind(),
+        value: envelope.value(),
+        data: envelope.input().clone(),
+        nonce: envelope.nonce(),
+        chain_id: envelope.chain_id(),
+        access_list: envelope.access_list().cloned().unwrap_or_default(),
+        authorization_list: authorizations.iter().cloned().map(Either::Left).collect(),
+        blob_hashes: Vec::new(),
+        max_fee_per_blob_gas: 0,
+    }
+}

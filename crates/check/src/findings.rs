@@ -1,0 +1,153 @@
+//! What the judge checks, and what it found.
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use std::{collections::BTreeMap, fmt};
+
+/// How many examples of each violation are kept.
+const EXAMPLES: usize = 3;
+/// The promise that goes beyond slot order, and so is reported apart.
+const REAL_TIME_PROMISE: u8 = 15;
+
+macro_rules! violations {
+    ($($promise:literal $variant:ident $name:literal: $meaning:literal,)*) => {
+        /// A way in which a history can break one of the promises in `docs/promises.md`.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+        pub enum Violation {
+            $(#[doc = $meaning] #[serde(rename = $name)] $variant,)*
+        }
+
+        impl Violation {
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            pub fn promise(self) -> u8 {
+                match self { $(Self::$variant => $promise,)* }
+            }
+
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$variant => $name,)* }
+            }
+
+            pub fn meaning(self) -> &'static str {
+                match self { $(Self::$variant => $meaning,)* }
+            }
+        }
+    };
+}
+
+violations! {
+    1 FinalChanged "final-changed": "Something reported as final is not in the final records as reported.",
+    1 FinalTooEarly "final-too-early": "A slot was called final before enough slots were sealed on top of it.",
+    2 HalfApplied "half-applied": "A transaction's writes show on only some chains, or show although it failed.",
+    2 SupplyChanged "supply-changed": "A frame's writes create or lose native coin.",
+    3 WrongWrite "wrong-write": "A frame wrote a value other than the replay's.",
+    3 WrongRoot "wrong-root": "A published state root is not the replay's.",
+    3 WrongRead "wrong-read": "A read returned a value that the key did not hold.",
+    4 Unverified "unverified": "A final record has no verified roots.",
+    5 WrongJournal "wrong-journal": "A cross-chain call, or what it read or wrote, is not the replay's.",
+    5 TornSnapshot "torn-snapshot": "One call over several chains saw a sum that no single snapshot has.",
+    6 WrongResult "wrong-result": "A status, gas, output or log is not that of serial execution in the published order.",
+    6 BlocksDisagree "blocks-disagree": "The chains' blocks do not agree on a transaction or on the order.",
+    7 ReceiptChanged "receipt-changed": "A receipt did not become final as given, and no reorg explains it.",
+    7 RevocationHidden "revocation-hidden": "Clients could not learn of a revocation, or of the transaction's new outcome.",
+    7 BranchWithoutReorg "branch-without-reorg": "A new branch began although nobody had caused a reorg.",
+    8 RefusedExecuted "refused-executed": "A transaction is final although every send of it was refused.",
+    8 CrossChainShed "cross-chain-shed": "Overload was met by refusing cross-chain transactions first.",
+    8 NoRecovery "no-recovery": "Service had not returned by the end of the run.",
+    9 UndeclaredChain "undeclared-chain": "A record shows a transaction on a chain that its signer did not declare.",
+    10 SlowTakeover "slow-takeover": "A builder fault stopped receipts for more than 2 seconds.",
+    11 BrokenRecord "broken-record": "A record is incomplete, or does not extend the one before it.",
+    11 ConflictingAnswers "conflicting-answers": "Two answers for one position on one branch differ.",
+    12 Starved "starved": "Unrelated traffic lost its rate when load on a hot pool rose.",
+    13 Backlog "backlog": "Finality fell further and further behind, or a receipt's slot never became final.",
+    14 AppliedTwice "applied-twice": "A transaction is in the final records more than once.",
+    14 NeverSent "never-sent": "A final transaction was not sent by any client.",
+    14 InvalidTransaction "invalid-transaction": "A final transaction has a wrong signer, home chain or nonce, or could not pay.",
+    15 Reordered "reordered": "A transaction sent after another's receipt is ordered before it.",
+    15 StaleRead "stale-read": "A read or a head went back to before something that a client had already seen.",
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Occurrences {
+    pub count: u64,
+    /// The first few.
+    pub examples: Vec<String>,
+}
+
+/// The result of a check.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Findings {
+    /// How many of each kind of thing were compared, so that an empty check cannot pass for a clean one.
+    pub compared: BTreeMap<&'static str, u64>,
+    pub found: BTreeMap<Violation, Occurrences>,
+    /// What could not be checked, and why.
+    pub skipped: Vec<String>,
+}
+
+impl Findings {
+    /// Breaches of promises 1 to 14.
+    pub fn violations(&self) -> u64 {
+        self.count(|promise| promise != REAL_TIME_PROMISE)
+    }
+
+    /// Breaches of promise 15.
+    pub fn real_time_breaches(&self) -> u64 {
+        self.count(|promise| promise == REAL_TIME_PROMISE)
+    }
+
+    fn count(&self, of: impl Fn(u8) -> bool) -> u64 {
+        self.found.iter().filter(|(violation, _)| of(violation.promise())).map(|(_, seen)| seen.count).sum()
+    }
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let compared: Vec<_> = self.compared.iter().map(|(what, count)| format!("{count} {what}")).collect();
+        writeln!(f, "Compared {}.", compared.join(", "))?;
+        for skipped in &self.skipped {
+            writeln!(f, "Not checked: {skipped}.")?;
+        }
+        for (violation, Occurrences { count, examples }) in &self.found {
+            let (promise, name, meaning) = (violation.promise(), violation.name(), violation.meaning());
+            writeln!(f, "Promise {promise}, {name} ({count}): {meaning}")?;
+            examples.iter().try_for_each(|example| writeln!(f, "    {example}"))?;
+        }
+        let (violations, breaches) = (self.violations(), self.real_time_breaches());
+        write!(f, "{violations} violations of promises 1-14, and {breaches} of promise 15.")
+    }
+}
+
+/// Collects findings from any thread.
+#[derive(Default)]
+pub(crate) struct Tally(Mutex<Findings>);
+
+impl Tally {
+    pub fn report(&self, violation: Violation, example: fmt::Arguments<'_>) {
+        let mut findings = self.0.lock();
+        let seen = findings.found.entry(violation).or_default();
+        seen.count += 1;
+        if seen.examples.len() < EXAMPLES {
+            seen.examples.push(example.to_string());
+        }
+    }
+
+    pub fn compared(&self, what: &'static str, count: usize) {
+        *self.0.lock().compared.entry(what).or_default() += count as u64;
+    }
+
+    pub fn skip(&self, what: String) {
+        self.0.lock().skipped.push(what);
+    }
+
+    pub fn finish(self) -> Findings {
+        self.0.into_inner()
+    }
+}
+
+/// Reports a violation with a formatted example.
+macro_rules! report {
+    ($tally:expr, $violation:ident, $($example:tt)*) => {
+        $tally.report($crate::Violation::$violation, format_args!($($example)*))
+    };
+}
+pub(crate) use report;

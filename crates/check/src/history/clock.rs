@@ -1,0 +1,85 @@
+//! Relates the clients' time to the final order: how far had the network certainly got, and not yet got?
+
+use super::{Case, index::Received};
+use crate::ledger::{Fate, Point};
+use flotilla_load::history::Micros;
+use flotilla_protocol::Slot;
+use rayon::prelude::*;
+
+/// The greatest value that had been seen before each moment.
+pub struct Floor<T>(Vec<(Micros, T)>);
+
+impl<T: Copy + Ord + Send> Floor<T> {
+    pub fn new(seen: impl IntoIterator<Item = (Micros, T)>) -> Self {
+        let mut steps: Vec<_> = seen.into_iter().collect();
+        steps.par_sort_unstable();
+        steps.dedup_by(|later, kept| later.1 <= kept.1);
+        Self(steps)
+    }
+
+    pub fn before(&self, time: Micros) -> Option<T> {
+        self.0[..self.0.partition_point(|(at, _)| *at < time)].last().map(|(_, value)| *value)
+    }
+
+    /// When a value of at least `value` was first seen.
+    pub fn reached(&self, value: T) -> Option<Micros> {
+        self.0.get(self.0.partition_point(|(_, seen)| *seen < value)).map(|(at, _)| *at)
+    }
+}
+
+/// The least value that was still to come after each moment.
+pub struct Ceiling<T>(Floor<std::cmp::Reverse<T>>);
+
+impl<T: Copy + Ord + Send> Ceiling<T> {
+    fn new(to_come: impl IntoIterator<Item = (Micros, T)>) -> Self {
+        Self(Floor::new(to_come.into_iter().map(|(at, value)| (!at, std::cmp::Reverse(value)))))
+    }
+
+    pub fn after(&self, time: Micros) -> Option<T> {
+        self.0.before(!time).map(|reversed| reversed.0)
+    }
+}
+
+pub struct Clock {
+    /// The places, as a [`Fate`]'s point and rank, of transactions whose lasting receipt had arrived.
+    pub receipted: Floor<(Point, u32)>,
+    /// The last point before transactions that had not been sent yet.
+    pub unsent: Ceiling<Point>,
+    pub final_at_least: Floor<Slot>,
+    pub final_at_most: Ceiling<Slot>,
+}
+
+impl Clock {
+    pub fn new(case: Case<'_>) -> Self {
+        let Case { history, ledger, .. } = case;
+        let lasting = history.receipts.iter().filter_map(|received| {
+            case.lasting_fate(received).map(|fate| (received.at, (fate.before, fate.rank)))
+        });
+        let executed = history.sends.iter().zip(&ledger.fates);
+        let notices = history.finalities.iter().map(|notice| (notice.asked.end, notice.slot));
+        let heads = history.heads.iter();
+        Self {
+            receipted: Floor::new(lasting),
+            unsent: Ceiling::new(
+                executed.filter_map(|(send, fate)| Some((send.sent, fate.as_ref()?.before))),
+            ),
+            final_at_least: Floor::new(
+                heads.clone().map(|head| (head.asked.end, head.finalized)).chain(notices),
+            ),
+            final_at_most: Ceiling::new(heads.map(|head| (head.asked.start, head.finalized))),
+        }
+    }
+}
+
+impl Case<'_> {
+    /// Whether the block that a receipt names is final.
+    pub fn is_in_final_block(&self, Received { send, receipt, .. }: &Received) -> bool {
+        self.ledger.block_hash(self.history.sends[*send].home, receipt.slot) == Some(receipt.block_hash)
+    }
+
+    /// The transaction's fate, if this receipt became final unchanged.
+    pub fn lasting_fate(&self, received: &Received) -> Option<Fate> {
+        let unchanged = |fate: &Fate| fate.receipt(received.receipt.block_hash) == received.receipt;
+        self.ledger.fates[received.send].filter(|fate| unchanged(fate) && self.is_in_final_block(received))
+    }
+}

@@ -1,0 +1,145 @@
+//! Each read against the states that it could have seen: promises 2, 3, 5 and 15.
+//!
+//! A read at `latest` must match a point no earlier than the last receipt given before it started, and
+//! before the first transaction sent after it ended. A read at `finalized` is bounded in the same way by
+//! the heads round it. A read that only matches something older is stale; one that matches nothing is wrong.
+
+use super::{
+    Case,
+    clock::{Clock, Floor},
+    index::key_of,
+    reorgs::Forks,
+};
+use crate::{
+    findings::report,
+    ledger::{Ledger, Point},
+};
+use alloy_primitives::U256;
+use flotilla_load::history::{Asked, Level, ProbeRead, Query, StateRead};
+use rayon::prelude::*;
+
+#[derive(Debug)]
+enum Read<'a> {
+    State(&'a StateRead),
+    /// With the index of the probe's send.
+    Probe(usize, &'a ProbeRead),
+}
+
+/// The points that a read could have seen.
+struct Window {
+    earliest: Point,
+    latest: Point,
+}
+
+pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks) {
+    let Case { history, ledger, tally } = case;
+    for (send, probe) in &history.probes {
+        let send = &history.sends[*send];
+        if !probe.total.is_zero() {
+            report!(tally, TornSnapshot, "{probe:?}");
+        }
+        if !probe.marked.is_empty() && probe.marked != send.declared {
+            report!(
+                tally,
+                HalfApplied,
+                "{} writes {:?}, and shows on {:?}",
+                send.hash,
+                send.declared,
+                probe.marked
+            );
+        }
+    }
+
+    let probes = history.probes.iter().map(|(send, probe)| Read::Probe(*send, probe));
+    let reads = history.reads.iter().map(Read::State).chain(probes);
+    let reads: Vec<_> = reads.filter_map(|read| Some((read.window(ledger, clock, forks)?, read))).collect();
+    let seen: Vec<_> = reads.par_iter().map(|(window, read)| read.first_match(ledger, window)).collect();
+
+    // What one read saw is a floor for every later read at its level.
+    let floor = |level| {
+        let at_level = reads.iter().zip(&seen).filter(|((_, read), _)| read.request().1 == level);
+        Floor::new(at_level.filter_map(|((_, read), point)| Some((read.request().0.end, (*point)?))))
+    };
+    let floors = [Level::Latest, Level::Finalized].map(|level| (level, floor(level)));
+    reads.par_iter().for_each(|(window, read)| {
+        let (asked, level) = read.request();
+        let floor =
+            floors.iter().find(|(of, _)| *of == level).and_then(|(_, floor)| floor.before(asked.start));
+        let matches_from = |earliest| read.first_match(ledger, &Window { earliest, ..*window }).is_some();
+        if matches_from(window.earliest.max(floor.unwrap_or(0))) {
+        } else if !matches!(level, Level::Slot(_)) && matches_from(0) {
+            report!(tally, StaleRead, "{read:?}");
+        } else {
+            report!(
+                tally,
+                WrongRead,
+                "{read:?} fits no state from frame {} to {}",
+                window.earliest,
+                window.latest
+            );
+        }
+    });
+    tally.compared("reads", reads.len());
+    let unjudged = history.reads.len() + history.probes.len() - reads.len();
+    if unjudged > 0 {
+        tally.skip(format!(
+            "the values of {unjudged} reads that may be of an abandoned branch or an unfinal slot"
+        ));
+    }
+}
+
+impl Read<'_> {
+    fn request(&self) -> (Asked, Level) {
+        match self {
+            Self::State(read) => (read.asked, read.level),
+            Self::Probe(_, probe) => (probe.asked, probe.level),
+        }
+    }
+
+    /// `None` if it may have seen a state that the final records do not hold.
+    fn window(&self, ledger: &Ledger<'_>, clock: &Clock, forks: &Forks) -> Option<Window> {
+        let (Asked { start, end, .. }, level) = self.request();
+        let end_of = |slot| ledger.record(slot).map(|record| record.end);
+        let mut forks = forks.still_to_come(start);
+        let (earliest, latest) = match level {
+            Level::Slot(slot) if forks.any(|fork| fork.slot < slot) => return None,
+            Level::Slot(slot) => (end_of(slot)?, end_of(slot)?),
+            Level::Finalized => {
+                let newest = clock.final_at_most.after(end).and_then(end_of).unwrap_or(ledger.end());
+                (end_of(clock.final_at_least.before(start).unwrap_or(0))?, newest)
+            }
+            Level::Latest => {
+                let latest = clock.unsent.after(end).unwrap_or(ledger.end());
+                if forks.any(|fork| fork.point <= latest) {
+                    return None;
+                }
+                (clock.receipted.before(start).map_or(0, |(before, _)| before + 1), latest)
+            }
+        };
+        Some(Window { earliest, latest: latest.max(earliest) })
+    }
+
+    fn first_match(&self, ledger: &Ledger<'_>, window: &Window) -> Option<Point> {
+        let ends_a_slot = |point| ledger.slots.binary_search_by_key(&point, |record| record.end).is_ok();
+        let visible = |point| self.request().1 == Level::Latest || ends_a_slot(point);
+        (window.earliest..=window.latest).find(|&point| visible(point) && self.matches(ledger, point))
+    }
+
+    fn matches(&self, ledger: &Ledger<'_>, point: Point) -> bool {
+        match *self {
+            Self::State(read) => {
+                let held = ledger.value_at(read.chain, key_of(read.query), point);
+                read.value
+                    == match read.query {
+                        Query::Balance(_) => held.as_account().balance,
+                        Query::Nonce(_) => U256::from(held.as_account().nonce),
+                        Query::Storage(..) => held.as_word(),
+                    }
+            }
+            Self::Probe(send, probe) => {
+                probe.marked.is_empty()
+                    != ledger.fates[send].is_some_and(|fate| fate.success && fate.before < point)
+            }
+        }
+    }
+}

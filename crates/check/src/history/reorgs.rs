@@ -1,0 +1,67 @@
+//! The reorgs that the final records show, and whether the history accounts for them.
+
+use super::{
+    Case,
+    clock::{Clock, Floor},
+};
+use crate::{findings::report, ledger::Point};
+use flotilla_load::history::Micros;
+use flotilla_protocol::{Branch, Slot};
+
+/// A place where the final records change branch. It may stand for several reorgs, each undoing the last.
+pub struct Fork {
+    /// The newest slot that stayed.
+    pub slot: Slot,
+    pub point: Point,
+    branch: Branch,
+    /// Clients had seen the new branch by then.
+    pub known_by: Micros,
+}
+
+pub struct Forks(Vec<Fork>);
+
+impl Forks {
+    pub fn new(Case { history, ledger, .. }: Case<'_>, clock: &Clock) -> Self {
+        let branches = Floor::new(history.heads.iter().map(|head| (head.asked.end, head.branch)));
+        let changes = (0..).zip(ledger.slots.windows(2)).filter(|(_, pair)| pair[0].branch != pair[1].branch);
+        let forks = changes.map(|(slot, pair)| {
+            let (point, branch) = (pair[0].end, pair[1].branch);
+            let signs = [branches.reached(branch), clock.receipted.reached((point, 0))];
+            Fork { slot, point, branch, known_by: signs.into_iter().flatten().min().unwrap_or(Micros::MAX) }
+        });
+        Self(forks.collect())
+    }
+
+    /// The forks whose old branch may have answered a request that started at `time`.
+    pub fn still_to_come(&self, time: Micros) -> impl Iterator<Item = &Fork> {
+        self.0.iter().filter(move |fork| time <= fork.known_by)
+    }
+
+    pub fn check(&self, Case { history, ledger, tally }: Case<'_>) {
+        let first_head = history.heads.iter().map(|head| head.branch).min();
+        let at_start =
+            first_head.or(ledger.record(history.first_slot).map(|record| record.branch)).unwrap_or(0);
+        for fork in self.0.iter().filter(|fork| fork.branch > at_start && history.covers(fork.slot + 1)) {
+            let Fork { slot, branch, known_by, .. } = *fork;
+            let caused =
+                history.faults.iter().filter(|fault| fault.reorgs && fault.start <= known_by).count();
+            if branch - at_start > caused as u64 {
+                report!(
+                    tally,
+                    BranchWithoutReorg,
+                    "branch {branch} forks at slot {slot}; {caused} reorgs were caused"
+                );
+            }
+            if !history.reorgs.iter().any(|notice| notice.fork == slot) {
+                report!(tally, RevocationHidden, "no subscriber heard of the reorg back to slot {slot}");
+            }
+        }
+        for notice in &history.reorgs {
+            let mut after_fork = (0..).zip(&ledger.slots).skip_while(|(slot, _)| *slot <= notice.fork);
+            if let Some((slot, _)) = after_fork.find(|(_, record)| notice.dropped.contains(&record.hash)) {
+                report!(tally, FinalChanged, "the final record of slot {slot} was announced as dropped");
+            }
+        }
+        tally.compared("reorgs", self.0.len());
+    }
+}

@@ -1,0 +1,159 @@
+//! Whether service held up: takeovers, overload, hot pools and backlog. Promises 8, 10, 12 and 13.
+//!
+//! Rates and waits are the report's business. These checks flag only what no choice of machine excuses.
+
+use super::Case;
+use crate::findings::report;
+use flotilla_load::history::{Class, FaultNote, Micros};
+use flotilla_protocol::Chain;
+use std::{collections::BTreeMap, ops::Range};
+
+const SECOND: Micros = 1_000_000;
+const TAKEOVER_LIMIT: Micros = 2 * SECOND;
+/// A single chain's takeover is judged if it was sent this many transactions in the second after the fault.
+const TAKEOVER_SAMPLE: u64 = 10;
+const WINDOW: Micros = 10 * SECOND;
+/// A class's share served is judged only in windows with this many of its sends.
+const WINDOW_SAMPLE: u64 = 100;
+/// How many slots further finality must fall behind, in the second half of a run, to be a backlog.
+const BACKLOG_SLOTS: u64 = 4;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Served {
+    offered: u64,
+    executed: u64,
+}
+
+/// The sends of one window, by class.
+#[derive(Default)]
+struct Traffic {
+    hot: Served,
+    cross: Served,
+    local: Served,
+}
+
+pub fn check(case: Case<'_>) {
+    for fault in case.history.faults.iter().filter(|fault| fault.target == "builder") {
+        check_takeover(case, fault);
+    }
+    check_fairness(case);
+    check_recovery(case);
+    check_backlog(case);
+}
+
+fn check_takeover(Case { history, tally, .. }: Case<'_>, fault: &FaultNote) {
+    let name = format!("the builder's {} at {} ms", fault.kind, fault.start / 1000);
+    let took_the_standby = |other: &FaultNote| {
+        let is_builder = other.target == "builder" || other.target == "standby";
+        other.node != fault.node
+            && is_builder
+            && overlaps(other, &(fault.start..fault.start + TAKEOVER_LIMIT))
+    };
+    // Keyed by chain, and by `None` for the whole network.
+    let mut soon_after = BTreeMap::<Option<Chain>, u64>::new();
+    for send in history.sends.iter().filter(|send| (fault.applied..fault.start + SECOND).contains(&send.sent))
+    {
+        [None, Some(send.home)].into_iter().for_each(|scope| *soon_after.entry(scope).or_default() += 1);
+    }
+    if soon_after.is_empty() || history.faults.iter().any(took_the_standby) {
+        return tally.skip(format!("the takeover after {name}, for want of traffic or of a standby"));
+    }
+    let mut first_receipt = BTreeMap::<Option<Chain>, Micros>::new();
+    for received in &history.receipts {
+        let send = &history.sends[received.send];
+        for scope in [None, Some(send.home)].into_iter().filter(|_| send.sent >= fault.applied) {
+            first_receipt
+                .entry(scope)
+                .and_modify(|first| *first = received.at.min(*first))
+                .or_insert(received.at);
+        }
+    }
+    let judged = soon_after.iter().filter(|(scope, sends)| scope.is_none() || **sends >= TAKEOVER_SAMPLE);
+    let first = judged.map(|(scope, _)| first_receipt.get(scope).copied().unwrap_or(Micros::MAX)).max();
+    match first.map(|first| (first, first.saturating_sub(fault.start))) {
+        Some((Micros::MAX, _)) => report!(tally, SlowTakeover, "a chain never gave a receipt after {name}"),
+        Some((_, gap)) if gap > TAKEOVER_LIMIT => {
+            report!(tally, SlowTakeover, "{} ms after {name}", gap / 1000)
+        }
+        _ => {}
+    }
+    tally.compared("takeovers", 1);
+}
+
+fn check_fairness(case: Case<'_>) {
+    let Case { history, ledger, tally } = case;
+    let mut windows = BTreeMap::<Micros, Traffic>::new();
+    for (send, fate) in history.sends.iter().zip(&ledger.fates) {
+        let traffic = windows.entry(send.sent - send.sent % WINDOW).or_default();
+        let served = match send.class {
+            Class::Probe => continue,
+            Class::Hot => &mut traffic.hot,
+            Class::Cross => &mut traffic.cross,
+            Class::Cold | Class::Other => &mut traffic.local,
+        };
+        *served = served.plus(Served { offered: 1, executed: fate.is_some().into() });
+    }
+    windows.retain(|&start, _| is_calm(case, start..start + WINDOW));
+    for (&start, Traffic { hot, cross, local }) in &windows {
+        let second = start / SECOND;
+        if cross.share().zip(local.share()).is_some_and(|(cross, local)| cross < local / 2.0) {
+            report!(tally, CrossChainShed, "from {second} s: cross-chain {cross:?}, single-chain {local:?}");
+        }
+        // Overload in general is allowed. This is the same traffic that was served when the pool was quieter.
+        let unrelated = cross.plus(*local);
+        let served_before = windows.range(..start).any(|(_, earlier)| {
+            let served = earlier.cross.plus(earlier.local).executed;
+            earlier.hot.offered * 2 < hot.offered && served as f64 >= 0.95 * unrelated.offered as f64
+        });
+        if served_before && unrelated.share().is_some_and(|share| share < 0.95) {
+            report!(tally, Starved, "from {second} s: unrelated {unrelated:?}, hot {hot:?}");
+        }
+    }
+}
+
+fn check_recovery(case: Case<'_>) {
+    let Case { history, ledger, tally } = case;
+    let ending = history.duration.saturating_sub(TAKEOVER_LIMIT)..history.duration;
+    let fates = history.sends.iter().zip(&ledger.fates).filter(|(send, _)| ending.contains(&send.sent));
+    let (offered, executed) =
+        fates.fold((0, false), |(count, any), (_, fate)| (count + 1, any || fate.is_some()));
+    if offered > 0 && !executed && is_calm(case, ending) {
+        report!(tally, NoRecovery, "none of the last {offered} sends was executed");
+    }
+}
+
+fn check_backlog(case: Case<'_>) {
+    let Case { history, tally, .. } = case;
+    let least_lag = |end: Micros| {
+        let span = end.checked_sub(WINDOW)?..end;
+        let heads = history.heads.iter().filter(|head| span.contains(&head.asked.end));
+        let lag = heads.map(|head| head.sealed.saturating_sub(head.verified)).min();
+        lag.filter(|_| is_calm(case, span))
+    };
+    if let Some((halfway, at_end)) = least_lag(history.duration / 2).zip(least_lag(history.duration))
+        && at_end >= halfway + BACKLOG_SLOTS
+    {
+        report!(tally, Backlog, "verification was {halfway} slots behind halfway, and {at_end} at the end");
+    }
+}
+
+/// Whether no fault was in force during this span or the window before it.
+fn is_calm(case: Case<'_>, span: Range<Micros>) -> bool {
+    let span = span.start.saturating_sub(WINDOW)..span.end;
+    !case.history.faults.iter().any(|fault| overlaps(fault, &span))
+}
+
+fn overlaps(fault: &FaultNote, span: &Range<Micros>) -> bool {
+    let lasts = if fault.kind == "reorg" { fault.applied } else { Micros::MAX };
+    fault.start < span.end && fault.undone.unwrap_or(lasts) >= span.start
+}
+
+impl Served {
+    fn plus(self, other: Self) -> Self {
+        Self { offered: self.offered + other.offered, executed: self.executed + other.executed }
+    }
+
+    fn share(self) -> Option<f64> {
+        (self.offered >= WINDOW_SAMPLE).then(|| self.executed as f64 / self.offered as f64)
+    }
+}

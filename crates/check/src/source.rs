@@ -1,0 +1,110 @@
+//! Where the final records come from: the public JSON-RPC, as for any outsider.
+
+use alloy_primitives::{B256, Bytes, U64};
+use flotilla_protocol::{Record, Slot, codec};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::json;
+use std::{
+    sync::atomic::{AtomicUsize, Ordering},
+    thread,
+    time::Duration,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_REPLY_BYTES: u64 = 4 << 30;
+/// How many times each gateway is tried for one request.
+const ROUNDS: usize = 3;
+const RETRY_PAUSE: Duration = Duration::from_millis(300);
+
+pub struct FinalSlot {
+    pub record: Record,
+    /// Each chain's state root before and after, by chain index. `None` if it has not been verified.
+    pub roots: Vec<Option<(B256, B256)>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{request}: {cause}")]
+pub struct SourceError {
+    pub request: String,
+    pub cause: String,
+}
+
+pub trait Source: Sync {
+    fn newest_final(&self) -> Result<Slot, SourceError>;
+    fn fetch(&self, slot: Slot) -> Result<FinalSlot, SourceError>;
+}
+
+/// Asks gateways in turn, moving on when one fails.
+pub struct Gateways {
+    urls: Vec<String>,
+    current: AtomicUsize,
+    agent: ureq::Agent,
+}
+
+#[derive(Deserialize)]
+struct Reply<T> {
+    result: Option<T>,
+    error: Option<serde_json::Value>,
+}
+
+#[derive(Deserialize)]
+struct SlotReply {
+    slot: U64,
+    blocks: Vec<BlockReply>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct BlockReply {
+    parent_state_root: Option<B256>,
+    state_root: Option<B256>,
+}
+
+impl Gateways {
+    /// Takes base URLs, such as `http://127.0.0.1:8545`.
+    pub fn new(urls: &[String]) -> Self {
+        Self {
+            urls: urls.iter().map(|url| format!("{}/chain/1", url.trim_end_matches('/'))).collect(),
+            current: AtomicUsize::new(0),
+            agent: ureq::Agent::config_builder().timeout_global(Some(TIMEOUT)).proxy(None).build().into(),
+        }
+    }
+
+    fn call<T: DeserializeOwned>(&self, method: &str, slot: &str) -> Result<T, SourceError> {
+        let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": [slot]}).to_string();
+        let mut cause = "no gateway was named".to_owned();
+        for _ in 0..ROUNDS * self.urls.len() {
+            let url = &self.urls[self.current.load(Ordering::Relaxed) % self.urls.len()];
+            match self.post(url, &request) {
+                Ok(result) => return Ok(result),
+                Err(error) => cause = format!("{url}: {error}"),
+            }
+            self.current.fetch_add(1, Ordering::Relaxed);
+            thread::sleep(RETRY_PAUSE);
+        }
+        Err(SourceError { request: format!("{method}({slot})"), cause })
+    }
+
+    fn post<T: DeserializeOwned>(&self, url: &str, request: &str) -> Result<T, Box<dyn std::error::Error>> {
+        let mut response = self.agent.post(url).content_type("application/json").send(request)?;
+        let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
+        let Reply { result, error } = serde_json::from_slice(&body)?;
+        result.ok_or_else(|| error.map_or("it has no such slot".into(), |error| error.to_string()).into())
+    }
+}
+
+impl Source for Gateways {
+    fn newest_final(&self) -> Result<Slot, SourceError> {
+        Ok(self.call::<SlotReply>("flotilla_getSlot", "finalized")?.slot.to())
+    }
+
+    fn fetch(&self, slot: Slot) -> Result<FinalSlot, SourceError> {
+        let number = format!("{slot:#x}");
+        let encoded: Bytes = self.call("flotilla_getRecord", &number)?;
+        let record = codec::decode(&encoded)
+            .map_err(|error| SourceError { request: format!("record {slot}"), cause: error.to_string() })?;
+        let blocks = self.call::<SlotReply>("flotilla_getSlot", &number)?.blocks;
+        let roots = blocks.iter().map(|block| block.parent_state_root.zip(block.state_root)).collect();
+        Ok(FinalSlot { record, roots })
+    }
+}
