@@ -1,1 +1,42 @@
-//! The combined EVM, in which one transaction spans many chains.
+//! The combined EVM, in which one transaction spans many chains. Nothing here does I/O.
+//!
+//! revm supplies the interpreter, the gas schedule and the precompiles. This crate supplies the host under
+//! them, so that all chains share one undo log, and the frames round them, so that a call can change chains.
+//! `docs/contracts.md` states the rules of crossing.
+//!
+//! A [`Machine`] never changes the state that it reads. It returns an [`Access`], which an [`Overlay`]
+//! accumulates. It runs signed transactions ([`Machine::execute`]), unsigned ones ([`Machine::call`]), or one
+//! chain's side of a published one ([`Machine::replay`]).
+
+pub mod abi;
+pub mod gas;
+pub mod proxy;
+
+mod access;
+mod code;
+mod crossing;
+mod env;
+mod frame;
+mod host;
+mod machine;
+mod overlay;
+mod replay;
+mod simulate;
+mod state;
+mod system;
+mod trace;
+mod transact;
+mod tx;
+
+pub use abi::IChains;
+pub use access::{Access, Tip, Touch};
+pub use env::Env;
+pub use frame::{Scheme, Status};
+pub use machine::{Error, Machine, Outcome};
+pub use overlay::{MemoryState, Overlay};
+pub use proxy::proxy_of;
+pub use replay::ReplayError;
+pub use revm::primitives::hardfork::SpecId;
+pub use simulate::{Estimate, Unsigned};
+pub use trace::CallFrame;
+pub use tx::declared_chains;

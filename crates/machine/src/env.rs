@@ -1,0 +1,46 @@
+//! What execution knows of its slot.
+
+use alloy_primitives::{Address, B256, U256};
+use flotilla_protocol::{CHAIN_ID_BASE, Chain, ChainSet, Params, Slot, SlotEnv};
+use std::sync::Arc;
+
+/// The block environment of every chain in one slot. Make it once a slot.
+#[derive(Clone)]
+pub struct Env {
+    pub chains: ChainSet,
+    pub slot: Slot,
+    pub timestamp: u64,
+    pub prevrandao: B256,
+    pub coinbase: Address,
+    pub base_fee: u64,
+    pub gas_limit: u64,
+    /// Added to a chain's number to give CHAINID. Only Ethereum's own tests need to change it.
+    pub chain_id_base: u64,
+    pub ancestor_hash: Arc<dyn Fn(Chain, Slot) -> B256 + Send + Sync>,
+}
+
+impl Env {
+    pub fn new(params: &Params, slot: &SlotEnv) -> Self {
+        let history = slot.clone();
+        Self {
+            chains: params.all_chains(),
+            slot: slot.slot,
+            timestamp: slot.timestamp,
+            prevrandao: slot.seed(),
+            coinbase: params.coinbase,
+            base_fee: params.base_fee,
+            gas_limit: params.slot_gas_limit,
+            chain_id_base: CHAIN_ID_BASE,
+            ancestor_hash: Arc::new(move |chain, slot| history.ancestor_hash(chain, slot)),
+        }
+    }
+
+    /// The chain of this network that has this id.
+    pub fn chain(&self, chain_id: U256) -> Option<Chain> {
+        Chain::from_word(chain_id).filter(|chain| self.chains.contains(*chain))
+    }
+
+    pub(crate) fn chain_id(&self, chain: Chain) -> U256 {
+        U256::from(self.chain_id_base + u64::from(chain.number()))
+    }
+}

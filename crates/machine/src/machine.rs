@@ -1,0 +1,162 @@
+//! The machine, and its plain use: executing a signed transaction.
+
+use crate::{
+    Access, Env, Status,
+    code::CodeCache,
+    frame::Run,
+    host::World,
+    state::{Source, State},
+    tx::Tx,
+};
+use flotilla_protocol::{Chain, Executed, Key, Refusal, StateReader, Transaction, TxContext};
+use revm::{
+    context_interface::cfg::GasParams,
+    interpreter::{GasTable, Stack, instructions::gas_table_spec},
+    precompile::{PrecompileSpecId, Precompiles},
+    primitives::hardfork::SpecId,
+};
+use std::{cell::Cell, rc::Rc};
+
+/// The most memory and stacks that a machine keeps for the next transaction.
+const SPARE_MEMORY_BYTES: usize = 1 << 20;
+const SPARE_STACKS: usize = 32;
+
+/// Executes transactions. Keep one for each thread: it holds buffers and analysed bytecode, and nothing that
+/// can affect a result.
+pub struct Machine {
+    rules: Rules,
+    state: State,
+    codes: CodeCache,
+    memory: Vec<u8>,
+    stacks: Vec<Stack>,
+}
+
+/// One fork's rules.
+pub(crate) struct Rules {
+    pub spec: SpecId,
+    pub gas: GasParams,
+    pub static_gas: GasTable,
+    pub precompiles: &'static Precompiles,
+}
+
+/// A transaction that can be included, whether it succeeded or reverted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    pub executed: Executed,
+    pub access: Access,
+    pub status: Status,
+    /// Before refunds.
+    pub gas_spent: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// Fetch these keys and try again. The list is a guess beyond its first miss: some keys may prove
+    /// unnecessary, and the next attempt may find more.
+    #[error("{} keys are not in memory", .0.len())]
+    Missing(Vec<(Chain, Key)>),
+}
+
+impl Default for Machine {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Machine {
+    pub fn new() -> Self {
+        Self::at_fork(SpecId::OSAKA)
+    }
+
+    /// A machine for Ethereum's tests of an earlier fork.
+    ///
+    /// # Panics
+    ///
+    /// Unless the fork is from Cancun to Osaka.
+    pub fn at_fork(spec: SpecId) -> Self {
+        assert!((SpecId::CANCUN..=SpecId::OSAKA).contains(&spec), "the machine does not implement {spec}");
+        let precompiles = Precompiles::new(PrecompileSpecId::from_spec_id(spec));
+        Self {
+            rules: Rules {
+                spec,
+                gas: GasParams::new_spec(spec),
+                static_gas: gas_table_spec(spec),
+                precompiles,
+            },
+            state: State::default(),
+            codes: CodeCache::new(spec.is_enabled_in(SpecId::PRAGUE)),
+            memory: Vec::new(),
+            stacks: Vec::new(),
+        }
+    }
+
+    /// Applies every check that needs no state, and gives the transaction's intrinsic gas.
+    pub fn validate(&self, env: &Env, transaction: &Transaction) -> Result<u64, Refusal> {
+        Tx::signed(env, transaction).validate(env, &self.rules).map(|gas| gas.initial_total_gas())
+    }
+
+    pub fn execute(
+        &mut self,
+        env: &Env,
+        state: &impl StateReader,
+        transaction: &Transaction,
+    ) -> Result<Outcome, Error> {
+        self.execute_tx(env, state, &Tx::signed(env, transaction))
+    }
+
+    pub(crate) fn execute_tx(
+        &mut self,
+        env: &Env,
+        state: &dyn StateReader,
+        tx: &Tx,
+    ) -> Result<Outcome, Error> {
+        self.start(env, state, tx.context(env), tx.base_fee).transact(tx)
+    }
+
+    pub(crate) fn is_precompile(&self, address: &alloy_primitives::Address) -> bool {
+        self.rules.precompiles.contains(address)
+    }
+
+    /// Starts a transaction with nothing left of the last, even if that one panicked.
+    pub(crate) fn start<'a>(
+        &'a mut self,
+        env: &'a Env,
+        reader: &'a dyn StateReader,
+        context: TxContext,
+        base_fee: u64,
+    ) -> Run<'a> {
+        self.state.clear();
+        self.stacks.truncate(SPARE_STACKS);
+        self.memory.clear();
+        self.memory.shrink_to(SPARE_MEMORY_BYTES);
+        let world = World {
+            env,
+            rules: &self.rules,
+            source: Source::new(reader),
+            state: &mut self.state,
+            codes: &mut self.codes,
+            context,
+            base_fee,
+            chain: context.home,
+            origin_chain: context.home,
+            origin_proxy: Cell::new(None),
+        };
+        let memory = Rc::new(std::mem::take(&mut self.memory).into());
+        Run {
+            world,
+            memory,
+            spare_memory: &mut self.memory,
+            spare_stacks: &mut self.stacks,
+            script: None,
+            tracer: None,
+        }
+    }
+}
+
+impl Drop for Run<'_> {
+    fn drop(&mut self) {
+        *self.spare_memory = self.memory.take();
+    }
+}

@@ -1,0 +1,206 @@
+//! Unsigned calls: `eth_call`, `eth_estimateGas` and `eth_createAccessList`.
+
+use crate::{Env, Error, Machine, Outcome, Status, tx::Tx};
+use alloy_eips::{
+    eip2930::{AccessList, AccessListItem},
+    eip7702::SignedAuthorization,
+};
+use alloy_primitives::{Address, B256, Bytes, TxHash, TxKind, U256};
+use flotilla_protocol::{Chain, ChainSet, Key, Refusal, SYSTEM_ADDRESS, StateReader, TX_GAS_CAP};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// An estimate may be this fraction above the least gas that works, as in geth (1.5%).
+const ESTIMATE_SLACK_DIVISOR: u64 = 66;
+/// A list changes gas, and gas can change the path taken. This bounds the search for a stable one.
+const ACCESS_LIST_ROUNDS: usize = 4;
+
+/// A transaction that nobody signed. As in geth, its nonce is not checked, its sender may be a contract, and
+/// if it offers no fee then gas is free and BASEFEE is zero.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unsigned {
+    pub chain: Chain,
+    pub from: Address,
+    pub to: TxKind,
+    pub value: U256,
+    pub input: Bytes,
+    /// Anything above a transaction's cap means the cap.
+    pub gas: u64,
+    /// A legacy gas price goes in both.
+    pub max_fee_per_gas: u128,
+    pub max_priority_fee_per_gas: u128,
+    pub access_list: Option<AccessList>,
+    pub authorizations: Option<Vec<SignedAuthorization>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Estimate {
+    /// A gas limit with which the call succeeds.
+    Gas(u64),
+    /// It fails even with all the gas that it may have.
+    Fails { status: Status, output: Bytes, allowance: u64 },
+}
+
+impl Unsigned {
+    /// A free call from the zero address, with all the gas that a transaction may have.
+    pub fn new(chain: Chain, to: TxKind, input: Bytes) -> Self {
+        Self {
+            chain,
+            from: Address::ZERO,
+            to,
+            value: U256::ZERO,
+            input,
+            gas: TX_GAS_CAP,
+            max_fee_per_gas: 0,
+            max_priority_fee_per_gas: 0,
+            access_list: None,
+            authorizations: None,
+        }
+    }
+
+    fn as_tx(&self, env: &Env) -> Tx<'_> {
+        let is_free = self.max_fee_per_gas == 0 && self.max_priority_fee_per_gas == 0;
+        Tx {
+            hash: TxHash::ZERO,
+            signer: self.from,
+            home: self.chain,
+            nonce: None,
+            gas_limit: self.gas.min(TX_GAS_CAP).min(env.gas_limit),
+            base_fee: if is_free { 0 } else { env.base_fee },
+            max_fee: self.max_fee_per_gas,
+            max_priority_fee: self.max_priority_fee_per_gas,
+            to: self.to,
+            value: self.value,
+            input: &self.input,
+            access_list: self.access_list.as_ref().map_or(&[], |list| &list.0),
+            authorizations: self.authorizations.as_deref(),
+            also_declared: ChainSet::EMPTY,
+        }
+    }
+
+    pub(crate) fn as_call(&self, env: &Env) -> Tx<'_> {
+        let also_declared = if self.access_list.is_none() { env.chains } else { ChainSet::EMPTY };
+        Tx { also_declared, ..self.as_tx(env) }
+    }
+
+    /// With no more gas than the sender can pay for.
+    fn as_affordable_tx(&self, env: &Env, state: &dyn StateReader) -> Tx<'_> {
+        let tx = self.as_tx(env);
+        // If the sender is missing, or cannot even pay the value, running the call will say so.
+        let balance = state.get(self.chain, &Key::Account(self.from)).map(|value| value.as_account().balance);
+        let affordable =
+            balance.and_then(|balance| balance.checked_sub(self.value)?.checked_div(U256::from(tx.max_fee)));
+        Tx { gas_limit: affordable.map_or(tx.gas_limit, |gas| tx.gas_limit.min(gas.saturating_to())), ..tx }
+    }
+}
+
+impl Machine {
+    /// `eth_call`. With no access list it may touch any chain; [`Executed::touched`] says which it did.
+    ///
+    /// [`Executed::touched`]: flotilla_protocol::Executed::touched
+    pub fn call(&mut self, env: &Env, state: &impl StateReader, call: &Unsigned) -> Result<Outcome, Error> {
+        self.execute_tx(env, state, &call.as_call(env))
+    }
+
+    /// `eth_estimateGas`. The declaration is enforced as for a real transaction.
+    pub fn estimate_gas(
+        &mut self,
+        env: &Env,
+        state: &impl StateReader,
+        call: &Unsigned,
+    ) -> Result<Estimate, Error> {
+        let mut tx = call.as_affordable_tx(env, state);
+        let allowance = tx.gas_limit;
+        let Outcome { executed, status, gas_spent, .. } = match self.execute_tx(env, state, &tx) {
+            // The sender's balance is what cut the gas, so let the full amount name the real problem.
+            Err(Error::Refused(Refusal::IntrinsicGas { .. })) => {
+                self.execute_tx(env, state, &call.as_tx(env))?
+            }
+            result => result?,
+        };
+        if status != Status::Success {
+            return Ok(Estimate::Fails { status, output: executed.output, allowance });
+        }
+
+        let needed = gas_spent.max(executed.gas_used);
+        let (mut too_little, mut enough) = (needed - 1, allowance);
+        // Usually what was spent is enough, or else that with a stipend and one held-back 64th.
+        let mut guesses = [needed, (needed + 2_300) * 64 / 63].into_iter();
+        while enough - too_little > 1.max(enough / ESTIMATE_SLACK_DIVISOR) {
+            let halfway = too_little.midpoint(enough).min(too_little + too_little / 4);
+            tx.gas_limit = guesses.find(|gas| (too_little + 1..enough).contains(gas)).unwrap_or(halfway);
+            match self.execute_tx(env, state, &tx)?.status {
+                Status::Success => enough = tx.gas_limit,
+                _ => too_little = tx.gas_limit,
+            }
+        }
+        Ok(Estimate::Gas(enough))
+    }
+
+    /// `eth_createAccessList`: the declaration that the call needs, then what it touches at home, as in geth.
+    /// The outcome is that of the call with this list, so its gas includes the list's cost.
+    pub fn create_access_list(
+        &mut self,
+        env: &Env,
+        state: &impl StateReader,
+        call: &Unsigned,
+    ) -> Result<(AccessList, Outcome), Error> {
+        let affordable = call.as_affordable_tx(env, state);
+        let implied = Tx { access_list: &[], ..affordable }.declared(env);
+        let mut list = call.access_list.clone().unwrap_or_default();
+        let mut rounds_left = ACCESS_LIST_ROUNDS;
+        loop {
+            let outcome = self.execute_tx(
+                env,
+                state,
+                &Tx { access_list: &list, also_declared: env.chains, ..affordable },
+            )?;
+            let wider = self.widen(env, call, &list, implied, &outcome);
+            rounds_left -= 1;
+            if wider == list || rounds_left == 0 {
+                return Ok((list, outcome));
+            }
+            list = wider;
+        }
+    }
+
+    /// Adds what `outcome` touched to `list`, apart from the `implied` chains and accounts that are warm anyway.
+    fn widen(
+        &self,
+        env: &Env,
+        call: &Unsigned,
+        list: &AccessList,
+        implied: ChainSet,
+        outcome: &Outcome,
+    ) -> AccessList {
+        let mut items = BTreeMap::<Address, BTreeSet<B256>>::new();
+        for item in list.iter() {
+            items.entry(item.address).or_default().extend(&item.storage_keys);
+        }
+        for chain in outcome.executed.touched().difference(implied).iter() {
+            items.entry(SYSTEM_ADDRESS).or_default().insert(U256::from(chain.id()).into());
+        }
+        let starts_warm = |address: Address| {
+            [call.from, env.coinbase].contains(&address)
+                || call.to.to() == Some(&address)
+                || self.is_precompile(&address)
+        };
+        for touch in outcome.access.touches.iter().filter(|touch| touch.chain == call.chain) {
+            let gains_code = touch
+                .after
+                .as_ref()
+                .is_some_and(|after| after.as_account().code_hash != touch.before.as_account().code_hash);
+            match touch.key {
+                Key::Account(address) if !starts_warm(address) && !gains_code => {
+                    items.entry(address).or_default();
+                }
+                Key::Storage(address, slot) => {
+                    items.entry(address).or_default().insert(slot.into());
+                }
+                Key::Account(_) | Key::Code(_) => {}
+            }
+        }
+        let declaration = items.remove_entry(&SYSTEM_ADDRESS);
+        let item = |(address, keys)| AccessListItem { address, storage_keys: Vec::from_iter(keys) };
+        AccessList(declaration.into_iter().chain(items).map(item).collect())
+    }
+}

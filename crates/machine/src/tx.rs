@@ -1,0 +1,135 @@
+//! A transaction's fields, signed or not, and the rules that need no state.
+
+use crate::{Env, abi::Function, machine::Rules};
+use alloy_consensus::Transaction as _;
+use alloy_eips::{eip2930::AccessListItem, eip7702::SignedAuthorization};
+use alloy_primitives::{Address, Bytes, TxHash, TxKind, U256};
+use flotilla_protocol::{Chain, ChainSet, Key, Refusal, SYSTEM_ADDRESS, TX_GAS_CAP, Transaction, TxContext};
+use revm::{
+    interpreter::InitialAndFloorGas,
+    primitives::{eip3860::MAX_INITCODE_SIZE, hardfork::SpecId},
+};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Tx<'a> {
+    pub hash: TxHash,
+    pub signer: Address,
+    pub home: Chain,
+    /// `None` in an unsigned call, whose sender may have any nonce, and code.
+    pub nonce: Option<u64>,
+    pub gas_limit: u64,
+    pub base_fee: u64,
+    pub max_fee: u128,
+    pub max_priority_fee: u128,
+    pub to: TxKind,
+    pub value: U256,
+    pub input: &'a Bytes,
+    pub access_list: &'a [AccessListItem],
+    pub authorizations: Option<&'a [SignedAuthorization]>,
+    /// Declared whatever the other fields say.
+    pub also_declared: ChainSet,
+}
+
+/// The chains that a transaction may touch.
+pub fn declared_chains(env: &Env, transaction: &Transaction) -> ChainSet {
+    Tx::signed(env, transaction).declared(env)
+}
+
+impl<'a> Tx<'a> {
+    pub fn signed(env: &Env, transaction: &'a Transaction) -> Self {
+        let Transaction { envelope, hash, signer, home, .. } = transaction;
+        Self {
+            hash: *hash,
+            signer: *signer,
+            home: *home,
+            nonce: Some(envelope.nonce()),
+            gas_limit: envelope.gas_limit(),
+            base_fee: env.base_fee,
+            max_fee: envelope.max_fee_per_gas(),
+            max_priority_fee: envelope.priority_fee_or_price(),
+            to: envelope.kind(),
+            value: envelope.value(),
+            input: envelope.input(),
+            access_list: envelope.access_list().map_or(&[], |list| &list.0),
+            authorizations: envelope.authorization_list(),
+            also_declared: ChainSet::EMPTY,
+        }
+    }
+
+    pub fn context(&self, env: &Env) -> TxContext {
+        let gas_price = self.max_fee.min(self.max_priority_fee.saturating_add(self.base_fee.into()));
+        let Self { hash, signer, home, .. } = *self;
+        TxContext { hash, signer, home, declared: self.declared(env), gas_price, success: false }
+    }
+
+    pub fn declared(&self, env: &Env) -> ChainSet {
+        let mut declared = self.also_declared.union(ChainSet::only(self.home));
+        let mut declare = |chain_id| env.chain(chain_id).into_iter().for_each(|chain| declared.insert(chain));
+        for item in self.access_list.iter().filter(|item| item.address == SYSTEM_ADDRESS) {
+            item.storage_keys.iter().for_each(|key| declare((*key).into()));
+        }
+        if self.to == TxKind::Call(SYSTEM_ADDRESS)
+            && let Some(Function::Run(legs)) = Function::decode(self.input)
+        {
+            legs.iter().for_each(|(leg, _)| declare(leg.chain_id));
+        }
+        declared
+    }
+
+    /// The access list, as keys of the home chain.
+    pub fn listed_keys(&self) -> impl Iterator<Item = Key> {
+        self.access_list.iter().flat_map(|AccessListItem { address, storage_keys }| {
+            let slots = storage_keys.iter().map(|key| Key::Storage(*address, (*key).into()));
+            [Key::Account(*address)].into_iter().chain(slots)
+        })
+    }
+
+    /// The most that the sender can be charged, or `None` if that overflows.
+    pub fn max_cost(&self) -> Option<U256> {
+        (U256::from(self.gas_limit) * U256::from(self.max_fee)).checked_add(self.value)
+    }
+
+    pub fn validate(&self, env: &Env, rules: &Rules) -> Result<InitialAndFloorGas, Refusal> {
+        let invalid = |reason: &str| Err(Refusal::Invalid(reason.into()));
+        if !env.chains.contains(self.home) {
+            return Err(Refusal::WrongChain(self.home.id()));
+        }
+        if self.gas_limit > TX_GAS_CAP && rules.spec.is_enabled_in(SpecId::OSAKA) {
+            return Err(Refusal::GasCap);
+        }
+        if self.gas_limit > env.gas_limit {
+            return invalid("exceeds block gas limit");
+        }
+        if self.max_priority_fee > self.max_fee {
+            return Err(Refusal::TipAboveFeeCap);
+        }
+        if self.max_fee < self.base_fee.into() {
+            return Err(Refusal::FeeCapTooLow);
+        }
+        if self.nonce == Some(u64::MAX) {
+            return invalid("nonce has max value");
+        }
+        if self.to.is_create() && self.input.len() > MAX_INITCODE_SIZE {
+            return invalid("max initcode size exceeded");
+        }
+        if self.authorizations.is_some_and(<[_]>::is_empty) {
+            return invalid("EIP-7702 transaction with empty auth list");
+        }
+        if self.authorizations.is_some() && self.to.is_create() {
+            return invalid("EIP-7702 transaction cannot be used to create contract");
+        }
+        let gas = rules.gas.initial_tx_gas(
+            self.input,
+            self.to.is_create(),
+            self.access_list.len() as u64,
+            self.access_list.iter().map(|item| item.storage_keys.len() as u64).sum(),
+            self.authorizations.map_or(0, <[_]>::len) as u64,
+            None,
+        );
+        let want = gas.initial_total_gas().max(gas.floor_gas());
+        if self.gas_limit < want {
+            return Err(Refusal::IntrinsicGas { have: self.gas_limit, want });
+        }
+        Ok(gas)
+    }
+}
