@@ -1,0 +1,56 @@
+//! Who gets a turn in one call: its limits, and the order among transactions that wait.
+
+use crate::{LeftOut, Limits, Order};
+use alloy_consensus::Transaction as _;
+use alloy_primitives::Address;
+use flotilla_protocol::{Chain, Transaction};
+use foldhash::HashSet;
+use std::time::Instant;
+
+pub struct Roll {
+    limits: Limits,
+    deadline: Option<Instant>,
+    /// Senders that have a transaction waiting.
+    waiting: HashSet<(Chain, Address)>,
+    left_out: Vec<(usize, LeftOut)>,
+}
+
+impl Roll {
+    pub fn new(limits: Limits) -> Self {
+        let deadline = Instant::now().checked_add(limits.time);
+        Self { limits, deadline, waiting: HashSet::default(), left_out: Vec::new() }
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.deadline.is_some_and(|deadline| Instant::now() >= deadline)
+    }
+
+    /// Why the transaction cannot be next, if it cannot.
+    pub fn obstacle(&self, transaction: &Transaction) -> Option<LeftOut> {
+        let follows = self.limits.order == Order::Strict || self.waiting.contains(&sender(transaction));
+        if !self.waiting.is_empty() && follows {
+            Some(LeftOut::Behind)
+        } else {
+            (transaction.envelope.gas_limit() > self.limits.gas).then_some(LeftOut::NoRoom)
+        }
+    }
+
+    pub fn include(&mut self, gas_used: u64) {
+        self.limits.gas -= gas_used;
+    }
+
+    pub fn leave_out(&mut self, index: usize, transaction: &Transaction, why: LeftOut) {
+        if why.will_return() {
+            self.waiting.insert(sender(transaction));
+        }
+        self.left_out.push((index, why));
+    }
+
+    pub fn into_left_out(self) -> Vec<(usize, LeftOut)> {
+        self.left_out
+    }
+}
+
+fn sender(transaction: &Transaction) -> (Chain, Address) {
+    (transaction.home, transaction.signer)
+}

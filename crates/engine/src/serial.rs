@@ -1,0 +1,49 @@
+//! Plain serial execution, which defines the right answer.
+
+use crate::{
+    LeftOut, Limits, Outcome,
+    plain::{self, AsIfNext},
+    roll::Roll,
+};
+use flotilla_machine::{Env, Machine, Overlay};
+use flotilla_protocol::{Batch, Included, StateReader, Transaction};
+use std::sync::Arc;
+
+pub fn execute(
+    machine: &mut Machine,
+    env: &Env,
+    state: &impl StateReader,
+    transactions: &[Arc<Transaction>],
+    limits: Limits,
+) -> Outcome {
+    let mut roll = Roll::new(limits);
+    let mut overlay = Overlay::new(state);
+    let mut included = Vec::with_capacity(transactions.len());
+    for (index, transaction) in transactions.iter().enumerate() {
+        let result = match roll.obstacle(transaction) {
+            obstacle if index > 0 && roll.is_late() => Err(obstacle.unwrap_or(LeftOut::NoRoom)),
+            None => plain::execute(machine, env, &overlay, transaction),
+            Some(LeftOut::Behind) => {
+                match plain::execute(machine, env, &AsIfNext(&overlay, transaction), transaction) {
+                    Err(missing @ LeftOut::Missing(_)) => Err(missing),
+                    _ => Err(LeftOut::Behind),
+                }
+            }
+            Some(obstacle) => Err(obstacle),
+        };
+        match result {
+            Ok(outcome) => {
+                roll.include(outcome.executed.gas_used);
+                overlay.commit(&outcome.access);
+                included.push(Included {
+                    transaction: transaction.clone(),
+                    executed: outcome.executed,
+                    revisions: 0,
+                });
+            }
+            Err(why) => roll.leave_out(index, transaction, why),
+        }
+    }
+    let batch = Batch { transactions: included, changes: overlay.into_changes(), dropped: Vec::new() };
+    Outcome { batch, left_out: roll.into_left_out() }
+}
