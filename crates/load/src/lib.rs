@@ -1,3 +1,16 @@
 //! Workloads, open-loop load, fault injection and client histories.
+//!
+//! A [`Workload`] names a [`Population`], which gives the genesis that a cluster starts from. [`Traffic`]
+//! turns the two into signed transactions, with no I/O.
 
+pub mod contracts;
 pub mod history;
+pub mod keys;
+pub mod population;
+pub mod traffic;
+pub mod workload;
+
+pub use keys::dev_accounts;
+pub use population::Population;
+pub use traffic::Traffic;
+pub use workload::Workload;

@@ -1,0 +1,119 @@
+//! Turns a workload into signed transactions, with no I/O.
+//!
+//! The schedule (when, who, and what) depends only on the workload. It is split into [`Lane`]s by sender, so
+//! that threads and machines can each send a part without sharing nonces.
+
+mod compose;
+mod nonces;
+mod prices;
+mod schedule;
+mod unsigned;
+
+pub use compose::{Trade, cross_swap, swap};
+pub use prices::{Position, Prices};
+pub use unsigned::{Signed, Unsigned};
+
+use crate::{
+    history::{Class, Micros, Plan, SendId},
+    keys::Signer,
+    population::{Population, Users},
+    workload::{Mistake, Workload},
+};
+use flotilla_protocol::Chain;
+use nonces::Nonces;
+use schedule::{PhasePlan, Schedule, Turn};
+use std::{iter::Peekable, sync::Arc};
+
+/// What all lanes share.
+pub struct Traffic {
+    pub workload: Workload,
+    pub population: Population,
+    pub users: Users,
+    pub prices: Prices,
+    phases: Vec<PhasePlan>,
+}
+
+/// A sender and the chain that its transaction is signed for.
+pub type Account = (u32, Chain);
+
+/// One transaction of the workload.
+#[derive(Clone, Debug)]
+pub struct Generated {
+    /// Its place in the whole schedule.
+    pub id: SendId,
+    pub scheduled: Micros,
+    pub user: u32,
+    pub class: Class,
+    pub plan: Plan,
+    pub signed: Signed,
+}
+
+impl Traffic {
+    pub fn new(workload: Workload, population: Population) -> Result<Arc<Self>, Mistake> {
+        workload.validate()?;
+        population.supports(&workload)?;
+        Ok(Arc::new(Self {
+            users: Users::derive(&population),
+            prices: Prices::new(&population),
+            phases: PhasePlan::all(&workload, &population),
+            workload,
+            population,
+        }))
+    }
+
+    /// Part `index` of `count`. One lane of one gives the whole workload, in order.
+    pub fn lane(self: &Arc<Self>, index: u32, count: u32) -> Lane {
+        Lane {
+            traffic: self.clone(),
+            schedule: Schedule::new(self.clone(), index, count).peekable(),
+            cold: compose::ColdKeys::new(self, index, count),
+            nonces: Nonces::default(),
+            signer: Signer::new((self.workload.seed, index, count)),
+        }
+    }
+
+    /// The account of each transaction that a lane will send, repeats included.
+    pub fn accounts(self: &Arc<Self>, index: u32, count: u32) -> impl Iterator<Item = Account> + use<> {
+        Schedule::new(self.clone(), index, count).map(|turn| (turn.user, turn.home))
+    }
+}
+
+/// The transactions of some senders, in the order scheduled. Each is composed when it is taken, so its
+/// slippage limit follows the newest price seen.
+pub struct Lane {
+    traffic: Arc<Traffic>,
+    schedule: Peekable<Schedule>,
+    cold: compose::ColdKeys,
+    nonces: Nonces,
+    signer: Signer,
+}
+
+impl Lane {
+    /// When the next transaction should be sent.
+    pub fn next_due(&mut self) -> Option<Micros> {
+        self.schedule.peek().map(|turn| turn.scheduled)
+    }
+
+    /// Lets the account's next transaction reuse a nonce that was not consumed.
+    pub fn release_nonce(&mut self, account: Account, nonce: u64) {
+        self.nonces.release(account, nonce);
+    }
+
+    /// Tells the lane that the account has used every nonce below `next`.
+    pub fn skip_nonces(&mut self, account: Account, next: u64) {
+        self.nonces.skip_to(account, next);
+    }
+}
+
+impl Iterator for Lane {
+    type Item = Generated;
+
+    fn next(&mut self) -> Option<Generated> {
+        let turn = self.schedule.next()?;
+        let (unsigned, class, plan) = compose::compose(&self.traffic, &turn, &mut self.cold);
+        let Turn { id, scheduled, user, home, .. } = turn;
+        let signed =
+            unsigned.sign(self.traffic.users.wallet(user), self.nonces.take((user, home)), &mut self.signer);
+        Some(Generated { id, scheduled, user, class, plan, signed })
+    }
+}

@@ -1,0 +1,115 @@
+//! The `[[fault]]` tables of a workload file.
+
+use flotilla_protocol::Chain;
+use serde::Deserialize;
+use std::fmt;
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// Seconds from the start of the load.
+    pub at: f64,
+    pub kind: FaultKind,
+    pub target: Option<Target>,
+    /// How long until it is undone. Omitted: not until the load has ended.
+    pub seconds: Option<f64>,
+    /// How many sealed records a reorg drops.
+    pub depth: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Partition,
+    /// Kills the node and restarts it with an empty data directory.
+    Wipe,
+    /// Kills the node and restarts it with a copy of its data directory from some seconds earlier.
+    OldDisk,
+    Reorg,
+    /// The builder publishes a value that execution did not write.
+    WrongWrite,
+    /// The builder publishes one half of a cross-chain call.
+    HalfCall,
+    /// Sends a transaction that aborts any builder that executes it.
+    Poison,
+    /// Faults of the first six kinds, drawn from the seed, one after another for `seconds`.
+    Random,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub enum Target {
+    Builder,
+    Standby,
+    LogLeader,
+    LogFollower,
+    Gateway,
+    Verifier,
+    /// One node that holds this chain.
+    Chain(Chain),
+}
+
+impl Fault {
+    pub(super) fn stretch(&mut self, factor: f64) {
+        self.at *= factor;
+        if self.kind == FaultKind::Random {
+            self.seconds = self.seconds.map(|seconds| seconds * factor);
+        }
+    }
+}
+
+impl FaultKind {
+    /// The kinds that need a `target`.
+    pub const TARGETED: [Self; 5] = [Self::Kill, Self::Pause, Self::Partition, Self::Wipe, Self::OldDisk];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Kill => "kill",
+            Self::Pause => "pause",
+            Self::Partition => "partition",
+            Self::Wipe => "wipe",
+            Self::OldDisk => "old_disk",
+            Self::Reorg => "reorg",
+            Self::WrongWrite => "wrong_write",
+            Self::HalfCall => "half_call",
+            Self::Poison => "poison",
+            Self::Random => "random",
+        }
+    }
+}
+
+impl Target {
+    /// Every target but `chain:N`.
+    pub const ROLES: [Self; 6] =
+        [Self::Builder, Self::Standby, Self::LogLeader, Self::LogFollower, Self::Gateway, Self::Verifier];
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Builder => "builder",
+            Self::Standby => "standby",
+            Self::LogLeader => "log_leader",
+            Self::LogFollower => "log_follower",
+            Self::Gateway => "gateway",
+            Self::Verifier => "verifier",
+            Self::Chain(chain) => return write!(f, "chain:{chain}"),
+        })
+    }
+}
+
+impl TryFrom<String> for Target {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        if let Some(number) = text.strip_prefix("chain:") {
+            return number.parse().map(Self::Chain).map_err(|error| error.to_string());
+        }
+        Self::ROLES.into_iter().find(|role| role.to_string() == text).ok_or_else(|| {
+            let roles = Self::ROLES.map(|role| role.to_string()).join(", ");
+            format!("unknown target `{text}`, expected one of {roles} or chain:N")
+        })
+    }
+}

@@ -1,0 +1,188 @@
+//! Workload files: who sends what, how fast, and what breaks meanwhile.
+
+mod fault;
+mod validate;
+
+pub use fault::{Fault, FaultKind, Target};
+pub use validate::Mistake;
+pub(crate) use validate::{require, within};
+
+use crate::history::Micros;
+use flotilla_protocol::Chain;
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub name: String,
+    pub seed: u64,
+    pub chains: u8,
+    pub users: u32,
+    /// Cold keys on each chain. Omitted: enough that `cold_share` never touches one twice.
+    pub cold_keys: Option<u64>,
+    #[serde(rename = "phase")]
+    pub phases: Vec<Phase>,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub seconds: f64,
+    pub rate: f64,
+    #[serde(default)]
+    pub user_skew: f64,
+    #[serde(default)]
+    pub recipient_skew: f64,
+    #[serde(default)]
+    pub chain_skew: f64,
+    #[serde(default)]
+    pub cold_share: f64,
+    pub mix: Vec<Mix>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Mix {
+    pub kind: Kind,
+    #[serde(default)]
+    pub share: f64,
+    pub span: Option<[u8; 2]>,
+    pub pool: Option<Pool>,
+    pub buy_share: Option<f64>,
+    pub slippage_bps: Option<u16>,
+    #[serde(default)]
+    pub fail_share: f64,
+    #[serde(default)]
+    pub undeclared_share: f64,
+    pub gas: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Transfer,
+    TokenTransfer,
+    Swap,
+    AddLiquidity,
+    RemoveLiquidity,
+    CrossPayment,
+    CrossSwap,
+    CrossArbitrage,
+    Deploy,
+    BurnGas,
+    /// Spends `gas` in one contract on `pool`'s chain, branching on state that every caller rewrites.
+    Tangle,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pool {
+    pub chain: Chain,
+    /// The pool trades token 0 against token `index + 1`.
+    #[serde(default)]
+    pub index: u8,
+    #[serde(default)]
+    pub version: Version,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Version {
+    #[default]
+    V2,
+    V3,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum WorkloadError {
+    #[error("cannot read {}: {cause}", path.display())]
+    Read { path: PathBuf, cause: std::io::Error },
+    #[error("{}: {mistake}", path.display())]
+    Invalid { path: PathBuf, mistake: Mistake },
+}
+
+impl Kind {
+    pub fn is_cross(self) -> bool {
+        matches!(self, Self::CrossPayment | Self::CrossSwap | Self::CrossArbitrage)
+    }
+}
+
+impl Pool {
+    /// A chain may have pools with indexes below this.
+    pub const INDEXES: u8 = 32;
+
+    /// The pool that every chain has.
+    pub fn ordinary(chain: Chain) -> Self {
+        Self { chain, index: 0, version: Version::V2 }
+    }
+}
+
+impl Mix {
+    /// The fewest and the most chains that a transaction touches.
+    pub fn span(&self) -> [u8; 2] {
+        self.span.unwrap_or(if self.kind.is_cross() { [2, 2] } else { [1, 1] })
+    }
+}
+
+impl Phase {
+    pub fn transactions(&self) -> u64 {
+        (self.rate * self.seconds).round() as u64
+    }
+
+    pub fn duration(&self) -> Micros {
+        (self.seconds * 1e6) as Micros
+    }
+}
+
+impl Workload {
+    pub fn read(path: &Path) -> Result<Self, WorkloadError> {
+        let text = std::fs::read_to_string(path);
+        let text = text.map_err(|cause| WorkloadError::Read { path: path.to_owned(), cause })?;
+        Self::parse(&text).map_err(|mistake| WorkloadError::Invalid { path: path.to_owned(), mistake })
+    }
+
+    pub fn parse(text: &str) -> Result<Self, Mistake> {
+        let syntax = |error: toml::de::Error| Mistake::new("syntax", error.to_string().trim_end());
+        let document = toml::Deserializer::parse(text.trim_start_matches('\u{feff}')).map_err(syntax)?;
+        let workload: Self = serde_path_to_error::deserialize(document).map_err(|error| {
+            let key = error.path().to_string();
+            Mistake::new(if key == "." { "top level" } else { &key }, error.inner().message())
+        })?;
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    pub fn mixes(&self) -> impl Iterator<Item = &Mix> {
+        self.phases.iter().flat_map(|phase| &phase.mix)
+    }
+
+    pub fn transactions(&self) -> u64 {
+        self.phases.iter().map(Phase::transactions).sum()
+    }
+
+    pub fn duration(&self) -> Micros {
+        self.phases.iter().map(Phase::duration).sum()
+    }
+
+    /// Multiplies rates and users.
+    pub fn scale(&mut self, factor: f64) {
+        self.users = (f64::from(self.users) * factor).ceil() as u32;
+        self.phases.iter_mut().for_each(|phase| phase.rate *= factor);
+    }
+
+    /// Gives the fastest phase this rate, and the others theirs in proportion.
+    pub fn set_rate(&mut self, rate: f64) {
+        let peak = self.phases.iter().map(|phase| phase.rate).fold(0.0, f64::max);
+        self.phases.iter_mut().for_each(|phase| phase.rate *= rate / peak);
+    }
+
+    /// Stretches the phases, and the moments at which faults begin, to this total length.
+    pub fn set_seconds(&mut self, seconds: f64) {
+        let factor = seconds / self.phases.iter().map(|phase| phase.seconds).sum::<f64>();
+        self.phases.iter_mut().for_each(|phase| phase.seconds *= factor);
+        self.faults.iter_mut().for_each(|fault| fault.stretch(factor));
+    }
+}
