@@ -1,1 +1,28 @@
 //! The settlement log and its client.
+//!
+//! Raft orders small commands into the [`ledger`], which holds all the rules: epochs, seals, verdicts, reorgs
+//! and finality. Frame bodies never pass through Raft. They are striped over all log nodes, and a frame is
+//! ordered only once two have synced it. Every other role uses a [`LogClient`].
+
+pub mod ledger;
+
+mod body;
+mod client;
+mod messages;
+
+pub use body::MAX_FRAME_BYTES;
+pub use client::{AppendError, Appender, Follower, LogClient, LogError, Select};
+pub use ledger::{Rejection, SlotInfo, Status, Unverified};
+pub use messages::Work;
+
+use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+
+/// How many nodes keep each body.
+const COPIES: usize = 3;
+/// How many of them must have synced it before its frame is ordered.
+const SYNCED_COPIES: usize = 2;
+
+/// A voter's place in this order is its Raft id, so the order must never change.
+fn voters(cluster: &Cluster) -> impl Iterator<Item = &NodeSpec> {
+    cluster.with_role(Role::Log).filter(|node| node.voter)
+}

@@ -1,0 +1,252 @@
+//! A builder's ordered, pipelined stream of frames and seals.
+//!
+//! Bodies are uploaded in parallel. As each item's turn comes it is proposed together with all earlier items
+//! that are not yet acknowledged. So proposals may overlap, pass each other or be repeated, and the log still
+//! takes each item once and in order.
+
+use super::{LogClient, LogError, upload::upload};
+use crate::{
+    SYNCED_COPIES, body,
+    ledger::{Applied, Command, Item, Rejection},
+};
+use flotilla_protocol::{Branch, Epoch, Frame, Lease, Position};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, FuturesOrdered, FuturesUnordered},
+};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::{Notify, mpsc, oneshot, watch},
+    time::{Instant, sleep},
+};
+
+const QUEUE: usize = 16;
+/// The most items that are being uploaded or proposed at once.
+const WINDOW: usize = 64;
+const MAX_PROPOSALS: usize = 3;
+/// How often a frame that met a full log is offered again.
+const FULL_PAUSE: Duration = Duration::from_millis(25);
+const REFRESH_STORES: Duration = Duration::from_millis(250);
+/// A builder that cannot store a body for this long stops its heartbeats, so that a standby tries instead.
+const STALL: Duration = Duration::from_secs(3);
+
+/// Why an [`Appender`] has stopped. Items that it had queued may or may not be in the log; a follower tells.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AppendError {
+    #[error("fenced by epoch {}", .0.epoch)]
+    Fenced(Lease),
+    /// The epoch still holds. Continue the new branch with a new appender.
+    #[error("a reorg has begun branch {0}")]
+    Reorged(Branch),
+    #[error("the log refused an append: {0}")]
+    Invalid(String),
+}
+
+impl From<LogError> for AppendError {
+    fn from(error: LogError) -> Self {
+        match error {
+            LogError::Refused(Rejection::Fenced(lease)) => Self::Fenced(lease),
+            LogError::Refused(Rejection::Reorged(branch)) => Self::Reorged(branch),
+            other => Self::Invalid(other.to_string()),
+        }
+    }
+}
+
+enum Input {
+    Append(Unstored),
+    Flush(oneshot::Sender<()>),
+}
+
+enum Unstored {
+    Frame(Arc<Frame>),
+    Seal(Item),
+}
+
+/// Appends in one epoch. It rides out leader changes and full logs, and stops for good at its first error.
+/// Dropping the last clone abandons whatever is still queued.
+#[derive(Clone)]
+pub struct Appender {
+    inputs: mpsc::Sender<Input>,
+    error: watch::Receiver<Option<AppendError>>,
+    signals: Arc<Signals>,
+}
+
+struct Signals {
+    heartbeat: Notify,
+    window_has_room: AtomicBool,
+    disks_have_room: AtomicBool,
+}
+
+impl Appender {
+    pub(super) fn start(log: LogClient, epoch: Epoch) -> Self {
+        let (inputs, queued) = mpsc::channel(QUEUE);
+        let (failure, error) = watch::channel(None);
+        let signals =
+            Signals { heartbeat: Notify::new(), window_has_room: true.into(), disks_have_room: true.into() };
+        let pipeline = Pipeline { log, epoch, signals: signals.into(), stalled_since: Default::default() };
+        let appender = Self { inputs, error, signals: pipeline.signals.clone() };
+        tokio::spawn(async move {
+            let ended = tokio::select! {
+                biased;
+                () = failure.closed() => return,
+                ended = pipeline.append(queued) => ended,
+                ended = pipeline.beat() => ended,
+                ended = pipeline.watch_stores() => ended,
+            };
+            failure.send_replace(ended.err());
+        });
+        appender
+    }
+
+    /// Queues a frame, waiting only if the pipeline is full.
+    pub async fn frame(&self, frame: Arc<Frame>) -> Result<(), AppendError> {
+        self.queue(Input::Append(Unstored::Frame(frame))).await
+    }
+
+    /// Queues the seal of the slot that ends at `position`. The next slot opens at `next_timestamp`.
+    pub async fn seal(&self, position: Position, next_timestamp: u64) -> Result<(), AppendError> {
+        self.queue(Input::Append(Unstored::Seal(Item::Seal { position, next_timestamp }))).await
+    }
+
+    /// Tells the log that the builder is alive, ahead of anything queued.
+    pub fn heartbeat(&self) {
+        self.signals.heartbeat.notify_one();
+    }
+
+    /// Waits until everything queued so far is committed.
+    pub async fn flush(&self) -> Result<(), AppendError> {
+        let (done, flushed) = oneshot::channel();
+        self.queue(Input::Flush(done)).await?;
+        match flushed.await {
+            Ok(()) => Ok(()),
+            Err(_) => Err(self.failed().await),
+        }
+    }
+
+    /// False while too many slots are not final or the log's disks are nearly full. Then make no frames, but
+    /// go on sealing and sending heartbeats. A frame that meets a full log waits, and so does all behind it.
+    pub fn has_room(&self) -> bool {
+        self.signals.window_has_room.load(Relaxed) && self.signals.disks_have_room.load(Relaxed)
+    }
+
+    /// Waits for the appender to stop.
+    pub async fn failed(&self) -> AppendError {
+        let error = self.error.clone().wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
+        error.unwrap_or_else(|| AppendError::Invalid("the runtime is shutting down".into()))
+    }
+
+    async fn queue(&self, input: Input) -> Result<(), AppendError> {
+        match self.inputs.send(input).await {
+            Ok(()) => Ok(()),
+            Err(_) => Err(self.failed().await),
+        }
+    }
+}
+
+struct Pipeline {
+    log: LogClient,
+    epoch: Epoch,
+    signals: Arc<Signals>,
+    /// Since when the oldest upload has been the oldest.
+    stalled_since: parking_lot::Mutex<Option<Instant>>,
+}
+
+impl Pipeline {
+    async fn append(&self, mut inputs: mpsc::Receiver<Input>) -> Result<(), AppendError> {
+        let (mut uploads, mut proposals) = (FuturesOrdered::new(), FuturesUnordered::new());
+        // Items are numbered from 0. `stored` holds those from number `committed` on that are ready to propose.
+        let (mut stored, mut flushes) = (VecDeque::new(), VecDeque::new());
+        let (mut taken, mut committed, mut proposed) = (0, 0, 0);
+        loop {
+            while let Some((_, done)) = flushes.pop_front_if(|(needed, _)| *needed <= committed) {
+                _ = oneshot::Sender::send(done, ());
+            }
+            let news = proposed < committed + stored.len();
+            if news && proposals.len() < MAX_PROPOSALS || !stored.is_empty() && proposals.is_empty() {
+                proposed = committed + stored.len();
+                let (first, items) = (committed, stored.iter().cloned().collect());
+                proposals.push(async move { self.propose(items).await.map(|accepted| first + accepted) });
+            }
+            tokio::select! {
+                biased;
+                Some(reached) = proposals.next() => {
+                    committed += stored.drain(..reached?.saturating_sub(committed)).count();
+                }
+                Some(item) = uploads.next() => {
+                    stored.push_back(item?);
+                    *self.stalled_since.lock() = (!uploads.is_empty()).then(Instant::now);
+                }
+                input = inputs.recv(), if taken - committed < WINDOW => match input {
+                    None => return Ok(()),
+                    Some(Input::Flush(done)) => flushes.push_back((taken, done)),
+                    Some(Input::Append(input)) => {
+                        self.stalled_since.lock().get_or_insert_with(Instant::now);
+                        uploads.push_back(self.store(input, taken));
+                        taken += 1;
+                    }
+                },
+            }
+        }
+    }
+
+    async fn store(&self, input: Unstored, turn: usize) -> Result<Item, AppendError> {
+        match input {
+            Unstored::Frame(frame) => {
+                let holders = upload(&self.log.0.stores, body::pack(&frame), turn).await;
+                Ok(Item::Frame {
+                    header: frame.header.clone().into(),
+                    holders: holders.map_err(AppendError::Invalid)?,
+                })
+            }
+            Unstored::Seal(seal) => Ok(seal),
+        }
+    }
+
+    /// How many of the items are now known to be in the log.
+    async fn propose(&self, items: Vec<Item>) -> Result<usize, AppendError> {
+        let (accepted, stopped, has_room) =
+            match self.log.propose(Command::Append { epoch: self.epoch, items }).await {
+                Ok(Applied::Appended { accepted, stopped, has_room }) => (accepted, stopped, has_room),
+                Ok(_) | Err(LogError::Unavailable) => return Ok(0),
+                Err(error) => return Err(error.into()),
+            };
+        self.signals.window_has_room.store(has_room, Relaxed);
+        match stopped {
+            None => {}
+            Some(Rejection::WindowFull) => sleep(FULL_PAUSE).await,
+            Some(rejection) => return Err(LogError::Refused(rejection).into()),
+        }
+        Ok(accepted)
+    }
+
+    /// Heartbeats overlap, so that the leader keeps hearing them while its disk is slow.
+    async fn beat(&self) -> Result<(), AppendError> {
+        let beat = |()| async {
+            let stalled = self.stalled_since.lock().is_some_and(|since| since.elapsed() > STALL);
+            if !stalled || !self.signals.disks_have_room.load(Relaxed) {
+                self.propose(Vec::new()).await?;
+            }
+            Ok(())
+        };
+        let wanted = stream::repeat(()).then(|()| self.signals.heartbeat.notified());
+        wanted.map(Ok).try_for_each_concurrent(WINDOW, beat).await
+    }
+
+    async fn watch_stores(&self) -> Result<(), AppendError> {
+        loop {
+            if self.log.refresh_stores().await.is_ok() {
+                let stores = self.log.0.stores.all();
+                let with_room = stores.iter().filter(|store| store.has_room.load(Relaxed)).count();
+                self.signals.disks_have_room.store(with_room >= SYNCED_COPIES.min(stores.len()), Relaxed);
+            }
+            sleep(REFRESH_STORES).await;
+        }
+    }
+}

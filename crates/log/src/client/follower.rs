@@ -1,0 +1,255 @@
+//! The log's events, in order.
+//!
+//! One loop polls the leader for notices. Another fetches the bodies of many frames at once and hands the
+//! events over in order. Both are bounded, so a slow reader only falls behind, and if it falls too far it
+//! starts again.
+
+use super::{LogClient, LogError};
+use crate::{
+    ledger::{FrameRef, Notice},
+    messages::{FRAMES_POLL, IDLE_POLL, Poll, Polled, Subscribe},
+};
+use flotilla_protocol::{Epoch, Event, Frame, LogIndex, RecordHeader, Slot, SlotEnv};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
+
+const READY_EVENTS: usize = 64;
+const QUEUED_NOTICES: usize = 4096;
+const PARALLEL_FETCHES: usize = 32;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How long past its due time the leader's last answer still shows that there is a leader.
+const LEADER_GRACE: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Select {
+    /// Every event, starting from the newest final slot.
+    Frames,
+    /// No frames or heartbeats, starting from this final slot, however old.
+    Records { after: Slot },
+}
+
+/// Follows the log in the background until dropped.
+pub struct Follower {
+    events: mpsc::Receiver<(LogIndex, Event)>,
+    pulse: Arc<Mutex<Option<Pulse>>>,
+    epoch: Epoch,
+}
+
+/// What the leader last said.
+#[derive(Clone, Copy)]
+struct Pulse {
+    valid_until: Instant,
+    epoch: Epoch,
+    silence: Duration,
+}
+
+impl Follower {
+    pub(super) fn start(log: LogClient, select: Select) -> Self {
+        let (sender, events) = mpsc::channel(READY_EVENTS);
+        let pulse = Arc::<Mutex<_>>::default();
+        let feed = Feed { log, with_frames: select == Select::Frames, events: sender, pulse: pulse.clone() };
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = feed.events.closed() => {}
+                () = feed.run(select) => {}
+            }
+        });
+        Self { events, pulse, epoch: 0 }
+    }
+
+    /// Cancel-safe. Each live event has its own index. From a `Start` until its `CaughtUp` the index stays
+    /// where it was, which at first is 0.
+    pub async fn next(&mut self) -> (LogIndex, Event) {
+        let Some((index, event)) = self.events.recv().await else { return std::future::pending().await };
+        if let Event::Epoch(lease) | Event::CaughtUp { lease, .. } = &event {
+            self.epoch = lease.epoch;
+        }
+        (index, event)
+    }
+
+    /// Whether a leader that a quorum follows has just answered.
+    pub fn has_leader(&self) -> bool {
+        self.fresh_pulse().is_some()
+    }
+
+    /// For how long the leader has heard nothing from the holder of the newest epoch that [`Self::next`] gave.
+    /// Time without a leader does not count, and nor does this follower's own lag. `None` if the log has no
+    /// leader, or has moved to a later epoch.
+    pub fn builder_silence(&self) -> Option<Duration> {
+        self.fresh_pulse().filter(|pulse| pulse.epoch == self.epoch).map(|pulse| pulse.silence)
+    }
+
+    fn fresh_pulse(&self) -> Option<Pulse> {
+        self.pulse.lock().filter(|pulse| Instant::now() < pulse.valid_until)
+    }
+}
+
+struct Feed {
+    log: LogClient,
+    with_frames: bool,
+    events: mpsc::Sender<(LogIndex, Event)>,
+    pulse: Arc<Mutex<Option<Pulse>>>,
+}
+
+/// What the reader has been given.
+struct Progress {
+    index: LogIndex,
+    /// The final slot to start from, unless that is always the newest.
+    base: Option<Slot>,
+}
+
+impl Feed {
+    async fn run(&self, select: Select) {
+        let base = match select {
+            Select::Frames => None,
+            Select::Records { after } => Some(after),
+        };
+        let mut progress = Progress { index: 0, base };
+        loop {
+            let (notices, queued) = mpsc::channel(QUEUED_NOTICES);
+            let (index, base) = (progress.index, progress.base);
+            let poll = async move {
+                self.poll(index, base, &notices).await;
+                // The other loop ends once it has handed over what is queued.
+                drop(notices);
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = self.deliver(queued, &mut progress) => {}
+                () = poll => {}
+            }
+            tracing::warn!("this follower fell too far behind the log, and starts again");
+            metrics::counter!("flotilla_log_follower_restarts_total").increment(1);
+        }
+    }
+
+    /// Returns when the leader no longer has the next notice.
+    async fn poll(&self, index: LogIndex, base: Option<Slot>, out: &mpsc::Sender<(LogIndex, Notice)>) {
+        let (with_frames, leader) = (self.with_frames, &self.log.0.leader);
+        let hold = if with_frames { FRAMES_POLL } else { IDLE_POLL };
+        let mut after = self.introduce(index, base, out).await;
+        loop {
+            let request = Poll { with_frames, after };
+            let Polled::News { notices, through, silence: (epoch, silence) } =
+                persist(|| leader.call(&request, hold)).await
+            else {
+                return;
+            };
+            *self.pulse.lock() =
+                Some(Pulse { valid_until: Instant::now() + hold + LEADER_GRACE, epoch, silence });
+            for notice in notices {
+                _ = out.send(notice).await;
+            }
+            after = through;
+        }
+    }
+
+    /// Sends everything from `Start` to `CaughtUp`, and returns the index that this reaches.
+    async fn introduce(
+        &self,
+        index: LogIndex,
+        base: Option<Slot>,
+        out: &mpsc::Sender<(LogIndex, Notice)>,
+    ) -> LogIndex {
+        let send = async |event| _ = out.send((index, Notice::Other(event))).await;
+        let (request, leader) = (Subscribe { with_frames: self.with_frames }, &self.log.0.leader);
+        let (replay, reached) = persist(|| leader.call(&request, Duration::ZERO)).await;
+        for notice in replay {
+            match notice {
+                Notice::Other(Event::Start { base: newest, open }) => match base {
+                    Some(base) if base != newest.slot() => {
+                        self.history(base, &newest, open, out, index).await
+                    }
+                    _ => send(Event::Start { base: newest, open }).await,
+                },
+                Notice::Other(Event::CaughtUp { .. }) => _ = out.send((reached, notice)).await,
+                _ => _ = out.send((index, notice)).await,
+            }
+        }
+        reached
+    }
+
+    /// Starts at `base`, and leads through each final slot to `newest`, on top of which `open` opens.
+    async fn history(
+        &self,
+        base: Slot,
+        newest: &RecordHeader,
+        open: SlotEnv,
+        out: &mpsc::Sender<(LogIndex, Notice)>,
+        index: LogIndex,
+    ) {
+        if base > newest.slot() {
+            tracing::error!(
+                base,
+                "this node holds a slot that the log does not have as final; it cannot follow"
+            );
+            return std::future::pending().await;
+        }
+        let read =
+            |slot| persist(move || async move { self.log.header(slot).await?.ok_or(LogError::NotFound) });
+        let mut slots = std::pin::pin!(stream::iter(base..=newest.slot()).map(read).buffered(8).peekable());
+        while let Some(info) = slots.next().await {
+            let next = slots.as_mut().peek().await.map_or(&open, |next| &next.header.env).clone();
+            let slot = info.header.slot();
+            let events = match info.roots {
+                Some(roots) if slot > base => vec![
+                    Event::Sealed { record: info.header, next },
+                    Event::Verified { slot, roots },
+                    Event::Final { slot },
+                ],
+                _ => vec![Event::Start { base: info.header, open: next }],
+            };
+            for event in events {
+                _ = out.send((index, Notice::Other(event))).await;
+            }
+        }
+    }
+
+    /// Returns when the notices end, or a body is no longer on the log.
+    async fn deliver(&self, mut notices: mpsc::Receiver<(LogIndex, Notice)>, progress: &mut Progress) {
+        let complete = |(index, notice)| async move {
+            match notice {
+                Notice::Frame(frame) => Some((index, Event::Frame(self.fetch(&frame).await?))),
+                Notice::Other(event) => Some((index, event)),
+            }
+        };
+        let events = stream::poll_fn(|context| notices.poll_recv(context)).map(complete);
+        let mut events = events.buffered(PARALLEL_FETCHES);
+        while let Some(Some((index, event))) = events.next().await {
+            progress.index = index;
+            if let (Event::Final { slot }, Some(base)) = (&event, &mut progress.base) {
+                *base = *slot;
+            }
+            _ = self.events.send((index, event)).await;
+        }
+    }
+
+    async fn fetch(&self, frame: &FrameRef) -> Option<Arc<Frame>> {
+        loop {
+            if let Ok(frame) = self.log.fetch_frame(frame).await {
+                return Some(frame);
+            }
+            if let Ok(None) = self.log.locate(frame.hash).await {
+                return None;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+async fn persist<T, F: Future<Output = Result<T, LogError>>>(attempt: impl Fn() -> F) -> T {
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(error) => tracing::warn!(%error, "cannot follow the log; trying again"),
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}

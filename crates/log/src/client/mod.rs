@@ -1,0 +1,153 @@
+//! How every other role uses the log.
+
+mod appender;
+mod follower;
+mod leader;
+mod read;
+mod stores;
+mod upload;
+
+pub use appender::{AppendError, Appender};
+pub use follower::{Follower, Select};
+
+use crate::{
+    ledger::{Applied, Command, Rejection, Status},
+    messages::{GetStatus, GetWork, IDLE_POLL, ListStores, Propose, Work},
+};
+use alloy_primitives::Bytes;
+use flotilla_net::{Network, Refusal};
+use flotilla_protocol::{Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict, cluster::Cluster};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+use tokio::sync::Mutex;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LogError {
+    /// After trying for a few seconds. A command may or may not have taken effect.
+    #[error("the settlement log is not answering")]
+    Unavailable,
+    #[error("{0}")]
+    Refused(Rejection),
+    #[error("{0}")]
+    Denied(Refusal),
+    #[error("the log has no such frame or record on its current branch")]
+    NotFound,
+    #[error("no node of the log has a frame's body")]
+    Lost,
+    #[error("the log returned data that does not match its hash")]
+    Corrupt,
+}
+
+/// Cheap to clone. Calls find the leader themselves, and retry through elections.
+#[derive(Clone)]
+pub struct LogClient(pub(crate) Arc<Inner>);
+
+pub(crate) struct Inner {
+    pub leader: leader::Leader,
+    pub stores: stores::Stores,
+    /// Differs between nodes, to spread their reads.
+    salt: usize,
+    /// How many shared reads of the committed index have begun.
+    reads_begun: AtomicU64,
+    /// The number and result of the last one that ended. Locked while one runs.
+    last_read: Mutex<(u64, Result<LogIndex, LogError>)>,
+}
+
+impl LogClient {
+    /// Panics if the cluster has no voting log node.
+    pub fn new(network: &Network, cluster: Arc<Cluster>) -> Self {
+        let voters: Vec<_> = crate::voters(&cluster).map(|voter| network.peer(voter)).collect();
+        assert!(!voters.is_empty(), "a cluster needs a voting log node");
+        Self(Arc::new(Inner {
+            leader: leader::Leader::new(voters),
+            stores: stores::Stores::new(network.clone(), crate::voters(&cluster).map(Into::into)),
+            salt: network.name().bytes().map(usize::from).sum(),
+            reads_begun: 0.into(),
+            last_read: Mutex::new((0, Ok(0))),
+        }))
+    }
+
+    pub fn follow(&self, select: Select) -> Follower {
+        Follower::start(self.clone(), select)
+    }
+
+    /// For builders. Takes the epoch after `current`, or fails with [`Rejection::Fenced`] if that is no longer
+    /// current. The tip is settled once a follower reaches the new epoch's event.
+    pub async fn take_epoch(&self, current: Epoch) -> Result<Lease, LogError> {
+        match self.propose(Command::TakeEpoch { current, nonce: rand::random() }).await? {
+            Applied::Leased(lease) => Ok(lease),
+            _ => Err(LogError::Corrupt),
+        }
+    }
+
+    /// For the holder of `epoch`.
+    pub fn appender(&self, epoch: Epoch) -> Appender {
+        Appender::start(self.clone(), epoch)
+    }
+
+    /// Linearizable.
+    pub async fn status(&self) -> Result<Status, LogError> {
+        self.0.leader.call(&GetStatus, Duration::ZERO).await
+    }
+
+    /// A [`Select::Frames`] follower that has reached this index has seen everything, bar heartbeats, that was
+    /// committed before this call. Concurrent callers share one round trip.
+    pub async fn committed(&self) -> Result<LogIndex, LogError> {
+        let too_old = self.0.reads_begun.load(SeqCst);
+        let shared = async {
+            let mut last = self.0.last_read.lock().await;
+            if last.0 <= too_old {
+                let number = self.0.reads_begun.fetch_add(1, SeqCst) + 1;
+                *last = (number, self.status().await.map(|status| status.index));
+            }
+            last.1.clone()
+        };
+        tokio::time::timeout(leader::GIVE_UP_AFTER, shared).await.unwrap_or(Err(LogError::Unavailable))
+    }
+
+    /// For the operator. Drops the newest `depth` records and the open slot. `first` leads the new branch.
+    pub async fn reorg(&self, depth: u64, first: Vec<Bytes>) -> Result<Arc<Reorg>, LogError> {
+        let branch = self.status().await?.branch;
+        match self.propose(Command::Reorg { branch, depth, first, nonce: rand::random() }).await? {
+            Applied::Reorged(reorg) => Ok(reorg),
+            _ => Err(LogError::Corrupt),
+        }
+    }
+
+    /// For verifiers, who show that they are alive by calling this at least twice a second. Given the last
+    /// answer, it waits up to 250 ms for a seal, a dispute, a reorg or a slot to be verified.
+    pub async fn work(&self, after: Option<&Work>) -> Result<Work, LogError> {
+        self.0.leader.call(&GetWork { seen_version: after.map(|work| work.version) }, IDLE_POLL).await
+    }
+
+    /// For verifiers: verdicts on distinct chains of one record. All its chains at once accept it whole.
+    pub async fn post_verdicts(&self, verdicts: Vec<Verdict>) -> Result<(), LogError> {
+        self.propose(Command::Verdicts(verdicts)).await.map(drop)
+    }
+
+    /// For verifiers: disputes a record. Two that reject it after a `whole` replay drop it.
+    pub async fn reject(
+        &self,
+        slot: Slot,
+        record: RecordHash,
+        whole: bool,
+        reason: impl ToString,
+    ) -> Result<(), LogError> {
+        tracing::error!(slot, %record, whole, reason = reason.to_string(), "rejecting a record");
+        self.propose(Command::Reject { slot, record, whole }).await.map(drop)
+    }
+
+    pub(crate) async fn propose(&self, command: Command) -> Result<Applied, LogError> {
+        self.0.leader.call(&Propose(command), Duration::ZERO).await?.map_err(LogError::Refused)
+    }
+
+    async fn refresh_stores(&self) -> Result<(), LogError> {
+        self.0.stores.update(&self.0.leader.call(&ListStores, Duration::ZERO).await?);
+        Ok(())
+    }
+}

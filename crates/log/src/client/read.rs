@@ -1,0 +1,191 @@
+//! Reading frames, records and headers.
+
+use super::{LogClient, LogError};
+use crate::{
+    body,
+    ledger::{FrameRef, Listing, SlotInfo},
+    messages::{Found, GetBody, GetParts, ListUnfinal, Lookup, MAX_FRAMES_ASKED, ReadArchive},
+};
+use bytes::Bytes;
+use flotilla_net::{CallError, Peer};
+use flotilla_protocol::{
+    Chain, ChainSet, EncodedPart, Frame, FrameHash, Record, RecordHash, RecordHeader, Slot,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long to wait for a node before also asking another.
+const FRAME_PATIENCE: Duration = Duration::from_millis(25);
+const BULK_PATIENCE: Duration = Duration::from_millis(250);
+/// The slowest link that a frame's patience allows for.
+const BYTES_PER_MS: u64 = 20_000;
+/// About how much one bulk request asks for.
+const BULK_BYTES: u64 = 2 << 20;
+
+type Blocks = BTreeMap<Chain, Vec<EncodedPart>>;
+
+impl LogClient {
+    /// A frame that is not final yet, or was abandoned by a reorg whose redo is not.
+    pub async fn read_frame(&self, hash: FrameHash) -> Result<Arc<Frame>, LogError> {
+        self.fetch_frame(&self.locate(hash).await?.ok_or(LogError::NotFound)?).await
+    }
+
+    /// A sealed slot of the current branch, however old. `None` if it is not sealed.
+    pub async fn header(&self, slot: Slot) -> Result<Option<SlotInfo>, LogError> {
+        Ok(match self.lookup(Lookup { slot, with_frames: false }).await? {
+            Found::OnLog(listing) | Found::InArchive(listing) => Some(listing.info),
+            _ => None,
+        })
+    }
+
+    /// Some chains' blocks of a sealed record, however old, checked against its hash. Chains that the network
+    /// does not have are left out.
+    pub async fn read_record(
+        &self,
+        slot: Slot,
+        hash: RecordHash,
+        chains: ChainSet,
+    ) -> Result<Record, LogError> {
+        // The hash vouches for any voter's answer, so readers spread over them and spare the leader.
+        let voters = &self.0.leader.voters;
+        let nearby = &voters[(self.0.salt + slot as usize % voters.len()) % voters.len()];
+        if let Ok(Ok(found)) = nearby.call(&Lookup { slot, with_frames: true }, 4 * FRAME_PATIENCE).await
+            && let Ok(record) = self.read_found(found, hash, chains).await
+        {
+            return Ok(record);
+        }
+        self.read_found(self.lookup(Lookup { slot, with_frames: true }).await?, hash, chains).await
+    }
+
+    pub(crate) async fn lookup(&self, request: Lookup) -> Result<Found, LogError> {
+        match self.0.leader.call(&request, Duration::ZERO).await? {
+            Found::Missing => {}
+            found => return Ok(found),
+        }
+        for voter in &self.0.leader.voters {
+            if let Ok(Ok(found @ (Found::OnLog(_) | Found::InArchive(_)))) =
+                voter.call(&request, READ_TIMEOUT).await
+            {
+                return Ok(found);
+            }
+        }
+        Err(LogError::Unavailable)
+    }
+
+    pub(super) async fn locate(&self, hash: FrameHash) -> Result<Option<FrameRef>, LogError> {
+        Ok(self.0.leader.call(&ListUnfinal(Some(hash)), Duration::ZERO).await?.pop())
+    }
+
+    pub(super) async fn fetch_frame(&self, frame: &FrameRef) -> Result<Arc<Frame>, LogError> {
+        Ok(self.fetch_body(frame).await?.1.into())
+    }
+
+    /// The frame both packed and unpacked.
+    pub(crate) async fn fetch_body(&self, frame: &FrameRef) -> Result<(Bytes, Frame), LogError> {
+        let patience = FRAME_PATIENCE + Duration::from_millis(frame.bytes / BYTES_PER_MS);
+        let ask = |peer: Peer, _| async move {
+            let body = peer.call(&GetBody(frame.hash), READ_TIMEOUT).await?;
+            Ok(body.map(|body| vec![body.and_then(|body| check_body(body, frame.hash))]))
+        };
+        Ok(self.gather(std::slice::from_ref(frame), 1, patience, ask).await?.remove(0))
+    }
+
+    async fn gather<T, F>(
+        &self,
+        frames: &[FrameRef],
+        batch: usize,
+        patience: Duration,
+        ask: impl Fn(Peer, Vec<FrameHash>) -> F,
+    ) -> Result<Vec<T>, LogError>
+    where
+        F: Future<Output = Result<Result<Vec<Option<T>>, crate::messages::StoreError>, CallError>>,
+    {
+        let stores = &self.0.stores;
+        let known = stores.all().len();
+        let holders_known = frames.iter().flat_map(|frame| &frame.holders).all(|&id| usize::from(id) < known);
+        if holders_known && let Ok(found) = stores.gather(frames, batch, patience, &ask).await {
+            return Ok(found);
+        }
+        self.refresh_stores().await?;
+        let found = stores.gather(frames, batch, patience, &ask).await;
+        found.map_err(|shortfall| if shortfall.lost { LogError::Lost } else { LogError::Unavailable })
+    }
+
+    async fn read_found(&self, found: Found, hash: RecordHash, chains: ChainSet) -> Result<Record, LogError> {
+        let (Found::OnLog(listing) | Found::InArchive(listing)) = &found else {
+            return Err(LogError::NotFound);
+        };
+        let header = listing.info.header.clone();
+        if header.hash() != hash {
+            return Err(LogError::NotFound);
+        }
+        let chains = chains.intersection(ChainSet::first(header.blocks.len() as u8));
+        let blocks = match &found {
+            Found::InArchive(_) => self.read_archived(&header, chains).await?,
+            _ => self.read_striped(listing, chains).await?,
+        };
+        // Hashing a whole record takes tens of milliseconds, so other tasks get a turn between chains.
+        for chain in chains.iter() {
+            if !blocks.get(&chain).is_some_and(|parts| header.blocks[chain.index()].commits_to(parts)) {
+                return Err(LogError::Corrupt);
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(Record { header, blocks })
+    }
+
+    async fn read_striped(&self, listing: &Listing, chains: ChainSet) -> Result<Blocks, LogError> {
+        let wanted = |frame: &&FrameRef| !frame.chains.intersection(chains).is_empty();
+        let frames: Vec<_> = listing.frames.iter().filter(wanted).cloned().collect();
+        let bytes: u64 = chains.iter().map(|chain| listing.info.header.blocks[chain.index()].bytes).sum();
+        let batch = (frames.len() as u64 * BULK_BYTES / bytes.max(1)).clamp(1, MAX_FRAMES_ASKED as u64);
+        let ask =
+            |peer: Peer, frames| async move { peer.call(&GetParts { frames, chains }, READ_TIMEOUT).await };
+        let parts = self.gather(&frames, batch as usize, BULK_PATIENCE, ask).await?;
+        let mut blocks: Blocks = chains.iter().map(|chain| (chain, Vec::new())).collect();
+        for (frame, parts) in frames.iter().zip(parts) {
+            for (chain, part) in frame.chains.intersection(chains).iter().zip(parts) {
+                blocks.entry(chain).or_default().push(part);
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// Log nodes read the archive on a client's behalf, each a few chains.
+    async fn read_archived(&self, header: &RecordHeader, chains: ChainSet) -> Result<Blocks, LogError> {
+        let (mut groups, mut bytes) = (Vec::<ChainSet>::new(), 0);
+        for chain in chains.iter() {
+            match groups.last_mut() {
+                Some(group) if bytes < 4 * BULK_BYTES => group.insert(chain),
+                _ => {
+                    groups.push(ChainSet::only(chain));
+                    bytes = 0;
+                }
+            }
+            bytes += header.blocks[chain.index()].bytes;
+        }
+        let slot = header.slot();
+        let read = |(turn, chains): (usize, ChainSet)| async move {
+            let mut stores = self.0.stores.all().to_vec();
+            let first = (self.0.salt + turn) % stores.len();
+            stores.rotate_left(first);
+            stores.sort_by_cached_key(|store| store.is_suspect());
+            for store in stores {
+                match store.peer.call(&ReadArchive { slot, chains }, ARCHIVE_TIMEOUT).await {
+                    Ok(Ok(record)) => return Ok(record.blocks),
+                    _ => store.shun(),
+                }
+            }
+            Err(LogError::Unavailable)
+        };
+        let groups: Vec<_> = stream::iter(groups).enumerate().map(read).buffered(8).try_collect().await?;
+        Ok(groups.into_iter().flatten().collect())
+    }
+}
+
+fn check_body(body: Bytes, hash: FrameHash) -> Option<(Bytes, Frame)> {
+    let frame = body::unpack(&body).ok().filter(|frame| frame.header.hash() == hash)?;
+    Some((body, frame))
+}

@@ -1,0 +1,187 @@
+//! The log's nodes as keepers of bodies, and reading from whichever of them answer.
+
+use crate::{
+    SYNCED_COPIES,
+    ledger::{FrameRef, StoreAddress, StoreId},
+    messages::{StoreError, StoreInfo},
+};
+use flotilla_net::{CallError, Network, Peer};
+use flotilla_protocol::{
+    FrameHash,
+    cluster::{NodeSpec, Role},
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::time::{Instant, timeout};
+
+/// How long a node that was slow or failed is asked last.
+const SHUN: Duration = Duration::from_millis(500);
+
+pub(crate) struct Store {
+    pub id: StoreId,
+    pub peer: Peer,
+    address: StoreAddress,
+    pub alive: AtomicBool,
+    pub has_room: AtomicBool,
+    /// Bytes of bodies that were sent and are not yet acknowledged.
+    pub uploading: AtomicUsize,
+    shunned_until: Mutex<Option<Instant>>,
+}
+
+impl Store {
+    pub fn shun(&self) {
+        *self.shunned_until.lock() = Some(Instant::now() + SHUN);
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        !self.alive.load(Relaxed) || self.shunned_until.lock().is_some_and(|until| Instant::now() < until)
+    }
+}
+
+pub(crate) struct Stores {
+    network: Network,
+    known: Mutex<Arc<[Arc<Store>]>>,
+}
+
+/// Some frame could not be read.
+pub(crate) struct Shortfall {
+    /// Every node answered, and none had it.
+    pub lost: bool,
+}
+
+impl Stores {
+    pub fn new(network: Network, voters: impl Iterator<Item = StoreAddress>) -> Self {
+        let stores = Self { network, known: Mutex::new([].into()) };
+        stores.update(
+            &voters.map(|address| StoreInfo { address, alive: true, has_room: true }).collect::<Vec<_>>(),
+        );
+        stores
+    }
+
+    pub fn all(&self) -> Arc<[Arc<Store>]> {
+        self.known.lock().clone()
+    }
+
+    pub fn update(&self, infos: &[StoreInfo]) {
+        let mut known = self.known.lock();
+        let updated = (0..).zip(infos).map(|(id, info)| {
+            let same = known.get(usize::from(id)).filter(|store| store.address == info.address);
+            let store = same.cloned().unwrap_or_else(|| self.connect(id, info.address.clone()));
+            store.alive.store(info.alive, Relaxed);
+            store.has_room.store(info.has_room, Relaxed);
+            store
+        });
+        *known = updated.collect();
+    }
+
+    fn connect(&self, id: StoreId, address: StoreAddress) -> Arc<Store> {
+        let StoreAddress { name, host, port } = address.clone();
+        let spec = NodeSpec {
+            name,
+            role: Role::Log,
+            host,
+            port,
+            metrics_port: 0,
+            rpc_port: None,
+            voter: false,
+            shards: Vec::new(),
+            threads: 0,
+            cache_mib: 0,
+        };
+        Arc::new(Store {
+            id,
+            peer: self.network.peer(&spec),
+            address,
+            alive: true.into(),
+            has_room: true.into(),
+            uploading: 0.into(),
+            shunned_until: Mutex::default(),
+        })
+    }
+
+    /// Gets something of each frame, by asking nodes for up to `batch` frames at a time.
+    ///
+    /// Each frame is asked of one of its holders first. Whenever `patience` passes with no answer, or all have
+    /// answered, what is still missing is asked of the next node: its other holders, and then all the rest,
+    /// since a repair may have moved it. Earlier requests keep running.
+    pub async fn gather<T, F>(
+        &self,
+        frames: &[FrameRef],
+        batch: usize,
+        patience: Duration,
+        ask: impl Fn(Peer, Vec<FrameHash>) -> F,
+    ) -> Result<Vec<T>, Shortfall>
+    where
+        F: Future<Output = Result<Result<Vec<Option<T>>, StoreError>, CallError>>,
+    {
+        let stores = self.all();
+        let suspect: Vec<_> = stores.iter().map(|store| store.is_suspect()).collect();
+        let salt = self.network.name().bytes().map(usize::from).sum();
+        let candidates: Vec<_> = frames.iter().map(|frame| candidates(frame, &suspect, salt)).collect();
+        let mut found: Vec<Option<T>> = frames.iter().map(|_| None).collect();
+        let (mut missing, mut all_answered) = (frames.len(), true);
+        let mut unanswered = vec![0usize; stores.len()];
+        let mut requests = FuturesUnordered::new();
+        'rounds: for round in 0.. {
+            let mut wanted = BTreeMap::<usize, Vec<usize>>::new();
+            for place in (0..frames.len()).filter(|&place| found[place].is_none()) {
+                if let Some(&store) = candidates[place].get(round) {
+                    wanted.entry(store).or_default().push(place);
+                }
+            }
+            if wanted.is_empty() && requests.is_empty() {
+                break;
+            }
+            for (store, places) in wanted {
+                for places in places.chunks(batch).map(<[_]>::to_vec) {
+                    let hashes = places.iter().map(|&place| frames[place].hash).collect();
+                    let answer = ask(stores[store].peer.clone(), hashes);
+                    unanswered[store] += 1;
+                    requests.push(async move { (store, places, answer.await) });
+                }
+            }
+            while let Ok(Some((store, places, answer))) = timeout(patience, requests.next()).await {
+                unanswered[store] -= 1;
+                let Ok(Ok(items)) = answer else {
+                    stores[store].shun();
+                    all_answered = false;
+                    continue;
+                };
+                for (place, item) in places.into_iter().zip(items) {
+                    if found[place].is_none() && item.is_some() {
+                        found[place] = item;
+                        missing -= 1;
+                    }
+                }
+                if missing == 0 {
+                    break 'rounds;
+                }
+            }
+            stores
+                .iter()
+                .zip(&unanswered)
+                .filter(|(_, count)| **count > 0)
+                .for_each(|(store, _)| store.shun());
+        }
+        found.into_iter().collect::<Option<_>>().ok_or(Shortfall { lost: all_answered })
+    }
+}
+
+/// Every node, in the order in which to ask for `frame`. Readers spread over the holders that synced it.
+fn candidates(frame: &FrameRef, suspect: &[bool], salt: usize) -> Vec<usize> {
+    let mut holders: Vec<_> =
+        frame.holders.iter().map(|&id| usize::from(id)).filter(|&id| id < suspect.len()).collect();
+    let synced = holders.len().min(SYNCED_COPIES);
+    holders[..synced].rotate_left((salt + usize::from(frame.hash[0])) % synced.max(1));
+    holders.sort_by_key(|&id| suspect[id]);
+    let others: Vec<_> = (0..suspect.len()).filter(|id| !holders.contains(id)).collect();
+    [holders, others].concat()
+}

@@ -1,0 +1,124 @@
+//! Epochs, frames and seals.
+
+use super::{Applied, Effects, FrameRef, Item, Ledger, Notice, Outcome, Rejection, Sealed, StoreId};
+use flotilla_protocol::{Epoch, Event, ExtendError, FrameHeader, Lease, Position};
+use std::sync::Arc;
+
+impl Ledger {
+    pub(super) fn take_epoch(
+        &mut self,
+        author: String,
+        current: Epoch,
+        nonce: u64,
+        out: &mut Effects,
+    ) -> Outcome {
+        let wanted = Lease { epoch: current.wrapping_add(1), holder: Some(author) };
+        if current == self.lease.epoch {
+            self.lease_nonce = nonce;
+            self.set_lease(wanted.clone(), out);
+        }
+        if self.lease == wanted && self.lease_nonce == nonce {
+            Ok(Applied::Leased(wanted))
+        } else {
+            Err(Rejection::Fenced(self.lease.clone()))
+        }
+    }
+
+    pub(super) fn set_lease(&mut self, lease: Lease, out: &mut Effects) {
+        self.lease = lease.clone();
+        self.emit(Notice::Other(Event::Epoch(lease)), out);
+    }
+
+    pub fn is_holder(&self, name: &str, epoch: Epoch) -> bool {
+        self.lease.epoch == epoch && self.lease.holder.as_deref() == Some(name)
+    }
+
+    pub(super) fn append(
+        &mut self,
+        author: &str,
+        epoch: Epoch,
+        items: Vec<Item>,
+        out: &mut Effects,
+    ) -> Outcome {
+        if !self.is_holder(author, epoch) {
+            return Err(Rejection::Fenced(self.lease.clone()));
+        }
+        if items.is_empty() {
+            self.emit(Notice::Other(Event::Heartbeat), out);
+        }
+        let mut accepted = 0;
+        let stopped = items.into_iter().find_map(|item| self.add(item, out).map(|()| accepted += 1).err());
+        Ok(Applied::Appended { accepted, stopped, has_room: self.has_room() })
+    }
+
+    fn has_room(&self) -> bool {
+        self.sealed_slot() - self.finalized < self.params.max_unfinal_slots
+    }
+
+    fn add(&mut self, item: Item, out: &mut Effects) -> Result<(), Rejection> {
+        let tip = self.tip.position();
+        match item {
+            _ if item.position().branch != tip.branch => Err(Rejection::Reorged(tip.branch)),
+            _ if item.position() != tip && self.already_has(&item) => Ok(()),
+            _ if item.position() != tip => Err(Rejection::Extend(ExtendError::NotAtTip)),
+            Item::Frame { header, holders } => self.add_frame(&header, holders, out),
+            Item::Seal { next_timestamp, .. } => {
+                let record = Arc::new(self.tip.seal(next_timestamp));
+                self.sealed.push_back(Sealed::new(record.clone(), std::mem::take(&mut self.open_frames)));
+                self.work_version += 1;
+                self.emit(Notice::Other(Event::Sealed { record, next: self.tip.env().clone() }), out);
+                self.advance_final(out);
+                Ok(())
+            }
+        }
+    }
+
+    fn already_has(&self, item: &Item) -> bool {
+        let Position { slot, index, previous, .. } = item.position();
+        let sealed = self.held(slot);
+        match item {
+            Item::Frame { header, .. } => {
+                let frames = sealed.map_or(&self.open_frames[..], |sealed| &sealed.listing.frames);
+                frames.get(index as usize).is_some_and(|frame| frame.hash == header.hash())
+            }
+            Item::Seal { .. } => sealed.is_some_and(|sealed| {
+                previous == sealed.listing.frames.last().map_or(sealed.header().env.parent, |last| last.hash)
+            }),
+        }
+    }
+
+    fn add_frame(
+        &mut self,
+        header: &FrameHeader,
+        holders: Vec<StoreId>,
+        out: &mut Effects,
+    ) -> Result<(), Rejection> {
+        if header.epoch != self.lease.epoch {
+            return Err(Rejection::Invalid("the frame names another epoch".into()));
+        }
+        let known = holders.iter().all(|&id| usize::from(id) < self.stores.len());
+        if holders.is_empty() || holders.len() > crate::COPIES || !known {
+            return Err(Rejection::Invalid("the frame's holders are not nodes of the log".into()));
+        }
+        if self.tip.gas_used().saturating_add(header.gas_used()) > self.params.slot_gas_limit {
+            return Err(Rejection::GasLimit);
+        }
+        if !self.has_room() {
+            return Err(Rejection::WindowFull);
+        }
+        self.tip.extend(header).map_err(Rejection::Extend)?;
+        let frame = FrameRef {
+            hash: self.tip.position().previous,
+            slot: header.position.slot,
+            holders,
+            chains: header.parts.iter().map(|part| part.chain).collect(),
+            // Capped so that even a wrong builder's counts can be added up.
+            transactions: header.transactions().min(u32::MAX.into()),
+            bytes: header.body_bytes(),
+        };
+        self.recovery.note_frame(frame.slot, header.redo_cursor);
+        self.open_frames.push(frame.clone());
+        self.emit(Notice::Frame(frame), out);
+        Ok(())
+    }
+}

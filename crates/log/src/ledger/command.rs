@@ -1,0 +1,118 @@
+//! What Raft orders, and what comes of it.
+
+use super::{FrameRef, StoreAddress, StoreId};
+use alloy_primitives::Bytes;
+use flotilla_protocol::{
+    Branch, Epoch, ExtendError, FrameHeader, Lease, Position, RecordHash, Reorg, Slot, Verdict,
+};
+use serde::{Deserialize, Serialize};
+use std::{fmt, sync::Arc};
+
+/// One entry of the log. Applying it a second time changes nothing, so any command may be retried.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The authenticated name of whoever asked.
+    pub author: String,
+    pub command: Command,
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a command from {}", self.author)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// `nonce` tells a retry from another attempt by a node of the same name.
+    TakeEpoch {
+        current: Epoch,
+        nonce: u64,
+    },
+    /// Consecutive items, the first of which may already be in the log. With none, it is a heartbeat.
+    Append {
+        epoch: Epoch,
+        items: Vec<Item>,
+    },
+    /// All for one record.
+    Verdicts(Vec<Verdict>),
+    Reject {
+        slot: Slot,
+        record: RecordHash,
+        whole: bool,
+    },
+    Reorg {
+        branch: Branch,
+        depth: u64,
+        first: Vec<Bytes>,
+        nonce: u64,
+    },
+    /// Adds a node that stores bodies, or changes its address.
+    Join(StoreAddress),
+    Archived(Slot),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Item {
+    /// The first of `holders` have synced the body, and the rest are still being sent it.
+    Frame {
+        header: Arc<FrameHeader>,
+        holders: Vec<StoreId>,
+    },
+    Seal {
+        position: Position,
+        next_timestamp: u64,
+    },
+}
+
+impl Item {
+    pub fn position(&self) -> Position {
+        match self {
+            Self::Frame { header, .. } => header.position,
+            Self::Seal { position, .. } => *position,
+        }
+    }
+}
+
+pub type Outcome = Result<Applied, Rejection>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Applied {
+    Done,
+    Leased(Lease),
+    /// The first `accepted` items are in the log, and the next one met `stopped`.
+    Appended {
+        accepted: usize,
+        stopped: Option<Rejection>,
+        has_room: bool,
+    },
+    Reorged(Arc<Reorg>),
+}
+
+/// Why the log did not do as asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("epoch {} has begun", .0.epoch)]
+    Fenced(Lease),
+    #[error("a reorg has begun branch {0}")]
+    Reorged(Branch),
+    #[error("too many slots are not yet final")]
+    WindowFull,
+    #[error("the slot's gas limit would be passed")]
+    GasLimit,
+    #[error("{0}")]
+    Extend(ExtendError),
+    #[error("a reorg may not touch a final record, and only {unfinal} are not yet final")]
+    TooDeep { unfinal: u64 },
+    #[error("the caller's role may not do that")]
+    Forbidden,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// An [`Event`](flotilla_protocol::Event) as log nodes know it: without a frame's body.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    Frame(FrameRef),
+    Other(flotilla_protocol::Event),
+}

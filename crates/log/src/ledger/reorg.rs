@@ -1,0 +1,125 @@
+//! Reorgs, and the redo that follows each.
+
+use super::{Applied, Effects, FrameRef, Ledger, Notice, Outcome, Rejection};
+use alloy_primitives::Bytes;
+use flotilla_protocol::{Branch, Event, MAX_TX_BYTES, Redo, RedoSource, Reorg, Slot, Tip};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+const MAX_COMPETING_BYTES: usize = 8 * MAX_TX_BYTES;
+
+/// The current branch's redo.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Recovery {
+    /// What began the branch, and the nonce of the operator's command if it was one.
+    reorg: Option<(Arc<Reorg>, Option<u64>)>,
+    total: u64,
+    cursor: u64,
+    /// The slot in which the cursor reached the total.
+    finished_in: Option<Slot>,
+    /// Their bodies are kept until the redo is final.
+    abandoned: Vec<FrameRef>,
+}
+
+impl Recovery {
+    pub fn cursor(&self) -> u64 {
+        self.cursor
+    }
+
+    pub fn abandoned(&self) -> &[FrameRef] {
+        &self.abandoned
+    }
+
+    pub fn unfinished(&self) -> Option<Arc<Redo>> {
+        self.reorg.as_ref().filter(|_| self.cursor < self.total).map(|(reorg, _)| reorg.redo.clone())
+    }
+
+    pub fn note_frame(&mut self, slot: Slot, cursor: u64) {
+        self.cursor = cursor.clamp(self.cursor, self.total);
+        if self.cursor == self.total {
+            self.finished_in.get_or_insert(slot);
+        }
+    }
+
+    pub fn note_final(&mut self, slot: Slot) {
+        if self.finished_in.is_some_and(|finished| finished <= slot) {
+            self.abandoned = Vec::new();
+        }
+    }
+}
+
+pub(super) enum Cause {
+    Operator { first: Vec<Bytes>, nonce: u64 },
+    InvalidRecord,
+}
+
+impl Ledger {
+    pub(super) fn inject(
+        &mut self,
+        branch: Branch,
+        depth: u64,
+        first: Vec<Bytes>,
+        nonce: u64,
+        out: &mut Effects,
+    ) -> Outcome {
+        let unfinal = self.sealed_slot() - self.finalized;
+        let current = self.tip.env().branch;
+        match &self.recovery.reorg {
+            Some((reorg, Some(done))) if *done == nonce => Ok(Applied::Reorged(reorg.clone())),
+            _ if branch != current => Err(Rejection::Reorged(current)),
+            _ if depth > unfinal => Err(Rejection::TooDeep { unfinal }),
+            _ if first.iter().map(|raw| raw.len() + 1).sum::<usize>() > MAX_COMPETING_BYTES => Err(
+                Rejection::Invalid(format!("competing transactions may take {MAX_COMPETING_BYTES} bytes")),
+            ),
+            _ => Ok(Applied::Reorged(self.fork(
+                self.sealed_slot() - depth,
+                Cause::Operator { first, nonce },
+                out,
+            ))),
+        }
+    }
+
+    /// Abandons everything after `fork`, which must not be before the newest final slot.
+    pub(super) fn fork(&mut self, fork: Slot, cause: Cause, out: &mut Effects) -> Arc<Reorg> {
+        let (first, nonce) = match cause {
+            Cause::Operator { first, nonce } => (first, Some(nonce)),
+            Cause::InvalidRecord => (Vec::new(), None),
+        };
+        let place = self.place(fork);
+        let dropped = self.sealed.split_off(place + 1);
+        let mut frames: Vec<_> = dropped.iter().flat_map(|sealed| sealed.listing.frames.to_vec()).collect();
+        frames.append(&mut self.open_frames);
+
+        let earlier = self.recovery.unfinished().unwrap_or_default();
+        let abandoned = frames
+            .iter()
+            .filter(|frame| frame.transactions > 0)
+            .map(|frame| RedoSource::Abandoned { frame: frame.hash, skip: 0, count: frame.transactions });
+        let competing = first.into_iter().map(RedoSource::Competing);
+        let redo = Arc::new(Redo {
+            sources: competing.chain(abandoned).chain(earlier.remaining(self.recovery.cursor)).collect(),
+            after_invalid_record: nonce.is_none() || earlier.after_invalid_record,
+        });
+
+        let fork_header = self.sealed[place].header().clone();
+        let open = fork_header.child(self.tip.env().branch + 1, self.tip.env().timestamp);
+        self.tip = Tip::open(open.clone(), self.params.chains);
+        self.verified = self.verified.min(fork);
+        self.work_version += 1;
+
+        let total = redo.transactions();
+        let dropped = dropped.iter().map(|sealed| sealed.hash).collect();
+        let reorg = Arc::new(Reorg { fork: fork_header, open, dropped, redo });
+        let mut abandoned = std::mem::take(&mut self.recovery.abandoned);
+        abandoned.append(&mut frames);
+        self.recovery = Recovery {
+            reorg: Some((reorg.clone(), nonce)),
+            total,
+            cursor: 0,
+            finished_in: (total == 0).then_some(fork + 1),
+            abandoned,
+        };
+        self.emit(Notice::Other(Event::Reorg(reorg.clone())), out);
+        reorg
+    }
+}

@@ -1,0 +1,165 @@
+//! What clients and other log nodes ask of a log node.
+
+use crate::ledger::{Command, FrameRef, Listing, Notice, Outcome, Status, StoreAddress, StoreId, Unverified};
+use bytes::Bytes;
+use flotilla_protocol::{ChainSet, EncodedPart, Epoch, FrameHash, LogIndex, Record, Slot, request};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The longest that the leader holds a [`Poll`] for frames, and so how stale its report of silence can be.
+pub const FRAMES_POLL: Duration = Duration::from_millis(50);
+/// The longest that it holds any other request while waiting for news.
+pub const IDLE_POLL: Duration = Duration::from_millis(250);
+/// The most frames that one request may name.
+pub const MAX_FRAMES_ASKED: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NotLeader;
+
+// Requests for the leader.
+
+/// Answered as soon as the voter leads, or after [`IDLE_POLL`].
+#[derive(Serialize, Deserialize)]
+pub struct AwaitLead;
+request!(AwaitLead, "log.await_lead", Result<(), NotLeader>);
+
+#[derive(Serialize, Deserialize)]
+pub struct Propose(pub Command);
+request!(Propose, "log.propose", Result<Outcome, NotLeader>);
+
+/// Linearizable.
+#[derive(Serialize, Deserialize)]
+pub struct GetStatus;
+request!(GetStatus, "log.status", Result<Status, NotLeader>);
+
+/// Linearizable. Gives the ledger's replay, and the index that it reaches.
+#[derive(Serialize, Deserialize)]
+pub struct Subscribe {
+    pub with_frames: bool,
+}
+request!(Subscribe, "log.subscribe", Result<(Vec<Notice>, LogIndex), NotLeader>);
+
+#[derive(Serialize, Deserialize)]
+pub struct Poll {
+    pub with_frames: bool,
+    pub after: LogIndex,
+}
+request!(Poll, "log.poll", Result<Polled, NotLeader>);
+
+#[derive(Serialize, Deserialize)]
+pub enum Polled {
+    /// All wanted notices up to `through`, and how long the holder of an epoch has been silent.
+    News {
+        notices: Vec<(LogIndex, Notice)>,
+        through: LogIndex,
+        silence: (Epoch, Duration),
+    },
+    TooFarBehind,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GetWork {
+    pub seen_version: Option<u64>,
+}
+request!(GetWork, "log.work", Result<Work, NotLeader>);
+
+/// What there is for verifiers to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Work {
+    /// The oldest few records that are not verified, oldest first.
+    pub records: Vec<Unverified>,
+    /// The verifiers that asked for work in the last second or so, sorted.
+    pub verifiers: Vec<String>,
+    pub(crate) version: u64,
+}
+
+/// Lists the frames that are not final, or only the one with this hash.
+#[derive(Serialize, Deserialize)]
+pub struct ListUnfinal(pub Option<FrameHash>);
+request!(ListUnfinal, "log.unfinal", Result<Vec<FrameRef>, NotLeader>);
+
+#[derive(Serialize, Deserialize)]
+pub struct ListStores;
+request!(ListStores, "log.stores", Result<Vec<StoreInfo>, NotLeader>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreInfo {
+    pub address: StoreAddress,
+    pub alive: bool,
+    pub has_room: bool,
+}
+
+/// A log node's regular sign of life. The first one adds it to the log.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    pub host: String,
+    pub port: u16,
+    pub has_room: bool,
+}
+request!(Report, "log.report", Result<Duties, NotLeader>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duties {
+    pub you: StoreId,
+    pub stores: Vec<StoreInfo>,
+    pub finalized: Slot,
+    pub archived: Slot,
+    pub keep_from: Slot,
+    pub to_archive: Vec<Slot>,
+}
+
+// Requests for any voter.
+
+/// Only the leader says that a slot is not sealed.
+#[derive(Serialize, Deserialize)]
+pub struct Lookup {
+    pub slot: Slot,
+    pub with_frames: bool,
+}
+request!(Lookup, "log.lookup", Result<Found, NotLeader>);
+
+#[derive(Serialize, Deserialize)]
+pub enum Found {
+    OnLog(Listing),
+    /// The listing has no frames: use [`ReadArchive`].
+    InArchive(Listing),
+    NotSealed,
+    /// The slot is final, but this voter cannot read it.
+    Missing,
+}
+
+// Requests for any log node.
+
+/// Answered once the body is synced.
+#[derive(Serialize, Deserialize)]
+pub struct PutBody(pub Bytes);
+request!(PutBody, "log.put", Result<(), StoreError>);
+
+#[derive(Serialize, Deserialize)]
+pub struct GetBody(pub FrameHash);
+request!(GetBody, "log.body", Result<Option<Bytes>, StoreError>);
+
+/// For each frame that the node has, its parts of these chains.
+#[derive(Serialize, Deserialize)]
+pub struct GetParts {
+    pub frames: Vec<FrameHash>,
+    pub chains: ChainSet,
+}
+request!(GetParts, "log.parts", Result<Vec<Option<Vec<EncodedPart>>>, StoreError>);
+
+#[derive(Serialize, Deserialize)]
+pub struct ReadArchive {
+    pub slot: Slot,
+    pub chains: ChainSet,
+}
+request!(ReadArchive, "log.archive", Result<Record, StoreError>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum StoreError {
+    #[error("the node's disk is nearly full")]
+    Full,
+    #[error("{0}")]
+    Invalid(String),
+    #[error("the node failed: {0}")]
+    Failed(String),
+}
