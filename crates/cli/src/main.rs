@@ -1,3 +1,61 @@
 //! The `flotilla` command.
 
-fn main() {}
+mod cluster_dir;
+mod commands;
+mod export_dir;
+mod files;
+mod layout;
+mod local;
+mod monitor;
+mod node_lock;
+mod operator;
+mod origin;
+
+use clap::Parser;
+use commands::*;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// One transaction reads and writes 64 EVM chains as if they were one.
+#[derive(Parser)]
+#[command(name = "flotilla", version)]
+enum Command {
+    /// Start every node of a cluster on this machine, or resume one
+    Up(up::Args),
+    /// Lay a cluster out over a list of machines
+    Plan(plan::Args),
+    /// Run one node of a cluster
+    Node(node::Args),
+    /// Show who leads and how far the slots have come
+    Status(status::Args),
+    /// Drop the newest sealed records and the open slot
+    Reorg(reorg::Args),
+    /// Write one record with its roots and witnesses
+    Export(export::Args),
+    /// Replay an export, with no network and no state
+    Verify(verify::Args),
+}
+
+fn main() {
+    let outcome = match Command::parse() {
+        Command::Up(args) => block_on(up::run(args)),
+        Command::Plan(args) => plan::run(args),
+        Command::Node(args) => node::run(args),
+        Command::Status(args) => block_on(status::run(args)),
+        Command::Reorg(args) => block_on(reorg::run(args)),
+        Command::Export(args) => block_on(export::run(args)),
+        Command::Verify(args) => verify::run(args),
+    };
+    if let Err(error) = outcome {
+        eprintln!("error: {error:#}");
+        std::process::exit(1);
+    }
+}
+
+fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(command);
+    runtime.shutdown_background();
+    outcome
+}

@@ -1,0 +1,137 @@
+//! The directory that `up` and `plan` write, and that every other command reads.
+//!
+//! | Path | Holds |
+//! |---|---|
+//! | `config.toml` | the network's parameters and its nodes; written last, so it marks a whole directory |
+//! | `genesis.json` | the accounts of slot 0 |
+//! | `population.json` | the generated users and cold state of slot 0, if there are any |
+//! | `keys/` | each node's identity, the operator's, and the authority that signed them |
+//! | `data/<node>/` | what the node stores |
+//! | `logs/`, `run/`, `cluster.json` | the output, process ids and commands of nodes |
+
+use crate::files;
+use anyhow::{Context, Result, ensure};
+use flotilla_load::Population;
+use flotilla_net::{Identity, Network};
+use flotilla_protocol::{
+    cluster::{CONFIG_VERSION, Cluster},
+    genesis::{GENESIS_VERSION, Genesis, GenesisState},
+};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ClusterDir {
+    /// The cluster's directory
+    #[arg(long = "dir", value_name = "DIR", value_parser = |dir: &str| std::path::absolute(dir))]
+    path: PathBuf,
+}
+
+impl ClusterDir {
+    pub fn new(path: &Path) -> Result<Self> {
+        Ok(Self { path: std::path::absolute(path)? })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn manifest(&self) -> PathBuf {
+        self.path.join("cluster.json")
+    }
+
+    pub fn data(&self, node: &str) -> PathBuf {
+        self.path.join("data").join(node)
+    }
+
+    pub fn log(&self, node: &str) -> PathBuf {
+        self.path.join("logs").join(format!("{node}.log"))
+    }
+
+    pub fn lock(&self, node: &str) -> PathBuf {
+        self.path.join("run").join(format!("{node}.pid"))
+    }
+
+    fn config(&self) -> PathBuf {
+        self.path.join("config.toml")
+    }
+
+    fn keys(&self) -> PathBuf {
+        self.path.join("keys")
+    }
+
+    fn genesis_file(&self) -> PathBuf {
+        self.path.join("genesis.json")
+    }
+
+    fn population_file(&self) -> PathBuf {
+        self.path.join("population.json")
+    }
+
+    pub fn holds_cluster(&self) -> bool {
+        self.config().exists()
+    }
+
+    pub fn create(
+        &self,
+        cluster: &Cluster,
+        genesis: &Genesis,
+        population: Option<&Population>,
+    ) -> Result<()> {
+        ensure!(!self.holds_cluster(), "{} already holds a cluster", self.path.display());
+        files::write_json(&self.genesis_file(), genesis)?;
+        files::write_json(&self.population_file(), &population)?;
+        self.save(cluster)
+    }
+
+    /// Writes the config, and keys for the nodes that have none.
+    pub fn save(&self, cluster: &Cluster) -> Result<()> {
+        flotilla_net::write_keys(&self.keys(), cluster)?;
+        files::write(&self.config(), toml::to_string(cluster)?)
+    }
+
+    pub fn cluster(&self) -> Result<Cluster> {
+        let (dir, config) = (self.path.display(), self.config());
+        ensure!(self.holds_cluster(), "{dir} holds no cluster; `flotilla up` or `flotilla plan` makes one");
+        let cluster: Cluster = files::read_toml(&config)?;
+        check_version(&config, cluster.version, CONFIG_VERSION)?;
+        cluster.validate().with_context(|| config.display().to_string())?;
+        Ok(cluster)
+    }
+
+    /// The transport, speaking as the named node or as the operator.
+    pub fn network(&self, name: &str) -> Result<Network> {
+        Ok(Network::new(Identity::load(&self.keys(), name)?))
+    }
+
+    pub fn genesis(&self) -> Result<Genesis> {
+        let path = self.genesis_file();
+        let genesis: Genesis = files::read_json(&path)?;
+        check_version(&path, genesis.version, GENESIS_VERSION)?;
+        genesis.validate().with_context(|| path.display().to_string())?;
+        Ok(genesis)
+    }
+
+    pub fn population(&self) -> Result<Option<Population>> {
+        let path = self.population_file();
+        let population: Option<Population> = files::read_json(&path)?;
+        population.iter().try_for_each(Population::validate).with_context(|| path.display().to_string())?;
+        Ok(population)
+    }
+
+    /// All of slot 0: the listed accounts and the population.
+    pub fn genesis_state(&self) -> Result<Arc<dyn GenesisState>> {
+        let genesis = self.genesis()?;
+        Ok(match self.population()? {
+            Some(population) => Arc::new(population.state(genesis)),
+            None => Arc::new(genesis),
+        })
+    }
+}
+
+fn check_version(path: &Path, found: u32, supported: u32) -> Result<()> {
+    ensure!(found == supported, "{}: `version` is {found}; this release reads {supported}", path.display());
+    Ok(())
+}

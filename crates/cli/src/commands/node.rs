@@ -1,0 +1,70 @@
+//! `flotilla node`: runs one role until it fails or is killed.
+
+use crate::{cluster_dir::ClusterDir, monitor, node_lock};
+use anyhow::{Context, Result};
+use flotilla_net::{Node, Ready};
+use flotilla_protocol::cluster::Role;
+use std::{io::IsTerminal, path::PathBuf};
+use tracing_subscriber::EnvFilter;
+
+/// What to log unless `RUST_LOG` says otherwise.
+const DEFAULT_LOG_FILTER: &str = "warn,flotilla=info,openraft=off";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    dir: ClusterDir,
+    /// The node's name in the config
+    #[arg(long)]
+    name: String,
+    /// Where the node stores its data [default: DIR/data/NAME]
+    #[arg(long)]
+    data_dir: Option<PathBuf>,
+}
+
+pub fn run(Args { dir, name, data_dir }: Args) -> Result<()> {
+    let cluster = dir.cluster()?;
+    let spec = cluster.node(&name).with_context(|| format!("the config has no node named {name:?}"))?.clone();
+    let _lock = node_lock::acquire(&dir.lock(&name)).with_context(|| format!("cannot start {name}"))?;
+    let data_dir = data_dir.unwrap_or_else(|| dir.data(&name));
+    std::fs::create_dir_all(&data_dir).with_context(|| format!("cannot create {}", data_dir.display()))?;
+    start_logging();
+    let recorder = monitor::install_recorder()?;
+    // Every connection and shard file takes a descriptor, and the usual soft limit is 1,024.
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    rayon::ThreadPoolBuilder::new().num_threads(spec.threads).build_global()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(spec.threads.clamp(2, 4))
+        .enable_all()
+        .build()?;
+
+    let outcome = runtime.block_on(async {
+        tracing::info!(name, role = %spec.role, version = env!("CARGO_PKG_VERSION"), "starting");
+        let net = dir.network(&name)?;
+        let node = Node { spec, cluster: cluster.into(), data_dir, net, ready: Ready::default() };
+        tokio::select! {
+            stopped = monitor::serve(&node, recorder) => stopped,
+            stopped = run_role(node.clone(), &dir) => stopped,
+        }
+    });
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
+    match node.spec.role {
+        Role::Log => anyhow::bail!("not built yet"), // flotilla_log::run(node).await?
+        Role::Chain => anyhow::bail!("not built yet"), // flotilla_chain::run(node, dir.genesis_state()?).await?
+        Role::Builder => anyhow::bail!("not built yet"), // flotilla_builder::run(node).await?
+        Role::Verifier => flotilla_verifier::run(node).await?,
+        Role::Gateway => anyhow::bail!("not built yet"), // flotilla_gateway::run(node).await?
+    }
+    Ok(())
+}
+
+/// Logs to standard error: plain text on a terminal, and otherwise one JSON object a line.
+fn start_logging() {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    if std::io::stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
+}

@@ -1,0 +1,34 @@
+//! `flotilla reorg`: makes the log abandon its newest records, as a real settlement layer might.
+
+use crate::{cluster_dir::ClusterDir, operator::Operator};
+use alloy_primitives::Bytes;
+use anyhow::{Context, Result};
+use flotilla_protocol::Transaction;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    dir: ClusterDir,
+    /// How many sealed records to drop, besides the open slot. None of them may be final
+    #[arg(long, value_name = "N")]
+    depth: u64,
+    /// A signed transaction that leads the new branch. May be repeated
+    #[arg(long, value_name = "RAW_TX_HEX", value_parser = signed_transaction)]
+    first: Vec<Bytes>,
+}
+
+fn signed_transaction(hex: &str) -> Result<Bytes> {
+    Ok(Transaction::recover(hex.parse()?)?.raw)
+}
+
+pub async fn run(Args { dir, depth, first }: Args) -> Result<()> {
+    let reorg = Operator::open(&dir)?.log().reorg(depth, first).await.context("the reorg failed")?;
+    println!(
+        "dropped {} records and the open slot; branch {} starts at slot {} with {} transactions to execute",
+        reorg.dropped.len(),
+        reorg.open.branch,
+        reorg.open.slot,
+        reorg.redo.transactions(),
+    );
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! `flotilla up`: a whole cluster on this machine, in the foreground.
+
+use crate::{
+    cluster_dir::ClusterDir,
+    layout::{self, Machine, Sharding},
+    local::{self, LocalCluster},
+    origin::Origin,
+};
+use anyhow::{Result, ensure};
+use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+
+const DEFAULT_PORT: u16 = 8545;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub dir: ClusterDir,
+    /// The first gateway's port. All ports lie in PORT..PORT+999 [default: 8545, or as last time]
+    #[arg(long)]
+    pub port: Option<u16>,
+    #[command(flatten)]
+    pub origin: Origin,
+    #[command(flatten, next_help_heading = "Nodes of a new cluster")]
+    pub size: Size,
+}
+
+#[derive(clap::Args)]
+pub struct Size {
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    gateways: usize,
+    /// One builds and the others stand by
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    builders: usize,
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    log_nodes: usize,
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    chain_nodes: usize,
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    verifiers: usize,
+    #[command(flatten)]
+    sharding: Sharding,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let interrupted = local::interrupted()?;
+    let dir = args.dir.path().display().to_string();
+    let (mut local, cluster) = start(args)?;
+    let serve = async {
+        local.ready().await?;
+        let gateway = &cluster.gateway_urls()[0];
+        println!("ready: chains 1 to {} are at {gateway}/chain/<n>", cluster.params.chains);
+        println!("{} nodes are listed in {dir}/cluster.json. Ctrl-C stops them.", cluster.nodes.len());
+        local.watch().await
+    };
+    tokio::select! {
+        failed = serve => failed,
+        () = interrupted => Ok(()),
+    }
+}
+
+/// Creates the cluster unless the directory has one, and starts its nodes.
+pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cluster)> {
+    if !dir.holds_cluster() {
+        let origin = Origin { dev_accounts: true, ..origin.clone() };
+        let nodes = size.lay_out(origin.chains()?, port.unwrap_or(DEFAULT_PORT))?;
+        let archive = Some(crate::origin::file_url(&dir.path().join("archive"))?);
+        origin.create(&dir, nodes, archive)?;
+    }
+    let mut cluster = dir.cluster()?;
+    origin.check_matches(&dir, &cluster)?;
+    ensure!(
+        cluster.nodes.iter().all(|node| node.host == LOOPBACK),
+        "this cluster is planned for other machines; start its nodes there with `flotilla node`"
+    );
+    let moved = port.filter(|port| Some(*port) != layout::first_port(&cluster.nodes));
+    if let Some(port) = moved {
+        local::check_stopped(&dir, &cluster)?;
+        layout::assign_ports(&mut cluster.nodes, port)?;
+        dir.save(&cluster)?;
+    }
+    Ok((LocalCluster::start(dir, cluster.clone())?, cluster))
+}
+
+const LOOPBACK: &str = "127.0.0.1";
+
+impl Size {
+    fn lay_out(&self, chains: u8, port: u16) -> Result<Vec<NodeSpec>> {
+        let copies = self.sharding.copies.unwrap_or(2);
+        let counts = [
+            (Role::Log, self.log_nodes),
+            (Role::Chain, self.chain_nodes.min(self.sharding.shards(chains).count() * copies)),
+            (Role::Builder, self.builders),
+            (Role::Verifier, self.verifiers),
+            (Role::Gateway, self.gateways),
+        ];
+        let mut system = sysinfo::System::new();
+        system.refresh_memory();
+        let machine = Machine {
+            host: LOOPBACK.into(),
+            cores: std::thread::available_parallelism()?.get(),
+            memory_gib: system.total_memory().div_ceil(1 << 30),
+            roles: counts.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count)).collect(),
+        };
+        layout::lay_out(&[machine], chains, &self.sharding, copies, port)
+    }
+}

@@ -1,0 +1,32 @@
+//! `flotilla verify`: replays an export with no network and no state.
+
+use crate::export_dir;
+use anyhow::{Context, Result};
+use flotilla_protocol::Chain;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A directory that `flotilla export` wrote
+    #[arg(value_name = "E")]
+    export: PathBuf,
+    /// Replay only this chain, from its own witness and the journal
+    #[arg(long, value_name = "N")]
+    chain: Option<Chain>,
+}
+
+pub fn run(Args { export, chain }: Args) -> Result<()> {
+    let export = export_dir::read(&export, chain).context("invalid")?;
+    chain.map_or_else(|| export.verify(), |chain| export.verify_chain(chain)).context("invalid")?;
+    let header = &export.record.header;
+    let (scope, transactions) = match chain {
+        Some(chain) => (format!("chain {chain}"), header.blocks[chain.index()].totals.listed),
+        None => (format!("{} chains", header.blocks.len()), header.transactions()),
+    };
+    println!(
+        "valid: slot {}, {transactions} transactions on {scope}, record {}",
+        header.slot(),
+        header.hash()
+    );
+    Ok(())
+}

@@ -1,0 +1,92 @@
+//! Deciding which nodes a cluster has and where they run.
+
+mod machines;
+mod shards;
+
+pub use machines::{Machine, choose_roles, read_machines};
+pub use shards::Sharding;
+
+use anyhow::{Result, ensure};
+use flotilla_protocol::cluster::{NodeSpec, Role};
+
+/// A machine's ports lie in `port..port + PORT_RANGE`: first JSON-RPC, then node-to-node, then metrics.
+pub const PORT_RANGE: u16 = 1000;
+const FIRST_NODE_PORT: u16 = 100;
+const FIRST_METRICS_PORT: u16 = 550;
+const MAX_NODES_PER_MACHINE: u16 = FIRST_METRICS_PORT - FIRST_NODE_PORT;
+
+/// The share of a node's memory that goes to its caches. The rest is for work in flight and the OS.
+const CACHE_SHARE: u64 = 4;
+
+/// One node for each role that each machine lists, with the shards spread over the chain nodes.
+pub fn lay_out(
+    machines: &[Machine],
+    chains: u8,
+    sharding: &Sharding,
+    copies: usize,
+    port: u16,
+) -> Result<Vec<NodeSpec>> {
+    let mut nodes = Vec::new();
+    for machine in machines {
+        add_nodes(&mut nodes, machine);
+    }
+    let voters = if nodes.iter().filter(|node| node.role == Role::Log).count() >= 5 { 5 } else { 3 };
+    nodes.iter_mut().filter(|node| node.role == Role::Log).take(voters).for_each(|node| node.voter = true);
+    sharding.place(chains, copies, &mut nodes)?;
+    assign_ports(&mut nodes, port)?;
+    Ok(nodes)
+}
+
+/// Appends a machine's nodes, numbering each role on from those already there. Ports are left at zero.
+pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
+    let sharers = machine.roles.len();
+    for &role in &machine.roles {
+        let peers = machine.roles.iter().filter(|other| **other == role).count();
+        let number = nodes.iter().filter(|node| node.role == role).count();
+        // Roles on one machine peak at different times, so each may use more than an equal share of it.
+        let threads = match role {
+            Role::Builder => machine.cores.min(8),
+            _ => (machine.cores / peers).clamp(1, 8),
+        };
+        nodes.push(NodeSpec {
+            name: format!("{role}-{number}"),
+            role,
+            host: machine.host.clone(),
+            port: 0,
+            metrics_port: 0,
+            rpc_port: None,
+            voter: false,
+            shards: Vec::new(),
+            threads,
+            cache_mib: (machine.memory_gib * 1024 / CACHE_SHARE / sharers as u64).max(64),
+        });
+    }
+}
+
+/// Numbers each machine's ports from `port`, in the order of its nodes.
+pub fn assign_ports(nodes: &mut [NodeSpec], port: u16) -> Result<()> {
+    ensure!(port > 0 && port.checked_add(PORT_RANGE - 1).is_some(), "--port must be from 1 to 64536");
+    for at in 0..nodes.len() {
+        let (earlier, [node, ..]) = nodes.split_at_mut(at) else { unreachable!("`at` is in range") };
+        let neighbours = earlier.iter().filter(|other| other.host == node.host);
+        let place = neighbours.clone().count() as u16;
+        let gateways = neighbours.filter(|other| other.role == Role::Gateway).count() as u16;
+        ensure!(
+            place < MAX_NODES_PER_MACHINE && gateways < FIRST_NODE_PORT,
+            "{} would run more than {MAX_NODES_PER_MACHINE} nodes or {FIRST_NODE_PORT} gateways",
+            node.host
+        );
+        node.port = port + FIRST_NODE_PORT + place;
+        node.metrics_port = port + FIRST_METRICS_PORT + place;
+        node.rpc_port = (node.role == Role::Gateway).then_some(port + gateways);
+    }
+    Ok(())
+}
+
+/// The `port` that these nodes were numbered from.
+pub fn first_port(nodes: &[NodeSpec]) -> Option<u16> {
+    nodes.first()?.port.checked_sub(FIRST_NODE_PORT)
+}
+
+#[cfg(test)]
+mod tests;

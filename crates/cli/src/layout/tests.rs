@@ -1,0 +1,62 @@
+use super::*;
+use flotilla_protocol::{Chain, ChainSet, Shard};
+use std::collections::HashSet;
+
+fn machines(count: usize, copies: usize) -> Vec<Machine> {
+    let machine = |n| Machine { host: format!("m{n}"), cores: 2 + n % 7, memory_gib: 8, roles: Vec::new() };
+    let mut machines: Vec<_> = (0..count).map(machine).collect();
+    choose_roles(&mut machines, copies);
+    machines
+}
+
+fn hosts<'a>(nodes: impl Iterator<Item = &'a NodeSpec>) -> Vec<&'a str> {
+    let hosts: Vec<_> = nodes.map(|node| node.host.as_str()).collect();
+    assert_eq!(hosts.iter().collect::<HashSet<_>>().len(), hosts.len(), "a machine is used twice: {hosts:?}");
+    hosts
+}
+
+#[test]
+fn copies_and_voters_never_share_a_machine() {
+    let hot = Chain::new(7).unwrap();
+    let sharding = Sharding { copies: None, bits: 1, hot: vec![(hot, 4)] };
+    for count in [3, 5, 12, 40, 200] {
+        let nodes = lay_out(&machines(count, 3), 64, &sharding, 3, 9000).unwrap();
+        assert_eq!(hosts(nodes.iter().filter(|node| node.voter)).len(), count.min(5));
+        assert_eq!(hosts(nodes.iter().filter(|node| node.role == Role::Builder)).len(), 2);
+        for chain in ChainSet::first(64).iter() {
+            for shard in Shard::all(chain, if chain == hot { 4 } else { 1 }) {
+                assert_eq!(hosts(nodes.iter().filter(|node| node.shards.contains(&shard))).len(), 3);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_hot_chain_is_spread_over_many_machines() {
+    let hot = Chain::new(7).unwrap();
+    let nodes =
+        lay_out(&machines(60, 2), 64, &Sharding { copies: None, bits: 0, hot: vec![(hot, 3)] }, 2, 9000);
+    let holders = nodes.unwrap().into_iter().filter(|node| node.shards.iter().any(|s| s.chain == hot));
+    assert_eq!(holders.count(), 16);
+}
+
+#[test]
+fn ports_are_distinct_and_within_the_range() {
+    let nodes =
+        lay_out(&machines(3, 3), 8, &Sharding { copies: None, bits: 0, hot: vec![] }, 3, 9000).unwrap();
+    let mut used = HashSet::new();
+    for node in &nodes {
+        for port in [node.port, node.metrics_port].into_iter().chain(node.rpc_port) {
+            assert!((9000..9000 + PORT_RANGE).contains(&port));
+            assert!(used.insert((&node.host, port)));
+        }
+    }
+    assert_eq!(first_port(&nodes), Some(9000));
+}
+
+#[test]
+fn too_few_machines_for_the_copies_is_an_error() {
+    let error =
+        lay_out(&machines(3, 4), 8, &Sharding { copies: None, bits: 0, hot: vec![] }, 4, 9000).unwrap_err();
+    assert_eq!(error.to_string(), "4 copies need 4 separate chain machines");
+}

@@ -1,0 +1,159 @@
+//! A whole cluster on this machine, with every node in a process of its own.
+
+use crate::{cluster_dir::ClusterDir, files, node_lock, operator::Operator};
+use anyhow::{Context, Result, bail};
+use flotilla_protocol::cluster::{Cluster, NodeSpec};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+use std::{
+    fs::{self, File},
+    net::TcpListener,
+    process::{Child, Command, ExitStatus, Stdio},
+    time::Duration,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Dropping it stops every node of the cluster, also those that someone else has restarted.
+pub struct LocalCluster {
+    dir: ClusterDir,
+    cluster: Cluster,
+    children: Vec<(String, Child)>,
+}
+
+impl LocalCluster {
+    /// Starts every node and writes `cluster.json`.
+    pub fn start(dir: ClusterDir, cluster: Cluster) -> Result<Self> {
+        check_stopped(&dir, &cluster)?;
+        cluster.nodes.iter().try_for_each(check_ports)?;
+        let mut local = Self { dir, cluster: cluster.clone(), children: Vec::new() };
+        let nodes = cluster.nodes.iter().map(|node| local.spawn(node)).collect::<Result<Vec<_>>>()?;
+        files::write_json(
+            &local.dir.manifest(),
+            &json!({"gateways": cluster.gateway_urls(), "nodes": nodes}),
+        )?;
+        Ok(local)
+    }
+
+    fn spawn(&mut self, node: &NodeSpec) -> Result<serde_json::Value> {
+        let program = std::env::current_exe()?;
+        let dir = self.dir.path().to_str().context("the cluster's directory name is not UTF-8")?;
+        let arguments = ["node", "--dir", dir, "--name", &node.name];
+        let log_path = self.dir.log(&node.name);
+        fs::create_dir_all(log_path.parent().context("a log has a folder")?)?;
+        let log = File::options().create(true).append(true).open(&log_path)?;
+        let child = Command::new(&program)
+            .args(arguments)
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot start {}", node.name))?;
+        let program = program.to_string_lossy();
+        let listed = json!({
+            "name": node.name,
+            "role": node.role,
+            "pid": child.id(),
+            "data_dir": self.dir.data(&node.name),
+            "command": std::iter::once(&*program).chain(arguments).collect::<Vec<_>>(),
+            "metrics": format!("http://{}:{}/metrics", node.host, node.metrics_port),
+        });
+        self.children.push((node.name.clone(), child));
+        Ok(listed)
+    }
+
+    /// Waits until every node is ready. A node that stops before then is an error.
+    pub async fn ready(&mut self) -> Result<()> {
+        let operator = Operator::open(&self.dir)?;
+        let total = self.cluster.nodes.len();
+        let style = ProgressStyle::with_template("{bar:30} {pos}/{len} nodes ready, {elapsed}  {wide_msg}")?;
+        let bar = ProgressBar::new(total as u64).with_style(style);
+        loop {
+            if let Some(report) = self.next_stopped()? {
+                bail!(report);
+            }
+            let states = operator.node_states().await;
+            let waiting: Vec<_> = states.iter().filter(|(_, state)| !state.is_ready()).collect();
+            let Some((node, state)) = waiting.first() else {
+                bar.finish_and_clear();
+                return Ok(());
+            };
+            bar.set_position((total - waiting.len()) as u64);
+            bar.set_message(format!("{} is {state}", node.name));
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Reports each node that stops, for ever. It restarts none.
+    pub async fn watch(&mut self) -> Result<()> {
+        loop {
+            match self.next_stopped()? {
+                Some(report) => eprintln!("{report}"),
+                None => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    fn next_stopped(&mut self) -> Result<Option<String>> {
+        for at in 0..self.children.len() {
+            if let Some(status) = self.children[at].1.try_wait()? {
+                let (name, _) = self.children.swap_remove(at);
+                return Ok(Some(self.obituary(&name, status)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn obituary(&self, name: &str, status: ExitStatus) -> String {
+        let path = self.dir.log(name);
+        let log = fs::read_to_string(&path).unwrap_or_default();
+        let cause = log.lines().last().filter(|line| line.starts_with("error: ")).unwrap_or_default();
+        format!("{name} stopped ({status}); its log is {}\n{cause}", path.display()).trim_end().to_owned()
+    }
+}
+
+impl Drop for LocalCluster {
+    /// Nodes have no shutdown path, because they must survive a power cut anyway.
+    fn drop(&mut self) {
+        for (_, child) in &mut self.children {
+            let _ = child.kill();
+        }
+        for (_, child) in &mut self.children {
+            let _ = child.wait();
+        }
+        for node in &self.cluster.nodes {
+            if let Err(error) = node_lock::kill_holder(&self.dir.lock(&node.name)) {
+                eprintln!("cannot stop {}: {error:#}", node.name);
+            }
+        }
+    }
+}
+
+pub fn check_stopped(dir: &ClusterDir, cluster: &Cluster) -> Result<()> {
+    for node in &cluster.nodes {
+        if let Some(pid) = node_lock::holder(&dir.lock(&node.name))? {
+            bail!("{} of {} is already running, as process {pid}", node.name, dir.path().display());
+        }
+    }
+    Ok(())
+}
+
+fn check_ports(node: &NodeSpec) -> Result<()> {
+    for port in node.rpc_port.into_iter().chain([node.port, node.metrics_port]) {
+        TcpListener::bind((node.host.as_str(), port))
+            .with_context(|| format!("{} cannot listen on port {port}; choose another --port", node.name))?;
+    }
+    Ok(())
+}
+
+/// Resolves at SIGINT or SIGTERM. The handlers are in place once this function returns.
+pub fn interrupted() -> Result<impl Future<Output = ()>> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

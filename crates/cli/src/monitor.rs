@@ -1,0 +1,46 @@
+//! Each node's plain HTTP endpoint: `/metrics` for Prometheus, `/health` and `/ready`.
+
+use anyhow::{Context, Result};
+use axum::{Router, http::StatusCode, routing::get};
+use flotilla_net::{Node, listen_ip};
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use std::time::Duration;
+use tokio::net::TcpListener;
+
+/// Histogram samples pile up until the recorder folds them in.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Must come before the role starts, or the metrics that it registers first go nowhere.
+pub fn install_recorder() -> Result<PrometheusHandle> {
+    Ok(PrometheusBuilder::new().install_recorder()?)
+}
+
+pub async fn serve(node: &Node, recorder: PrometheusHandle) -> Result<()> {
+    let port = node.spec.metrics_port;
+    let listener = TcpListener::bind((listen_ip(&node.spec.host), port))
+        .await
+        .with_context(|| format!("cannot listen on port {port}"))?;
+    let (ready, scraped) = (node.ready.clone(), recorder.clone());
+    let readiness = move || async move {
+        if ready.get() {
+            (StatusCode::OK, "ready\n")
+        } else {
+            (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+        }
+    };
+    let routes = Router::new()
+        .route("/metrics", get(move || async move { scraped.render() }))
+        .route("/health", get(async || "ok\n"))
+        .route("/ready", get(readiness));
+    let upkeep = async {
+        loop {
+            metrics::gauge!("flotilla_node_ready").set(u8::from(node.ready.get()));
+            recorder.run_upkeep();
+            tokio::time::sleep(UPKEEP_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        served = axum::serve(listener, routes) => Ok(served?),
+        never = upkeep => never,
+    }
+}

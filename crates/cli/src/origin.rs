@@ -1,0 +1,144 @@
+//! The flags that say what a new network starts from, and turning them into its directory.
+
+use crate::{cluster_dir::ClusterDir, files};
+use anyhow::{Context, Result, anyhow, ensure};
+use flotilla_load::{
+    Population, Workload, dev_accounts,
+    population::{COLD_KEY_BYTES, Uniswap},
+};
+use flotilla_protocol::{
+    Chain, MAX_CHAINS, Params,
+    cluster::{CONFIG_VERSION, Cluster, NodeSpec},
+    genesis::{Alloc, Genesis},
+};
+use std::{
+    path::{Path, PathBuf},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+#[derive(Clone, Default, clap::Args)]
+#[command(next_help_heading = "Genesis of a new cluster")]
+pub struct Origin {
+    /// How many chains [default: 64]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=MAX_CHAINS.into()))]
+    pub chains: Option<u8>,
+    /// The length of a slot [default: 2500]
+    #[arg(long, value_name = "MS")]
+    pub slot_ms: Option<u64>,
+    /// Accounts to start with, as geth's `alloc` or a genesis file that has one. Without CHAIN=, on every chain
+    #[arg(long, value_name = "[CHAIN=]FILE")]
+    pub alloc: Vec<String>,
+    /// Fund this many load-test users, whose keys anyone can derive, and deploy the Tidewater contracts
+    #[arg(long, value_name = "N")]
+    pub users: Option<u32>,
+    /// The same, for the chains, users and pools that this workload needs
+    #[arg(long, value_name = "W.toml", conflicts_with_all = ["chains", "users"])]
+    pub workload: Option<PathBuf>,
+    /// The same, from another cluster's population.json
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["chains", "users", "workload"])]
+    pub population: Option<PathBuf>,
+    /// Fill each chain with this many gigabytes of cold state for load tests
+    #[arg(long, value_name = "GB")]
+    pub state_gb: Option<f64>,
+    /// Deploy the Uniswap bytecode in this node_modules directory instead of the built-in pool
+    #[arg(long, value_name = "NODE_MODULES")]
+    pub uniswap: Option<PathBuf>,
+    /// Fund the first ten accounts of the public "test test … junk" mnemonic. `up` always does
+    #[arg(long)]
+    pub dev_accounts: bool,
+    /// Let the operator cut nodes off and make builders misbehave
+    #[arg(long)]
+    pub fault_injection: bool,
+}
+
+impl Origin {
+    pub fn chains(&self) -> Result<u8> {
+        Ok(self.population()?.map_or(self.chains.unwrap_or(MAX_CHAINS), |population| population.chains))
+    }
+
+    /// Writes a new cluster's config, keys and genesis.
+    pub fn create(&self, dir: &ClusterDir, nodes: Vec<NodeSpec>, archive: Option<String>) -> Result<()> {
+        let defaults = Params::default();
+        let params = Params {
+            chains: self.chains()?,
+            slot_ms: self.slot_ms.unwrap_or(defaults.slot_ms),
+            timestamp: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs(),
+            ..defaults
+        };
+        let fault_injection = self.fault_injection;
+        let cluster = Cluster { version: CONFIG_VERSION, params, archive, fault_injection, nodes };
+        cluster.validate()?;
+
+        let population = self.population()?;
+        let mut genesis = match &population {
+            Some(population) => {
+                let uniswap = self.uniswap.as_deref().map(Uniswap::read).transpose()?;
+                let funded = dev_accounts().into_iter().filter(|_| self.dev_accounts);
+                population
+                    .genesis(uniswap.as_ref(), &funded.map(|wallet| wallet.address).collect::<Vec<_>>())?
+            }
+            None => Genesis::default(),
+        };
+        for argument in &self.alloc {
+            add_alloc(&mut genesis, argument, cluster.params.chains)?;
+        }
+        dir.create(&cluster, &genesis, population.as_ref())
+    }
+
+    /// Refuses flags that ask for another network than the one that exists.
+    pub fn check_matches(&self, dir: &ClusterDir, cluster: &Cluster) -> Result<()> {
+        let users = dir.population()?.map_or(0, |population| population.users);
+        let flags = [
+            ("--chains", self.chains.map(u64::from), cluster.params.chains.into()),
+            ("--slot-ms", self.slot_ms, cluster.params.slot_ms),
+            ("--users", self.users.map(u64::from), users.into()),
+        ];
+        for (flag, asked, fixed) in flags {
+            ensure!(
+                asked.is_none_or(|asked| asked == fixed),
+                "{} was made with {flag} {fixed}, which cannot change; use another directory",
+                dir.path().display()
+            );
+        }
+        Ok(())
+    }
+
+    fn population(&self) -> Result<Option<Population>> {
+        let wanted = self.users.is_some() || self.state_gb.is_some() || self.uniswap.is_some();
+        let mut population = match (&self.population, &self.workload) {
+            (Some(path), _) => files::read_json(path)?,
+            (_, Some(path)) => Population::of(&Workload::read(path)?, false),
+            _ if wanted || self.dev_accounts => {
+                Population::standard(self.chains.unwrap_or(MAX_CHAINS), self.users.unwrap_or(0))
+            }
+            _ => return Ok(None),
+        };
+        population.uniswap = self.uniswap.is_some();
+        if let Some(gigabytes) = self.state_gb {
+            ensure!(gigabytes >= 0.0, "--state-gb must be 0 or more");
+            population.cold_keys = (gigabytes * 1e9) as u64 / COLD_KEY_BYTES;
+        }
+        population.validate()?;
+        Ok(Some(population))
+    }
+}
+
+fn add_alloc(genesis: &mut Genesis, argument: &str, chains: u8) -> Result<()> {
+    let (accounts, path) = match argument.split_once('=') {
+        Some((number, path)) if number.bytes().all(|byte| byte.is_ascii_digit()) => {
+            let chain = number.parse().ok().filter(|chain: &Chain| chain.number() <= chains);
+            let chain = chain.with_context(|| format!("--alloc {argument}: the chains are 1 to {chains}"))?;
+            (genesis.chain_alloc.entry(chain).or_default(), path)
+        }
+        _ => (&mut genesis.alloc, argument),
+    };
+    let file: serde_json::Value = files::read_json(Path::new(path))?;
+    let listed: Alloc = serde_path_to_error::deserialize(file.get("alloc").unwrap_or(&file))
+        .with_context(|| path.to_owned())?;
+    accounts.extend(listed);
+    genesis.validate().with_context(|| path.to_owned())
+}
+
+pub fn file_url(path: &Path) -> Result<String> {
+    Ok(url::Url::from_file_path(path).map_err(|()| anyhow!("{} is not absolute", path.display()))?.into())
+}

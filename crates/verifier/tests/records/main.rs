@@ -1,0 +1,117 @@
+//! True records verify, and changed ones do not, whether replayed whole or chain by chain.
+
+mod fixture;
+mod mutation;
+
+use fixture::FIXTURE;
+use flotilla_protocol::{Chain, Record, codec};
+use flotilla_verifier::{Export, ExportError, Fault, Invalid};
+use proptest::{prelude::*, sample::Index};
+use std::sync::{Arc, LazyLock};
+
+static TRUE: LazyLock<Export> = LazyLock::new(|| FIXTURE.publish(&FIXTURE.parts));
+const POOL_CHAIN: Chain = Chain::new(2).unwrap();
+
+fn chain_by_chain(export: &Export) -> Result<(), ExportError> {
+    FIXTURE.params.all_chains().iter().try_for_each(|chain| export.verify_chain(chain))
+}
+
+fn rejection(change: impl FnOnce(&mut Export)) -> ExportError {
+    let mut export = TRUE.clone();
+    change(&mut export);
+    assert!(chain_by_chain(&export).is_err());
+    export.verify().unwrap_err()
+}
+
+fn flip(bytes: &[u8], at: Index, bit: u8) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    *at.get_mut(&mut bytes) ^= 1 << bit;
+    bytes
+}
+
+#[test]
+fn a_true_record_verifies_both_ways() {
+    let calls = || FIXTURE.parts.iter().flat_map(|part| &part.entries).flat_map(|entry| &entry.calls);
+    assert!(calls().any(|call| call.undone.is_some()), "the fixture has no rollback");
+    TRUE.verify().unwrap();
+    chain_by_chain(&TRUE).unwrap();
+}
+
+#[test]
+fn one_chain_needs_only_its_own_witness() {
+    let mut export = TRUE.clone();
+    export.witnesses.retain(|chain, _| *chain == POOL_CHAIN);
+    export.verify_chain(POOL_CHAIN).unwrap();
+    assert!(matches!(export.verify(), Err(ExportError::NoWitness(_))));
+}
+
+/// The record is sealed again after each change, so its hashes, witnesses and roots all fit the lie.
+#[test]
+fn every_lie_of_a_builder_is_rejected_both_ways() {
+    for (name, mutate) in mutation::MUTATIONS {
+        let mut tried = 0;
+        for pick in (0..24).map(|n| n * 37) {
+            let mut parts = FIXTURE.parts.clone();
+            if mutate(&mut parts, pick) {
+                tried += 1;
+                let export = FIXTURE.publish(&parts);
+                for verdict in [export.verify(), chain_by_chain(&export)] {
+                    assert!(matches!(verdict, Err(ExportError::Invalid(_))), "{name} at {pick}: {verdict:?}");
+                }
+            }
+        }
+        assert!(tried > 0, "the fixture has no place for {name}");
+    }
+}
+
+#[test]
+fn changed_roots_are_rejected() {
+    let before = rejection(|export| export.trusted.roots.get_mut(&POOL_CHAIN).unwrap().before[31] ^= 1);
+    assert!(matches!(before, ExportError::RootBefore(POOL_CHAIN)));
+    let after = rejection(|export| export.trusted.roots.get_mut(&POOL_CHAIN).unwrap().after[31] ^= 1);
+    assert!(matches!(after, ExportError::RootAfter(POOL_CHAIN)));
+    assert!(matches!(rejection(|export| _ = export.trusted.roots.pop_last()), ExportError::Chains));
+}
+
+#[test]
+fn a_missing_block_or_part_is_rejected() {
+    let block = rejection(|export| _ = export.record.blocks.remove(&POOL_CHAIN));
+    assert!(matches!(block, ExportError::Invalid(Invalid { fault: Fault::MissingBlock, .. })));
+    let part = rejection(|export| _ = export.record.blocks.get_mut(&POOL_CHAIN).unwrap().pop());
+    assert!(matches!(part, ExportError::Invalid(Invalid { fault: Fault::Uncommitted, .. })));
+}
+
+#[test]
+fn a_changed_header_is_rejected() {
+    let error = rejection(|export| Arc::make_mut(&mut export.record.header).env.timestamp += 1);
+    assert!(matches!(error, ExportError::OtherRecord));
+}
+
+proptest! {
+    #[test]
+    fn a_flipped_bit_in_the_record_is_rejected(at: Index, bit in 0..8u8) {
+        if let Ok(record) = codec::decode::<Record>(&flip(&codec::encode(&TRUE.record), at, bit)) {
+            rejection(|export| export.record = record);
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_in_a_witness_is_rejected(shard: Index, at: Index, bit in 0..8u8) {
+        rejection(|export| {
+            let witness = shard.get_mut(export.witnesses.get_mut(&POOL_CHAIN).unwrap());
+            *witness = flip(witness, at, bit).into();
+        });
+    }
+
+    /// Whatever a part decodes to, verdicts that all accept it and join up mean that it replays whole.
+    #[test]
+    fn chain_verdicts_never_accept_what_a_whole_replay_rejects(part: Index, at: Index, bit in 0..8u8) {
+        let mut parts = FIXTURE.parts.clone();
+        let part = part.get_mut(&mut parts);
+        if let Ok(changed) = codec::decode(&flip(&codec::encode(part), at, bit)) {
+            *part = changed;
+            let export = FIXTURE.publish(&parts);
+            prop_assert_eq!(chain_by_chain(&export).is_ok(), export.verify().is_ok());
+        }
+    }
+}
