@@ -1,1 +1,134 @@
 //! Chain nodes: sharded final state, witnesses and history.
+//!
+//! A node holds some shards of some chains. For each sealed record it builds their witnesses and new roots in
+//! a layer in memory. A reorg drops layers. When a slot is final, and the roots that verifiers found for it
+//! are the node's own, its writes, blocks and index go to disk in one synced batch.
+//!
+//! | It serves | For |
+//! |---|---|
+//! | state | the newest final slot and the [`READ_WINDOW`] before it |
+//! | witnesses | every sealed record, and [`MIN_WITNESS_SLOTS`] to [`MAX_WITNESS_SLOTS`] final ones |
+//! | blocks and the transaction index | every final slot |
+//!
+//! A node that starts with no store builds genesis if nothing is final yet. Otherwise it copies its shards
+//! from other nodes, and failing that builds genesis and replays the log. After a copy its windows start at
+//! the slot copied. Any failure of the disk stops the node.
+
+pub mod genesis;
+
+mod budget;
+mod error;
+mod files;
+mod follow;
+mod history;
+mod ledger;
+mod service;
+mod state;
+mod stored;
+mod transfer;
+mod witnesses;
+
+pub use error::Error;
+pub use ledger::Ledger;
+pub use stored::Stored;
+pub use witnesses::{MAX_WITNESS_SLOTS, MIN_WITNESS_SLOTS, WITNESS_BYTES};
+
+use budget::Budget;
+use error::Result;
+use files::StoreDir;
+use flotilla_log::LogClient;
+use flotilla_net::Node;
+use flotilla_protocol::{RecordHeader, Shard, cluster::NodeSpec, genesis::GenesisState};
+use service::Service;
+use std::{path::PathBuf, sync::Arc};
+use tokio::sync::{mpsc, oneshot, watch};
+
+/// How many slots before its newest final one a node can read state at.
+pub const READ_WINDOW: u64 = 32;
+/// The most keys in one read.
+pub const MAX_READ_KEYS: usize = 16 << 10;
+
+/// Runs a chain node. Returns only on a fatal error.
+pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
+    let (publisher, published) = watch::channel(None);
+    let (failures, mut failed) = mpsc::channel(1);
+    let service = Service::new(published, failures);
+    let router = transfer::add_routes(service.clone().router(), service);
+    let work = async {
+        let settings = Settings::new(&node.spec, node.data_dir.clone());
+        let chains = settings.shards.iter().map(|shard| shard.chain).collect();
+        let log = LogClient::new(&node.net, node.cluster.clone());
+        if !StoreDir::of(&node.data_dir).exists()? {
+            create_store(&node, &log, &settings, genesis).await?;
+        }
+        let ledger = in_thread(move || Ledger::open(settings)).await?;
+        tracing::info!(final_slot = ledger.final_slot(), "opened the store");
+        follow::follow(ledger, log, chains, node.ready.clone(), publisher).await
+    };
+    let stopped = tokio::select! {
+        served = node.serve(router) => served.map_err(Error::from),
+        worked = work => worked,
+        Some(failure) = failed.recv() => Err(failure),
+    };
+    node.ready.set(false);
+    stopped
+}
+
+async fn create_store(
+    node: &Node,
+    log: &LogClient,
+    settings: &Settings,
+    genesis: Arc<dyn GenesisState>,
+) -> Result<()> {
+    let finalized = loop {
+        match log.status().await {
+            Ok(status) => break status.finalized,
+            Err(error) => tracing::info!(%error, "waiting for the log, to learn whether the network is new"),
+        }
+        tokio::time::sleep(follow::RETRY_PAUSE).await;
+    };
+    if finalized > 0 {
+        if transfer::copy(node, log, settings).await? {
+            return Ok(());
+        }
+        tracing::warn!(finalized, "no other node can supply these shards; replaying the log from genesis");
+    }
+    let (settings, record) = (settings.clone(), RecordHeader::genesis(&node.cluster.params).hash());
+    in_thread(move || genesis::build(&settings, &*genesis, record)).await
+}
+
+/// What a store needs to know of its node.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    data_dir: PathBuf,
+    /// In ascending order.
+    shards: Vec<Shard>,
+    threads: usize,
+    budget: Budget,
+}
+
+impl Settings {
+    pub fn new(spec: &NodeSpec, data_dir: PathBuf) -> Self {
+        let mut shards = spec.shards.clone();
+        shards.sort();
+        shards.dedup();
+        Self {
+            data_dir,
+            threads: spec.threads.max(1),
+            budget: Budget::new(spec.cache_mib, shards.len()),
+            shards,
+        }
+    }
+
+    fn pool(&self) -> Result<rayon::ThreadPool> {
+        let builder = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("shards-{index}"));
+        Ok(builder.num_threads(self.threads).build()?)
+    }
+}
+
+/// Runs long blocking work on a thread of its own, which a runtime that is shutting down does not wait for.
+async fn in_thread<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    let (done, result) = oneshot::channel();
+    std::thread::spawn(move || done.send(work()));
+    result.await.unwrap_or(Err(Error::Panicked))
+}

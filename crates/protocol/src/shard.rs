@@ -1,6 +1,6 @@
 //! Shards: equal ranges of one chain's hashed keys.
 
-use crate::Chain;
+use crate::{Chain, Slot};
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -21,6 +21,11 @@ impl Shard {
     /// The shard that holds `path`, of a chain that has `2^bits` of them.
     pub fn of(chain: Chain, bits: u8, path: &B256) -> Self {
         Self { chain, bits, index: ((u16::from(path[0]) << bits) >> 8) as u8 }
+    }
+
+    /// The shard that stores the chain's block of `slot`.
+    pub fn of_block(chain: Chain, bits: u8, slot: Slot) -> Self {
+        Self { chain, bits, index: (slot % (1 << bits)) as u8 }
     }
 
     pub fn all(chain: Chain, bits: u8) -> impl Iterator<Item = Self> {

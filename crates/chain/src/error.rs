@@ -1,0 +1,57 @@
+//! Why a chain node stops.
+
+use alloy_primitives::B256;
+use flotilla_protocol::{Shard, Slot};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot use {}: {source}", path.display())]
+    Io { path: PathBuf, source: io::Error },
+    #[error("the history database failed: {0}")]
+    Database(#[from] fjall::Error),
+    #[error("{0} is corrupt; empty this node's data directory and it will rebuild itself")]
+    Corrupt(String),
+    #[error("the data directory has format version {0}, which this release cannot read")]
+    Version(u8),
+    #[error("the data directory holds other shards than the config gives this node; empty it to rebuild")]
+    OtherShards,
+    #[error("slot {0} in the data directory is not the log's; is the directory from another network?")]
+    OtherNetwork(Slot),
+    #[error("the leaves given for {0} repeat a key, are out of order or belong to another shard")]
+    BadLeaves(Shard),
+    #[error("after slot {slot}, {shard} has root {ours} here, but the verified root is {verified}")]
+    Diverged { shard: Shard, slot: Slot, ours: B256, verified: B256 },
+    #[error("the log's events are out of order at slot {0}")]
+    OutOfOrder(Slot),
+    #[error("the node is stopping")]
+    Stopping,
+    #[error("a worker thread panicked")]
+    Panicked,
+    #[error("cannot start worker threads: {0}")]
+    Threads(#[from] rayon::ThreadPoolBuildError),
+    #[error(transparent)]
+    Serve(#[from] flotilla_net::ServeError),
+}
+
+impl Error {
+    pub(crate) fn corrupt(path: &Path) -> Self {
+        Self::Corrupt(path.display().to_string())
+    }
+}
+
+pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Names the file in an I/O error.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T> {
+        self.map_err(|source| Error::Io { path: path.into(), source })
+    }
+}

@@ -1,0 +1,105 @@
+//! The data directory, and what its files have in common.
+//!
+//! ```text
+//! store/history/     final blocks, their writes and the transaction index
+//! store/tables/      one table for each shard
+//! store/witnesses/   one file for each recent slot
+//! incoming/          a store that is being built, and becomes `store` by one rename
+//! ```
+
+use crate::error::{At, Error, Result};
+use flotilla_protocol::{Shard, codec};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{
+    fs::{self, File},
+    io::{ErrorKind, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The version of everything in a store.
+pub const STORE_VERSION: u8 = 1;
+
+/// The footer's offset and checksum, and the version.
+const TRAILER_BYTES: usize = 17;
+
+/// The directory of one store.
+#[derive(Clone, Debug)]
+pub struct StoreDir(PathBuf);
+
+impl StoreDir {
+    pub fn of(data_dir: &Path) -> Self {
+        Self(data_dir.join("store"))
+    }
+
+    /// An empty store, in place of any half-built one.
+    pub fn incoming(data_dir: &Path) -> Result<Self> {
+        let dir = Self(data_dir.join("incoming"));
+        match fs::remove_dir_all(&dir.0) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            removed => removed.at(&dir.0)?,
+        }
+        for path in [dir.0.join("tables"), dir.witnesses()] {
+            fs::create_dir_all(&path).at(&path)?;
+        }
+        Ok(dir)
+    }
+
+    /// Makes a complete incoming store the node's own.
+    pub fn adopt(self) -> Result<()> {
+        sync(&self.0)?;
+        replace(&self.0, &self.0.with_file_name("store"))
+    }
+
+    pub fn exists(&self) -> Result<bool> {
+        self.0.try_exists().at(&self.0)
+    }
+
+    pub fn history(&self) -> PathBuf {
+        self.0.join("history")
+    }
+
+    pub fn witnesses(&self) -> PathBuf {
+        self.0.join("witnesses")
+    }
+
+    pub fn table(&self, shard: Shard) -> PathBuf {
+        self.0.join(format!("tables/{}-{}.table", shard.chain, shard.index))
+    }
+}
+
+/// Syncs a file or a directory.
+pub fn sync(path: &Path) -> Result<()> {
+    File::open(path).and_then(|file| file.sync_all()).at(path)
+}
+
+/// Renames durably.
+pub fn replace(from: &Path, to: &Path) -> Result<()> {
+    fs::rename(from, to).at(to)?;
+    to.parent().map_or(Ok(()), sync)
+}
+
+/// Ends a file whose body has `offset` bytes: `footer | offset: u64 | xxh3(footer): u64 | version: u8`.
+pub fn write_footer(file: &mut impl Write, offset: u64, footer: &impl Serialize) -> std::io::Result<()> {
+    let footer = codec::encode(footer);
+    file.write_all(&footer)?;
+    file.write_all(&[&offset.to_le_bytes()[..], &xxh3_64(&footer).to_le_bytes(), &[STORE_VERSION]].concat())
+}
+
+pub fn read_footer<T: DeserializeOwned>(file: &File, path: &Path) -> Result<T> {
+    let corrupt = || Error::corrupt(path);
+    let end = file.metadata().at(path)?.len().checked_sub(TRAILER_BYTES as u64).ok_or_else(corrupt)?;
+    let mut trailer = [0; TRAILER_BYTES];
+    file.read_exact_at(&mut trailer, end).at(path)?;
+    let (&[offset, checksum], &[STORE_VERSION]) = trailer.as_chunks::<8>() else {
+        return Err(Error::Version(trailer[TRAILER_BYTES - 1]));
+    };
+    let offset = u64::from_le_bytes(offset);
+    let mut footer = vec![0; end.checked_sub(offset).ok_or_else(corrupt)? as usize];
+    file.read_exact_at(&mut footer, offset).at(path)?;
+    if xxh3_64(&footer).to_le_bytes() != checksum {
+        return Err(corrupt());
+    }
+    codec::decode(&footer).map_err(|_| corrupt())
+}

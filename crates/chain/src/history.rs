@@ -1,0 +1,229 @@
+//! The database of final slots. A slot goes in as one synced batch, so it is there whole or not at all.
+//!
+//! | Keyspace | Key | Value |
+//! |---|---|---|
+//! | `head` | `head` | the store's version, then [`Head`] |
+//! | `writes` | chain, shard index, slot | [`SlotWrites`], until a table holds them |
+//! | `parts` | slot, chain, frame | [`StoredPart`] |
+//! | `index` | chain, the first 16 bytes of a transaction's hash, whether it was dropped | [`Location`] |
+
+use crate::{
+    budget::Budget,
+    error::{Error, Result},
+    files::{STORE_VERSION, StoreDir},
+};
+use alloy_primitives::{B256, TxHash};
+use bytes::Bytes;
+use fjall::{
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, OwnedWriteBatch,
+    PersistMode,
+    config::{CompressionPolicy, PartitioningPolicy, PinningPolicy},
+};
+use flotilla_protocol::{
+    Chain, RecordHash, Shard, Slot, codec,
+    rpc::shard::{Location, StoredPart},
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+const HEAD_KEY: &str = "head";
+/// The least that the database allows. A restart replays this much.
+const JOURNAL_BYTES: u64 = 64 << 20;
+
+/// The newest stored slot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Head {
+    pub slot: Slot,
+    pub record: RecordHash,
+    pub roots: BTreeMap<Shard, B256>,
+}
+
+/// What one slot wrote to one shard.
+#[derive(Serialize, Deserialize)]
+pub struct SlotWrites {
+    /// The shard's root afterwards.
+    pub root: B256,
+    pub leaves: Bytes,
+}
+
+/// Part of a hash is enough: nobody can find another transaction with the same 128 bits as a given one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IndexKey([u8; 18]);
+
+impl IndexKey {
+    pub fn new(chain: Chain, hash: &TxHash, dropped: bool) -> Self {
+        let mut key = [chain.number(); 18];
+        key[1..17].copy_from_slice(&hash[..16]);
+        key[17] = dropped.into();
+        Self(key)
+    }
+
+    /// All the keys that a shard holds.
+    pub fn range(shard: Shard) -> RangeInclusive<Self> {
+        let width = 256 >> shard.bits;
+        let first = usize::from(shard.index) * width;
+        let bound = |lead: usize, fill: u8| {
+            let mut key = [fill; 18];
+            (key[0], key[1]) = (shard.chain.number(), lead as u8);
+            Self(key)
+        };
+        bound(first, 0)..=bound(first + width - 1, u8::MAX)
+    }
+}
+
+fn writes_key(shard: Shard, slot: Slot) -> Vec<u8> {
+    [&[shard.chain.number(), shard.index][..], &slot.to_be_bytes()].concat()
+}
+
+fn part_key(slot: Slot, chain: Chain, frame: u32) -> Vec<u8> {
+    [&slot.to_be_bytes()[..], &[chain.number()], &frame.to_be_bytes()].concat()
+}
+
+fn corrupt() -> Error {
+    Error::Corrupt("a row of the history database".into())
+}
+
+fn decode<T: DeserializeOwned>(row: &[u8]) -> Result<T> {
+    codec::decode(row).map_err(|_| corrupt())
+}
+
+#[derive(Clone)]
+pub struct History {
+    database: Database,
+    head: Keyspace,
+    writes: Keyspace,
+    parts: Keyspace,
+    index: Keyspace,
+}
+
+impl History {
+    pub fn open(dir: &StoreDir, budget: Budget) -> Result<Self> {
+        let database = Database::builder(dir.history())
+            .cache_size(budget.history_cache())
+            .max_journaling_size(JOURNAL_BYTES)
+            .journal_compression(CompressionType::None)
+            .worker_threads(2)
+            .open()?;
+        // Parts are compressed already and the rest is hashes. Filters and indexes are paged through the
+        // cache, so that memory does not grow with history.
+        let rows = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(budget.history_buffer())
+                .data_block_compression_policy(CompressionPolicy::disabled())
+                .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+                .index_block_pinning_policy(PinningPolicy::new([true, false]))
+                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        };
+        let apart = KvSeparationOptions::default().compression(CompressionType::None);
+        Ok(Self {
+            head: database.keyspace("head", rows)?,
+            writes: database.keyspace("writes", || rows().with_kv_separation(Some(apart)))?,
+            parts: database.keyspace("parts", rows)?,
+            index: database.keyspace("index", rows)?,
+            database,
+        })
+    }
+
+    pub fn batch(&self) -> Batch<'_> {
+        Batch { history: self, rows: self.database.batch().durability(Some(PersistMode::SyncData)) }
+    }
+
+    /// Writes the first head of a new store, and closes it.
+    pub fn complete(self, head: &Head) -> Result<()> {
+        let mut batch = self.batch();
+        batch.head(head);
+        batch.commit()
+    }
+
+    pub fn head(&self) -> Result<Head> {
+        match self.head.get(HEAD_KEY)?.as_deref() {
+            Some([STORE_VERSION, head @ ..]) => decode(head),
+            Some([version, ..]) => Err(Error::Version(*version)),
+            _ => Err(corrupt()),
+        }
+    }
+
+    /// A shard's writes in each of these slots that has any, in order.
+    pub fn writes(
+        &self,
+        shard: Shard,
+        slots: RangeInclusive<Slot>,
+    ) -> impl Iterator<Item = Result<(Slot, SlotWrites)>> {
+        self.writes.range(writes_key(shard, *slots.start())..=writes_key(shard, *slots.end())).map(|row| {
+            let (key, value) = row.into_inner()?;
+            Ok((Slot::from_be_bytes(*key.last_chunk().ok_or_else(corrupt)?), decode(&value)?))
+        })
+    }
+
+    /// The parts of a block that came from these frames, each with its frame.
+    pub fn parts(
+        &self,
+        chain: Chain,
+        slot: Slot,
+        frames: RangeInclusive<u32>,
+    ) -> Result<Vec<(u32, StoredPart)>> {
+        let rows =
+            self.parts.range(part_key(slot, chain, *frames.start())..=part_key(slot, chain, *frames.end()));
+        let part = |row: fjall::Guard| {
+            let (key, value) = row.into_inner()?;
+            Ok((u32::from_be_bytes(*key.last_chunk().ok_or_else(corrupt)?), decode(&value)?))
+        };
+        rows.map(part).collect()
+    }
+
+    pub fn locate(&self, chain: Chain, hash: &TxHash) -> Result<Option<Location>> {
+        for dropped in [false, true] {
+            if let Some(row) = self.index.get(IndexKey::new(chain, hash, dropped).0)? {
+                return decode(&row).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn index(
+        &self,
+        keys: RangeInclusive<IndexKey>,
+    ) -> impl Iterator<Item = Result<(IndexKey, Location)>> {
+        self.index.range(keys.start().0..=keys.end().0).map(|row| {
+            let (key, value) = row.into_inner()?;
+            Ok((IndexKey(key[..].try_into().map_err(|_| corrupt())?), decode(&value)?))
+        })
+    }
+}
+
+/// Rows that become durable together.
+pub struct Batch<'a> {
+    history: &'a History,
+    rows: OwnedWriteBatch,
+}
+
+impl Batch<'_> {
+    pub fn head(&mut self, head: &Head) {
+        self.rows.insert(&self.history.head, HEAD_KEY, [vec![STORE_VERSION], codec::encode(head)].concat());
+    }
+
+    pub fn writes(&mut self, shard: Shard, slot: Slot, writes: &SlotWrites) {
+        self.rows.insert(&self.history.writes, writes_key(shard, slot), codec::encode(writes));
+    }
+
+    /// Removes a shard's writes up to `slot`, once a table holds them.
+    pub fn forget_writes(&mut self, shard: Shard, slot: Slot) -> Result<()> {
+        for row in self.history.writes.range(writes_key(shard, 0)..=writes_key(shard, slot)) {
+            self.rows.remove(&self.history.writes, row.key()?);
+        }
+        Ok(())
+    }
+
+    pub fn part(&mut self, chain: Chain, slot: Slot, frame: u32, part: &StoredPart) {
+        self.rows.insert(&self.history.parts, part_key(slot, chain, frame), codec::encode(part));
+    }
+
+    pub fn index(&mut self, key: IndexKey, location: Location) {
+        self.rows.insert(&self.history.index, key.0, codec::encode(&location));
+    }
+
+    pub fn commit(self) -> Result<()> {
+        Ok(self.rows.commit()?)
+    }
+}

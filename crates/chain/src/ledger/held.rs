@@ -1,0 +1,120 @@
+//! One shard that a node holds: its final state, the layers of later slots, and the tree over all of them.
+
+use crate::{
+    READ_WINDOW,
+    error::{Error, Result},
+    files::StoreDir,
+    history::{Head, History, SlotWrites},
+    state::{Run, State, Table, leaves},
+};
+use alloy_primitives::B256;
+use flotilla_protocol::{Shard, Slot};
+use flotilla_trie::{Accesses, Leaf, Tree};
+use std::{collections::VecDeque, sync::Arc};
+
+/// A slot that is sealed and not yet final.
+struct Layer {
+    writes: Arc<Run>,
+    root: B256,
+}
+
+/// A final slot whose writes are not yet in the table.
+pub struct Logged {
+    pub slot: Slot,
+    pub root: B256,
+    pub bytes: u64,
+}
+
+pub struct Held {
+    pub shard: Shard,
+    /// Final slots only.
+    pub state: State,
+    /// Oldest first.
+    pub logged: Vec<Logged>,
+    /// Oldest first.
+    layers: VecDeque<Layer>,
+    /// As of the newest layer.
+    tree: Tree,
+}
+
+impl Held {
+    /// Loads the table, replays the writes since, and checks that the root is the one stored.
+    pub fn open(dir: &StoreDir, history: &History, head: &Head, shard: Shard) -> Result<Self> {
+        let corrupt = || Error::Corrupt(format!("the state of {shard}"));
+        let (table, tree) = Table::open(&dir.table(shard))?;
+        if table.grid.shard != shard || table.slot > head.slot {
+            return Err(corrupt());
+        }
+        let mut held =
+            Self { shard, state: State::new(table), logged: vec![], layers: VecDeque::new(), tree };
+        for row in history.writes(shard, held.state.table.slot + 1..=Slot::MAX) {
+            let (slot, SlotWrites { root, leaves }) = row?;
+            let writes = Run::of_slot(shard, slot, leaves::decode(&leaves).ok_or_else(corrupt)?);
+            held.settle(slot, Layer { writes: writes.into(), root }, head.slot);
+        }
+        held.refresh(&held.state.runs.clone())?;
+        if head.roots.get(&shard) == Some(&held.tree.root()) { Ok(held) } else { Err(corrupt()) }
+    }
+
+    /// Adds a layer for the next slot, and returns its witness.
+    pub fn apply(&mut self, slot: Slot, accesses: &Accesses) -> Result<Vec<u8>> {
+        let (accesses, before) = (accesses.of(self.shard), self.layered());
+        let witness = self.tree.apply(accesses, &mut before.newest())?;
+        let writes =
+            accesses.iter().filter_map(|at| Some(Leaf { path: &at.path, value: at.write.as_ref()? }));
+        let writes = Run::of_slot(self.shard, slot, writes).into();
+        self.layers.push_back(Layer { writes, root: self.tree.root() });
+        metrics::counter!("flotilla_chain_keys_total").increment(accesses.len() as u64);
+        metrics::counter!("flotilla_chain_witness_bytes_total").increment(witness.len() as u64);
+        Ok(witness)
+    }
+
+    /// The root after one of the layers, counted from the oldest.
+    pub fn root(&self, layer: usize) -> B256 {
+        self.layers[layer].root
+    }
+
+    /// Drops all but the oldest layers.
+    pub fn rewind(&mut self, keep: usize) -> Result<()> {
+        let dropped: Vec<_> = self.layers.drain(keep..).map(|layer| layer.writes).collect();
+        self.refresh(&dropped)
+    }
+
+    /// Moves the oldest layer into the final state. Returns what must be stored, if it wrote anything.
+    pub fn finalize(&mut self, slot: Slot) -> Option<SlotWrites> {
+        let layer = self.layers.pop_front().filter(|layer| layer.writes.len() > 0)?;
+        let leaves = leaves::encode(layer.writes.writes().map(|write| write.leaf)).into();
+        let writes = SlotWrites { root: layer.root, leaves };
+        self.settle(slot, layer, slot);
+        Some(writes)
+    }
+
+    /// Swaps in a newer table.
+    pub fn rebase(&mut self, table: Table, tree: Tree) -> Result<()> {
+        self.logged.retain(|logged| logged.slot > table.slot);
+        self.state.rebase(table);
+        if tree.bucket_bits() == self.tree.bucket_bits() {
+            return Ok(());
+        }
+        self.tree = tree;
+        self.refresh(&self.layered().runs)
+    }
+
+    fn settle(&mut self, slot: Slot, layer: Layer, newest: Slot) {
+        self.logged.push(Logged { slot, root: layer.root, bytes: layer.writes.memory_bytes() });
+        self.state.push(layer.writes, newest.saturating_sub(READ_WINDOW));
+    }
+
+    /// The final state under all the layers.
+    fn layered(&self) -> State {
+        let mut state = self.state.clone();
+        state.runs.extend(self.layers.iter().map(|layer| layer.writes.clone()));
+        state
+    }
+
+    /// Hashes again every bucket that these runs write to.
+    fn refresh(&mut self, runs: &[Arc<Run>]) -> Result<()> {
+        let state = self.layered();
+        self.tree.refresh(&state.table.grid.written_by(runs), &mut state.newest())
+    }
+}

@@ -1,0 +1,151 @@
+//! Answers the requests of [`flotilla_protocol::rpc::shard`].
+//!
+//! Handlers work on the newest [`Stored`] and take no lock that slot processing or a checkpoint holds.
+
+use crate::{
+    MAX_READ_KEYS,
+    error::Error,
+    stored::{Answer, Stored},
+    witnesses,
+};
+use bytes::Bytes;
+use flotilla_net::Router;
+use flotilla_protocol::{
+    Shard, Slot,
+    rpc::shard::{Locate, Location, Parts, Progress, Read, ShardError, StoredPart, Values, Witness},
+};
+use futures::future::try_join_all;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::{Semaphore, mpsc, watch},
+    time::{Instant, timeout, timeout_at},
+};
+
+/// How long a request waits for a slot that is about to be stored.
+const SLOT_WAIT: Duration = Duration::from_secs(1);
+/// How long a request waits for a record that is about to be applied.
+const RECORD_WAIT: Duration = Duration::from_secs(3);
+/// A large read is split, so that the disk works on several of its keys at once.
+const KEYS_PER_JOB: usize = 128;
+const READ_THREADS: usize = 32;
+const BULK_THREADS: usize = 8;
+
+pub type Reply<T> = Result<T, ShardError>;
+
+/// `None` until the store is open. Also changes whenever a record's witnesses are written.
+pub type Published = watch::Receiver<Option<Arc<Stored>>>;
+
+/// Reads of state have their own threads, so they never queue behind large requests.
+#[derive(Clone, Copy)]
+pub enum Lane {
+    Read,
+    Bulk,
+}
+
+#[derive(Clone)]
+pub struct Service {
+    published: Published,
+    lanes: [Arc<Semaphore>; 2],
+    failures: mpsc::Sender<Error>,
+}
+
+impl Service {
+    /// A failure of the store goes to `failures`, to stop the node.
+    pub fn new(published: Published, failures: mpsc::Sender<Error>) -> Self {
+        let lanes = [READ_THREADS, BULK_THREADS].map(|threads| Arc::new(Semaphore::new(threads)));
+        Self { published, lanes, failures }
+    }
+
+    pub fn router(self) -> Router {
+        let [reads, witnesses, index, blocks] = std::array::from_fn(|_| self.clone());
+        Router::new()
+            .route(move |request| reads.clone().read(request))
+            .route(move |request| witnesses.clone().witness(request))
+            .route(move |request| index.clone().locate(request))
+            .route(move |request| blocks.clone().parts(request))
+            .route(move |_: Progress| std::future::ready(self.newest().map(|stored| stored.slot)))
+    }
+
+    async fn read(self, Read { oldest, newest, keys }: Read) -> Reply<Values> {
+        if keys.len() > MAX_READ_KEYS {
+            return Err(ShardError::TooLarge);
+        }
+        let started = Instant::now();
+        let stored = self.reaching(oldest).await?;
+        let slot = stored.choose(oldest..=newest)?;
+        let jobs = keys.chunks(KEYS_PER_JOB).map(|keys| {
+            let (stored, keys) = (stored.clone(), keys.to_vec());
+            self.on_disk(Lane::Read, move || stored.read(slot, &keys))
+        });
+        let values = try_join_all(jobs).await?.into_iter().flatten().collect();
+        metrics::counter!("flotilla_chain_read_keys_total").increment(keys.len() as u64);
+        metrics::histogram!("flotilla_chain_read_seconds").record(started.elapsed());
+        Ok(Values { slot, values })
+    }
+
+    async fn witness(mut self, Witness { shard, slot, record }: Witness) -> Reply<Bytes> {
+        let deadline = Instant::now() + RECORD_WAIT;
+        loop {
+            let stored = self.published.borrow_and_update().clone().ok_or(ShardError::Behind)?;
+            stored.held(shard.chain, |_| shard)?;
+            let dir = stored.witness_dir.clone();
+            let refusal =
+                match self.on_disk(Lane::Bulk, move || witnesses::read(&dir, shard, slot).map(Ok)).await? {
+                    Some((applied, witness)) if applied == record => return Ok(witness),
+                    Some(_) => ShardError::OtherBranch,
+                    None if slot <= stored.slot => ShardError::Pruned { oldest: stored.oldest_witnessed },
+                    None => ShardError::Behind,
+                };
+            if slot <= stored.slot
+                || !matches!(timeout_at(deadline, self.published.changed()).await, Ok(Ok(())))
+            {
+                return Err(refusal);
+            }
+        }
+    }
+
+    async fn locate(self, Locate { chain, hash, through }: Locate) -> Reply<Option<Location>> {
+        let stored = self.reaching(through).await?;
+        stored.held(chain, |bits| Shard::of(chain, bits, &hash))?;
+        self.on_disk(Lane::Bulk, move || stored.history.locate(chain, &hash).map(Ok)).await
+    }
+
+    async fn parts(self, Parts { chain, slot, frame }: Parts) -> Reply<Vec<StoredPart>> {
+        let stored = self.reaching(slot).await?;
+        stored.held(chain, |bits| Shard::of_block(chain, bits, slot))?;
+        let frames = frame.map_or(0..=u32::MAX, |frame| frame..=frame);
+        let parts =
+            self.on_disk(Lane::Bulk, move || stored.history.parts(chain, slot, frames).map(Ok)).await?;
+        Ok(parts.into_iter().map(|(_, part)| part).collect())
+    }
+
+    pub fn newest(&self) -> Reply<Arc<Stored>> {
+        self.published.borrow().clone().ok_or(ShardError::Behind)
+    }
+
+    /// The store, once it has `slot`. Finality reaches every node at once, so callers are often just ahead.
+    async fn reaching(&self, slot: Slot) -> Reply<Arc<Stored>> {
+        if self.newest()?.slot + 1 == slot {
+            let reached =
+                |stored: &Option<Arc<Stored>>| stored.as_ref().is_some_and(|stored| stored.slot >= slot);
+            _ = timeout(SLOT_WAIT, self.published.clone().wait_for(reached)).await;
+        }
+        self.newest()
+            .and_then(|stored| if stored.slot >= slot { Ok(stored) } else { Err(ShardError::Behind) })
+    }
+
+    /// Runs a job that may wait for the disk.
+    pub async fn on_disk<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        job: impl FnOnce() -> Answer<T> + Send + 'static,
+    ) -> Reply<T> {
+        let permit = self.lanes[lane as usize].clone().acquire_owned().await;
+        let answer = tokio::task::spawn_blocking(move || (job(), permit).0).await;
+        answer.unwrap_or(Err(Error::Panicked)).unwrap_or_else(|failure| {
+            let refusal = ShardError::Failed(failure.to_string());
+            _ = self.failures.try_send(failure);
+            Err(refusal)
+        })
+    }
+}

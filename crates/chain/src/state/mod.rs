@@ -1,0 +1,154 @@
+//! One shard's leaves at every recent slot: a table on disk, under runs of later writes in memory.
+//!
+//! Neither ever changes, so a [`State`] is a cheap snapshot, and its readers wait for nobody.
+
+pub mod leaves;
+mod run;
+mod table;
+
+pub use run::Run;
+pub use table::{Table, TableWriter};
+
+use crate::error::{Error, Result};
+use alloy_primitives::B256;
+use flotilla_protocol::{Shard, Slot, Value, codec};
+use flotilla_trie::{Buckets, Leaf, prefix};
+use serde::{Deserialize, Serialize};
+use std::{ops::Range, sync::Arc};
+
+/// A shard's paths, cut into `2^levels` equal buckets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grid {
+    pub shard: Shard,
+    pub levels: u8,
+}
+
+impl Grid {
+    pub fn buckets(&self) -> usize {
+        1 << self.levels
+    }
+
+    /// How many leading bits the paths in one bucket share.
+    pub fn bits(&self) -> u8 {
+        self.shard.bits + self.levels
+    }
+
+    pub fn bucket_of(&self, path: &B256) -> usize {
+        prefix(path, self.bits()) as usize & (self.buckets() - 1)
+    }
+
+    /// The buckets that these runs write to, in order.
+    pub fn written_by<'a>(&self, runs: impl IntoIterator<Item = &'a Arc<Run>>) -> Vec<usize> {
+        let writes = runs.into_iter().flat_map(|run| run.writes());
+        let mut buckets: Vec<_> = writes.map(|write| self.bucket_of(write.leaf.path)).collect();
+        buckets.sort();
+        buckets.dedup();
+        buckets
+    }
+}
+
+#[derive(Clone)]
+pub struct State {
+    pub table: Arc<Table>,
+    /// Oldest first.
+    pub runs: Vec<Arc<Run>>,
+}
+
+impl State {
+    pub fn new(table: Table) -> Self {
+        Self { table: table.into(), runs: Vec::new() }
+    }
+
+    /// Adds the next slot's writes. Runs are merged so that each is at least twice the size of the next,
+    /// and merging forgets the values that only reads before `oldest` could see.
+    pub fn push(&mut self, mut run: Arc<Run>, oldest: Slot) {
+        if run.len() == 0 {
+            return;
+        }
+        while let Some(older) = self.runs.pop_if(|older| older.len() < 2 * run.len()) {
+            run = Run::merge(&older, &run, oldest).into();
+        }
+        self.runs.push(run);
+    }
+
+    /// Swaps in a newer table, and forgets the writes that it holds.
+    pub fn rebase(&mut self, table: Table) {
+        let old = std::mem::replace(self, Self::new(table));
+        old.runs.iter().for_each(|run| self.push(run.after(self.table.slot).into(), self.table.slot));
+    }
+
+    /// The value at `path` after `slot`.
+    pub fn get(&self, path: &B256, slot: Slot, buffer: &mut Vec<u8>) -> Result<Value> {
+        let grid = self.table.grid;
+        let bytes = match self.runs.iter().rev().find_map(|run| run.get(path, slot)) {
+            Some(written) => written,
+            None => {
+                let bucket = grid.bucket_of(path);
+                let leaves = self.table.read(bucket..bucket + 1, buffer)?;
+                leaves.iter().find(|leaf| leaf.path == path).map_or(&[][..], |leaf| leaf.value)
+            }
+        };
+        if bytes.is_empty() {
+            return Ok(Value::Absent);
+        }
+        codec::decode(bytes).map_err(|_| Error::Corrupt(format!("a value in {}", grid.shard)))
+    }
+
+    /// The leaves of some of the table's buckets after `slot`, in order.
+    pub fn leaves<'a>(
+        &'a self,
+        buckets: Range<usize>,
+        slot: Slot,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Vec<Leaf<'a>>> {
+        let mut leaves = self.table.read(buckets.clone(), buffer)?;
+        let stored = leaves.len();
+        for run in &self.runs {
+            let writes = run.within(self.table.grid, buckets.clone());
+            leaves.extend(writes.filter(|write| write.slot <= slot).map(|write| write.leaf));
+        }
+        if leaves.len() > stored {
+            // The sort is stable, so each path's last write comes last.
+            leaves.sort_by_key(|leaf| leaves::order(leaf.path));
+            leaves.dedup_by(|later, kept| {
+                let same = later.path == kept.path;
+                if same {
+                    *kept = *later;
+                }
+                same
+            });
+            leaves.retain(|leaf| !leaf.value.is_empty());
+        }
+        Ok(leaves)
+    }
+
+    /// The buckets from `first` on that should hold about this many bytes, and at least one.
+    pub fn span(&self, first: usize, bytes: u64) -> Range<usize> {
+        let buckets = self.table.grid.buckets();
+        let total = self.table.bytes() + self.runs.iter().map(|run| run.memory_bytes()).sum::<u64>();
+        first..buckets.min(first + 1 + (bytes * buckets as u64 / total.max(1)) as usize)
+    }
+
+    /// A guess at the number of leaves, which takes half of the writes to be to new keys.
+    pub fn expected_leaves(&self) -> u64 {
+        self.table.leaves + self.runs.iter().map(|run| run.len() as u64).sum::<u64>() / 2
+    }
+
+    /// The buckets after every write here.
+    pub fn newest(&self) -> impl Buckets<Error = Error> {
+        Newest { state: self, buffer: Vec::new() }
+    }
+}
+
+struct Newest<'a> {
+    state: &'a State,
+    buffer: Vec<u8>,
+}
+
+impl Buckets for Newest<'_> {
+    type Error = Error;
+
+    fn leaves(&mut self, bucket: usize) -> Result<Vec<Leaf<'_>>> {
+        self.state.leaves(bucket..bucket + 1, Slot::MAX, &mut self.buffer)
+    }
+}

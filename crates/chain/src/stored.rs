@@ -1,0 +1,49 @@
+//! A node's final slots as readers see them: a snapshot that slot processing replaces and never changes.
+
+use crate::{error::Result, history::History, state::State};
+use flotilla_protocol::{Chain, Key, Shard, Slot, Value, rpc::shard::ShardError};
+use std::{collections::BTreeMap, ops::RangeInclusive, path::PathBuf};
+
+pub struct Stored {
+    /// The newest final slot.
+    pub slot: Slot,
+    pub oldest_readable: Slot,
+    pub(crate) oldest_witnessed: Slot,
+    pub(crate) states: BTreeMap<Shard, State>,
+    pub(crate) history: History,
+    pub(crate) witness_dir: PathBuf,
+}
+
+/// The answer to a request, unless the store failed.
+pub(crate) type Answer<T> = Result<Result<T, ShardError>>;
+
+impl Stored {
+    /// The newest readable slot among `wanted`.
+    pub fn choose(&self, wanted: RangeInclusive<Slot>) -> Result<Slot, ShardError> {
+        match self.slot.min(*wanted.end()) {
+            slot if slot < *wanted.start() => Err(ShardError::Behind),
+            slot if slot < self.oldest_readable => Err(ShardError::Pruned { oldest: self.oldest_readable }),
+            slot => Ok(slot),
+        }
+    }
+
+    /// The values of keys at a readable slot. This may wait for the disk.
+    pub fn read(&self, slot: Slot, keys: &[(Chain, Key)]) -> Answer<Vec<Value>> {
+        let (mut values, mut buffer) = (Vec::with_capacity(keys.len()), Vec::new());
+        for (chain, key) in keys {
+            let path = key.path();
+            let Ok(shard) = self.held(*chain, |bits| Shard::of(*chain, bits, &path)) else {
+                return Ok(Err(ShardError::NotHeld));
+            };
+            values.push(self.states[&shard].get(&path, slot, &mut buffer)?);
+        }
+        Ok(Ok(values))
+    }
+
+    /// The shard that `pick` chooses, given that `chain` has `2^bits`, if this node holds it.
+    pub(crate) fn held(&self, chain: Chain, pick: impl FnOnce(u8) -> Shard) -> Result<Shard, ShardError> {
+        let first = self.states.range(Shard { chain, bits: 0, index: 0 }..).next();
+        let shard = first.map(|(first, _)| pick(first.bits));
+        shard.filter(|shard| self.states.contains_key(shard)).ok_or(ShardError::NotHeld)
+    }
+}

@@ -1,0 +1,214 @@
+//! The store without a network, against a model.
+
+mod support;
+
+use flotilla_chain::{Error, Ledger, READ_WINDOW, Settings, genesis};
+use flotilla_net::testing::spec;
+use flotilla_protocol::{cluster::Role, genesis::GenesisState, rpc::shard::ShardError, *};
+use rand::RngExt;
+use std::{fs, path::PathBuf, sync::Arc};
+use support::*;
+use tempfile::TempDir;
+
+/// With so little memory that tables are written all the time.
+fn settings(dir: &TempDir, shards: Vec<Shard>) -> Settings {
+    let node = cluster::NodeSpec { shards, cache_mib: 1, ..spec("chain-0", Role::Chain) };
+    Settings::new(&node, dir.path().into())
+}
+
+struct Rig {
+    ledger: Option<Ledger>,
+    dir: TempDir,
+    model: Model,
+    /// From slot 0 on.
+    headers: Vec<Arc<RecordHeader>>,
+    branch: Branch,
+}
+
+impl Rig {
+    fn new(genesis: Filled, keys: u64) -> Self {
+        let (dir, base) = (TempDir::new().unwrap(), RecordHeader::genesis(&params()));
+        genesis::build(&settings(&dir, all_shards()), &genesis, base.hash()).unwrap();
+        let model = Model::new(genesis, keys);
+        let mut rig = Self { ledger: None, dir, model, headers: vec![base.into()], branch: 0 };
+        rig.restart().unwrap();
+        rig
+    }
+
+    fn ledger(&mut self) -> &mut Ledger {
+        self.ledger.as_mut().unwrap()
+    }
+
+    fn record(&self, slot: Slot) -> Record {
+        let block =
+            |(chain, _)| (chain, self.model.at(slot).block(chain).map(|part| part.encode().1).collect());
+        Record { header: self.headers[slot as usize].clone(), blocks: CHAINS.map(block).into() }
+    }
+
+    fn grow(&mut self, writes: usize) -> Record {
+        self.model.grow(2, writes);
+        let env = self.headers.last().unwrap().child(self.branch, 0);
+        self.headers.push(Tip::open(env, params().chains).seal(0).into());
+        self.record(self.model.newest())
+    }
+
+    fn apply_and_check(&mut self, record: &Record) -> Result<(), Error> {
+        let (slot, ledger) = (record.header.slot(), self.ledger.as_mut().unwrap());
+        ledger.apply(record)?;
+        ledger.check(slot, &self.model.at(slot).roots)
+    }
+
+    fn advance(&mut self, writes: usize) -> Result<(), Error> {
+        let record = self.grow(writes);
+        self.apply_and_check(&record)?;
+        if self.model.newest() > self.ledger().final_slot() + FINALITY_DEPTH {
+            self.ledger().finalize()?;
+        }
+        Ok(())
+    }
+
+    /// Starts a new branch without telling the ledger.
+    fn fork(&mut self, fork: Slot) {
+        self.model.rewind(fork);
+        self.headers.truncate(fork as usize + 1);
+        self.branch += 1;
+    }
+
+    fn restart(&mut self) -> Result<(), Error> {
+        self.ledger = None;
+        self.ledger = Some(Ledger::open(settings(&self.dir, all_shards()))?);
+        let unfinal = self.ledger().final_slot() + 1..=self.model.newest();
+        unfinal.into_iter().try_for_each(|slot| self.apply_and_check(&self.record(slot)))
+    }
+
+    fn table(&self) -> PathBuf {
+        self.dir.path().join("store/tables/2-0.table")
+    }
+
+    fn flip_table_byte(&self, place: impl FnOnce(usize) -> usize) {
+        let mut bytes = fs::read(self.table()).unwrap();
+        let place = place(bytes.len());
+        bytes[place] ^= 1;
+        fs::write(self.table(), bytes).unwrap();
+    }
+}
+
+#[test]
+fn roots_and_reads_follow_the_model_through_reorgs_checkpoints_and_restarts() {
+    let mut rig = Rig::new(Filled(500), 40_000);
+    let first_table = fs::read(rig.table()).unwrap();
+    while rig.model.newest() < 110 {
+        let (final_slot, newest) = (rig.ledger().final_slot(), rig.model.newest());
+        let fork = rig.model.random.random_range(final_slot..=newest);
+        match rig.model.random.random_range(0..20) {
+            0 => rig.restart().unwrap(),
+            1 => rig.fork(fork),
+            2 => {
+                rig.fork(fork);
+                rig.ledger().rewind(fork).unwrap();
+            }
+            _ => {}
+        }
+        rig.advance(400).unwrap();
+
+        let stored = rig.ledger().stored();
+        assert_eq!(stored.oldest_readable, stored.slot.saturating_sub(READ_WINDOW));
+        for slot in [stored.oldest_readable, stored.oldest_readable.midpoint(stored.slot), stored.slot] {
+            let (keys, values) = rig.model.sample(slot, 300);
+            assert_eq!(stored.read(slot, &keys).unwrap(), Ok(values), "at slot {slot}");
+        }
+    }
+    assert_ne!(fs::read(rig.table()).unwrap(), first_table, "no checkpoint was exercised");
+}
+
+#[test]
+fn a_snapshot_outlives_the_table_that_it_reads() {
+    let mut rig = Rig::new(Filled(2000), 2000);
+    let (snapshot, first_table) = (rig.ledger().stored(), fs::read(rig.table()).unwrap());
+    while fs::read(rig.table()).unwrap() == first_table {
+        rig.advance(400).unwrap();
+    }
+    let (keys, values) = rig.model.sample(0, 500);
+    assert_eq!(snapshot.read(0, &keys).unwrap(), Ok(values));
+    let stored = rig.ledger().stored();
+    assert_eq!(stored.choose(0..=0), Err(ShardError::Pruned { oldest: stored.slot - READ_WINDOW }));
+    assert_eq!(stored.choose(stored.slot + 1..=Slot::MAX), Err(ShardError::Behind));
+    assert_eq!(stored.choose(0..=Slot::MAX), Ok(stored.slot));
+}
+
+#[test]
+fn a_genesis_that_spills_to_disk_has_the_models_roots() {
+    Rig::new(Filled(500_000), 500_000).advance(100).unwrap();
+}
+
+#[test]
+fn a_genesis_that_repeats_a_key_leaves_no_store() {
+    struct Twice;
+    impl GenesisState for Twice {
+        fn chunks(&self, _: Chain) -> usize {
+            2
+        }
+        fn produce(&self, chain: Chain, _: usize, sink: &mut dyn FnMut(Key, Value)) {
+            Filled(10).produce(chain, 0, sink);
+        }
+    }
+    let dir = TempDir::new().unwrap();
+    let settings = settings(&dir, all_shards());
+    assert!(matches!(genesis::build(&settings, &Twice, Default::default()), Err(Error::BadLeaves(_))));
+    assert!(!dir.path().join("store").exists());
+    genesis::build(&settings, &Filled(10), Default::default()).unwrap();
+    assert_eq!(Ledger::open(settings).unwrap().final_slot(), 0);
+}
+
+#[test]
+fn a_record_of_garbage_is_applied_and_then_replaced() {
+    let mut rig = Rig::new(Filled(100), 100);
+    let mut record = rig.grow(50);
+    record.blocks.values_mut().for_each(|block| block[0] = EncodedPart(vec![1, 2, 3].into()));
+    rig.ledger().apply(&record).unwrap();
+    rig.fork(0);
+    rig.advance(50).unwrap();
+}
+
+#[test]
+fn a_slot_is_stored_only_after_its_verified_roots_match() {
+    let mut rig = Rig::new(Filled(100), 100);
+    let record = rig.grow(50);
+    rig.ledger().apply(&record).unwrap();
+    let mut roots = rig.model.at(1).roots.clone();
+    roots[0].shards[3][31] ^= 1;
+    let checked = rig.ledger().check(1, &roots);
+    assert!(matches!(checked, Err(Error::Diverged { shard: Shard { index: 3, .. }, slot: 1, .. })));
+    assert!(matches!(rig.ledger().finalize(), Err(Error::OutOfOrder(1))));
+}
+
+#[test]
+fn a_corrupt_bucket_fails_the_read() {
+    let mut rig = Rig::new(Filled(100), 100);
+    rig.flip_table_byte(|_| 1000);
+    let keys: Vec<_> = (0..100).map(|number| (CHAINS[1].0, key(number))).collect();
+    assert!(matches!(rig.ledger().stored().read(0, &keys), Err(Error::Corrupt(_))));
+}
+
+#[test]
+fn a_corrupt_footer_fails_the_start() {
+    let mut rig = Rig::new(Filled(100), 100);
+    rig.flip_table_byte(|length| length - 100);
+    assert!(matches!(rig.restart(), Err(Error::Corrupt(_))));
+}
+
+#[test]
+fn a_table_that_is_older_than_the_database_fails_the_start() {
+    let mut rig = Rig::new(Filled(2000), 20_000);
+    let first_table = fs::read(rig.table()).unwrap();
+    (0..60).for_each(|_| rig.advance(400).unwrap());
+    rig.ledger = None;
+    fs::write(rig.table(), first_table).unwrap();
+    assert!(matches!(rig.restart(), Err(Error::Corrupt(_))));
+}
+
+#[test]
+fn a_store_of_other_shards_is_refused() {
+    let Rig { dir, .. } = { Rig::new(Filled(10), 10) };
+    assert!(matches!(Ledger::open(settings(&dir, all_shards()[1..].into())), Err(Error::OtherShards)));
+}
