@@ -1,1 +1,63 @@
-//! Ethereum JSON-RPC for every chain.
+//! The gateway: Ethereum JSON-RPC for every chain, over HTTP and WebSocket.
+//!
+//! - `mirror` follows the log's committed frames into a `ledger` of recent slots and a view of the state,
+//!   and asks the log and the chain nodes for anything older.
+//! - `send` recovers signatures, batches transactions to the builder and holds them until they have an outcome.
+//! - `rpc` is the transport, `methods` the API, and `render` the JSON.
+//!
+//! A gateway stores nothing. Receipts come only from frames that the log has committed.
+
+mod block;
+#[cfg(test)]
+mod fixtures;
+mod follow;
+mod ledger;
+mod limits;
+mod methods;
+mod mirror;
+mod render;
+mod rpc;
+mod send;
+mod workers;
+
+use flotilla_log::LogClient;
+use flotilla_net::{Node, Router, ServeError, listen_ip};
+use flotilla_protocol::{ExtendError, Slot};
+use flotilla_view::{Shards, SharedView};
+use std::{io, net::SocketAddr, sync::Arc};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("gateway {0} has no rpc_port")]
+    NoPort(String),
+    #[error("cannot serve JSON-RPC on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: io::Error },
+    #[error(transparent)]
+    Serve(#[from] ServeError),
+    #[error("the log gave a frame of slot {slot} that cannot be applied: {cause}")]
+    Frame { slot: Slot, cause: ExtendError },
+    #[error("the thread that follows the log stopped: {0}")]
+    Follower(#[from] tokio::task::JoinError),
+}
+
+/// Runs a gateway. Returns only on a fatal error.
+pub async fn run(node: Node) -> Result<(), Error> {
+    let port = node.spec.rpc_port.ok_or_else(|| Error::NoPort(node.spec.name.clone()))?;
+    let address = SocketAddr::new(listen_ip(&node.spec.host), port);
+
+    // Half the cache is for state, and a quarter each for final and abandoned slots.
+    let view = SharedView::new(Shards::new(&node.net, &node.cluster), node.spec.cache_mib / 2);
+    let log = LogClient::new(&node.net, node.cluster.clone());
+    let slot_bytes = (node.spec.cache_mib as usize / 4) << 20;
+    let workers = workers::Workers::new(node.spec.threads.div_ceil(2));
+    let mirror = Arc::new(mirror::Mirror::new(node.cluster.params.clone(), log, view, slot_bytes));
+    let sender = Arc::new(send::Sender::new(node.clone(), mirror.clone()));
+    let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers));
+
+    tokio::select! {
+        result = node.serve(Router::new()) => Ok(result?),
+        result = rpc::serve(address, api) => result.map_err(|cause| Error::Listen { address, cause }),
+        result = follow::follow(mirror, sender.clone()) => result,
+        never = sender.run() => match never {},
+    }
+}

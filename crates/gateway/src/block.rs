@@ -1,0 +1,172 @@
+//! Blocks and their transactions, in one shape whether they come from memory or from a chain node.
+
+use alloy_consensus::TxEnvelope;
+use alloy_eips::Decodable2718;
+use alloy_primitives::{B256, TxHash};
+use flotilla_protocol::{
+    Branch, Chain, ChainRoots, Entry, EntryKind, Part, RecordHash, RecordHeader, Slot, SlotEnv, Totals,
+    codec::DecodeError, rpc::shard::StoredPart,
+};
+use serde::Serialize;
+use std::sync::Arc;
+
+/// How far a slot has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Stage {
+    Open,
+    Sealed,
+    Verified,
+    Final,
+}
+
+/// What is known of a slot apart from its transactions.
+#[derive(Clone, Debug)]
+pub struct SlotHeader {
+    /// For the open slot, the record that a seal would make now.
+    pub record: Arc<RecordHeader>,
+    pub hash: RecordHash,
+    pub roots: Option<Arc<[ChainRoots]>>,
+    pub stage: Stage,
+}
+
+impl SlotHeader {
+    pub fn new(record: Arc<RecordHeader>, stage: Stage) -> Self {
+        Self { hash: record.hash(), record, roots: None, stage }
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.record.slot()
+    }
+
+    pub fn block(&self, chain: Chain) -> BlockRef {
+        BlockRef::new(&self.record.env, chain)
+    }
+
+    pub fn totals(&self, chain: Chain) -> Totals {
+        self.record.blocks[chain.index()].totals
+    }
+
+    pub fn roots_of(&self, chain: Chain) -> Option<&ChainRoots> {
+        self.roots.as_ref()?.get(chain.index())
+    }
+}
+
+/// What receipts and logs say of their block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockRef {
+    pub chain: Chain,
+    pub slot: Slot,
+    pub branch: Branch,
+    pub timestamp: u64,
+    pub hash: B256,
+}
+
+impl BlockRef {
+    pub fn new(env: &SlotEnv, chain: Chain) -> Self {
+        Self {
+            chain,
+            slot: env.slot,
+            branch: env.branch,
+            timestamp: env.timestamp,
+            hash: env.block_hash(chain),
+        }
+    }
+}
+
+/// One chain's block, still compressed.
+#[derive(Clone, Debug)]
+pub struct Block {
+    pub chain: Chain,
+    pub header: SlotHeader,
+    pub parts: Vec<StoredPart>,
+}
+
+impl Block {
+    /// Visits the transactions that the block lists, in order, decoding one part at a time.
+    pub fn for_each_listed(&self, mut visit: impl FnMut(Placed)) -> Result<(), DecodeError> {
+        let block = self.header.block(self.chain);
+        for stored in &self.parts {
+            PlacedPart::decode(block, stored)?
+                .entries()
+                .filter(|tx| tx.entry().is_listed())
+                .for_each(&mut visit);
+        }
+        Ok(())
+    }
+}
+
+/// A decoded part that knows where in its block it lies.
+#[derive(Debug)]
+pub struct PlacedPart {
+    pub block: BlockRef,
+    /// The totals of the block's earlier parts.
+    pub before: Totals,
+    pub part: Part,
+}
+
+impl PlacedPart {
+    pub fn decode(block: BlockRef, stored: &StoredPart) -> Result<Arc<Self>, DecodeError> {
+        Ok(Arc::new(Self { block, before: stored.before, part: stored.part.decode()? }))
+    }
+
+    pub fn entries(self: &Arc<Self>) -> impl Iterator<Item = Placed> {
+        self.running_totals().map(|(index, before)| Placed { part: self.clone(), index, before })
+    }
+
+    pub fn find(self: &Arc<Self>, hash: &TxHash) -> Option<Placed> {
+        let (index, before) =
+            self.running_totals().find(|(index, _)| self.part.entries[*index].context.hash == *hash)?;
+        Some(Placed { part: self.clone(), index, before })
+    }
+
+    fn running_totals(&self) -> impl Iterator<Item = (usize, Totals)> {
+        self.part.entries.iter().enumerate().scan(self.before, |totals, (index, entry)| {
+            let before = *totals;
+            *totals += entry.totals();
+            Some((index, before))
+        })
+    }
+}
+
+/// One transaction in one chain's block.
+#[derive(Clone, Debug)]
+pub struct Placed {
+    part: Arc<PlacedPart>,
+    index: usize,
+    /// The totals of the block's earlier transactions.
+    pub before: Totals,
+}
+
+impl Placed {
+    pub fn entry(&self) -> &Entry {
+        &self.part.part.entries[self.index]
+    }
+
+    pub fn hash(&self) -> TxHash {
+        self.entry().context.hash
+    }
+
+    pub fn block(&self) -> &BlockRef {
+        &self.part.block
+    }
+
+    pub fn frame(&self) -> u32 {
+        self.part.part.frame
+    }
+
+    /// The signed transaction, which only its home chain holds.
+    pub fn envelope(&self) -> Option<TxEnvelope> {
+        match &self.entry().kind {
+            EntryKind::Home { raw, .. } => TxEnvelope::decode_2718_exact(raw).ok(),
+            EntryKind::Guest => None,
+        }
+    }
+
+    pub fn revisions(&self) -> Option<u16> {
+        match self.entry().kind {
+            EntryKind::Home { revisions, .. } => Some(revisions),
+            EntryKind::Guest => None,
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! The recent end of the log, as a gateway serves it: the open slot, the unfinal ones, and some final ones.
+//!
+//! Parts stay compressed, as the log sent them, beside an index of about 70 bytes a transaction. Nothing
+//! here does I/O, and nothing is durable: a restarted gateway rebuilds it from the log.
+
+mod slot;
+#[cfg(test)]
+mod tests;
+
+pub use slot::{HeldSlot, Place};
+
+use crate::block::{Block, PlacedPart, SlotHeader, Stage};
+use alloy_primitives::TxHash;
+use flotilla_protocol::{
+    Chain, ChainRoots, EncodedPart, ExtendError, Frame, Part, RecordHash, RecordHeader, Reorg, Slot, SlotEnv,
+    Tip,
+};
+use std::{collections::VecDeque, sync::Arc};
+
+/// Final slots that stay whatever their size, so that chain nodes have time to store them.
+const MIN_FINAL_SLOTS: u64 = 2;
+/// Final slots that stay if they fit the budget. Every send looks in each held slot's index.
+const MAX_FINAL_SLOTS: u64 = 16;
+/// How many slots an abandoned one is remembered for, and how many are remembered at once.
+const ABANDONED_SLOTS: u64 = 128;
+
+pub struct Ledger {
+    /// The newest record whose transactions are not held. It is final.
+    base: SlotHeader,
+    /// The sealed slots after `base`.
+    sealed: VecDeque<(SlotHeader, HeldSlot)>,
+    open: HeldSlot,
+    tip: Tip,
+    verified: Slot,
+    finalized: Slot,
+    /// Oldest first.
+    abandoned: VecDeque<Abandoned>,
+    /// What final slots may take, and what abandoned slots may.
+    budget_bytes: usize,
+}
+
+struct Abandoned {
+    header: SlotHeader,
+    held: HeldSlot,
+    /// The slot that was open when this one was abandoned.
+    since: Slot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Heights {
+    pub sealed: Slot,
+    pub verified: Slot,
+    pub finalized: Slot,
+}
+
+impl Ledger {
+    pub fn new(base: Arc<RecordHeader>, open: SlotEnv, budget_bytes: usize) -> Self {
+        let chains = base.blocks.len() as u8;
+        Self {
+            verified: base.slot(),
+            finalized: base.slot(),
+            base: SlotHeader::new(base, Stage::Final),
+            sealed: VecDeque::new(),
+            open: HeldSlot::new(&open, chains, 0),
+            tip: Tip::open(open, chains),
+            abandoned: VecDeque::new(),
+            budget_bytes,
+        }
+    }
+
+    /// Adds a committed frame, given its decoded parts, and places those in their blocks.
+    pub fn extend(&mut self, frame: &Frame, parts: Vec<Part>) -> Result<Vec<Arc<PlacedPart>>, ExtendError> {
+        let before = self.tip.record().blocks.clone();
+        self.tip.extend(&frame.header)?;
+        let place = |(part, encoded): (Part, &EncodedPart)| {
+            let before = before[part.chain.index()].totals;
+            let revisions_of =
+                |hash: &TxHash| revoked(&self.abandoned, hash).map_or(1, |place| place.revisions);
+            self.open.add(&part, encoded, before, revisions_of);
+            Arc::new(PlacedPart { block: self.open.block(part.chain), before, part })
+        };
+        Ok(parts.into_iter().zip(&frame.body).map(place).collect())
+    }
+
+    pub fn seal(&mut self, record: Arc<RecordHeader>, next: SlotEnv) {
+        let held = self.reopen(next);
+        self.sealed.push_back((SlotHeader::new(record, Stage::Sealed), held));
+    }
+
+    pub fn verify(&mut self, slot: Slot, roots: Arc<[ChainRoots]>) {
+        self.verified = self.verified.max(slot);
+        self.promote(slot, Stage::Verified);
+        if let Some(index) = self.index_of(slot) {
+            self.sealed[index].0.roots = Some(roots);
+        }
+    }
+
+    /// Returns the slots that no longer need holding, so that the caller can free them outside its lock.
+    pub fn finalize(&mut self, slot: Slot) -> Vec<HeldSlot> {
+        self.finalized = self.finalized.max(slot);
+        self.promote(slot, Stage::Final);
+        let mut evicted = Vec::new();
+        let is_final = |(header, _): &&(SlotHeader, HeldSlot)| header.stage == Stage::Final;
+        let mut bytes: usize = self.sealed.iter().filter(is_final).map(|(_, held)| held.bytes()).sum();
+        loop {
+            let kept = self.finalized - self.base.slot();
+            let fits = kept <= MIN_FINAL_SLOTS || (kept <= MAX_FINAL_SLOTS && bytes <= self.budget_bytes);
+            let Some((header, held)) = self.sealed.pop_front_if(|_| !fits) else { break };
+            bytes -= held.bytes();
+            self.base = header;
+            evicted.push(held);
+        }
+        // An abandoned slot stays at least until the redo of its transactions has had time to be final.
+        let mut bytes: usize = self.abandoned.iter().map(|gone| gone.held.bytes()).sum();
+        loop {
+            let crowded = bytes > self.budget_bytes || self.abandoned.len() as u64 > ABANDONED_SLOTS;
+            let grace = if crowded { MIN_FINAL_SLOTS } else { ABANDONED_SLOTS };
+            let Some(gone) = self.abandoned.pop_front_if(|gone| gone.since + grace < slot) else { break };
+            bytes -= gone.held.bytes();
+            evicted.push(gone.held);
+        }
+        evicted
+    }
+
+    /// Abandons the open slot and the records after the fork. Returns how many receipts that revokes.
+    pub fn reorg(&mut self, reorg: &Reorg) -> u64 {
+        let (fork, open) = (reorg.fork.slot(), self.open_header());
+        let since = open.slot();
+        let kept = (fork.saturating_sub(self.base.slot()) as usize).min(self.sealed.len());
+        let mut dropped = self.sealed.split_off(kept);
+        dropped.push_back((open, self.reopen(reorg.open.clone())));
+        self.verified = self.verified.min(fork);
+        let revoked = dropped.iter().map(|(header, _)| header.record.transactions()).sum();
+        self.abandoned.extend(dropped.into_iter().map(|(header, held)| Abandoned { header, held, since }));
+        revoked
+    }
+
+    fn reopen(&mut self, env: SlotEnv) -> HeldSlot {
+        let chains = self.base.record.blocks.len() as u8;
+        let next = HeldSlot::new(&env, chains, self.open.transactions());
+        self.tip = Tip::open(env, chains);
+        std::mem::replace(&mut self.open, next)
+    }
+
+    fn promote(&mut self, through: Slot, stage: Stage) {
+        for (header, _) in self.sealed.iter_mut().take_while(|(header, _)| header.slot() <= through) {
+            header.stage = header.stage.max(stage);
+        }
+    }
+
+    fn index_of(&self, slot: Slot) -> Option<usize> {
+        let index = usize::try_from(slot.checked_sub(self.base.slot() + 1)?).ok()?;
+        (index < self.sealed.len()).then_some(index)
+    }
+
+    fn open_header(&self) -> SlotHeader {
+        SlotHeader::new(Arc::new(self.tip.record().clone()), Stage::Open)
+    }
+
+    pub fn heights(&self) -> Heights {
+        Heights { sealed: self.tip.env().slot - 1, verified: self.verified, finalized: self.finalized }
+    }
+
+    pub fn open_env(&self) -> &SlotEnv {
+        self.tip.env()
+    }
+
+    /// Slots up to this one are final, and only the log and the chain nodes have them.
+    pub fn stored_through(&self) -> Slot {
+        self.base.slot()
+    }
+
+    /// A slot after [`Self::stored_through`], the open one included.
+    pub fn slot(&self, slot: Slot) -> Option<(SlotHeader, &HeldSlot)> {
+        if slot == self.tip.env().slot {
+            return Some((self.open_header(), &self.open));
+        }
+        let (header, held) = &self.sealed[self.index_of(slot)?];
+        Some((header.clone(), held))
+    }
+
+    pub fn block(&self, chain: Chain, slot: Slot) -> Option<Block> {
+        self.slot(slot).map(|(header, held)| Block { chain, header, parts: held.parts(chain) })
+    }
+
+    /// One chain's block in a record that a reorg dropped.
+    pub fn abandoned_block(&self, record: &RecordHash, chain: Chain) -> Option<Block> {
+        let gone = self.abandoned.iter().find(|gone| gone.header.hash == *record)?;
+        Some(Block { chain, header: gone.header.clone(), parts: gone.held.parts(chain) })
+    }
+
+    /// Where the current branch executed a transaction, if in a slot that is held.
+    pub fn executed(&self, hash: &TxHash) -> Option<(Place, &HeldSlot)> {
+        self.places(hash).find(|(place, _)| !place.dropped)
+    }
+
+    /// Where the current branch lists a transaction as dropped. It may have executed all the same, before
+    /// that as a competing transaction or afterwards by being sent again.
+    pub fn dropped(&self, hash: &TxHash) -> Option<Place> {
+        self.places(hash).map(|(place, _)| place).find(|place| place.dropped)
+    }
+
+    fn places(&self, hash: &TxHash) -> impl Iterator<Item = (Place, &HeldSlot)> {
+        let newest_first = [&self.open].into_iter().chain(self.sealed.iter().rev().map(|(_, held)| held));
+        let hash = *hash;
+        newest_first.filter_map(move |held| Some((held.place(&hash)?, held)))
+    }
+
+    /// The transaction's newest outcome on an abandoned branch, with that revocation counted.
+    pub fn revoked(&self, hash: &TxHash) -> Option<Place> {
+        revoked(&self.abandoned, hash)
+    }
+}
+
+fn revoked(abandoned: &VecDeque<Abandoned>, hash: &TxHash) -> Option<Place> {
+    let place = abandoned.iter().rev().find_map(|gone| gone.held.place(hash))?;
+    Some(Place { revisions: place.revisions.saturating_add((!place.dropped).into()), ..place })
+}

@@ -1,0 +1,96 @@
+use crate::{
+    block::Stage,
+    fixtures::{FAR, HOME, Story, crossing, transaction},
+};
+use flotilla_protocol::{Batch, ChainSet, Included};
+
+#[test]
+fn indexes_run_on_across_frames_and_skip_failed_guests() {
+    let mut story = Story::new(0);
+    story.execute(vec![crossing(0, true), crossing(1, false)]);
+    story.execute(vec![crossing(2, true)]);
+
+    let positions = |chain| {
+        let mut seen = Vec::new();
+        let block = story.ledger.block(chain, 1).unwrap();
+        block
+            .for_each_listed(|tx| seen.push((tx.before.listed, tx.before.logs, tx.before.gas_used)))
+            .unwrap();
+        seen
+    };
+    assert_eq!(positions(HOME), [(0, 0, 0), (1, 2, 30_000), (2, 2, 60_000)]);
+    assert_eq!(positions(FAR), [(0, 0, 0), (1, 1, 0)]);
+    let (place, _) = story.ledger.executed(&transaction(2).hash).unwrap();
+    assert_eq!((place.frame, place.home, place.chains), (1, HOME, ChainSet::first(2)));
+}
+
+#[test]
+fn a_reorg_revokes_sealed_and_open_slots_on_every_chain() {
+    let mut story = Story::new(0);
+    story.execute(vec![crossing(0, true)]);
+    story.seal();
+    story.execute(vec![crossing(1, true)]);
+    let abandoned = story.seal();
+    story.ledger.verify(2, [].into());
+    story.execute(vec![crossing(2, true)]);
+    let old_hash = story.ledger.block(FAR, 2).unwrap().header.block(FAR).hash;
+
+    assert_eq!(story.reorg(1), 2);
+
+    assert!(story.ledger.executed(&transaction(0).hash).is_some());
+    for nonce in [1, 2] {
+        assert!(story.ledger.executed(&transaction(nonce).hash).is_none());
+        assert_eq!(story.ledger.revoked(&transaction(nonce).hash).unwrap().revisions, 1);
+    }
+    let reopened = story.ledger.block(FAR, 2).unwrap();
+    assert!(reopened.parts.is_empty() && reopened.header.stage == Stage::Open);
+    assert_ne!(reopened.header.block(FAR).hash, old_hash);
+    assert_eq!((story.ledger.heights().sealed, story.ledger.heights().verified), (1, 1));
+    assert_eq!(story.ledger.abandoned_block(&abandoned.hash(), FAR).unwrap().parts.len(), 1);
+}
+
+#[test]
+fn revisions_count_each_revoked_receipt_and_survive_a_drop() {
+    let (mut story, hash) = (Story::new(0), transaction(0).hash);
+    story.execute(vec![crossing(0, true)]);
+    story.reorg(0);
+    story.execute(vec![Included { revisions: 1, ..crossing(0, false) }]);
+    assert_eq!(story.ledger.executed(&hash).unwrap().0.revisions, 1);
+    story.reorg(0);
+    assert_eq!(story.ledger.revoked(&hash).unwrap().revisions, 2);
+
+    story.publish(Batch { dropped: vec![(HOME, hash)], ..Batch::default() });
+    assert_eq!(story.ledger.dropped(&hash).unwrap().revisions, 2);
+    // Abandoning the frame that dropped it revokes no receipt.
+    story.reorg(0);
+    let place = story.ledger.revoked(&hash).unwrap();
+    assert_eq!((place.dropped, place.revisions), (true, 2));
+}
+
+#[test]
+fn an_entry_outranks_a_later_drop() {
+    let (mut story, hash) = (Story::new(0), transaction(0).hash);
+    story.execute(vec![crossing(0, true)]);
+    story.publish(Batch { dropped: vec![(HOME, hash)], ..Batch::default() });
+    story.seal();
+    story.publish(Batch { dropped: vec![(HOME, hash)], ..Batch::default() });
+    assert_eq!(story.ledger.executed(&hash).unwrap().1.slot(), 1);
+}
+
+#[test]
+fn only_final_slots_are_evicted_and_the_budget_decides_how_many() {
+    for (budget, stored_through) in [(0, 18), (1 << 20, 4)] {
+        let mut story = Story::new(budget);
+        for nonce in 1..=24 {
+            story.execute(vec![crossing(nonce, true)]);
+            story.seal();
+        }
+        story.ledger.finalize(20);
+        assert_eq!(story.ledger.stored_through(), stored_through);
+        for nonce in 1..=24 {
+            assert_eq!(story.ledger.executed(&transaction(nonce).hash).is_some(), nonce > stored_through);
+        }
+        assert_eq!(story.ledger.slot(20).unwrap().0.stage, Stage::Final);
+        assert_eq!(story.ledger.slot(21).unwrap().0.stage, Stage::Sealed);
+    }
+}

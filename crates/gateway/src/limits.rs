@@ -1,0 +1,45 @@
+//! Every bound on what clients can make a gateway hold or do. `docs/json-rpc.md` lists them for users.
+
+use std::time::Duration;
+
+/// One HTTP body or WebSocket message.
+pub const REQUEST_BYTES: usize = 5 << 20;
+pub const BATCH_CALLS: usize = 10_000;
+/// Once a batch's replies pass this, its remaining calls are answered with an error.
+pub const BATCH_REPLY_BYTES: usize = 64 << 20;
+/// Unanswered calls on one WebSocket. Past this the gateway stops reading from it.
+pub const SOCKET_CALLS: usize = 1 << 17;
+/// Likewise for the size of those calls.
+pub const SOCKET_BYTES: usize = 256 << 20;
+/// A WebSocket that takes no data for this long is closed.
+pub const SOCKET_STALL: Duration = Duration::from_secs(30);
+pub const SOCKET_SUBSCRIPTIONS: usize = 256;
+pub const SUBSCRIPTIONS: usize = 8_192;
+
+/// Transactions that were taken in and have no outcome yet.
+pub const PENDING_TRANSACTIONS: usize = 1 << 18;
+pub const PENDING_BYTES: usize = 256 << 20;
+/// Those of them that are waiting for their signature to be checked.
+pub const UNRECOVERED_TRANSACTIONS: usize = 8_192;
+pub const PENDING_LIFETIME: Duration = Duration::from_secs(300);
+/// Requests that may wait for one transaction.
+pub const WAITERS_PER_TRANSACTION: usize = 64;
+pub const DEFAULT_SYNC_TIMEOUT: Duration = Duration::from_secs(30);
+/// What the gateway's own overload refusals ask clients to wait.
+pub const RETRY_AFTER_MS: u32 = 200;
+/// Builders send heartbeats through the log, so this much silence means that nothing would execute.
+pub const LOG_SILENCE: Duration = Duration::from_secs(5);
+
+/// Reads in progress, on all connections together.
+pub const CONCURRENT_READS: usize = 16_384;
+pub const READ_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a read waits for the gateway to reach the log's committed position.
+pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Rounds of fetching cold keys for one call. Each round fetches all that the last run found missing.
+pub const FETCH_ROUNDS: usize = 1_024;
+pub const LOG_QUERY_BLOCKS: u64 = 10_000;
+/// The logs in one reply.
+pub const LOG_REPLY_BYTES: usize = 64 << 20;
+pub const FEE_HISTORY_BLOCKS: u64 = 1_024;
+pub const FILTERS: usize = 8_192;
+pub const FILTER_IDLE: Duration = Duration::from_secs(300);

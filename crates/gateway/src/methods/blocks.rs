@@ -1,0 +1,170 @@
+//! Blocks, transactions, receipts and fee history.
+
+use super::{Api, Reply};
+use crate::{
+    block::{Block, Placed, PlacedPart, Stage},
+    limits,
+    render::{self, Contents, Json},
+    rpc::{Params, RpcError},
+};
+use alloy_eips::BlockNumberOrTag;
+use alloy_primitives::{B256, TxHash, U64};
+use flotilla_protocol::{Chain, EntryKind, Totals, Transaction};
+use futures::{StreamExt, TryStreamExt, stream};
+use quick_cache::{Weighter, sync::Cache};
+use serde_json::json;
+
+const RENDERED_BYTES: u64 = 64 << 20;
+const MOST_PERCENTILES: usize = 100;
+const HEADERS_FETCHED_AT_ONCE: usize = 32;
+
+/// Sealed blocks as JSON. Wallets ask for the latest before every send, and a busy one takes milliseconds.
+pub struct Rendered(Cache<RenderedKey, Json, ByLength>);
+
+/// The block's hash, whether its state root is known, and how much is shown.
+type RenderedKey = (B256, bool, Contents);
+
+#[derive(Clone)]
+struct ByLength;
+
+impl Weighter<RenderedKey, Json> for ByLength {
+    fn weight(&self, _: &RenderedKey, json: &Json) -> u64 {
+        json.as_str().len() as u64
+    }
+}
+
+impl Default for Rendered {
+    fn default() -> Self {
+        // Few items means few cache shards, each with room for a busy block.
+        Self(Cache::with_weighter(128, RENDERED_BYTES, ByLength))
+    }
+}
+
+impl Api {
+    pub(super) async fn block_number(&self) -> Reply {
+        Ok(Json::quantity(self.mirror.resolve(BlockNumberOrTag::Latest).await?))
+    }
+
+    pub(super) async fn block(&self, chain: Chain, params: &Params<'_>) -> Reply {
+        let contents = if params.or_default(1)? { Contents::Transactions } else { Contents::Hashes };
+        match self.mirror.block_by_id(chain, params.required(0)?).await? {
+            Some(block) => self.render_block(block, contents).await,
+            None => Ok(Json::null()),
+        }
+    }
+
+    pub(super) async fn render_block(&self, block: Block, contents: Contents) -> Reply {
+        let (header, params) = (&block.header, self.mirror.params.clone());
+        let (key, stage) = ((header.block(block.chain).hash, header.roots.is_some(), contents), header.stage);
+        let render = self.workers.run(move || Ok(render::block(&block, &params, contents)?));
+        if stage == Stage::Open {
+            render.await
+        } else {
+            self.rendered.0.get_or_insert_async(&key, render).await
+        }
+    }
+
+    pub(super) async fn block_receipts(&self, chain: Chain, params: &Params<'_>) -> Reply {
+        let Some(block) = self.mirror.block_by_id(chain, params.required(0)?).await? else {
+            return Ok(Json::null());
+        };
+        let render = move || {
+            let mut receipts = Vec::new();
+            block.for_each_listed(|transaction| receipts.push(render::receipt(&transaction)))?;
+            Ok(Json::array(receipts))
+        };
+        self.workers.run(render).await
+    }
+
+    pub(super) async fn count_in_block(
+        &self,
+        chain: Chain,
+        params: &Params<'_>,
+        count: fn(Totals) -> u64,
+    ) -> Reply {
+        let block = self.mirror.block_by_id(chain, params.required(0)?).await?;
+        Ok(block.map_or_else(Json::null, |block| Json::quantity(count(block.header.totals(chain)))))
+    }
+
+    pub(super) async fn transaction_at(&self, chain: Chain, params: &Params<'_>) -> Reply {
+        let index: u64 = params.required::<U64>(1)?.to();
+        let block = self.mirror.block_by_id(chain, params.required(0)?).await?;
+        let part = block.as_ref().and_then(|block| {
+            let stored = block.parts.iter().rfind(|stored| stored.before.listed <= index)?;
+            Some(PlacedPart::decode(block.header.block(chain), stored))
+        });
+        let is_it =
+            |transaction: &Placed| transaction.entry().is_listed() && transaction.before.listed == index;
+        let found = part.transpose()?.and_then(|part| part.entries().find(is_it));
+        Ok(Json::of(&found.as_ref().map(render::placed_transaction)))
+    }
+
+    pub(super) async fn executed(&self, chain: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
+        self.mirror.catch_up().await?;
+        self.mirror.transaction(chain, hash).await
+    }
+
+    pub(super) async fn receipt(&self, chain: Chain, params: &Params<'_>) -> Reply {
+        Ok(self.executed(chain, params.required(0)?).await?.as_ref().map_or_else(Json::null, render::receipt))
+    }
+
+    pub(super) async fn transaction(&self, chain: Chain, params: &Params<'_>) -> Reply {
+        let hash = params.required(0)?;
+        // Asked first: one that leaves the pending set is in the ledger by then.
+        let pending = self.pending_transaction(chain, &hash);
+        Ok(match (self.executed(chain, hash).await?, pending) {
+            (Some(executed), _) => Json::of(&render::placed_transaction(&executed)),
+            (None, Some(pending)) => render::signed_transaction(pending.envelope, pending.signer),
+            (None, None) => Json::null(),
+        })
+    }
+
+    pub(super) async fn raw_transaction(&self, chain: Chain, params: &Params<'_>) -> Reply {
+        let hash = params.required(0)?;
+        let pending = self.pending_transaction(chain, &hash).map(|pending| pending.raw);
+        Ok(match self.executed(chain, hash).await?.as_ref().map(|executed| &executed.entry().kind) {
+            Some(EntryKind::Home { raw, .. }) => Json::of(raw),
+            _ => Json::of(&pending),
+        })
+    }
+
+    fn pending_transaction(&self, chain: Chain, hash: &TxHash) -> Option<Transaction> {
+        let (raw, nonce) = self.sender.get(hash).filter(|(_, nonce)| nonce.home == chain)?;
+        Transaction::with_signer(raw, nonce.signer).ok()
+    }
+
+    /// The base fee never changes. Order is first come, first served, so the reward worth paying is zero.
+    pub(super) async fn fee_history(&self, chain: Chain, params: &Params<'_>) -> Reply {
+        let (count, newest) = (params.required::<U64>(0)?.to::<u64>(), params.required(1)?);
+        let percentiles: Vec<f64> = params.or_default(2)?;
+        if percentiles.len() > MOST_PERCENTILES
+            || !percentiles.is_sorted()
+            || percentiles.iter().any(|percentile| !(0.0..=100.0).contains(percentile))
+        {
+            return Err(RpcError::invalid_params("invalid reward percentile"));
+        }
+        let tag = if newest == BlockNumberOrTag::Pending { BlockNumberOrTag::Latest } else { newest };
+        let newest = self.mirror.resolve(tag).await?;
+        if newest > self.mirror.slot_of(BlockNumberOrTag::Pending)? {
+            return Err(RpcError::Execution("request beyond head block".into()));
+        }
+        let count = count.min(limits::FEE_HISTORY_BLOCKS).min(newest + 1);
+        let oldest = newest + 1 - count;
+        let network = &self.mirror.params;
+        let ratio = |slot| async move {
+            let header = self.mirror.header(slot).await?.ok_or(RpcError::Superseded)?;
+            Ok::<_, RpcError>(header.totals(chain).gas_used as f64 / network.slot_gas_limit as f64)
+        };
+        let ratios = stream::iter(oldest..=newest).map(ratio).buffered(HEADERS_FETCHED_AT_ONCE);
+        let ratios: Vec<f64> = ratios.try_collect().await?;
+        let mut history = json!({
+            "oldestBlock": U64::from(oldest),
+            "baseFeePerGas": vec![U64::from(network.base_fee); ratios.len() + 1],
+            "gasUsedRatio": ratios,
+        });
+        if !percentiles.is_empty() {
+            history["reward"] = json!(vec![vec![U64::ZERO; percentiles.len()]; ratios.len()]);
+        }
+        Ok(Json::of(&history))
+    }
+}

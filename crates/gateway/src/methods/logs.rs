@@ -1,0 +1,130 @@
+//! `eth_getLogs`, and what filters and subscriptions report of each block.
+
+use super::{Api, Reply};
+use crate::{
+    block::{Block, Stage},
+    limits,
+    mirror::Step,
+    render::{self, Contents, Json},
+    rpc::RpcError,
+};
+use alloy_eips::BlockNumberOrTag;
+use alloy_rpc_types_eth::{Filter, FilterBlockOption};
+use flotilla_protocol::{Chain, Slot};
+use futures::{Stream, TryStreamExt, stream};
+use std::{pin::pin, sync::Arc};
+
+/// What a filter or a subscription is after.
+#[derive(Clone)]
+pub enum Watch {
+    Logs(Arc<Filter>),
+    BlockHashes,
+    Headers,
+    /// There is no public pool, so transactions are reported when their block is sealed.
+    TransactionHashes,
+}
+
+impl Watch {
+    pub fn logs(filter: Filter) -> Self {
+        Self::Logs(Arc::new(filter))
+    }
+}
+
+impl Api {
+    pub(super) async fn logs(&self, chain: Chain, filter: Filter) -> Reply {
+        let (from, to) = match filter.block_option {
+            FilterBlockOption::Range { from_block, to_block } => (from_block, to_block),
+            FilterBlockOption::AtBlockHash(hash) => {
+                let block = self.mirror.block_by_id(chain, hash.into()).await?;
+                let block = block.ok_or_else(|| RpcError::Execution("unknown block".into()))?;
+                if block.header.stage == Stage::Open {
+                    return Err(RpcError::Execution(
+                        "that block is still open: its logs are served once it is sealed".into(),
+                    ));
+                }
+                return self.collect_logs(stream::iter([Ok(block)]), filter).await;
+            }
+        };
+        // Both ends are resolved at one moment, after one check with the log.
+        let to = to.unwrap_or_default();
+        self.mirror.resolve(to).await?;
+        let sealed = self.mirror.slot_of(BlockNumberOrTag::Latest)?;
+        let slot_of = |tag| match tag {
+            BlockNumberOrTag::Latest | BlockNumberOrTag::Pending => Ok::<Slot, RpcError>(sealed),
+            tag => self.mirror.slot_of(tag),
+        };
+        let (first, last) = (slot_of(from.unwrap_or_default())?, slot_of(to)?);
+        if first > last && to.is_number() {
+            return Err(RpcError::invalid_params("invalid block range params"));
+        }
+        if last.min(sealed).saturating_sub(first) >= limits::LOG_QUERY_BLOCKS {
+            return Err(RpcError::Limit(format!(
+                "query exceeds max block range {}",
+                limits::LOG_QUERY_BLOCKS
+            )));
+        }
+        self.collect_logs(self.mirror.blocks(chain, first..=last)?, filter).await
+    }
+
+    async fn collect_logs(
+        &self,
+        blocks: impl Stream<Item = Result<Block, RpcError>>,
+        filter: Filter,
+    ) -> Reply {
+        let (mut blocks, watch) = (pin!(blocks), Watch::logs(filter));
+        let (mut logs, mut bytes) = (Vec::new(), 0);
+        while let Some(block) = blocks.try_next().await? {
+            let found = self.report(&watch, Step { block, removed: false }).await?;
+            bytes += found.iter().map(|log| log.as_str().len()).sum::<usize>();
+            logs.extend(found);
+            if bytes > limits::LOG_REPLY_BYTES {
+                let limit = limits::LOG_REPLY_BYTES >> 20;
+                return Err(RpcError::Limit(format!(
+                    "query returned more than {limit} MiB of logs: narrow it"
+                )));
+            }
+        }
+        Ok(Json::array(logs))
+    }
+
+    /// What one block, added or removed, means to a watcher.
+    pub(super) async fn report(
+        &self,
+        watch: &Watch,
+        Step { block, removed }: Step,
+    ) -> Result<Vec<Json>, RpcError> {
+        let totals = block.header.totals(block.chain);
+        let mut items = Vec::new();
+        match watch.clone() {
+            Watch::Logs(filter) if totals.logs > 0 && in_range(&filter, block.header.slot()) => {
+                let select = move || {
+                    block.for_each_listed(|transaction| {
+                        for (index, log) in transaction.entry().logs.iter().enumerate() {
+                            if filter.matches_address(log.address) && filter.matches_topics(&log.topics) {
+                                items.push(render::log(&transaction, index, removed));
+                            }
+                        }
+                    })?;
+                    Ok(items)
+                };
+                return self.workers.run(select).await;
+            }
+            Watch::TransactionHashes if totals.listed > 0 && !removed => {
+                let select = move || {
+                    block.for_each_listed(|transaction| items.push(Json::of(&transaction.hash())))?;
+                    Ok(items)
+                };
+                return self.workers.run(select).await;
+            }
+            Watch::BlockHashes if !removed => items.push(Json::of(&block.header.block(block.chain).hash)),
+            Watch::Headers if !removed => items.push(self.render_block(block, Contents::HeaderOnly).await?),
+            _ => {}
+        }
+        Ok(items)
+    }
+}
+
+fn in_range(filter: &Filter, slot: Slot) -> bool {
+    filter.get_from_block().is_none_or(|from| from <= slot)
+        && filter.get_to_block().is_none_or(|to| slot <= to)
+}

@@ -1,0 +1,145 @@
+//! The `flotilla_` methods, which speak of the whole network.
+
+use super::{Api, Reply};
+use crate::{
+    block::Stage,
+    mirror::Fate,
+    render::Json,
+    rpc::{Params, RpcError},
+};
+use alloy_primitives::{B256, Bytes, U64};
+use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainSet, StorageAccess, codec};
+use serde_json::{Value, json};
+
+impl Api {
+    pub(super) async fn network_status(&self) -> Reply {
+        self.mirror.catch_up().await?;
+        let lease = self.mirror.lease();
+        let ledger = self.mirror.ledger()?;
+        let (heights, open) = (ledger.heights(), ledger.open_env());
+        Ok(Json::of(&json!({
+            "openSlot": open.slot,
+            "sealedSlot": heights.sealed,
+            "verifiedSlot": heights.verified,
+            "finalSlot": heights.finalized,
+            "branch": open.branch,
+            "epoch": lease.epoch,
+            "builder": lease.holder,
+            "chains": self.mirror.params.chains,
+            "slotMs": self.mirror.params.slot_ms,
+        })))
+    }
+
+    pub(super) async fn slot(&self, params: &Params<'_>) -> Reply {
+        let slot = self.mirror.resolve(params.or_default(0)?).await?;
+        let Some(header) = self.mirror.header(slot).await?.filter(|header| header.stage != Stage::Open)
+        else {
+            return Ok(Json::null());
+        };
+        let block = |chain| {
+            let roots = header.roots_of(chain);
+            json!({
+                "chainId": U64::from(chain.id()),
+                "hash": header.block(chain).hash,
+                "transactions": U64::from(header.totals(chain).listed),
+                "stateRoot": roots.map(|roots| roots.after),
+                "parentStateRoot": roots.filter(|_| slot > 0).map(|roots| roots.before),
+            })
+        };
+        let (env, blocks) = (&header.record.env, &header.record.blocks);
+        Ok(Json::of(&json!({
+            "slot": U64::from(slot),
+            "number": U64::from(slot),
+            "hash": header.hash,
+            "parentHash": env.parent,
+            "branch": U64::from(env.branch),
+            "timestamp": U64::from(env.timestamp),
+            "transactions": U64::from(header.record.transactions()),
+            "gasUsed": U64::from(blocks.iter().fold(0u64, |sum, block| sum.saturating_add(block.totals.gas_used))),
+            "recordBytes": U64::from(blocks.iter().map(|block| block.bytes).sum::<u64>()),
+            "frames": U64::from(header.record.frames),
+            "state": header.stage,
+            "blocks": self.mirror.params.all_chains().iter().map(block).collect::<Vec<_>>(),
+        })))
+    }
+
+    pub(super) async fn record(&self, params: &Params<'_>) -> Reply {
+        let chain = |id: U64| {
+            let chain = Chain::from_id(id.to()).filter(|chain| self.has_chain(*chain));
+            chain.ok_or_else(|| RpcError::InvalidParams(format!("no chain has the id {id}")))
+        };
+        let chains = match params.optional::<Vec<U64>>(1)? {
+            Some(ids) => ids.into_iter().map(chain).collect::<Result<_, _>>()?,
+            None => self.mirror.params.all_chains(),
+        };
+        let slot = self.mirror.resolve(params.required(0)?).await?;
+        match self.mirror.record(slot, chains).await? {
+            None | Some((_, Stage::Open)) => Ok(Json::null()),
+            Some((record, _)) => {
+                self.workers.run(move || Ok(Json::of(&Bytes::from(codec::encode(&record))))).await
+            }
+        }
+    }
+
+    pub(super) async fn transaction_status(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
+        let hash = params.required(0)?;
+        // Asked first: one that leaves the pending set is in the ledger by then.
+        let pending = self.sender.home_of(&hash);
+        self.mirror.catch_up().await?;
+        let (state, slot, chains, revisions) = match (self.mirror.fate(pending.or(url), hash).await?, pending)
+        {
+            (Some(Fate::Executed { slot, is_final, chains, revisions }), _) => {
+                (if is_final { "final" } else { "executed" }, Some(slot), chains, revisions)
+            }
+            (Some(Fate::Revoked { chains, revisions }), _) => ("revoked", None, chains, revisions),
+            (Some(Fate::Dropped { home, revisions }), _) => {
+                (if pending.is_some() { "pending" } else { "dropped" }, None, ChainSet::only(home), revisions)
+            }
+            (None, Some(home)) => ("pending", None, ChainSet::only(home), 0),
+            (None, None) => ("unknown", None, ChainSet::EMPTY, 0),
+        };
+        let chains: Vec<_> = chains.iter().map(Chain::id).collect();
+        Ok(Json::of(&json!({ "state": state, "slot": slot, "chains": chains, "revisions": revisions })))
+    }
+
+    pub(super) async fn journal(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
+        let hash = params.required(0)?;
+        self.mirror.catch_up().await?;
+        let entries = self.mirror.entries(url, hash).await?;
+        if entries.is_empty() {
+            return Ok(Json::null());
+        }
+        // Both ends hold each call, but only the far end has its reads and writes.
+        let received = entries.iter().flat_map(|transaction| {
+            transaction.entry().calls.iter().filter(|call| call.to_chain == transaction.block().chain)
+        });
+        let mut calls: Vec<_> = received.collect();
+        calls.sort_by_key(|call| call.entered);
+        Ok(Json::of(&calls.into_iter().map(journal_item).collect::<Vec<_>>()))
+    }
+}
+
+fn journal_item(call: &Call) -> Value {
+    let accesses = |list: &[StorageAccess]| -> Vec<_> {
+        let item = |access: &StorageAccess| json!({ "address": access.address, "slot": B256::from(access.slot), "value": B256::from(access.value) });
+        list.iter().map(item).collect()
+    };
+    let Call { request, response, .. } = call;
+    json!({
+        "fromChain": call.from_chain.id(),
+        "toChain": call.to_chain.id(),
+        "caller": request.caller,
+        "to": request.to,
+        "value": request.value,
+        "gas": U64::from(request.gas),
+        "gasUsed": U64::from(response.gas_used),
+        "static": request.kind == CallKind::Static,
+        "depth": request.depth,
+        "input": request.input,
+        "output": response.output,
+        "success": response.outcome == CallOutcome::Success,
+        "undone": call.undone.is_some(),
+        "reads": accesses(&call.effects.reads),
+        "writes": accesses(&call.effects.writes),
+    })
+}

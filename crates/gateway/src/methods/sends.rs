@@ -1,0 +1,102 @@
+//! `eth_sendRawTransaction` and `eth_sendRawTransactionSync`.
+
+use super::{Api, Reply};
+use crate::{
+    limits,
+    render::{self, Json},
+    rpc::{Params, RpcError},
+    send::{Nonce, Outcome},
+};
+use alloy_primitives::{Address, TxHash, U64};
+use flotilla_protocol::{Chain, Refusal, Transaction};
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// How long `eth_sendRawTransaction` waits for the builder's word before it answers with the hash alone.
+const VERDICT_WAIT: Duration = Duration::from_secs(1);
+/// How often, meanwhile, it checks whether the transaction is only waiting for an earlier nonce.
+const EARLY_CHECK: Duration = Duration::from_millis(5);
+
+impl Api {
+    /// Answers with the receipt. Sending a transaction again, at any time, gives that same receipt.
+    pub(super) async fn send_and_wait(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
+        let wait = params.optional::<U64>(1)?.filter(|ms| !ms.is_zero());
+        let wait = wait.map_or(limits::DEFAULT_SYNC_TIMEOUT, |ms| Duration::from_millis(ms.to()));
+        let transaction = self.decode(url, params)?;
+        let hash = transaction.hash;
+        let unknown = |cause: String| RpcError::OutcomeUnknown { hash, cause };
+        let outcome = async {
+            if self.mirror.executed_recently(&hash) {
+                match Box::pin(self.executed(transaction.home, hash)).await {
+                    Ok(Some(executed)) => return Ok(Outcome::Executed(executed)),
+                    Ok(None) => {}
+                    Err(error) => return Err(unknown(error.to_string())),
+                }
+            }
+            self.sender
+                .send(transaction)?
+                .outcome
+                .await
+                .map_err(|_| unknown("the gateway is stopping".into()))
+        };
+        match timeout(wait.min(limits::PENDING_LIFETIME), outcome).await {
+            Ok(outcome) => match outcome? {
+                Outcome::Executed(transaction) => Ok(render::receipt(&transaction)),
+                Outcome::Refused(Refusal::NonceTooHigh { expected, got }) => {
+                    Err(RpcError::NonceGap { expected, got })
+                }
+                Outcome::Refused(refusal) => Err(refusal.into()),
+                Outcome::Unknown(cause) => Err(unknown(cause)),
+            },
+            Err(_) => Err(unknown(format!("it was not processed within {} ms", wait.as_millis()))),
+        }
+    }
+
+    /// Only the builder can check nonces and funds, and clients expect those errors from this call. So it waits
+    /// for the outcome too, but briefly, and not at all for a nonce that is ahead of its turn.
+    pub(super) async fn send(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
+        let transaction = self.decode(url, params)?;
+        let hash = transaction.hash;
+        if self.mirror.executed_recently(&hash)
+            && !matches!(self.executed(transaction.home, hash).await, Ok(None))
+        {
+            return Err(RpcError::AlreadyKnown);
+        }
+        let sent = self.sender.send(transaction)?;
+        if sent.is_repeat {
+            return Err(RpcError::AlreadyKnown);
+        }
+        tokio::select! {
+            biased;
+            outcome = sent.outcome => if let Ok(Outcome::Refused(refusal)) = outcome {
+                return Err(refusal.into());
+            },
+            _ = timeout(VERDICT_WAIT, self.found_early(hash)) => self.sender.acknowledge(&hash),
+        }
+        Ok(Json::of(&hash))
+    }
+
+    /// Returns only if the pending transaction's nonce is ahead of its sender's.
+    async fn found_early(&self, hash: TxHash) {
+        let Nonce { home, signer, nonce } = loop {
+            tokio::time::sleep(EARLY_CHECK).await;
+            if let Some((_, nonce)) = self.sender.get(&hash) {
+                break nonce;
+            }
+        };
+        let account = async { self.mirror.state_after(None)?.account(home, signer).await };
+        if !account.await.is_ok_and(|account| account.nonce < nonce) {
+            std::future::pending().await
+        }
+    }
+
+    fn decode(&self, url: Option<Chain>, params: &Params) -> Result<Transaction, RpcError> {
+        let transaction = Transaction::with_signer(params.required(0)?, Address::ZERO)?;
+        let signed = transaction.home;
+        match url {
+            Some(url) if url != signed => Err(RpcError::OtherChain { signed, url }),
+            _ if !self.has_chain(signed) => Err(Refusal::WrongChain(signed.id()).into()),
+            _ => Ok(transaction),
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! The gateway's copy of the network: a ledger and a view that follow the log, and the way to older data.
+//!
+//! A copy can be stale without knowing it. So any read that a later event could change begins with
+//! [`Mirror::catch_up`], which asks the log for its committed position and waits to reach it.
+
+mod cursor;
+mod history;
+mod state;
+mod transactions;
+
+pub use cursor::{Cursor, Step};
+pub use state::State;
+pub use transactions::Fate;
+
+use crate::{
+    block::{PlacedPart, SlotHeader},
+    ledger::Ledger,
+    limits,
+    rpc::RpcError,
+};
+use flotilla_log::LogClient;
+use flotilla_protocol::{
+    Event, ExtendError, Frame, Lease, LogIndex, Params, Part, RecordHeader, Reorg, Slot,
+};
+use flotilla_view::SharedView;
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
+use quick_cache::sync::Cache;
+use std::sync::Arc;
+use tokio::sync::{broadcast, watch};
+
+/// Headers of final slots, at about 20 KB each.
+const CACHED_HEADERS: usize = 512;
+const UNREAD_REORGS: usize = 64;
+
+pub struct Mirror {
+    pub params: Params,
+    log: LogClient,
+    view: SharedView,
+    /// The view changes only while this is locked for writing, so the two always agree.
+    head: RwLock<Head>,
+    slot_bytes: usize,
+    /// The last event applied. `None` until the gateway has caught up.
+    position: watch::Sender<Option<LogIndex>>,
+    /// Marked changed when the sealed slots do.
+    sealed: watch::Sender<()>,
+    reorgs: broadcast::Sender<Upheaval>,
+    headers: Cache<Slot, SlotHeader>,
+}
+
+struct Head {
+    ledger: Ledger,
+    lease: Lease,
+    caught_up: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum Upheaval {
+    Reorg {
+        reorg: Arc<Reorg>,
+        revoked: u64,
+    },
+    /// The gateway lost its place in the log, and may have missed reorgs.
+    Gap,
+}
+
+impl Mirror {
+    /// `slot_bytes` is the ledger's budget.
+    pub fn new(params: Params, log: LogClient, view: SharedView, slot_bytes: usize) -> Self {
+        let genesis = Arc::new(RecordHeader::genesis(&params));
+        let ledger = Ledger::new(genesis.clone(), genesis.child(0, 0), slot_bytes);
+        Self {
+            params,
+            log,
+            view,
+            head: RwLock::new(Head { ledger, lease: Lease::default(), caught_up: false }),
+            slot_bytes,
+            position: watch::Sender::new(None),
+            sealed: watch::Sender::new(()),
+            reorgs: broadcast::Sender::new(UNREAD_REORGS),
+            headers: Cache::new(CACHED_HEADERS),
+        }
+    }
+
+    pub fn log(&self) -> &LogClient {
+        &self.log
+    }
+
+    pub fn extend(&self, frame: &Frame, parts: Vec<Part>) -> Result<Vec<Arc<PlacedPart>>, ExtendError> {
+        let mut head = self.head.write();
+        let placed = head.ledger.extend(frame, parts)?;
+        self.view.write().apply(placed.iter().map(|placed| (placed.part.chain, &placed.part.changes)));
+        Ok(placed)
+    }
+
+    /// Applies any event but a frame.
+    pub fn observe(&self, event: &Event) {
+        let mut evicted = Vec::new();
+        let mut head = self.head.write();
+        self.view.write().observe(event);
+        match event {
+            Event::Start { base, open } => {
+                head.ledger = Ledger::new(base.clone(), open.clone(), self.slot_bytes);
+                head.caught_up = false;
+                self.position.send_replace(None);
+                _ = self.reorgs.send(Upheaval::Gap);
+            }
+            Event::CaughtUp { lease, .. } => (head.lease, head.caught_up) = (lease.clone(), true),
+            Event::Epoch(lease) => head.lease = lease.clone(),
+            Event::Sealed { record, next } => head.ledger.seal(record.clone(), next.clone()),
+            Event::Verified { slot, roots } => head.ledger.verify(*slot, roots.clone()),
+            Event::Final { slot } => evicted = head.ledger.finalize(*slot),
+            Event::Reorg(reorg) => {
+                let revoked = head.ledger.reorg(reorg);
+                tracing::warn!(fork = reorg.fork.slot(), records = reorg.dropped.len(), revoked, "reorg");
+                metrics::counter!("flotilla_gateway_revoked_total").increment(revoked);
+                _ = self.reorgs.send(Upheaval::Reorg { reorg: reorg.clone(), revoked });
+            }
+            Event::Heartbeat | Event::Frame(_) => {}
+        }
+        drop(head);
+        drop(evicted);
+        if matches!(event, Event::CaughtUp { .. } | Event::Sealed { .. } | Event::Reorg(_)) {
+            self.sealed.send_replace(());
+        }
+    }
+
+    /// Publishes that the event at `index` is fully applied.
+    pub fn reached(&self, index: LogIndex) {
+        if self.head.read().caught_up {
+            self.position.send_replace(Some(index));
+        }
+    }
+
+    pub async fn reach(&self, index: LogIndex) {
+        _ = self.position.subscribe().wait_for(|position| *position >= Some(index)).await;
+    }
+
+    /// Waits until the gateway has applied everything that the log had committed when this was called.
+    pub async fn catch_up(&self) -> Result<(), RpcError> {
+        let caught_up = async {
+            self.reach(self.log.committed().await.map_err(RpcError::unavailable)?).await;
+            Ok(())
+        };
+        tokio::time::timeout(limits::CATCH_UP_TIMEOUT, caught_up).await.unwrap_or_else(|_| Err(behind()))
+    }
+
+    /// The follower waits for this guard, so hold it only to copy things out.
+    pub fn ledger(&self) -> Result<MappedRwLockReadGuard<'_, Ledger>, RpcError> {
+        RwLockReadGuard::try_map(self.head.read(), |head| head.caught_up.then_some(&head.ledger))
+            .map_err(|_| behind())
+    }
+
+    pub fn lease(&self) -> Lease {
+        self.head.read().lease.clone()
+    }
+
+    pub fn watch_sealed(&self) -> watch::Receiver<()> {
+        self.sealed.subscribe()
+    }
+
+    pub fn watch_reorgs(&self) -> broadcast::Receiver<Upheaval> {
+        self.reorgs.subscribe()
+    }
+}
+
+fn behind() -> RpcError {
+    RpcError::unavailable("this gateway has not caught up with the settlement log")
+}

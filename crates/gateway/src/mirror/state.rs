@@ -1,0 +1,130 @@
+//! The state of all chains at one point, with cold keys fetched on demand.
+
+use super::Mirror;
+use crate::{limits, rpc::RpcError};
+use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_primitives::{Address, Bytes};
+use flotilla_machine::{Access, Overlay};
+use flotilla_protocol::{Account, Chain, Key, Slot, StateReader, Value};
+use flotilla_view::{ChainKey, LoadError, SharedView, Snapshot};
+use std::collections::{HashMap, HashSet};
+
+pub struct State {
+    /// The slot that the point ends, or lies in.
+    pub slot: Slot,
+    view: SharedView,
+    /// `None` for a final slot that only the chain nodes still have.
+    held: Option<Snapshot>,
+    /// What the chain nodes said of such a slot.
+    fetched: HashMap<ChainKey, Value>,
+    overrides: HashMap<ChainKey, Value>,
+    /// Accounts whose storage holds nothing but `overrides`.
+    cleared: HashSet<(Chain, Address)>,
+}
+
+impl Mirror {
+    /// `latest`, `pending` and the open block all mean the state after every committed frame.
+    pub async fn state(&self, chain: Chain, id: BlockId) -> Result<State, RpcError> {
+        let id = if id.is_latest() { BlockId::pending() } else { id };
+        let slot = self.resolve_id(id).await?;
+        let state = match id {
+            BlockId::Number(BlockNumberOrTag::Pending) => self.state_after(None)?,
+            _ => self.state_after(Some(slot))?,
+        };
+        if let Some(hash) = id.as_block_hash()
+            && self.env(slot).await?.block_hash(chain) != hash
+        {
+            return Err(RpcError::UnknownBlock);
+        }
+        Ok(state)
+    }
+
+    /// The state after what there is of a slot, by default the open one.
+    pub fn state_after(&self, slot: Option<Slot>) -> Result<State, RpcError> {
+        let ledger = self.ledger()?;
+        let open = ledger.open_env().slot;
+        let slot = slot.unwrap_or(open);
+        if slot > open {
+            return Err(RpcError::UnknownBlock);
+        }
+        let point = if slot == open { Some(self.view.read().head()) } else { self.view.read().end_of(slot) };
+        Ok(State {
+            slot,
+            view: self.view.clone(),
+            held: point.map(|point| self.view.snapshot(point)),
+            fetched: HashMap::new(),
+            overrides: HashMap::new(),
+            cleared: HashSet::new(),
+        })
+    }
+}
+
+impl State {
+    /// Fetches keys that a read found missing.
+    pub async fn load(&mut self, keys: Vec<ChainKey>) -> Result<(), RpcError> {
+        metrics::counter!("flotilla_gateway_cold_keys_total").increment(keys.len() as u64);
+        let Some(held) = &self.held else {
+            let values = self.view.shards().read_at(self.slot, &keys).await?;
+            self.fetched.extend(keys.into_iter().zip(values));
+            return Ok(());
+        };
+        self.view.load(held.point(), keys).await.map_err(|error| match error {
+            LoadError::Gone(_) => RpcError::Superseded,
+            LoadError::Fetch(error) => error.into(),
+        })
+    }
+
+    pub async fn read(&mut self, chain: Chain, key: Key) -> Result<Value, RpcError> {
+        for _ in 0..limits::FETCH_ROUNDS {
+            match self.get(chain, &key) {
+                Some(value) => return Ok(value),
+                None => self.load(vec![(chain, key)]).await?,
+            }
+        }
+        Err(RpcError::OVERLOADED)
+    }
+
+    pub async fn account(&mut self, chain: Chain, address: Address) -> Result<Account, RpcError> {
+        Ok(self.read(chain, Key::Account(address)).await?.as_account())
+    }
+
+    pub async fn code(&mut self, chain: Chain, address: Address) -> Result<Bytes, RpcError> {
+        match self.account(chain, address).await?.code_hash {
+            Some(hash) => Ok(self.read(chain, Key::Code(hash)).await?.as_code()),
+            None => Ok(Bytes::new()),
+        }
+    }
+
+    /// Changes a value for this reader alone.
+    pub fn set(&mut self, chain: Chain, key: Key, value: Value) {
+        self.overrides.insert((chain, key), value);
+    }
+
+    /// Applies a transaction that ran on this state, for this reader alone.
+    pub fn commit(&mut self, access: &Access) {
+        let mut overlay = Overlay::new(self);
+        overlay.commit(access);
+        for (chain, changes) in overlay.into_changes() {
+            changes.writes.into_iter().for_each(|(key, value)| self.set(chain, key, value));
+        }
+    }
+
+    pub fn clear_storage(&mut self, chain: Chain, address: Address) {
+        self.cleared.insert((chain, address));
+    }
+}
+
+impl StateReader for State {
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        if let Some(value) = self.overrides.get(&(chain, *key)) {
+            return Some(value.clone());
+        }
+        if matches!(key, Key::Storage(address, _) if self.cleared.contains(&(chain, *address))) {
+            return Some(Value::Absent);
+        }
+        match &self.held {
+            Some(held) => held.get(chain, key),
+            None => self.fetched.get(&(chain, *key)).cloned(),
+        }
+    }
+}

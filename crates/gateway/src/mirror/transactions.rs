@@ -1,0 +1,166 @@
+//! Transactions by hash.
+
+use super::Mirror;
+use crate::{
+    block::{BlockRef, Placed, PlacedPart},
+    ledger::Place,
+    rpc::RpcError,
+};
+use alloy_primitives::TxHash;
+use flotilla_protocol::{
+    Chain, ChainSet, Slot,
+    rpc::shard::{Location, StoredPart},
+};
+use futures::future::try_join_all;
+
+/// What the current branch has made of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Executed { slot: Slot, is_final: bool, chains: ChainSet, revisions: u16 },
+    Revoked { chains: ChainSet, revisions: u16 },
+    Dropped { home: Chain, revisions: u16 },
+}
+
+/// A transaction in the ledger, or else the slot through which to look elsewhere.
+enum Search {
+    Held(Vec<(BlockRef, StoredPart)>),
+    Stored { through: Slot },
+}
+
+impl Mirror {
+    /// Whether a held slot executed the transaction. This alone is cheap enough to ask of every send.
+    pub fn executed_recently(&self, hash: &TxHash) -> bool {
+        self.ledger().is_ok_and(|ledger| ledger.executed(hash).is_some())
+    }
+
+    /// The transaction as one chain's block lists it.
+    pub async fn transaction(&self, chain: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
+        let found = match self.search(&hash, ChainSet::only(chain))? {
+            Search::Held(parts) => entries_in(&parts, &hash)?.pop(),
+            Search::Stored { through } => match self.locate(ChainSet::only(chain), hash, through).await? {
+                Some((_, location)) => self.stored_entry(chain, location, &hash).await?,
+                None => None,
+            },
+        };
+        Ok(found.filter(|transaction| transaction.entry().is_listed()))
+    }
+
+    /// The transaction's entry on every chain that it touched, or none. `likely` is asked first.
+    pub async fn entries(&self, likely: Option<Chain>, hash: TxHash) -> Result<Vec<Placed>, RpcError> {
+        match self.search(&hash, self.params.all_chains())? {
+            Search::Held(parts) => entries_in(&parts, &hash),
+            Search::Stored { through } => match self.locate_anywhere(likely, hash, through).await? {
+                Some((chain, location)) => self.stored_entries(chain, location, &hash).await,
+                None => Ok(Vec::new()),
+            },
+        }
+    }
+
+    pub async fn fate(&self, likely: Option<Chain>, hash: TxHash) -> Result<Option<Fate>, RpcError> {
+        let (through, revoked) = {
+            let ledger = self.ledger()?;
+            if let Some((Place { chains, revisions, .. }, held)) = ledger.executed(&hash) {
+                let is_final = held.slot() <= ledger.heights().finalized;
+                return Ok(Some(Fate::Executed { slot: held.slot(), is_final, chains, revisions }));
+            }
+            (ledger.stored_through(), ledger.dropped(&hash).or_else(|| ledger.revoked(&hash)))
+        };
+        // The ledger remembers an abandoned slot for longer than the one that executed its transactions again.
+        let located = match revoked {
+            Some(place) => self.locate(ChainSet::only(place.home), hash, through).await?,
+            None => self.locate_anywhere(likely, hash, through).await?,
+        };
+        let Some((chain, location)) = located else {
+            return Ok(revoked.map(|Place { home, chains, revisions, dropped, .. }| match dropped {
+                true => Fate::Dropped { home, revisions },
+                false => Fate::Revoked { chains, revisions },
+            }));
+        };
+        let entries = self.stored_entries(chain, location, &hash).await?;
+        Ok(Some(match entries.iter().find_map(Placed::revisions) {
+            Some(revisions) => {
+                let chains = entries.iter().map(|entry| entry.block().chain).collect();
+                Fate::Executed { slot: location.slot, is_final: true, chains, revisions }
+            }
+            None => Fate::Dropped { home: chain, revisions: revoked.map_or(1, |place| place.revisions) },
+        }))
+    }
+
+    fn search(&self, hash: &TxHash, chains: ChainSet) -> Result<Search, RpcError> {
+        let ledger = self.ledger()?;
+        let Some((place, held)) = ledger.executed(hash) else {
+            return Ok(Search::Stored { through: ledger.stored_through() });
+        };
+        let part = |chain| Some((held.block(chain), held.part(chain, place.frame)?.clone()));
+        Ok(Search::Held(place.chains.intersection(chains).iter().filter_map(part).collect()))
+    }
+
+    async fn locate_anywhere(
+        &self,
+        likely: Option<Chain>,
+        hash: TxHash,
+        through: Slot,
+    ) -> Result<Option<(Chain, Location)>, RpcError> {
+        let likely: ChainSet = likely.into_iter().collect();
+        match self.locate(likely, hash, through).await? {
+            None => self.locate(self.params.all_chains().difference(likely), hash, through).await,
+            found => Ok(found),
+        }
+    }
+
+    async fn locate(
+        &self,
+        chains: ChainSet,
+        hash: TxHash,
+        through: Slot,
+    ) -> Result<Option<(Chain, Location)>, RpcError> {
+        if through == 0 {
+            return Ok(None);
+        }
+        let asked = try_join_all(chains.iter().map(|chain| self.view.shards().locate(chain, hash, through)));
+        let answers = chains.iter().zip(asked.await?);
+        // A chain node may be ahead of this gateway, whose other answers would then contradict this one.
+        let mut known = answers.filter_map(|(chain, location)| Some((chain, location?)));
+        let finalized = self.ledger()?.heights().finalized;
+        Ok(known.find(|(_, location)| location.slot <= finalized))
+    }
+
+    async fn stored_entry(
+        &self,
+        chain: Chain,
+        at: Location,
+        hash: &TxHash,
+    ) -> Result<Option<Placed>, RpcError> {
+        let parts = async { Ok(self.view.shards().parts(chain, at.slot, Some(at.frame)).await?) };
+        let (header, parts) = tokio::try_join!(self.final_header(at.slot), parts)?;
+        let parts: Vec<_> = parts.into_iter().map(|part| (header.block(chain), part)).collect();
+        Ok(entries_in(&parts, hash)?.pop())
+    }
+
+    /// Follows the journal outwards from one chain, since an entry names only the chains next to it.
+    async fn stored_entries(
+        &self,
+        start: Chain,
+        at: Location,
+        hash: &TxHash,
+    ) -> Result<Vec<Placed>, RpcError> {
+        let (mut entries, mut asked, mut next) = (Vec::new(), ChainSet::EMPTY, ChainSet::only(start));
+        while !next.is_empty() {
+            asked = asked.union(next);
+            let found = try_join_all(next.iter().map(|chain| self.stored_entry(chain, at, hash))).await?;
+            entries.extend(found.into_iter().flatten());
+            let calls = entries.iter().flat_map(|transaction: &Placed| &transaction.entry().calls);
+            next = calls
+                .flat_map(|call| [call.from_chain, call.to_chain])
+                .collect::<ChainSet>()
+                .difference(asked);
+        }
+        Ok(entries)
+    }
+}
+
+fn entries_in(parts: &[(BlockRef, StoredPart)], hash: &TxHash) -> Result<Vec<Placed>, RpcError> {
+    let find =
+        |(block, stored): &(_, _)| PlacedPart::decode(*block, stored).map(|part| part.find(hash)).transpose();
+    Ok(parts.iter().filter_map(find).collect::<Result<_, _>>()?)
+}

@@ -1,0 +1,69 @@
+//! Block objects.
+
+use super::{Json, placed_transaction, receipt::accrue};
+use crate::block::Block;
+use alloy_consensus::{EMPTY_OMMER_ROOT_HASH, EMPTY_ROOT_HASH};
+use alloy_eips::eip7685::EMPTY_REQUESTS_HASH;
+use alloy_primitives::{B64, B256, Bloom, U64};
+use flotilla_protocol::{Params, codec::DecodeError};
+use serde_json::json;
+
+/// How much a block object says of its transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Contents {
+    HeaderOnly,
+    Hashes,
+    Transactions,
+}
+
+pub fn block(block: &Block, params: &Params, contents: Contents) -> Result<Json, DecodeError> {
+    let (mut bloom, mut transactions) = (Bloom::ZERO, Json("[".into()));
+    block.for_each_listed(|transaction| {
+        // A busy block fills its bloom within the first few thousand logs.
+        if bloom != Bloom::repeat_byte(0xff) {
+            accrue(&mut bloom, &transaction.entry().logs);
+        }
+        match contents {
+            Contents::HeaderOnly => {}
+            Contents::Hashes => _ = transactions.next_item().data("", transaction.hash()),
+            Contents::Transactions => {
+                transactions.next_item().text(&placed_transaction(&transaction).to_string());
+            }
+        }
+    })?;
+
+    let (chain, env) = (block.chain, &block.header.record.env);
+    let summary = &block.header.record.blocks[chain.index()];
+    // One digest commits to a block's transactions and its receipts. Clients expect the empty root for none.
+    let contents_root = if summary.totals.listed == 0 { EMPTY_ROOT_HASH } else { summary.digest };
+    let mut json = Json::of(&json!({
+        "number": U64::from(env.slot),
+        "hash": env.block_hash(chain),
+        "parentHash": env.slot.checked_sub(1).map_or(B256::ZERO, |parent| env.ancestor_hash(chain, parent)),
+        "timestamp": U64::from(env.timestamp),
+        "miner": params.coinbase,
+        "gasLimit": U64::from(params.slot_gas_limit),
+        "gasUsed": U64::from(summary.totals.gas_used),
+        "baseFeePerGas": U64::from(params.base_fee),
+        "stateRoot": block.header.roots_of(chain).map_or(B256::ZERO, |roots| roots.after),
+        "transactionsRoot": contents_root,
+        "receiptsRoot": contents_root,
+        "logsBloom": bloom,
+        "mixHash": env.seed(),
+        "size": U64::from(summary.bytes),
+        "sha3Uncles": EMPTY_OMMER_ROOT_HASH,
+        "withdrawalsRoot": EMPTY_ROOT_HASH,
+        "requestsHash": EMPTY_REQUESTS_HASH,
+        "parentBeaconBlockRoot": B256::ZERO,
+        "nonce": B64::ZERO,
+        "difficulty": "0x0",
+        "blobGasUsed": "0x0",
+        "excessBlobGas": "0x0",
+        "extraData": "0x",
+    }));
+    if contents != Contents::HeaderOnly {
+        json.0.pop();
+        json.text(r#","uncles":[],"withdrawals":[],"transactions":"#).text(transactions.as_str()).text("]}");
+    }
+    Ok(json)
+}

@@ -1,0 +1,67 @@
+//! The hand-written JSON must read back through alloy's types.
+
+use super::{Contents, Json, block, placed_transaction, receipt};
+use crate::fixtures::{FAR, HOME, SIGNER, Story, TARGET, crossing, transaction};
+use alloy_consensus::{Transaction as _, TxReceipt};
+use alloy_primitives::{U128, logs_bloom};
+use alloy_rpc_types_eth::{Block, Transaction, TransactionReceipt};
+use flotilla_protocol::{Params, SYSTEM_ADDRESS};
+use serde_json::{from_str, from_value};
+
+#[test]
+fn quantities_have_no_leading_zeros() {
+    for value in (0..128).flat_map(|bits| [1u128 << bits, (1 << bits) - 1]).chain([u128::MAX]) {
+        assert_eq!(Json::quantity(value), Json::of(&U128::from(value)));
+    }
+}
+
+#[test]
+fn a_receipt_at_home_counts_from_the_start_of_its_block() {
+    let mut story = Story::new(0);
+    story.execute(vec![crossing(0, true)]);
+    let placed = story.execute(vec![crossing(1, true)])[0].find(&transaction(1).hash).unwrap();
+
+    let read: TransactionReceipt = from_str(receipt(&placed).as_str()).unwrap();
+
+    assert_eq!((read.from, read.to, read.contract_address), (SIGNER, Some(TARGET), None));
+    assert_eq!((read.transaction_index, read.block_number), (Some(1), Some(1)));
+    assert_eq!(
+        (read.gas_used, read.inner.cumulative_gas_used(), read.effective_gas_price),
+        (30_000, 60_000, 7)
+    );
+    assert_eq!(read.logs().iter().map(|log| log.log_index.unwrap()).collect::<Vec<_>>(), [2, 3]);
+    assert_eq!(read.logs()[0].data().data[..], [0xcd; 33]);
+    assert_eq!(read.inner.bloom(), logs_bloom(read.logs().iter().map(|log| &log.inner)));
+}
+
+#[test]
+fn away_from_home_it_is_a_free_call_from_the_system_contract() {
+    let placed = Story::new(0).execute(vec![crossing(5, true)])[1].find(&transaction(5).hash).unwrap();
+
+    let read: TransactionReceipt = from_str(receipt(&placed).as_str()).unwrap();
+    let object = placed_transaction(&placed);
+    let shown: Transaction = from_value(object.clone()).unwrap();
+
+    assert_eq!((read.from, read.gas_used, read.logs().len()), (SYSTEM_ADDRESS, 0, 1));
+    assert_eq!((shown.inner.signer(), shown.nonce(), shown.chain_id()), (SYSTEM_ADDRESS, 0, Some(FAR.id())));
+    assert_eq!(*shown.inner.tx_hash(), transaction(5).hash);
+    assert_eq!(object["homeChainId"], format!("{:#x}", HOME.id()));
+    assert_eq!(object["signer"], format!("{SIGNER:#x}"));
+}
+
+#[test]
+fn blocks_link_to_their_parents_and_list_what_succeeded() {
+    let mut story = Story::new(0);
+    story.seal();
+    story.execute(vec![crossing(0, false), crossing(1, true)]);
+    let read = |slot, contents| -> Block {
+        let held = story.ledger.block(FAR, slot).unwrap();
+        from_str(block(&held, &Params::default(), contents).unwrap().as_str()).unwrap()
+    };
+
+    let (parent, child) = (read(1, Contents::HeaderOnly), read(2, Contents::Transactions));
+
+    assert_eq!(child.header.parent_hash, parent.header.hash);
+    assert!(child.transactions.hashes().eq([transaction(1).hash]));
+    assert!(read(2, Contents::Hashes).transactions.hashes().eq(child.transactions.hashes()));
+}

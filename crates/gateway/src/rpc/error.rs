@@ -1,0 +1,140 @@
+//! What a call can fail with. Clients match on codes and messages, so both follow geth's where it has one.
+
+use alloy_primitives::{Bytes, TxHash, U64};
+use alloy_sol_types::{Panic, Revert, SolError};
+use flotilla_machine::IChains;
+use flotilla_protocol::{Chain, Refusal, Slot, codec::DecodeError, rpc::shard::ShardError};
+use flotilla_view::FetchError;
+use serde_json::{Value, json};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum RpcError {
+    #[error("parse error")]
+    Parse,
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error("the method {0} does not exist/is not available")]
+    MethodNotFound(String),
+    #[error("{0}")]
+    InvalidParams(String),
+    #[error("this method needs a chain: use /chain/<n>")]
+    NoChain,
+
+    /// The transaction will not execute unless it is sent again.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("invalid sender: invalid chain id for signer: have {} want {}", signed.id(), url.id())]
+    OtherChain { signed: Chain, url: Chain },
+    #[error("already known")]
+    AlreadyKnown,
+    /// EIP-7966's code 4. It is never a refusal.
+    #[error("the transaction was accepted but has no receipt, and may yet execute: {cause}")]
+    OutcomeUnknown { hash: TxHash, cause: String },
+    /// EIP-7966's code 5.
+    #[error("the transaction was not accepted: this gateway is not in touch with a builder")]
+    NotReady(TxHash),
+    /// EIP-7966's code 6.
+    #[error("nonce too high: next nonce {expected}, tx nonce {got}")]
+    NonceGap { expected: u64, got: u64 },
+
+    #[error("execution reverted{}", revert_reason(.0).map_or(String::new(), |reason| format!(": {reason}")))]
+    Reverted(Bytes),
+    /// A call that was invalid, or that stopped without reverting.
+    #[error("{0}")]
+    Execution(String),
+    #[error("header not found")]
+    UnknownBlock,
+    #[error("transaction not found")]
+    UnknownTransaction,
+    #[error("filter not found")]
+    UnknownFilter,
+    #[error("unknown account: this node holds no keys, so sign locally and use eth_sendRawTransaction")]
+    NoKeys,
+    #[error("historical state is not available: the kept window starts at block {oldest}")]
+    Pruned { oldest: Slot },
+    /// The same request would fail again.
+    #[error("{0}")]
+    Limit(String),
+    /// Another node did not answer, or this one is out of touch. The same request may work later.
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    /// The state that a read began on has since been abandoned or released. The gateway tries again.
+    #[error("unavailable: the chain changed during the request")]
+    Superseded,
+    #[error("internal error: {0}")]
+    Internal(String),
+}
+
+impl RpcError {
+    pub const OVERLOADED: Self =
+        Self::Refused(Refusal::Overloaded { retry_after_ms: crate::limits::RETRY_AFTER_MS });
+
+    pub fn unavailable(cause: impl ToString) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+
+    pub fn invalid_params(cause: impl ToString) -> Self {
+        Self::InvalidParams(cause.to_string())
+    }
+
+    pub fn code(&self) -> i32 {
+        match self {
+            Self::Reverted(_) => 3,
+            Self::OutcomeUnknown { .. } => 4,
+            Self::NotReady(_) => 5,
+            Self::NonceGap { .. } => 6,
+            Self::Parse => -32700,
+            Self::InvalidRequest(_) | Self::NoChain => -32600,
+            Self::MethodNotFound(_) => -32601,
+            Self::InvalidParams(_) | Self::Refused(Refusal::Malformed(_)) => -32602,
+            Self::Internal(_) => -32603,
+            Self::Unavailable(_) | Self::Superseded => -32002,
+            Self::Limit(_) | Self::Refused(Refusal::Overloaded { .. }) => -32005,
+            _ => -32000,
+        }
+    }
+
+    pub fn to_json(&self) -> Value {
+        let mut error = json!({ "code": self.code(), "message": self.to_string() });
+        error["data"] = match self {
+            Self::Reverted(output) => json!(output),
+            Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) => json!(hash),
+            Self::NonceGap { expected, .. } => json!(U64::from(*expected)),
+            Self::Refused(Refusal::Overloaded { retry_after_ms }) => {
+                json!({ "retryAfterMs": retry_after_ms })
+            }
+            _ => return error,
+        };
+        error
+    }
+}
+
+impl From<DecodeError> for RpcError {
+    fn from(error: DecodeError) -> Self {
+        Self::Internal(error.to_string())
+    }
+}
+
+impl From<FetchError> for RpcError {
+    fn from(error: FetchError) -> Self {
+        match error {
+            FetchError::Refused { error: ShardError::Pruned { oldest }, .. } => Self::Pruned { oldest },
+            error => Self::unavailable(error),
+        }
+    }
+}
+
+/// The text of a Solidity `Error(string)` or `Panic(uint256)`, or of the system contract's errors.
+pub fn revert_reason(output: &[u8]) -> Option<String> {
+    if let Ok(revert) = Revert::abi_decode(output) {
+        Some(revert.reason)
+    } else if let Ok(panic) = Panic::abi_decode(output) {
+        Some(panic.as_geth_str().into_owned())
+    } else if let Ok(IChains::UndeclaredChain { chainId }) = SolError::abi_decode(output) {
+        Some(format!("chain {chainId} is not declared: eth_createAccessList gives the declaration"))
+    } else if let Ok(IChains::UnknownChain { chainId }) = SolError::abi_decode(output) {
+        Some(format!("no chain has the id {chainId}"))
+    } else {
+        None
+    }
+}

@@ -1,0 +1,102 @@
+//! JSON-RPC 2.0 envelopes. Requests are parsed in place, and replies are built round finished JSON.
+
+use super::RpcError;
+use crate::{limits, render::Json};
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
+use std::borrow::Cow;
+
+/// The body of an HTTP request, or one WebSocket message.
+pub enum Message<'a> {
+    Single(Call<'a>),
+    Batch(Vec<&'a str>),
+}
+
+#[derive(Deserialize)]
+pub struct Call<'a> {
+    /// Absent from a notification, which gets no reply. `null` is an id like any other.
+    #[serde(default, borrow, deserialize_with = "present")]
+    pub id: Option<&'a RawValue>,
+    #[serde(borrow)]
+    pub method: Cow<'a, str>,
+    #[serde(default, borrow)]
+    pub params: Option<&'a RawValue>,
+}
+
+fn present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<&'de RawValue>, D::Error> {
+    Deserialize::deserialize(deserializer).map(Some)
+}
+
+impl<'a> Message<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, RpcError> {
+        let text = str::from_utf8(bytes).map_err(|_| RpcError::Parse)?;
+        if !text.trim_start().starts_with('[') {
+            return Call::parse(text).map(Self::Single);
+        }
+        let calls: Vec<&RawValue> = serde_json::from_str(text).map_err(|_| RpcError::Parse)?;
+        match calls.len() {
+            0 => Err(RpcError::InvalidRequest("empty batch".into())),
+            1..=limits::BATCH_CALLS => Ok(Self::Batch(calls.into_iter().map(RawValue::get).collect())),
+            _ => Err(RpcError::InvalidRequest(format!(
+                "batch too large: at most {} calls",
+                limits::BATCH_CALLS
+            ))),
+        }
+    }
+}
+
+impl<'a> Call<'a> {
+    pub fn parse(text: &'a str) -> Result<Self, RpcError> {
+        let invalid = || RpcError::InvalidRequest("invalid request".into());
+        let call: Self = serde_json::from_str(text)
+            .map_err(|error| if error.is_data() { invalid() } else { RpcError::Parse })?;
+        let compound = |json: &str| json.starts_with(['[', '{']);
+        if text.starts_with('[') || call.id.is_some_and(|id| compound(id.get())) {
+            return Err(invalid());
+        }
+        Ok(call)
+    }
+}
+
+pub fn reply(id: &RawValue, result: Result<Json, RpcError>) -> String {
+    let (field, json) = match result {
+        Ok(json) => (r#","result":"#, json),
+        Err(error) => (r#","error":"#, Json::of(&error.to_json())),
+    };
+    [r#"{"jsonrpc":"2.0","id":"#, id.get(), field, json.as_str(), "}"].concat()
+}
+
+/// The reply to a request whose id could not be read.
+pub fn rejection(error: RpcError) -> String {
+    reply(RawValue::NULL, Err(error))
+}
+
+pub fn notification(subscription: &Json, result: &Json) -> String {
+    let start = r#"{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":"#;
+    [start, subscription.as_str(), r#","result":"#, result.as_str(), "}}"].concat()
+}
+
+/// A call's positional arguments.
+pub struct Params<'a>(Vec<&'a RawValue>);
+
+impl<'a> Params<'a> {
+    pub fn parse(params: Option<&'a str>) -> Result<Self, RpcError> {
+        let parsed = params.map_or(Ok(Vec::new()), serde_json::from_str);
+        parsed.map(Self).map_err(|_| RpcError::invalid_params("non-array args"))
+    }
+
+    /// `None` if the argument is missing or `null`.
+    pub fn optional<T: Deserialize<'a>>(&self, index: usize) -> Result<Option<T>, RpcError> {
+        let parsed = self.0.get(index).map_or(Ok(None), |json| serde_json::from_str(json.get()));
+        parsed.map_err(|error| RpcError::InvalidParams(format!("invalid argument {index}: {error}")))
+    }
+
+    pub fn required<T: Deserialize<'a>>(&self, index: usize) -> Result<T, RpcError> {
+        let missing = || RpcError::InvalidParams(format!("missing value for required argument {index}"));
+        self.optional(index)?.ok_or_else(missing)
+    }
+
+    pub fn or_default<T: Deserialize<'a> + Default>(&self, index: usize) -> Result<T, RpcError> {
+        self.optional(index).map(Option::unwrap_or_default)
+    }
+}

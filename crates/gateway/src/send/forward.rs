@@ -1,0 +1,140 @@
+//! The conversation with the builder: batches go one way and refusals come back.
+//!
+//! It lasts for one route. The follower starts a new one only after applying every frame of the old builder,
+//! so what is still pending then is exactly what that builder did not publish.
+
+use super::{Outcome, Route, Sender, pending::Generation};
+use alloy_primitives::TxHash;
+use flotilla_net::Peer;
+use flotilla_protocol::{
+    Chain, Refusal,
+    rpc::{
+        Request,
+        builder::{NotBuilding, Refusals, Submit},
+    },
+};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use std::{
+    convert::Infallible,
+    future::pending,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+const BATCH_BYTES: usize = 256 << 10;
+const BATCHES_IN_FLIGHT: usize = 4;
+/// Longer than the builder's long poll for refusals.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+const LOOKUPS_AT_ONCE: usize = 256;
+
+impl Sender {
+    pub(super) async fn forward(self: Arc<Self>) -> Infallible {
+        let mut routes = self.route.subscribe();
+        loop {
+            let route = routes.borrow_and_update().clone();
+            tokio::select! {
+                never = self.converse(route) => match never {},
+                _ = routes.changed() => {}
+            }
+        }
+    }
+
+    async fn converse(&self, Route { lease, generation }: Route) -> Infallible {
+        let Some(builder) = lease.holder.as_ref().and_then(|name| self.node.cluster.node(name)) else {
+            return pending().await;
+        };
+        let (peer, epoch, session) = (self.node.net.peer(builder), lease.epoch, rand::random());
+        // Nothing counts as forwarded until this builder has shown that it is there.
+        insist(&peer, &Submit { epoch, session, sequence: 0, transactions: Vec::new() }).await;
+        tracing::info!(builder = builder.name, epoch, "forwarding");
+        self.has_reached_builder.store(true, Relaxed);
+        self.node.ready.set(true);
+
+        let submit = async {
+            let (mut in_flight, mut sequence) = (FuturesUnordered::new(), 0);
+            loop {
+                while in_flight.len() < BATCHES_IN_FLIGHT
+                    && let transactions = self.pending.lock().take_batch(generation, BATCH_BYTES)
+                    && !transactions.is_empty()
+                {
+                    sequence += 1;
+                    metrics::counter!("flotilla_gateway_forwarded_total")
+                        .increment(transactions.len() as u64);
+                    let (peer, batch) = (&peer, Submit { epoch, session, sequence, transactions });
+                    in_flight.push(async move { insist(peer, &batch).await });
+                }
+                tokio::select! {
+                    Some(()) = in_flight.next() => {}
+                    () = self.queued.notified() => {}
+                }
+            }
+        };
+        tokio::select! {
+            never = submit => never,
+            never = self.collect_refusals(&peer, Refusals { epoch, session, seen: 0 }, generation) => never,
+        }
+    }
+
+    async fn collect_refusals(
+        &self,
+        peer: &Peer,
+        mut request: Refusals,
+        generation: Generation,
+    ) -> Infallible {
+        let (lookups, mut to_look_up) = tokio::sync::mpsc::channel(crate::limits::PENDING_TRANSACTIONS);
+        let collect = async {
+            loop {
+                let refused = insist(peer, &request).await;
+                request.seen += refused.refusals.len() as u64;
+                metrics::counter!("flotilla_gateway_builder_refusals_total")
+                    .increment(refused.refusals.len() as u64);
+                // If another copy of one of these executed, its frame resolves it first.
+                self.mirror.reach(refused.through).await;
+                for (hash, refusal) in refused.refusals {
+                    let used = self.pending.lock().refused(generation, hash, refusal.clone());
+                    if let Some(nonce) = used {
+                        _ = lookups.send((nonce.home, hash, refusal)).await;
+                    }
+                }
+            }
+        };
+        let look_up = async {
+            let mut running = FuturesUnordered::new();
+            loop {
+                tokio::select! {
+                    Some((home, hash, refusal)) = to_look_up.recv(), if running.len() < LOOKUPS_AT_ONCE => {
+                        running.push(self.explain_used_nonce(home, hash, refusal).map(move |outcome| (hash, outcome)));
+                    }
+                    Some((hash, outcome)) = running.next() => self.pending.lock().settle(generation, hash, outcome),
+                }
+            }
+        };
+        tokio::select! {
+            never = collect => never,
+            never = look_up => never,
+        }
+    }
+
+    /// A transaction's nonce may have been used by that very transaction, at any time in the past.
+    async fn explain_used_nonce(&self, home: Chain, hash: TxHash, refusal: Refusal) -> Outcome {
+        match self.mirror.transaction(home, hash).await {
+            Ok(Some(transaction)) => Outcome::Executed(transaction),
+            Ok(None) => Outcome::Refused(refusal),
+            Err(error) => Outcome::Unknown(format!("its nonce is used, and the history is {error}")),
+        }
+    }
+}
+
+/// Repeats a call until the builder takes it. A new route ends the wait by dropping it.
+async fn insist<R, T>(peer: &Peer, request: &R) -> T
+where
+    R: Request<Response = Result<T, NotBuilding>>,
+{
+    loop {
+        if let Ok(Ok(response)) = peer.call(request, CALL_TIMEOUT).await {
+            return response;
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}

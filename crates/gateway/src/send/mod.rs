@@ -1,0 +1,162 @@
+//! The way of a transaction from a client to its outcome.
+//!
+//! [`Sender::send`] admits it to the [`pending`] set, `recover` finds its signer, `forward` hands it to
+//! the builder, and the log's follower resolves it when a committed frame holds it.
+
+mod forward;
+mod pending;
+#[cfg(test)]
+mod pending_tests;
+mod recover;
+
+pub use pending::{Nonce, Outcome};
+
+use crate::{block::PlacedPart, limits, mirror::Mirror, rpc::RpcError};
+use alloy_primitives::{Address, Bytes, TxHash};
+use flotilla_net::Node;
+use flotilla_protocol::{Chain, EntryKind, Event, Lease, Transaction};
+use parking_lot::{Mutex, MutexGuard};
+use pending::{Generation, Pending};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+use tokio::{
+    sync::{Notify, oneshot, watch},
+    task::JoinSet,
+};
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct Sender {
+    node: Node,
+    mirror: Arc<Mirror>,
+    pending: Mutex<Pending>,
+    /// There are signatures to recover.
+    admitted: Notify,
+    /// There are transactions to forward.
+    queued: Notify,
+    route: watch::Sender<Route>,
+    /// Whether any builder has taken a batch from this gateway yet.
+    has_reached_builder: AtomicBool,
+    /// Sweeps since the log's last event.
+    silent_sweeps: AtomicU32,
+}
+
+/// Where transactions go.
+#[derive(Clone, Debug, Default)]
+struct Route {
+    lease: Lease,
+    generation: Generation,
+}
+
+pub struct Sent {
+    pub outcome: oneshot::Receiver<Outcome>,
+    /// It was pending here already.
+    pub is_repeat: bool,
+}
+
+impl Sender {
+    pub fn new(node: Node, mirror: Arc<Mirror>) -> Self {
+        Self {
+            node,
+            mirror,
+            pending: Mutex::default(),
+            admitted: Notify::new(),
+            queued: Notify::new(),
+            route: watch::Sender::default(),
+            has_reached_builder: AtomicBool::new(false),
+            silent_sweeps: AtomicU32::new(0),
+        }
+    }
+
+    pub async fn run(self: Arc<Self>) -> Infallible {
+        let mut tasks = JoinSet::new();
+        tasks.spawn(self.clone().recover_signers());
+        tasks.spawn(self.clone().forward());
+        tasks.spawn(self.sweep());
+        match tasks.join_next().await.expect("three tasks were spawned") {
+            Err(stopped) => std::panic::resume_unwind(stopped.into_panic()),
+        }
+    }
+
+    /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
+    pub fn send(&self, transaction: Transaction) -> Result<Sent, RpcError> {
+        let hash = transaction.hash;
+        let mut pending = self.pending.lock();
+        // A pending transaction may execute, so a repeat of it joins it and is never turned away.
+        if let Some(outcome) = pending.watch(&hash) {
+            return Ok(Sent { outcome, is_repeat: true });
+        }
+        if !self.is_ready() {
+            return Err(RpcError::NotReady(hash));
+        }
+        let outcome = pending.admit(transaction, Instant::now()).ok_or(RpcError::OVERLOADED)?;
+        drop(pending);
+        self.admitted.notify_one();
+        Ok(Sent { outcome, is_repeat: false })
+    }
+
+    /// Gives receipts for a committed frame.
+    pub fn executed(&self, parts: &[Arc<PlacedPart>]) {
+        self.silent_sweeps.store(0, Relaxed);
+        let mut pending = self.pending.lock();
+        for part in parts {
+            let at_home = part.entries().filter(|transaction| transaction.entry().kind != EntryKind::Guest);
+            at_home.for_each(|transaction| pending.executed(transaction));
+            MutexGuard::bump(&mut pending);
+        }
+    }
+
+    /// Follows any event but a frame. All earlier frames have been through [`Self::executed`].
+    pub fn observe(&self, event: &Event) {
+        self.silent_sweeps.store(0, Relaxed);
+        let lease = match event {
+            Event::Start { .. } => Lease::default(),
+            Event::Epoch(_) if self.mirror.ledger().is_err() => return,
+            Event::CaughtUp { lease, .. } | Event::Epoch(lease) => lease.clone(),
+            _ => return,
+        };
+        let generation = self.pending.lock().reroute();
+        self.route.send_replace(Route { lease, generation });
+    }
+
+    fn is_ready(&self) -> bool {
+        let silence = SWEEP_INTERVAL.saturating_mul(self.silent_sweeps.load(Relaxed));
+        self.has_reached_builder.load(Relaxed) && silence < limits::LOG_SILENCE
+    }
+
+    async fn sweep(self: Arc<Self>) -> Infallible {
+        loop {
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+            self.silent_sweeps.fetch_add(1, Relaxed);
+            self.node.ready.set(self.is_ready() && self.mirror.ledger().is_ok());
+            let mut pending = self.pending.lock();
+            pending.sweep(Instant::now());
+            metrics::gauge!("flotilla_gateway_pending_transactions").set(pending.len() as f64);
+            self.queued.notify_one();
+        }
+    }
+
+    pub fn home_of(&self, hash: &TxHash) -> Option<Chain> {
+        self.pending.lock().home_of(hash)
+    }
+
+    /// A pending transaction's bytes and nonce, once its signer is known.
+    pub fn get(&self, hash: &TxHash) -> Option<(Bytes, Nonce)> {
+        self.pending.lock().get(hash)
+    }
+
+    /// Notes that the sender was told the hash, and so counts on the nonce being taken.
+    pub fn acknowledge(&self, hash: &TxHash) {
+        self.pending.lock().acknowledge(hash);
+    }
+
+    pub fn acknowledged_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
+        self.pending.lock().acknowledged_nonces(home, signer)
+    }
+}

@@ -1,0 +1,264 @@
+//! The transactions that a gateway has taken in and has no outcome for. No I/O.
+//!
+//! ```text
+//! admit ─► Recovering ─► Queued ─► Forwarded ─► (Suspended) ─► executed, refused or unknown
+//!                          ▲────────────┴────────────┘ a new route
+//! ```
+//!
+//! A refusal is definite only if the transaction was never forwarded, or went to one builder and that one
+//! rejected it. Any other rejection is reported as [`Outcome::Unknown`].
+
+use crate::{block::Placed, limits};
+use alloy_primitives::{
+    Address, Bytes, TxHash,
+    map::{B256Map, Entry},
+};
+use flotilla_protocol::{Chain, Refusal, Transaction, rpc::builder::Submission};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Instant,
+};
+use tokio::sync::oneshot;
+
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    /// It is in a committed frame.
+    Executed(Placed),
+    /// It will not execute unless it is sent again.
+    Refused(Refusal),
+    /// The gateway stopped trying, for this reason. It may have executed, or yet do so.
+    Unknown(String),
+}
+
+/// Counts the times that the gateway has had to start over with a builder.
+pub type Generation = u64;
+
+/// A place in one sender's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Nonce {
+    pub home: Chain,
+    pub signer: Address,
+    pub nonce: u64,
+}
+
+#[derive(Default)]
+pub struct Pending {
+    waiting: B256Map<Waiting>,
+    bytes: usize,
+    unrecovered: VecDeque<Transaction>,
+    outbox: VecDeque<TxHash>,
+    /// The nonces of transactions whose senders were told a hash, and so count on them.
+    acknowledged: BTreeSet<Nonce>,
+    generation: Generation,
+}
+
+struct Waiting {
+    raw: Bytes,
+    /// Its signer is zero while the stage is `Recovering`.
+    nonce: Nonce,
+    stage: Stage,
+    since: Instant,
+    builders: u8,
+    /// The last generation in which it was forwarded.
+    forwarded_in: Option<Generation>,
+    acknowledged: bool,
+    waiters: Vec<oneshot::Sender<Outcome>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Recovering,
+    Queued,
+    Forwarded,
+    /// A builder found its nonce used, perhaps by this very transaction.
+    Suspended,
+    /// A builder had no room for it after a takeover, so the gateway will offer it again.
+    Deferred,
+}
+
+impl Pending {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// Waits for a transaction that is already here.
+    pub fn watch(&mut self, hash: &TxHash) -> Option<oneshot::Receiver<Outcome>> {
+        let waiters = &mut self.waiting.get_mut(hash)?.waiters;
+        let (sender, receiver) = oneshot::channel();
+        waiters.retain(|waiter| !waiter.is_closed());
+        if waiters.len() < limits::WAITERS_PER_TRANSACTION {
+            waiters.push(sender);
+        } else {
+            _ = sender.send(Outcome::Unknown("too many requests are waiting for it".into()));
+        }
+        Some(receiver)
+    }
+
+    /// Takes in a transaction that is not here yet and whose signer is not yet known, if there is room.
+    pub fn admit(&mut self, transaction: Transaction, now: Instant) -> Option<oneshot::Receiver<Outcome>> {
+        if self.waiting.len() >= limits::PENDING_TRANSACTIONS
+            || self.unrecovered.len() >= limits::UNRECOVERED_TRANSACTIONS
+            || self.bytes + transaction.raw.len() > limits::PENDING_BYTES
+        {
+            return None;
+        }
+        let (sender, receiver) = oneshot::channel();
+        let waiting = Waiting {
+            raw: transaction.raw.clone(),
+            nonce: Nonce { home: transaction.home, signer: Address::ZERO, nonce: transaction.nonce() },
+            stage: Stage::Recovering,
+            since: now,
+            builders: 0,
+            forwarded_in: None,
+            acknowledged: false,
+            waiters: vec![sender],
+        };
+        self.bytes += waiting.raw.len();
+        self.waiting.insert(transaction.hash, waiting);
+        self.unrecovered.push_back(transaction);
+        Some(receiver)
+    }
+
+    pub fn take_unrecovered(&mut self, most: usize) -> Vec<Transaction> {
+        self.unrecovered.drain(..most.min(self.unrecovered.len())).collect()
+    }
+
+    /// Queues a transaction for the builder, or refuses it if it has no signer.
+    pub fn recovered(&mut self, hash: TxHash, signer: Option<Address>) {
+        let Some(waiting) = self.waiting.get_mut(&hash).filter(|it| it.stage == Stage::Recovering) else {
+            return;
+        };
+        match signer {
+            Some(signer) => {
+                (waiting.nonce.signer, waiting.stage) = (signer, Stage::Queued);
+                self.outbox.push_back(hash);
+            }
+            None => self.resolve(&hash, || Outcome::Refused(Refusal::InvalidSender)),
+        }
+    }
+
+    /// The next transactions for the builder of `generation`. From now on they count as forwarded.
+    pub fn take_batch(&mut self, generation: Generation, most_bytes: usize) -> Vec<Submission> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while generation == self.generation
+            && bytes < most_bytes
+            && let Some(hash) = self.outbox.pop_front()
+        {
+            let Some(waiting) = self.waiting.get_mut(&hash).filter(|it| it.stage == Stage::Queued) else {
+                continue;
+            };
+            if waiting.forwarded_in.replace(generation) != Some(generation) {
+                waiting.builders = waiting.builders.saturating_add(1);
+            }
+            waiting.stage = Stage::Forwarded;
+            bytes += waiting.raw.len();
+            let (raw, signer) = (waiting.raw.clone(), waiting.nonce.signer);
+            batch.push(Submission { raw, signer, earlier_builders: waiting.builders - 1 });
+        }
+        batch
+    }
+
+    /// Starts over with another builder. Every frame of the last one must have been applied.
+    pub fn reroute(&mut self) -> Generation {
+        self.generation += 1;
+        self.outbox.clear();
+        self.requeue(|stage| stage != Stage::Recovering);
+        self.generation
+    }
+
+    fn requeue(&mut self, chosen: impl Fn(Stage) -> bool) {
+        let mut queued = Vec::new();
+        for (hash, waiting) in self.waiting.iter_mut().filter(|(_, waiting)| chosen(waiting.stage)) {
+            waiting.stage = Stage::Queued;
+            queued.push((waiting.since, *hash));
+        }
+        queued.sort_unstable_by_key(|(since, _)| *since);
+        self.outbox.extend(queued.into_iter().map(|(_, hash)| hash));
+    }
+
+    pub fn executed(&mut self, transaction: Placed) {
+        self.resolve(&transaction.hash(), || Outcome::Executed(transaction));
+    }
+
+    /// Takes a builder's refusal. Returns the nonce if the builder found it used: the caller must then find
+    /// out by what, and call [`Self::settle`].
+    pub fn refused(&mut self, generation: Generation, hash: TxHash, refusal: Refusal) -> Option<Nonce> {
+        let waiting = self.at_stage(generation, &hash, Stage::Forwarded)?;
+        match refusal {
+            Refusal::NonceTooLow { .. } => {
+                waiting.stage = Stage::Suspended;
+                return Some(waiting.nonce);
+            }
+            Refusal::Overloaded { .. } if waiting.builders > 1 => waiting.stage = Stage::Deferred,
+            _ => self.conclude(&hash, Outcome::Refused(refusal)),
+        }
+        None
+    }
+
+    /// Ends the suspension that [`Self::refused`] began, unless a receipt or a new route already has.
+    pub fn settle(&mut self, generation: Generation, hash: TxHash, outcome: Outcome) {
+        if self.at_stage(generation, &hash, Stage::Suspended).is_some() {
+            self.conclude(&hash, outcome);
+        }
+    }
+
+    fn at_stage(&mut self, generation: Generation, hash: &TxHash, stage: Stage) -> Option<&mut Waiting> {
+        self.waiting.get_mut(hash).filter(|waiting| generation == self.generation && waiting.stage == stage)
+    }
+
+    fn conclude(&mut self, hash: &TxHash, outcome: Outcome) {
+        let went_once = self.waiting.get(hash).is_some_and(|waiting| waiting.builders <= 1);
+        self.resolve(hash, || match outcome {
+            Outcome::Refused(refusal) if !went_once => {
+                Outcome::Unknown(format!("it went to several builders, and the last said: {refusal}"))
+            }
+            outcome => outcome,
+        });
+    }
+
+    fn resolve(&mut self, hash: &TxHash, outcome: impl FnOnce() -> Outcome) {
+        let Entry::Occupied(entry) = self.waiting.entry(*hash) else { return };
+        let waiting = entry.remove();
+        self.bytes -= waiting.raw.len();
+        if waiting.acknowledged {
+            self.acknowledged.remove(&waiting.nonce);
+        }
+        let outcomes = std::iter::repeat_n(outcome(), waiting.waiters.len());
+        waiting.waiters.into_iter().zip(outcomes).for_each(|(waiter, outcome)| _ = waiter.send(outcome));
+    }
+
+    /// Offers deferred transactions again, and gives up on those that have waited too long.
+    pub fn sweep(&mut self, now: Instant) {
+        self.requeue(|stage| stage == Stage::Deferred);
+        let expired = |waiting: &Waiting| now.duration_since(waiting.since) > limits::PENDING_LIFETIME;
+        let hashes: Vec<_> =
+            self.waiting.iter().filter(|(_, it)| expired(it)).map(|(hash, _)| *hash).collect();
+        for hash in hashes {
+            self.resolve(&hash, || Outcome::Unknown("no builder published it in time".into()));
+        }
+    }
+
+    pub fn home_of(&self, hash: &TxHash) -> Option<Chain> {
+        Some(self.waiting.get(hash)?.nonce.home)
+    }
+
+    /// A transaction's bytes and nonce, once its signer is known.
+    pub fn get(&self, hash: &TxHash) -> Option<(Bytes, Nonce)> {
+        let waiting = self.waiting.get(hash).filter(|waiting| waiting.stage != Stage::Recovering)?;
+        Some((waiting.raw.clone(), waiting.nonce))
+    }
+
+    /// Makes [`Self::acknowledged_nonces`] list this transaction.
+    pub fn acknowledge(&mut self, hash: &TxHash) {
+        if let Some(waiting) = self.waiting.get_mut(hash).filter(|it| it.stage != Stage::Recovering) {
+            waiting.acknowledged = true;
+            self.acknowledged.insert(waiting.nonce);
+        }
+    }
+
+    /// The nonces of one sender's acknowledged transactions, in order.
+    pub fn acknowledged_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
+        let at = |nonce| Nonce { home, signer, nonce };
+        self.acknowledged.range(at(0)..=at(u64::MAX)).map(|held| held.nonce).collect()
+    }
+}

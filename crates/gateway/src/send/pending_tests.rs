@@ -1,0 +1,132 @@
+use super::pending::{Outcome, Pending};
+use crate::{
+    fixtures::{HOME, SIGNER, Story, crossing, transaction},
+    limits,
+};
+use alloy_primitives::TxHash;
+use flotilla_protocol::Refusal;
+use std::time::{Duration, Instant};
+use tokio::sync::oneshot::Receiver;
+
+const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 1 };
+const USED: Refusal = Refusal::NonceTooLow { expected: 1, got: 0 };
+
+fn hash(nonce: u64) -> TxHash {
+    transaction(nonce).hash
+}
+
+fn queue(pending: &mut Pending, nonce: u64, now: Instant) -> Receiver<Outcome> {
+    let outcome = pending.admit(transaction(nonce), now).unwrap();
+    assert_eq!(pending.take_unrecovered(1).len(), 1);
+    pending.recovered(hash(nonce), Some(SIGNER));
+    outcome
+}
+
+/// A pending set whose one transaction has gone to `builders` builders, the last in generation `builders`.
+fn forwarded(builders: u8) -> (Pending, Receiver<Outcome>) {
+    let mut pending = Pending::default();
+    let outcome = queue(&mut pending, 0, Instant::now());
+    for earlier in 0..builders {
+        let generation = pending.reroute();
+        assert_eq!(pending.take_batch(generation, 1)[0].earlier_builders, earlier);
+    }
+    (pending, outcome)
+}
+
+#[test]
+fn the_only_builders_refusal_is_definite() {
+    let (mut pending, mut outcome) = forwarded(1);
+    pending.refused(1, hash(0), OVERLOADED);
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(OVERLOADED))));
+    assert_eq!(pending.len(), 0);
+}
+
+#[test]
+fn a_second_builders_refusal_is_not() {
+    let (mut pending, mut outcome) = forwarded(2);
+    pending.refused(2, hash(0), Refusal::FeeCapTooLow);
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
+}
+
+#[test]
+fn overload_after_a_takeover_is_retried_without_counting_another_builder() {
+    let (mut pending, mut outcome) = forwarded(2);
+    pending.refused(2, hash(0), OVERLOADED);
+    assert!(outcome.try_recv().is_err() && pending.take_batch(2, 1).is_empty());
+    pending.sweep(Instant::now());
+    assert_eq!(pending.take_batch(2, 1)[0].earlier_builders, 1);
+}
+
+#[test]
+fn an_old_route_can_neither_take_nor_refuse() {
+    let (mut pending, mut outcome) = forwarded(1);
+    let generation = pending.reroute();
+    assert!(pending.take_batch(1, 1).is_empty());
+    assert_eq!(pending.take_batch(generation, 1).len(), 1);
+    pending.refused(1, hash(0), Refusal::FeeCapTooLow);
+    assert!(outcome.try_recv().is_err());
+}
+
+#[test]
+fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
+    let (mut pending, start) = (Pending::default(), Instant::now());
+    let mut outcomes: Vec<_> =
+        (0..20).map(|nonce| queue(&mut pending, nonce, start + Duration::from_micros(nonce))).collect();
+    assert_eq!(pending.take_batch(0, usize::MAX).len(), 20);
+    let mut repeat = pending.watch(&hash(0)).unwrap();
+
+    let parts = Story::new(0).execute(vec![crossing(0, true)]);
+    pending.executed(parts[0].find(&hash(0)).unwrap());
+    let generation = pending.reroute();
+
+    assert!(matches!(outcomes[0].try_recv(), Ok(Outcome::Executed(_))));
+    assert!(matches!(repeat.try_recv(), Ok(Outcome::Executed(_))));
+    let resent = pending.take_batch(generation, usize::MAX).into_iter().map(|submission| submission.raw);
+    assert!(resent.eq((1..20).map(|nonce| transaction(nonce).raw)));
+}
+
+#[test]
+fn a_used_nonce_is_no_refusal_until_the_history_has_been_searched() {
+    let (mut pending, mut outcome) = forwarded(1);
+    assert_eq!(pending.refused(1, hash(0), USED).unwrap().home, HOME);
+    assert!(outcome.try_recv().is_err());
+    pending.settle(1, hash(0), Outcome::Refused(USED));
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(USED))));
+}
+
+#[test]
+fn a_search_that_a_takeover_overtook_settles_nothing() {
+    let (mut pending, mut outcome) = forwarded(1);
+    pending.refused(1, hash(0), USED);
+    pending.reroute();
+    pending.settle(1, hash(0), Outcome::Refused(USED));
+    assert!(outcome.try_recv().is_err());
+}
+
+#[test]
+fn expiry_is_not_a_refusal() {
+    let (mut pending, mut outcome) = forwarded(1);
+    pending.acknowledge(&hash(0));
+    assert_eq!(pending.acknowledged_nonces(HOME, SIGNER), [0]);
+    pending.sweep(Instant::now() + 2 * limits::PENDING_LIFETIME);
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
+    assert!(pending.acknowledged_nonces(HOME, SIGNER).is_empty());
+}
+
+#[test]
+fn admission_stops_at_the_bound_and_resumes_below_it() {
+    let (mut pending, bound) = (Pending::default(), limits::UNRECOVERED_TRANSACTIONS as u64);
+    let admitted = (0..bound + 5).filter_map(|nonce| pending.admit(transaction(nonce), Instant::now()));
+    assert_eq!(admitted.count() as u64, bound);
+    pending.take_unrecovered(1);
+    assert!(pending.admit(transaction(bound), Instant::now()).is_some());
+}
+
+#[test]
+fn a_bad_signature_is_refused_and_never_forwarded() {
+    let mut pending = Pending::default();
+    let mut outcome = pending.admit(transaction(0), Instant::now()).unwrap();
+    pending.recovered(hash(0), None);
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::InvalidSender))));
+    assert!(pending.take_batch(0, 1).is_empty());
+}
