@@ -1,1 +1,148 @@
-//! The builder and its standbys.
+//! The builder, which is also the standby.
+//!
+//! ```text
+//! gateways ─► intake ──────┐                  ┌─► assembler ─► appender ─► log
+//! log ──────► follow ──────┼─► sequencer ─────┼─► refusals ─► gateways
+//! shards ───► cold keys ───┘   (one thread)   └─► reads ─► shards
+//! ```
+//!
+//! The `sequencer` decides everything and does no I/O. It keeps the `head` (the committed tip and the view),
+//! and while it holds the epoch a `term` (the `pool`, `admission`, the `redo` and the `outbox`). The `driver`
+//! runs it on its own thread. Decoding, encoding and waiting all happen elsewhere.
+
+mod admission;
+mod assembler;
+mod cold;
+mod driver;
+mod effect;
+mod executor;
+mod failover;
+mod faults;
+mod follow;
+mod head;
+mod intake;
+mod outbox;
+mod pending;
+mod pool;
+mod redo;
+mod run;
+mod sequencer;
+mod term;
+mod workers;
+
+use crate::{
+    driver::Driver,
+    executor::Executor,
+    failover::Failover,
+    faults::Faults,
+    follow::Following,
+    intake::Intake,
+    run::Runner,
+    sequencer::{Input, Sequencer},
+    workers::Workers,
+};
+use flotilla_log::LogClient;
+use flotilla_net::{Node, Router, ServeError};
+use flotilla_protocol::{
+    cluster::Role,
+    rpc::builder::{Misbehave, Refusals, Submit},
+};
+use flotilla_view::Shards;
+use futures::StreamExt;
+use std::{sync::Arc, time::Instant};
+use tokio::{
+    runtime::Handle,
+    sync::{mpsc, oneshot, watch},
+};
+
+/// The length of each of the execution thread's queues, in events, batches or answers.
+const QUEUE: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Serve(#[from] ServeError),
+    #[error("cannot start a thread: {0}")]
+    Thread(#[from] std::io::Error),
+    #[error("the execution thread panicked")]
+    Panicked,
+}
+
+/// Follows the log, and builds whenever it holds the epoch. Returns only on a fatal error.
+pub async fn run(node: Node) -> Result<(), Error> {
+    let Node { spec, cluster, net, .. } = &node;
+    let (log, shards) = (LogClient::new(net, cluster.clone()), Shards::new(net, cluster));
+    let workers = Workers::new(spec.threads.div_ceil(2).max(2)).map_err(std::io::Error::other)?;
+    let faults = Arc::<Faults>::default();
+    let executor = Executor::new(&cluster.params, spec.threads, faults.clone());
+    let sequencer =
+        Sequencer::new(spec.name.clone(), cluster.params.clone(), spec.cache_mib, executor, Instant::now());
+
+    let (standing_sender, standing) = watch::channel(sequencer.standing(Instant::now()));
+    let ((follower, events), (gateways, submissions)) = (mpsc::channel(QUEUE), mpsc::channel(QUEUE));
+    let answers = mpsc::channel(QUEUE);
+    let stored = answers.0.clone();
+    let intake = Arc::new(Intake::new(gateways));
+    let builders = cluster.with_role(Role::Builder).map(|builder| builder.name.clone()).collect();
+    let following = Following {
+        log: log.clone(),
+        failover: Failover::new(spec.name.clone(), builders),
+        workers: workers.clone(),
+        sequencer: follower,
+        standing: standing.clone(),
+    };
+    let router = router(&intake, &faults, cluster.fault_injection);
+    let stopped = spawn_execution_thread(Driver {
+        sequencer,
+        runner: Runner { runtime: Handle::current(), log, workers, faults, standing },
+        run: None,
+        shards: shards.clone(),
+        intake,
+        ready: node.ready.clone(),
+        standing: standing_sender,
+        events,
+        submissions,
+        answers,
+    })?;
+
+    let unpin = shards.watch_progress().for_each(async |slot| _ = stored.send(Input::Stored(slot)).await);
+    tokio::select! {
+        served = node.serve(router) => Ok(served?),
+        _ = futures::future::join(following.run(), unpin) => unreachable!("neither ends"),
+        _ = stopped => Err(Error::Panicked),
+    }
+}
+
+/// The thread has a runtime of its own, only for its timer and channels.
+fn spawn_execution_thread(driver: Driver) -> std::io::Result<oneshot::Receiver<()>> {
+    let (alive, stopped) = oneshot::channel();
+    std::thread::Builder::new().name("sequencer".into()).stack_size(STACK_BYTES).spawn(move || {
+        let _alive = alive;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
+        // Unconstrained, or tokio's fairness budget would make full channels look empty.
+        runtime.expect("a timer needs no resources").block_on(tokio::task::unconstrained(driver.run()));
+    })?;
+    Ok(stopped)
+}
+
+/// The engine runs on this stack.
+const STACK_BYTES: usize = 64 << 20;
+
+fn router(intake: &Arc<Intake>, faults: &Arc<Faults>, fault_injection: bool) -> Router {
+    let (submissions, refusals, faults) = (intake.clone(), intake.clone(), faults.clone());
+    Router::new()
+        .route_role(Role::Gateway, move |_, request: Submit| {
+            let intake = submissions.clone();
+            async move { intake.submit(request).await }
+        })
+        .route_role(Role::Gateway, move |_, request: Refusals| {
+            let intake = refusals.clone();
+            async move { intake.refusals(request).await }
+        })
+        .route_operator(move |fault: Misbehave| {
+            if fault_injection {
+                faults.arm(fault);
+            }
+            std::future::ready(fault_injection)
+        })
+}

@@ -43,10 +43,6 @@ impl Replica {
     pub fn patience(&self) -> Duration {
         (self.health.lock().latency * 4).clamp(LEAST_PATIENCE, MOST_PATIENCE)
     }
-
-    fn is_shunned(&self) -> bool {
-        self.health.lock().shunned_until > Instant::now()
-    }
 }
 
 pub(crate) struct Replicas {
@@ -84,11 +80,13 @@ impl Replicas {
         self.holders.iter().flatten().map(Vec::as_slice)
     }
 
-    /// A holder of `shard` that is not in `tried`, and if possible not shunned. Callers that vary `turn`
+    /// A holder of `shard` that is not in `tried`, and not shunned (or least recently). Callers that vary `turn`
     /// spread their requests over the copies. One turn picks the same node for shards with the same holders.
     pub fn choose(&self, shard: Shard, turn: usize, tried: &[NodeId]) -> Option<NodeId> {
         let holders = self.holders.get(shard.chain.index())?.get(usize::from(shard.index))?;
         let in_turn = holders.iter().cycle().skip(turn.checked_rem(holders.len())?).take(holders.len());
-        in_turn.copied().filter(|id| !tried.contains(id)).min_by_key(|id| self.nodes[*id].is_shunned())
+        let now = Instant::now();
+        let welcome_from = |id: &NodeId| self.nodes[*id].health.lock().shunned_until.max(now);
+        in_turn.copied().filter(|id| !tried.contains(id)).min_by_key(welcome_from)
     }
 }

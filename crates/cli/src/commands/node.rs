@@ -55,7 +55,7 @@ async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
     match node.spec.role {
         Role::Log => anyhow::bail!("not built yet"), // flotilla_log::run(node).await?
         Role::Chain => anyhow::bail!("not built yet"), // flotilla_chain::run(node, dir.genesis_state()?).await?
-        Role::Builder => anyhow::bail!("not built yet"), // flotilla_builder::run(node).await?
+        Role::Builder => flotilla_builder::run(node).await?,
         Role::Verifier => flotilla_verifier::run(node).await?,
         Role::Gateway => anyhow::bail!("not built yet"), // flotilla_gateway::run(node).await?
     }

@@ -1,0 +1,91 @@
+//! Keys that are being fetched, and who waits for each. No I/O.
+
+use crate::pool::Ticket;
+use flotilla_view::{ChainKey, View};
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use std::time::{Duration, Instant};
+
+/// Keys are collected for this long, so that each chain node gets a few large requests.
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// How long a key is asked for, before the transactions that need it are refused.
+const GIVE_UP: Duration = Duration::from_secs(3);
+/// With this many keys outstanding the shards are the bottleneck, and new misses are refused.
+const MAX_KEYS: usize = 1 << 18;
+
+struct Wanted {
+    since: Instant,
+    waiters: SmallVec<[Ticket; 1]>,
+}
+
+#[derive(Default)]
+pub struct ColdKeys {
+    wanted: HashMap<ChainKey, Wanted>,
+    unsent: Vec<ChainKey>,
+    next_batch: Option<Instant>,
+}
+
+impl ColdKeys {
+    pub fn len(&self) -> usize {
+        self.wanted.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.wanted.len() >= MAX_KEYS
+    }
+
+    pub fn is_wanted(&self, key: &ChainKey) -> bool {
+        self.wanted.contains_key(key)
+    }
+
+    pub fn want(&mut self, key: ChainKey, waiter: Option<Ticket>, now: Instant) {
+        let wanted = self.wanted.entry(key).or_insert_with(|| {
+            self.unsent.push(key);
+            Wanted { since: now, waiters: SmallVec::new() }
+        });
+        wanted.waiters.extend(waiter);
+    }
+
+    /// Fetches the keys that the view lacks, leaving half the room for keys that somebody waits for.
+    pub fn warm(&mut self, view: &View, keys: impl IntoIterator<Item = ChainKey>, now: Instant) {
+        for key @ (chain, _) in keys {
+            if !view.contains(chain, &key.1) && self.wanted.len() < MAX_KEYS / 2 {
+                self.want(key, None, now);
+            }
+        }
+    }
+
+    /// When [`Self::take_batch`] will have something.
+    pub fn due(&self, now: Instant) -> Option<Instant> {
+        (!self.unsent.is_empty()).then(|| self.next_batch.unwrap_or(now))
+    }
+
+    pub fn take_batch(&mut self, now: Instant) -> Option<Vec<ChainKey>> {
+        self.due(now).filter(|due| *due <= now)?;
+        self.next_batch = Some(now + BATCH_INTERVAL);
+        Some(std::mem::take(&mut self.unsent))
+    }
+
+    /// Notes that a key is in the view, and returns those who waited for it.
+    pub fn arrived(&mut self, key: &ChainKey) -> impl Iterator<Item = Ticket> + use<> {
+        self.wanted.remove(key).into_iter().flat_map(|wanted| wanted.waiters)
+    }
+
+    /// Asks for keys again. Returns those who waited for a key that it gives up on.
+    pub fn retry(&mut self, keys: Vec<ChainKey>, now: Instant) -> Vec<Ticket> {
+        let mut disappointed = Vec::new();
+        for key in keys {
+            if self.wanted.get(&key).is_some_and(|wanted| now < wanted.since + GIVE_UP) {
+                self.unsent.push(key);
+            } else {
+                disappointed.extend(self.arrived(&key));
+            }
+        }
+        disappointed
+    }
+
+    /// Forgets the waiters, whose pool is gone.
+    pub fn clear_waiters(&mut self) {
+        self.wanted.values_mut().for_each(|wanted| wanted.waiters.clear());
+    }
+}

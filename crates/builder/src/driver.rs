@@ -1,0 +1,149 @@
+//! The execution thread: it feeds the sequencer its inputs, and carries out its effects without waiting.
+
+use crate::{
+    effect::Effect,
+    intake::Intake,
+    run::{Run, Runner},
+    sequencer::{Input, RunNews, Sequencer, Standing},
+};
+use flotilla_net::Ready;
+use flotilla_protocol::Slot;
+use flotilla_view::{ChainKey, Shards};
+use futures::{FutureExt, StreamExt};
+use std::{
+    ops::RangeInclusive,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{
+    sync::{mpsc, watch},
+    time::{sleep, timeout_at},
+};
+
+/// The loop comes round at least this often, to expire waits and to show that it is alive.
+const TICK: Duration = Duration::from_millis(20);
+/// How long it takes inputs before it gives execution a turn.
+const INPUT_TIME: Duration = Duration::from_millis(5);
+const REFETCH_PAUSE: Duration = Duration::from_millis(25);
+
+pub struct Driver {
+    pub sequencer: Sequencer,
+    pub runner: Runner,
+    pub run: Option<Run>,
+    pub shards: Shards,
+    pub intake: Arc<Intake>,
+    pub ready: Ready,
+    pub standing: watch::Sender<Standing>,
+    /// From the follower. The thread ends when this closes.
+    pub events: mpsc::Receiver<Input>,
+    pub submissions: mpsc::Receiver<Input>,
+    pub answers: (mpsc::Sender<Input>, mpsc::Receiver<Input>),
+}
+
+impl Driver {
+    pub async fn run(mut self) {
+        let mut reported = Instant::now();
+        while !self.events.is_closed() {
+            let now = Instant::now();
+            let due = self.sequencer.due(now).map_or(now + TICK, |due| due.min(now + TICK));
+            if due > now
+                && let Ok(input) = timeout_at(due.into(), self.next_input()).await
+            {
+                self.handle(input);
+            }
+            let deadline = Instant::now() + INPUT_TIME;
+            while let Some(input) = self.next_input().now_or_never() {
+                self.handle(input);
+                if Instant::now() >= deadline {
+                    break;
+                }
+            }
+
+            // Keys that arrivals need are then on their way while the frame executes.
+            self.sequencer.fetch(Instant::now());
+            self.perform();
+            self.sequencer.step(Instant::now());
+            let now = Instant::now();
+            self.sequencer.fetch(now);
+            self.perform();
+            if now >= reported + TICK {
+                self.sequencer.report();
+                reported = now;
+            }
+        }
+    }
+
+    /// Cancel-safe. A run's news comes first, since the log's events about that run follow from it.
+    async fn next_input(&mut self) -> Input {
+        let (wants_redo, wants_transactions) =
+            (self.sequencer.wants_redo(), self.sequencer.wants_transactions());
+        let (news, redo) = self.run.as_mut().map(|run| (&mut run.news, &mut run.redo)).unzip();
+        let news = async { news?.recv().await };
+        let redo = async { redo?.recv().await };
+        tokio::select! {
+            biased;
+            Some(news) = news => Input::Run(news),
+            Some(answer) = self.answers.1.recv() => answer,
+            Some(event) = self.events.recv() => event,
+            Some(chunk) = redo, if wants_redo => Input::Run(RunNews::Redo(chunk)),
+            Some(batch) = self.submissions.recv(), if wants_transactions => batch,
+        }
+    }
+
+    fn handle(&mut self, input: Input) {
+        self.sequencer.handle(input, Instant::now());
+        // At once, so that a run which has ended is not heard from again.
+        self.perform();
+    }
+
+    fn perform(&mut self) {
+        let standing = self.sequencer.standing(Instant::now());
+        self.ready.set(standing.lease.is_some());
+        self.standing.send_replace(standing);
+        for effect in self.sequencer.take_effects() {
+            match effect {
+                Effect::Serve(epoch) => {
+                    self.run = None;
+                    self.intake.serve(epoch);
+                }
+                Effect::StartRun(start) => self.run = Some(self.runner.start(*start)),
+                Effect::Publish(job) => _ = self.run.as_ref().map(|run| run.jobs.send(job)),
+                Effect::Fetch { window, keys } => {
+                    self.runner.runtime.spawn(fetch(
+                        self.shards.clone(),
+                        window,
+                        keys,
+                        self.answers.0.clone(),
+                    ));
+                }
+                Effect::Refuse { epoch, through, refusals } => {
+                    let intake = self.intake.clone();
+                    drop(self.runner.workers.run(move || intake.refuse(epoch, through, refusals)));
+                }
+                Effect::Free(transactions) => self.runner.workers.free(transactions),
+            }
+        }
+    }
+}
+
+async fn fetch(
+    shards: Shards,
+    window: RangeInclusive<Slot>,
+    keys: Vec<ChainKey>,
+    answers: mpsc::Sender<Input>,
+) {
+    metrics::counter!("flotilla_builder_cold_keys_total").increment(keys.len() as u64);
+    let deliver = async |answer: Result<_, flotilla_view::Unfetched>| {
+        let input = match answer {
+            Ok(fetched) => Input::Fetched(fetched),
+            Err(unfetched) => {
+                tracing::debug!(error = %unfetched.error, "cannot read cold keys");
+                metrics::counter!("flotilla_builder_failed_reads_total").increment(1);
+                sleep(REFETCH_PAUSE).await;
+                Input::FetchFailed(unfetched.keys)
+            }
+        };
+        _ = answers.send(input).await;
+    };
+    shards.read(window, keys).for_each_concurrent(None, deliver).await;
+}

@@ -1,0 +1,38 @@
+//! What the sequencer asks of the world.
+
+use crate::{outbox::StepId, pending::Pending};
+use flotilla_protocol::{Batch, Epoch, LogIndex, Redo, Refusal, Slot, Tip};
+use flotilla_view::ChainKey;
+use std::{ops::RangeInclusive, sync::Arc};
+
+pub enum Effect {
+    /// Take transactions for this epoch, or for none.
+    Serve(Option<Epoch>),
+    /// Drop the current run's publisher and redo loader, and start new ones.
+    StartRun(Box<RunStart>),
+    Publish(Job),
+    Fetch {
+        window: RangeInclusive<Slot>,
+        keys: Vec<ChainKey>,
+    },
+    Refuse {
+        epoch: Epoch,
+        through: LogIndex,
+        refusals: Vec<(Pending, Refusal)>,
+    },
+    /// These are committed. Freeing them is work that the execution thread can do without.
+    Free(Vec<Pending>),
+}
+
+/// A run is an unbroken sequence of frames and seals. A takeover starts one, and so does a reorg.
+pub struct RunStart {
+    pub epoch: Epoch,
+    pub tip: Tip,
+    pub redo: Option<Arc<Redo>>,
+    pub redo_cursor: u64,
+}
+
+pub enum Job {
+    Frame { id: StepId, batch: Batch, redo_cursor: u64 },
+    Seal { id: StepId },
+}

@@ -1,0 +1,63 @@
+//! When a builder shows that it is alive, and when a standby takes over. No I/O.
+
+use crate::sequencer::Standing;
+use flotilla_protocol::{Epoch, Lease};
+use std::time::{Duration, Instant};
+
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(60);
+/// How long the log must have heard nothing from the builder.
+const SILENCE: Duration = Duration::from_millis(400);
+/// Each further standby waits this much longer, so that they seldom race. The log settles a race anyway.
+const STAGGER: Duration = Duration::from_millis(100);
+/// A builder that was fenced for an invalid record lets the others go first.
+const DISGRACE: Duration = Duration::from_secs(3);
+/// An execution thread that has not come round its loop for this long is wedged.
+const WEDGED: Duration = Duration::from_millis(1500);
+/// So is a builder whose frames have not come back from the log for this long.
+const UNCONFIRMED: Duration = Duration::from_secs(10);
+
+/// Heartbeats come from another thread, so that a long frame costs no lease. This keeps them honest.
+pub fn is_healthy(standing: &Standing, now: Instant) -> bool {
+    now < standing.stepped + WEDGED && standing.waiting_since.is_none_or(|since| now < since + UNCONFIRMED)
+}
+
+pub struct Failover {
+    name: String,
+    /// All builders, in the order of the cluster's config.
+    builders: Vec<String>,
+    /// The epoch that began by fencing this builder.
+    disgraced_in: Option<Epoch>,
+}
+
+impl Failover {
+    pub fn new(name: String, builders: Vec<String>) -> Self {
+        Self { name, builders, disgraced_in: None }
+    }
+
+    /// Notes that the log ended `previous` by a fence, which began `epoch`.
+    pub fn fenced(&mut self, previous: &Lease, epoch: Epoch) {
+        let was_this = previous.holder.as_ref() == Some(&self.name) && self.builders.len() > 1;
+        self.disgraced_in = was_this.then_some(epoch);
+    }
+
+    /// The epoch to succeed, if it is time to. `silence` is as the log's leader measures it, and is `None`
+    /// while there is no leader. So neither an election nor this node's own pause looks like a dead builder.
+    pub fn epoch_to_succeed(
+        &self,
+        standing: &Standing,
+        silence: Option<Duration>,
+        now: Instant,
+    ) -> Option<Epoch> {
+        let lease = standing.lease.as_ref().filter(|_| !standing.building && is_healthy(standing, now))?;
+        let standbys = self.builders.iter().filter(|name| lease.holder.as_ref() != Some(name));
+        let stagger = STAGGER * standbys.take_while(|name| **name != self.name).count() as u32;
+        let patience = match &lease.holder {
+            // This node has restarted or given the epoch up, so it knows that nobody is building.
+            Some(holder) if *holder == self.name => Duration::ZERO,
+            Some(_) => SILENCE + stagger,
+            None if self.disgraced_in == Some(lease.epoch) => DISGRACE,
+            None => stagger,
+        };
+        (silence? >= patience).then_some(lease.epoch)
+    }
+}

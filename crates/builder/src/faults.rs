@@ -1,0 +1,72 @@
+//! Misbehaviour that an operator can ask for, to test the rest of the cluster.
+
+use alloy_consensus::Transaction as _;
+use alloy_primitives::{Address, U256};
+use flotilla_protocol::{EntryKind, Part, Transaction, Value, rpc::builder::Misbehave};
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub struct Faults(Mutex<Armed>);
+
+#[derive(Default)]
+struct Armed {
+    wrong_write: bool,
+    half_call: bool,
+    crash_on: Option<Address>,
+}
+
+impl Faults {
+    pub fn arm(&self, fault: Misbehave) {
+        tracing::warn!(?fault, "told to misbehave");
+        let mut armed = self.0.lock();
+        match fault {
+            Misbehave::WrongWrite => armed.wrong_write = true,
+            Misbehave::HalfCall => armed.half_call = true,
+            Misbehave::CrashOn(address) => armed.crash_on = Some(address),
+        }
+    }
+
+    pub fn crash_address(&self) -> Option<Address> {
+        self.0.lock().crash_on
+    }
+
+    /// Plants each armed fault in the first frame that has a place for it.
+    pub fn corrupt(&self, parts: &mut [Part]) {
+        let mut armed = self.0.lock();
+        armed.wrong_write = armed.wrong_write && mint_one_wei(parts).is_none();
+        armed.half_call = armed.half_call && drop_callee(parts).is_none();
+    }
+}
+
+/// Stands in for a bug that takes the whole process down.
+pub fn crash_if_called(address: Option<Address>, transactions: &[Arc<Transaction>]) {
+    if address.is_some() && transactions.iter().any(|transaction| transaction.envelope.to() == address) {
+        std::process::abort();
+    }
+}
+
+fn mint_one_wei(parts: &mut [Part]) -> Option<()> {
+    parts.iter_mut().flat_map(|part| &mut part.changes.writes).find_map(|(_, value)| {
+        let Value::Account(account) = value else { return None };
+        account.balance += U256::ONE;
+        Some(())
+    })
+}
+
+/// Picks a chain whose part holds nothing but far ends of calls, and empties it. That part still replays
+/// on its own, so only comparing the two ends of the call can show the fault. Failing that, drops one entry.
+fn drop_callee(parts: &mut [Part]) -> Option<()> {
+    let only_guests = |part: &&mut Part| {
+        !part.entries.is_empty() && part.entries.iter().all(|entry| entry.kind == EntryKind::Guest)
+    };
+    if let Some(part) = parts.iter_mut().find(only_guests) {
+        *part = Part::new(part.chain, part.frame);
+        return Some(());
+    }
+    parts.iter_mut().find_map(|part| {
+        let guest = part.entries.iter().position(|entry| entry.kind == EntryKind::Guest)?;
+        part.entries.remove(guest);
+        Some(())
+    })
+}

@@ -1,0 +1,126 @@
+//! Feeds the log's events to the sequencer, and takes the next epoch when the builder falls silent.
+
+use crate::{
+    failover::Failover,
+    sequencer::{self, Input, Standing},
+    workers::Workers,
+};
+use flotilla_log::{Follower, LogClient, LogError, Select};
+use flotilla_protocol::{Epoch, Event, Lease, LogIndex};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use std::time::{Duration, Instant};
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinSet,
+    time::{MissedTickBehavior, interval, sleep, timeout},
+};
+
+/// How many frames are decoded at once.
+const DECODING: usize = 8;
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A standby that is further than this behind the log does not count as caught up.
+const CATCH_UP: Duration = Duration::from_millis(100);
+/// How long to wait for the event of an epoch that this node has taken.
+const EPOCH_EVENT_WAIT: Duration = Duration::from_secs(2);
+
+pub struct Following {
+    pub log: LogClient,
+    pub failover: Failover,
+    pub workers: Workers,
+    pub sequencer: mpsc::Sender<Input>,
+    pub standing: watch::Receiver<Standing>,
+}
+
+impl Following {
+    pub async fn run(mut self) {
+        loop {
+            self.follow_until_fence().await;
+            tracing::warn!("verifiers found a record invalid, so the view is rebuilt from the log");
+            _ = self.sequencer.send(Input::Distrust).await;
+        }
+    }
+
+    async fn follow_until_fence(&mut self) {
+        let mut follower = self.log.follow(Select::Frames);
+        let mut lease = None;
+        let (mut inputs, mut takeover) = (FuturesOrdered::new(), JoinSet::new());
+        let mut checks = interval(CHECK_INTERVAL);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(input) = inputs.next() => self.sequencer.send(input).await.unwrap_or_default(),
+                (index, event) = follower.next(), if inputs.len() < DECODING => {
+                    match (&event, &lease) {
+                        (Event::Epoch(Lease { epoch, holder: None }), Some(previous)) => {
+                            return self.failover.fenced(previous, *epoch);
+                        }
+                        (Event::CaughtUp { lease: current, .. } | Event::Epoch(current), _) => {
+                            lease = Some(current.clone());
+                        }
+                        _ => {}
+                    }
+                    if matches!(event, Event::CaughtUp { redo: Some(_), .. }) {
+                        inputs.push_back(redo_cursor(self.log.clone()).boxed());
+                    }
+                    inputs.push_back(self.prepare(index, event));
+                }
+                _ = checks.tick() => {
+                    takeover.try_join_next();
+                    if let Some(epoch) = self.epoch_to_succeed(&follower, lease.as_ref()).filter(|_| takeover.is_empty()) {
+                        takeover.spawn(take_over(self.log.clone(), epoch, self.standing.clone()));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Decodes other builders' frames off the execution thread. The view has this builder's own already.
+    fn prepare(&self, index: LogIndex, event: Event) -> BoxFuture<'static, Input> {
+        let decoding = match &event {
+            Event::Frame(frame) if !self.standing.borrow().building => {
+                let frame = frame.clone();
+                Some(self.workers.run(move || sequencer::decode(&frame)))
+            }
+            _ => None,
+        };
+        let parts = futures::future::OptionFuture::from(decoding);
+        parts.map(move |parts| Input::Log { index, event, parts }).boxed()
+    }
+
+    /// `lease` is the follower's, which the silence is about. The sequencer may not have reached it yet.
+    fn epoch_to_succeed(&self, follower: &Follower, lease: Option<&Lease>) -> Option<Epoch> {
+        let standing = self.standing.borrow();
+        let silence = follower.builder_silence().filter(|_| standing.lease.as_ref() == lease);
+        self.failover.epoch_to_succeed(&standing, silence, Instant::now())
+    }
+}
+
+/// The frames that moved the cursor may be final already, and so not among those replayed. If the log has
+/// moved on since, the events that show it come before any epoch that this node takes, and set the cursor.
+async fn redo_cursor(log: LogClient) -> Input {
+    loop {
+        match log.status().await {
+            Ok(status) => return Input::RedoCursor(status.redo_cursor),
+            Err(_) => sleep(CHECK_INTERVAL).await,
+        }
+    }
+}
+
+async fn take_over(log: LogClient, current: Epoch, mut standing: watch::Receiver<Standing>) {
+    let attempt = async {
+        let committed = log.committed().await?;
+        if timeout(CATCH_UP, standing.wait_for(|standing| standing.index >= committed)).await.is_err() {
+            tracing::debug!("the builder is silent, but this standby has not caught up");
+            return Ok(());
+        }
+        let lease = log.take_epoch(current).await?;
+        metrics::counter!("flotilla_builder_takeovers_total").increment(1);
+        let seen = standing
+            .wait_for(|standing| standing.lease.as_ref().is_some_and(|seen| seen.epoch >= lease.epoch));
+        _ = timeout(EPOCH_EVENT_WAIT, seen).await;
+        Ok::<_, LogError>(())
+    };
+    if let Err(error) = attempt.await {
+        tracing::info!(%error, "did not take the next epoch");
+    }
+}

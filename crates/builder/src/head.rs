@@ -1,0 +1,73 @@
+//! What a builder knows whether or not it is building: the committed tip, and a warm view. No I/O.
+
+use crate::cold::ColdKeys;
+use flotilla_protocol::{Event, FrameHeader, LogIndex, Params, Part, RecordHeader, Redo, SlotEnv, Tip};
+use flotilla_view::View;
+use std::{sync::Arc, time::Instant};
+
+pub struct Head {
+    pub params: Params,
+    /// Runs ahead of `tip` by the frames and seals that this builder has issued.
+    pub view: View,
+    pub cold: ColdKeys,
+    /// As committed.
+    pub tip: Tip,
+    /// When the tip's slot was seen to open.
+    pub opened: Instant,
+    /// The index of the newest event.
+    pub index: LogIndex,
+    /// The branch's redo, until the frame that finishes it is committed.
+    pub redo: Option<Arc<Redo>>,
+    /// As committed.
+    pub redo_cursor: u64,
+}
+
+impl Head {
+    pub fn new(params: Params, cache_mib: u64, now: Instant) -> Self {
+        let tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
+        let (view, cold) = (View::new(cache_mib), ColdKeys::default());
+        Self { params, view, cold, tip, opened: now, index: 0, redo: None, redo_cursor: 0 }
+    }
+
+    /// Takes the view back to the committed tip.
+    pub fn discard_uncommitted(&mut self) {
+        let position = self.tip.position();
+        let committed = self.view.before_frame(position.slot, position.index);
+        committed.and_then(|point| self.view.rewind(point).ok()).expect("the view holds the open slot");
+    }
+
+    /// Applies another builder's frame, and fetches what it read: a takeover will need the same keys.
+    pub fn apply(&mut self, parts: &[Part], now: Instant) {
+        self.view.apply(parts.iter().map(|part| (part.chain, &part.changes)));
+        let reads = parts.iter().flat_map(|part| part.changes.reads.iter().map(|key| (part.chain, *key)));
+        self.cold.warm(&self.view, reads, now);
+    }
+
+    /// Moves everything but the view past a committed event.
+    pub fn advance(&mut self, event: &Event, now: Instant) {
+        match event {
+            Event::Start { open, .. } => self.branch(open, None, now),
+            Event::Reorg(reorg) => self.branch(&reorg.open, Some(&reorg.redo), now),
+            Event::CaughtUp { redo, .. } => self.redo = redo.clone(),
+            Event::Frame(frame) => self.extend(&frame.header),
+            Event::Sealed { next, .. } => self.open(next, now),
+            Event::Epoch(_) | Event::Heartbeat | Event::Verified { .. } | Event::Final { .. } => return,
+        }
+        self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
+    }
+
+    fn extend(&mut self, header: &FrameHeader) {
+        self.tip.extend(header).expect("the log commits only frames that extend its tip");
+        self.redo_cursor = header.redo_cursor;
+    }
+
+    fn branch(&mut self, env: &SlotEnv, redo: Option<&Arc<Redo>>, now: Instant) {
+        self.open(env, now);
+        (self.redo, self.redo_cursor) = (redo.cloned(), 0);
+    }
+
+    fn open(&mut self, env: &SlotEnv, now: Instant) {
+        self.tip = Tip::open(env.clone(), self.params.chains);
+        self.opened = now;
+    }
+}

@@ -1,0 +1,184 @@
+//! The gateways' end of the builder: batches in, in order and once each, and refusals out.
+
+use crate::{
+    pending::{Pending, Session},
+    sequencer::Input,
+};
+use alloy_primitives::{TxHash, keccak256};
+use flotilla_protocol::{
+    Epoch, LogIndex, Refusal, Transaction,
+    rpc::builder::{NotBuilding, Refusals, Refused, Submission, Submit},
+};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{
+    sync::{mpsc, watch},
+    task::spawn_blocking,
+    time::timeout,
+};
+
+/// A gateway may learn of an epoch before its holder does. Its request waits this long.
+const EPOCH_WAIT: Duration = Duration::from_millis(200);
+/// How long a request waits for its turn, or for refusals.
+const LONG_POLL: Duration = Duration::from_secs(1);
+/// A batch up to this size is decoded where it arrives, which is quicker than handing it to a thread.
+const INLINE_DECODE: usize = 128;
+/// The most refusals in one answer.
+const MAX_ANSWER: usize = 16_384;
+/// A session that leaves this many refusals uncollected has lost its gateway, and the oldest go.
+const MAX_UNCOLLECTED: usize = 1 << 19;
+/// Sessions that have been silent for this long are forgotten when a new one starts.
+const SESSION_IDLE: Duration = Duration::from_secs(600);
+
+pub struct Intake {
+    desk: watch::Sender<Option<Arc<Desk>>>,
+    sequencer: mpsc::Sender<Input>,
+}
+
+/// One epoch's sessions.
+struct Desk {
+    epoch: Epoch,
+    lines: Mutex<HashMap<Session, (Arc<Line>, Instant)>>,
+}
+
+#[derive(Default)]
+struct Line {
+    next_sequence: watch::Sender<u64>,
+    mail: watch::Sender<Mail>,
+}
+
+#[derive(Default)]
+struct Mail {
+    /// How many refusals came before the first in `refusals`.
+    collected: u64,
+    refusals: VecDeque<(TxHash, Refusal)>,
+    through: LogIndex,
+}
+
+impl Intake {
+    pub fn new(sequencer: mpsc::Sender<Input>) -> Self {
+        Self { desk: watch::Sender::new(None), sequencer }
+    }
+
+    pub fn serve(&self, epoch: Option<Epoch>) {
+        self.desk.send_replace(epoch.map(|epoch| Arc::new(Desk { epoch, lines: Mutex::default() })));
+    }
+
+    pub async fn submit(&self, request: Submit) -> Result<(), NotBuilding> {
+        let Submit { epoch, session, sequence, transactions } = request;
+        let line = self.line(epoch, session).await?;
+        if *line.next_sequence.borrow() > sequence {
+            return Ok(());
+        }
+        let (transactions, malformed) = if transactions.len() <= INLINE_DECODE {
+            decode(transactions, session)
+        } else {
+            spawn_blocking(move || decode(transactions, session)).await.map_err(|_| NotBuilding)?
+        };
+
+        let in_turn = async {
+            line.next_sequence.subscribe().wait_for(|next| *next >= sequence).await.ok()?;
+            self.sequencer.reserve().await.ok()
+        };
+        let place = timeout(LONG_POLL, in_turn).await.ok().flatten().ok_or(NotBuilding)?;
+        line.next_sequence.send_if_modified(|next| {
+            let is_first_copy = *next == sequence;
+            if is_first_copy {
+                *next += 1;
+                place.send(Input::Submitted { epoch, transactions });
+                // No builder would execute these, so they need not wait for the log.
+                line.post(0, malformed);
+            }
+            is_first_copy
+        });
+        Ok(())
+    }
+
+    pub async fn refusals(&self, request: Refusals) -> Result<Refused, NotBuilding> {
+        let line = self.line(request.epoch, request.session).await?;
+        line.mail.send_if_modified(|mail| {
+            mail.discard(request.seen.saturating_sub(mail.collected) as usize);
+            // If some were lost uncollected, count on from where the gateway is.
+            mail.collected = mail.collected.min(request.seen);
+            false
+        });
+        let mut mail = line.mail.subscribe();
+        let unseen = mail.wait_for(|mail| !mail.refusals.is_empty());
+        Ok(match timeout(LONG_POLL, unseen).await {
+            Ok(Ok(mail)) if mail.collected == request.seen => Refused {
+                through: mail.through,
+                refusals: mail.refusals.iter().take(MAX_ANSWER).cloned().collect(),
+            },
+            _ => Refused::default(),
+        })
+    }
+
+    /// Tells every session that sent each of these transactions.
+    pub fn refuse(&self, epoch: Epoch, through: LogIndex, refusals: Vec<(Pending, Refusal)>) {
+        let Some(desk) = self.desk.borrow().clone().filter(|desk| desk.epoch == epoch) else { return };
+        metrics::counter!("flotilla_builder_refusals_total").increment(refusals.len() as u64);
+        let mut by_session = HashMap::<_, Vec<_>>::default();
+        for (pending, refusal) in refusals {
+            for session in pending.sessions {
+                by_session.entry(session).or_default().push((pending.transaction.hash, refusal.clone()));
+            }
+        }
+        by_session.into_iter().for_each(|(session, refusals)| desk.line(session).post(through, refusals));
+    }
+
+    async fn line(&self, epoch: Epoch, session: Session) -> Result<Arc<Line>, NotBuilding> {
+        let mut desk = self.desk.subscribe();
+        let open = desk.wait_for(|desk| desk.as_ref().is_some_and(|desk| desk.epoch >= epoch));
+        let desk = timeout(EPOCH_WAIT, open).await.ok().and_then(|desk| desk.ok()?.clone());
+        Ok(desk.filter(|desk| desk.epoch == epoch).ok_or(NotBuilding)?.line(session))
+    }
+}
+
+impl Desk {
+    fn line(&self, session: Session) -> Arc<Line> {
+        let (mut lines, now) = (self.lines.lock(), Instant::now());
+        if !lines.contains_key(&session) {
+            lines.retain(|_, (_, used)| now - *used < SESSION_IDLE);
+        }
+        let (line, used) = lines.entry(session).or_insert_with(|| (Arc::default(), now));
+        *used = now;
+        line.clone()
+    }
+}
+
+impl Line {
+    fn post(&self, through: LogIndex, refusals: Vec<(TxHash, Refusal)>) {
+        if !refusals.is_empty() {
+            self.mail.send_modify(|mail| {
+                mail.through = mail.through.max(through);
+                mail.refusals.extend(refusals);
+                mail.discard(mail.refusals.len().saturating_sub(MAX_UNCOLLECTED));
+            });
+        }
+    }
+}
+
+impl Mail {
+    fn discard(&mut self, count: usize) {
+        let count = count.min(self.refusals.len());
+        self.refusals.drain(..count);
+        self.collected += count as u64;
+    }
+}
+
+fn decode(submissions: Vec<Submission>, session: Session) -> (Vec<Pending>, Vec<(TxHash, Refusal)>) {
+    let arrived = Instant::now();
+    let (mut decoded, mut malformed) = (Vec::with_capacity(submissions.len()), Vec::new());
+    for Submission { raw, signer, .. } in submissions {
+        match Transaction::with_signer(raw.clone(), signer) {
+            Ok(transaction) => decoded.push(Pending::new(Arc::new(transaction), session, arrived)),
+            Err(refusal) => malformed.push((keccak256(raw), refusal)),
+        }
+    }
+    (decoded, malformed)
+}

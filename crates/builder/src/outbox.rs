@@ -1,0 +1,76 @@
+//! What the builder has decided and the log has not yet confirmed. No I/O.
+//!
+//! A refusal is an outcome like a receipt: it rests on the frames before it, so it waits for them too.
+//! `flotilla_protocol::rpc::builder` gives the rule.
+
+use crate::pending::Pending;
+use alloy_primitives::B256;
+use flotilla_protocol::Refusal;
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+    time::Instant,
+};
+
+/// A frame's hash, or the seed of the slot that a seal opens. The publisher sets it before it appends.
+pub type StepId = Arc<OnceLock<B256>>;
+
+/// A frame or a seal.
+struct Step {
+    id: StepId,
+    included: Vec<Pending>,
+    issued: Instant,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    steps: VecDeque<Step>,
+    /// How many steps the log has confirmed.
+    confirmed: u64,
+    /// Each with the number of steps that must be confirmed first.
+    refusals: VecDeque<(u64, Pending, Refusal)>,
+}
+
+impl Outbox {
+    pub fn steps(&self) -> usize {
+        self.steps.len()
+    }
+
+    pub fn refusals(&self) -> usize {
+        self.refusals.len()
+    }
+
+    /// When the oldest unconfirmed step was issued.
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.steps.front().map(|step| step.issued)
+    }
+
+    pub fn issue(&mut self, included: Vec<Pending>, now: Instant) -> StepId {
+        let id = StepId::default();
+        self.steps.push_back(Step { id: id.clone(), included, issued: now });
+        id
+    }
+
+    pub fn refuse(&mut self, pending: Pending, refusal: Refusal) {
+        self.refusals.push_back((self.confirmed + self.steps.len() as u64, pending, refusal));
+    }
+
+    /// If what the log committed is the oldest unconfirmed step, returns that step's transactions.
+    pub fn confirm(&mut self, id: B256) -> Option<Vec<Pending>> {
+        let step = self.steps.pop_front_if(|step| step.id.get() == Some(&id))?;
+        self.confirmed += 1;
+        Some(step.included)
+    }
+
+    /// The refusals that rest only on confirmed steps.
+    pub fn release(&mut self) -> Vec<(Pending, Refusal)> {
+        let ready = self.refusals.partition_point(|(after, ..)| *after <= self.confirmed);
+        self.refusals.drain(..ready).map(|(_, pending, refusal)| (pending, refusal)).collect()
+    }
+
+    /// Gives up on all that is unconfirmed. Returns the executed transactions, and the refused ones.
+    pub fn abandon(&mut self) -> (Vec<Pending>, Vec<Pending>) {
+        let executed = self.steps.drain(..).flat_map(|step| step.included).collect();
+        (executed, self.refusals.drain(..).map(|(_, pending, _)| pending).collect())
+    }
+}

@@ -1,0 +1,84 @@
+//! A transaction that a gateway has handed over, from then until its outcome is committed.
+
+use alloy_consensus::Transaction as _;
+use alloy_primitives::Address;
+use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, Transaction};
+use flotilla_view::ChainKey;
+use smallvec::SmallVec;
+use std::{sync::Arc, time::Instant};
+
+/// Whose nonces a transaction uses.
+pub type Sender = (Chain, Address);
+/// Names one run of one gateway.
+pub type Session = u64;
+
+/// Roughly what a waiting transaction takes, apart from its signed bytes and their decoded copy.
+const OVERHEAD_BYTES: usize = 800;
+/// How many of one transaction's keys are fetched before it has shown that it can pay.
+const MAX_HINTS: usize = 256;
+
+#[derive(Debug)]
+pub struct Pending {
+    pub transaction: Arc<Transaction>,
+    /// Copied from the transaction, so that the pool need not touch that.
+    sender: Sender,
+    pub nonce: u64,
+    size: u32,
+    /// Who must be told of a refusal.
+    pub sessions: SmallVec<[Session; 2]>,
+    pub arrived: Instant,
+    pub fetch_rounds: u8,
+}
+
+impl Pending {
+    pub fn new(transaction: Arc<Transaction>, session: Session, arrived: Instant) -> Self {
+        Self {
+            sender: (transaction.home, transaction.signer),
+            nonce: transaction.nonce(),
+            size: transaction.raw.len() as u32,
+            transaction,
+            sessions: smallvec::smallvec![session],
+            arrived,
+            fetch_rounds: 0,
+        }
+    }
+
+    pub fn sender(&self) -> Sender {
+        self.sender
+    }
+
+    pub fn bytes(&self) -> usize {
+        OVERHEAD_BYTES + 2 * self.size as usize
+    }
+
+    /// Lets `copy` share this transaction's outcome, or gives it back if it is another transaction.
+    pub fn merge(&mut self, copy: Self) -> Result<(), Self> {
+        if copy.transaction.hash != self.transaction.hash {
+            return Err(copy);
+        }
+        for session in copy.sessions {
+            if !self.sessions.contains(&session) {
+                self.sessions.push(session);
+            }
+        }
+        self.arrived = self.arrived.max(copy.arrived);
+        Ok(())
+    }
+}
+
+/// Whether the transaction could not fit even in an empty slot.
+pub fn exceeds(transaction: &Transaction, slot_gas_limit: u64) -> bool {
+    transaction.envelope.gas_limit() > slot_gas_limit
+}
+
+/// The keys that a transaction is known to need before it runs: the sender, the target and the access list.
+pub fn declared_keys(transaction: &Transaction) -> impl Iterator<Item = ChainKey> + '_ {
+    let listed = transaction.envelope.access_list().into_iter().flat_map(|list| list.iter());
+    // The system contract's entries name chains, not storage.
+    let listed = listed.filter(|item| item.address != SYSTEM_ADDRESS).flat_map(|item| {
+        let storage = item.storage_keys.iter().map(|slot| Key::Storage(item.address, (*slot).into()));
+        storage.chain([Key::Account(item.address)])
+    });
+    let accounts = [transaction.signer].into_iter().chain(transaction.envelope.to()).map(Key::Account);
+    accounts.chain(listed).take(MAX_HINTS).map(|key| (transaction.home, key))
+}

@@ -1,0 +1,211 @@
+//! Choosing one frame's transactions, and taking back those that the engine left out.
+
+use super::{EARLY_NONCE_WAIT, Pool, Ticket, Wait};
+use crate::{
+    admission::overloaded,
+    pending::{Pending, Sender},
+};
+use flotilla_engine::LeftOut;
+use flotilla_protocol::{Refusal, Transaction};
+use flotilla_view::ChainKey;
+use std::{
+    cmp::Reverse,
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// The most transactions, and signed bytes, that are offered for one frame.
+pub const FRAME_TRANSACTIONS: usize = 1024;
+pub const FRAME_BYTES: usize = 256 << 10;
+/// The most senders from one throttled contract's line, and from all such lines together.
+const THROTTLED_TURNS: usize = 256;
+/// A sender's turn is this long at least. It is longer when few others wait.
+const SHORTEST_TURN: usize = 64;
+/// Each round of fetching costs an execution, so a long chain of dependent cold reads is cut short.
+/// What was fetched stays cached, and sending the transaction again continues from there.
+const MAX_FETCH_ROUNDS: u8 = 64;
+
+/// Transactions that are out of the pool until [`Pool::settle`].
+#[derive(Default)]
+pub struct Offer {
+    pub transactions: Vec<Arc<Transaction>>,
+    turns: Vec<Turn>,
+    bytes: usize,
+}
+
+struct Turn {
+    sender: Sender,
+    queue: VecDeque<Pending>,
+    /// How many of `queue` are on offer.
+    offered: usize,
+    throttled_since: Option<Instant>,
+}
+
+#[derive(Default)]
+pub struct Settled {
+    pub included: Vec<Pending>,
+    pub refused: Vec<(Pending, Refusal)>,
+    /// Each ticket waits for one [answer](Pool::answer) for each key.
+    pub missing: Vec<(Ticket, Vec<ChainKey>)>,
+    /// Keys for transactions that wait behind another of their sender's.
+    pub needed_later: Vec<ChainKey>,
+}
+
+impl Offer {
+    pub fn is_full(&self) -> bool {
+        self.transactions.len() >= FRAME_TRANSACTIONS || self.bytes >= FRAME_BYTES
+    }
+
+    fn add(
+        &mut self,
+        sender: Sender,
+        queue: VecDeque<Pending>,
+        most: usize,
+        throttled_since: Option<Instant>,
+    ) {
+        let mut offered = 0;
+        for pending in queue.iter().take(most) {
+            let follows = pending.nonce - queue[0].nonce == offered as u64;
+            if !follows || (offered > 0 && self.is_full()) {
+                break;
+            }
+            self.bytes += pending.transaction.raw.len();
+            self.transactions.push(pending.transaction.clone());
+            offered += 1;
+        }
+        self.turns.push(Turn { sender, queue, offered, throttled_since });
+    }
+}
+
+impl Pool {
+    /// The next transactions in line. Those for throttled contracts lead, being the oldest.
+    pub fn offer(&mut self) -> Offer {
+        let mut offer = Offer::default();
+        let share = THROTTLED_TURNS.div_ceil(self.throttled.len().max(1));
+        let mut oldest = Vec::new();
+        self.throttled.retain(|_, line| {
+            oldest.extend(line.drain(..share.min(line.len())));
+            !line.is_empty()
+        });
+        for (ticket, since) in oldest {
+            if let Some(queue) = self.unseat(ticket) {
+                offer.add(ticket.sender, queue, SHORTEST_TURN, Some(since));
+            }
+        }
+
+        let turn = (FRAME_TRANSACTIONS / (self.resumed.len() + self.fresh.len()).max(1)).max(SHORTEST_TURN);
+        // However large the throttled transactions are, others get a share.
+        offer.bytes = offer.bytes.min(FRAME_BYTES / 2);
+        while !offer.is_full() {
+            let Some(ticket) = self.resumed.pop_front().or_else(|| self.fresh.pop_front()) else { break };
+            if let Some(queue) = self.unseat(ticket) {
+                offer.add(ticket.sender, queue, turn, None);
+            }
+        }
+        offer
+    }
+
+    /// Takes an offer back, given the engine's verdicts in ascending order.
+    pub fn settle(&mut self, offer: Offer, left_out: Vec<(usize, LeftOut)>, now: Instant) -> Settled {
+        let mut settled = Settled::default();
+        settled.included.reserve(offer.transactions.len() - left_out.len());
+        let mut verdicts = left_out.into_iter().peekable();
+        let mut start = 0;
+        let mut unfinished = Vec::new();
+        for mut turn in offer.turns {
+            let mut kept = 0;
+            let mut obstacle = None;
+            for place in start..start + turn.offered {
+                let verdict = verdicts.next_if(|(index, _)| *index == place).map(|(_, verdict)| verdict);
+                let refusal = match verdict {
+                    None => None,
+                    Some(LeftOut::Panicked) => Some(Refusal::Poisonous),
+                    Some(LeftOut::Refused(refusal)) if !matches!(refusal, Refusal::NonceTooHigh { .. }) => {
+                        Some(refusal)
+                    }
+                    Some(verdict) => {
+                        match verdict {
+                            LeftOut::Missing(keys) if obstacle.is_some() => settled.needed_later.extend(keys),
+                            verdict => _ = obstacle.get_or_insert(verdict),
+                        }
+                        kept += 1;
+                        continue;
+                    }
+                };
+                let pending = turn.queue.remove(kept).expect("it was offered from this queue");
+                self.forget(&pending);
+                match refusal {
+                    None => settled.included.push(pending),
+                    Some(refusal) => settled.refused.push((pending, refusal)),
+                }
+            }
+            start += turn.offered;
+            if !turn.queue.is_empty() {
+                unfinished.push((turn, obstacle));
+            }
+        }
+        // Backwards, because most go back to the front of a line and must keep their order.
+        for (turn, obstacle) in unfinished.into_iter().rev() {
+            self.put_back(turn, obstacle, now, &mut settled);
+        }
+        settled
+    }
+
+    fn put_back(&mut self, turn: Turn, obstacle: Option<LeftOut>, now: Instant, settled: &mut Settled) {
+        let Turn { sender, mut queue, throttled_since, .. } = turn;
+        match obstacle {
+            None => {
+                let ticket = self.seat(sender, queue, Wait::Turn);
+                self.fresh.push_back(ticket);
+            }
+            Some(LeftOut::Missing(keys)) if !keys.is_empty() => {
+                queue[0].fetch_rounds = queue[0].fetch_rounds.saturating_add(1);
+                let exhausted = queue[0].fetch_rounds > MAX_FETCH_ROUNDS;
+                let ticket = self.seat(sender, queue, Wait::Keys(keys.len()));
+                if exhausted {
+                    let evicted = self.evict(ticket).into_iter();
+                    settled.refused.extend(evicted.map(|pending| (pending, overloaded(Duration::ZERO))));
+                } else {
+                    settled.missing.push((ticket, keys));
+                }
+            }
+            Some(LeftOut::Throttled { chain, contract }) => {
+                let ticket = self.seat(sender, queue, Wait::Contract);
+                let line = self.throttled.entry((chain, contract)).or_default();
+                let since = throttled_since.unwrap_or(now);
+                line.insert(line.partition_point(|(_, other)| *other < since), (ticket, since));
+            }
+            Some(LeftOut::Refused(Refusal::NonceTooHigh { expected, .. })) => {
+                self.await_nonce(sender, queue, expected, now, settled);
+            }
+            Some(_) => {
+                let ticket = self.seat(sender, queue, Wait::Turn);
+                self.resumed.push_front(ticket);
+            }
+        }
+    }
+
+    /// Refuses the transactions that have waited long enough for nonce `expected`. The rest wait on.
+    fn await_nonce(
+        &mut self,
+        sender: Sender,
+        queue: VecDeque<Pending>,
+        expected: u64,
+        now: Instant,
+        settled: &mut Settled,
+    ) {
+        let deadline = |pending: &Pending| pending.arrived + EARLY_NONCE_WAIT;
+        let (expired, waiting): (VecDeque<_>, VecDeque<_>) =
+            queue.into_iter().partition(|pending| deadline(pending) <= now);
+        for pending in expired {
+            self.forget(&pending);
+            let refusal = Refusal::NonceTooHigh { expected, got: pending.nonce };
+            settled.refused.push((pending, refusal));
+        }
+        if let Some(first) = waiting.iter().map(deadline).min() {
+            let ticket = self.seat(sender, waiting, Wait::Nonce);
+            self.deadlines.push(Reverse((first, ticket)));
+        }
+    }
+}

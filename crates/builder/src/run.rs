@@ -1,0 +1,150 @@
+//! The tasks behind one run of frames: publishing, heartbeats, and loading a redo.
+
+use crate::{
+    assembler::Assembler,
+    effect::{Job, RunStart},
+    failover::{self, HEARTBEAT_INTERVAL},
+    faults::Faults,
+    redo::Chunk,
+    sequencer::{RunNews, Standing, seal_id},
+    workers::Workers,
+};
+use flotilla_log::{AppendError, Appender, LogClient};
+use flotilla_protocol::{Redo, RedoSource};
+use futures::{StreamExt, stream};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+use tokio::{
+    runtime::Handle,
+    sync::{mpsc, watch},
+    task::JoinSet,
+    time::sleep,
+};
+
+/// How many abandoned frames are fetched and decoded at once.
+const LOADING: usize = 16;
+const RELOAD_PAUSE: Duration = Duration::from_millis(100);
+
+/// What every run needs.
+#[derive(Clone)]
+pub struct Runner {
+    pub runtime: Handle,
+    pub log: LogClient,
+    pub workers: Workers,
+    pub faults: Arc<Faults>,
+    pub standing: watch::Receiver<Standing>,
+}
+
+/// Dropping it stops the run's tasks, and discards their news.
+pub struct Run {
+    /// The term bounds this by how far it runs ahead of the log.
+    pub jobs: mpsc::UnboundedSender<Job>,
+    pub news: mpsc::Receiver<RunNews>,
+    pub redo: mpsc::Receiver<Chunk>,
+    _tasks: JoinSet<()>,
+}
+
+impl Runner {
+    pub fn start(&self, start: RunStart) -> Run {
+        let _runtime = self.runtime.enter();
+        let RunStart { epoch, tip, redo, redo_cursor } = start;
+        let (jobs, queued) = mpsc::unbounded_channel();
+        let ((reporter, news), (loader, chunks)) = (mpsc::channel(4), mpsc::channel(LOADING));
+        let (appender, assembler) =
+            (self.log.appender(epoch), Assembler::new(epoch, tip, self.faults.clone()));
+        let mut tasks = JoinSet::new();
+        if let Some(redo) = redo {
+            tasks.spawn(self.clone().load(redo, redo_cursor, loader));
+        }
+        let runner = self.clone();
+        tasks.spawn(async move {
+            let error = tokio::select! {
+                Err(error) = runner.publish(assembler, &appender, queued, &reporter) => error,
+                error = appender.failed() => error,
+                never = runner.beat(&appender, &reporter) => match never {},
+            };
+            // After a reorg or a fence the follower is about to say what comes next.
+            if let AppendError::Invalid(_) = error {
+                tracing::error!(%error, "giving the epoch up");
+                _ = reporter.send(RunNews::Failed).await;
+            }
+        });
+        Run { jobs, news, redo: chunks, _tasks: tasks }
+    }
+
+    async fn publish(
+        &self,
+        mut assembler: Assembler,
+        appender: &Appender,
+        mut jobs: mpsc::UnboundedReceiver<Job>,
+        reporter: &mpsc::Sender<RunNews>,
+    ) -> Result<(), AppendError> {
+        while let Some(job) = jobs.recv().await {
+            match job {
+                Job::Frame { id, batch, redo_cursor } => {
+                    let frame;
+                    (frame, assembler) =
+                        self.workers.run(move || (assembler.frame(batch, redo_cursor), assembler)).await;
+                    _ = id.set(frame.header.hash());
+                    metrics::counter!("flotilla_builder_frames_total").increment(1);
+                    metrics::counter!("flotilla_builder_frame_bytes_total")
+                        .increment(frame.header.body_bytes());
+                    appender.frame(frame.into()).await?;
+                }
+                Job::Seal { id } => {
+                    let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
+                    let (position, next) = assembler.seal(now);
+                    _ = id.set(seal_id(&next));
+                    _ = reporter.send(RunNews::SlotOpened(next)).await;
+                    appender.seal(position, now).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn beat(&self, appender: &Appender, reporter: &mpsc::Sender<RunNews>) -> std::convert::Infallible {
+        let mut had_room = true;
+        loop {
+            let has_room = appender.has_room();
+            let mut standing = self.standing.borrow().clone();
+            // Waiting for a full log is no sign of being stuck.
+            standing.waiting_since.take_if(|_| !has_room);
+            if failover::is_healthy(&standing, Instant::now()) {
+                appender.heartbeat();
+            }
+            if has_room != had_room && reporter.try_send(RunNews::LogHasRoom(has_room)).is_ok() {
+                had_room = has_room;
+            }
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    async fn load(self, redo: Arc<Redo>, cursor: u64, chunks: mpsc::Sender<Chunk>) {
+        let sources: Vec<_> = redo.remaining(cursor).collect();
+        let load = |source| self.load_source(source, redo.after_invalid_record);
+        let mut loaded = stream::iter(sources).map(load).buffered(LOADING);
+        while let Some(chunk) = loaded.next().await {
+            _ = chunks.send(chunk).await;
+        }
+    }
+
+    async fn load_source(&self, source: RedoSource, recover_signers: bool) -> Chunk {
+        let (hash, places) = match source {
+            RedoSource::Competing(raw) => return self.workers.run(|| Chunk::competing(raw)).await,
+            RedoSource::Abandoned { frame, skip, count } => (frame, skip as usize..(skip + count) as usize),
+        };
+        let frame = loop {
+            match self.log.read_frame(hash).await {
+                Ok(frame) => break frame,
+                Err(error) => tracing::warn!(%error, frame = %hash, "cannot read an abandoned frame"),
+            }
+            sleep(RELOAD_PAUSE).await;
+        };
+        self.workers
+            .run(move || Chunk::abandoned(crate::sequencer::decode(&frame), places, recover_signers))
+            .await
+    }
+}

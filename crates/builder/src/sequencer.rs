@@ -1,0 +1,254 @@
+//! The builder as a state machine: inputs in, [`Effect`]s out, and no I/O.
+//!
+//! It always follows the log. While the log names it as the holder of the newest epoch it also has a
+//! [`Term`]. Losing the epoch drops the term and the uncommitted layers, and keeps the view warm.
+
+use crate::{effect::Effect, executor::Executor, head::Head, pending::Pending, redo::Chunk, term::Term};
+use alloy_primitives::B256;
+use flotilla_protocol::{Epoch, Event, Frame, Lease, LogIndex, Params, Part, Slot, SlotEnv, codec};
+use flotilla_view::{ChainKey, Fetched};
+use rayon::prelude::*;
+use std::time::Instant;
+
+pub enum Input {
+    /// `parts` is a frame's body, if it has been decoded already.
+    Log {
+        index: LogIndex,
+        event: Event,
+        parts: Option<Vec<Part>>,
+    },
+    /// The cache may be wrong. An [`Event::Start`] follows.
+    Distrust,
+    Submitted {
+        epoch: Epoch,
+        transactions: Vec<Pending>,
+    },
+    Fetched(Fetched),
+    FetchFailed(Vec<ChainKey>),
+    /// Every shard can serve this final slot.
+    Stored(Slot),
+    /// How far the current branch's redo had got when a follower started.
+    RedoCursor(u64),
+    /// From the current run's tasks only.
+    Run(RunNews),
+}
+
+pub enum RunNews {
+    SlotOpened(SlotEnv),
+    LogHasRoom(bool),
+    Redo(Chunk),
+    /// This run cannot go on, so the builder gives the epoch up. A new one fences whatever is in flight.
+    Failed,
+}
+
+/// What decides whether to send heartbeats, or to take the next epoch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Standing {
+    /// `None` until it has caught up with the log.
+    pub lease: Option<Lease>,
+    pub building: bool,
+    /// The newest event that it has applied.
+    pub index: LogIndex,
+    /// When the sequencer last ran.
+    pub stepped: Instant,
+    /// When the oldest frame or seal that the log has not confirmed was issued.
+    pub waiting_since: Option<Instant>,
+}
+
+pub struct Sequencer {
+    name: String,
+    pool_bytes: usize,
+    head: Head,
+    executor: Executor,
+    lease: Option<Lease>,
+    term: Option<Term>,
+    effects: Vec<Effect>,
+}
+
+impl Sequencer {
+    /// The view's cache gets `cache_mib`, and the pool may take up to half as much again.
+    pub fn new(name: String, params: Params, cache_mib: u64, executor: Executor, now: Instant) -> Self {
+        let pool_bytes = (cache_mib as usize / 2).max(MIN_POOL_MIB) << 20;
+        let head = Head::new(params, cache_mib, now);
+        Self { name, pool_bytes, head, executor, lease: None, term: None, effects: Vec::new() }
+    }
+
+    pub fn standing(&self, now: Instant) -> Standing {
+        Standing {
+            lease: self.lease.clone(),
+            building: self.term.is_some(),
+            index: self.head.index,
+            stepped: now,
+            waiting_since: self.term.as_ref().and_then(Term::waiting_since),
+        }
+    }
+
+    pub fn wants_transactions(&self) -> bool {
+        self.term.as_ref().is_none_or(Term::wants_transactions)
+    }
+
+    pub fn wants_redo(&self) -> bool {
+        self.term.as_ref().is_some_and(Term::wants_redo)
+    }
+
+    /// When [`Self::step`] has work even without new input.
+    pub fn due(&self, now: Instant) -> Option<Instant> {
+        let building = self.term.as_ref().and_then(|term| term.due(&self.head, now));
+        building.into_iter().chain(self.head.cold.due(now)).min()
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.effects)
+    }
+
+    /// Executes a frame or seals the slot, if either is due.
+    pub fn step(&mut self, now: Instant) {
+        if let Some(term) = &mut self.term {
+            term.step(&mut self.head, &mut self.executor, now, &mut self.effects);
+        }
+    }
+
+    /// Asks for the cold keys that have gathered, if they are due.
+    pub fn fetch(&mut self, now: Instant) {
+        if let Some(keys) = self.head.cold.take_batch(now) {
+            let window = self.head.view.window(self.head.view.head()).expect("the head is held");
+            self.effects.push(Effect::Fetch { window, keys });
+        }
+    }
+
+    pub fn report(&self) {
+        metrics::gauge!("flotilla_builder_active").set(u8::from(self.term.is_some()));
+        metrics::gauge!("flotilla_builder_view_keys").set(self.head.view.keys() as f64);
+        metrics::gauge!("flotilla_builder_cache_bytes").set(self.head.view.cached_bytes() as f64);
+        metrics::gauge!("flotilla_builder_keys_being_fetched").set(self.head.cold.len() as f64);
+        self.term.iter().for_each(Term::report);
+    }
+
+    pub fn handle(&mut self, input: Input, now: Instant) {
+        let head = &mut self.head;
+        match input {
+            Input::Log { index, event, parts } => {
+                head.index = index;
+                self.follow(&event, parts, now);
+            }
+            Input::Distrust => {
+                self.step_down();
+                self.lease = None;
+                self.head.view.forget(self.head.view.final_slot());
+            }
+            Input::Submitted { epoch, transactions } => {
+                if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch) {
+                    transactions.into_iter().for_each(|pending| term.submit(head, pending, now));
+                }
+            }
+            Input::Fetched(fetched) => self.install(fetched, now),
+            Input::FetchFailed(keys) => self.retry(keys, now),
+            Input::Stored(slot) => head.view.release(slot),
+            Input::RedoCursor(cursor) => head.redo_cursor = head.redo_cursor.max(cursor),
+            Input::Run(news) => match (&mut self.term, news) {
+                (None, _) => {}
+                (Some(term), RunNews::SlotOpened(env)) => term.slot_opened(env),
+                (Some(term), RunNews::LogHasRoom(has_room)) => term.log_has_room = has_room,
+                (Some(term), RunNews::Redo(chunk)) => term.redo_loaded(head, chunk, now),
+                (Some(_), RunNews::Failed) => self.step_down(),
+            },
+        }
+    }
+
+    fn follow(&mut self, event: &Event, parts: Option<Vec<Part>>, now: Instant) {
+        match event {
+            Event::Start { .. } => {
+                self.step_down();
+                self.lease = None;
+            }
+            // A lease with this node's name on it here is an earlier process's, whose sessions are lost.
+            Event::CaughtUp { lease, .. } => self.lease = Some(lease.clone()),
+            Event::Epoch(lease) if self.lease.is_some() => self.change_epoch(lease, now),
+            Event::Frame(frame) => {
+                let apply = |head: &mut Head| head.apply(&parts.unwrap_or_else(|| decode(frame)), now);
+                return self.extend(event, frame.header.hash(), apply, now);
+            }
+            Event::Sealed { next, .. } => {
+                return self.extend(event, seal_id(next), |head| head.view.seal(), now);
+            }
+            Event::Reorg(_)
+            | Event::Epoch(_)
+            | Event::Heartbeat
+            | Event::Verified { .. }
+            | Event::Final { .. } => {}
+        }
+        self.head.view.observe(event);
+        self.head.advance(event, now);
+        if let (Event::Reorg(reorg), Some(term)) = (event, &mut self.term) {
+            tracing::info!(
+                fork = reorg.fork.slot(),
+                transactions = reorg.redo.transactions(),
+                "redoing a reorg"
+            );
+            term.reorged(&mut self.head, now, &mut self.effects);
+        }
+    }
+
+    /// Follows a frame or a seal. The view has it already if this run issued it, and otherwise needs `apply`.
+    fn extend(&mut self, event: &Event, id: B256, apply: impl FnOnce(&mut Head), now: Instant) {
+        if !self.term.as_mut().is_some_and(|term| term.confirm(id, &mut self.effects)) {
+            self.step_down();
+            apply(&mut self.head);
+        }
+        self.head.advance(event, now);
+    }
+
+    fn change_epoch(&mut self, lease: &Lease, now: Instant) {
+        self.step_down();
+        self.lease = Some(lease.clone());
+        if lease.holder.as_ref() == Some(&self.name) {
+            let position = self.head.tip.position();
+            tracing::info!(epoch = lease.epoch, slot = position.slot, frame = position.index, "building");
+            self.term = Some(Term::begin(lease.epoch, &self.head, self.pool_bytes, now, &mut self.effects));
+        }
+    }
+
+    /// Gateways send the pool's transactions to the next builder themselves.
+    fn step_down(&mut self) {
+        if let Some(term) = self.term.take() {
+            tracing::info!(epoch = term.epoch, "no longer building");
+            self.head.discard_uncommitted();
+            self.head.cold.clear_waiters();
+            self.effects.push(Effect::Serve(None));
+        }
+    }
+
+    fn install(&mut self, fetched: Fetched, now: Instant) {
+        let keys = fetched.keys.clone();
+        if self.head.view.install(fetched).is_err() {
+            return self.retry(keys, now);
+        }
+        for waiter in keys.iter().flat_map(|key| self.head.cold.arrived(key)) {
+            self.term.iter_mut().for_each(|term| term.key_arrived(waiter));
+        }
+    }
+
+    fn retry(&mut self, keys: Vec<ChainKey>, now: Instant) {
+        for waiter in self.head.cold.retry(keys, now) {
+            self.term.iter_mut().for_each(|term| term.key_failed(waiter));
+        }
+    }
+}
+
+/// Enough for a few seconds of Tidewater's peak, which is what a reorg queues up.
+const MIN_POOL_MIB: usize = 256;
+
+/// Identifies a seal by the slot that it opens, which commits to the sealed record too.
+pub fn seal_id(next: &SlotEnv) -> B256 {
+    codec::digest("seal", next)
+}
+
+/// A part that does not decode makes its record invalid. Verifiers will drop that, and views with it.
+pub fn decode(frame: &Frame) -> Vec<Part> {
+    let parts = frame.body.par_iter().with_min_len(8).map(|part| part.decode());
+    parts
+        .filter_map(|part| {
+            part.inspect_err(|error| tracing::error!(%error, "a committed part is malformed")).ok()
+        })
+        .collect()
+}

@@ -1,0 +1,183 @@
+//! When to execute a frame and when to seal.
+
+use super::{SHARDS_RETRY, Term};
+use crate::{
+    admission::overloaded,
+    effect::{Effect, Job},
+    executor::Executor,
+    head::Head,
+    pending::Pending,
+    pool::FRAME_TRANSACTIONS,
+};
+use flotilla_engine::{Limits, Order};
+use flotilla_protocol::{Batch, SlotEnv};
+use std::time::{Duration, Instant};
+
+/// How long one frame may execute.
+const FRAME_TIME: Duration = Duration::from_millis(10);
+/// A frame costs every node something however small it is. So the pause before the next one grows with its
+/// size: a quiet network answers at once, and a busy one gathers large frames.
+const SHORTEST_GAP: Duration = Duration::from_millis(1);
+const GAP_PER_TRANSACTION: Duration = Duration::from_micros(250);
+const LONGEST_GAP: Duration = Duration::from_millis(8);
+/// How far the builder runs ahead of the log.
+const MAX_UNCONFIRMED: usize = 64;
+
+impl Term {
+    /// When [`Self::step`] next has work that no new input brings, apart from expiring waits.
+    pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {
+        let frame_at = self.can_build(head).then(|| {
+            let is_full = self.run.redo.is_some() || self.pool.runnable() >= FRAME_TRANSACTIONS;
+            if is_full && !self.run.stalled { now } else { self.run.frame_at }
+        });
+        frame_at.into_iter().chain(self.can_seal(head).then_some(self.run.seal_at)).min()
+    }
+
+    /// Issues at most one frame or seal.
+    pub fn step(
+        &mut self,
+        head: &mut Head,
+        executor: &mut Executor,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) {
+        self.admission.tick(now);
+        for (pending, refusal) in self.pool.expire(now) {
+            self.shed(pending, refusal);
+        }
+        if self.can_seal(head) && self.run.seal_at <= now {
+            self.seal(head, now, effects);
+        } else if self.due(head, now).is_some_and(|due| due <= now) {
+            self.build(head, executor, now, effects);
+        }
+        if head.redo.is_none() {
+            let refusals = self.outbox.release();
+            if !refusals.is_empty() {
+                effects.push(Effect::Refuse { epoch: self.epoch, through: head.index, refusals });
+            }
+        }
+    }
+
+    pub fn report(&self) {
+        metrics::gauge!("flotilla_builder_pool_transactions").set(self.pool.len() as f64);
+        metrics::gauge!("flotilla_builder_pool_runnable").set(self.pool.runnable() as f64);
+        metrics::gauge!("flotilla_builder_unconfirmed_frames").set(self.outbox.steps() as f64);
+        metrics::gauge!("flotilla_builder_shedding").set(u8::from(self.admission.is_shedding()));
+    }
+
+    /// Seals don't pile up while the log is stalled: each waits for the one before it.
+    fn can_seal(&self, head: &Head) -> bool {
+        self.run.env.as_ref().is_some_and(|env| env.slot == head.tip.env().slot)
+    }
+
+    fn can_build(&self, head: &Head) -> bool {
+        let has_work = match &self.run.redo {
+            Some(redo) => redo.has_items() && !redo.blocked_on.iter().any(|key| head.cold.is_wanted(key)),
+            None => self.pool.has_work(),
+        };
+        has_work && self.run.env.is_some() && self.outbox.steps() < MAX_UNCONFIRMED && !self.is_closed(head)
+    }
+
+    fn seal(&mut self, head: &mut Head, now: Instant, effects: &mut Vec<Effect>) {
+        head.view.seal();
+        (self.run.env, self.run.gas_used) = (None, 0);
+        // Slots keep to the clock, but one that follows a long stall is not cut short by much.
+        let slot = Duration::from_millis(head.params.slot_ms);
+        self.run.seal_at = (self.run.seal_at + slot).max(now + slot * 9 / 10);
+        effects.push(Effect::Publish(Job::Seal { id: self.outbox.issue(Vec::new(), now) }));
+    }
+
+    fn build(&mut self, head: &mut Head, executor: &mut Executor, now: Instant, effects: &mut Vec<Effect>) {
+        let Some(env) = self.run.env.clone() else { return };
+        let dealt_with = if self.run.redo.is_some() {
+            self.build_redo(head, executor, &env, now, effects)
+        } else {
+            self.build_new(head, executor, &env, now, effects)
+        };
+        self.run.stalled = dealt_with == 0;
+        self.run.frame_at = now + (SHORTEST_GAP + GAP_PER_TRANSACTION * dealt_with as u32).min(LONGEST_GAP);
+    }
+
+    /// Returns how many transactions it executed, refused or set aside for their keys.
+    fn build_new(
+        &mut self,
+        head: &mut Head,
+        executor: &mut Executor,
+        env: &SlotEnv,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) -> usize {
+        let offer = self.pool.offer();
+        let outcome =
+            executor.execute(&head.view, env, &offer.transactions, self.limits(head, Order::Free), false);
+        let settled = self.pool.settle(offer, outcome.left_out, now);
+        let finished = settled.included.len() + settled.refused.len();
+        let dealt_with = finished + settled.missing.len();
+        self.admission.record(finished, self.pool.runnable());
+        metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
+
+        if !settled.included.is_empty() {
+            self.issue(head, outcome.batch, settled.included, now, effects);
+        }
+        for (pending, refusal) in settled.refused {
+            self.outbox.refuse(pending, refusal);
+        }
+        for (waiter, keys) in settled.missing {
+            if head.cold.is_full() {
+                self.pool
+                    .evict(waiter)
+                    .into_iter()
+                    .for_each(|pending| self.shed(pending, overloaded(SHARDS_RETRY)));
+            } else {
+                keys.into_iter().for_each(|key| head.cold.want(key, Some(waiter), now));
+            }
+        }
+        head.cold.warm(&head.view, settled.needed_later, now);
+        dealt_with
+    }
+
+    /// Returns how far it moved the cursor.
+    fn build_redo(
+        &mut self,
+        head: &mut Head,
+        executor: &mut Executor,
+        env: &SlotEnv,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) -> usize {
+        let limits = self.limits(head, Order::Strict);
+        let Some(redo) = &mut self.run.redo else { return 0 };
+        let offer = redo.offer();
+        let outcome = executor.execute(&head.view, env, &offer, limits, redo.serial);
+        let (batch, missing) = redo.settle(offer.len(), outcome);
+        missing.into_iter().for_each(|key| head.cold.want(key, None, now));
+
+        let moved = redo.cursor() - self.run.redo_cursor;
+        self.run.redo_cursor = redo.cursor();
+        self.run.redo.take_if(|redo| redo.is_finished());
+        if moved > 0 || !batch.dropped.is_empty() {
+            metrics::counter!("flotilla_builder_redone_total").increment(moved);
+            self.issue(head, batch, Vec::new(), now, effects);
+        }
+        moved as usize
+    }
+
+    fn limits(&self, head: &Head, order: Order) -> Limits {
+        Limits { gas: head.params.slot_gas_limit.saturating_sub(self.run.gas_used), time: FRAME_TIME, order }
+    }
+
+    fn issue(
+        &mut self,
+        head: &mut Head,
+        batch: Batch,
+        included: Vec<Pending>,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) {
+        head.view.apply(batch.changes.iter().map(|(chain, changes)| (*chain, changes)));
+        self.run.gas_used +=
+            batch.transactions.iter().map(|included| included.executed.gas_used).sum::<u64>();
+        let id = self.outbox.issue(included, now);
+        effects.push(Effect::Publish(Job::Frame { id, batch, redo_cursor: self.run.redo_cursor }));
+    }
+}

@@ -1,0 +1,177 @@
+//! One epoch of building: what comes in from gateways, and what the log makes of what goes out. No I/O.
+//!
+//! The builder runs ahead of the log. At a reorg it returns its unconfirmed transactions to the pool, and
+//! starts a new run of frames from the fork.
+
+mod build;
+
+use crate::{
+    admission::{Admission, overloaded},
+    effect::{Effect, RunStart},
+    head::Head,
+    outbox::Outbox,
+    pending::{self, Pending},
+    pool::{Pool, Ticket},
+    redo::{Chunk, RedoQueue},
+};
+use alloy_consensus::Transaction as _;
+use alloy_primitives::B256;
+use flotilla_protocol::{Epoch, Refusal, SlotEnv};
+use smallvec::SmallVec;
+use std::time::{Duration, Instant};
+
+/// With this many refusals waiting for the log, no more transactions are read from gateways.
+const MAX_HELD_REFUSALS: usize = 1 << 17;
+/// What clients are told to wait when chain nodes cannot be read.
+const SHARDS_RETRY: Duration = Duration::from_secs(1);
+
+pub struct Term {
+    pub epoch: Epoch,
+    pool: Pool,
+    admission: Admission,
+    outbox: Outbox,
+    run: Run,
+    /// False while the log's disks are nearly full.
+    pub log_has_room: bool,
+}
+
+struct Run {
+    /// `None` between a seal and the publisher's word on which slot that opened.
+    env: Option<SlotEnv>,
+    gas_used: u64,
+    redo: Option<RedoQueue>,
+    redo_cursor: u64,
+    seal_at: Instant,
+    /// When the next frame is due, unless a full one is ready sooner.
+    frame_at: Instant,
+    /// The last attempt at a frame got nowhere, so even a full pool waits for `frame_at`.
+    stalled: bool,
+}
+
+impl Run {
+    fn start(epoch: Epoch, head: &Head, now: Instant, effects: &mut Vec<Effect>) -> Self {
+        let (redo, redo_cursor) = (head.redo.clone(), head.redo_cursor);
+        let run = Self {
+            env: Some(head.tip.env().clone()),
+            gas_used: head.tip.gas_used(),
+            redo: redo.as_ref().map(|redo| RedoQueue::new(redo, redo_cursor)),
+            redo_cursor,
+            seal_at: head.opened + Duration::from_millis(head.params.slot_ms),
+            frame_at: now,
+            stalled: false,
+        };
+        let start = RunStart { epoch, tip: head.tip.clone(), redo, redo_cursor };
+        effects.push(Effect::StartRun(start.into()));
+        run
+    }
+}
+
+impl Term {
+    pub fn begin(
+        epoch: Epoch,
+        head: &Head,
+        pool_bytes: usize,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) -> Self {
+        effects.push(Effect::Serve(Some(epoch)));
+        Self {
+            epoch,
+            pool: Pool::default(),
+            admission: Admission::new(pool_bytes, now),
+            outbox: Outbox::default(),
+            run: Run::start(epoch, head, now, effects),
+            log_has_room: true,
+        }
+    }
+
+    /// When the oldest frame or seal that the log has not confirmed was issued.
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.outbox.waiting_since()
+    }
+
+    pub fn wants_transactions(&self) -> bool {
+        self.outbox.refusals() < MAX_HELD_REFUSALS
+    }
+
+    pub fn wants_redo(&self) -> bool {
+        self.run.redo.as_ref().is_some_and(RedoQueue::wants_more)
+    }
+
+    pub fn submit(&mut self, head: &mut Head, pending: Pending, now: Instant) {
+        let checked = if pending::exceeds(&pending.transaction, head.params.slot_gas_limit) {
+            Err(Refusal::Invalid("exceeds block gas limit".into()))
+        } else {
+            let closed = self.is_closed(head);
+            self.admission.check(&pending, &self.pool, closed)
+        };
+        match checked {
+            Ok(()) => self.admit(head, pending, now),
+            Err(refusal) => self.outbox.refuse(pending, refusal),
+        }
+    }
+
+    fn admit(&mut self, head: &mut Head, pending: Pending, now: Instant) {
+        let missing = pending::declared_keys(&pending.transaction);
+        let missing: SmallVec<[_; 2]> =
+            missing.filter(|(chain, key)| !head.view.contains(*chain, key)).collect();
+        // A call runs at once even so, to find its other cold keys in time for the same round trip.
+        let is_payment = pending.transaction.envelope.input().is_empty();
+        match self.pool.insert(pending) {
+            Err(pending) => self.outbox.refuse(pending, Refusal::NonceTaken),
+            Ok(_) if missing.is_empty() || head.cold.is_full() => {}
+            Ok(first) => {
+                let waiter =
+                    first.filter(|_| is_payment).and_then(|first| self.pool.hold(first, missing.len()));
+                missing.into_iter().for_each(|key| head.cold.want(key, waiter, now));
+            }
+        }
+    }
+
+    pub fn key_arrived(&mut self, waiter: Ticket) {
+        self.pool.answer(waiter);
+    }
+
+    pub fn key_failed(&mut self, waiter: Ticket) {
+        for pending in self.pool.evict(waiter) {
+            self.shed(pending, overloaded(SHARDS_RETRY));
+        }
+    }
+
+    fn shed(&mut self, pending: Pending, refusal: Refusal) {
+        self.admission.note_shed(&pending);
+        self.outbox.refuse(pending, refusal);
+    }
+
+    pub fn redo_loaded(&mut self, head: &mut Head, mut chunk: Chunk, now: Instant) {
+        head.cold.warm(&head.view, std::mem::take(&mut chunk.keys), now);
+        if let Some(redo) = &mut self.run.redo {
+            redo.extend(chunk, head.params.slot_gas_limit);
+        }
+    }
+
+    pub fn slot_opened(&mut self, env: SlotEnv) {
+        self.run.env = Some(env);
+    }
+
+    /// Whether a committed frame or seal is the next one that this run issued.
+    pub fn confirm(&mut self, id: B256, effects: &mut Vec<Effect>) -> bool {
+        self.outbox.confirm(id).map(|included| effects.push(Effect::Free(included))).is_some()
+    }
+
+    /// Starts a new run at the fork. The log takes nothing more of the old branch, so every outcome that
+    /// it had not confirmed is decided again, after the redo.
+    pub fn reorged(&mut self, head: &mut Head, now: Instant, effects: &mut Vec<Effect>) {
+        self.run = Run::start(self.epoch, head, now, effects);
+        self.log_has_room = true;
+        let (executed, refused) = self.outbox.abandon();
+        executed.into_iter().for_each(|pending| self.admit(head, pending, now));
+        refused.into_iter().for_each(|pending| self.submit(head, pending, now));
+    }
+
+    /// Whether the log takes no frames for now. A frame sent anyway would hold up the seals behind it.
+    fn is_closed(&self, head: &Head) -> bool {
+        let unfinal = head.view.head().slot() - 1 - head.view.final_slot();
+        unfinal >= head.params.max_unfinal_slots || !self.log_has_room
+    }
+}

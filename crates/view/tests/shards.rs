@@ -1,0 +1,150 @@
+//! The shard client against stand-in chain nodes on real sockets.
+
+use alloy_primitives::{Address, B256, U256};
+use flotilla_net::{
+    Router,
+    testing::{TestCluster, specs},
+};
+use flotilla_protocol::{
+    Chain, Key, Params, Shard, StateReader, Value,
+    cluster::Role,
+    rpc::shard::{Progress, Read, ShardError, Values, Witness},
+};
+use flotilla_view::{ChainKey, FetchError, LoadError, Shards, SharedView};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+
+const CHAIN: Chain = Chain::new(1).unwrap();
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Mood {
+    #[default]
+    Well,
+    Paused,
+    Behind,
+    /// Answers with one value too few.
+    Short,
+}
+
+#[derive(Default)]
+struct StandIn {
+    mood: Mood,
+    reads: usize,
+}
+
+/// One chain in two shards. Nodes 0 and 1 hold the first, and nodes 2 and 3 the second.
+struct Rig {
+    shards: Shards,
+    nodes: Vec<Arc<Mutex<StandIn>>>,
+    _cluster: TestCluster,
+}
+
+fn value_of(key: &Key) -> Value {
+    Value::word(key.path().into())
+}
+
+fn keys() -> Vec<ChainKey> {
+    (0..100).map(|slot| (CHAIN, Key::Storage(Address::ZERO, U256::from(slot)))).collect()
+}
+
+async fn read(node: Arc<Mutex<StandIn>>, shard: Shard, request: Read) -> Result<Values, ShardError> {
+    node.lock().reads += 1;
+    assert!(request.keys.iter().all(|(_, key)| shard.contains(&key.path())));
+    let mut values: Vec<_> = request.keys.iter().map(|(_, key)| value_of(key)).collect();
+    let mood = node.lock().mood;
+    match mood {
+        Mood::Well => {}
+        Mood::Paused => std::future::pending().await,
+        Mood::Behind => return Err(ShardError::Behind),
+        Mood::Short => _ = values.pop(),
+    }
+    Ok(Values { slot: request.newest, values })
+}
+
+impl Rig {
+    async fn start() -> Self {
+        let mut specs = specs(Role::Chain, 4);
+        for (id, spec) in (0..).zip(&mut specs) {
+            spec.shards = vec![Shard { chain: CHAIN, bits: 1, index: id / 2 }];
+        }
+        let cluster = TestCluster::new(Params { chains: 1, ..Params::default() }, specs.clone());
+        let mut nodes = Vec::new();
+        for (reached, spec) in [9, 4, 3, 7].into_iter().zip(specs) {
+            let (node, stand_in) = (cluster.node(&spec.name), Arc::<Mutex<StandIn>>::default());
+            nodes.push(stand_in.clone());
+            let router = Router::new()
+                .route(move |request: Read| read(stand_in.clone(), spec.shards[0], request))
+                .route(move |_: Witness| std::future::ready(Ok(spec.name.clone().into())))
+                .route(move |_: Progress| std::future::ready(Ok(reached)));
+            tokio::spawn(async move { node.serve(router).await });
+        }
+        let shards = Shards::new(&cluster.operator(), &cluster.cluster);
+        // The least over shards of the most over copies, once all four listen.
+        while shards.progress().await != Some(7) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        Self { shards, nodes, _cluster: cluster }
+    }
+
+    async fn read_all(&self) -> Result<(), FetchError> {
+        let values = self.shards.read_at(0, &keys()).await?;
+        assert_eq!(values, keys().iter().map(|(_, key)| value_of(key)).collect::<Vec<_>>());
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn reads_are_batched_and_spread_over_copies() {
+    let rig = Rig::start().await;
+    for _ in 0..20 {
+        rig.read_all().await.unwrap();
+    }
+    let reads: Vec<_> = rig.nodes.iter().map(|node| node.lock().reads).collect();
+    assert!(reads.iter().all(|count| (1..=20).contains(count)), "{reads:?}");
+}
+
+#[tokio::test]
+async fn a_bad_copy_is_covered_for_and_then_avoided() {
+    for mood in [Mood::Paused, Mood::Behind, Mood::Short] {
+        let rig = Rig::start().await;
+        rig.nodes[0].lock().mood = mood;
+        for _ in 0..40 {
+            rig.read_all().await.unwrap();
+        }
+        let asked = rig.nodes[0].lock().reads;
+        assert!((1..10).contains(&asked), "asked {asked} times");
+    }
+}
+
+#[tokio::test]
+async fn a_failed_read_is_an_error_and_never_zero() {
+    let rig = Rig::start().await;
+    rig.nodes[2..].iter().for_each(|node| node.lock().mood = Mood::Behind);
+    let view = SharedView::new(rig.shards.clone(), 1);
+    let head = view.read().head();
+
+    let error = view.load(head, keys()).await.unwrap_err();
+    assert!(matches!(error, LoadError::Fetch(FetchError::Refused { error: ShardError::Behind, .. })));
+    let (chain, unserved) = keys().into_iter().find(|(_, key)| key.path()[0] >= 0x80).unwrap();
+    assert_eq!(view.snapshot(head).get(chain, &unserved), None);
+
+    rig.nodes[3].lock().mood = Mood::Well;
+    view.load(head, keys()).await.unwrap();
+    assert_eq!(view.snapshot(head).get(chain, &unserved), Some(value_of(&unserved)));
+}
+
+#[tokio::test]
+async fn a_witness_can_be_asked_of_another_copy() {
+    let rig = Rig::start().await;
+    let shard = Shard { chain: CHAIN, bits: 1, index: 1 };
+    let request = Witness { shard, slot: 1, record: B256::ZERO };
+    let mut asked = Vec::new();
+    for _ in 0..2 {
+        let (witness, node) = rig.shards.witness(&request, &asked).await.unwrap();
+        assert_eq!(witness, node);
+        asked.push(node);
+    }
+    asked.sort();
+    assert_eq!(asked, ["chain-2", "chain-3"]);
+    assert_eq!(rig.shards.witness(&request, &asked).await, Err(FetchError::NoCopy(shard)));
+}
