@@ -1,0 +1,15 @@
+//! The combined machine, through its public interface.
+
+mod asm;
+mod network;
+mod random;
+
+mod admission;
+mod crossing;
+mod declaration;
+mod gas;
+mod legs;
+mod properties;
+mod proxies;
+mod simulation;
+mod single_chain;

@@ -1,0 +1,108 @@
+//! Unsigned calls and traces.
+
+use crate::{asm::*, network::*};
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{B256, Bytes, U256};
+use flotilla_machine::{Error, Estimate, Status, Unsigned, proxy_of};
+use flotilla_protocol::{ChainSet, Refusal, SYSTEM_ADDRESS};
+
+/// X on A calls Y on B, which calls Z on C.
+fn three_hops() -> (Network, Unsigned) {
+    let mut network = Network::new();
+    network.deploy(A, X, asm().set(3, 1).call_on(B, Y).pass_on());
+    network.deploy(B, Y, asm().call_on(C, Z).pass_on());
+    network.deploy(C, Z, asm().set(0, 1));
+    (network, Unsigned { from: USER, ..Unsigned::new(A, X.into(), Bytes::new()) })
+}
+
+#[test]
+fn only_a_call_with_no_access_list_may_touch_any_chain() {
+    let (Network { env, state, mut machine }, call) = three_hops();
+    let executed = machine.call(&env, &state, &call).unwrap().executed;
+    assert!(executed.context.success);
+    assert_eq!(executed.touched(), ChainSet::from_iter([A, B, C]));
+    let partly_declared = Unsigned { access_list: Some(declare(&[B])), ..call.clone() };
+    assert_eq!(machine.call(&env, &state, &partly_declared).unwrap().status, Status::Undeclared);
+    let estimate = machine.estimate_gas(&env, &state, &call).unwrap();
+    assert!(matches!(estimate, Estimate::Fails { status: Status::Undeclared, .. }));
+}
+
+#[test]
+fn a_free_call_needs_no_funds_but_value_and_offered_fees_do() {
+    let (Network { env, state, mut machine }, call) = three_hops();
+    let from_contract = Unsigned { from: X, ..call };
+    assert_eq!(machine.call(&env, &state, &from_contract).unwrap().status, Status::Success);
+    for call in [
+        Unsigned { value: U256::ONE, ..from_contract.clone() },
+        Unsigned { max_fee_per_gas: 9, ..from_contract },
+    ] {
+        assert!(matches!(
+            machine.call(&env, &state, &call),
+            Err(Error::Refused(Refusal::InsufficientFunds { .. }))
+        ));
+        assert!(matches!(
+            machine.estimate_gas(&env, &state, &call),
+            Err(Error::Refused(Refusal::InsufficientFunds { .. }))
+        ));
+    }
+}
+
+#[test]
+fn an_estimate_is_enough_for_nested_calls_and_little_more() {
+    let (mut network, call) = three_hops();
+    // Too poor to pay for the cap.
+    network.fund(A, USER, 100_000_000);
+    let call = Unsigned { access_list: Some(declare(&[B, C])), max_fee_per_gas: 100, ..call };
+    let Ok(Estimate::Gas(estimate)) = network.machine.estimate_gas(&network.env, &network.state, &call)
+    else {
+        panic!()
+    };
+    let mut succeeds = |gas_limit| {
+        network.execute(&sign(TxEip1559 { gas_limit, ..network.tx(A, X, &[], &[B, C]) })).unwrap().status
+            == Status::Success
+    };
+    assert!(succeeds(estimate) && !succeeds(estimate * 98 / 100));
+
+    let transfer = Unsigned::new(A, Z.into(), Bytes::new());
+    assert_eq!(
+        network.machine.estimate_gas(&network.env, &network.state, &transfer),
+        Ok(Estimate::Gas(21_000))
+    );
+}
+
+#[test]
+fn a_created_access_list_declares_what_legs_do_not_and_its_gas_is_the_real_transactions() {
+    let (mut network, call) = three_hops();
+    let input = run(&[(A, X, 0, &[]), (B, Z, 1, &[])]);
+    let call = Unsigned { to: SYSTEM_ADDRESS.into(), input: input.clone().into(), ..call };
+    let (access_list, outcome) =
+        network.machine.create_access_list(&network.env, &network.state, &call).unwrap();
+    assert_eq!(access_list[0], declare(&[C])[0]);
+    assert_eq!(
+        (access_list[1].address, &access_list[1].storage_keys[..]),
+        (X, &[B256::with_last_byte(3)][..])
+    );
+
+    let executed = network.send(TxEip1559 { access_list, ..network.tx(A, SYSTEM_ADDRESS, &input, &[]) });
+    assert_eq!((executed.context.success, executed.gas_used), (true, outcome.executed.gas_used));
+}
+
+#[test]
+fn a_trace_is_one_tree_that_shows_which_chain_failed() {
+    let (mut network, call) = three_hops();
+    network.deploy(C, Z, asm().ops(&[INVALID]));
+    let (outcome, root) = network.machine.trace_call(&network.env, &network.state, &call).unwrap();
+    assert_eq!(root.gas_used, outcome.executed.gas_used);
+    let path = std::iter::successors(Some(&root), |frame| frame.calls.first());
+    let path =
+        Vec::from_iter(path.map(|frame| (frame.chain, frame.from, frame.to, frame.status.to_string())));
+    let reverted = || "execution reverted".to_string();
+    let expected = [
+        (A, USER, X, reverted()),
+        (A, X, SYSTEM_ADDRESS, reverted()),
+        (B, proxy_of(A, X), Y, reverted()),
+        (B, Y, SYSTEM_ADDRESS, reverted()),
+        (C, proxy_of(B, Y), Z, "invalid opcode: INVALID".into()),
+    ];
+    assert_eq!(path, expected);
+}
