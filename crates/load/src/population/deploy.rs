@@ -1,6 +1,6 @@
 //! The listed part of genesis, made by running the contracts' constructors and adding liquidity.
 
-use super::{MAX_GENERATORS, NATIVE_GRANT, Population, RESERVE, SHARE_GRANT};
+use super::{MAX_GENERATORS, NATIVE_GRANT, Population, RESERVE, RIVALS, SHARE_GRANT};
 use crate::{
     contracts::{self, Artifact, Contract, DEPLOYER, Market, V3_FEE, init_code},
     workload::{Mistake, Pool, Version},
@@ -78,7 +78,8 @@ impl Population {
         if uniswap.is_some() != self.uniswap {
             return Err(DeployError::Flavour);
         }
-        let traders = [funded, &[self.rival().address]].concat();
+        let rivals = (0..RIVALS).map(|turn| self.rival(turn).address);
+        let traders: Vec<Address> = rivals.chain(funded.iter().copied()).collect();
         let chains: Vec<Chain> = self.all_chains().iter().collect();
         let build = |chain: Chain| Ok((chain, self.chain_alloc(chain, uniswap, &traders)?));
         let mut chain_alloc: BTreeMap<Chain, Alloc> =

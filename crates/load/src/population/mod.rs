@@ -29,6 +29,7 @@ pub const MAX_COLD_KEYS: u64 = 1 << 32;
 pub const COLD_KEY_BYTES: u64 = 72;
 /// How many load generators can run at once. Each has a funded account for its probes.
 pub const MAX_GENERATORS: u16 = 64;
+const RIVALS: u64 = 8;
 
 /// Each pool starts with this much of both its tokens.
 pub const RESERVE: u128 = 10u128.pow(27);
@@ -130,9 +131,9 @@ impl Population {
         Secret::derive("probers", self.seed).plus(generator.into()).wallet()
     }
 
-    /// The account that signs a reorg's competing swap.
-    pub fn rival(&self) -> Wallet {
-        Secret::derive("rival", self.seed).wallet()
+    /// The accounts that sign faults' transactions, in turn. A reorg may abandon the previous one's.
+    pub fn rival(&self, turn: u64) -> Wallet {
+        Secret::derive("rivals", self.seed).plus(turn % RIVALS).wallet()
     }
 
     /// All the pools of one chain.

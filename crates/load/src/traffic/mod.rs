@@ -15,7 +15,7 @@ pub use unsigned::{Signed, Unsigned};
 
 use crate::{
     history::{Class, Micros, Plan, SendId},
-    keys::Signer,
+    keys::{Signer, Wallet},
     population::{Population, Users},
     workload::{Mistake, Workload},
 };
@@ -92,6 +92,12 @@ impl Lane {
     /// When the next transaction should be sent.
     pub fn next_due(&mut self) -> Option<Micros> {
         self.schedule.peek().map(|turn| turn.scheduled)
+    }
+
+    /// Signs a transaction outside the schedule, for a wallet that is no user's and goes by `number`.
+    pub fn sign(&mut self, number: u32, wallet: Wallet, unsigned: Unsigned) -> Signed {
+        let nonce = self.nonces.take((number, unsigned.home));
+        unsigned.sign(wallet, nonce, &mut self.signer)
     }
 
     /// Lets the account's next transaction reuse a nonce that was not consumed.

@@ -2,6 +2,7 @@
 
 use crate::{
     contracts::{Leg, runCall},
+    history::{Class, Item, Micros, Plan, SendId, Sent},
     keys::{Signer, Wallet},
 };
 use alloy_consensus::{SignableTransaction, TxEip1559, transaction::RlpEcdsaEncodableTx};
@@ -38,6 +39,12 @@ pub struct Signed {
 }
 
 impl Signed {
+    /// The history's item for it.
+    pub fn sent(&self, id: SendId, class: Class, plan: Plan, scheduled: Micros, sent: Micros) -> Item {
+        let Self { hash, signer, home, nonce, declared, .. } = *self;
+        Item::Sent(Sent { id, hash, signer, home, nonce, declared, class, plan, scheduled, sent })
+    }
+
     /// Decodes it, taking the signer on trust.
     pub fn transaction(&self) -> Transaction {
         Transaction::with_signer(self.raw.clone(), self.signer).expect("generated transactions decode")

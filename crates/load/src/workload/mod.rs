@@ -167,6 +167,10 @@ impl Workload {
         self.phases.iter().map(Phase::duration).sum()
     }
 
+    pub fn peak_rate(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.rate).fold(0.0, f64::max)
+    }
+
     /// Multiplies rates and users.
     pub fn scale(&mut self, factor: f64) {
         self.users = (f64::from(self.users) * factor).ceil() as u32;
@@ -175,7 +179,7 @@ impl Workload {
 
     /// Gives the fastest phase this rate, and the others theirs in proportion.
     pub fn set_rate(&mut self, rate: f64) {
-        let peak = self.phases.iter().map(|phase| phase.rate).fold(0.0, f64::max);
+        let peak = self.peak_rate();
         self.phases.iter_mut().for_each(|phase| phase.rate *= rate / peak);
     }
 

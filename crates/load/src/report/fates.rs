@@ -1,0 +1,163 @@
+//! Folds a history into what became of each send.
+
+use crate::history::{
+    self, Answer, Class, FaultNote, HistoryError, Item, Micros, Outcome, Plan, Reader, SendId,
+};
+use alloy_primitives::{B256, map::HashMap};
+use flotilla_protocol::Slot;
+use std::{collections::BTreeMap, path::Path};
+
+/// Stands for a moment that never came.
+pub const NEVER: Micros = Micros::MAX;
+
+#[derive(Clone, Copy)]
+pub struct Fate {
+    pub class: Class,
+    pub plan: Plan,
+    pub scheduled: Micros,
+    pub sent: Micros,
+    /// When the first receipt arrived.
+    pub receipt: Micros,
+    /// When the client learned that its newest receipt is final.
+    pub finalized: Micros,
+    pub refused: bool,
+    /// Of the newest receipt.
+    pub success: bool,
+    pub gas_used: u32,
+    block: u64,
+}
+
+impl Fate {
+    pub fn wait(&self) -> Micros {
+        since(self.scheduled, self.receipt)
+    }
+
+    pub fn is_final(&self) -> bool {
+        self.finalized != NEVER
+    }
+}
+
+pub fn since(start: Micros, end: Micros) -> Micros {
+    if end == NEVER { NEVER } else { end.saturating_sub(start) }
+}
+
+pub struct Revocation {
+    pub at: Micros,
+    /// When the new outcome arrived.
+    pub resolved: Micros,
+}
+
+#[derive(Default)]
+pub struct Fates {
+    pub workload: String,
+    pub duration: Micros,
+    /// The workload's sends, without the probes, in the order scheduled.
+    pub sends: Vec<Fate>,
+    pub revocations: Vec<Revocation>,
+    pub faults: Vec<FaultNote>,
+    pub verifier_lag: Slot,
+    /// How often each cause of refusal came up.
+    pub refusals: BTreeMap<String, u64>,
+}
+
+/// Enough of a block's hash to tell it from every other in a run.
+fn block_key(hash: &B256) -> u64 {
+    hash[..8].iter().fold(0, |key, byte| key << 8 | u64::from(*byte))
+}
+
+impl Fates {
+    pub fn read(path: &Path) -> Result<Self, HistoryError> {
+        let mut fates = Self::default();
+        for file in history::files(path)? {
+            fates.add(Reader::open(&file)?)?;
+        }
+        fates.sends.sort_unstable_by_key(|fate| fate.scheduled);
+        fates.faults.sort_by_key(|fault| fault.start);
+        Ok(fates)
+    }
+
+    fn add(&mut self, reader: Reader) -> Result<(), HistoryError> {
+        (self.workload, self.duration) = (reader.header.workload.clone(), reader.header.duration_us);
+        let first = self.sends.len();
+        let mut places = HashMap::<SendId, usize>::default();
+        let mut unresolved = HashMap::<SendId, usize>::default();
+        let mut final_blocks = HashMap::<u64, Micros>::default();
+        for item in reader {
+            match item? {
+                Item::Sent(sent) if sent.class != Class::Probe => {
+                    places.insert(sent.id, self.sends.len());
+                    self.sends.push(Fate {
+                        class: sent.class,
+                        plan: sent.plan,
+                        scheduled: sent.scheduled,
+                        sent: sent.sent,
+                        receipt: NEVER,
+                        finalized: NEVER,
+                        refused: false,
+                        success: false,
+                        gas_used: 0,
+                        block: 0,
+                    });
+                }
+                Item::Answer(answer) => {
+                    if let Some(&place) = places.get(&answer.id) {
+                        self.answer(place, answer, &mut unresolved);
+                    }
+                }
+                Item::Finality(finality) => {
+                    for (hash, _) in &finality.blocks {
+                        let learned = final_blocks.entry(block_key(hash)).or_insert(NEVER);
+                        *learned = finality.asked.end.min(*learned);
+                    }
+                }
+                Item::Head(head) => {
+                    self.verifier_lag = self.verifier_lag.max(head.sealed.saturating_sub(head.verified))
+                }
+                Item::Fault(note) => self.faults.push(note),
+                _ => {}
+            }
+        }
+        for fate in &mut self.sends[first..] {
+            fate.finalized =
+                final_blocks.get(&fate.block).map_or(NEVER, |learned| fate.receipt.max(*learned));
+        }
+        Ok(())
+    }
+
+    fn answer(
+        &mut self,
+        place: usize,
+        Answer { id, at, outcome, .. }: Answer,
+        unresolved: &mut HashMap<SendId, usize>,
+    ) {
+        let fate = &mut self.sends[place];
+        if let (Outcome::Receipt(_) | Outcome::Dropped, false) = (&outcome, unresolved.is_empty())
+            && let Some(revocation) = unresolved.remove(&id)
+        {
+            self.revocations[revocation].resolved = at;
+        }
+        match outcome {
+            Outcome::Receipt(receipt) => {
+                fate.receipt = fate.receipt.min(at);
+                fate.block = block_key(&receipt.block_hash);
+                (fate.success, fate.gas_used) = (receipt.success, receipt.gas_used as u32);
+            }
+            Outcome::Refused(cause) => {
+                fate.refused = true;
+                *self.refusals.entry(cause.split(':').next().unwrap_or_default().to_owned()).or_default() +=
+                    1;
+            }
+            Outcome::Revoked => {
+                unresolved.insert(id, self.revocations.len());
+                self.revocations.push(Revocation { at, resolved: NEVER });
+            }
+            Outcome::Unknown(_) | Outcome::Dropped => {}
+        }
+    }
+
+    /// The sends that were scheduled in `start..end`.
+    pub fn between(&self, start: Micros, end: Micros) -> &[Fate] {
+        let place = |at| self.sends.partition_point(|fate| fate.scheduled < at);
+        &self.sends[place(start)..place(end.max(start))]
+    }
+}

@@ -1,0 +1,106 @@
+//! The report for a reader. The headline comes last.
+
+use super::{Percentiles, Report};
+use std::fmt::{self, Display, Formatter};
+
+struct Millis(f64);
+
+impl Display for Millis {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            ms if ms.is_infinite() => f.write_str("never"),
+            ms if ms >= 1e3 => write!(f, "{:.2} s", ms / 1e3),
+            ms => write!(f, "{ms:.1} ms"),
+        }
+    }
+}
+
+impl Display for Percentiles {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max].map(Millis);
+        write!(f, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.write_faults(f)?;
+        self.write_costs(f)?;
+        for (class, report) in self.classes.iter().filter(|(_, report)| report.sent > 0) {
+            let (class, p99) = (format!("{class:?}").to_lowercase(), Millis(report.p99_ms));
+            writeln!(
+                f,
+                "{class:<12}{:.0} final tx/s, p99 {p99}, {} refused",
+                report.final_tps, report.refused
+            )?;
+        }
+        let Self {
+            sent, succeeded, reverted, unplanned_reverts, refused, unanswered, unfinal, revoked, ..
+        } = self;
+        writeln!(
+            f,
+            "sent        {sent}: {succeeded} succeeded, {reverted} reverted ({unplanned_reverts} unplanned), {revoked} revoked"
+        )?;
+        if refused + unanswered + unfinal > 0 {
+            let causes: Vec<_> =
+                self.refusals.iter().map(|(cause, count)| format!("{count} {cause}")).collect();
+            writeln!(
+                f,
+                "not served  {unanswered} unanswered, {unfinal} not final, {refused} refused [{}]",
+                causes.join(", ")
+            )?;
+        }
+        writeln!(f, "send lag    {}", self.send_lag_ms)?;
+        writeln!(f, "receipt     {}", self.receipt_ms)?;
+        let (worst, steady) = (Millis(self.worst_window_p99_ms), Millis(self.worst_steady_p99_ms));
+        writeln!(
+            f,
+            "worst p99   {worst} in any 10 s; {steady} in any class after {} s of warm-up",
+            self.warm_up_s
+        )?;
+        writeln!(
+            f,
+            "final       {}; verifiers at most {} slots behind",
+            self.final_ms, self.verifier_lag_slots_max
+        )?;
+        match &self.missed_conditions()[..] {
+            [] => writeln!(f, "conditions  held for {:.0} s", self.seconds)?,
+            missed => writeln!(f, "conditions  NOT held: {}", missed.join("; "))?,
+        }
+        let (name, gas) = (&self.workload, self.gas_per_s / 1e6);
+        write!(
+            f,
+            "{name}: {:.0} final tx/s of {:.0} offered, {gas:.0} Mgas/s, ",
+            self.final_tps, self.offered_tps
+        )?;
+        write!(f, "p99 receipt {}, ", Millis(self.receipt_ms.p99))?;
+        match self.violations {
+            Some(violations) => write!(f, "{violations} violations"),
+            None => write!(f, "not checked"),
+        }
+    }
+}
+
+impl Report {
+    fn write_faults(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.faults.iter().zip(Self::fault_marks()).try_for_each(|(fault, mark)| {
+            let what = format!("{} {}", fault.kind, fault.target);
+            let (gap, recovered) = (Millis(fault.receipt_gap_ms), Millis(fault.recovered_ms));
+            write!(f, "fault {mark}     {} at {:.1} s: ", what.trim_end(), fault.at_s)?;
+            writeln!(f, "first receipt {gap}, recovered {recovered}, {} revoked", fault.revoked)
+        })
+    }
+
+    fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let cpu: Vec<_> =
+            self.cpu_us_per_tx.iter().map(|(role, micros)| format!("{role} {micros:.0}")).collect();
+        let sizes = [("record", self.record_bytes_per_tx), ("witness", self.witness_bytes_per_tx)];
+        let bytes: Vec<_> =
+            sizes.iter().filter_map(|(what, bytes)| Some(format!("{what} {:.0}", (*bytes)?))).collect();
+        let lines = [("CPU µs/tx", cpu), ("bytes/tx", bytes)];
+        lines
+            .iter()
+            .filter(|(_, parts)| !parts.is_empty())
+            .try_for_each(|(label, parts)| writeln!(f, "{label:<12}{}", parts.join(", ")))
+    }
+}

@@ -1,0 +1,125 @@
+//! A lane's thread: it keeps the schedule, and passes events between the links and the session.
+
+use super::{
+    RunError, Shared,
+    http::{Http, RpcFailure},
+    link,
+    probes::{FIRST_PROBE_HOME, PROBER, Prober},
+    session::Session,
+};
+use crate::{Traffic, history::Micros, traffic::Lane};
+use flotilla_protocol::Chain;
+use rayon::prelude::*;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+use tokio::{sync::mpsc, time::sleep_until};
+
+/// The most sends, and then replies, that one turn of the loop deals with.
+const BURST: usize = 256;
+const QUEUED_REPLIES: usize = 1 << 14;
+const TEND_INTERVAL: Micros = 100_000;
+/// The longest sleep, which bounds the lateness of retries.
+const IDLE: Micros = 10_000;
+
+/// Makes the lanes. On a cluster that has had load before, it fetches the nonce of every account that will send.
+pub fn prepare(
+    traffic: &Arc<Traffic>,
+    places: &[(u32, u32)],
+    generator: u16,
+    http: &Http,
+) -> Result<Vec<Lane>, RpcFailure> {
+    let population = &traffic.population;
+    let used = http.nonces(FIRST_PROBE_HOME, &[population.prober(0).address])? != [0];
+    let prober = population.prober(generator).address;
+    let prepare = |&(index, count): &(u32, u32)| {
+        let mut lane = traffic.lane(index, count);
+        if used {
+            let mut senders: BTreeMap<Chain, BTreeSet<u32>> =
+                population.all_chains().iter().map(|chain| (chain, [PROBER].into())).collect();
+            for (user, chain) in traffic.accounts(index, count) {
+                senders.entry(chain).or_default().insert(user);
+            }
+            for (chain, users) in senders {
+                let address =
+                    |user: &u32| traffic.users.all.get(*user as usize).map_or(prober, |user| user.address);
+                let nonces = http.nonces(chain, &users.iter().map(address).collect::<Vec<_>>())?;
+                users.into_iter().zip(nonces).for_each(|(user, next)| lane.skip_nonces((user, chain), next));
+            }
+        }
+        Ok(lane)
+    };
+    places.par_iter().map(prepare).collect()
+}
+
+/// The `first` lane also sends the probes and records reorg notices.
+pub fn drive(shared: Arc<Shared>, lane: Lane, first: bool) -> Result<(), RunError> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let prober = first.then(|| Prober::new(&shared));
+    runtime.block_on(keep_schedule(&shared, Session::new(shared.clone(), lane, first), prober))
+}
+
+async fn keep_schedule(
+    shared: &Arc<Shared>,
+    mut session: Session,
+    mut prober: Option<Prober>,
+) -> Result<(), RunError> {
+    let (events, mut inbox) = mpsc::channel(QUEUED_REPLIES);
+    for gateway in shared.gateway_ids() {
+        tokio::spawn(link::maintain(shared.clone(), gateway, events.clone()));
+    }
+    let end = shared.header.duration_us;
+    let (mut arrived, mut next_tending, mut quiet_since) = (Vec::new(), 0, end);
+    while !shared.is_stopped() {
+        let now = shared.now();
+        if now > 0 {
+            send_due(shared, &mut session, now);
+            while let Some(prober) = prober.as_mut().filter(|prober| prober.next_due <= now.min(end)) {
+                let probe = prober.next(shared, &mut session.lane);
+                session.send(now, probe);
+            }
+        }
+        session.pursue(now);
+        let next_due = session.lane.next_due();
+        if now >= next_tending {
+            next_tending = now + TEND_INTERVAL;
+            session.tend(now);
+            shared.history.write(&std::mem::take(&mut session.items))?;
+            if next_due.is_some() || now < end || shared.expects_faults() {
+                quiet_since = now.max(end);
+            } else if session.is_settled() || now > quiet_since + shared.patience {
+                break;
+            }
+        }
+
+        let wake = next_due.unwrap_or(Micros::MAX).clamp(1, now + IDLE);
+        if wake <= now {
+            tokio::task::yield_now().await;
+            arrived.extend(std::iter::from_fn(|| inbox.try_recv().ok()).take(4 * BURST));
+        } else {
+            tokio::select! {
+                _ = inbox.recv_many(&mut arrived, BURST) => {}
+                () = sleep_until(shared.instant(wake).into()) => {}
+            }
+        }
+        let now = shared.now();
+        arrived.drain(..).for_each(|(gateway, event)| session.handle(now, gateway, event));
+    }
+    Ok(shared.history.write(&session.items)?)
+}
+
+fn send_due(shared: &Shared, session: &mut Session, now: Micros) {
+    // About twenty samples a second, from all lanes together.
+    let sample_every = (shared.traffic.workload.peak_rate() as u64 / 20).max(1);
+    let mut sent = 0;
+    while sent < BURST && session.lane.next_due().is_some_and(|due| due <= now) {
+        let Some(generated) = session.lane.next() else { break };
+        if generated.id % sample_every == 0 {
+            shared.samples.push(generated.id, &generated.signed);
+        }
+        session.send(now, generated);
+        sent += 1;
+    }
+    shared.progress.sent.fetch_add(sent as u64, Relaxed);
+}

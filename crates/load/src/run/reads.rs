@@ -1,0 +1,121 @@
+//! Samples one gateway's answers throughout a run: state at every level, statuses, and the probes' marks.
+
+use super::{Shared, watch::Observer, wire::TxStatus};
+use crate::{
+    contracts::{Contract, balance_slot, lookCall},
+    history::{GatewayId, HistoryError, Item, Level, ProbeRead, Query, StateRead, StatusPoll},
+    workload::Pool,
+};
+use alloy_primitives::{Bytes, U64, U256};
+use alloy_sol_types::SolCall;
+use flotilla_protocol::{CHAIN_ID_BASE, Chain, FINALITY_DEPTH};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IteratorRandom};
+use serde_json::{Value, json};
+use std::time::Duration;
+
+const INTERVAL: Duration = Duration::from_millis(50);
+const STATE_READS_PER_ROUND: usize = 3;
+
+struct Reader<'a> {
+    observer: Observer<'a>,
+    random: Xoshiro256PlusPlus,
+}
+
+pub fn sample(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
+    let random = Xoshiro256PlusPlus::seed_from_u64(shared.header.origin_unix_us ^ u64::from(gateway));
+    let mut reader = Reader { observer: Observer::new(shared, gateway), random };
+    while shared.pause(INTERVAL) {
+        let mut items: Vec<Item> =
+            (0..STATE_READS_PER_ROUND).map_while(|_| reader.state()).map(Item::Read).collect();
+        items.extend(reader.probe().map(Item::Probe));
+        items.extend(reader.status().map(Item::Status));
+        shared.history.write(&items)?;
+    }
+    Ok(())
+}
+
+impl Reader<'_> {
+    /// Numbered slots range from two before the newest final one to the newest that must be sealed.
+    fn level(&mut self) -> (Level, Value) {
+        let finalized = self.observer.shared.finals.lock().last_key_value().map(|(slot, _)| *slot);
+        match (self.random.random_range(0..4), finalized) {
+            (0, _) => (Level::Finalized, json!("finalized")),
+            (1, Some(finalized)) => {
+                let slot = self.random.random_range(finalized.saturating_sub(2)..=finalized + FINALITY_DEPTH);
+                (Level::Slot(slot), json!(U64::from(slot)))
+            }
+            _ => (Level::Latest, json!("latest")),
+        }
+    }
+
+    fn state(&mut self) -> Option<StateRead> {
+        let shared = self.observer.shared;
+        let population = &shared.traffic.population;
+        let (_, sample) = shared.samples.pick(self.random.random())?;
+        let declared = sample.declared.iter().choose(&mut self.random)?;
+        let token = Contract::Token(0).address();
+        let (chain, query) = match self.random.random_range(0..6) {
+            0 => (sample.home, Query::Nonce(sample.signer)),
+            1 => (declared, Query::Balance(sample.signer)),
+            2 => (declared, Query::Balance(Contract::Fees.address())),
+            3 => (sample.home, Query::Storage(token, balance_slot(sample.signer))),
+            4 => {
+                let pool = population
+                    .pools
+                    .iter()
+                    .choose(&mut self.random)
+                    .copied()
+                    .unwrap_or(Pool::ordinary(declared));
+                (pool.chain, Query::Storage(token, balance_slot(pool.address(population.uniswap))))
+            }
+            _ => {
+                let slot = self.random.random_range(0..=population.cold_keys);
+                (declared, Query::Storage(Contract::Vault.address(), U256::from(slot)))
+            }
+        };
+        let (level, block) = self.level();
+        let (method, params) = match query {
+            Query::Balance(account) => ("eth_getBalance", json!([account, block])),
+            Query::Nonce(account) => ("eth_getTransactionCount", json!([account, block])),
+            Query::Storage(account, slot) => ("eth_getStorageAt", json!([account, slot, block])),
+        };
+        let (asked, value) = self.observer.ask(Some(chain), method, params)?;
+        Some(StateRead { asked, level, chain, query, value })
+    }
+
+    fn probe(&mut self) -> Option<ProbeRead> {
+        let shared = self.observer.shared;
+        let chains = shared.traffic.population.all_chains();
+        let (id, _) = shared.probes.pick(self.random.random())?;
+        let look = lookCall {
+            id: shared.probe_mark(id),
+            firstChainId: U256::from(CHAIN_ID_BASE + 1),
+            count: U256::from(chains.len()),
+        };
+        let call = json!({"to": Contract::Probe.address(), "data": Bytes::from(look.abi_encode())});
+        let (level, block) = self.level();
+        let from = chains.iter().choose(&mut self.random);
+        let (asked, output) = self.observer.ask::<Bytes>(from, "eth_call", json!([call, block]))?;
+        let seen = lookCall::abi_decode_returns(&output).ok()?;
+        let marked = chains.iter().filter(|chain| seen.marked.bit(chain.index())).collect();
+        Some(ProbeRead { asked, level, id, marked, total: seen.total })
+    }
+
+    fn status(&mut self) -> Option<StatusPoll> {
+        let (id, sample) = self.observer.shared.samples.pick(self.random.random())?;
+        let (asked, status) = self.observer.ask::<TxStatus>(
+            Some(sample.home),
+            "flotilla_getTransactionStatus",
+            json!([sample.hash]),
+        )?;
+        let chains = status.chains.into_iter().filter_map(Chain::from_id).collect();
+        Some(StatusPoll {
+            asked,
+            id,
+            state: status.state,
+            slot: status.slot,
+            chains,
+            revisions: status.revisions,
+        })
+    }
+}

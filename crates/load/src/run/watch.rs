@@ -1,0 +1,71 @@
+//! Follows one gateway's head, and fetches each slot that it shows as final.
+
+use super::{Shared, http::Http, shared::FinalSlot, wire::SlotInfo};
+use crate::history::{Asked, Finality, GatewayId, Head, HistoryError, Item};
+use alloy_primitives::U64;
+use flotilla_protocol::Slot;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use std::time::Duration;
+
+const INTERVAL: Duration = Duration::from_millis(50);
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Asks one gateway, and notes when.
+pub struct Observer<'a> {
+    pub shared: &'a Shared,
+    gateway: GatewayId,
+    http: Http,
+}
+
+impl<'a> Observer<'a> {
+    pub fn new(shared: &'a Shared, gateway: GatewayId) -> Self {
+        Self { shared, gateway, http: Http::new(&shared.header.gateways[usize::from(gateway)], TIMEOUT) }
+    }
+
+    /// A failure is no answer, and so promises nothing.
+    pub fn ask<T: DeserializeOwned>(
+        &self,
+        chain: Option<flotilla_protocol::Chain>,
+        method: &str,
+        params: Value,
+    ) -> Option<(Asked, T)> {
+        let start = self.shared.now();
+        let answer = self.http.call(chain, method, params);
+        let answer = answer.inspect_err(|error| tracing::debug!(method, %error, "a read failed")).ok()?;
+        Some((Asked { gateway: self.gateway, start, end: self.shared.now() }, answer))
+    }
+
+    fn head(&self) -> Option<Head> {
+        let (asked, status) = self.ask::<super::wire::Status>(None, "flotilla_getStatus", json!([]))?;
+        let (sealed, verified, finalized) = (status.sealed_slot, status.verified_slot, status.final_slot);
+        Some(Head { asked, branch: status.branch, sealed, verified, finalized })
+    }
+
+    fn finality(&self, slot: Slot) -> Option<Finality> {
+        let (asked, info) = self.ask::<SlotInfo>(None, "flotilla_getSlot", json!([U64::from(slot)]))?;
+        let summary = FinalSlot {
+            branch: info.branch.to(),
+            transactions: info.transactions.to(),
+            bytes: info.record_bytes.to(),
+        };
+        self.shared.finals.lock().entry(slot).or_insert(summary);
+        let blocks = info.blocks.iter().map(|block| (block.hash, block.state_root.unwrap_or_default()));
+        Some(Finality { asked, slot, record: info.hash, blocks: blocks.collect() })
+    }
+}
+
+pub fn watch(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
+    let observer = Observer::new(shared, gateway);
+    // A reorg can take the run's transactions back to slots that were sealed before it began.
+    let mut next = shared.header.first_slot.saturating_sub(flotilla_protocol::FINALITY_DEPTH).max(1);
+    while shared.pause(INTERVAL) {
+        let Some(head) = observer.head() else { continue };
+        let finalities =
+            (next..=head.finalized).map_while(|slot| observer.finality(slot)).map(Item::Finality);
+        let items: Vec<Item> = [Item::Head(head)].into_iter().chain(finalities).collect();
+        next += items.len() as u64 - 1;
+        shared.history.write(&items)?;
+    }
+    Ok(())
+}
