@@ -6,20 +6,52 @@ use flotilla_protocol::{
     EncodedPart, Frame, FrameHeader, PartInfo,
     codec::{self, DecodeError},
 };
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 /// The largest frame that the log takes.
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
 /// No header is longer than this, its length included.
-pub(crate) const MAX_HEAD_BYTES: usize = 6 << 10;
+pub(crate) const MAX_HEAD_BYTES: usize = 8 << 10;
 
-pub(crate) fn pack(frame: &Frame) -> Bytes {
-    let header = codec::encode(&frame.header);
-    let mut body = Vec::with_capacity(4 + header.len() + frame.header.body_bytes() as usize);
-    body.put_u32_le(header.len() as u32);
-    body.put_slice(&header);
-    frame.body.iter().for_each(|part| body.put_slice(&part.0));
-    body.into()
+/// A frame both packed and unpacked. The two share their memory.
+#[derive(Clone)]
+pub(crate) struct Body {
+    pub packed: Bytes,
+    pub frame: Arc<Frame>,
+}
+
+impl Body {
+    pub fn pack(frame: &Frame) -> Self {
+        let header = codec::encode(&frame.header);
+        let mut packed =
+            Vec::with_capacity(4 + header.len() + frame.body.iter().map(|part| part.0.len()).sum::<usize>());
+        packed.put_u32_le(header.len() as u32);
+        packed.put_slice(&header);
+        frame.body.iter().for_each(|part| packed.put_slice(&part.0));
+        let packed = Bytes::from(packed);
+        let mut rest = packed.slice(4 + header.len()..);
+        let body = frame.body.iter().map(|part| EncodedPart(rest.split_to(part.0.len()))).collect();
+        Self { packed, frame: Frame { header: frame.header.clone(), body }.into() }
+    }
+
+    /// Fails unless the parts are the ones that the header names.
+    pub fn unpack(packed: Bytes) -> Result<Self, DecodeError> {
+        let head = Head::read(&packed)?;
+        if head.length as u64 + head.header.body_bytes() != packed.len() as u64 {
+            return Err(DecodeError::malformed("a frame is not as long as its header says"));
+        }
+        let body = head.parts().map(|(_, range)| EncodedPart(packed.slice(range))).collect();
+        let frame = Frame { header: head.header, body };
+        if !frame.is_intact() {
+            return Err(DecodeError::malformed("a part does not match its hash"));
+        }
+        Ok(Self { packed, frame: frame.into() })
+    }
+
+    /// About how much memory it takes.
+    pub fn weight(&self) -> usize {
+        self.packed.len() + 128 * (1 + self.frame.body.len())
+    }
 }
 
 /// A body's header, and where its parts are.
@@ -43,15 +75,4 @@ impl Head {
             Some((part, start..*end))
         })
     }
-}
-
-/// The frame, if its parts are the ones that its header names. They share `body`'s memory.
-pub(crate) fn unpack(body: &Bytes) -> Result<Frame, DecodeError> {
-    let head = Head::read(body)?;
-    if head.length as u64 + head.header.body_bytes() != body.len() as u64 {
-        return Err(DecodeError::malformed("a frame is not as long as its header says"));
-    }
-    let parts = head.parts().map(|(_, range)| EncodedPart(body.slice(range))).collect();
-    let frame = Frame { header: head.header, body: parts };
-    frame.is_intact().then_some(frame).ok_or_else(|| DecodeError::malformed("a part does not match its hash"))
 }

@@ -4,9 +4,13 @@
 //! and finality. Frame bodies never pass through Raft. They are striped over all log nodes, and a frame is
 //! ordered only once two have synced it. Every other role uses a [`LogClient`].
 
+pub mod disk;
 pub mod ledger;
+pub mod server;
+pub mod testing;
 
 mod body;
+mod cache;
 mod client;
 mod messages;
 
@@ -14,6 +18,7 @@ pub use body::MAX_FRAME_BYTES;
 pub use client::{AppendError, Appender, Follower, LogClient, LogError, Select};
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use messages::Work;
+pub use server::{Error, run};
 
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
 

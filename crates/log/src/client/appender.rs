@@ -6,7 +6,8 @@
 
 use super::{LogClient, LogError, upload::upload};
 use crate::{
-    SYNCED_COPIES, body,
+    SYNCED_COPIES,
+    body::Body,
     ledger::{Applied, Command, Item, Rejection},
 };
 use flotilla_protocol::{Branch, Epoch, Frame, Lease, Position};
@@ -199,7 +200,9 @@ impl Pipeline {
     async fn store(&self, input: Unstored, turn: usize) -> Result<Item, AppendError> {
         match input {
             Unstored::Frame(frame) => {
-                let holders = upload(&self.log.0.stores, body::pack(&frame), turn).await;
+                let body = Body::pack(&frame);
+                self.log.0.unfinal.lock().insert(frame.header.hash(), &body);
+                let holders = upload(&self.log.0.stores, body.packed, turn).await;
                 Ok(Item::Frame {
                     header: frame.header.clone().into(),
                     holders: holders.map_err(AppendError::Invalid)?,

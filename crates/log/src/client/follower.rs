@@ -224,8 +224,9 @@ impl Feed {
         let mut events = events.buffered(PARALLEL_FETCHES);
         while let Some(Some((index, event))) = events.next().await {
             progress.index = index;
-            if let (Event::Final { slot }, Some(base)) = (&event, &mut progress.base) {
-                *base = *slot;
+            if let Event::Final { slot } = event {
+                progress.base = progress.base.map(|_| slot);
+                self.log.0.unfinal.lock().release(slot);
             }
             _ = self.events.send((index, event)).await;
         }
@@ -233,8 +234,8 @@ impl Feed {
 
     async fn fetch(&self, frame: &FrameRef) -> Option<Arc<Frame>> {
         loop {
-            if let Ok(frame) = self.log.fetch_frame(frame).await {
-                return Some(frame);
+            if let Ok(body) = self.log.fetch_body(frame).await {
+                return Some(body.frame);
             }
             if let Ok(None) = self.log.locate(frame.hash).await {
                 return None;

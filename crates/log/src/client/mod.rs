@@ -9,14 +9,19 @@ mod upload;
 
 pub use appender::{AppendError, Appender};
 pub use follower::{Follower, Select};
+pub(crate) use read::ask_for_body;
 
 use crate::{
+    cache::BodyCache,
     ledger::{Applied, Command, Rejection, Status},
-    messages::{GetStatus, GetWork, IDLE_POLL, ListStores, Propose, Work},
+    messages::{GetBody, GetStatus, GetWork, IDLE_POLL, ListStores, Propose, Work},
 };
 use alloy_primitives::Bytes;
-use flotilla_net::{Network, Refusal};
-use flotilla_protocol::{Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict, cluster::Cluster};
+use flotilla_net::{Network, Refusal, Router};
+use flotilla_protocol::{
+    Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
+    cluster::{Cluster, Role},
+};
 use std::{
     sync::{
         Arc,
@@ -50,6 +55,8 @@ pub struct LogClient(pub(crate) Arc<Inner>);
 pub(crate) struct Inner {
     pub leader: leader::Leader,
     pub stores: stores::Stores,
+    /// On a builder, the bodies that it has appended or fetched and that are not final. Elsewhere, none.
+    unfinal: parking_lot::Mutex<BodyCache>,
     /// Differs between nodes, to spread their reads.
     salt: usize,
     /// How many shared reads of the committed index have begun.
@@ -63,13 +70,23 @@ impl LogClient {
     pub fn new(network: &Network, cluster: Arc<Cluster>) -> Self {
         let voters: Vec<_> = crate::voters(&cluster).map(|voter| network.peer(voter)).collect();
         assert!(!voters.is_empty(), "a cluster needs a voting log node");
+        let builder = cluster.node(network.name()).filter(|node| node.role == Role::Builder);
         Self(Arc::new(Inner {
+            unfinal: BodyCache::new(builder.map_or(0, |node| (node.cache_mib as usize) << 19)).into(),
             leader: leader::Leader::new(voters),
             stores: stores::Stores::new(network.clone(), crate::voters(&cluster).map(Into::into)),
             salt: network.name().bytes().map(usize::from).sum(),
             reads_begun: 0.into(),
             last_read: Mutex::new((0, Ok(0))),
         }))
+    }
+
+    /// For builders: lets log nodes that have lost a body get it back from this client's memory.
+    pub fn serve_bodies(&self, router: Router) -> Router {
+        let log = self.clone();
+        router.route_role(Role::Log, move |_, GetBody(hash)| {
+            std::future::ready(Ok(log.0.unfinal.lock().get(&hash).map(|body| body.packed)))
+        })
     }
 
     pub fn follow(&self, select: Select) -> Follower {

@@ -2,11 +2,10 @@
 
 use super::{LogClient, LogError};
 use crate::{
-    body,
+    body::Body,
     ledger::{FrameRef, Listing, SlotInfo},
-    messages::{Found, GetBody, GetParts, ListUnfinal, Lookup, MAX_FRAMES_ASKED, ReadArchive},
+    messages::{Found, GetBody, GetParts, ListUnfinal, Lookup, MAX_FRAMES_ASKED, ReadArchive, StoreError},
 };
-use bytes::Bytes;
 use flotilla_net::{CallError, Peer};
 use flotilla_protocol::{
     Chain, ChainSet, EncodedPart, Frame, FrameHash, Record, RecordHash, RecordHeader, Slot,
@@ -29,7 +28,7 @@ type Blocks = BTreeMap<Chain, Vec<EncodedPart>>;
 impl LogClient {
     /// A frame that is not final yet, or was abandoned by a reorg whose redo is not.
     pub async fn read_frame(&self, hash: FrameHash) -> Result<Arc<Frame>, LogError> {
-        self.fetch_frame(&self.locate(hash).await?.ok_or(LogError::NotFound)?).await
+        Ok(self.fetch_body(&self.locate(hash).await?.ok_or(LogError::NotFound)?).await?.frame)
     }
 
     /// A sealed slot of the current branch, however old. `None` if it is not sealed.
@@ -74,22 +73,20 @@ impl LogClient {
         Err(LogError::Unavailable)
     }
 
-    pub(super) async fn locate(&self, hash: FrameHash) -> Result<Option<FrameRef>, LogError> {
+    pub(crate) async fn locate(&self, hash: FrameHash) -> Result<Option<FrameRef>, LogError> {
         Ok(self.0.leader.call(&ListUnfinal(Some(hash)), Duration::ZERO).await?.pop())
     }
 
-    pub(super) async fn fetch_frame(&self, frame: &FrameRef) -> Result<Arc<Frame>, LogError> {
-        Ok(self.fetch_body(frame).await?.1.into())
-    }
-
-    /// The frame both packed and unpacked.
-    pub(crate) async fn fetch_body(&self, frame: &FrameRef) -> Result<(Bytes, Frame), LogError> {
+    pub(crate) async fn fetch_body(&self, frame: &FrameRef) -> Result<Body, LogError> {
+        if let Some(body) = self.0.unfinal.lock().get(&frame.hash) {
+            return Ok(body);
+        }
         let patience = FRAME_PATIENCE + Duration::from_millis(frame.bytes / BYTES_PER_MS);
-        let ask = |peer: Peer, _| async move {
-            let body = peer.call(&GetBody(frame.hash), READ_TIMEOUT).await?;
-            Ok(body.map(|body| vec![body.and_then(|body| check_body(body, frame.hash))]))
-        };
-        Ok(self.gather(std::slice::from_ref(frame), 1, patience, ask).await?.remove(0))
+        let ask =
+            |peer: Peer, _| async move { Ok(ask_for_body(&peer, frame.hash).await?.map(|body| vec![body])) };
+        let body = self.gather(std::slice::from_ref(frame), 1, patience, ask).await?.remove(0);
+        self.0.unfinal.lock().insert(frame.hash, &body);
+        Ok(body)
     }
 
     async fn gather<T, F>(
@@ -100,7 +97,7 @@ impl LogClient {
         ask: impl Fn(Peer, Vec<FrameHash>) -> F,
     ) -> Result<Vec<T>, LogError>
     where
-        F: Future<Output = Result<Result<Vec<Option<T>>, crate::messages::StoreError>, CallError>>,
+        F: Future<Output = Result<Result<Vec<Option<T>>, StoreError>, CallError>>,
     {
         let stores = &self.0.stores;
         let known = stores.all().len();
@@ -185,7 +182,14 @@ impl LogClient {
     }
 }
 
-fn check_body(body: Bytes, hash: FrameHash) -> Option<(Bytes, Frame)> {
-    let frame = body::unpack(&body).ok().filter(|frame| frame.header.hash() == hash)?;
-    Some((body, frame))
+/// A body that is not the one asked for counts as a failure of the node.
+pub(crate) async fn ask_for_body(
+    peer: &Peer,
+    hash: FrameHash,
+) -> Result<Result<Option<Body>, StoreError>, CallError> {
+    let check = |packed| {
+        let body = Body::unpack(packed).ok().filter(|body| body.frame.header.hash() == hash);
+        body.ok_or_else(|| StoreError::Failed("it sent a damaged body".into()))
+    };
+    Ok(peer.call(&GetBody(hash), READ_TIMEOUT).await?.and_then(|packed| packed.map(check).transpose()))
 }

@@ -69,6 +69,13 @@ pub struct Listing {
     pub frames: Arc<[FrameRef]>,
 }
 
+impl Listing {
+    /// As it is when sealed.
+    pub(crate) fn new(header: Arc<RecordHeader>, frames: Vec<FrameRef>) -> Self {
+        Self { info: SlotInfo { is_final: header.slot() == 0, header, roots: None }, frames: frames.into() }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Sealed {
     listing: Listing,
@@ -78,9 +85,7 @@ struct Sealed {
 
 impl Sealed {
     fn new(header: Arc<RecordHeader>, frames: Vec<FrameRef>) -> Self {
-        let (hash, is_final) = (header.hash(), header.slot() == 0);
-        let listing = Listing { info: SlotInfo { header, roots: None, is_final }, frames: frames.into() };
-        Self { listing, hash, review: Default::default() }
+        Self { hash: header.hash(), listing: Listing::new(header, frames), review: Default::default() }
     }
 
     fn header(&self) -> &Arc<RecordHeader> {

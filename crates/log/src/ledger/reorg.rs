@@ -2,11 +2,9 @@
 
 use super::{Applied, Effects, FrameRef, Ledger, Notice, Outcome, Rejection};
 use alloy_primitives::Bytes;
-use flotilla_protocol::{Branch, Event, MAX_TX_BYTES, Redo, RedoSource, Reorg, Slot, Tip};
+use flotilla_protocol::{Branch, Event, Redo, RedoSource, Reorg, Slot, Tip};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-
-const MAX_COMPETING_BYTES: usize = 8 * MAX_TX_BYTES;
 
 /// The current branch's redo.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,9 +66,6 @@ impl Ledger {
             Some((reorg, Some(done))) if *done == nonce => Ok(Applied::Reorged(reorg.clone())),
             _ if branch != current => Err(Rejection::Reorged(current)),
             _ if depth > unfinal => Err(Rejection::TooDeep { unfinal }),
-            _ if first.iter().map(|raw| raw.len() + 1).sum::<usize>() > MAX_COMPETING_BYTES => Err(
-                Rejection::Invalid(format!("competing transactions may take {MAX_COMPETING_BYTES} bytes")),
-            ),
             _ => Ok(Applied::Reorged(self.fork(
                 self.sealed_slot() - depth,
                 Cause::Operator { first, nonce },

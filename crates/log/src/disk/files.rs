@@ -1,0 +1,111 @@
+//! The real disk.
+
+use super::{Disk, Io};
+use bytes::Bytes;
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Read, Seek, SeekFrom, Write},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+/// How many times to wait 20 ms for an earlier owner's last writes to end.
+const LOCK_ATTEMPTS: usize = 250;
+
+/// A directory, locked for as long as this or any operation on it lasts.
+pub struct FileDisk(Arc<Directory>);
+
+struct Directory {
+    path: PathBuf,
+    handle: File,
+}
+
+impl FileDisk {
+    pub async fn open(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        for parent in path.canonicalize()?.ancestors().skip(1).take(2) {
+            File::open(parent)?.sync_all()?;
+        }
+        let handle = File::open(path)?;
+        for _ in 0..LOCK_ATTEMPTS {
+            match handle.try_lock() {
+                Ok(()) => return Ok(Self(Directory { path: path.into(), handle }.into())),
+                Err(TryLockError::WouldBlock) => tokio::time::sleep(Duration::from_millis(20)).await,
+                Err(TryLockError::Error(error)) => return Err(error),
+            }
+        }
+        Err(io::Error::other(format!("another process is using {}", path.display())))
+    }
+
+    fn run<T: Send + 'static>(
+        &self,
+        file: String,
+        job: impl FnOnce(&Path, &File) -> io::Result<T> + Send + 'static,
+    ) -> Io<T> {
+        let directory = self.0.clone();
+        let blocking = move || {
+            let path = directory.path.join(file);
+            let named =
+                |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+            job(&path, &directory.handle).map_err(named)
+        };
+        Box::pin(async { tokio::task::spawn_blocking(blocking).await? })
+    }
+}
+
+impl Disk for FileDisk {
+    fn list(&self) -> Io<Vec<(String, u64)>> {
+        self.run(String::new(), |path, _| {
+            let describe = |entry: io::Result<fs::DirEntry>| {
+                let entry = entry?;
+                Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))
+            };
+            fs::read_dir(path)?.map(describe).collect()
+        })
+    }
+
+    fn append(&self, file: String, data: Vec<Bytes>) -> Io<()> {
+        self.run(file, move |path, directory| {
+            let mut file = File::options().append(true).create(true).open(path)?;
+            let is_new = file.metadata()?.len() == 0;
+            data.iter().try_for_each(|bytes| file.write_all(bytes))?;
+            file.sync_data()?;
+            if is_new { directory.sync_all() } else { Ok(()) }
+        })
+    }
+
+    fn read(&self, file: String, ranges: Vec<Range<u64>>) -> Io<Vec<Bytes>> {
+        self.run(file, move |path, _| {
+            let mut file = File::open(path)?;
+            let read = |Range { start, end }| {
+                let mut bytes = Vec::with_capacity((end - start) as usize);
+                file.seek(SeekFrom::Start(start))?;
+                (&file).take(end - start).read_to_end(&mut bytes)?;
+                Ok(bytes.into())
+            };
+            ranges.into_iter().map(read).collect()
+        })
+    }
+
+    fn truncate(&self, file: String, length: u64) -> Io<()> {
+        self.run(file, move |path, directory| {
+            let file = File::options().write(true).open(path)?;
+            file.set_len(length)?;
+            file.sync_all()?;
+            directory.sync_all()
+        })
+    }
+
+    fn remove(&self, file: String) -> Io<()> {
+        self.run(file, |path, directory| fs::remove_file(path).and_then(|()| directory.sync_all()))
+    }
+
+    fn free_bytes(&self) -> Io<u64> {
+        self.run(String::new(), |_, directory| {
+            let volume = rustix::fs::fstatvfs(directory)?;
+            Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
+        })
+    }
+}

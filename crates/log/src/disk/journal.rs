@@ -1,0 +1,272 @@
+//! Checksummed records in append-only segment files, with group commit.
+//!
+//! A segment is named `<journal>-<number>`. Each record is a 64-byte prefix and then its data. The prefix is,
+//! little-endian: `FLJ` and the version `1`; the offset of the record's batch (`u64`); the data's length and
+//! CRC-32 (`u32` each); a slot (`u64`) and a 32-byte key for the owner's use; and the CRC-32 of all that.
+//!
+//! A batch is synced before the next is written. So damage in the last batch is taken for a write that power
+//! loss cut short, and is dropped. Damage anywhere before it is corruption, and an error.
+
+use super::Disk;
+use crate::server::{Error, Halt};
+use alloy_primitives::B256;
+use bytes::{Buf, BufMut, Bytes};
+use flotilla_protocol::Slot;
+use std::{io, ops::Range, sync::Arc};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
+
+const MAGIC: &[u8; 4] = b"FLJ1";
+const PREFIX_BYTES: u64 = 64;
+const MAX_BATCH: usize = 256;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Label {
+    pub slot: Slot,
+    pub key: B256,
+}
+
+/// Where a record's data is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Place {
+    pub segment: u64,
+    offset: u64,
+    length: u32,
+    checksum: u32,
+}
+
+impl Place {
+    fn end(&self) -> u64 {
+        self.offset + u64::from(self.length)
+    }
+}
+
+struct Prefix {
+    batch: u64,
+    label: Label,
+    place: Place,
+}
+
+impl Prefix {
+    fn encode(&self) -> Bytes {
+        let mut bytes = MAGIC.to_vec();
+        bytes.put_u64_le(self.batch);
+        bytes.put_u32_le(self.place.length);
+        bytes.put_u32_le(self.place.checksum);
+        bytes.put_u64_le(self.label.slot);
+        bytes.put_slice(self.label.key.as_slice());
+        bytes.put_u32_le(crc32fast::hash(&bytes));
+        bytes.into()
+    }
+
+    /// Reads the prefix that `bytes` starts with, which is at `offset` of `segment`.
+    fn decode(bytes: &[u8], segment: u64, offset: u64) -> Option<Self> {
+        let (covered, checksum) = bytes.get(..PREFIX_BYTES as usize)?.split_last_chunk()?;
+        let mut fields = covered.strip_prefix(MAGIC)?;
+        (crc32fast::hash(covered) == u32::from_le_bytes(*checksum)).then(|| Self {
+            batch: fields.get_u64_le(),
+            place: Place {
+                segment,
+                offset: offset + PREFIX_BYTES,
+                length: fields.get_u32_le(),
+                checksum: fields.get_u32_le(),
+            },
+            label: Label { slot: fields.get_u64_le(), key: B256::from_slice(fields) },
+        })
+    }
+}
+
+pub(crate) struct Write {
+    pub label: Label,
+    pub data: Bytes,
+    /// The record must be in a later segment than every earlier batch.
+    pub new_segment: bool,
+    /// Called once the record is durable, in the order written. If the disk fails, the node halts instead.
+    pub done: Box<dyn FnOnce(Place) + Send>,
+}
+
+impl Write {
+    /// A write, and a way to wait for it.
+    pub fn new(label: Label, data: Bytes) -> (Self, impl Future<Output = io::Result<Place>>) {
+        let (done, durable) = oneshot::channel();
+        let write = Self { label, data, new_segment: false, done: Box::new(|place| _ = done.send(place)) };
+        (write, async { durable.await.map_err(|_| stopped()) })
+    }
+}
+
+fn stopped() -> io::Error {
+    io::Error::other("the node is stopping")
+}
+
+#[derive(Clone)]
+pub(crate) struct Journal {
+    files: Files,
+    queue: mpsc::Sender<Write>,
+}
+
+impl Journal {
+    /// Also returns every record, oldest first.
+    pub async fn open(
+        disk: Arc<dyn Disk>,
+        name: &'static str,
+        segment_bytes: u64,
+        halt: Halt,
+    ) -> Result<(Self, Vec<(Label, Place)>), Error> {
+        let files = Files { disk, name };
+        let (mut segments, mut records) = (files.segments().await?, Vec::new());
+        let last = segments.pop();
+        for (segment, length) in segments {
+            files.scan_closed(segment, length, &mut records).await?;
+        }
+        let end = match last {
+            Some((segment, length)) => (segment, files.recover(segment, length, &mut records).await?),
+            None => (0, 0),
+        };
+        let (queue, queued) = mpsc::channel(4 * MAX_BATCH);
+        let writer = files.clone().write_batches(queued, end, segment_bytes);
+        tokio::spawn(async move { writer.await.unwrap_or_else(|error| halt.with(error.into())) });
+        Ok((Self { files, queue }, records))
+    }
+
+    /// A place in the queue, so that a caller can fix the order of its writes under its own lock.
+    pub async fn reserve(&self) -> io::Result<mpsc::Permit<'_, Write>> {
+        self.queue.reserve().await.map_err(|_| stopped())
+    }
+
+    pub async fn read(&self, place: Place) -> Result<Bytes, Error> {
+        let data = self.files.read(place.segment, place.offset..place.end()).await?;
+        (crc32fast::hash(&data) == place.checksum).then_some(data).ok_or_else(|| self.corrupt(place))
+    }
+
+    /// Pieces of a record's data, which the caller must check for itself.
+    pub async fn read_unchecked(&self, place: Place, pieces: Vec<Range<usize>>) -> io::Result<Vec<Bytes>> {
+        let in_file = |at: usize| (place.offset + at as u64).min(place.end());
+        let ranges = pieces.into_iter().map(|piece| in_file(piece.start)..in_file(piece.end)).collect();
+        self.files.disk.read(self.files.file(place.segment), ranges).await
+    }
+
+    pub fn corrupt(&self, place: Place) -> Error {
+        self.files.corrupt(place.segment, place.offset)
+    }
+
+    /// `segment` must not be the newest.
+    pub async fn remove(&self, segment: u64) -> io::Result<()> {
+        self.files.disk.remove(self.files.file(segment)).await
+    }
+
+    pub async fn remove_before(&self, segment: u64) -> io::Result<()> {
+        for (older, _) in self.files.segments().await?.into_iter().filter(|(older, _)| *older < segment) {
+            self.remove(older).await?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone)]
+struct Files {
+    disk: Arc<dyn Disk>,
+    name: &'static str,
+}
+
+impl Files {
+    fn file(&self, segment: u64) -> String {
+        format!("{}-{segment:010}", self.name)
+    }
+
+    fn corrupt(&self, segment: u64, offset: u64) -> Error {
+        Error::Corrupt { file: self.file(segment), offset }
+    }
+
+    /// Each one's number and length, in order.
+    async fn segments(&self) -> io::Result<Vec<(u64, u64)>> {
+        let parse = |(file, length): (String, u64)| {
+            Some((file.strip_prefix(self.name)?.strip_prefix('-')?.parse().ok()?, length))
+        };
+        let mut segments: Vec<_> = self.disk.list().await?.into_iter().filter_map(parse).collect();
+        segments.sort_unstable();
+        Ok(segments)
+    }
+
+    async fn read(&self, segment: u64, range: Range<u64>) -> io::Result<Bytes> {
+        Ok(self.disk.read(self.file(segment), vec![range]).await?.pop().unwrap_or_default())
+    }
+
+    /// Reads only prefixes. The data is checked when it is read.
+    async fn scan_closed(
+        &self,
+        segment: u64,
+        length: u64,
+        records: &mut Vec<(Label, Place)>,
+    ) -> Result<(), Error> {
+        let mut offset = 0;
+        while offset < length {
+            let prefix =
+                Prefix::decode(&self.read(segment, offset..offset + PREFIX_BYTES).await?, segment, offset);
+            let prefix = prefix.filter(|prefix| prefix.place.end() <= length);
+            let Prefix { label, place, .. } = prefix.ok_or_else(|| self.corrupt(segment, offset))?;
+            records.push((label, place));
+            offset = place.end();
+        }
+        Ok(())
+    }
+
+    /// Checks the newest segment, drops a torn tail, and returns the length that is left.
+    async fn recover(
+        &self,
+        segment: u64,
+        length: u64,
+        records: &mut Vec<(Label, Place)>,
+    ) -> Result<u64, Error> {
+        let bytes = self.read(segment, 0..length).await?;
+        let prefix_at = |offset: u64| Prefix::decode(bytes.get(offset as usize..)?, segment, offset);
+        let is_whole = |Prefix { place, .. }: &Prefix| {
+            bytes.get(place.offset as usize..place.end() as usize).map(crc32fast::hash)
+                == Some(place.checksum)
+        };
+        let mut end = 0;
+        while let Some(Prefix { label, place, .. }) = prefix_at(end).filter(is_whole) {
+            records.push((label, place));
+            end = place.end();
+        }
+        if (end..length)
+            .any(|offset| prefix_at(offset).is_some_and(|later| (end + 1..=offset).contains(&later.batch)))
+        {
+            return Err(self.corrupt(segment, end));
+        }
+        if end < length {
+            tracing::warn!(file = self.file(segment), bytes = length - end, "dropping an unfinished write");
+        }
+        self.disk.truncate(self.file(segment), end).await?;
+        Ok(end)
+    }
+
+    async fn write_batches(
+        self,
+        mut queue: mpsc::Receiver<Write>,
+        (mut segment, mut end): (u64, u64),
+        segment_bytes: u64,
+    ) -> io::Result<()> {
+        let sync_time = metrics::histogram!("flotilla_log_sync_seconds", "journal" => self.name);
+        let mut writes = Vec::new();
+        while queue.recv_many(&mut writes, MAX_BATCH).await > 0 {
+            if end >= segment_bytes || writes.iter().any(|write| write.new_segment) {
+                (segment, end) = (segment + 1, 0);
+            }
+            let (batch, mut chunks, mut waiting) = (end, Vec::new(), Vec::new());
+            for Write { label, data, done, .. } in writes.drain(..) {
+                let (length, checksum) = (data.len() as u32, crc32fast::hash(&data));
+                let place = Place { segment, offset: end + PREFIX_BYTES, length, checksum };
+                chunks.extend([Prefix { batch, label, place }.encode(), data]);
+                waiting.push((done, place));
+                end = place.end();
+            }
+            let started = Instant::now();
+            self.disk.append(self.file(segment), chunks).await?;
+            sync_time.record(started.elapsed());
+            waiting.into_iter().for_each(|(done, place)| done(place));
+        }
+        Ok(())
+    }
+}

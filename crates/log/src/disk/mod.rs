@@ -1,0 +1,26 @@
+//! A log node's only way to its disk. Simulations supply their own, which loses what was not synced.
+
+mod files;
+pub(crate) mod journal;
+
+pub use files::FileDisk;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use std::{io, ops::Range};
+
+pub type Io<T> = BoxFuture<'static, io::Result<T>>;
+
+/// A flat directory of append-only files. Every change is durable once its future completes.
+pub trait Disk: Send + Sync + 'static {
+    /// Each file's name and length.
+    fn list(&self) -> Io<Vec<(String, u64)>>;
+    /// Creates the file if need be. After a crash before completion, any of the new bytes may be garbage.
+    fn append(&self, file: String, data: Vec<Bytes>) -> Io<()>;
+    /// Ranges that pass the end of the file come back short.
+    fn read(&self, file: String, ranges: Vec<Range<u64>>) -> Io<Vec<Bytes>>;
+    /// Also makes what remains durable.
+    fn truncate(&self, file: String, length: u64) -> Io<()>;
+    fn remove(&self, file: String) -> Io<()>;
+    fn free_bytes(&self) -> Io<u64>;
+}

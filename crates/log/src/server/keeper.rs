@@ -1,0 +1,205 @@
+//! Every log node's upkeep: report to the leader, restore missing copies, archive, and delete.
+//!
+//! Nobody assigns copies. From a frame's holders and the list of live nodes, each node works out for itself
+//! whether it should have the body, and fetches it if not. It checks all unfinal frames regularly, and the
+//! final ones that are not yet archived at its start and whenever a node dies or returns. So the same audit
+//! completes third copies, refills a wiped or old disk, and makes up for a dead node.
+
+use super::{Error, routes::Shelves};
+use crate::{
+    COPIES, LogClient, LogError,
+    client::ask_for_body,
+    ledger::{Command, FrameRef, Listing},
+    messages::{Duties, Found, ListUnfinal, Lookup, Report, StoreError},
+};
+use flotilla_net::Node;
+use flotilla_protocol::{Slot, cluster::Role};
+use futures::{StreamExt, TryStreamExt, stream};
+use std::{sync::Arc, time::Duration};
+use tokio::{sync::watch, time::sleep};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// Also how long a copy that is on its way has to arrive before it is fetched.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
+/// How many final slots one pass checks, so that unfinal frames never wait long.
+const AUDIT_SLOTS: u64 = 64;
+const PARALLEL_REPAIRS: usize = 8;
+
+pub(super) struct Keeper {
+    node: Node,
+    log: LogClient,
+    shelves: Arc<Shelves>,
+    duties: watch::Sender<Option<Arc<Duties>>>,
+}
+
+impl Keeper {
+    pub fn new(node: Node, shelves: Arc<Shelves>) -> Self {
+        let log = LogClient::new(&node.net, node.cluster.clone());
+        Self { node, log, shelves, duties: watch::Sender::new(None) }
+    }
+
+    pub async fn run(self) -> Result<(), Error> {
+        futures::future::try_join4(self.report(), self.audit(), self.archive(), self.trim()).await.map(drop)
+    }
+
+    /// Waits for the leader's next answer.
+    async fn fresh_duties(&self) -> Arc<Duties> {
+        let mut duties = self.duties.subscribe();
+        loop {
+            _ = duties.changed().await;
+            if let Some(duties) = &*duties.borrow() {
+                return duties.clone();
+            }
+        }
+    }
+
+    async fn report(&self) -> Result<(), Error> {
+        let (spec, store) = (&self.node.spec, &self.shelves.store);
+        loop {
+            let report = Report { host: spec.host.clone(), port: spec.port, has_room: store.has_room() };
+            match self.log.0.leader.call(&report, Duration::ZERO).await {
+                Ok(duties) => {
+                    metrics::gauge!("flotilla_log_final_slot").set(duties.finalized as f64);
+                    metrics::gauge!("flotilla_log_archived_slot").set(duties.archived as f64);
+                    self.log.0.stores.update(&duties.stores);
+                    store.cool(duties.finalized);
+                    self.duties.send_replace(Some(duties.into()));
+                    if !spec.voter {
+                        self.node.ready.set(true);
+                    }
+                }
+                Err(error) => tracing::warn!(%error, "cannot report to the leader"),
+            }
+            sleep(REPORT_INTERVAL).await;
+        }
+    }
+
+    async fn trim(&self) -> Result<(), Error> {
+        loop {
+            self.shelves.store.trim(self.fresh_duties().await.keep_from).await?;
+            self.shelves.store.measure_room().await?;
+        }
+    }
+
+    async fn audit(&self) -> Result<(), Error> {
+        let (mut audited, mut was_alive) = (0, Vec::new());
+        loop {
+            let unfinal =
+                self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await.unwrap_or_default();
+            let finalized = self.fresh_duties().await.finalized;
+            if finalized < audited + AUDIT_SLOTS {
+                sleep(AUDIT_INTERVAL).await;
+            }
+            let duties = self.fresh_duties().await;
+            self.restore(&unfinal, &duties).await?;
+
+            let alive: Vec<_> = duties.stores.iter().map(|store| store.alive).collect();
+            if alive.len() > COPIES && alive != was_alive {
+                (audited, was_alive) = (0, alive);
+            }
+            audited = audited.max(duties.archived);
+            for slot in audited + 1..=duties.finalized.min(audited + AUDIT_SLOTS) {
+                if !self.audit_final(slot, &duties).await? {
+                    break;
+                }
+                audited = slot;
+            }
+        }
+    }
+
+    /// Whether this node now has all that it should of the slot.
+    async fn audit_final(&self, slot: Slot, duties: &Duties) -> Result<bool, Error> {
+        let listing = match self.log.lookup(Lookup { slot, with_frames: true }).await {
+            Ok(Found::OnLog(listing)) if listing.info.is_final => listing,
+            found => return Ok(matches!(found, Ok(Found::InArchive(_)))),
+        };
+        if self.node.spec.voter && !self.shelves.store.has_listing(slot) {
+            self.shelves.store.put_listing(&listing).await?.await?;
+        }
+        self.restore(&listing.frames, duties).await
+    }
+
+    /// Whether this node now has all that it should of these frames.
+    async fn restore(&self, frames: &[FrameRef], duties: &Duties) -> Result<bool, Error> {
+        let missing =
+            frames.iter().filter(|frame| !self.shelves.store.has_body(&frame.hash) && is_duty(frame, duties));
+        let repairs: Vec<_> = missing.map(|frame| self.repair(frame)).collect();
+        let repaired: Vec<_> = stream::iter(repairs).buffer_unordered(PARALLEL_REPAIRS).try_collect().await?;
+        Ok(!repaired.contains(&false))
+    }
+
+    async fn repair(&self, frame: &FrameRef) -> Result<bool, Error> {
+        let mut fetched = self.log.fetch_body(frame).await;
+        for builder in self.node.cluster.with_role(Role::Builder) {
+            if fetched.is_err()
+                && let Ok(Ok(Some(body))) = ask_for_body(&self.node.net.peer(builder), frame.hash).await
+            {
+                fetched = Ok(body);
+            }
+        }
+        match fetched {
+            Ok(body) => {
+                metrics::counter!("flotilla_log_repaired_bodies_total").increment(1);
+                Ok(matches!(self.shelves.store.put(body.packed).await, Ok(()) | Err(StoreError::Invalid(_))))
+            }
+            Err(LogError::Lost) if self.is_lost(frame).await => {
+                Err(Error::BodyLost { slot: frame.slot, frame: frame.hash })
+            }
+            Err(_) => Ok(false),
+        }
+    }
+
+    /// No node had the body. That is a loss only if it is still so later, and the frame is still needed.
+    async fn is_lost(&self, frame: &FrameRef) -> bool {
+        sleep(5 * AUDIT_INTERVAL).await;
+        if !matches!(self.log.fetch_body(frame).await, Err(LogError::Lost)) {
+            return false;
+        }
+        let is_unfinal = matches!(self.log.locate(frame.hash).await, Ok(Some(_)));
+        let listing = self.log.lookup(Lookup { slot: frame.slot, with_frames: true }).await;
+        let is_listed = matches!(listing, Ok(Found::OnLog(Listing { frames, .. })) if frames.contains(frame));
+        is_unfinal || is_listed && self.log.status().await.is_ok_and(|status| status.archived < frame.slot)
+    }
+
+    async fn archive(&self) -> Result<(), Error> {
+        let Some(archive) = &self.shelves.archive else { return Ok(()) };
+        let mut done = Vec::new();
+        loop {
+            let duties = self.fresh_duties().await;
+            done.retain(|slot| *slot > duties.archived);
+            for &slot in &duties.to_archive {
+                let attempt = async {
+                    let info = self.log.header(slot).await?.ok_or(LogError::NotFound)?;
+                    let all = self.node.cluster.params.all_chains();
+                    archive
+                        .write(info.clone(), self.log.read_record(slot, info.header.hash(), all).await?)
+                        .await?;
+                    self.log.propose(Command::Archived(slot)).await?;
+                    Ok::<_, Box<dyn std::error::Error + Send + Sync>>(())
+                };
+                if done.contains(&slot) {
+                    continue;
+                }
+                if let Err(error) = attempt.await {
+                    metrics::counter!("flotilla_log_archive_failures_total").increment(1);
+                    tracing::error!(slot, %error, "cannot archive a record; it stays on the log");
+                    sleep(AUDIT_INTERVAL).await;
+                    break;
+                }
+                done.push(slot);
+            }
+        }
+    }
+}
+
+/// A body belongs on its live holders, and then on the next live nodes with room from a point its hash picks.
+fn is_duty(frame: &FrameRef, duties: &Duties) -> bool {
+    let count = duties.stores.len();
+    let start = usize::from(u16::from_le_bytes([frame.hash[1], frame.hash[2]]));
+    let holders = frame.holders.iter().map(|&id| usize::from(id));
+    let stand_ins = (start..start + count).map(|id| id % count);
+    let stand_ins =
+        stand_ins.filter(|&id| duties.stores[id].has_room && !frame.holders.contains(&(id as u16)));
+    let live = holders.chain(stand_ins).filter(|&id| duties.stores.get(id).is_some_and(|store| store.alive));
+    live.take(COPIES).any(|id| id == usize::from(duties.you))
+}

@@ -1,0 +1,137 @@
+//! A log node. Every one keeps frame bodies; voters also run Raft.
+
+mod archive;
+mod feed;
+mod keeper;
+mod raft;
+mod roster;
+mod routes;
+mod store;
+mod voter;
+
+pub use archive::{Archive, ArchiveError, S3Keys};
+
+use crate::disk::{Disk, FileDisk};
+use flotilla_net::{Node, Router, ServeError};
+use flotilla_protocol::{FINALITY_DEPTH, FrameHash, Slot, codec::DecodeError};
+use keeper::Keeper;
+use routes::Shelves;
+use std::{io, sync::Arc};
+use store::Store;
+use tokio::{sync::mpsc, task::JoinSet};
+use voter::Voter;
+
+/// Why a log node stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Serve(#[from] ServeError),
+    #[error("the disk failed: {0}")]
+    Disk(#[from] io::Error),
+    #[error(
+        "{file} is corrupt at byte {offset}; empty this node's directory and start it again to copy from the others"
+    )]
+    Corrupt { file: String, offset: u64 },
+    #[error("cannot read this node's data: {0}")]
+    Format(#[from] DecodeError),
+    #[error("this node's data is from a cluster with other parameters or other voters")]
+    OtherCluster,
+    #[error("max_unfinal_slots must be over {FINALITY_DEPTH}")]
+    Window,
+    #[error("every copy of frame {frame} of slot {slot} is lost; restore a log node's disk that has it")]
+    BodyLost { slot: Slot, frame: FrameHash },
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error("Raft stopped: {0}")]
+    Raft(String),
+    #[error("a task failed: {0}")]
+    Task(#[from] tokio::task::JoinError),
+}
+
+impl Error {
+    fn raft(cause: impl ToString) -> Self {
+        Self::Raft(cause.to_string())
+    }
+}
+
+/// Stops the node from anywhere. The first error wins.
+#[derive(Clone)]
+pub(crate) struct Halt(pub mpsc::Sender<Error>);
+
+impl Halt {
+    pub fn with(&self, error: Error) {
+        _ = self.0.try_send(error);
+    }
+}
+
+/// Sizes that tests shrink, to reach rare paths often.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// A file of bodies is closed at this length.
+    pub segment_bytes: u64,
+    /// Raft takes a snapshot after this many entries.
+    pub snapshot_entries: u64,
+    /// Bodies may not use this much of the disk, which leaves room for Raft.
+    pub reserve_bytes: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { segment_bytes: 64 << 20, snapshot_entries: 4096, reserve_bytes: 256 << 20 }
+    }
+}
+
+/// What a log node needs of its machine, other than the network.
+#[derive(Clone)]
+pub struct Host {
+    pub disk: Arc<dyn Disk>,
+    pub archive: Option<Archive>,
+    pub tuning: Tuning,
+}
+
+impl Host {
+    /// The node's data directory and the cluster's archive.
+    pub async fn of(node: &Node) -> Result<Self, Error> {
+        let open = |url: &String| Archive::open(url, S3Keys::from_env(), &node.cluster.params);
+        Ok(Self {
+            archive: node.cluster.archive.as_ref().map(open).transpose()?,
+            disk: Arc::new(FileDisk::open(&node.data_dir.join("log")).await?),
+            tuning: Tuning::default(),
+        })
+    }
+}
+
+/// Runs a log node. It returns only on a fatal error.
+pub async fn run(node: Node) -> Result<(), Error> {
+    run_on(&node, Host::of(&node).await?, |router| node.serve(router)).await
+}
+
+/// Runs a log node on any disk, answering requests however `serve` does.
+pub async fn run_on<F>(node: &Node, host: Host, serve: impl FnOnce(Router) -> F) -> Result<(), Error>
+where
+    F: Future<Output = Result<(), ServeError>>,
+{
+    if node.cluster.params.max_unfinal_slots <= FINALITY_DEPTH {
+        return Err(Error::Window);
+    }
+    let (halt, mut halted) = mpsc::channel(1);
+    let cache_bytes = (node.spec.cache_mib as usize) << 20;
+    let store =
+        Arc::new(Store::open(host.disk.clone(), cache_bytes, &host.tuning, Halt(halt.clone())).await?);
+    let shelves = Arc::new(Shelves { store: store.clone(), archive: host.archive.clone() });
+    let mut router = routes::of_store(Router::new(), shelves.clone());
+    let mut tasks = JoinSet::new();
+    if let Some((voter, running)) = Voter::open(node, &host, store, Halt(halt)).await? {
+        router = routes::of_voter(raft::routes(router, &voter), voter, shelves.clone());
+        tasks.spawn(running);
+    }
+    tasks.spawn(Keeper::new(node.clone(), shelves).run());
+    let ended = tokio::select! {
+        biased;
+        Some(error) = halted.recv() => Err(error),
+        Some(ended) = tasks.join_next() => ended?,
+        ended = serve(router) => Ok(ended?),
+    };
+    node.ready.set(false);
+    ended
+}

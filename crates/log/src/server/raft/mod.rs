@@ -1,0 +1,64 @@
+//! openraft, fitted to the ledger, the journal and the transport.
+
+mod machine;
+mod network;
+mod rejoin;
+mod wal;
+
+pub(super) use machine::Machine;
+pub(super) use network::routes;
+pub(super) use rejoin::Rejoin;
+pub(super) use wal::Wal;
+
+use super::{Error, Tuning};
+use crate::ledger::{Outcome, Proposal};
+use flotilla_net::Peer;
+use openraft::{Config, EmptyNode, SnapshotPolicy, type_config::alias};
+use std::{sync::Arc, time::Duration};
+
+openraft::declare_raft_types!(pub(crate) Types: D = Proposal, R = Outcome, Node = EmptyNode);
+
+pub(super) type Raft = openraft::Raft<Types, Machine>;
+type Entry = alias::EntryOf<Types>;
+type LogId = alias::LogIdOf<Types>;
+type Vote = alias::VoteOf<Types>;
+type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+/// Its data is the encoded ledger.
+type Snapshot = alias::SnapshotOf<Types, bytes::Bytes>;
+
+const HEARTBEAT_MS: u64 = 50;
+/// A follower stands for election after twice its timeout: one to wait out the leader's lease, and one more.
+const ELECTION_TIMEOUT_MS: u64 = 225;
+/// Each voter waits a little longer than the one before, which avoids split votes without randomness.
+const ELECTION_STAGGER_MS: u64 = 20;
+/// A leader that has not heard from a quorum for this long stops answering. No other can be elected sooner.
+pub(super) const LEAD_EXPIRY: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS + 2 * HEARTBEAT_MS);
+
+/// Starts with elections off, until [`Rejoin`] allows them.
+pub(super) async fn start(
+    id: u64,
+    voters: Vec<Peer>,
+    wal: Wal,
+    machine: Machine,
+    tuning: &Tuning,
+) -> Result<Raft, Error> {
+    let election_timeout = ELECTION_TIMEOUT_MS + id * ELECTION_STAGGER_MS;
+    let config = Config {
+        cluster_name: "flotilla".into(),
+        heartbeat_interval: HEARTBEAT_MS,
+        election_timeout_min: election_timeout,
+        election_timeout_max: election_timeout + 1,
+        enable_elect: false,
+        enable_pre_vote: Some(true),
+        allow_log_reversion: Some(true),
+        broadcast_submitted_on_append: Some(true),
+        backoff: Some("25ms 50ms ...100ms".into()),
+        install_snapshot_timeout: 10_000,
+        max_payload_entries: 64,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(tuning.snapshot_entries),
+        max_in_snapshot_log_to_keep: tuning.snapshot_entries / 2,
+        ..Config::default()
+    };
+    let config = Arc::new(config.validate().map_err(Error::raft)?);
+    Raft::new(id, config, network::Voters(voters), wal, machine).await.map_err(Error::raft)
+}

@@ -1,0 +1,137 @@
+//! Raft's messages, both ways.
+
+use super::{LogId, Raft, Snapshot, SnapshotMeta, Types, Vote, rejoin::GetStanding};
+use crate::server::Voter;
+use bytes::Bytes;
+use flotilla_net::{Caller, Peer, Router};
+use flotilla_protocol::{request, rpc::Request};
+use openraft::{
+    EmptyNode, RaftNetworkFactory, RaftNetworkV2,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::RPCOption,
+    raft::{
+        AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, VoteRequest, VoteResponse,
+    },
+};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+// An answer of `None` means that the voter is not taking part yet.
+
+#[derive(Serialize, Deserialize)]
+struct Append(AppendEntriesRequest<Types>);
+request!(Append, "raft.append", Option<Result<Option<LogId>, StreamAppendError<Types>>>);
+
+#[derive(Serialize, Deserialize)]
+struct Canvass {
+    request: VoteRequest<Types>,
+    /// A pre-vote binds nobody.
+    binding: bool,
+}
+request!(Canvass, "raft.vote", Option<VoteResponse<Types>>);
+
+#[derive(Serialize, Deserialize)]
+struct Install(Vote, SnapshotMeta, Bytes);
+request!(Install, "raft.snapshot", Option<SnapshotResponse<Types>>);
+
+/// Answers other voters, and nobody else.
+pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
+    let router = route(router, voter, |_, raft, Append(request)| async move {
+        Some(raft.append_entries(request).await.ok()?.map_err(Into::into))
+    });
+    let router = route(router, voter, |voter, raft, Canvass { request, binding }| async move {
+        match binding {
+            _ if !voter.rejoin.may_vote_for(request.last_log_id) => None,
+            true => raft.vote(request).await.ok(),
+            false => raft.pre_vote(request).await.ok(),
+        }
+    });
+    let router = route(router, voter, |_, raft, Install(vote, meta, snapshot)| async move {
+        raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()
+    });
+    let voter = voter.clone();
+    router.route_if(is_peer(&voter), move |_, GetStanding| std::future::ready(voter.rejoin.standing()))
+}
+
+fn is_peer(voter: &Arc<Voter>) -> impl Fn(&Caller) -> bool + use<> {
+    let voter = voter.clone();
+    move |caller| voter.peers.iter().any(|peer| peer.name() == &*caller.name)
+}
+
+fn route<R, T, F>(router: Router, voter: &Arc<Voter>, handler: fn(Arc<Voter>, Raft, R) -> F) -> Router
+where
+    R: Request<Response = Option<T>>,
+    F: Future<Output = Option<T>> + Send + 'static,
+{
+    let voter = voter.clone();
+    router.route_if(is_peer(&voter), move |_, request| {
+        let handling = voter.raft.get().map(|raft| handler(voter.clone(), raft.clone(), request));
+        async { handling?.await }
+    })
+}
+
+pub(super) struct Voters(pub Vec<Peer>);
+
+impl RaftNetworkFactory<Types> for Voters {
+    type Network = Link;
+
+    async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Link {
+        Link(self.0[target as usize].clone())
+    }
+}
+
+pub(super) struct Link(Peer);
+
+impl Link {
+    async fn call<T, R>(&self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
+    where
+        R: Request<Response = Option<T>>,
+    {
+        let answer = self.0.call(&request, timeout).await.map_err(|error| Unreachable::new(&error))?;
+        answer.ok_or_else(|| Unreachable::from_string("the voter is catching up"))
+    }
+}
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        Ok(self.call(Append(request), TIMEOUT).await?.map_err(Into::into))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Canvass { request, binding: true }, TIMEOUT).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Canvass { request, binding: false }, TIMEOUT).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        option: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            answer = self.call(Install(vote, snapshot.meta, snapshot.snapshot), option.hard_ttl()) => Ok(answer?),
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Raft's vote, entries and snapshot: all in memory, and durable as records of one journal.
+//!
+//! Each snapshot is written as a checkpoint of the whole state at the start of a new segment. Once that is
+//! synced, older segments are deleted. Recovery starts at the last checkpoint.
+
+use super::{Entry, LogId, Snapshot, SnapshotMeta, Types, Vote};
+use crate::{
+    disk::{
+        Disk,
+        journal::{Journal, Label, Place, Write},
+    },
+    server::{Error, Halt},
+};
+use bytes::Bytes;
+use flotilla_protocol::codec;
+use openraft::{
+    LogState, Membership, RaftLogReader, StoredMembership,
+    storage::{IOFlushed, RaftLogStorage},
+    type_config::alias::LeaderIdOf,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, io, ops::RangeBounds, sync::Arc};
+
+#[derive(Serialize, Deserialize)]
+enum Change {
+    Vote(Vote),
+    Append(Vec<Entry>),
+    /// Drops the entries from this index on.
+    Truncate(u64),
+    Checkpoint(Box<State>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct State {
+    vote: Vote,
+    snapshot: (SnapshotMeta, Bytes),
+    purged: Option<LogId>,
+    entries: BTreeMap<u64, Entry>,
+}
+
+impl State {
+    /// Every voter starts from the same snapshot, so a cluster needs no step to initialise it.
+    fn genesis(voters: u64, ledger: Bytes) -> Self {
+        let nobody = LeaderIdOf::<Types> { term: 0, node_id: 0 };
+        let first = Some(LogId::new(nobody, 0));
+        let members = Membership::new_with_defaults(vec![(0..voters).collect()], []);
+        let meta =
+            SnapshotMeta { last_log_id: first, last_membership: StoredMembership::new(first, members) };
+        let vote = Vote { leader_id: nobody, committed: false };
+        Self { vote, snapshot: (meta, ledger), purged: first, entries: BTreeMap::new() }
+    }
+
+    fn apply(&mut self, change: Change) {
+        match change {
+            Change::Vote(vote) => self.vote = vote,
+            Change::Append(entries) => {
+                self.entries.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)))
+            }
+            Change::Truncate(index) => drop(self.entries.split_off(&index)),
+            Change::Checkpoint(state) => *self = *state,
+        }
+    }
+
+    /// The state with nothing that the snapshot covers.
+    fn compacted(&self) -> Self {
+        let purged = self.snapshot.0.last_log_id;
+        let later = self.entries.range(purged.map_or(0, |purged| purged.index + 1)..);
+        let later = later.filter(|(_, entry)| Some(entry.log_id) > purged);
+        let entries = later.map(|(&index, entry)| (index, entry.clone())).collect();
+        Self { vote: self.vote, snapshot: self.snapshot.clone(), purged, entries }
+    }
+
+    fn last(&self) -> Option<LogId> {
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).max(self.purged)
+    }
+}
+
+#[derive(Clone)]
+pub(in crate::server) struct Wal {
+    journal: Journal,
+    state: Arc<Mutex<State>>,
+}
+
+impl Wal {
+    /// `genesis` is the encoded ledger to start from if the disk is empty.
+    pub async fn open(disk: Arc<dyn Disk>, voters: u64, genesis: Bytes, halt: Halt) -> Result<Self, Error> {
+        let (journal, records) = Journal::open(disk, "raft", u64::MAX, halt).await?;
+        let mut state = State::genesis(voters, genesis);
+        for (_, place) in &records {
+            state.apply(codec::decode(&journal.read(*place).await?)?);
+        }
+        let wal = Self { journal, state: Arc::new(state.into()) };
+        if records.is_empty() {
+            wal.checkpoint(wal.snapshot()).await?;
+        }
+        Ok(wal)
+    }
+
+    /// The vote, and the newest entry held as such or in the snapshot.
+    pub(super) fn standing(&self) -> (Vote, Option<LogId>) {
+        let state = self.state.lock();
+        (state.vote, state.last().max(state.snapshot.0.last_log_id))
+    }
+
+    pub(super) fn snapshot(&self) -> Snapshot {
+        let (meta, snapshot) = self.state.lock().snapshot.clone();
+        Snapshot { meta, snapshot }
+    }
+
+    /// Makes the snapshot durable, unless there is a newer one.
+    pub(super) async fn checkpoint(&self, Snapshot { meta, snapshot }: Snapshot) -> io::Result<()> {
+        let turn = self.journal.reserve().await?;
+        let durable = {
+            let mut state = self.state.lock();
+            if meta.last_log_id >= state.snapshot.0.last_log_id {
+                state.snapshot = (meta, snapshot);
+            }
+            let checkpoint = codec::encode(&Change::Checkpoint(state.compacted().into()));
+            let (write, durable) = Write::new(Label::default(), checkpoint.into());
+            turn.send(Write { new_segment: true, ..write });
+            durable
+        };
+        match self.journal.remove_before(durable.await?.segment).await {
+            // Two checkpoints may race to remove a segment.
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Changes memory at once, and the disk in the same order.
+    async fn change(&self, change: Change, done: Box<dyn FnOnce(Place) + Send>) -> io::Result<()> {
+        let data = codec::encode(&change).into();
+        let turn = self.journal.reserve().await?;
+        let mut state = self.state.lock();
+        state.apply(change);
+        turn.send(Write { label: Label::default(), data, new_segment: false, done });
+        Ok(())
+    }
+
+    async fn change_durably(&self, change: Change) -> io::Result<()> {
+        let (write, durable) = Write::new(Label::default(), Bytes::new());
+        self.change(change, write.done).await?;
+        durable.await.map(drop)
+    }
+}
+
+impl RaftLogReader<Types> for Wal {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Send>(&mut self, range: R) -> io::Result<Vec<Entry>> {
+        Ok(self.state.lock().entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(Some(self.state.lock().vote))
+    }
+}
+
+impl RaftLogStorage<Types> for Wal {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let state = self.state.lock();
+        Ok(LogState { last_purged_log_id: state.purged, last_log_id: state.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.change_durably(Change::Vote(*vote)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let change = Change::Append(entries.into_iter().collect());
+        self.change(change, Box::new(|_| flushed.io_completed(Ok(())))).await
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.change_durably(Change::Truncate(last.map_or(0, |last| last.index + 1))).await
+    }
+
+    /// Only frees memory. The checkpoint has already dropped these from the disk.
+    async fn purge(&mut self, through: LogId) -> io::Result<()> {
+        let mut state = self.state.lock();
+        state.entries = state.entries.split_off(&(through.index + 1));
+        state.purged = state.purged.max(Some(through));
+        Ok(())
+    }
+}

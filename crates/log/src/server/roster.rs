@@ -1,0 +1,57 @@
+//! Whom the leader has heard from. None of this is replicated, and a new leader gives everyone a fresh start.
+
+use flotilla_protocol::Epoch;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+const VERIFIER_TIMEOUT: Duration = Duration::from_millis(1200);
+/// Long enough that a quick restart does not set off a round of repairs.
+const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) struct Roster {
+    pub term: u64,
+    /// Since when this voter has led without a break.
+    since: Instant,
+    builder: (Epoch, Instant),
+    verifiers: BTreeMap<Arc<str>, Instant>,
+    stores: BTreeMap<Arc<str>, (Instant, bool)>,
+}
+
+impl Roster {
+    pub fn new(term: u64, verifiers: &[Arc<str>]) -> Self {
+        let now = Instant::now();
+        let verifiers = verifiers.iter().map(|name| (name.clone(), now)).collect();
+        Self { term, since: now, builder: (0, now), verifiers, stores: BTreeMap::new() }
+    }
+
+    pub fn hear_builder(&mut self, epoch: Epoch) {
+        self.builder = (epoch, Instant::now());
+    }
+
+    /// Counts only up to `acked`, when a quorum last followed this leader, so its own stalls are not silence.
+    pub fn builder_silence(&mut self, epoch: Epoch, acked: Instant) -> Duration {
+        if epoch > self.builder.0 {
+            self.hear_builder(epoch);
+        }
+        acked.saturating_duration_since(self.builder.1)
+    }
+
+    pub fn hear_verifier(&mut self, name: Arc<str>) {
+        self.verifiers.insert(name, Instant::now());
+    }
+
+    pub fn live_verifiers(&self) -> Vec<String> {
+        let live = self.verifiers.iter().filter(|(_, heard)| heard.elapsed() < VERIFIER_TIMEOUT);
+        live.map(|(name, _)| name.to_string()).collect()
+    }
+
+    pub fn hear_store(&mut self, name: Arc<str>, has_room: bool) {
+        self.stores.insert(name, (Instant::now(), has_room));
+    }
+
+    /// Whether it is alive, and whether it has room.
+    pub fn store(&self, name: &str) -> (bool, bool) {
+        let (heard, has_room) = self.stores.get(name).copied().unwrap_or((self.since, true));
+        (heard.elapsed() < STORE_TIMEOUT, has_room)
+    }
+}

@@ -1,0 +1,210 @@
+//! Answers the requests in [`crate::messages`].
+
+use super::{Archive, Voter, store::Store};
+use crate::{
+    ledger::{Command, Ledger, Listing, Outcome, Proposal, Rejection, StoreAddress},
+    messages::*,
+};
+use flotilla_net::{Caller, Router};
+use flotilla_protocol::{RecordHeader, cluster::Role, rpc::Request};
+use std::sync::Arc;
+use tokio::time::timeout;
+
+/// How many records verifiers are shown, and how many slots may be on their way to the archive.
+const WORK_AHEAD: usize = 8;
+const ARCHIVE_AHEAD: usize = 32;
+
+/// Builds a router whose handlers share one piece of state.
+struct Routes<S>(Router, Arc<S>);
+
+impl<S: Send + Sync + 'static> Routes<S> {
+    /// `only` names the one role that may ask.
+    fn add<R: Request, F>(self, only: Option<Role>, handler: fn(Arc<S>, Caller, R) -> F) -> Self
+    where
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        let state = self.1.clone();
+        let allowed = move |caller: &Caller| only.is_none() || only == caller.role;
+        Self(self.0.route_if(allowed, move |caller, request| handler(state.clone(), caller, request)), self.1)
+    }
+}
+
+/// What a node can read without Raft.
+pub(super) struct Shelves {
+    pub store: Arc<Store>,
+    pub archive: Option<Archive>,
+}
+
+pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
+    Routes(router, shelves)
+        .add(Some(Role::Builder), |node, _, PutBody(body)| async move { node.store.put(body).await })
+        .add(None, |node, _, GetBody(hash)| async move { node.store.body(hash).await })
+        .add(
+            None,
+            |node, _, GetParts { frames, chains }| async move { node.store.parts(frames, chains).await },
+        )
+        .add(None, |node, _, ReadArchive { slot, chains }| async move {
+            let archive = node.archive.as_ref().ok_or(StoreError::Invalid("there is no archive".into()))?;
+            archive.read(slot, chains).await.map_err(|error| StoreError::Failed(error.to_string()))
+        })
+        .0
+}
+
+pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> Router {
+    let router = Routes(router, voter.clone())
+        .add(None, |voter, _, AwaitLead| async move {
+            _ = timeout(IDLE_POLL, voter.leading.subscribe().wait_for(|leading| *leading)).await;
+            voter.lead(|_, _| ())
+        })
+        .add(None, |voter, caller, Propose(command)| async move {
+            if !may_propose(&caller, &command) {
+                return Ok(Err(Rejection::Forbidden));
+            }
+            propose(&voter, &caller, command).await
+        })
+        .add(None, |voter, _, GetStatus| async move {
+            voter.read_confirmed(|ledger| ledger.status(voter.name().into())).await
+        })
+        .add(None, |voter, _, Subscribe { with_frames }| async move {
+            voter.read_confirmed(|ledger| (ledger.replay(with_frames), ledger.index())).await
+        })
+        .add(None, |voter, _, ListUnfinal(only)| async move {
+            voter.lead(|_, _| ())?;
+            Ok(voter.feed.read(|ledger| {
+                ledger
+                    .unfinal_frames()
+                    .filter(|frame| only.is_none_or(|hash| hash == frame.hash))
+                    .cloned()
+                    .collect()
+            }))
+        })
+        .add(None, |voter, _, ListStores| async move { stores(&voter) })
+        .add(None, poll)
+        .add(Some(Role::Verifier), work)
+        .add(Some(Role::Log), report)
+        .0;
+    router.route(move |request| lookup(voter.clone(), shelves.clone(), request))
+}
+
+fn may_propose(caller: &Caller, command: &Command) -> bool {
+    match command {
+        Command::TakeEpoch { .. } | Command::Append { .. } => caller.role == Some(Role::Builder),
+        Command::Verdicts(_) | Command::Reject { .. } => caller.role == Some(Role::Verifier),
+        Command::Reorg { .. } => caller.is_operator(),
+        Command::Archived(_) => caller.role == Some(Role::Log),
+        Command::Join(_) => false,
+    }
+}
+
+async fn propose(voter: &Voter, caller: &Caller, command: Command) -> Result<Outcome, NotLeader> {
+    if let Err(rejection) = command.check_size() {
+        return Ok(Err(rejection));
+    }
+    if let Command::Append { epoch, .. } = command
+        && voter.feed.read(|ledger| ledger.is_holder(&caller.name, epoch))
+    {
+        voter.lead(|roster, _| roster.hear_builder(epoch))?;
+    }
+    let written =
+        voter.leading_raft()?.client_write(Proposal { author: caller.name.to_string(), command }).await;
+    written.map(|response| response.data).map_err(|_| NotLeader)
+}
+
+async fn poll(voter: Arc<Voter>, _: Caller, Poll { with_frames, after }: Poll) -> Result<Polled, NotLeader> {
+    voter.lead(|_, _| ())?;
+    voter.feed.wait_for_notices(after, with_frames, if with_frames { FRAMES_POLL } else { IDLE_POLL }).await;
+    let epoch = voter.feed.read(|ledger| ledger.lease().epoch);
+    let silence = (epoch, voter.lead(|roster, acked| roster.builder_silence(epoch, acked))?);
+    let news = voter.feed.notices(after, with_frames);
+    Ok(news.map_or(Polled::TooFarBehind, |(notices, through)| Polled::News { notices, through, silence }))
+}
+
+async fn work(
+    voter: Arc<Voter>,
+    caller: Caller,
+    GetWork { seen_version }: GetWork,
+) -> Result<Work, NotLeader> {
+    voter.lead(|roster, _| roster.hear_verifier(caller.name))?;
+    voter.feed.wait_for_work(seen_version, IDLE_POLL).await;
+    let verifiers = voter.lead(|roster, _| roster.live_verifiers())?;
+    Ok(voter.feed.read(|ledger| Work {
+        records: ledger.unverified().take(WORK_AHEAD).collect(),
+        verifiers,
+        version: ledger.work_version(),
+    }))
+}
+
+fn stores(voter: &Voter) -> Result<Vec<StoreInfo>, NotLeader> {
+    let addresses = voter.feed.read(|ledger| ledger.stores().to_vec());
+    voter.lead(|roster, _| {
+        let describe = |address: StoreAddress| {
+            let (alive, has_room) = roster.store(&address.name);
+            StoreInfo { address, alive, has_room }
+        };
+        addresses.into_iter().map(describe).collect()
+    })
+}
+
+async fn report(voter: Arc<Voter>, caller: Caller, report: Report) -> Result<Duties, NotLeader> {
+    voter.lead(|roster, _| roster.hear_store(caller.name.clone(), report.has_room))?;
+    let address = StoreAddress { name: caller.name.to_string(), host: report.host, port: report.port };
+    if !voter.feed.read(|ledger| ledger.stores().contains(&address)) {
+        tracing::info!(?address, "a log node is joining");
+        _ = propose(&voter, &caller, Command::Join(address.clone())).await?;
+    }
+    let stores = stores(&voter)?;
+    let you = stores.iter().position(|store| store.address == address).ok_or(NotLeader)?;
+    // Live nodes take slots to the archive in turn.
+    let live: Vec<_> = (0..stores.len()).filter(|&id| stores[id].alive || id == you).collect();
+    let is_yours = |slot: &u64| live[(slot % live.len() as u64) as usize] == you;
+    Ok(voter.feed.read(|ledger| {
+        let status = ledger.status(String::new());
+        Duties {
+            you: you as u16,
+            finalized: status.finalized,
+            archived: status.archived,
+            keep_from: ledger.keep_from(),
+            to_archive: ledger.unarchived().take(ARCHIVE_AHEAD).filter(is_yours).collect(),
+            stores,
+        }
+    }))
+}
+
+async fn lookup(
+    voter: Arc<Voter>,
+    shelves: Arc<Shelves>,
+    Lookup { slot, with_frames }: Lookup,
+) -> Result<Found, NotLeader> {
+    let is_leader = voter.lead(|_, _| ());
+    let (held, status) = voter.feed.read(|ledger| {
+        let genesis = || Listing::new(RecordHeader::genesis(ledger.params()).into(), Vec::new());
+        (
+            if slot == 0 { Some(genesis()) } else { ledger.listing(slot).cloned() },
+            Ledger::status(ledger, String::new()),
+        )
+    });
+    let trim =
+        |listing: Listing| if with_frames { listing } else { Listing { frames: [].into(), ..listing } };
+    // An unfinal slot may have changed, and only the leader would know. A reader of frames checks the hash.
+    if !with_frames && slot > status.finalized || slot > status.sealed {
+        is_leader?;
+    }
+    Ok(match (held, &shelves.archive) {
+        (Some(listing), _) => Found::OnLog(trim(listing)),
+        _ if slot > status.sealed => Found::NotSealed,
+        (_, Some(archive)) if slot <= status.archived => match archive.info(slot).await {
+            Ok(info) => Found::InArchive(Listing { info, frames: [].into() }),
+            Err(error) => {
+                tracing::error!(slot, %error, "cannot read the archive");
+                Found::Missing
+            }
+        },
+        _ => shelves
+            .store
+            .listing(slot)
+            .await
+            .ok()
+            .flatten()
+            .map_or(Found::Missing, |listing| Found::OnLog(trim(listing))),
+    })
+}

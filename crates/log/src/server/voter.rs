@@ -1,0 +1,160 @@
+//! A voting log node: runs Raft, and knows whether it leads.
+
+use super::{
+    Error, Halt, Host, Tuning,
+    feed::Feed,
+    raft::{self, LEAD_EXPIRY, Machine, Raft, Rejoin, Wal},
+    roster::Roster,
+    store::Store,
+};
+use crate::{ledger::Ledger, messages::NotLeader};
+use flotilla_net::{Node, Peer};
+use flotilla_protocol::{cluster::Role, codec};
+use openraft::{Instant as _, ReadPolicy, async_runtime::WatchReceiver};
+use parking_lot::Mutex;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+
+const CHECK_LEAD: Duration = Duration::from_millis(25);
+
+pub(super) struct Voter {
+    id: u64,
+    /// All voters, this one included.
+    pub peers: Vec<Peer>,
+    pub feed: Arc<Feed>,
+    pub rejoin: Rejoin,
+    /// Set once it is safe to take part.
+    pub raft: OnceLock<Raft>,
+    /// Kept only while this voter leads.
+    roster: Mutex<Option<Roster>>,
+    pub leading: watch::Sender<bool>,
+    verifiers: Vec<Arc<str>>,
+}
+
+impl Voter {
+    /// Reads the disk, and returns the voter and the future that runs it. `None` if the node does not vote.
+    pub async fn open(
+        node: &Node,
+        host: &Host,
+        store: Arc<Store>,
+        halt: Halt,
+    ) -> Result<Option<(Arc<Self>, impl Future<Output = Result<(), Error>> + use<>)>, Error> {
+        let voters: Vec<_> = crate::voters(&node.cluster).collect();
+        let Some(id) = (0..).zip(&voters).find(|(_, voter)| voter.name == node.spec.name).map(|(id, _)| id)
+        else {
+            return Ok(None);
+        };
+        let genesis =
+            Ledger::genesis(node.cluster.params.clone(), voters.iter().map(|&voter| voter.into()).collect());
+        let wal =
+            Wal::open(host.disk.clone(), voters.len() as u64, codec::encode(&genesis).into(), halt).await?;
+        let machine = Machine::new(wal.clone(), store, &genesis)?;
+        let peers: Vec<_> = voters.iter().map(|voter| node.net.peer(voter)).collect();
+        let voter = Arc::new(Self {
+            id,
+            feed: machine.feed.clone(),
+            rejoin: Rejoin::new(id, &peers, wal.clone()),
+            peers,
+            raft: OnceLock::new(),
+            roster: Mutex::default(),
+            leading: watch::Sender::new(false),
+            verifiers: node.cluster.with_role(Role::Verifier).map(|node| node.name.as_str().into()).collect(),
+        });
+        Ok(Some((voter.clone(), voter.run(wal, machine, host.tuning.clone(), node.ready.clone()))))
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        wal: Wal,
+        machine: Machine,
+        tuning: Tuning,
+        ready: flotilla_net::Ready,
+    ) -> Result<(), Error> {
+        self.rejoin.prepare().await?;
+        let raft = StopOnDrop(raft::start(self.id, self.peers.clone(), wal, machine, &tuning).await?);
+        let raft = self.raft.get_or_init(|| raft.0.clone());
+        let catch_up = async {
+            self.rejoin.catch_up(raft).await;
+            tracing::info!("caught up with the other voters");
+            _ = raft.wait(None).metrics(|metrics| metrics.current_leader.is_some(), "a leader").await;
+            ready.set(true);
+            Ok(())
+        };
+        futures::future::try_join(catch_up, self.watch_lead(raft)).await.map(drop)
+    }
+
+    async fn watch_lead(&self, raft: &Raft) -> Result<(), Error> {
+        let mut metrics = raft.metrics();
+        loop {
+            metrics.borrow_watched().running_state.clone().map_err(Error::raft)?;
+            if self.lead(|_, _| ()).is_ok() {
+                tokio::time::sleep(CHECK_LEAD).await;
+            } else if let Ok(Err(closed)) = timeout(CHECK_LEAD, metrics.changed()).await {
+                return Err(metrics
+                    .borrow_watched()
+                    .running_state
+                    .clone()
+                    .map_or_else(Error::raft, |()| Error::raft(closed)));
+            }
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        self.peers[self.id as usize].name()
+    }
+
+    /// If this voter leads, its term and when a quorum last followed it. Its ledger is then up to date, because
+    /// it has applied an entry of its own term.
+    fn mandate(&self) -> Option<(u64, Instant)> {
+        let metrics = self.raft.get()?.metrics();
+        let metrics = metrics.borrow_watched();
+        let current = metrics.state.is_leader() && metrics.last_applied?.leader_id == metrics.vote.leader_id;
+        let acked = match self.peers.len() {
+            1 => Instant::now(),
+            _ => Instant::now() - metrics.last_quorum_acked.as_ref()?.elapsed(),
+        };
+        (current && acked.elapsed() < LEAD_EXPIRY).then_some((metrics.current_term, acked))
+    }
+
+    /// If this voter leads, runs `act` on the roster and the time at which a quorum last followed it.
+    pub fn lead<T>(&self, act: impl FnOnce(&mut Roster, Instant) -> T) -> Result<T, NotLeader> {
+        let mut roster = self.roster.lock();
+        let mandate = self.mandate();
+        roster.take_if(|roster| mandate.is_none_or(|(term, _)| term != roster.term));
+        if self.leading.send_if_modified(|leading| std::mem::replace(leading, mandate.is_some()) != *leading)
+        {
+            tracing::info!(leading = mandate.is_some(), "leadership changed");
+            metrics::gauge!("flotilla_log_leading").set(u8::from(mandate.is_some()));
+        }
+        let (term, acked) = mandate.ok_or(NotLeader)?;
+        Ok(act(roster.get_or_insert_with(|| Roster::new(term, &self.verifiers)), acked))
+    }
+
+    pub fn leading_raft(&self) -> Result<&Raft, NotLeader> {
+        self.lead(|_, _| self.raft.get())?.ok_or(NotLeader)
+    }
+
+    /// Reads a ledger that has everything committed before this call, as a quorum has just confirmed.
+    pub async fn read_confirmed<T>(&self, query: impl FnOnce(&Ledger) -> T) -> Result<T, NotLeader> {
+        self.leading_raft()?.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| NotLeader)?;
+        Ok(self.feed.read(query))
+    }
+}
+
+/// Raft runs in tasks of its own, which must end with the node.
+struct StopOnDrop(Raft);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            let raft = self.0.clone();
+            runtime.spawn(async move { raft.shutdown().await });
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! A real log inside a test's process. Everything here panics on failure.
+
+use crate::{
+    Error, LogClient,
+    server::{Host, Tuning, run_on},
+};
+use alloy_primitives::B256;
+use flotilla_net::{
+    Caller,
+    testing::{TestCluster, specs},
+};
+use flotilla_protocol::{
+    Chain, ChainRoots, ChainSet, EncodedPart, Epoch, Frame, FrameHeader, Links, Params, PartInfo,
+    RecordHeader, Slot, Tip, Totals, Verdict,
+    cluster::{NodeSpec, Role},
+    codec,
+};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::task::JoinHandle;
+
+/// The log nodes stop when this is dropped.
+pub struct TestLog {
+    pub nodes: TestCluster,
+    /// For nodes started from now on.
+    pub tuning: Tuning,
+    running: BTreeMap<String, JoinHandle<Result<(), Error>>>,
+}
+
+impl TestLog {
+    /// Starts `log-0` to `log-2` in a cluster that also lists `others`, and waits for a leader.
+    pub async fn start(params: Params, others: Vec<NodeSpec>) -> Self {
+        Self::start_in(TestCluster::new(params, [specs(Role::Log, 3), others].concat()), Tuning::default())
+            .await
+    }
+
+    /// Starts the cluster's log nodes, and waits for a leader.
+    pub async fn start_in(nodes: TestCluster, tuning: Tuning) -> Self {
+        let cluster = nodes.cluster.clone();
+        let mut log = Self { nodes, tuning, running: BTreeMap::new() };
+        cluster.with_role(Role::Log).for_each(|node| log.start_node(&node.name));
+        log.leader().await;
+        log
+    }
+
+    /// A client with the identity of one of the cluster's nodes.
+    pub fn client(&self, name: &str) -> LogClient {
+        LogClient::new(&self.nodes.node(name).net, self.nodes.cluster.clone())
+    }
+
+    pub fn operator(&self) -> LogClient {
+        LogClient::new(&self.nodes.operator(), self.nodes.cluster.clone())
+    }
+
+    /// A client with a verifier's identity, whether or not the cluster lists it.
+    pub fn verifier(&self, name: &str) -> LogClient {
+        let network = self.nodes.network(&Caller { name: name.into(), role: Some(Role::Verifier) });
+        LogClient::new(&network, self.nodes.cluster.clone())
+    }
+
+    /// Waits for a leader, and returns its name.
+    pub async fn leader(&self) -> String {
+        let operator = self.operator();
+        for _ in 0..24 {
+            if let Ok(status) = operator.status().await {
+                return status.leader;
+            }
+        }
+        panic!("the log elected no leader");
+    }
+
+    pub fn start_node(&mut self, name: &str) {
+        let (node, tuning) = (self.nodes.node(name), self.tuning.clone());
+        let run = async move {
+            let host = Host { tuning, ..Host::of(&node).await? };
+            run_on(&node, host, |router| node.serve(router)).await
+        };
+        assert!(self.running.insert(name.into(), tokio::spawn(run)).is_none(), "{name} is already running");
+    }
+
+    pub async fn stop_node(&mut self, name: &str) {
+        let task = self.running.remove(name).expect("a running node");
+        task.abort();
+        if let Ok(Err(error)) = task.await {
+            panic!("{name} had failed: {error}");
+        }
+    }
+
+    /// Waits for a node to stop by itself.
+    pub async fn failure_of(&mut self, name: &str) -> Error {
+        self.running.remove(name).expect("a running node").await.expect("no panic").expect_err("a failure")
+    }
+
+    /// Waits for `slot` to be sealed, and posts [`made_up_verdicts`] for all its chains.
+    pub async fn verify_all(&self, slot: Slot) {
+        let verifier = self.verifier("made-up-verifier");
+        loop {
+            if let Ok(Some(info)) = verifier.header(slot).await
+                && verifier.post_verdicts(made_up_verdicts(&info.header)).await.is_ok()
+            {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+}
+
+impl Drop for TestLog {
+    fn drop(&mut self) {
+        self.running.values().for_each(JoinHandle::abort);
+    }
+}
+
+/// Verdicts for every chain that join up from record to record, with roots that mean nothing.
+pub fn made_up_verdicts(header: &RecordHeader) -> Vec<Verdict> {
+    let record = header.hash();
+    let verdict = |chain: Chain| {
+        let root = |record: B256| codec::digest("made-up root", &(chain, record));
+        let roots =
+            ChainRoots { before: root(header.env.parent), after: root(record), shards: vec![root(record)] };
+        Verdict { slot: header.slot(), record, chain, roots, links: Links::default() }
+    };
+    ChainSet::first(header.blocks.len() as u8).iter().map(verdict).collect()
+}
+
+/// Extends `tip` with a frame of one transaction for each part. The log never looks inside parts.
+pub fn made_up_frame(
+    tip: &mut Tip,
+    epoch: Epoch,
+    redo_cursor: u64,
+    parts: impl IntoIterator<Item = (Chain, bytes::Bytes)>,
+) -> Arc<Frame> {
+    let describe = |(chain, bytes)| {
+        let (part, totals) = (EncodedPart(bytes), Totals { listed: 1, home: 1, logs: 0, gas_used: 21_000 });
+        (PartInfo { chain, hash: part.hash(), bytes: part.0.len() as u32, totals }, part)
+    };
+    let (parts, body) = parts.into_iter().map(describe).unzip();
+    let header = FrameHeader { epoch, position: tip.position(), redo_cursor, parts };
+    tip.extend(&header).expect("parts in ascending order of chain");
+    Frame { header, body }.into()
+}

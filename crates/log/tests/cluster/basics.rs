@@ -1,0 +1,143 @@
+use crate::support::*;
+use flotilla_log::{AppendError, LogError, Rejection, Select};
+use flotilla_protocol::{Chain, ChainSet, Event, RedoSource, Tip};
+use std::time::Duration;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn followers_get_every_frame_in_order_and_records_read_back() {
+    let log = start(config(3)).await;
+    let gateway = log.client("gateway-0");
+    let mut follower = gateway.follow(Select::Frames);
+    find(&mut follower, |event| matches!(event, Event::CaughtUp { .. }).then_some(())).await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    log.verify_all(builder.slot(200).await).await;
+    builder.verified_slots(&log, 4).await;
+
+    let (committed, mut frames, mut finals) = (gateway.committed().await.unwrap(), Vec::new(), Vec::new());
+    loop {
+        let (index, event) = follower.next().await;
+        match event {
+            Event::Frame(frame) => frames.push(frame),
+            Event::Final { slot } => finals.push(slot),
+            _ => {}
+        }
+        if index >= committed {
+            break;
+        }
+    }
+    assert_eq!((&frames, finals), (&builder.frames, vec![1]));
+    builder.assert_readable(&gateway, ALL).await;
+    builder.assert_readable(&gateway, ChainSet::only(Chain::new(3).unwrap())).await;
+    assert_eq!(gateway.header(6).await, Ok(None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_single_node_is_a_log_too() {
+    let log = start(config(1)).await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    builder.verified_slots(&log, 12).await;
+    builder.assert_readable(&log.client("gateway-0"), ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_of_records_starts_at_any_final_slot() {
+    let log = start(config(3)).await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    builder.verified_slots(&log, 20).await;
+    for after in [0, 3, 16] {
+        let (mut sealed, mut verified, mut finalized) = (after, after, after);
+        find(&mut log.client("gateway-0").follow(Select::Records { after }), |event| {
+            match event {
+                Event::Start { base, open } => assert_eq!((base.slot(), open.parent), (after, base.hash())),
+                Event::Sealed { record, next } => {
+                    assert_eq!((&*record, next.parent), (&builder.records[sealed as usize], record.hash()));
+                    sealed += 1;
+                }
+                Event::Verified { slot, .. } if slot == verified + 1 && slot <= sealed => verified = slot,
+                Event::Final { slot } if slot == finalized + 1 && slot <= verified => finalized = slot,
+                Event::CaughtUp { .. } => return Some(()),
+                other => panic!("unexpected {other:?}"),
+            }
+            None
+        })
+        .await;
+        assert_eq!((sealed, verified, finalized), (20, 20, 16));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_sees_silence_and_fences_the_old_builder() {
+    let log = start(config(3)).await;
+    let mut old = Builder::take_over(log.client("builder-0")).await;
+    old.slot(3).await;
+    let mut follower = log.client("builder-1").follow(Select::Frames);
+    find(&mut follower, |event| matches!(event, Event::CaughtUp { .. }).then_some(())).await;
+    eventually("silence", async || {
+        follower.builder_silence().filter(|silence| *silence > Duration::from_millis(300))
+    })
+    .await;
+
+    let mut new = Builder::take_over(log.client("builder-1")).await;
+    assert!(matches!(old.log.take_epoch(old.epoch).await, Err(LogError::Refused(Rejection::Fenced(_)))));
+    let late = old.make_frame();
+    old.appender.frame(late).await.unwrap();
+    assert!(
+        matches!(old.appender.flush().await, Err(AppendError::Fenced(lease)) if lease.epoch == new.epoch)
+    );
+    assert_eq!(new.slot(2).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reorg_stops_frames_in_flight_and_keeps_abandoned_bodies() {
+    let log = start(config(3)).await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    builder.verified_slots(&log, 6).await;
+    let operator = log.operator();
+    assert_eq!(operator.reorg(5, vec![]).await, Err(LogError::Refused(Rejection::TooDeep { unfinal: 4 })));
+    let reorg = operator.reorg(3, vec![b"first".into()]).await.unwrap();
+    let late = builder.make_frame();
+    builder.appender.frame(late).await.unwrap();
+    assert_eq!(builder.appender.flush().await, Err(AppendError::Reorged(1)));
+
+    let gateway = log.client("gateway-0");
+    assert_eq!(reorg.redo.sources.len(), 1 + 15);
+    for (source, appended) in reorg.redo.sources[1..].iter().zip(&builder.frames[15..]) {
+        let RedoSource::Abandoned { frame, .. } = source else { panic!("{source:?}") };
+        assert_eq!(gateway.read_frame(*frame).await.as_ref(), Ok(appended));
+    }
+    assert_eq!(gateway.read_record(4, builder.records[3].hash(), ALL).await, Err(LogError::NotFound));
+    builder.tip = Tip::open(reorg.open.clone(), CHAINS);
+    builder.appender = builder.log.appender(builder.epoch);
+    assert_eq!(builder.slot(1).await, 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frame_waits_while_the_window_is_full() {
+    let log = start(config(3)).await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    for _ in 0..10 {
+        builder.slot(0).await;
+    }
+    assert!(!builder.appender.has_room());
+    let frame = builder.make_frame();
+    builder.appender.frame(frame).await.unwrap();
+    assert!(tokio::time::timeout(Duration::from_millis(300), builder.appender.flush()).await.is_err());
+    for slot in 1..=3 {
+        log.verify_all(slot).await;
+    }
+    builder.appender.flush().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_role_may_do_only_its_own_job() {
+    let log = start(config(3)).await;
+    let (gateway, builder) = (log.client("gateway-0"), log.client("builder-0"));
+    let forbidden = LogError::Refused(Rejection::Forbidden);
+    assert_eq!(gateway.take_epoch(0).await.unwrap_err(), forbidden);
+    assert_eq!(builder.reorg(0, vec![]).await.unwrap_err(), forbidden);
+    assert_eq!(builder.post_verdicts(vec![]).await.unwrap_err(), forbidden);
+    assert_eq!(log.operator().reject(1, Default::default(), true, "").await.unwrap_err(), forbidden);
+    assert!(matches!(gateway.work(None).await, Err(LogError::Denied(_))));
+    let oversized = log.operator().reorg(0, vec![vec![0; 2 << 20].into()]).await;
+    assert!(matches!(oversized, Err(LogError::Refused(Rejection::Invalid(_)))));
+}

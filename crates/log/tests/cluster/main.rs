@@ -1,0 +1,4 @@
+//! The log on real sockets and disks.
+
+mod basics;
+mod support;
