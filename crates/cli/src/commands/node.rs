@@ -57,7 +57,7 @@ async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
         Role::Chain => anyhow::bail!("not built yet"), // flotilla_chain::run(node, dir.genesis_state()?).await?
         Role::Builder => flotilla_builder::run(node).await?,
         Role::Verifier => flotilla_verifier::run(node).await?,
-        Role::Gateway => anyhow::bail!("not built yet"), // flotilla_gateway::run(node).await?
+        Role::Gateway => flotilla_gateway::run(node).await?,
     }
     Ok(())
 }
