@@ -102,7 +102,8 @@ impl History {
             .cache_size(budget.history_cache())
             .max_journaling_size(JOURNAL_BYTES)
             .journal_compression(CompressionType::None)
-            .worker_threads(2)
+            // With more, one of them spins whenever another is compacting.
+            .worker_threads(1)
             .open()?;
         // Parts are compressed already and the rest is hashes. Filters and indexes are paged through the
         // cache, so that memory does not grow with history.

@@ -7,6 +7,8 @@
 //! Each transaction writes two keys of a sender and one of a recipient, both drawn by Zipf's law. It also
 //! reads one key drawn evenly from the whole state, and writes one that is new. Reads are checked.
 
+mod lsm;
+
 use alloy_primitives::{Address, B256, U256};
 use clap::Parser;
 use flotilla_chain::{Error, Ledger, Settings, genesis};
@@ -48,6 +50,9 @@ struct Options {
     cache_mib: u64,
     #[arg(long, default_value_t = rand::random())]
     seed: u64,
+    /// Keep state in fjall instead.
+    #[arg(long)]
+    lsm: Option<lsm::Layout>,
 }
 
 fn key(number: u64) -> Key {
@@ -151,12 +156,16 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let base = RecordHeader::genesis(&Params { chains: options.chains, ..Params::default() });
     println!("seed {}", options.seed);
 
+    let (random, tip) = (SmallRng::seed_from_u64(options.seed), Tip::open(base.child(0, 0), options.chains));
+    let mut traffic = Traffic { options: &options, random, tip, written: HashMap::new(), distinct_keys: 0 };
+    if let Some(layout) = options.lsm {
+        return Ok(lsm::measure(layout, &options, traffic, dir.path())?);
+    }
+
     let keys = (options.keys * u64::from(options.chains)) as f64;
     let ((), wall, used) = timed(|| genesis::build(&settings, &options, base.hash()))?;
     println!("genesis: {:.2}M keys/s, {:.2} us of CPU a key", keys / wall / 1e6, used / keys * 1e6);
 
-    let (random, tip) = (SmallRng::seed_from_u64(options.seed), Tip::open(base.child(0, 0), options.chains));
-    let mut traffic = Traffic { options: &options, random, tip, written: HashMap::new(), distinct_keys: 0 };
     let mut ledger = Ledger::open(settings.clone())?;
     let (mut generating, mut slowest) = (Duration::ZERO, Duration::ZERO);
     let ((), _, used) = timed(|| {
