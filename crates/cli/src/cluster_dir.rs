@@ -7,6 +7,7 @@
 //! | `population.json` | the generated users and cold state of slot 0, if there are any |
 //! | `keys/` | each node's identity, the operator's, and the authority that signed them |
 //! | `data/<node>/` | what the node stores |
+//! | `history/` | what the newest `load` recorded |
 //! | `logs/`, `run/`, `cluster.json` | the output, process ids and commands of nodes |
 
 use crate::files;
@@ -40,6 +41,10 @@ impl ClusterDir {
 
     pub fn manifest(&self) -> PathBuf {
         self.path.join("cluster.json")
+    }
+
+    pub fn history(&self) -> PathBuf {
+        self.path.join("history")
     }
 
     pub fn data(&self, node: &str) -> PathBuf {

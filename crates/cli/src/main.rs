@@ -35,6 +35,12 @@ enum Command {
     Export(export::Args),
     /// Replay an export, with no network and no state
     Verify(verify::Args),
+    /// Send a workload to a running cluster, and record what clients are told
+    Load(load::Args),
+    /// Work out the figures of a recorded history
+    Report(report::Args),
+    /// Start a cluster, send it a workload with its faults, and check the history
+    Bench(bench::Args),
 }
 
 fn main() {
@@ -46,6 +52,9 @@ fn main() {
         Command::Reorg(args) => block_on(reorg::run(args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::Verify(args) => verify::run(args),
+        Command::Load(args) => block_on(load::run(args)),
+        Command::Report(args) => report::run(args),
+        Command::Bench(args) => block_on(bench::run(args)),
     };
     if let Err(error) = outcome {
         eprintln!("error: {error:#}");

@@ -1,9 +1,12 @@
 //! One module for each subcommand.
 
+pub mod bench;
 pub mod export;
+pub mod load;
 pub mod node;
 pub mod plan;
 pub mod reorg;
+pub mod report;
 pub mod status;
 pub mod up;
 pub mod verify;

@@ -30,6 +30,10 @@ fn at(path: &Path) -> impl FnOnce(io::Error) -> HistoryError {
     move |cause| HistoryError { path: path.to_owned(), cause }
 }
 
+pub fn file_of(dir: &Path, generator: u16) -> PathBuf {
+    dir.join(format!("generator-{generator}.{EXTENSION}"))
+}
+
 /// The files of the history at `path`, which is a directory or one file.
 pub fn files(path: &Path) -> Result<Vec<PathBuf>, HistoryError> {
     if path.is_file() {
@@ -54,7 +58,7 @@ pub struct Writer {
 impl Writer {
     /// Starts the file of `header.generator` in `dir`, replacing any that is there.
     pub fn create(dir: &Path, header: &Header) -> Result<Self, HistoryError> {
-        let path = dir.join(format!("generator-{}.{EXTENSION}", header.generator));
+        let path = file_of(dir, header.generator);
         let create = || {
             fs::create_dir_all(dir)?;
             let mut file = File::create(&path)?;

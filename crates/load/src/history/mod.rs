@@ -8,7 +8,7 @@
 
 mod file;
 
-pub use file::{HistoryError, Reader, Writer, files};
+pub use file::{HistoryError, Reader, Writer, file_of, files};
 
 use alloy_primitives::{Address, B256, TxHash, U256};
 use flotilla_protocol::{Branch, Chain, ChainSet, RecordHash, Slot, codec};

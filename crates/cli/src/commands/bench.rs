@@ -1,0 +1,128 @@
+//! `flotilla bench`: `up`, `load` with the workload's faults, and then `check`.
+
+use super::{
+    load::{self, WorkloadArgs},
+    report, up,
+};
+use crate::{cluster_dir::ClusterDir, files, layout::PORT_RANGE, local, origin::Origin};
+use anyhow::{Context, Result, bail, ensure};
+use flotilla_check::Findings;
+use flotilla_load::{Population, Workload, report::Report};
+use std::{net::TcpListener, path::PathBuf, time::Instant};
+
+/// Below the ports that Linux hands to outgoing connections.
+const SPARE_PORTS: std::ops::Range<u16> = 20_000..32_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    workload: WorkloadArgs,
+    /// Also write the figures as JSON
+    #[arg(long, value_name = "R.json")]
+    report: Option<PathBuf>,
+    /// Run on the Uniswap bytecode in this node_modules directory instead of the built-in pool
+    #[arg(long, value_name = "NODE_MODULES")]
+    uniswap: Option<PathBuf>,
+    /// Keep the cluster, its logs and the history in this new directory [default: a temporary one]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// All ports lie in PORT..PORT+999 [default: a free range]
+    #[arg(long)]
+    port: Option<u16>,
+    /// The length of a slot [default: 2500]
+    #[arg(long, value_name = "MS")]
+    slot_ms: Option<u64>,
+    /// Fill each chain with this many gigabytes of cold state [default: what cold_share needs]
+    #[arg(long, value_name = "GB")]
+    state_gb: Option<f64>,
+    #[command(flatten, next_help_heading = "Nodes")]
+    size: up::Size,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let interrupted = local::interrupted()?;
+    let workload = args.workload.read()?;
+    let population = Population::of(&workload, args.uniswap.is_some());
+    population.validate().with_context(|| args.workload.file.display().to_string())?;
+
+    let scratch = tempfile::Builder::new().prefix("flotilla-bench-").tempdir()?;
+    let dir = ClusterDir::new(args.dir.as_deref().unwrap_or(scratch.path()))?;
+    ensure!(!dir.holds_cluster(), "{} already holds a cluster; give another --dir", dir.path().display());
+    let population_file = scratch.path().join("wanted-population.json");
+    files::write_json(&population_file, &population)?;
+    let origin = Origin {
+        population: Some(population_file),
+        uniswap: args.uniswap,
+        slot_ms: args.slot_ms,
+        state_gb: args.state_gb,
+        fault_injection: !workload.faults.is_empty(),
+        ..Origin::default()
+    };
+    let port = args.port.or_else(free_ports).context("no range of ports is free; give --port")?;
+
+    let started = Instant::now();
+    let (mut local, cluster) =
+        up::start(up::Args { dir: dir.clone(), port: Some(port), origin, size: args.size })?;
+    let bench = async {
+        local.ready().await?;
+        eprintln!(
+            "{} nodes are ready after {:.1?}, with {} users",
+            cluster.nodes.len(),
+            started.elapsed(),
+            population.users
+        );
+        tokio::select! {
+            measured = measure(&dir, workload) => measured,
+            Err(error) = local.watch() => Err(error),
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = bench => outcome,
+        () = interrupted => Err(anyhow::anyhow!("interrupted")),
+    };
+    drop(local);
+
+    let (figures, findings) = outcome?;
+    println!("{findings}\n");
+    report::publish(&figures, args.report.as_deref())?;
+    if findings.violations() > 0 {
+        bail!(
+            "the cluster broke its promises{}",
+            if args.dir.is_none() { "; --dir keeps its logs and the history" } else { "" }
+        );
+    }
+    Ok(())
+}
+
+/// Loads the running cluster in `dir`, injects the workload's faults, and checks the history.
+pub async fn measure(dir: &ClusterDir, workload: Workload) -> Result<(Report, Findings)> {
+    let (options, population) = load::target(dir)?;
+    let mut report = load::send(workload, population, options).await?;
+    let findings = judge(dir).await?;
+    report.violations = Some(findings.violations());
+    Ok((report, findings))
+}
+
+async fn judge(dir: &ClusterDir) -> Result<Findings> {
+    let (cluster, genesis, history) = (dir.cluster()?, dir.genesis_state()?, dir.history());
+    let check = move || {
+        let source = flotilla_check::Gateways::new(&cluster.gateway_urls());
+        let evidence = flotilla_check::Evidence {
+            history: Some(&history),
+            params: &cluster.params,
+            genesis: &*genesis,
+            cold: None,
+            source: &source,
+        };
+        flotilla_check::check(&evidence, &mut |_, _| {})
+    };
+    Ok(tokio::task::spawn_blocking(check).await??)
+}
+
+/// Starts from a range of this process's own, so that benches that begin together choose apart.
+fn free_ports() -> Option<u16> {
+    let ranges = SPARE_PORTS.step_by(PORT_RANGE.into());
+    let mut in_turn =
+        ranges.clone().cycle().skip(std::process::id() as usize % ranges.len()).take(ranges.len());
+    in_turn.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok())
+}
