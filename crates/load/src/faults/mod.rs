@@ -33,6 +33,7 @@ const AIM_TIME: Micros = 200_000;
 const OLD_DISK_AGE: Micros = 3_000_000;
 /// How long a target may be impossible to find, during an election for example.
 const AIM_PATIENCE: Micros = 15_000_000;
+const AIM_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The operator's access to a cluster.
 pub struct Operator {
@@ -121,8 +122,11 @@ impl<'a> Injector<'a> {
         self.sleep_until(at.saturating_sub(lead)).await;
         let note = if fault.kind == FaultKind::Reorg {
             let competing = rival::competing_swap(self.shared, turn).await?;
+            let depth = fault.depth.unwrap_or(0);
+            self.sleep_until(at).await;
+            self.await_unfinal(depth).await;
             let mut note = self.begin(fault, at, None).await;
-            self.log.reorg(fault.depth.unwrap_or(0), vec![competing]).await?;
+            self.log.reorg(depth, vec![competing]).await?;
             note.applied = self.shared.now();
             note
         } else {
@@ -214,6 +218,16 @@ impl<'a> Injector<'a> {
         note
     }
 
+    /// Early in a run, or soon after another reorg, there may be too few records to drop.
+    async fn await_unfinal(&self, records: u64) {
+        let deadline = self.shared.now() + AIM_PATIENCE;
+        while self.shared.now() < deadline
+            && !self.log.status().await.is_ok_and(|status| status.sealed >= status.finalized + records)
+        {
+            tokio::time::sleep(AIM_INTERVAL).await;
+        }
+    }
+
     async fn aim(&self, turn: u64, target: Target) -> Result<Victim<'a>, FaultError> {
         let deadline = self.shared.now() + AIM_PATIENCE;
         while self.shared.now() < deadline {
@@ -230,7 +244,7 @@ impl<'a> Injector<'a> {
             if let Some(victim) = running.find(|victim| self.broken.lock().insert(&victim.node.name)) {
                 return Ok(victim);
             }
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            tokio::time::sleep(AIM_INTERVAL).await;
         }
         Err(FaultError::NoTarget(target))
     }
