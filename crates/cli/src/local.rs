@@ -1,6 +1,6 @@
 //! A whole cluster on this machine, with every node in a process of its own.
 
-use crate::{cluster_dir::ClusterDir, files, node_lock, operator::Operator};
+use crate::{cluster_dir::ClusterDir, files, layout::PORT_RANGE, node_lock, operator::Operator};
 use anyhow::{Context, Result, bail};
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -12,6 +12,9 @@ use std::{
     time::Duration,
 };
 
+pub const LOOPBACK: &str = "127.0.0.1";
+/// Below the ports that Linux hands to outgoing connections.
+const SPARE_PORTS: std::ops::Range<u16> = 20_000..32_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Dropping it stops every node of the cluster, also those that someone else has restarted.
@@ -144,6 +147,15 @@ fn check_ports(node: &NodeSpec) -> Result<()> {
             .with_context(|| format!("{} cannot listen on port {port}; choose another --port", node.name))?;
     }
     Ok(())
+}
+
+/// The first port of a free range. Each process looks in its own order, so that two choose apart.
+pub fn free_ports() -> Result<u16> {
+    let mut ranges: Vec<_> = SPARE_PORTS.step_by(PORT_RANGE.into()).collect();
+    let turn = std::process::id() as usize % ranges.len();
+    ranges.rotate_left(turn);
+    let free = ranges.into_iter().find(|port| TcpListener::bind((LOOPBACK, *port)).is_ok());
+    free.context("no range of ports is free; give --port")
 }
 
 /// Resolves at SIGINT or SIGTERM. The handlers are in place once this function returns.

@@ -21,6 +21,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "flotilla", version)]
 enum Command {
+    /// Run the main job on a small cluster, through a builder crash and a reorg
+    Demo(demo::Args),
     /// Start every node of a cluster on this machine, or resume one
     Up(up::Args),
     /// Lay a cluster out over a list of machines
@@ -45,6 +47,7 @@ enum Command {
 
 fn main() {
     let outcome = match Command::parse() {
+        Command::Demo(args) => block_on(demo::run(args)),
         Command::Up(args) => block_on(up::run(args)),
         Command::Plan(args) => plan::run(args),
         Command::Node(args) => node::run(args),

@@ -4,14 +4,11 @@ use super::{
     load::{self, WorkloadArgs},
     report, up,
 };
-use crate::{cluster_dir::ClusterDir, files, layout::PORT_RANGE, local, origin::Origin};
+use crate::{cluster_dir::ClusterDir, files, local, origin::Origin};
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_check::Findings;
 use flotilla_load::{Population, Workload, report::Report};
-use std::{net::TcpListener, path::PathBuf, time::Instant};
-
-/// Below the ports that Linux hands to outgoing connections.
-const SPARE_PORTS: std::ops::Range<u16> = 20_000..32_000;
+use std::{path::PathBuf, time::Instant};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -58,7 +55,7 @@ pub async fn run(args: Args) -> Result<()> {
         fault_injection: !workload.faults.is_empty(),
         ..Origin::default()
     };
-    let port = args.port.or_else(free_ports).context("no range of ports is free; give --port")?;
+    let port = args.port.map_or_else(local::free_ports, Ok)?;
 
     let started = Instant::now();
     let (mut local, cluster) =
@@ -117,12 +114,4 @@ async fn judge(dir: &ClusterDir) -> Result<Findings> {
         flotilla_check::check(&evidence, &mut |_, _| {})
     };
     Ok(tokio::task::spawn_blocking(check).await??)
-}
-
-/// Starts from a range of this process's own, so that benches that begin together choose apart.
-fn free_ports() -> Option<u16> {
-    let ranges = SPARE_PORTS.step_by(PORT_RANGE.into());
-    let mut in_turn =
-        ranges.clone().cycle().skip(std::process::id() as usize % ranges.len()).take(ranges.len());
-    in_turn.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok())
 }

@@ -53,8 +53,8 @@ pub fn run(Args { dir, name, data_dir }: Args) -> Result<()> {
 
 async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
     match node.spec.role {
-        Role::Log => anyhow::bail!("not built yet"), // flotilla_log::run(node).await?
-        Role::Chain => anyhow::bail!("not built yet"), // flotilla_chain::run(node, dir.genesis_state()?).await?
+        Role::Log => flotilla_log::run(node).await?,
+        Role::Chain => flotilla_chain::run(node, dir.genesis_state()?).await?,
         Role::Builder => flotilla_builder::run(node).await?,
         Role::Verifier => flotilla_verifier::run(node).await?,
         Role::Gateway => flotilla_gateway::run(node).await?,

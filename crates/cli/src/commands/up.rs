@@ -3,10 +3,11 @@
 use crate::{
     cluster_dir::ClusterDir,
     layout::{self, Machine, Sharding},
-    local::{self, LocalCluster},
+    local::{self, LOOPBACK, LocalCluster},
     origin::Origin,
 };
 use anyhow::{Result, ensure};
+use clap::Parser;
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
 
 const DEFAULT_PORT: u16 = 8545;
@@ -24,7 +25,7 @@ pub struct Args {
     pub size: Size,
 }
 
-#[derive(clap::Args)]
+#[derive(Parser)]
 pub struct Size {
     #[arg(long, value_name = "N", default_value_t = 2)]
     gateways: usize,
@@ -81,7 +82,11 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
     Ok((LocalCluster::start(dir, cluster.clone())?, cluster))
 }
 
-const LOOPBACK: &str = "127.0.0.1";
+impl Default for Size {
+    fn default() -> Self {
+        Self::parse_from(["up"])
+    }
+}
 
 impl Size {
     fn lay_out(&self, chains: u8, port: u16) -> Result<Vec<NodeSpec>> {

@@ -18,7 +18,7 @@ mod wire;
 pub(crate) mod http;
 
 pub use costs::Costs;
-pub use http::RpcFailure;
+pub use http::{Http, RpcFailure};
 pub use shared::Progress;
 pub(crate) use shared::Shared;
 pub(crate) use wire::{Answered, refusal_or_doubt};
@@ -30,7 +30,6 @@ use crate::{
     population::MAX_GENERATORS,
 };
 use futures::future::try_join_all;
-use http::Http;
 use std::{
     path::PathBuf,
     sync::Arc,

@@ -1,0 +1,129 @@
+//! What the commands do for an operator, and what they say when something is wrong.
+
+use crate::{
+    SETTLE_ON,
+    harness::{Cluster, exits, flotilla, ports, read_json, until},
+    trade,
+};
+use alloy_primitives::{U256, address};
+use flotilla_protocol::Chain;
+use serde_json::json;
+use std::{collections::BTreeSet, fs, net::TcpListener};
+
+#[test]
+fn the_demo_runs_the_main_job() {
+    let ports = ports();
+    let printed = exits(0, &mut flotilla(&["demo", "--port", &ports.first.to_string()]));
+    for expected in ["on chain 12", "on chain 40", "is valid on all 64 chains", "reorg"] {
+        assert!(printed.contains(expected), "no {expected:?} in:\n{printed}");
+    }
+}
+
+#[test]
+fn an_export_verifies_offline_until_it_is_changed() {
+    let mut cluster = Cluster::up(&["--slot-ms", "500", "--hot", "7=4"]);
+    let sent = trade(0, 0, 1);
+    cluster.gateway(0).send(&sent);
+    let slot = cluster.gateway(0).reaches("final", &sent)["slot"].to_string();
+    let export = cluster.dir.path().join("export");
+    exits(0, cluster.command(&["export", "--slot", &slot, "--out"]).arg(&export));
+    let unsealed = exits(1, cluster.command(&["export", "--slot", "99999", "--out"]).arg(&export));
+    assert!(unsealed.contains("the newest sealed slot is"), "{unsealed}");
+    cluster.stop();
+
+    let verify = |code, flags: &[&str]| exits(code, flotilla(&["verify"]).arg(&export).args(flags));
+    assert!(verify(0, &[]).contains("1 transactions on 64 chains"));
+    for file in ["record.bin", "witness/7.bin", "witness/12.bin"].map(|name| export.join(name)) {
+        let intact = fs::read(&file).unwrap();
+        let mut flipped = intact.clone();
+        flipped[intact.len() / 2] ^= 1;
+        for changed in [&flipped, &intact[..intact.len() - 1], &[]] {
+            fs::write(&file, changed).unwrap();
+            assert!(verify(1, &[]).starts_with("error: invalid: "));
+        }
+        fs::write(&file, intact).unwrap();
+    }
+
+    (1..=64)
+        .filter(|n| *n != 12)
+        .for_each(|n| fs::remove_file(export.join(format!("witness/{n}.bin"))).unwrap());
+    verify(0, &["--chain", "12"]);
+    let mut roots = read_json(&export.join("roots.json"));
+    roots["roots"]["12"]["after"] = roots["roots"]["12"]["before"].clone();
+    fs::write(export.join("roots.json"), roots.to_string()).unwrap();
+    assert!(verify(1, &["--chain", "12"]).contains("chain 12: the record does not lead to the root"));
+}
+
+#[test]
+fn nodes_report_their_health_and_stop_with_up_even_after_a_restart() {
+    let mut cluster = Cluster::up(&["--chains", "4"]);
+    let roles: BTreeSet<_> = cluster.nodes().into_iter().map(|node| node.role).collect();
+    assert!(roles.iter().eq(["builder", "chain", "gateway", "log", "verifier"]));
+    let get = |url: &str| ureq::get(url).call().ok()?.body_mut().read_to_string().ok();
+    for node in cluster.nodes() {
+        assert!(get(&node.metrics).unwrap().contains("flotilla_node_ready"));
+        assert_eq!(get(&node.metrics.replace("metrics", "health")).unwrap(), "ok\n");
+    }
+    assert!(exits(1, &mut cluster.command(&["up"])).contains("is already running"));
+
+    let verifier = cluster.node("verifier-1");
+    verifier.kill();
+    let status = || exits(0, &mut cluster.command(&["status"]));
+    until("status names it", || status().contains("verifier-1 is not answering").then_some(()));
+    let mut restarted = verifier.restart();
+    until("it is ready again", || get(&verifier.metrics.replace("metrics", "ready")));
+    assert!(cluster.stop());
+    assert!(!restarted.wait().unwrap().success());
+}
+
+#[test]
+fn a_geth_genesis_moves_in() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("geth genesis.json");
+    let rich = address!("0x00000000000000000000000000000000000000aa");
+    let account =
+        json!({"balance": "1000", "nonce": "0x5", "code": "0x5f545f5260205ff3", "storage": {"0x00": "0x2a"}});
+    let genesis = json!({"config": {"chainId": 1}, "alloc": {&rich.to_string()[2..]: account}});
+    fs::write(&file, format!("\u{feff}{genesis:#}").replace('\n', "\r\n")).unwrap();
+
+    let cluster = Cluster::up(&["--chains", "12", "--alloc", &format!("12={}", file.display())]);
+    let gateway = cluster.gateway(0);
+    assert_eq!(gateway.balance(SETTLE_ON, rich, "latest"), U256::from(1000));
+    assert_eq!(gateway.balance(Chain::new(1).unwrap(), rich, "latest"), U256::ZERO);
+    assert_eq!(gateway.call(SETTLE_ON, "eth_call", json!([{"to": rich}])), format!("{:#066x}", 42));
+}
+
+#[test]
+fn a_busy_port_is_named_and_nothing_is_left_running() {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), ports());
+    let _busy = TcpListener::bind(("127.0.0.1", ports.first + 1)).unwrap();
+    let error = exits(1, flotilla(&["up", "--port", &ports.first.to_string(), "--dir"]).arg(dir.path()));
+    assert!(error.contains(&format!("gateway-1 cannot listen on port {}", ports.first + 1)), "{error}");
+    assert!(!dir.path().join("run").exists());
+}
+
+#[test]
+fn plan_writes_a_cluster_and_mistakes_name_the_file_and_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let (machines, dir) = (folder.path().join("machines.toml"), folder.path().join("net"));
+    let plan = |code, text: &str, flags: &[&str]| {
+        fs::write(&machines, text).unwrap();
+        exits(code, flotilla(&["plan"]).arg(&machines).arg("--dir").arg(&dir).args(flags))
+    };
+    let machine = |n| format!("[[machine]]\nhost = 'm{n}.invalid'\ncores = 4\nmemory_gib = 16\n");
+    let six: String = (0..6).map(machine).collect();
+
+    let misspelt = plan(1, &six.replacen("cores", "cpus", 1), &[]);
+    assert!(misspelt.contains("machines.toml") && misspelt.contains("`cpus`"), "{misspelt}");
+    assert!(plan(1, &six.replace("m1.", "m0."), &[]).contains("`host` m0.invalid is listed twice"));
+    assert!(plan(0, &six, &[]).contains("m0.invalid builder-0"));
+    assert_eq!(read_json(&dir.join("genesis.json"))["alloc"], json!({}), "nobody is funded unless asked");
+    assert!(plan(1, &six, &[]).contains("already holds a cluster"));
+    assert!(plan(0, &(machine(6) + "roles = ['log']"), &["--add"]).contains("m6.invalid log-5"));
+    assert!(dir.join("keys/log-5.pem").exists());
+
+    let config = fs::read_to_string(dir.join("config.toml")).unwrap();
+    fs::write(dir.join("config.toml"), config.replace("slot_ms = 2500", "slot_ms = 0")).unwrap();
+    let error = exits(1, flotilla(&["node", "--name", "log-0", "--dir"]).arg(&dir));
+    assert!(error.contains("config.toml: `params.slot_ms` must be from 100"), "{error}");
+}

@@ -1,0 +1,173 @@
+//! Drives the `flotilla` binary as a user would: commands, signals and JSON-RPC.
+
+use alloy_primitives::{Address, U256};
+use flotilla_load::{run::Http, traffic::Signed};
+use flotilla_protocol::Chain;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use std::{
+    io::{BufRead, BufReader},
+    net::TcpListener,
+    path::Path,
+    process::{Child, Command, Output, Stdio},
+    time::{Duration, Instant},
+};
+use tempfile::TempDir;
+
+/// Only a hang takes this long, even on a small and busy machine.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub fn flotilla(arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_flotilla"));
+    command.args(arguments);
+    command
+}
+
+/// What the command printed. It must exit with `code`.
+pub fn exits(code: i32, command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    let printed = String::from_utf8([stdout, stderr].concat()).unwrap();
+    assert_eq!(status.code(), Some(code), "{command:?} printed:\n{printed}");
+    printed
+}
+
+pub fn until<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = found() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// A range of a thousand ports. Holding its last one keeps other tests out of it.
+pub struct Ports {
+    pub first: u16,
+    _claim: TcpListener,
+}
+
+pub fn ports() -> Ports {
+    let claim = |first| Some(Ports { first, _claim: TcpListener::bind(("127.0.0.1", first + 999)).ok()? });
+    until("a range of ports is free", || (2_000..8_000).step_by(1_000).find_map(claim))
+}
+
+pub struct Cluster {
+    pub dir: TempDir,
+    pub ports: Ports,
+    up: Option<Child>,
+}
+
+impl Cluster {
+    pub fn up(flags: &[&str]) -> Self {
+        let mut cluster = Self { dir: tempfile::tempdir().unwrap(), ports: ports(), up: None };
+        cluster.resume(flags);
+        cluster
+    }
+
+    pub fn resume(&mut self, flags: &[&str]) {
+        let mut up = self.command(&["up", "--port", &self.ports.first.to_string()]);
+        let up = self.up.insert(up.args(flags).stdout(Stdio::piped()).spawn().unwrap());
+        let mut line = String::new();
+        BufReader::new(up.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        assert!(line.starts_with("ready"), "`up` printed {line:?}");
+    }
+
+    pub fn stop(&mut self) -> bool {
+        self.up.take().is_none_or(|mut up| {
+            kill_process(Pid::from_child(&up), Signal::TERM).unwrap();
+            up.wait().unwrap().success()
+        })
+    }
+
+    pub fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = flotilla(arguments);
+        command.arg("--dir").arg(self.dir.path());
+        command
+    }
+
+    pub fn status(&self) -> Value {
+        serde_json::from_str(&exits(0, &mut self.command(&["status", "--json"]))).unwrap()
+    }
+
+    pub fn nodes(&self) -> Vec<Node> {
+        serde_json::from_value(read_json(&self.dir.path().join("cluster.json"))["nodes"].take()).unwrap()
+    }
+
+    pub fn node(&self, name: &str) -> Node {
+        self.nodes().into_iter().find(|node| node.name == name).unwrap()
+    }
+
+    pub fn url(&self, gateway: u16) -> String {
+        format!("http://127.0.0.1:{}", self.ports.first + gateway)
+    }
+
+    pub fn gateway(&self, number: u16) -> Gateway {
+        Gateway(Http::new(&self.url(number), PATIENCE))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+pub fn read_json(path: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+}
+
+#[derive(serde::Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub pid: i32,
+    pub command: Vec<String>,
+    pub metrics: String,
+}
+
+impl Node {
+    pub fn kill(&self) {
+        kill_process(Pid::from_raw(self.pid).unwrap(), Signal::KILL).unwrap();
+    }
+
+    pub fn restart(&self) -> Child {
+        Command::new(&self.command[0]).args(&self.command[1..]).stderr(Stdio::null()).spawn().unwrap()
+    }
+
+    pub fn is_running(&self) -> bool {
+        rustix::process::test_kill_process(Pid::from_raw(self.pid).unwrap()).is_ok()
+    }
+}
+
+pub struct Gateway(Http);
+
+impl Gateway {
+    pub fn call(&self, chain: Chain, method: &str, params: Value) -> Value {
+        self.0.call(Some(chain), method, params).unwrap_or_else(|error| panic!("{method}: {error}"))
+    }
+
+    /// The receipt of a transaction that must succeed.
+    pub fn send(&self, signed: &Signed) -> Value {
+        let receipt = self.call(signed.home, "eth_sendRawTransactionSync", json!([signed.raw]));
+        assert_eq!(receipt["status"], "0x1");
+        receipt
+    }
+
+    pub fn receipt(&self, chain: Chain, signed: &Signed) -> Value {
+        self.call(chain, "eth_getTransactionReceipt", json!([signed.hash]))
+    }
+
+    pub fn balance(&self, chain: Chain, of: Address, at: &str) -> U256 {
+        serde_json::from_value(self.call(chain, "eth_getBalance", json!([of, at]))).unwrap()
+    }
+
+    /// Waits for the transaction to reach `state`, and gives its status.
+    pub fn reaches(&self, state: &str, signed: &Signed) -> Value {
+        until(&format!("{} is {state}", signed.hash), || {
+            let status = self.call(signed.home, "flotilla_getTransactionStatus", json!([signed.hash]));
+            (status["state"] == state).then_some(status)
+        })
+    }
+}

@@ -1,0 +1,32 @@
+//! The binary, end to end, on clusters of separate processes.
+
+mod commands;
+mod harness;
+mod recovery;
+
+use alloy_primitives::U256;
+use flotilla_load::{
+    contracts::Contract,
+    dev_accounts,
+    keys::Signer,
+    traffic::{Signed, Trade, cross_swap},
+    workload::Pool,
+};
+use flotilla_protocol::Chain;
+use harness::Gateway;
+
+const SWAP_ON: Chain = Chain::new(7).unwrap();
+const SETTLE_ON: Chain = Chain::new(12).unwrap();
+const FEE_ON: Chain = Chain::new(40).unwrap();
+const CHAINS: [Chain; 3] = [SWAP_ON, SETTLE_ON, FEE_ON];
+
+/// Swaps on chain 7, settles the output on chain 12 and pays `fee` on chain 40.
+fn trade(account: usize, nonce: u64, fee: u128) -> Signed {
+    let order = Trade { pool: Pool::ordinary(SWAP_ON), buy: true, amount_in: 10u128.pow(22), min_out: 1 };
+    let signer = &mut Signer::new((account, nonce, fee));
+    cross_swap(order, SETTLE_ON, &[FEE_ON], fee, false).sign(dev_accounts()[account], nonce, signer)
+}
+
+fn fees_paid(gateway: &Gateway, at: &str) -> u128 {
+    U256::to(&gateway.balance(FEE_ON, Contract::Fees.address(), at))
+}

@@ -1,0 +1,87 @@
+//! One transaction at a time through a builder crash, a reorg and a full stop.
+
+use crate::{
+    CHAINS, SETTLE_ON, SWAP_ON, fees_paid,
+    harness::{Cluster, exits, until},
+    trade,
+};
+use serde_json::Value;
+
+fn slot_of(receipt: &Value) -> u64 {
+    u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap()
+}
+
+#[test]
+fn the_standby_replaces_a_killed_builder_and_no_receipt_changes() {
+    let cluster = Cluster::up(&["--slot-ms", "1000"]);
+    let gateway = cluster.gateway(0);
+    let (before, after) = (trade(0, 0, 1), trade(0, 1, 20));
+    let receipt = gateway.send(&before);
+
+    let builder = cluster.node(cluster.status()["active_builder"].as_str().unwrap());
+    builder.kill();
+    gateway.send(&after);
+    assert_ne!(cluster.status()["active_builder"], builder.name.as_str());
+
+    assert_eq!(gateway.reaches("final", &after)["revisions"], 0);
+    assert_eq!(gateway.reaches("final", &before)["revisions"], 0);
+    assert_eq!(cluster.gateway(1).receipt(SWAP_ON, &before), receipt);
+    assert_eq!(fees_paid(&gateway, "finalized"), 21);
+}
+
+#[test]
+fn a_three_slot_reorg_rolls_every_chain_back() {
+    let cluster = Cluster::up(&["--slot-ms", "4000"]);
+    let gateway = cluster.gateway(0);
+    let sealed = || cluster.status()["sealed_slot"].as_u64().unwrap();
+    until("there is a record to keep", || (sealed() >= 2).then_some(()));
+    let (outbid, redone, rival) = (trade(0, 0, 1), trade(1, 0, 20), trade(0, 0, 300));
+    gateway.send(&outbid);
+    let slot = slot_of(&gateway.send(&redone));
+    let settled = gateway.receipt(SETTLE_ON, &redone);
+    assert_eq!(fees_paid(&gateway, "latest"), 21);
+    until("both are sealed", || (sealed() >= slot).then_some(()));
+
+    // The rival takes the first transaction's nonce, and one more trade moves the price.
+    let extra = trade(2, 0, 4_000);
+    let first = ["--first", &rival.raw.to_string(), "--first", &extra.raw.to_string()];
+    exits(0, cluster.command(&["reorg", "--depth", "3"]).args(first));
+
+    assert_eq!(gateway.reaches("dropped", &outbid)["revisions"], 1);
+    assert_eq!(gateway.reaches("final", &redone)["revisions"], 1);
+    for gateway in [gateway, cluster.gateway(1)] {
+        for chain in CHAINS {
+            assert_eq!(gateway.receipt(chain, &outbid), Value::Null);
+            assert_eq!(gateway.receipt(chain, &rival)["status"], "0x1");
+        }
+        assert_eq!(fees_paid(&gateway, "finalized"), 4_320);
+        let resettled = gateway.receipt(SETTLE_ON, &redone);
+        assert_ne!(resettled["blockHash"], settled["blockHash"]);
+        assert_ne!(resettled["logs"][0]["data"], settled["logs"][0]["data"], "the price has moved");
+    }
+    let refusal = exits(1, &mut cluster.command(&["reorg", "--depth", "6"]));
+    assert!(refusal.contains("final"), "{refusal}");
+}
+
+#[test]
+fn up_resumes_after_a_stop_with_every_receipt() {
+    let mut cluster = Cluster::up(&["--slot-ms", "500"]);
+    let (old, recent, new) = (trade(0, 0, 1), trade(0, 1, 20), trade(0, 2, 300));
+    let gateway = cluster.gateway(0);
+    let old_receipt = gateway.send(&old);
+    gateway.reaches("final", &old);
+    let recent_receipt = gateway.send(&recent);
+
+    assert!(cluster.stop());
+    assert!(cluster.nodes().iter().all(|node| !node.is_running()));
+    let refusal = exits(1, &mut cluster.command(&["up", "--chains", "8"]));
+    assert!(refusal.contains("--chains 64"), "{refusal}");
+    cluster.resume(&[]);
+
+    let gateway = cluster.gateway(1);
+    assert_eq!(gateway.receipt(SWAP_ON, &old), old_receipt);
+    assert_eq!(gateway.receipt(SWAP_ON, &recent), recent_receipt);
+    gateway.send(&new);
+    gateway.reaches("final", &new);
+    assert_eq!(fees_paid(&gateway, "finalized"), 321);
+}
