@@ -11,6 +11,7 @@ use crate::{
     budget::Budget,
     error::{Error, Result},
     files::{STORE_VERSION, StoreDir},
+    state::Grid,
 };
 use alloy_primitives::{B256, TxHash};
 use bytes::Bytes;
@@ -41,9 +42,18 @@ pub struct Head {
 /// What one slot wrote to one shard.
 #[derive(Serialize, Deserialize)]
 pub struct SlotWrites {
-    /// The shard's root afterwards.
-    pub root: B256,
     pub leaves: Bytes,
+    pub hashes: Hashes,
+}
+
+/// What one slot did to a shard's tree. With these a restart need not read the table's leaves.
+#[derive(Serialize, Deserialize)]
+pub struct Hashes {
+    pub before: B256,
+    pub after: B256,
+    pub grid: Grid,
+    /// The new root of each of the grid's buckets that was written to, in order.
+    pub buckets: Vec<B256>,
 }
 
 /// Part of a hash is enough: nobody can find another transaction with the same 128 bits as a given one.

@@ -208,6 +208,20 @@ fn a_table_that_is_older_than_the_database_fails_the_start() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_full_disk_is_an_error_and_loses_no_final_slot() {
+    let mut rig = Rig::new(Filled(100), 100);
+    (0..6).for_each(|_| rig.advance(50).unwrap());
+    std::os::unix::fs::symlink("/dev/full", rig.dir.path().join("store/witnesses/draft")).unwrap();
+    let full = rig.advance(50);
+    assert!(
+        matches!(full, Err(Error::Io { source, .. }) if source.kind() == std::io::ErrorKind::StorageFull)
+    );
+    rig.restart().unwrap();
+    assert_eq!(rig.ledger().final_slot(), 2);
+}
+
+#[test]
 fn a_store_of_other_shards_is_refused() {
     let Rig { dir, .. } = { Rig::new(Filled(10), 10) };
     assert!(matches!(Ledger::open(settings(&dir, all_shards()[1..].into())), Err(Error::OtherShards)));

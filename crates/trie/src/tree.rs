@@ -68,10 +68,24 @@ impl Tree {
         for &bucket in stale {
             hasher.push(self.bucket_bits(), state.leaves(bucket)?);
         }
-        let written: Vec<_> = stale.iter().map(|bucket| self.buckets() + bucket).collect();
-        written.iter().zip(hasher.finish()).for_each(|(&node, hash)| self.nodes[node] = hash);
-        self.rehash_above(written);
+        self.set_bucket_roots(stale.iter().copied().zip(hasher.finish()));
         Ok(())
+    }
+
+    pub fn bucket_root(&self, bucket: usize) -> B256 {
+        self.nodes[self.buckets() + bucket]
+    }
+
+    /// Gives some buckets new roots. If one is named twice, the later root stands.
+    pub fn set_bucket_roots(&mut self, roots: impl IntoIterator<Item = (usize, B256)>) {
+        let mut written = Vec::new();
+        for (bucket, root) in roots {
+            let node = self.buckets() + bucket;
+            self.nodes[node] = root;
+            written.push(node);
+        }
+        written.sort();
+        self.rehash_above(written);
     }
 
     fn buckets(&self) -> usize {

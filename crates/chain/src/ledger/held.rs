@@ -4,7 +4,7 @@ use crate::{
     READ_WINDOW,
     error::{Error, Result},
     files::StoreDir,
-    history::{Head, History, SlotWrites},
+    history::{Hashes, Head, History, SlotWrites},
     state::{Run, State, Table, leaves},
 };
 use alloy_primitives::B256;
@@ -15,7 +15,7 @@ use std::{collections::VecDeque, sync::Arc};
 /// A slot that is sealed and not yet final.
 struct Layer {
     writes: Arc<Run>,
-    root: B256,
+    hashes: Hashes,
 }
 
 /// A final slot whose writes are not yet in the table.
@@ -47,23 +47,37 @@ impl Held {
         }
         let mut held =
             Self { shard, state: State::new(table), logged: vec![], layers: VecDeque::new(), tree };
+        let (grid, mut root) = (held.state.table.grid, held.tree.root());
+        let (mut bucket_roots, mut on_other_grids) = (Vec::new(), Vec::new());
         for row in history.writes(shard, held.state.table.slot + 1..=Slot::MAX) {
-            let (slot, SlotWrites { root, leaves }) = row?;
-            let writes = Run::of_slot(shard, slot, leaves::decode(&leaves).ok_or_else(corrupt)?);
-            held.settle(slot, Layer { writes: writes.into(), root }, head.slot);
+            let (slot, SlotWrites { leaves, hashes }) = row?;
+            let leaves = leaves::decode(&leaves).filter(|_| hashes.before == root).ok_or_else(corrupt)?;
+            let writes = Arc::new(Run::of_slot(shard, slot, leaves));
+            root = hashes.after;
+            if hashes.grid == grid {
+                bucket_roots.extend(grid.written_by([&writes]).into_iter().zip(hashes.buckets));
+            } else {
+                on_other_grids.push(writes.clone());
+            }
+            held.settle(slot, writes, root, head.slot);
         }
-        held.refresh(&held.state.runs.clone())?;
+        held.tree.set_bucket_roots(bucket_roots);
+        held.refresh(&on_other_grids)?;
         if head.roots.get(&shard) == Some(&held.tree.root()) { Ok(held) } else { Err(corrupt()) }
     }
 
     /// Adds a layer for the next slot, and returns its witness.
     pub fn apply(&mut self, slot: Slot, accesses: &Accesses) -> Result<Vec<u8>> {
-        let (accesses, before) = (accesses.of(self.shard), self.layered());
-        let witness = self.tree.apply(accesses, &mut before.newest())?;
+        let (accesses, state, before) = (accesses.of(self.shard), self.layered(), self.tree.root());
+        let grid = state.table.grid;
+        state.table.prefetch(accesses.iter().map(|access| grid.bucket_of(&access.path)));
+        let witness = self.tree.apply(accesses, &mut state.newest())?;
         let writes =
             accesses.iter().filter_map(|at| Some(Leaf { path: &at.path, value: at.write.as_ref()? }));
         let writes = Run::of_slot(self.shard, slot, writes).into();
-        self.layers.push_back(Layer { writes, root: self.tree.root() });
+        let buckets = grid.written_by([&writes]).into_iter().map(|at| self.tree.bucket_root(at)).collect();
+        self.layers
+            .push_back(Layer { writes, hashes: Hashes { before, after: self.tree.root(), grid, buckets } });
         metrics::counter!("flotilla_chain_keys_total").increment(accesses.len() as u64);
         metrics::counter!("flotilla_chain_witness_bytes_total").increment(witness.len() as u64);
         Ok(witness)
@@ -71,7 +85,7 @@ impl Held {
 
     /// The root after one of the layers, counted from the oldest.
     pub fn root(&self, layer: usize) -> B256 {
-        self.layers[layer].root
+        self.layers[layer].hashes.after
     }
 
     /// Drops all but the oldest layers.
@@ -82,11 +96,10 @@ impl Held {
 
     /// Moves the oldest layer into the final state. Returns what must be stored, if it wrote anything.
     pub fn finalize(&mut self, slot: Slot) -> Option<SlotWrites> {
-        let layer = self.layers.pop_front().filter(|layer| layer.writes.len() > 0)?;
-        let leaves = leaves::encode(layer.writes.writes().map(|write| write.leaf)).into();
-        let writes = SlotWrites { root: layer.root, leaves };
-        self.settle(slot, layer, slot);
-        Some(writes)
+        let Layer { writes, hashes } = self.layers.pop_front().filter(|layer| layer.writes.len() > 0)?;
+        let leaves = leaves::encode(writes.writes().map(|write| write.leaf)).into();
+        self.settle(slot, writes, hashes.after, slot);
+        Some(SlotWrites { leaves, hashes })
     }
 
     /// Swaps in a newer table.
@@ -100,9 +113,9 @@ impl Held {
         self.refresh(&self.layered().runs)
     }
 
-    fn settle(&mut self, slot: Slot, layer: Layer, newest: Slot) {
-        self.logged.push(Logged { slot, root: layer.root, bytes: layer.writes.memory_bytes() });
-        self.state.push(layer.writes, newest.saturating_sub(READ_WINDOW));
+    fn settle(&mut self, slot: Slot, writes: Arc<Run>, root: B256, newest: Slot) {
+        self.logged.push(Logged { slot, root, bytes: writes.memory_bytes() });
+        self.state.push(writes, newest.saturating_sub(READ_WINDOW));
     }
 
     /// The final state under all the layers.
@@ -115,6 +128,8 @@ impl Held {
     /// Hashes again every bucket that these runs write to.
     fn refresh(&mut self, runs: &[Arc<Run>]) -> Result<()> {
         let state = self.layered();
-        self.tree.refresh(&state.table.grid.written_by(runs), &mut state.newest())
+        let stale = state.table.grid.written_by(runs);
+        state.table.prefetch(stale.iter().copied());
+        self.tree.refresh(&stale, &mut state.newest())
     }
 }

@@ -24,6 +24,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Syncing this often keeps a large table from holding up other writers' syncs at the end.
 const SYNC_BYTES: u64 = 16 << 20;
+/// A smaller table is likely to be in the page cache, where a hint would cost almost as much as the read.
+const PREFETCH_FROM_BYTES: u64 = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Footer {
@@ -63,6 +65,15 @@ impl Table {
 
     pub fn bytes(&self) -> u64 {
         self.offsets[self.grid.buckets()]
+    }
+
+    /// Starts reading these buckets of a large table, so that the disk works on many at once.
+    pub fn prefetch(&self, buckets: impl Iterator<Item = usize>) {
+        if self.bytes() >= PREFETCH_FROM_BYTES {
+            buckets.for_each(|bucket| {
+                files::will_read(&self.file, self.offsets[bucket]..self.offsets[bucket + 1])
+            });
+        }
     }
 
     /// The leaves of some buckets, in order.

@@ -7,8 +7,6 @@
 //! Each transaction writes two keys of a sender and one of a recipient, both drawn by Zipf's law. It also
 //! reads one key drawn evenly from the whole state, and writes one that is new. Reads are checked.
 
-mod lsm;
-
 use alloy_primitives::{Address, B256, U256};
 use clap::Parser;
 use flotilla_chain::{Error, Ledger, Settings, genesis};
@@ -18,7 +16,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rustix::time::{ClockId, clock_gettime};
 use std::{
     collections::HashMap,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -50,9 +48,9 @@ struct Options {
     cache_mib: u64,
     #[arg(long, default_value_t = rand::random())]
     seed: u64,
-    /// Keep state in fjall instead.
+    /// Evict the tables from the page cache before each step, as if they were far larger than memory.
     #[arg(long)]
-    lsm: Option<lsm::Layout>,
+    cold: bool,
 }
 
 fn key(number: u64) -> Key {
@@ -128,6 +126,20 @@ impl Traffic<'_> {
     }
 }
 
+#[cfg(target_os = "linux")]
+fn evict_tables(data_dir: &Path) {
+    for entry in std::fs::read_dir(data_dir.join("store/tables")).expect("a store has tables").flatten() {
+        if let Ok(file) = std::fs::File::open(entry.path()) {
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).expect("a table is a file");
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn evict_tables(_: &Path) {
+    panic!("--cold needs Linux");
+}
+
 fn cpu(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().expect("CPU time is not negative")
 }
@@ -154,24 +166,22 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     node.shards = ChainSet::first(options.chains).iter().flat_map(|chain| Shard::all(chain, 0)).collect();
     let settings = Settings::new(&node, dir.path().into());
     let base = RecordHeader::genesis(&Params { chains: options.chains, ..Params::default() });
+    let chill = || options.cold.then(|| evict_tables(dir.path()));
     println!("seed {}", options.seed);
-
-    let (random, tip) = (SmallRng::seed_from_u64(options.seed), Tip::open(base.child(0, 0), options.chains));
-    let mut traffic = Traffic { options: &options, random, tip, written: HashMap::new(), distinct_keys: 0 };
-    if let Some(layout) = options.lsm {
-        return Ok(lsm::measure(layout, &options, traffic, dir.path())?);
-    }
 
     let keys = (options.keys * u64::from(options.chains)) as f64;
     let ((), wall, used) = timed(|| genesis::build(&settings, &options, base.hash()))?;
     println!("genesis: {:.2}M keys/s, {:.2} us of CPU a key", keys / wall / 1e6, used / keys * 1e6);
 
+    let (random, tip) = (SmallRng::seed_from_u64(options.seed), Tip::open(base.child(0, 0), options.chains));
+    let mut traffic = Traffic { options: &options, random, tip, written: HashMap::new(), distinct_keys: 0 };
     let mut ledger = Ledger::open(settings.clone())?;
     let (mut generating, mut slowest) = (Duration::ZERO, Duration::ZERO);
     let ((), _, used) = timed(|| {
         for slot in 1..=options.slots + FINALITY_DEPTH {
             let before = cpu(ClockId::ThreadCPUTime);
             let record = (slot <= options.slots).then(|| traffic.record());
+            chill();
             generating += cpu(ClockId::ThreadCPUTime) - before;
             let started = Instant::now();
             record.map(|record| ledger.apply(&record)).transpose()?;
@@ -189,14 +199,17 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let written = traffic.written.clone();
     (0..3).try_for_each(|_| ledger.apply(&traffic.record()))?;
+    chill();
     println!("reorg of 3 slots: {:.3} s", timed(|| ledger.rewind(options.slots))?.1);
     drop(ledger);
+    chill();
     let (ledger, wall, _) = timed(|| Ledger::open(settings))?;
     println!("restart: {wall:.2} s");
 
     let (stored, chain) = (ledger.stored(), Chain::new(1).expect("1 is a chain"));
     let numbers: Vec<_> = (0..100_000).map(|_| traffic.random.random_range(0..options.keys)).collect();
     let wanted: Vec<_> = numbers.iter().map(|&number| (chain, key(number))).collect();
+    chill();
     let (values, wall, _) = timed(|| stored.read(stored.slot, &wanted))?;
     let expected = numbers.iter().map(|number| value(*number, written.get(number).copied().unwrap_or(0)));
     assert!(expected.eq(values?), "a read gave the wrong value");

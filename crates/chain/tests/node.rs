@@ -1,0 +1,334 @@
+//! Chain nodes on a real log. The test plays the builder, the verifiers and the clients.
+
+mod support;
+
+use flotilla_chain::{Error, MAX_READ_KEYS};
+use flotilla_log::{Appender, LogClient, testing::TestLog};
+use flotilla_net::{Ready, testing::spec};
+use flotilla_protocol::{
+    cluster::{NodeSpec, Role},
+    genesis::GenesisState,
+    rpc::{Request, shard::*},
+    *,
+};
+use flotilla_trie::verify;
+use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
+use support::*;
+use tokio::{task::JoinHandle, time::sleep};
+
+const GENESIS: Filled = Filled(30_000);
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// `whole` holds every shard. `left` and `right` hold a second copy between them.
+struct Rig {
+    log: TestLog,
+    builder: LogClient,
+    appender: Appender,
+    epoch: Epoch,
+    tip: Tip,
+    model: Model,
+    /// From slot 0 on.
+    records: Vec<RecordHash>,
+    running: BTreeMap<&'static str, (JoinHandle<Result<(), Error>>, Ready)>,
+}
+
+impl Rig {
+    async fn new() -> Self {
+        let holder = |name, shards: &[Shard]| NodeSpec {
+            shards: shards.into(),
+            cache_mib: 1,
+            ..spec(name, Role::Chain)
+        };
+        let shards = all_shards();
+        let holders = [holder("whole", &shards), holder("left", &shards[..3]), holder("right", &shards[3..])];
+        let log = TestLog::start(params(), [&holders[..], &[spec("builder", Role::Builder)]].concat()).await;
+        let builder = log.client("builder");
+        let epoch = builder.take_epoch(0).await.unwrap().epoch;
+        let mut follower = builder.follow(flotilla_log::Select::Frames);
+        let (_, Event::Start { base, open }) = follower.next().await else {
+            panic!("a follower starts at Start")
+        };
+        let (tip, appender) = (Tip::open(open, params().chains), builder.appender(epoch));
+        let (model, records) = (Model::new(GENESIS, 40_000), vec![base.hash()]);
+        Self { log, builder, appender, epoch, tip, model, records, running: BTreeMap::new() }
+    }
+
+    fn launch(&mut self, name: &'static str, genesis: impl GenesisState + 'static) {
+        let node = self.log.nodes.node(name);
+        let ready = node.ready.clone();
+        self.running.insert(name, (tokio::spawn(flotilla_chain::run(node, Arc::new(genesis))), ready));
+    }
+
+    async fn start(&mut self, name: &'static str, genesis: impl GenesisState + 'static) {
+        self.launch(name, genesis);
+        let (task, ready) = self.running.get_mut(name).unwrap();
+        tokio::select! {
+            () = ready.wait() => {}
+            stopped = task => panic!("{name} stopped: {stopped:?}"),
+            () = sleep(PATIENCE) => panic!("{name} is not ready"),
+        }
+    }
+
+    /// Waits until the node's threads have let go of its database, as they do when a process ends.
+    async fn stop(&mut self, name: &str) {
+        let (task, _) = self.running.remove(name).unwrap();
+        task.abort();
+        assert!(task.await.is_err_and(|error| error.is_cancelled()), "{name} had stopped by itself");
+        while fs::File::open(self.store(name).join("history/lock")).unwrap().try_lock().is_err() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    async fn failure(&mut self, name: &str) -> Error {
+        let (task, ready) = self.running.remove(name).unwrap();
+        let error = tokio::time::timeout(PATIENCE, task).await.unwrap().unwrap().unwrap_err();
+        assert!(!ready.get());
+        error
+    }
+
+    fn store(&self, name: &str) -> PathBuf {
+        self.log.nodes.node(name).data_dir.join("store")
+    }
+
+    async fn ask<R: Request>(&self, name: &str, request: R) -> R::Response {
+        let node = self.log.nodes.cluster.node(name).unwrap();
+        self.log.nodes.operator().peer(node).call(&request, PATIENCE).await.unwrap()
+    }
+
+    /// Seals a new slot, letting `spoil` change each of its encoded parts.
+    async fn seal_with(&mut self, spoil: impl Fn(EncodedPart) -> EncodedPart) {
+        for parts in &self.model.grow(3, 200).frames {
+            let encode = |part: &Part| {
+                let (info, encoded) = part.encode();
+                let encoded = spoil(encoded);
+                (PartInfo { hash: encoded.hash(), bytes: encoded.0.len() as u32, ..info }, encoded)
+            };
+            let (parts, body) = parts.iter().map(encode).unzip();
+            let header =
+                FrameHeader { epoch: self.epoch, position: self.tip.position(), redo_cursor: 0, parts };
+            self.tip.extend(&header).unwrap();
+            self.appender.frame(Frame { header, body }.into()).await.unwrap();
+        }
+        self.appender.seal(self.tip.position(), 0).await.unwrap();
+        self.appender.flush().await.unwrap();
+        self.records.push(self.tip.seal(0).hash());
+    }
+
+    async fn post_verdicts(&self, roots: Vec<ChainRoots>) {
+        let (slot, record) = (self.model.newest(), *self.records.last().unwrap());
+        let verdict = |((chain, _), roots)| Verdict { slot, record, chain, roots, links: Links::default() };
+        let verdicts = CHAINS.into_iter().zip(roots).map(verdict).collect();
+        self.log.verifier("verifier").post_verdicts(verdicts).await.unwrap();
+    }
+
+    async fn advance(&mut self, slots: u64) {
+        for _ in 0..slots {
+            self.seal_with(|part| part).await;
+            self.post_verdicts(self.model.at(self.model.newest()).roots.clone()).await;
+        }
+    }
+
+    async fn reorg(&mut self, depth: u64) {
+        let reorg = self.log.operator().reorg(depth, Vec::new()).await.unwrap();
+        self.model.rewind(reorg.fork.slot());
+        self.records.truncate(reorg.fork.slot() as usize + 1);
+        (self.tip, self.appender) =
+            (Tip::open(reorg.open.clone(), params().chains), self.builder.appender(self.epoch));
+    }
+
+    fn witness(&self, shard: Shard, slot: Slot) -> Witness {
+        Witness { shard, slot, record: self.records[slot as usize] }
+    }
+
+    async fn expect_witnesses(&self, name: &str, slot: Slot) {
+        for &shard in &self.log.nodes.cluster.node(name).unwrap().shards {
+            let witness = loop {
+                match self.ask(name, self.witness(shard, slot)).await {
+                    Err(ShardError::Behind | ShardError::OtherBranch) if slot == self.model.newest() => {}
+                    witness => break witness.unwrap(),
+                }
+            };
+            let proved = verify(shard, &witness, &self.model.at(slot).accesses(shard.chain)).unwrap();
+            let root = |slot| self.model.at(slot).roots[shard.chain.index()].shards[usize::from(shard.index)];
+            assert_eq!((proved.before, proved.after), (root(slot - 1), root(slot)));
+        }
+    }
+
+    /// Checks that `whole` serves the newest witnesses, the final state, and all of history.
+    async fn expect_everything(&mut self) {
+        self.expect_witnesses("whole", self.model.newest()).await;
+        let last = self.wait_for_final("whole").await;
+        let (keys, values) = self.model.sample(last, 1000);
+        let read = self.ask("whole", Read { oldest: 0, newest: Slot::MAX, keys }).await.unwrap();
+        assert_eq!((read.slot, read.values), (last, values));
+        for (slot, (chain, _)) in (1..=last).flat_map(|slot| CHAINS.map(|chain| (slot, chain))) {
+            let (mut block, mut before) = (Vec::new(), Totals::default());
+            for part in self.model.at(slot).block(chain) {
+                block.push(StoredPart { before, part: part.encode().1 });
+                before += part.totals();
+                for hash in [part.entries[0].context.hash, part.dropped[0]] {
+                    let found = self.ask("whole", Locate { chain, hash, through: last }).await;
+                    assert_eq!(found, Ok(Some(Location { slot, frame: part.frame })));
+                }
+            }
+            assert_eq!(self.ask("whole", Parts { chain, slot, frame: Some(1) }).await.unwrap(), block[1..2]);
+            assert_eq!(self.ask("whole", Parts { chain, slot, frame: None }).await, Ok(block));
+        }
+    }
+
+    async fn wait_for_final(&self, name: &str) -> Slot {
+        let last = self.builder.status().await.unwrap().finalized;
+        let reached = async {
+            while self.ask(name, Progress).await != Ok(last) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(PATIENCE, reached).await.unwrap();
+        last
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serves_state_witnesses_and_history_across_a_reorg_and_a_restart() {
+    let mut rig = Rig::new().await;
+    rig.start("whole", GENESIS).await;
+    rig.advance(8).await;
+    rig.expect_everything().await;
+
+    let abandoned = rig.witness(all_shards()[0], 6);
+    let revoked = rig.model.at(6).frames[0][0].entries[0].context.hash;
+    rig.reorg(3).await;
+    rig.advance(6).await;
+    rig.stop("whole").await;
+    rig.start("whole", GENESIS).await;
+    rig.expect_everything().await;
+    rig.expect_witnesses("whole", 1).await;
+    assert_eq!(rig.ask("whole", abandoned).await, Err(ShardError::OtherBranch));
+    assert_eq!(rig.ask("whole", Locate { chain: CHAINS[0].0, hash: revoked, through: 7 }).await, Ok(None));
+    let (keys, values) = rig.model.sample(2, 500);
+    assert_eq!(rig.ask("whole", Read { oldest: 2, newest: 2, keys }).await.unwrap().values, values);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_what_it_cannot_answer() {
+    let mut rig = Rig::new().await;
+    rig.start("left", GENESIS).await;
+    let (held, other) = (CHAINS[0].0, CHAINS[1].0);
+    let read = async |oldest, keys| rig.ask("left", Read { oldest, newest: 9, keys }).await.unwrap_err();
+    assert_eq!(read(0, vec![(other, key(1))]).await, ShardError::NotHeld);
+    assert_eq!(read(0, (0..100).map(|number| (held, key(number))).collect()).await, ShardError::NotHeld);
+    assert_eq!(read(0, vec![(held, key(1)); MAX_READ_KEYS + 1]).await, ShardError::TooLarge);
+    assert_eq!(read(2, Vec::new()).await, ShardError::Behind);
+    assert_eq!(rig.ask("left", Parts { chain: held, slot: 5, frame: None }).await, Err(ShardError::Behind));
+    assert_eq!(rig.ask("left", rig.witness(all_shards()[4], 0)).await, Err(ShardError::NotHeld));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outlives_a_record_of_garbage() {
+    let mut rig = Rig::new().await;
+    rig.start("whole", GENESIS).await;
+    rig.advance(2).await;
+    rig.seal_with(|part| EncodedPart(part.0.slice(..20))).await;
+    while rig.ask("whole", rig.witness(all_shards()[0], 3)).await.is_err() {}
+    rig.reorg(1).await;
+    rig.advance(6).await;
+    rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stops_when_the_verified_root_is_not_its_own() {
+    let mut rig = Rig::new().await;
+    rig.start("whole", Filled(GENESIS.0 + 1)).await;
+    rig.advance(1).await;
+    assert!(matches!(rig.failure("whole").await, Error::Diverged { slot: 1, .. }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stops_when_a_read_meets_a_corrupt_bucket() {
+    let mut rig = Rig::new().await;
+    rig.start("right", GENESIS).await;
+    let table = fs::File::options().write(true).open(rig.store("right").join("tables/2-0.table")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&table, &[0; 100_000], 0).unwrap();
+    let read =
+        Read { oldest: 0, newest: 0, keys: (0..1000).map(|number| (CHAINS[1].0, key(number))).collect() };
+    let peer = rig.log.nodes.operator().peer(rig.log.nodes.cluster.node("right").unwrap());
+    assert!(!matches!(peer.call(&read, PATIENCE).await, Ok(Ok(_))));
+    assert!(matches!(rig.failure("right").await, Error::Corrupt(_)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn catches_up_from_an_old_disk_that_slept_through_a_reorg() {
+    let mut rig = Rig::new().await;
+    rig.start("whole", GENESIS).await;
+    rig.advance(7).await;
+    rig.expect_everything().await;
+    rig.stop("whole").await;
+    rig.reorg(3).await;
+    rig.advance(45).await;
+    rig.start("whole", GENESIS).await;
+    assert_eq!(rig.ask("whole", Progress).await, Ok(45), "it was ready before it had caught up");
+    rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_copies_from_two_others_while_slots_go_on() {
+    let mut rig = Rig::new().await;
+    rig.start("left", GENESIS).await;
+    rig.start("right", GENESIS).await;
+    rig.advance(45).await;
+    // Building this genesis could not lead to the right roots.
+    rig.launch("whole", Filled(0));
+    while !rig.running["whole"].1.get() {
+        assert!(!rig.running["whole"].0.is_finished());
+        rig.advance(1).await;
+    }
+    rig.advance(6).await;
+    rig.expect_everything().await;
+    rig.stop("whole").await;
+    rig.start("whole", Filled(0)).await;
+    rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_replays_the_log_when_no_copy_answers() {
+    let mut rig = Rig::new().await;
+    rig.advance(10).await;
+    rig.start("whole", GENESIS).await;
+    rig.expect_everything().await;
+}
+
+/// Gives chain 2 the values of chain 1.
+struct Shifted;
+
+impl GenesisState for Shifted {
+    fn chunks(&self, chain: Chain) -> usize {
+        GENESIS.chunks(chain)
+    }
+
+    fn produce(&self, _: Chain, chunk: usize, sink: &mut dyn FnMut(Key, Value)) {
+        GENESIS.produce(CHAINS[0].0, chunk, sink);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_rejects_a_copy_with_the_wrong_root() {
+    let mut rig = Rig::new().await;
+    let table = rig.store("right").join("tables/2-0.table");
+    rig.start("right", Shifted).await;
+    rig.stop("right").await;
+    let wrong = fs::read(&table).unwrap();
+    fs::remove_dir_all(rig.store("right")).unwrap();
+    rig.start("left", GENESIS).await;
+    rig.start("right", GENESIS).await;
+    rig.advance(6).await;
+    rig.expect_witnesses("right", 6).await;
+    rig.wait_for_final("left").await;
+    rig.wait_for_final("right").await;
+
+    // The same layout with other values, under good checksums. Only the root can tell.
+    fs::write(&table, wrong).unwrap();
+    rig.start("whole", GENESIS).await;
+    rig.expect_everything().await;
+    // Only a node that replayed the log has this.
+    rig.expect_witnesses("whole", 1).await;
+}
