@@ -76,3 +76,26 @@ impl Head {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::made_up_frame;
+    use flotilla_protocol::{Params, RecordHeader, Tip};
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn only_an_undamaged_body_unpacks_to_its_frame(parts: Vec<Vec<u8>>, at: prop::sample::Index, flip in 1..=255u8) {
+            let params = Params::default();
+            let mut tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
+            let frame = made_up_frame(&mut tip, 1, 0, params.all_chains().iter().zip(parts.into_iter().map(Bytes::from)));
+            let packed = Body::pack(&frame).packed;
+            prop_assert_eq!(&Body::unpack(packed.clone())?.frame, &frame);
+            prop_assert!(Body::unpack(packed.slice(..at.index(packed.len()))).is_err());
+            let mut damaged = packed.to_vec();
+            *at.get_mut(&mut damaged) ^= flip;
+            prop_assert!(Body::unpack(damaged.into()).ok().is_none_or(|body| body.frame.header.hash() != frame.header.hash()));
+        }
+    }
+}

@@ -2,11 +2,12 @@
 
 use crate::{
     Error, LogClient,
-    server::{Host, Tuning, run_on},
+    server::{Archive, Host, Tuning, run_on},
 };
 use alloy_primitives::B256;
 use flotilla_net::{
     Caller,
+    control::Probe,
     testing::{TestCluster, specs},
 };
 use flotilla_protocol::{
@@ -23,6 +24,8 @@ pub struct TestLog {
     pub nodes: TestCluster,
     /// For nodes started from now on.
     pub tuning: Tuning,
+    /// Replaces the cluster's, for nodes started from now on.
+    pub archive: Option<Archive>,
     running: BTreeMap<String, JoinHandle<Result<(), Error>>>,
 }
 
@@ -35,11 +38,18 @@ impl TestLog {
 
     /// Starts the cluster's log nodes, and waits for a leader.
     pub async fn start_in(nodes: TestCluster, tuning: Tuning) -> Self {
-        let cluster = nodes.cluster.clone();
-        let mut log = Self { nodes, tuning, running: BTreeMap::new() };
-        cluster.with_role(Role::Log).for_each(|node| log.start_node(&node.name));
-        log.leader().await;
+        let mut log = Self::stopped(nodes, tuning);
+        log.start_all().await;
         log
+    }
+
+    pub fn stopped(nodes: TestCluster, tuning: Tuning) -> Self {
+        Self { nodes, tuning, archive: None, running: BTreeMap::new() }
+    }
+
+    pub async fn start_all(&mut self) {
+        self.nodes.cluster.clone().with_role(Role::Log).for_each(|node| self.start_node(&node.name));
+        self.leader().await;
     }
 
     /// A client with the identity of one of the cluster's nodes.
@@ -69,9 +79,10 @@ impl TestLog {
     }
 
     pub fn start_node(&mut self, name: &str) {
-        let (node, tuning) = (self.nodes.node(name), self.tuning.clone());
+        let (node, tuning, archive) = (self.nodes.node(name), self.tuning.clone(), self.archive.clone());
         let run = async move {
-            let host = Host { tuning, ..Host::of(&node).await? };
+            let usual = Host::of(&node).await?;
+            let host = Host { tuning, archive: archive.or(usual.archive), disk: usual.disk };
             run_on(&node, host, |router| node.serve(router)).await
         };
         assert!(self.running.insert(name.into(), tokio::spawn(run)).is_none(), "{name} is already running");
@@ -85,9 +96,19 @@ impl TestLog {
         }
     }
 
+    pub async fn ready(&self, name: &str) {
+        let peer = self.nodes.operator().peer(self.nodes.cluster.node(name).expect("a node"));
+        while !peer.call(&Probe, Duration::from_secs(1)).await.is_ok_and(|health| health.ready) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
     /// Waits for a node to stop by itself.
-    pub async fn failure_of(&mut self, name: &str) -> Error {
-        self.running.remove(name).expect("a running node").await.expect("no panic").expect_err("a failure")
+    pub async fn first_failure(&mut self) -> (String, Error) {
+        let (ended, place, _) = futures::future::select_all(self.running.values_mut()).await;
+        let name = self.running.keys().nth(place).expect("a node").clone();
+        self.running.remove(&name);
+        (name, ended.expect("no panic").expect_err("a failure"))
     }
 
     /// Waits for `slot` to be sealed, and posts [`made_up_verdicts`] for all its chains.

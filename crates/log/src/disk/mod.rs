@@ -2,6 +2,8 @@
 
 mod files;
 pub(crate) mod journal;
+#[cfg(test)]
+mod journal_tests;
 
 pub use files::FileDisk;
 

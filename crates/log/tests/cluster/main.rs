@@ -1,4 +1,6 @@
 //! The log on real sockets and disks.
 
+mod archive;
 mod basics;
+mod faults;
 mod support;

@@ -120,3 +120,30 @@ impl Builder {
         }
     }
 }
+
+/// A node's files whose names start with `journal`, oldest first.
+pub fn files(log: &TestLog, node: &str, journal: &str) -> Vec<std::path::PathBuf> {
+    let entries =
+        std::fs::read_dir(log.nodes.node(node).data_dir.join("log")).into_iter().flatten().flatten();
+    let named = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(journal));
+    let mut paths: Vec<_> = named.map(|entry| entry.path()).collect();
+    paths.sort();
+    paths
+}
+
+/// How many of the frames' bodies are on the node's disk.
+pub fn stored(log: &TestLog, node: &str, frames: &[Arc<Frame>]) -> usize {
+    let bytes = files(log, node, "bodies").iter().flat_map(std::fs::read).collect::<Vec<_>>().concat();
+    frames.iter().filter(|frame| offset_of(frame, &bytes).is_some()).count()
+}
+
+/// Where the frame's first part is.
+pub fn offset_of(frame: &Frame, file: &[u8]) -> Option<usize> {
+    let part = &frame.body[0].0;
+    file.windows(part.len()).position(|window| window == part)
+}
+
+pub async fn wipe(log: &mut TestLog, node: &str) {
+    log.stop_node(node).await;
+    std::fs::remove_dir_all(log.nodes.node(node).data_dir).unwrap();
+}

@@ -1,0 +1,243 @@
+use crate::support::*;
+use flotilla_log::{
+    Error, LogClient, LogError, Select,
+    disk::{Disk, FileDisk, Io},
+    server::{Host, run_on},
+    testing::TestLog,
+};
+use flotilla_net::{Router, control::Isolate, testing::TestCluster};
+use flotilla_protocol::{Event, Frame};
+use std::{fs, io, ops::Range, sync::Arc, time::Duration};
+
+const LOGS: [&str; 3] = ["log-0", "log-1", "log-2"];
+
+async fn isolate(log: &TestLog, node: &str, seconds: u64) {
+    let (peer, duration) =
+        (log.nodes.operator().peer(log.nodes.cluster.node(node).unwrap()), Duration::from_secs(seconds));
+    assert!(
+        eventually("an answer", async || peer.call(&Isolate { duration }, Duration::from_secs(5)).await.ok())
+            .await
+    );
+}
+
+async fn wait_for_copies(log: &TestLog, nodes: &[&str], frames: &[Arc<Frame>]) {
+    let complete = async || nodes.iter().all(|node| stored(log, node, frames) == frames.len()).then_some(());
+    eventually("all copies", complete).await;
+}
+
+async fn with_slots(log_nodes: usize, slots: usize) -> (TestLog, Builder) {
+    let log = start(config(log_nodes)).await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    builder.verified_slots(&log, slots).await;
+    (log, builder)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn appends_and_followers_ride_out_a_cut_off_leader() {
+    let (log, mut builder) = with_slots(3, 1).await;
+    let mut follower = log.client("gateway-0").follow(Select::Frames);
+    find(&mut follower, |event| matches!(event, Event::CaughtUp { .. }).then_some(())).await;
+    let old = log.leader().await;
+    isolate(&log, &old, 600).await;
+    builder.slot(20).await;
+    for appended in &builder.frames[5..] {
+        let frame =
+            find(&mut follower, |event| if let Event::Frame(frame) = event { Some(frame) } else { None });
+        assert_eq!(&frame.await, appended);
+    }
+    assert_ne!(log.leader().await, old);
+    builder.assert_readable(&log.client("gateway-0"), ALL).await;
+    isolate(&log, &old, 0).await;
+    wait_for_copies(&log, &LOGS, &builder.frames).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_whole_log_restarts_from_snapshots() {
+    let (mut log, mut builder) = with_slots(3, 30).await;
+    for node in LOGS {
+        log.stop_node(node).await;
+        assert!(files(&log, node, "raft").len() <= 2, "Raft's journal is not compacted");
+    }
+    LOGS.iter().for_each(|node| log.start_node(node));
+    assert_eq!(builder.slot(5).await, 31);
+    builder.assert_readable(&log.client("gateway-0"), ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_disk_is_wiped_in_turn_and_nothing_is_lost() {
+    let (mut log, mut builder) = with_slots(3, 12).await;
+    for node in LOGS {
+        wait_for_copies(&log, &LOGS, &builder.frames).await;
+        wipe(&mut log, node).await;
+        builder.verified_slots(&log, 2).await;
+        log.start_node(node);
+        log.ready(node).await;
+        wait_for_copies(&log, &[node], &builder.frames).await;
+    }
+    builder.assert_readable(&log.client("gateway-0"), ALL).await;
+}
+
+/// Slot 2 is committed by A and B alone. Then B forgets it, and A is cut off. If B and C elected a leader,
+/// the slot would be gone.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_with_an_old_disk_does_not_help_to_undo_a_commit() {
+    let (mut log, mut builder) = with_slots(3, 1).await;
+    let [a, b, c] = LOGS;
+    log.stop_node(b).await;
+    let backup: Vec<_> =
+        files(&log, b, "").into_iter().flat_map(|path| Some((fs::read(&path).ok()?, path))).collect();
+    log.start_node(b);
+    log.ready(b).await;
+    isolate(&log, c, 600).await;
+    let committed = builder.slot(3).await;
+
+    log.stop_node(b).await;
+    files(&log, b, "").iter().for_each(|path| fs::remove_file(path).unwrap());
+    backup.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    log.stop_node(a).await;
+    log.start_node(b);
+    isolate(&log, c, 0).await;
+    assert_eq!(log.operator().status().await, Err(LogError::Unavailable));
+
+    log.start_node(a);
+    log.leader().await;
+    assert_eq!(eventually("a status", async || log.operator().status().await.ok()).await.sealed, committed);
+    builder.assert_readable(&log.client("gateway-0"), ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_joins_a_running_log_and_stands_in_for_a_dead_one() {
+    let mut grown = config(4);
+    grown.nodes[3].voter = false;
+    let mut nodes = TestCluster::of(grown);
+    let grown = nodes.cluster.clone();
+    Arc::make_mut(&mut nodes.cluster).nodes.remove(3);
+    let mut log = TestLog::start_in(nodes, Default::default()).await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    builder.verified_slots(&log, 8).await;
+    let reader = log.client("gateway-0");
+
+    log.nodes.cluster = grown;
+    log.start_node("log-3");
+    while stored(&log, "log-3", &builder.frames) == 0 {
+        builder.verified_slots(&log, 1).await;
+    }
+    log.stop_node("log-1").await;
+    wait_for_copies(&log, &["log-0", "log-2", "log-3"], &builder.frames).await;
+    builder.assert_readable(&reader, ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_builder_restores_bodies_that_every_log_node_lost() {
+    let (mut log, builder) = with_slots(3, 2).await;
+    let (node, router) = (log.nodes.node("builder-0"), builder.log.serve_bodies(Router::new()));
+    let serving = tokio::spawn(async move { node.serve(router).await });
+    lose_all_bodies(&mut log).await;
+    wait_for_copies(&log, &LOGS, &builder.frames).await;
+
+    serving.abort();
+    lose_all_bodies(&mut log).await;
+    assert!(matches!(log.first_failure().await.1, Error::BodyLost { .. }));
+}
+
+async fn lose_all_bodies(log: &mut TestLog) {
+    for node in LOGS {
+        log.stop_node(node).await;
+    }
+    for node in LOGS {
+        drop(FileDisk::open(&log.nodes.node(node).data_dir.join("log")).await.unwrap());
+        files(log, node, "bodies").iter().for_each(|path| fs::remove_file(path).unwrap());
+    }
+    LOGS.iter().for_each(|node| log.start_node(node));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrupt_body_stops_its_node_and_readers_get_another_copy() {
+    let (mut log, builder) = with_slots(3, 8).await;
+    wait_for_copies(&log, &LOGS, &builder.frames).await;
+    log.stop_node("log-1").await;
+    for path in files(&log, "log-1", "bodies").iter().rev().skip(1) {
+        let mut bytes = fs::read(path).unwrap();
+        let offsets: Vec<_> = builder.frames.iter().filter_map(|frame| offset_of(frame, &bytes)).collect();
+        offsets.into_iter().for_each(|offset| bytes[offset] ^= 1);
+        fs::write(path, bytes).unwrap();
+    }
+    log.start_node("log-1");
+    let reader = log.client("gateway-0");
+    let failure = tokio::select! {
+        failure = log.first_failure() => failure,
+        () = async { loop { builder.assert_readable(&reader, ALL).await } } => unreachable!(),
+    };
+    assert!(matches!(failure, (node, Error::Corrupt { .. }) if node == "log-1"));
+    builder.assert_readable(&reader, ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_another_genesis_is_refused() {
+    let (mut log, _) = with_slots(1, 1).await;
+    log.stop_node("log-0").await;
+    Arc::make_mut(&mut log.nodes.cluster).params.timestamp += 1;
+    log.start_node("log-0");
+    assert!(matches!(log.first_failure().await.1, Error::OtherCluster));
+}
+
+/// Says that it has `free` bytes, and fails to write once that is zero.
+struct SmallDisk {
+    disk: FileDisk,
+    free: tokio::sync::watch::Receiver<u64>,
+}
+
+impl Disk for SmallDisk {
+    fn append(&self, file: String, data: Vec<bytes::Bytes>) -> Io<()> {
+        match *self.free.borrow() {
+            0 => Box::pin(async { Err(io::ErrorKind::StorageFull.into()) }),
+            _ => self.disk.append(file, data),
+        }
+    }
+
+    fn free_bytes(&self) -> Io<u64> {
+        Box::pin(std::future::ready(Ok(*self.free.borrow())))
+    }
+
+    fn list(&self) -> Io<Vec<(String, u64)>> {
+        self.disk.list()
+    }
+
+    fn read(&self, file: String, ranges: Vec<Range<u64>>) -> Io<Vec<bytes::Bytes>> {
+        self.disk.read(file, ranges)
+    }
+
+    fn truncate(&self, file: String, length: u64) -> Io<()> {
+        self.disk.truncate(file, length)
+    }
+
+    fn remove(&self, file: String) -> Io<()> {
+        self.disk.remove(file)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_nearly_full_disk_refuses_only_frames_and_a_full_one_stops_the_node() {
+    let nodes = TestCluster::of(config(1));
+    let (node, free) = (nodes.node("log-0"), tokio::sync::watch::Sender::new(1));
+    let disk =
+        Arc::new(SmallDisk { disk: FileDisk::open(&node.data_dir).await.unwrap(), free: free.subscribe() });
+    let host = Host { disk, archive: None, tuning: Default::default() };
+    let running = tokio::spawn(async move { run_on(&node, host, |router| node.serve(router)).await });
+    let mut builder =
+        Builder::take_over(LogClient::new(&nodes.node("builder-0").net, nodes.cluster.clone())).await;
+
+    eventually("a warning", async || (!builder.appender.has_room()).then_some(())).await;
+    builder.slot(0).await;
+    let frame = builder.make_frame();
+    builder.appender.frame(frame).await.unwrap();
+    assert!(tokio::time::timeout(Duration::from_millis(300), builder.appender.flush()).await.is_err());
+    free.send_replace(u64::MAX);
+    builder.appender.flush().await.unwrap();
+
+    free.send_replace(0);
+    builder.appender.heartbeat();
+    assert!(
+        matches!(running.await.unwrap(), Err(Error::Disk(error)) if error.kind() == io::ErrorKind::StorageFull)
+    );
+}

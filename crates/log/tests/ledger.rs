@@ -1,0 +1,291 @@
+//! The ledger's rules, with no I/O.
+
+use alloy_primitives::B256;
+use flotilla_log::{
+    ledger::*,
+    testing::{made_up_frame, made_up_verdicts},
+};
+use flotilla_protocol::{
+    Chain, Event, ExtendError, Params, RecordHeader, RedoSource, Reorg, Slot, Tip, Verdict, codec,
+};
+use proptest::prelude::*;
+use std::sync::Arc;
+
+const CHAINS: u8 = 3;
+
+/// A ledger whose epoch 1 is held by "builder", and that builder's tip.
+struct Bench {
+    ledger: Ledger,
+    tip: Tip,
+    events: Vec<Event>,
+    history: Vec<Proposal>,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let params =
+            Params { chains: CHAINS, max_unfinal_slots: 6, slot_gas_limit: 200_000, ..Params::default() };
+        let tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), CHAINS);
+        let ledger =
+            Ledger::genesis(params, vec![StoreAddress { name: "log".into(), host: "".into(), port: 0 }]);
+        let mut bench = Self { ledger, tip, events: Vec::new(), history: Vec::new() };
+        bench.apply("builder", Command::TakeEpoch { current: 0, nonce: 7 }).unwrap();
+        bench
+    }
+
+    fn apply(&mut self, author: &str, command: Command) -> Outcome {
+        let (proposal, mut effects) = (Proposal { author: author.into(), command }, Effects::default());
+        self.history.push(proposal.clone());
+        let outcome = self.ledger.apply(proposal, &mut effects);
+        for (_, notice) in effects.notices {
+            if let Notice::Other(event) = notice {
+                if let Event::Reorg(reorg) = &event {
+                    self.tip = Tip::open(reorg.open.clone(), CHAINS);
+                }
+                self.events.push(event);
+            }
+        }
+        outcome
+    }
+
+    /// Of three transactions.
+    fn frame(&mut self, redo_cursor: u64) -> Item {
+        let parts = (1..=CHAINS).map(|number| (Chain::new(number).unwrap(), vec![number].into()));
+        Item::Frame {
+            header: made_up_frame(&mut self.tip, 1, redo_cursor, parts).header.clone().into(),
+            holders: vec![0],
+        }
+    }
+
+    fn seal(&mut self) -> Item {
+        let position = self.tip.position();
+        self.tip.seal(0);
+        Item::Seal { position, next_timestamp: 0 }
+    }
+
+    fn append(&mut self, items: &[Item]) -> (usize, Option<Rejection>) {
+        match self.apply("builder", Command::Append { epoch: 1, items: items.to_vec() }) {
+            Ok(Applied::Appended { accepted, stopped, .. }) => (accepted, stopped),
+            other => (0, other.err()),
+        }
+    }
+
+    fn slots(&mut self, count: usize) {
+        for _ in 0..count {
+            let items = [self.frame(0), self.seal()];
+            assert_eq!(self.append(&items), (2, None));
+        }
+    }
+
+    fn verdicts(&self, slot: Slot) -> Vec<Verdict> {
+        made_up_verdicts(&self.ledger.listing(slot).unwrap().info.header)
+    }
+
+    fn post(&mut self, author: &str, verdicts: &[Verdict]) {
+        self.apply(author, Command::Verdicts(verdicts.to_vec())).unwrap();
+    }
+
+    fn verify(&mut self, slot: Slot) {
+        self.post("v0", &self.verdicts(slot));
+    }
+
+    fn reject(&mut self, author: &str, slot: Slot, whole: bool) {
+        self.apply(author, Command::Reject { slot, record: self.verdicts(slot)[0].record, whole }).unwrap();
+    }
+
+    fn reorg(&mut self, depth: u64, first: &'static str) -> Arc<Reorg> {
+        let branch = self.status().branch;
+        match self
+            .apply("operator", Command::Reorg { branch, depth, first: vec![first.into()], nonce: branch })
+        {
+            Ok(Applied::Reorged(reorg)) => reorg,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn status(&self) -> Status {
+        self.ledger.status(String::new())
+    }
+
+    fn is_disputed(&self) -> bool {
+        self.ledger.unverified().next().is_some_and(|record| record.disputed)
+    }
+}
+
+#[test]
+fn an_epoch_goes_to_one_attempt() {
+    let mut bench = Bench::new();
+    assert!(bench.apply("builder", Command::TakeEpoch { current: 0, nonce: 7 }).is_ok());
+    assert!(bench.apply("builder", Command::TakeEpoch { current: 0, nonce: 8 }).is_err());
+    assert!(bench.apply("standby", Command::TakeEpoch { current: 0, nonce: 7 }).is_err());
+    assert!(bench.apply("standby", Command::Append { epoch: 1, items: vec![] }).is_err());
+    bench.apply("standby", Command::TakeEpoch { current: 1, nonce: 9 }).unwrap();
+    let frame = bench.frame(0);
+    assert!(matches!(bench.append(&[frame]), (0, Some(Rejection::Fenced(_)))));
+}
+
+#[test]
+fn items_go_in_once_and_in_order() {
+    let mut bench = Bench::new();
+    let start = bench.tip.clone();
+    let items = [bench.frame(0), bench.frame(0), bench.seal(), bench.frame(0)];
+    let not_at_tip = Some(Rejection::Extend(ExtendError::NotAtTip));
+    assert_eq!(bench.append(&items[..1]), (1, None));
+    assert_eq!(bench.append(&items[2..]), (0, not_at_tip.clone()), "a seal needs all its frames");
+    assert_eq!(bench.append(&items), (4, None));
+    let index = bench.ledger.index();
+    assert_eq!((bench.append(&items), bench.ledger.index()), ((4, None), index));
+
+    bench.tip = start;
+    for rival in [bench.frame(1), bench.seal()] {
+        assert_eq!(bench.append(&[rival]), (0, not_at_tip.clone()), "a rival is not a repeat");
+    }
+}
+
+#[test]
+fn limits_stop_frames_but_not_seals() {
+    let mut bench = Bench::new();
+    let within = [(); 3].map(|()| bench.frame(0));
+    let tip = bench.tip.clone();
+    let over = bench.frame(0);
+    assert_eq!(bench.append(&[&within[..], &[over]].concat()), (3, Some(Rejection::GasLimit)));
+    bench.tip = tip;
+    let seals = [(); 7].map(|()| bench.seal());
+    let frame = bench.frame(0);
+    assert_eq!(bench.append(&[&seals[..], &[frame]].concat()), (7, Some(Rejection::WindowFull)));
+}
+
+#[test]
+fn finality_needs_depth_on_this_branch_and_every_verdict_in_any_order() {
+    let mut bench = Bench::new();
+    bench.slots(4);
+    bench.verify(2);
+    let first = bench.verdicts(1);
+    bench.post("v1", &first[1..]);
+    assert_eq!(bench.status().verified, 0);
+    bench.post("v2", &first[..1]);
+    assert_eq!((bench.status().verified, bench.status().finalized), (2, 0));
+    let stale = bench.verdicts(3);
+    bench.reorg(2, "");
+    bench.slots(2);
+    bench.post("v1", &stale);
+    assert_eq!((bench.status().verified, bench.status().finalized), (2, 0));
+    bench.slots(1);
+    assert_eq!(bench.status().finalized, 1);
+}
+
+#[test]
+fn verdicts_that_do_not_join_need_two_whole_acceptances() {
+    let flaws: [fn(&mut Verdict); 2] = [
+        |verdict| verdict.roots.before = B256::ZERO,
+        |verdict| _ = verdict.links.0.insert(Chain::new(2).unwrap(), B256::ZERO),
+    ];
+    for flaw in flaws {
+        let mut bench = Bench::new();
+        bench.slots(2);
+        let right = bench.verdicts(2);
+        let mut wrong = right.clone();
+        flaw(&mut wrong[0]);
+        bench.post("v0", &wrong);
+        bench.verify(1);
+        for (author, verdicts) in
+            [("v1", &right[..]), ("v1", &right), ("v2", &right[..2]), ("v0", &wrong), ("v2", &right)]
+        {
+            assert!(bench.is_disputed());
+            bench.post(author, verdicts);
+        }
+        assert_eq!(bench.ledger.listing(2).unwrap().info.roots.as_ref().unwrap()[0], right[0].roots);
+    }
+}
+
+#[test]
+fn two_whole_rejections_drop_a_record_and_fence_its_builder() {
+    let mut bench = Bench::new();
+    bench.slots(3);
+    bench.verify(1);
+    bench.reject("v0", 2, false);
+    bench.verify(2);
+    assert!(bench.is_disputed());
+    for (author, whole) in [("v1", true), ("v1", true), ("v2", false), ("v2", true)] {
+        assert_eq!(bench.status().branch, 0);
+        bench.reject(author, 2, whole);
+    }
+    let [.., Event::Epoch(lease), Event::Reorg(reorg)] = &bench.events[..] else { panic!("no reorg") };
+    assert_eq!((lease.epoch, &lease.holder, reorg.fork.slot(), reorg.dropped.len()), (2, &None, 1, 2));
+    assert!(reorg.redo.after_invalid_record);
+    assert!(bench.reorg(0, "").redo.after_invalid_record, "an unfinished careful redo stays careful");
+}
+
+#[test]
+fn a_reorg_inside_a_redo_keeps_the_rest_and_bodies_stay_until_it_is_final() {
+    let mut bench = Bench::new();
+    bench.slots(2);
+    let first = bench.reorg(2, "a").redo.clone();
+    assert_eq!(first.transactions(), 7);
+    let frame = bench.frame(3);
+    bench.append(&[frame]);
+    let redone = bench.tip.position().previous;
+
+    let second = bench.reorg(0, "b").redo.clone();
+    let RedoSource::Abandoned { frame: partly, .. } = first.sources[1] else { panic!() };
+    let expected = [
+        RedoSource::Competing("b".into()),
+        RedoSource::Abandoned { frame: redone, skip: 0, count: 3 },
+        RedoSource::Abandoned { frame: partly, skip: 2, count: 1 },
+        first.sources[2].clone(),
+    ];
+    assert_eq!(second.sources, expected);
+
+    // The redo stalls for long enough that its old slots are final, archived and forgotten.
+    for slot in 1..=17 {
+        let items = [bench.frame(if slot < 13 { 1 } else { 8 }), bench.seal()];
+        assert!(
+            bench.ledger.unfinal_frames().any(|frame| frame.hash == partly) && bench.ledger.keep_from() <= 1
+        );
+        bench.append(&items);
+        bench.verify(slot);
+        bench.apply("log", Command::Archived(bench.status().finalized)).unwrap();
+    }
+    assert!(!bench.ledger.unfinal_frames().any(|frame| frame.hash == partly) && bench.ledger.keep_from() > 1);
+}
+
+/// A history with every kind of command.
+fn busy_bench() -> Bench {
+    let mut bench = Bench::new();
+    for slot in 1..=6 {
+        bench.slots(1);
+        bench.verify(slot);
+    }
+    bench.apply("log", Command::Archived(2)).unwrap();
+    bench.apply("new", Command::Join(StoreAddress { name: "new".into(), host: "".into(), port: 1 })).unwrap();
+    bench.reorg(3, "competing");
+    bench.slots(2);
+    bench.reject("v0", 4, true);
+    bench.reject("v1", 4, true);
+    bench
+}
+
+proptest! {
+    #[test]
+    fn late_repeats_change_nothing(repeats: Vec<prop::sample::Index>) {
+        let Bench { mut ledger, history, .. } = busy_bench();
+        let before = ledger.clone();
+        repeats.iter().for_each(|repeat| _ = ledger.apply(repeat.get(&history).clone(), &mut Effects::default()));
+        prop_assert_eq!(codec::decode::<Ledger>(&codec::encode(&ledger)).unwrap(), before);
+    }
+
+    #[test]
+    fn damaged_commands_never_panic_or_undo_finality(damage: Vec<(prop::sample::Index, prop::sample::Index, u8)>) {
+        let mut encoded: Vec<_> = busy_bench().history.iter().map(codec::encode).collect();
+        for (command, at, byte) in damage.into_iter().take(12) {
+            *at.get_mut(&mut command.get_mut(&mut encoded)[..]) = byte;
+        }
+        let mut ledger = Bench::new().ledger;
+        for proposal in encoded.iter().flat_map(|bytes| codec::decode(bytes)) {
+            let finalized = ledger.status(String::new()).finalized;
+            _ = ledger.apply(proposal, &mut Effects::default());
+            prop_assert!(ledger.status(String::new()).finalized >= finalized);
+            prop_assert!(ledger.replay(true).len() >= 2 && ledger.keep_from() <= ledger.sealed_slot() + 1);
+        }
+    }
+}
