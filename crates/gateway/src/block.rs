@@ -155,6 +155,10 @@ impl Placed {
         self.part.part.frame
     }
 
+    pub fn is_home(&self) -> bool {
+        self.entry().kind != EntryKind::Guest
+    }
+
     /// The signed transaction, which only its home chain holds.
     pub fn envelope(&self) -> Option<TxEnvelope> {
         match &self.entry().kind {

@@ -44,6 +44,8 @@ struct Abandoned {
     held: HeldSlot,
     /// The slot that was open when this one was abandoned.
     since: Slot,
+    /// The newest final slot at that time.
+    finalized: Slot,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,13 +127,18 @@ impl Ledger {
     /// Abandons the open slot and the records after the fork. Returns how many receipts that revokes.
     pub fn reorg(&mut self, reorg: &Reorg) -> u64 {
         let (fork, open) = (reorg.fork.slot(), self.open_header());
-        let since = open.slot();
+        let (since, finalized) = (open.slot(), self.finalized);
         let kept = (fork.saturating_sub(self.base.slot()) as usize).min(self.sealed.len());
         let mut dropped = self.sealed.split_off(kept);
         dropped.push_back((open, self.reopen(reorg.open.clone())));
         self.verified = self.verified.min(fork);
         let revoked = dropped.iter().map(|(header, _)| header.record.transactions()).sum();
-        self.abandoned.extend(dropped.into_iter().map(|(header, held)| Abandoned { header, held, since }));
+        self.abandoned.extend(dropped.into_iter().map(|(header, held)| Abandoned {
+            header,
+            held,
+            since,
+            finalized,
+        }));
         revoked
     }
 
@@ -204,6 +211,16 @@ impl Ledger {
         let newest_first = [&self.open].into_iter().chain(self.sealed.iter().rev().map(|(_, held)| held));
         let hash = *hash;
         newest_first.filter_map(move |held| Some((held.place(&hash)?, held)))
+    }
+
+    /// The slot through which the chain nodes must be asked about a transaction that no held slot executed.
+    /// `None` if they cannot have it, which saves asking about each one that a reorg has just revoked.
+    pub fn search_through(&self, hash: &TxHash) -> Option<Slot> {
+        let stored = self.stored_through();
+        let executed_later = |gone: &Abandoned| {
+            gone.finalized >= stored && gone.held.place(hash).is_some_and(|place| !place.dropped)
+        };
+        (stored > 0 && !self.abandoned.iter().any(executed_later)).then_some(stored)
     }
 
     /// The transaction's newest outcome on an abandoned branch, with that revocation counted.

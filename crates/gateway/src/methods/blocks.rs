@@ -104,8 +104,14 @@ impl Api {
         self.mirror.transaction(chain, hash).await
     }
 
-    pub(super) async fn receipt(&self, chain: Chain, params: &Params<'_>) -> Reply {
-        Ok(self.executed(chain, params.required(0)?).await?.as_ref().map_or_else(Json::null, render::receipt))
+    pub(super) async fn receipt(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
+        let hash = params.required(0)?;
+        self.mirror.catch_up().await?;
+        let transaction = match url {
+            Some(chain) => self.mirror.transaction(chain, hash).await?,
+            None => self.mirror.transaction_at_home(hash).await?,
+        };
+        Ok(transaction.as_ref().map_or_else(Json::null, render::receipt))
     }
 
     pub(super) async fn transaction(&self, chain: Chain, params: &Params<'_>) -> Reply {

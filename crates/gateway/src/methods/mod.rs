@@ -171,7 +171,7 @@ impl Api {
             "eth_getRawTransactionByHash" | "debug_getRawTransaction" => {
                 self.raw_transaction(chain?, params).await
             }
-            "eth_getTransactionReceipt" => self.receipt(chain?, params).await,
+            "eth_getTransactionReceipt" => self.receipt(url, params).await,
 
             "eth_getLogs" => self.logs(chain?, params.required(0)?).await,
             "eth_newFilter" => self.new_filter(chain?, logs::Watch::logs(params.required(0)?)).await,

@@ -24,7 +24,7 @@ pub enum Fate {
 /// A transaction in the ledger, or else the slot through which to look elsewhere.
 enum Search {
     Held(Vec<(BlockRef, StoredPart)>),
-    Stored { through: Slot },
+    Stored { through: Option<Slot> },
 }
 
 impl Mirror {
@@ -35,7 +35,7 @@ impl Mirror {
 
     /// The transaction as one chain's block lists it.
     pub async fn transaction(&self, chain: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
-        let found = match self.search(&hash, ChainSet::only(chain))? {
+        let found = match self.search(&hash, |_| ChainSet::only(chain))? {
             Search::Held(parts) => entries_in(&parts, &hash)?.pop(),
             Search::Stored { through } => match self.locate(ChainSet::only(chain), hash, through).await? {
                 Some((_, location)) => self.stored_entry(chain, location, &hash).await?,
@@ -45,9 +45,20 @@ impl Mirror {
         Ok(found.filter(|transaction| transaction.entry().is_listed()))
     }
 
+    /// The transaction on its home chain, whichever that is.
+    pub async fn transaction_at_home(&self, hash: TxHash) -> Result<Option<Placed>, RpcError> {
+        match self.search(&hash, |place| ChainSet::only(place.home))? {
+            Search::Held(parts) => Ok(entries_in(&parts, &hash)?.pop()),
+            Search::Stored { .. } => {
+                let likely = self.ledger()?.revoked(&hash).map(|place| place.home);
+                Ok(self.entries(likely, hash).await?.into_iter().find(Placed::is_home))
+            }
+        }
+    }
+
     /// The transaction's entry on every chain that it touched, or none. `likely` is asked first.
     pub async fn entries(&self, likely: Option<Chain>, hash: TxHash) -> Result<Vec<Placed>, RpcError> {
-        match self.search(&hash, self.params.all_chains())? {
+        match self.search(&hash, |place| place.chains)? {
             Search::Held(parts) => entries_in(&parts, &hash),
             Search::Stored { through } => match self.locate_anywhere(likely, hash, through).await? {
                 Some((chain, location)) => self.stored_entries(chain, location, &hash).await,
@@ -63,7 +74,7 @@ impl Mirror {
                 let is_final = held.slot() <= ledger.heights().finalized;
                 return Ok(Some(Fate::Executed { slot: held.slot(), is_final, chains, revisions }));
             }
-            (ledger.stored_through(), ledger.dropped(&hash).or_else(|| ledger.revoked(&hash)))
+            (ledger.search_through(&hash), ledger.dropped(&hash).or_else(|| ledger.revoked(&hash)))
         };
         // The ledger remembers an abandoned slot for longer than the one that executed its transactions again.
         let located = match revoked {
@@ -86,20 +97,20 @@ impl Mirror {
         }))
     }
 
-    fn search(&self, hash: &TxHash, chains: ChainSet) -> Result<Search, RpcError> {
+    fn search(&self, hash: &TxHash, chains: impl Fn(Place) -> ChainSet) -> Result<Search, RpcError> {
         let ledger = self.ledger()?;
         let Some((place, held)) = ledger.executed(hash) else {
-            return Ok(Search::Stored { through: ledger.stored_through() });
+            return Ok(Search::Stored { through: ledger.search_through(hash) });
         };
         let part = |chain| Some((held.block(chain), held.part(chain, place.frame)?.clone()));
-        Ok(Search::Held(place.chains.intersection(chains).iter().filter_map(part).collect()))
+        Ok(Search::Held(place.chains.intersection(chains(place)).iter().filter_map(part).collect()))
     }
 
     async fn locate_anywhere(
         &self,
         likely: Option<Chain>,
         hash: TxHash,
-        through: Slot,
+        through: Option<Slot>,
     ) -> Result<Option<(Chain, Location)>, RpcError> {
         let likely: ChainSet = likely.into_iter().collect();
         match self.locate(likely, hash, through).await? {
@@ -112,11 +123,9 @@ impl Mirror {
         &self,
         chains: ChainSet,
         hash: TxHash,
-        through: Slot,
+        through: Option<Slot>,
     ) -> Result<Option<(Chain, Location)>, RpcError> {
-        if through == 0 {
-            return Ok(None);
-        }
+        let Some(through) = through else { return Ok(None) };
         let asked = try_join_all(chains.iter().map(|chain| self.view.shards().locate(chain, hash, through)));
         let answers = chains.iter().zip(asked.await?);
         // A chain node may be ahead of this gateway, whose other answers would then contradict this one.

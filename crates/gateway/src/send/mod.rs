@@ -11,10 +11,15 @@ mod recover;
 
 pub use pending::{Nonce, Outcome};
 
-use crate::{block::PlacedPart, limits, mirror::Mirror, rpc::RpcError};
+use crate::{
+    block::{Placed, PlacedPart},
+    limits,
+    mirror::Mirror,
+    rpc::RpcError,
+};
 use alloy_primitives::{Address, Bytes, TxHash};
 use flotilla_net::Node;
-use flotilla_protocol::{Chain, EntryKind, Event, Lease, Transaction};
+use flotilla_protocol::{Chain, Event, Lease, Transaction};
 use parking_lot::{Mutex, MutexGuard};
 use pending::{Generation, Pending};
 use std::{
@@ -106,8 +111,7 @@ impl Sender {
         self.silent_sweeps.store(0, Relaxed);
         let mut pending = self.pending.lock();
         for part in parts {
-            let at_home = part.entries().filter(|transaction| transaction.entry().kind != EntryKind::Guest);
-            at_home.for_each(|transaction| pending.executed(transaction));
+            part.entries().filter(Placed::is_home).for_each(|transaction| pending.executed(transaction));
             MutexGuard::bump(&mut pending);
         }
     }
