@@ -1,0 +1,110 @@
+// What the tests share: the cluster under test, funded accounts, and one contract.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import solc from "solc";
+import { createWalletClient, defineChain, encodeFunctionData, http, parseEther, publicActions } from "viem";
+import { generatePrivateKey, mnemonicToAccount, privateKeyToAccount } from "viem/accounts";
+
+/** @typedef {import("viem").Hex} Hex */
+/** @typedef {{ result?: any, error?: { code: number, message: string, data?: any } }} Reply */
+
+export const GATEWAY = process.env.FLOTILLA_GATEWAY ?? assert.fail("FLOTILLA_GATEWAY is not set");
+export const SYSTEM = "0x000000000000000000000000000000000000f107";
+export const FAUCET = mnemonicToAccount(`${"test ".repeat(11)}junk`);
+const WAIT_MS = 120_000;
+
+/** @param {number} chain */
+export const chainId = (chain) => 7_350_000 + chain;
+/** @param {number} chain */
+export const httpUrl = (chain) => `${GATEWAY}/chain/${chain}`;
+/** @param {number} chain */
+export const socketUrl = (chain) => httpUrl(chain).replace(/^http/, "ws");
+
+/** @param {string} url @param {unknown} body @returns {Promise<Response>} */
+export const post = (url, body) =>
+  fetch(url, {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body: typeof body === "string" ? body : JSON.stringify(body),
+  });
+
+/** @param {string} url @param {string} method @param {unknown[]} params @returns {Promise<Reply>} */
+export const ask = async (url, method, ...params) => (await post(url, { jsonrpc: "2.0", id: 1, method, params })).json();
+
+/** The result of a call that must succeed. @param {number} chain @param {string} method @param {unknown[]} params */
+export async function rpc(chain, method, ...params) {
+  const { result, error } = await ask(httpUrl(chain), method, ...params);
+  assert.equal(error, undefined, `${method}: ${JSON.stringify(error)}`);
+  return result;
+}
+
+/** The error of a call that must fail. @param {number} chain @param {string} method @param {unknown[]} params */
+export async function failure(chain, method, ...params) {
+  const { result, error } = await ask(httpUrl(chain), method, ...params);
+  return error ?? assert.fail(`${method} succeeded: ${JSON.stringify(result)}`);
+}
+
+/** Polls until `probe` gives something. @template T @param {() => T | Promise<T>} probe */
+export async function eventually(probe) {
+  for (const deadline = Date.now() + WAIT_MS; Date.now() < deadline; await sleep(50)) {
+    const value = await probe();
+    if (value) return value;
+  }
+  assert.fail(`still waiting for ${probe}`);
+}
+
+/** @param {"latest" | "safe" | "finalized"} tag @param {bigint | string} slot */
+export const reached = (tag, slot) =>
+  eventually(async () => BigInt((await rpc(1, "flotilla_getSlot", tag)).slot) >= BigInt(slot));
+
+/** A stock viem client. @param {number} chain @param {import("viem").LocalAccount} account */
+export function connect(chain, account, transport = http(httpUrl(chain))) {
+  const network = defineChain({
+    id: chainId(chain),
+    name: `Flotilla ${chain}`,
+    nativeCurrency: { name: "Ether", symbol: "ETH", decimals: 18 },
+    rpcUrls: { default: { http: [httpUrl(chain)] } },
+  });
+  return createWalletClient({ account, chain: network, transport, pollingInterval: 100 }).extend(publicActions);
+}
+
+/** A new account with one coin on one chain. @param {number} chain */
+export async function newUser(chain, key = generatePrivateKey()) {
+  const account = privateKeyToAccount(key);
+  await connect(chain, FAUCET).sendTransactionSync({ to: account.address, value: parseEther("1") });
+  /** Signs without asking the node anything. @param {number} nonce @returns {Promise<Hex>} */
+  const sign = (nonce, fields = {}) =>
+    account.signTransaction({
+      chainId: chainId(chain),
+      nonce,
+      to: FAUCET.address,
+      gas: 200_000n,
+      maxFeePerGas: 10n ** 9n,
+      maxPriorityFeePerGas: 0n,
+      ...fields,
+    });
+  return { key, account, address: account.address, client: connect(chain, account), sign };
+}
+
+/** @returns {{ abi: import("viem").Abi, bytecode: Hex }} */
+function compile() {
+  const content = readFileSync(new URL("contracts/Counter.sol", import.meta.url), "utf8");
+  const settings = { optimizer: { enabled: true }, outputSelection: { "*": { "*": ["abi", "evm.bytecode.object"] } } };
+  const input = { language: "Solidity", sources: { "Counter.sol": { content } }, settings };
+  const { abi, evm } = JSON.parse(solc.compile(JSON.stringify(input))).contracts["Counter.sol"].Counter;
+  return { abi, bytecode: `0x${evm.bytecode.object}` };
+}
+
+export const Counter = compile();
+
+/** @param {string} functionName @param {unknown[]} args */
+export const calldata = (functionName, ...args) => encodeFunctionData({ abi: Counter.abi, functionName, args });
+
+/** @param {number} chain @returns {Promise<Hex>} */
+export async function newCounter(chain) {
+  const receipt = await connect(chain, FAUCET).sendTransactionSync({ data: Counter.bytecode });
+  return receipt.contractAddress ?? assert.fail("no contract was created");
+}
