@@ -2,8 +2,8 @@
 
 use crate::faults::{self, Faults};
 use flotilla_engine::{Engine, Limits, Outcome};
-use flotilla_protocol::{Params, SlotEnv, Transaction};
-use flotilla_view::View;
+use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
+
 use std::{sync::Arc, time::Instant};
 
 pub struct Executor {
@@ -20,7 +20,7 @@ impl Executor {
 
     pub fn execute(
         &mut self,
-        view: &View,
+        state: &(impl StateReader + Sync),
         env: &SlotEnv,
         transactions: &[Arc<Transaction>],
         limits: Limits,
@@ -29,7 +29,7 @@ impl Executor {
         faults::crash_if_called(self.faults.crash_address(), transactions);
         let started = Instant::now();
         let engine = if serial { &mut self.serial } else { &mut self.fast };
-        let outcome = engine.execute(view, env, transactions, limits);
+        let outcome = engine.execute(state, env, transactions, limits);
         metrics::counter!("flotilla_builder_engine_microseconds_total")
             .increment(started.elapsed().as_micros() as u64);
         metrics::counter!("flotilla_builder_transactions_total")

@@ -95,8 +95,9 @@ impl Following {
     }
 }
 
-/// The frames that moved the cursor may be final already, and so not among those replayed. If the log has
-/// moved on since, the events that show it come before any epoch that this node takes, and set the cursor.
+/// Replayed frames don't give the cursor: those that moved it may be final already, and those replayed may be
+/// of an earlier branch. If the log has moved on since, the events that show it set the cursor again, and
+/// they come before any epoch that this node takes.
 async fn redo_cursor(log: LogClient) -> Input {
     loop {
         match log.status().await {

@@ -3,6 +3,7 @@
 use crate::{
     pending::{Pending, Session},
     sequencer::Input,
+    trial::Docket,
 };
 use alloy_primitives::{TxHash, keccak256};
 use flotilla_protocol::{
@@ -10,6 +11,7 @@ use flotilla_protocol::{
     rpc::builder::{NotBuilding, Refusals, Refused, Submission, Submit},
 };
 use foldhash::HashMap;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
@@ -38,6 +40,13 @@ const SESSION_IDLE: Duration = Duration::from_secs(600);
 pub struct Intake {
     desk: watch::Sender<Option<Arc<Desk>>>,
     sequencer: mpsc::Sender<Input>,
+    trials: Option<Trials>,
+}
+
+/// Where suspect transactions go instead of the sequencer.
+pub struct Trials {
+    pub docket: Arc<Mutex<Docket>>,
+    pub court: mpsc::Sender<(Epoch, Vec<Pending>)>,
 }
 
 /// One epoch's sessions.
@@ -61,8 +70,8 @@ struct Mail {
 }
 
 impl Intake {
-    pub fn new(sequencer: mpsc::Sender<Input>) -> Self {
-        Self { desk: watch::Sender::new(None), sequencer }
+    pub fn new(sequencer: mpsc::Sender<Input>, trials: Option<Trials>) -> Self {
+        Self { desk: watch::Sender::new(None), sequencer, trials }
     }
 
     pub fn serve(&self, epoch: Option<Epoch>) {
@@ -75,7 +84,7 @@ impl Intake {
         if *line.next_sequence.borrow() > sequence {
             return Ok(());
         }
-        let (transactions, malformed) = if transactions.len() <= INLINE_DECODE {
+        let (mut transactions, malformed) = if transactions.len() <= INLINE_DECODE {
             decode(transactions, session)
         } else {
             spawn_blocking(move || decode(transactions, session)).await.map_err(|_| NotBuilding)?
@@ -83,13 +92,23 @@ impl Intake {
 
         let in_turn = async {
             line.next_sequence.subscribe().wait_for(|next| *next >= sequence).await.ok()?;
-            self.sequencer.reserve().await.ok()
+            let court = OptionFuture::from(self.trials.as_ref().map(|trials| trials.court.reserve())).await;
+            Some((self.sequencer.reserve().await.ok()?, court.transpose().ok()?))
         };
-        let place = timeout(LONG_POLL, in_turn).await.ok().flatten().ok_or(NotBuilding)?;
+        let (place, court) = timeout(LONG_POLL, in_turn).await.ok().flatten().ok_or(NotBuilding)?;
         line.next_sequence.send_if_modified(|next| {
             let is_first_copy = *next == sequence;
             if is_first_copy {
                 *next += 1;
+                if let Some((trials, court)) = self.trials.as_ref().zip(court) {
+                    let mut docket = trials.docket.lock();
+                    let is_suspect =
+                        |pending: &mut Pending| docket.enter(&pending.transaction.hash, pending.was_resent);
+                    let suspects: Vec<_> = transactions.extract_if(.., is_suspect).collect();
+                    if !suspects.is_empty() {
+                        court.send((epoch, suspects));
+                    }
+                }
                 place.send(Input::Submitted { epoch, transactions });
                 // No builder would execute these, so they need not wait for the log.
                 line.post(0, malformed);
@@ -174,9 +193,13 @@ impl Mail {
 fn decode(submissions: Vec<Submission>, session: Session) -> (Vec<Pending>, Vec<(TxHash, Refusal)>) {
     let arrived = Instant::now();
     let (mut decoded, mut malformed) = (Vec::with_capacity(submissions.len()), Vec::new());
-    for Submission { raw, signer, .. } in submissions {
+    for Submission { raw, signer, earlier_builders } in submissions {
         match Transaction::with_signer(raw.clone(), signer) {
-            Ok(transaction) => decoded.push(Pending::new(Arc::new(transaction), session, arrived)),
+            Ok(transaction) => {
+                let mut pending = Pending::new(Arc::new(transaction), session, arrived);
+                pending.was_resent = earlier_builders > 0;
+                decoded.push(pending);
+            }
             Err(refusal) => malformed.push((keccak256(raw), refusal)),
         }
     }

@@ -27,8 +27,15 @@ mod pool;
 mod redo;
 mod run;
 mod sequencer;
+#[cfg(test)]
+mod simulation;
 mod term;
+#[cfg(test)]
+mod testing;
+mod trial;
 mod workers;
+
+pub use trial::{TrialCommand, serve_trials};
 
 use crate::{
     driver::Driver,
@@ -36,9 +43,10 @@ use crate::{
     failover::Failover,
     faults::Faults,
     follow::Following,
-    intake::Intake,
+    intake::{Intake, Trials},
     run::Runner,
     sequencer::{Input, Sequencer},
+    trial::Court,
     workers::Workers,
 };
 use flotilla_log::LogClient;
@@ -53,6 +61,7 @@ use std::{sync::Arc, time::Instant};
 use tokio::{
     runtime::Handle,
     sync::{mpsc, oneshot, watch},
+    task::JoinSet,
 };
 
 /// The length of each of the execution thread's queues, in events, batches or answers.
@@ -69,7 +78,14 @@ pub enum Error {
 }
 
 /// Follows the log, and builds whenever it holds the epoch. Returns only on a fatal error.
+///
+/// This suits a builder that shares its process, as in a test. Otherwise use [`run_with_trials`].
 pub async fn run(node: Node) -> Result<(), Error> {
+    run_with_trials(node, None).await
+}
+
+/// Like [`run`], but first tries out in a child process whatever may have stopped the previous builder.
+pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Result<(), Error> {
     let Node { spec, cluster, net, .. } = &node;
     let (log, shards) = (LogClient::new(net, cluster.clone()), Shards::new(net, cluster));
     let workers = Workers::new(spec.threads.div_ceil(2).max(2)).map_err(std::io::Error::other)?;
@@ -82,7 +98,18 @@ pub async fn run(node: Node) -> Result<(), Error> {
     let ((follower, events), (gateways, submissions)) = (mpsc::channel(QUEUE), mpsc::channel(QUEUE));
     let answers = mpsc::channel(QUEUE);
     let stored = answers.0.clone();
-    let intake = Arc::new(Intake::new(gateways));
+    let mut tasks = JoinSet::new();
+    let trials = command.map(|command| {
+        let (court, suspects) = mpsc::channel(QUEUE);
+        let (params, docket) = (cluster.params.clone(), Arc::default());
+        let trials = Trials { docket: Arc::clone(&docket), court };
+        tasks.spawn(
+            Court { command, params, faults: faults.clone(), docket, sequencer: gateways.clone() }
+                .run(suspects),
+        );
+        trials
+    });
+    let intake = Arc::new(Intake::new(gateways, trials));
     let builders = cluster.with_role(Role::Builder).map(|builder| builder.name.clone()).collect();
     let following = Following {
         log: log.clone(),

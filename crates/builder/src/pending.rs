@@ -28,6 +28,8 @@ pub struct Pending {
     pub sessions: SmallVec<[Session; 2]>,
     pub arrived: Instant,
     pub fetch_rounds: u8,
+    /// An earlier builder may have had it.
+    pub was_resent: bool,
 }
 
 impl Pending {
@@ -40,6 +42,7 @@ impl Pending {
             sessions: smallvec::smallvec![session],
             arrived,
             fetch_rounds: 0,
+            was_resent: false,
         }
     }
 

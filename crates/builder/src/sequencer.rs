@@ -3,12 +3,18 @@
 //! It always follows the log. While the log names it as the holder of the newest epoch it also has a
 //! [`Term`]. Losing the epoch drops the term and the uncommitted layers, and keeps the view warm.
 
-use crate::{effect::Effect, executor::Executor, head::Head, pending::Pending, redo::Chunk, term::Term};
+use crate::{
+    effect::Effect, executor::Executor, head::Head, pending::Pending, redo::Chunk, term::Term,
+    trial::Evidence,
+};
 use alloy_primitives::B256;
-use flotilla_protocol::{Epoch, Event, Frame, Lease, LogIndex, Params, Part, Slot, SlotEnv, codec};
+use flotilla_protocol::{
+    Epoch, Event, Frame, Lease, LogIndex, Params, Part, Refusal, Slot, SlotEnv, StateReader, codec,
+};
 use flotilla_view::{ChainKey, Fetched};
 use rayon::prelude::*;
 use std::time::Instant;
+use tokio::sync::oneshot;
 
 pub enum Input {
     /// `parts` is a frame's body, if it has been decoded already.
@@ -22,6 +28,17 @@ pub enum Input {
     Submitted {
         epoch: Epoch,
         transactions: Vec<Pending>,
+    },
+    /// Refused by a trial.
+    SetAside {
+        epoch: Epoch,
+        transactions: Vec<Pending>,
+        refusal: Refusal,
+    },
+    /// A trial asks for values.
+    Inquiry {
+        keys: Vec<ChainKey>,
+        reply: oneshot::Sender<Evidence>,
     },
     Fetched(Fetched),
     FetchFailed(Vec<ChainKey>),
@@ -141,10 +158,21 @@ impl Sequencer {
                     transactions.into_iter().for_each(|pending| term.submit(head, pending, now));
                 }
             }
+            Input::SetAside { epoch, transactions, refusal } => {
+                if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch) {
+                    transactions.into_iter().for_each(|pending| term.shed(pending, refusal.clone()));
+                }
+            }
+            Input::Inquiry { keys, reply } => {
+                let values =
+                    keys.iter().filter_map(|key| Some((*key, head.view.get(key.0, &key.1)?))).collect();
+                head.cold.warm(&head.view, keys, now);
+                _ = reply.send(Evidence { env: head.tip.env().clone(), values });
+            }
             Input::Fetched(fetched) => self.install(fetched, now),
             Input::FetchFailed(keys) => self.retry(keys, now),
             Input::Stored(slot) => head.view.release(slot),
-            Input::RedoCursor(cursor) => head.redo_cursor = head.redo_cursor.max(cursor),
+            Input::RedoCursor(cursor) => head.redo_cursor = cursor,
             Input::Run(news) => match (&mut self.term, news) {
                 (None, _) => {}
                 (Some(term), RunNews::SlotOpened(env)) => term.slot_opened(env),

@@ -43,6 +43,9 @@ enum Command {
     Report(report::Args),
     /// Start a cluster, send it a workload with its faults, and check the history
     Bench(bench::Args),
+    /// A builder starts this to try out transactions that may have stopped its predecessor
+    #[command(hide = true)]
+    Trial,
 }
 
 fn main() {
@@ -58,6 +61,7 @@ fn main() {
         Command::Load(args) => block_on(load::run(args)),
         Command::Report(args) => report::run(args),
         Command::Bench(args) => block_on(bench::run(args)),
+        Command::Trial => flotilla_builder::serve_trials().map_err(Into::into),
     };
     if let Err(error) = outcome {
         eprintln!("error: {error:#}");

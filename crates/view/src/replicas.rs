@@ -40,6 +40,10 @@ impl Replica {
         self.health.lock().shunned_until = Instant::now() + SHUN;
     }
 
+    pub fn welcome(&self) {
+        self.health.lock().shunned_until = Instant::now();
+    }
+
     pub fn patience(&self) -> Duration {
         (self.health.lock().latency * 4).clamp(LEAST_PATIENCE, MOST_PATIENCE)
     }

@@ -146,12 +146,16 @@ impl Shards {
     /// The newest final slot that some copy of every shard can serve, if each has a copy that answers.
     pub async fn progress(&self) -> Option<Slot> {
         let waits = Waits { give_up: PROGRESS_INTERVAL, ..SMALL };
-        let ask = |node| self.call(node, &Progress, waits).map(Result::ok);
+        let ask = |node| {
+            self.call(node, &Progress, waits)
+                .inspect_ok(move |_| self.replicas.nodes[node].welcome())
+                .map(Result::ok)
+        };
         let reached = join_all((0..self.replicas.nodes.len()).map(ask)).await;
         self.replicas.by_shard().map(|holders| holders.iter().filter_map(|id| reached[*id]).max()).min()?
     }
 
-    /// Polls [`Self::progress`] for ever. That also finds dead nodes before a read has to.
+    /// Polls [`Self::progress`] for ever. That also finds dead nodes, and those that are back, before a read has to.
     pub fn watch_progress(&self) -> impl Stream<Item = Slot> + Send + '_ {
         stream::repeat(()).filter_map(|()| sleep(PROGRESS_INTERVAL).then(|()| self.progress()))
     }

@@ -1,1 +1,123 @@
+use super::*;
+use crate::{admission::Admission, testing::pending};
+use flotilla_engine::LeftOut;
+use flotilla_protocol::{Key, Transaction};
+use std::sync::Arc;
 
+const MS: Duration = Duration::from_millis(1);
+
+fn fill(transactions: impl IntoIterator<Item = (u8, u64)>, now: Instant) -> Pool {
+    let mut pool = Pool::default();
+    transactions.into_iter().for_each(|(user, nonce)| _ = pool.insert(pending(user, nonce, 0, now)).unwrap());
+    pool
+}
+
+/// Gives the pool a turn with an engine that leaves out what `judge` says.
+fn turn(pool: &mut Pool, now: Instant, judge: impl Fn(&Transaction) -> Option<LeftOut>) -> offer::Settled {
+    let offer = pool.offer();
+    let verdict = |(place, transaction): (usize, &Arc<Transaction>)| Some((place, judge(transaction)?));
+    let left_out = offer.transactions.iter().enumerate().filter_map(verdict).collect();
+    pool.settle(offer, left_out, now)
+}
+
+fn hashes(transactions: &[Pending]) -> Vec<alloy_primitives::TxHash> {
+    transactions.iter().map(|pending| pending.transaction.hash).collect()
+}
+
+fn expect(transactions: &[Pending], expected: &[(u8, u64)]) {
+    let expected: Vec<_> =
+        expected.iter().map(|(user, nonce)| pending(*user, *nonce, 0, Instant::now())).collect();
+    assert_eq!(hashes(transactions), hashes(&expected));
+}
+
+fn gap(transaction: &Transaction) -> Option<LeftOut> {
+    Some(LeftOut::Refused(Refusal::NonceTooHigh { expected: 0, got: transaction.nonce() }))
+}
+
+#[test]
+fn senders_go_in_order_of_arrival_and_keep_it_when_a_frame_has_no_room() {
+    let now = Instant::now();
+    let mut pool = fill([(3, 1), (1, 0), (3, 0), (2, 0)], now);
+    turn(&mut pool, now, |_| Some(LeftOut::NoRoom));
+    pool.insert(pending(4, 0, 0, now)).unwrap();
+    expect(&turn(&mut pool, now, |_| None).included, &[(3, 0), (3, 1), (1, 0), (2, 0), (4, 0)]);
+    assert_eq!((pool.len(), pool.bytes(), pool.runnable()), (0, 0, 0));
+}
+
+#[test]
+fn thousands_of_early_nonces_wait_for_the_first() {
+    let now = Instant::now();
+    let mut pool = fill((1..=4096).rev().map(|nonce| (1, nonce)), now);
+    assert!(turn(&mut pool, now, gap).refused.is_empty());
+    assert!(!pool.has_work());
+
+    pool.insert(pending(1, 0, 0, now)).unwrap();
+    let nonces = (0..5).flat_map(|_| turn(&mut pool, now, |_| None).included).map(|pending| pending.nonce);
+    assert!(nonces.eq(0..=4096));
+}
+
+#[test]
+fn each_early_nonce_waits_its_own_five_seconds() {
+    let start = Instant::now();
+    let mut pool = fill([(1, 1)], start);
+    turn(&mut pool, start, gap);
+    pool.insert(pending(1, 2, 0, start + 1000 * MS)).unwrap();
+    for (after, refused) in [(4999, vec![]), (5000, vec![1]), (5999, vec![]), (6000, vec![2])] {
+        let now = start + after * MS;
+        pool.expire(now);
+        let refusals = turn(&mut pool, now, gap).refused.into_iter().map(|(_, refusal)| refusal);
+        assert!(refusals.eq(refused.into_iter().map(|got| Refusal::NonceTooHigh { expected: 0, got })));
+    }
+    assert_eq!(pool.len(), 0);
+}
+
+#[test]
+fn a_copy_joins_its_original_even_when_nothing_else_is_taken() {
+    let now = Instant::now();
+    let (mut pool, copy) = (fill([(1, 0)], now), pending(1, 0, 7, now));
+    let mut admission = Admission::new(0, now);
+    assert!(admission.check(&pending(2, 0, 7, now), &pool, true).is_err());
+    admission.check(&copy, &pool, true).unwrap();
+    pool.insert(copy).unwrap();
+
+    let rival = Pending::new(crate::testing::sign(1, 0, Address::ZERO, 1), 8, now);
+    assert!(pool.insert(rival).is_err());
+    let refused = turn(&mut pool, now, |_| Some(LeftOut::Panicked)).refused;
+    assert!(matches!(&refused[..], [(only, Refusal::Poisonous)] if only.sessions[..] == [0, 7]));
+}
+
+#[test]
+fn others_pass_a_sender_that_waits_for_keys() {
+    let now = Instant::now();
+    let mut pool = fill([(1, 0), (1, 1), (2, 0)], now);
+    let cold = crate::testing::address(1);
+    let keys = |nonce| vec![(Chain::new(1).unwrap(), Key::Account(Address::with_last_byte(nonce as u8))); 2];
+    let settled = turn(&mut pool, now, |tx| (tx.signer == cold).then(|| LeftOut::Missing(keys(tx.nonce()))));
+    expect(&settled.included, &[(2, 0)]);
+    assert_eq!(settled.needed_later, keys(1));
+
+    pool.insert(pending(3, 0, 0, now)).unwrap();
+    pool.answer(settled.missing[0].0);
+    assert_eq!(pool.runnable(), 1);
+    pool.answer(settled.missing[0].0);
+    expect(&turn(&mut pool, now, |_| None).included, &[(1, 0), (1, 1), (3, 0)]);
+}
+
+#[test]
+fn only_a_throttled_contracts_excess_is_refused() {
+    let start = Instant::now();
+    let mut pool = fill([(1, 0), (2, 0)], start);
+    let throttled = LeftOut::Throttled { chain: Chain::new(1).unwrap(), contract: Address::ZERO };
+    turn(&mut pool, start, |_| Some(throttled.clone()));
+
+    pool.insert(pending(3, 0, 0, start)).unwrap();
+    let last = crate::testing::address(2);
+    let settled =
+        turn(&mut pool, start + THROTTLE_WAIT / 2, |tx| (tx.signer == last).then(|| throttled.clone()));
+    expect(&settled.included, &[(1, 0), (3, 0)]);
+
+    let (refused, refusals): (Vec<_>, Vec<_>) = pool.expire(start + THROTTLE_WAIT).into_iter().unzip();
+    expect(&refused, &[(2, 0)]);
+    assert!(matches!(refusals[0], Refusal::Overloaded { .. }));
+    assert!(!pool.has_work());
+}

@@ -138,7 +138,7 @@ impl Term {
         }
     }
 
-    fn shed(&mut self, pending: Pending, refusal: Refusal) {
+    pub fn shed(&mut self, pending: Pending, refusal: Refusal) {
         self.admission.note_shed(&pending);
         self.outbox.refuse(pending, refusal);
     }

@@ -2,6 +2,7 @@
 
 use crate::{cluster_dir::ClusterDir, monitor, node_lock};
 use anyhow::{Context, Result};
+use flotilla_builder::TrialCommand;
 use flotilla_net::{Node, Ready};
 use flotilla_protocol::cluster::Role;
 use std::{io::IsTerminal, path::PathBuf};
@@ -55,7 +56,10 @@ async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
     match node.spec.role {
         Role::Log => flotilla_log::run(node).await?,
         Role::Chain => flotilla_chain::run(node, dir.genesis_state()?).await?,
-        Role::Builder => flotilla_builder::run(node).await?,
+        Role::Builder => {
+            let trials = TrialCommand { program: std::env::current_exe()?, args: vec!["trial".into()] };
+            flotilla_builder::run_with_trials(node, Some(trials)).await?;
+        }
         Role::Verifier => flotilla_verifier::run(node).await?,
         Role::Gateway => flotilla_gateway::run(node).await?,
     }

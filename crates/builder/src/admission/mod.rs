@@ -12,6 +12,9 @@ use flotilla_protocol::Refusal;
 use foldhash::HashMap;
 use std::time::{Duration, Instant};
 
+#[cfg(test)]
+mod tests;
+
 const WINDOW: Duration = Duration::from_millis(250);
 /// While shedding, the queue holds what is served in this time.
 const TARGET_WAIT: Duration = Duration::from_millis(40);

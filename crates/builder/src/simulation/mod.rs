@@ -1,0 +1,94 @@
+//! Real sequencers against the real ledger, on a simulated clock and network.
+//!
+//! Each seed mixes crashes, pauses, reorgs, invalid records, stalled finality, late and failed cold reads,
+//! and copies of transactions from a second gateway. Appends outlive the process that made them.
+//! `FLOTILLA_SEEDS` sets how many seeds run.
+
+mod clients;
+mod judge;
+mod log;
+mod process;
+
+use clients::Clients;
+use flotilla_protocol::Params;
+use log::Log;
+use process::Process;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rayon::prelude::*;
+use std::time::{Duration, Instant};
+
+const TICK: Duration = Duration::from_millis(5);
+const TICKS_WITH_FAULTS: u32 = 3_000;
+const TICKS_TO_SETTLE: u32 = 4_000;
+const BUILDERS: [&str; 2] = ["builder-0", "builder-1"];
+
+/// How often each race was met, so that the test fails if it stops meeting one.
+#[derive(Debug, Default)]
+struct Coverage {
+    takeovers_during_redo: u32,
+    reorgs_during_redo: u32,
+    appends_after_reorg: u32,
+    appends_after_fence: u32,
+    dropped: u32,
+    refused_copies: u32,
+    invalid_records: u32,
+}
+
+fn params() -> Params {
+    Params { chains: 2, slot_ms: 200, max_unfinal_slots: 12, slot_gas_limit: 2_000_000, ..Params::default() }
+}
+
+fn simulate(seed: u64) -> Coverage {
+    let (mut rng, mut now) = (StdRng::seed_from_u64(seed), Instant::now());
+    let mut log = Log::new(now);
+    let mut clients = Clients::new();
+    let mut processes = BUILDERS.map(|name| Process::start(name, &log, now));
+    let mut verifiers_return = now;
+    for tick in 0..TICKS_WITH_FAULTS + TICKS_TO_SETTLE {
+        now += TICK;
+        if tick < TICKS_WITH_FAULTS {
+            clients.create(&mut rng);
+            // Faults come in bursts during a redo, which is otherwise too short to be hit.
+            let odds = if log.is_redoing() { 100 } else { 700 };
+            let victim = &mut processes[rng.random_range(0..BUILDERS.len())];
+            match rng.random_range(0..odds) {
+                0 => *victim = Process::start(victim.name, &log, now),
+                1 => victim.paused_until = now + TICK * rng.random_range(10..200),
+                2 | 3 => log.reorg(rng.random_range(0..4), clients.competitor(&log, &mut rng)),
+                4 if rng.random_ratio(1, 3) => log.reject_a_record(),
+                5 => verifiers_return = now + TICK * rng.random_range(100..600),
+                _ => {}
+            }
+        }
+        for process in &mut processes {
+            process.tick(&mut log, &mut clients, &mut rng, now);
+        }
+        log.deliver_appends(&mut rng, now);
+        if now >= verifiers_return && rng.random_ratio(1, 20) {
+            log.verify();
+        }
+        clients.send(&log, &mut processes, &mut rng, now);
+    }
+    judge::check(&log, &clients);
+    Coverage { refused_copies: clients.refused_copies, ..log.coverage }
+}
+
+#[test]
+fn every_transaction_gets_one_right_outcome() {
+    let seeds = std::env::var("FLOTILLA_SEEDS").map_or(64, |seeds| seeds.parse().unwrap());
+    let run =
+        |seed| std::panic::catch_unwind(|| simulate(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"));
+    let runs: Vec<_> = (0..seeds).into_par_iter().map(run).collect();
+    let met = |count: fn(&Coverage) -> u32| runs.iter().map(count).sum::<u32>();
+    let counts = [
+        ("takeovers during a redo", met(|run| run.takeovers_during_redo)),
+        ("reorgs during a redo", met(|run| run.reorgs_during_redo)),
+        ("appends in flight at a reorg", met(|run| run.appends_after_reorg)),
+        ("appends by a deposed builder", met(|run| run.appends_after_fence)),
+        ("dropped transactions", met(|run| run.dropped)),
+        ("refused copies of executed transactions", met(|run| run.refused_copies)),
+        ("invalid records", met(|run| run.invalid_records)),
+    ];
+    println!("{counts:?}");
+    assert!(counts.iter().all(|(_, count)| *count > 0));
+}

@@ -1,0 +1,196 @@
+//! One builder process: a sequencer, with its I/O done late and in random order.
+
+use super::{
+    BUILDERS,
+    clients::Clients,
+    log::{Log, Wire},
+    params,
+};
+use crate::{
+    assembler::Assembler,
+    effect::{Effect, Job, RunStart},
+    executor::Executor,
+    failover::Failover,
+    redo::Chunk,
+    sequencer::{self, Input, RunNews, Sequencer, seal_id},
+};
+use flotilla_log::ledger::Item;
+use flotilla_protocol::{Event, Lease, RedoSource, Slot};
+use flotilla_view::{ChainKey, Fetched};
+use rand::{RngExt, rngs::StdRng};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Instant};
+
+pub struct Process {
+    pub name: &'static str,
+    pub paused_until: Instant,
+    pub sequencer: Sequencer,
+    failover: Failover,
+    /// What a new follower is given, ahead of the live events.
+    replay: VecDeque<Input>,
+    next_event: usize,
+    run: Option<Run>,
+    fetches: Vec<(RangeInclusive<Slot>, Vec<ChainKey>)>,
+}
+
+struct Run {
+    assembler: Assembler,
+    wire: usize,
+    news: VecDeque<RunNews>,
+    redo: VecDeque<RedoSource>,
+    recover_signers: bool,
+}
+
+impl Process {
+    pub fn start(name: &'static str, log: &Log, now: Instant) -> Self {
+        let executor = Executor::new(&params(), 1, Arc::default());
+        let mut process = Self {
+            name,
+            paused_until: now,
+            // No cache, so that whatever may be evicted is.
+            sequencer: Sequencer::new(name.into(), params(), 0, executor, now),
+            failover: Failover::new(name.into(), BUILDERS.map(String::from).into()),
+            replay: VecDeque::new(),
+            next_event: 0,
+            run: None,
+            fetches: Vec::new(),
+        };
+        process.subscribe(log);
+        process
+    }
+
+    fn subscribe(&mut self, log: &Log) {
+        for event in log.ledger.replay(true).into_iter().map(|notice| log.event(notice)) {
+            let is_last = matches!(event, Event::CaughtUp { .. });
+            self.replay.extend(is_last.then(|| Input::RedoCursor(log.redo_cursor())));
+            let index = if is_last { log.ledger.index() } else { 0 };
+            self.replay.push_back(Input::Log { index, event, parts: None });
+        }
+        self.next_event = log.events.len();
+    }
+
+    pub fn tick(&mut self, log: &mut Log, clients: &mut Clients, rng: &mut StdRng, now: Instant) {
+        if now < self.paused_until {
+            return;
+        }
+        while rng.random_ratio(5, 6) {
+            if let Some(input) = self.next_input(log, rng, now) {
+                self.sequencer.handle(input, now);
+                self.perform(log, clients);
+            }
+        }
+        self.sequencer.step(now);
+        self.sequencer.fetch(now);
+        self.perform(log, clients);
+
+        let standing = self.sequencer.standing(now);
+        if standing.building && standing.lease.as_ref() == Some(log.ledger.lease()) {
+            log.heard = now;
+        }
+        let is_caught_up = self.replay.is_empty() && self.next_event == log.events.len();
+        if let Some(epoch) =
+            self.failover.epoch_to_succeed(&standing, is_caught_up.then(|| now - log.heard), now)
+        {
+            log.take_epoch(self.name, epoch, now);
+        }
+    }
+
+    fn next_input(&mut self, log: &Log, rng: &mut StdRng, now: Instant) -> Option<Input> {
+        if let Some(news) = self.run.as_mut().and_then(|run| run.news.pop_front()) {
+            return Some(Input::Run(news));
+        }
+        match rng.random_range(0..12) {
+            0..6 => self.replay.pop_front().or_else(|| self.next_live_event(log, now)),
+            6..9 => self.answer_a_fetch(log, rng),
+            9..11 => self.load_redo(log),
+            _ => Some(Input::Stored(log.finals.len() as Slot - 1)),
+        }
+    }
+
+    fn next_live_event(&mut self, log: &Log, now: Instant) -> Option<Input> {
+        let (index, event) = log.events.get(self.next_event)?.clone();
+        self.next_event += 1;
+        if let Event::Epoch(Lease { epoch, holder: None }) = event {
+            self.failover.fenced(&self.sequencer.standing(now).lease.unwrap(), epoch);
+            self.subscribe(log);
+            return Some(Input::Distrust);
+        }
+        Some(Input::Log { index, event, parts: None })
+    }
+
+    fn answer_a_fetch(&mut self, log: &Log, rng: &mut StdRng) -> Option<Input> {
+        let chosen = (!self.fetches.is_empty()).then(|| rng.random_range(0..self.fetches.len()))?;
+        let (window, keys) = self.fetches.swap_remove(chosen);
+        if rng.random_ratio(1, 10) {
+            return Some(Input::FetchFailed(keys));
+        }
+        // One answer in ten is as stale as one that was held up for many slots.
+        let slot = if rng.random_ratio(1, 10) {
+            rng.random_range(0..=*window.end())
+        } else {
+            rng.random_range(window)
+        };
+        let values = keys.iter().map(|(chain, key)| log.finals[slot as usize].value(*chain, key)).collect();
+        Some(Input::Fetched(Fetched { slot, keys, values }))
+    }
+
+    fn load_redo(&mut self, log: &Log) -> Option<Input> {
+        let run = self.run.as_mut().filter(|_| self.sequencer.wants_redo())?;
+        let chunk = match run.redo.pop_front()? {
+            RedoSource::Competing(raw) => Chunk::competing(raw),
+            RedoSource::Abandoned { frame, skip, count } => {
+                let places = skip as usize..(skip + count) as usize;
+                Chunk::abandoned(sequencer::decode(&log.bodies[&frame]), places, run.recover_signers)
+            }
+        };
+        Some(Input::Run(RunNews::Redo(chunk)))
+    }
+
+    fn perform(&mut self, log: &mut Log, clients: &mut Clients) {
+        for effect in self.sequencer.take_effects() {
+            match effect {
+                Effect::Serve(_) => self.run = None,
+                Effect::StartRun(start) => {
+                    let RunStart { epoch, tip, redo, redo_cursor } = *start;
+                    let redo = redo.unwrap_or_default();
+                    log.wires.push(Wire { author: self.name, epoch, items: VecDeque::new() });
+                    self.run = Some(Run {
+                        assembler: Assembler::new(epoch, tip, Arc::default()),
+                        wire: log.wires.len() - 1,
+                        news: VecDeque::new(),
+                        redo: redo.remaining(redo_cursor).collect(),
+                        recover_signers: redo.after_invalid_record,
+                    });
+                }
+                Effect::Publish(job) => self.run.as_mut().unwrap().publish(job, log),
+                Effect::Fetch { window, keys } => self.fetches.push((window, keys)),
+                Effect::Refuse { through, refusals, .. } => {
+                    refusals
+                        .into_iter()
+                        .for_each(|(pending, refusal)| clients.refused(log, through, &pending, refusal));
+                }
+                Effect::Free(_) => {}
+            }
+        }
+    }
+}
+
+impl Run {
+    fn publish(&mut self, job: Job, log: &mut Log) {
+        let item = match job {
+            Job::Frame { id, batch, redo_cursor } => {
+                let frame = self.assembler.frame(batch, redo_cursor);
+                let header = Arc::new(frame.header.clone());
+                id.set(header.hash()).unwrap();
+                log.bodies.insert(header.hash(), frame.into());
+                Item::Frame { header, holders: vec![0] }
+            }
+            Job::Seal { id } => {
+                let (position, next) = self.assembler.seal(0);
+                id.set(seal_id(&next)).unwrap();
+                self.news.push_back(RunNews::SlotOpened(next));
+                Item::Seal { position, next_timestamp: 0 }
+            }
+        };
+        log.wires[self.wire].items.push_back(item);
+    }
+}
