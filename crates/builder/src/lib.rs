@@ -118,7 +118,7 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
         sequencer: follower,
         standing: standing.clone(),
     };
-    let router = router(&intake, &faults, cluster.fault_injection);
+    let router = log.serve_bodies(router(&intake, &faults, cluster.fault_injection));
     let stopped = spawn_execution_thread(Driver {
         sequencer,
         runner: Runner { runtime: Handle::current(), log, workers, faults, standing },

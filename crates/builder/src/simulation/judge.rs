@@ -58,7 +58,9 @@ fn follow(log: &Log) -> Vec<(SlotEnv, &Frame)> {
                     let EntryKind::Home { revisions, .. } = entry.kind else { unreachable!() };
                     if revisions > 0 || !competing.contains(&entry.context.hash) {
                         let found = (entry.context.hash, revisions);
-                        while owed.pop_front_if(|next| *next != found && dropped.contains(&next.0)).is_some() {}
+                        while owed.pop_front_if(|next| *next != found && dropped.contains(&next.0)).is_some()
+                        {
+                        }
                         assert_eq!(found, owed.pop_front().unwrap_or((found.0, 0)));
                     }
                 }
