@@ -1,8 +1,8 @@
 //! The pool of connections to each peer.
 //!
-//! Small calls share one connection. Once a method has carried a large message either way, its calls take
-//! turns on several others. So heartbeats never queue behind bulk data, and bulk data is not held to the
-//! speed of one TCP connection.
+//! Small calls share one connection. Large requests, and methods that have lately had a large response, take
+//! turns on several others. So heartbeats do not queue behind bulk data, and bulk data is not held to the speed
+//! of one TCP connection.
 
 use crate::{CallError, Caller, Channel, Identity, Transport, connection::Connection, isolation::Isolation};
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use tokio::{
 use tokio_rustls::TlsConnector;
 
 const BULK_BYTES: usize = 32 << 10;
+const BULK_MEMORY: Duration = Duration::from_secs(10);
 const BULK_LANES: usize = 4;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a failed attempt to connect, calls fail at once for this long.
@@ -41,7 +42,7 @@ impl Transport for TlsTransport {
             connector: self.connector.clone(),
             isolation: self.isolation.clone(),
             lanes: Default::default(),
-            bulk_turns: Mutex::default(),
+            bulk: Mutex::default(),
         };
         let key = (to.name.clone(), to.host.clone(), to.port);
         self.pools.lock().entry(key).or_insert_with(|| new().into()).clone()
@@ -53,8 +54,14 @@ struct Pool {
     connector: TlsConnector,
     isolation: Isolation,
     lanes: [tokio::sync::Mutex<Lane>; 1 + BULK_LANES],
-    /// For each bulk method, how many calls it has made.
-    bulk_turns: Mutex<HashMap<&'static str, usize>>,
+    bulk: Mutex<Bulk>,
+}
+
+#[derive(Default)]
+struct Bulk {
+    turn: usize,
+    /// When each method last had a large response.
+    responses: HashMap<&'static str, Instant>,
 }
 
 #[derive(Default)]
@@ -69,17 +76,15 @@ enum Lane {
 }
 
 impl Pool {
-    fn note_size(&self, method: &'static str, message: &Bytes) {
-        if message.len() > BULK_BYTES {
-            self.bulk_turns.lock().entry(method).or_default();
+    fn choose_lane(&self, method: &'static str, request: &Bytes) -> usize {
+        let mut bulk = self.bulk.lock();
+        let large_response_likely =
+            bulk.responses.get(method).is_some_and(|last| last.elapsed() < BULK_MEMORY);
+        if request.len() <= BULK_BYTES && !large_response_likely {
+            return 0;
         }
-    }
-
-    fn choose_lane(&self, method: &'static str) -> usize {
-        self.bulk_turns.lock().get_mut(method).map_or(0, |turn| {
-            *turn += 1;
-            1 + *turn % BULK_LANES
-        })
+        bulk.turn += 1;
+        1 + bulk.turn % BULK_LANES
     }
 
     async fn connection(&self, lane: usize) -> Result<Arc<Connection>, String> {
@@ -117,13 +122,14 @@ impl Channel for Pool {
     ) -> BoxFuture<'_, Result<Bytes, CallError>> {
         Box::pin(async move {
             let deadline = Instant::now() + timeout.min(Duration::from_secs(86_400));
-            self.note_size(method, &request);
-            let connection = timeout_at(deadline, self.connection(self.choose_lane(method)))
+            let connection = timeout_at(deadline, self.connection(self.choose_lane(method, &request)))
                 .await
                 .unwrap_or_else(|_| Err(format!("timed out connecting to {}", self.to.name)))
                 .map_err(CallError::NotSent)?;
             let response = connection.call(method, request, deadline).await?;
-            self.note_size(method, &response);
+            if response.len() > BULK_BYTES {
+                self.bulk.lock().responses.insert(method, Instant::now());
+            }
             Ok(response)
         })
     }

@@ -175,7 +175,10 @@ impl Identity {
         let mut roots = RootCertStore::empty();
         roots.add(root).map_err(invalid)?;
         let roots = Arc::new(roots);
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, which this traffic does not need")]
+        #[allow(
+            deprecated,
+            reason = "ring lacks post-quantum key exchange, which this traffic does not need"
+        )]
         let provider = Arc::new(rustls::crypto::CryptoProvider {
             cipher_suites: vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
             ..rustls::crypto::ring::default_provider()

@@ -1,0 +1,125 @@
+//! Seeded simulation of the real log: its Raft, journals, ledger, repair, archive and client.
+//!
+//! `SEEDS=0..10000` chooses the seeds. Tokio orders some wake-ups at random, and can be seeded only when built
+//! with `--cfg tokio_unstable`. With that flag, a seed repeats its run exactly.
+
+#![allow(unexpected_cfgs, reason = "tokio_unstable is Tokio's own flag")]
+
+mod actors;
+mod dice;
+mod disk;
+mod network;
+mod oracle;
+mod replica;
+mod storm;
+mod world;
+
+use dice::Dice;
+use network::Name;
+use rayon::prelude::*;
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+use tokio::time::{Instant, sleep};
+use world::World;
+
+fn simulate<T>(seed: u64, scenario: impl AsyncFnOnce(Dice) -> T) -> T {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    #[cfg(tokio_unstable)]
+    runtime.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
+    runtime.enable_time().start_paused(true).build().unwrap().block_on(scenario(Dice::new(seed)))
+}
+
+fn seeds(default: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("SEEDS") else { return default };
+    let (start, end) = text.split_once("..").expect("SEEDS looks like 0..100");
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+/// Runs all seeds on all cores, and names those that fail.
+fn for_seeds<T: Send>(seeds: Range<u64>, scenario: impl AsyncFn(Dice) -> T + Sync) -> Vec<T> {
+    let run = |seed| {
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| simulate(seed, &scenario))).map_err(|_| seed)
+    };
+    let results: Vec<_> = seeds.into_par_iter().map(run).collect();
+    let failed: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
+    assert!(failed.is_empty(), "failed seeds: {failed:?}");
+    results.into_iter().flatten().collect()
+}
+
+/// Gives the rare paths reached, and a digest of all traffic.
+async fn storms(dice: Dice) -> (BTreeMap<&'static str, u64>, u64) {
+    let (voters, others) = dice.pick(&[(3, 0), (3, 0), (3, 2), (5, 0), (5, 1)]);
+    let mut world = World::new(dice, voters, others);
+    let mut backups = BTreeMap::new();
+    for _ in 0..2 {
+        storm::blow(&mut world, &mut backups).await;
+        world.settle().await;
+        backups =
+            world.disks.iter().map(|(name, platter)| (name.clone(), platter.lock().files.clone())).collect();
+    }
+    let marks = world.oracle.lock().marks.clone();
+    (marks, world.net.trace())
+}
+
+#[test]
+fn promises_hold_through_storms_of_faults() {
+    let mut reached = BTreeMap::<_, u64>::new();
+    let runs = for_seeds(seeds(0..200), storms);
+    runs.iter().flat_map(|(marks, _)| marks).for_each(|(path, _)| *reached.entry(*path).or_default() += 1);
+    println!("runs that reached each path: {reached:#?}");
+    let rare =
+        ["an old disk", "a wrong record was dropped", "a reorg landed inside a redo", "a redo was resumed"];
+    assert!(runs.len() < 100 || rare.iter().all(|path| reached.contains_key(path)));
+}
+
+#[cfg(tokio_unstable)]
+#[test]
+fn a_seed_repeats_its_run_exactly() {
+    assert_eq!(for_seeds(0..4, storms), for_seeds(0..4, storms));
+}
+
+/// In simulated time, so the machine's load does not matter.
+#[test]
+fn a_standby_takes_over_in_two_seconds_though_the_leader_fails_too() {
+    let mut gaps = for_seeds(seeds(0..60), async |dice| {
+        let mut world = World::new(dice.clone(), dice.pick(&[3, 5]), 0);
+        world.oracle.lock().careful = true;
+        world.wait_for("a final slot", |status| status.finalized > 0).await;
+        sleep(dice.millis(500)).await;
+        let status = world.wait_for("a builder", |_| true).await;
+        let victims: [Name; 2] = [status.leader.into(), status.lease.holder.unwrap().into()];
+        let kind = dice.below(3);
+        for victim in &victims {
+            match kind {
+                0 => world.cut_power(victim),
+                1 => drop(world.net.weather.lock().paused.insert(victim.clone())),
+                _ => {
+                    let both_ways = |other: Name| [(victim.clone(), other.clone()), (other, victim.clone())];
+                    world.net.weather.lock().cuts.extend(world.names().into_iter().flat_map(both_ways));
+                }
+            }
+        }
+        let failed_at = Instant::now();
+        sleep(Duration::from_secs(2)).await;
+        let resumed = world.oracle.lock().first_frames.get(&(status.lease.epoch + 1)).copied();
+        let gap = resumed.expect("no frame from a standby within 2 s") - failed_at;
+        world.settle().await;
+        gap
+    });
+    gaps.sort();
+    println!("takeover: median {:?}, slowest {:?}", gaps[gaps.len() / 2], gaps[gaps.len() - 1]);
+}
+
+#[test]
+fn slow_disks_cause_no_election_and_no_takeover() {
+    for_seeds(seeds(0..20), async |dice| {
+        let world = World::new(dice, 3, 0);
+        world.oracle.lock().careful = true;
+        let before = world.wait_for("a final slot", |status| status.finalized > 0).await;
+        world.disks.values().for_each(|platter| platter.lock().sync_ms = 700);
+        sleep(Duration::from_secs(15)).await;
+        world.calm();
+        let after = world.wait_for("the leader", |_| true).await;
+        assert_eq!((after.leader, after.lease), (before.leader, before.lease));
+        assert!(after.sealed > before.sealed);
+    });
+}
