@@ -75,8 +75,7 @@ test("foundry 7483: logIndex is the position in the block", async () => {
   for (let nonce = 0; nonce < 8; nonce++) {
     receipts.push(await rpc(1, "eth_sendRawTransactionSync", await sign(nonce, { to, data: calldata("add", 1n) })));
   }
-  for (const { blockNumber, blockHash, logs } of receipts) {
-    await reached("latest", blockNumber);
+  for (const { blockHash, logs } of receipts) {
     const inBlock = await rpc(1, "eth_getLogs", { blockHash });
     for (const log of logs) assert.deepEqual(inBlock[Number(log.logIndex)], log);
   }

@@ -30,8 +30,10 @@ pub const RETRY_AFTER_MS: u32 = 200;
 /// Builders send heartbeats through the log, so this much silence means that nothing would execute.
 pub const LOG_SILENCE: Duration = Duration::from_secs(5);
 
-/// Reads in progress, on all connections together.
+/// Reads in progress, on all connections together. A read that can take much memory counts as several.
 pub const CONCURRENT_READS: usize = 16_384;
+/// Likewise for one WebSocket or batch.
+pub const CLIENT_READS: usize = 1_024;
 pub const READ_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a read waits for the gateway to reach the log's committed position.
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);

@@ -35,6 +35,8 @@ pub struct Ledger {
     finalized: Slot,
     /// Oldest first.
     abandoned: VecDeque<Abandoned>,
+    /// How many transactions the newest reorg left to redo, until that is finished.
+    redo: Option<u64>,
     /// What final slots may take, and what abandoned slots may.
     budget_bytes: usize,
 }
@@ -66,6 +68,7 @@ impl Ledger {
             open: HeldSlot::new(&open, chains, 0),
             tip: Tip::open(open, chains),
             abandoned: VecDeque::new(),
+            redo: None,
             budget_bytes,
         }
     }
@@ -74,6 +77,7 @@ impl Ledger {
     pub fn extend(&mut self, frame: &Frame, parts: Vec<Part>) -> Result<Vec<Arc<PlacedPart>>, ExtendError> {
         let before = self.tip.record().blocks.clone();
         self.tip.extend(&frame.header)?;
+        self.redo.take_if(|count| frame.header.redo_cursor >= *count);
         let place = |(part, encoded): (Part, &EncodedPart)| {
             let before = before[part.chain.index()].totals;
             let revisions_of =
@@ -132,6 +136,7 @@ impl Ledger {
         let mut dropped = self.sealed.split_off(kept);
         dropped.push_back((open, self.reopen(reorg.open.clone())));
         self.verified = self.verified.min(fork);
+        self.redo = Some(reorg.redo.transactions());
         let revoked = dropped.iter().map(|(header, _)| header.record.transactions()).sum();
         self.abandoned.extend(dropped.into_iter().map(|(header, held)| Abandoned {
             header,
@@ -221,6 +226,13 @@ impl Ledger {
             gone.finalized >= stored && gone.held.place(hash).is_some_and(|place| !place.dropped)
         };
         (stored > 0 && !self.abandoned.iter().any(executed_later)).then_some(stored)
+    }
+
+    /// Whether a reorg revoked the transaction and the builder may still be about to execute it again.
+    pub fn awaits_redo(&self, hash: &TxHash) -> bool {
+        self.redo.is_some()
+            && self.revoked(hash).is_some_and(|place| !place.dropped)
+            && self.dropped(hash).is_none()
     }
 
     /// The transaction's newest outcome on an abandoned branch, with that revocation counted.

@@ -58,9 +58,11 @@ fn revisions_count_each_revoked_receipt_and_survive_a_drop() {
     assert_eq!(story.ledger.executed(&hash).unwrap().0.revisions, 1);
     story.reorg(0);
     assert_eq!(story.ledger.revoked(&hash).unwrap().revisions, 2);
+    assert!(story.ledger.awaits_redo(&hash));
 
     story.publish(Batch { dropped: vec![(HOME, hash)], ..Batch::default() });
     assert_eq!(story.ledger.dropped(&hash).unwrap().revisions, 2);
+    assert!(!story.ledger.awaits_redo(&hash));
     // Abandoning the frame that dropped it revokes no receipt.
     story.reorg(0);
     let place = story.ledger.revoked(&hash).unwrap();

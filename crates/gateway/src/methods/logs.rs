@@ -31,23 +31,24 @@ impl Watch {
 }
 
 impl Api {
+    /// A receipt usually names the open block. A query that ends there waits for its seal, and so is complete.
     pub(super) async fn logs(&self, chain: Chain, filter: Filter) -> Reply {
         let (from, to) = match filter.block_option {
             FilterBlockOption::Range { from_block, to_block } => (from_block, to_block),
             FilterBlockOption::AtBlockHash(hash) => {
+                self.mirror.await_seal(self.mirror.resolve_id(hash.into()).await?).await?;
                 let block = self.mirror.block_by_id(chain, hash.into()).await?;
+                let block = block.filter(|block| block.header.stage != Stage::Open);
                 let block = block.ok_or_else(|| RpcError::Execution("unknown block".into()))?;
-                if block.header.stage == Stage::Open {
-                    return Err(RpcError::Execution(
-                        "that block is still open: its logs are served once it is sealed".into(),
-                    ));
-                }
                 return self.collect_logs(stream::iter([Ok(block)]), filter).await;
             }
         };
         // Both ends are resolved at one moment, after one check with the log.
         let to = to.unwrap_or_default();
         self.mirror.resolve(to).await?;
+        if let Some(slot) = to.as_number() {
+            self.mirror.await_seal(slot).await?;
+        }
         let sealed = self.mirror.slot_of(BlockNumberOrTag::Latest)?;
         let slot_of = |tag| match tag {
             BlockNumberOrTag::Latest | BlockNumberOrTag::Pending => Ok::<Slot, RpcError>(sealed),

@@ -22,33 +22,29 @@ impl Api {
     pub(super) async fn send_and_wait(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
         let wait = params.optional::<U64>(1)?.filter(|ms| !ms.is_zero());
         let wait = wait.map_or(limits::DEFAULT_SYNC_TIMEOUT, |ms| Duration::from_millis(ms.to()));
+        let wait = wait.min(limits::PENDING_LIFETIME);
         let transaction = self.decode(url, params)?;
         let hash = transaction.hash;
         let unknown = |cause: String| RpcError::OutcomeUnknown { hash, cause };
         let outcome = async {
-            if self.mirror.executed_recently(&hash) {
-                match Box::pin(self.executed(transaction.home, hash)).await {
-                    Ok(Some(executed)) => return Ok(Outcome::Executed(executed)),
-                    Ok(None) => {}
-                    Err(error) => return Err(unknown(error.to_string())),
-                }
+            if self.mirror.executed_recently(&hash)
+                && let Some(executed) = Box::pin(self.executed(transaction.home, hash))
+                    .await
+                    .map_err(|error| unknown(error.to_string()))?
+            {
+                return Ok(Outcome::Executed(executed));
             }
-            self.sender
-                .send(transaction)?
-                .outcome
-                .await
-                .map_err(|_| unknown("the gateway is stopping".into()))
+            let sent = self.sender.send(transaction).map_err(|error| self.refuse(hash, error))?;
+            sent.outcome.await.map_err(|_| unknown("the gateway is stopping".into()))
         };
-        match timeout(wait.min(limits::PENDING_LIFETIME), outcome).await {
-            Ok(outcome) => match outcome? {
-                Outcome::Executed(transaction) => Ok(render::receipt(&transaction)),
-                Outcome::Refused(Refusal::NonceTooHigh { expected, got }) => {
-                    Err(RpcError::NonceGap { expected, got })
-                }
-                Outcome::Refused(refusal) => Err(refusal.into()),
-                Outcome::Unknown(cause) => Err(unknown(cause)),
-            },
-            Err(_) => Err(unknown(format!("it was not processed within {} ms", wait.as_millis()))),
+        let late = |_| unknown(format!("it was not processed within {} ms", wait.as_millis()));
+        match timeout(wait, outcome).await.map_err(late)?? {
+            Outcome::Executed(transaction) => Ok(render::receipt(&transaction)),
+            Outcome::Refused(Refusal::NonceTooHigh { expected, got }) => {
+                Err(self.refuse(hash, RpcError::NonceGap { expected, got }))
+            }
+            Outcome::Refused(refusal) => Err(self.refuse(hash, refusal.into())),
+            Outcome::Unknown(cause) => Err(unknown(cause)),
         }
     }
 
@@ -62,18 +58,29 @@ impl Api {
         {
             return Err(RpcError::AlreadyKnown);
         }
-        let sent = self.sender.send(transaction)?;
+        let sent = self.sender.send(transaction).map_err(|error| self.refuse(hash, error))?;
         if sent.is_repeat {
             return Err(RpcError::AlreadyKnown);
         }
         tokio::select! {
             biased;
             outcome = sent.outcome => if let Ok(Outcome::Refused(refusal)) = outcome {
-                return Err(refusal.into());
+                return Err(self.refuse(hash, refusal.into()));
             },
             _ = timeout(VERDICT_WAIT, self.found_early(hash)) => self.sender.acknowledge(&hash),
         }
         Ok(Json::of(&hash))
+    }
+
+    /// The builder executes a revoked transaction again by itself, whatever happens to a client's resend of it.
+    fn refuse(&self, hash: TxHash, refusal: RpcError) -> RpcError {
+        if self.mirror.ledger().is_ok_and(|ledger| ledger.awaits_redo(&hash)) {
+            return RpcError::OutcomeUnknown {
+                hash,
+                cause: "a reorg revoked it, and it is being redone".into(),
+            };
+        }
+        refusal
     }
 
     /// Returns only if the pending transaction's nonce is ahead of its sender's.

@@ -36,7 +36,7 @@ pub struct Mirror {
     pub params: Params,
     log: LogClient,
     view: SharedView,
-    /// The view changes only while this is locked for writing, so the two always agree.
+    /// The view changes slot only while this is locked for writing, so the two agree on which is open.
     head: RwLock<Head>,
     slot_bytes: usize,
     /// The last event applied. `None` until the gateway has caught up.
@@ -86,10 +86,8 @@ impl Mirror {
     }
 
     pub fn extend(&self, frame: &Frame, parts: Vec<Part>) -> Result<Vec<Arc<PlacedPart>>, ExtendError> {
-        let mut head = self.head.write();
-        let placed = head.ledger.extend(frame, parts)?;
-        self.view.write().apply(placed.iter().map(|placed| (placed.part.chain, &placed.part.changes)));
-        Ok(placed)
+        self.view.write().apply(parts.iter().map(|part| (part.chain, &part.changes)));
+        self.head.write().ledger.extend(frame, parts)
     }
 
     /// Applies any event but a frame.
@@ -152,6 +150,15 @@ impl Mirror {
 
     pub fn lease(&self) -> Lease {
         self.head.read().lease.clone()
+    }
+
+    /// Waits while `slot` is the open one.
+    pub async fn await_seal(&self, slot: Slot) -> Result<(), RpcError> {
+        let mut sealed = self.watch_sealed();
+        while self.ledger()?.open_env().slot == slot {
+            _ = sealed.changed().await;
+        }
+        Ok(())
     }
 
     pub fn watch_sealed(&self) -> watch::Receiver<()> {

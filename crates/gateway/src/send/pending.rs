@@ -72,7 +72,7 @@ enum Stage {
     Forwarded,
     /// A builder found its nonce used, perhaps by this very transaction.
     Suspended,
-    /// A builder had no room for it after a takeover, so the gateway will offer it again.
+    /// A builder had no room for it, and its sender cannot be told so. The gateway will offer it again.
     Deferred,
 }
 
@@ -189,7 +189,9 @@ impl Pending {
                 waiting.stage = Stage::Suspended;
                 return Some(waiting.nonce);
             }
-            Refusal::Overloaded { .. } if waiting.builders > 1 => waiting.stage = Stage::Deferred,
+            Refusal::Overloaded { .. } if waiting.builders > 1 || waiting.acknowledged => {
+                waiting.stage = Stage::Deferred
+            }
             _ => self.conclude(&hash, Outcome::Refused(refusal)),
         }
         None

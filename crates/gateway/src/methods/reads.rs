@@ -1,0 +1,122 @@
+//! Every method that only reads: which does what, and the bounds that they share.
+
+use super::{Api, Client, Reply, logs};
+use crate::{
+    limits,
+    render::Json,
+    rpc::{Params, RpcError},
+};
+use alloy_primitives::{Bytes, keccak256};
+use flotilla_protocol::Chain;
+
+/// A reorg can take away the state that a read began on. It then starts again, up to this many times in all.
+const ATTEMPTS: usize = 3;
+
+/// How many simple reads a method counts as, going by the memory that it can take.
+fn weight(method: &str) -> u32 {
+    match method {
+        "flotilla_getRecord" | "debug_traceTransaction" => 256,
+        "eth_getBlockReceipts" | "debug_traceCall" => 64,
+        "eth_getLogs" | "eth_getFilterLogs" | "eth_getFilterChanges" => 32,
+        "eth_getBlockByNumber" | "eth_getBlockByHash" => 8,
+        "eth_call" => 2,
+        _ => 1,
+    }
+}
+
+impl Client {
+    /// A read waits for its client's earlier ones, but is refused if the whole gateway is full. It then has a task
+    /// of its own, so a client that stops listening holds up only itself, with a bounded number of replies.
+    pub(super) async fn read(&self, method: &str, params: Option<&str>) -> Reply {
+        let weight = weight(method);
+        let _own_turn = self.reads.acquire_many(weight).await;
+        let turn = self.api.reads.clone().try_acquire_many_owned(weight).map_err(|_| RpcError::OVERLOADED)?;
+        metrics::counter!("flotilla_gateway_reads_total").increment(1);
+        let (api, url, method, params) =
+            (self.api.clone(), self.chain, method.to_owned(), params.map(String::from));
+        let read = async move {
+            let (_turn, params) = (turn, Params::parse(params.as_deref())?);
+            for _ in 0..ATTEMPTS {
+                match api.read(url, &method, &params).await {
+                    Err(RpcError::Superseded) => {}
+                    reply => return reply,
+                }
+            }
+            Err(RpcError::Superseded)
+        };
+        match tokio::spawn(tokio::time::timeout(limits::READ_TIMEOUT, read)).await {
+            Ok(Ok(reply)) => reply,
+            Ok(Err(_)) => Err(RpcError::unavailable("request timed out")),
+            Err(panic) => Err(RpcError::Internal(panic.to_string())),
+        }
+    }
+}
+
+impl Api {
+    async fn read(&self, url: Option<Chain>, method: &str, params: &Params<'_>) -> Reply {
+        let chain = url.ok_or(RpcError::NoChain);
+        match method {
+            "web3_clientVersion" => Ok(Json::of(&concat!("flotilla/v", env!("CARGO_PKG_VERSION")))),
+            "web3_sha3" => Ok(Json::of(&keccak256(params.required::<Bytes>(0)?))),
+            "net_version" => Ok(Json::of(&chain?.id().to_string())),
+            "net_listening" => Ok(Json::of(&true)),
+            "net_peerCount" | "eth_maxPriorityFeePerGas" => Ok(Json::quantity(0u8)),
+            "eth_chainId" => Ok(Json::quantity(chain?.id())),
+            "eth_syncing" => self.mirror.catch_up().await.map(|()| Json::of(&false)),
+            "eth_mining" => Ok(Json::of(&false)),
+            "eth_coinbase" => Ok(Json::of(&self.mirror.params.coinbase)),
+            "eth_accounts" => Ok(Json::array([])),
+            "eth_sendTransaction" | "eth_signTransaction" | "eth_sign" => Err(RpcError::NoKeys),
+
+            "eth_gasPrice" => Ok(Json::quantity(self.mirror.params.base_fee)),
+            "eth_blobBaseFee" => Ok(Json::quantity(1u8)),
+            "eth_feeHistory" => self.fee_history(chain?, params).await,
+
+            "eth_getBalance" => self.balance(chain?, params).await,
+            "eth_getTransactionCount" => self.nonce(chain?, params).await,
+            "eth_getCode" => self.code(chain?, params).await,
+            "eth_getStorageAt" => self.storage(chain?, params).await,
+            "eth_call" => self.call(chain?, params).await,
+            "eth_estimateGas" => self.estimate_gas(chain?, params).await,
+            "eth_createAccessList" => self.create_access_list(chain?, params).await,
+            "debug_traceCall" => self.trace_call(chain?, params).await,
+            "debug_traceTransaction" => self.trace_transaction(url, params).await,
+
+            "eth_blockNumber" => self.block_number().await,
+            "eth_getBlockByNumber" | "eth_getBlockByHash" => self.block(chain?, params).await,
+            "eth_getBlockReceipts" => self.block_receipts(chain?, params).await,
+            "eth_getBlockTransactionCountByNumber" | "eth_getBlockTransactionCountByHash" => {
+                self.count_in_block(chain?, params, |totals| totals.listed).await
+            }
+            "eth_getUncleCountByBlockNumber" | "eth_getUncleCountByBlockHash" => {
+                self.count_in_block(chain?, params, |_| 0).await
+            }
+            "eth_getUncleByBlockNumberAndIndex" | "eth_getUncleByBlockHashAndIndex" => Ok(Json::null()),
+            "eth_getTransactionByBlockNumberAndIndex" | "eth_getTransactionByBlockHashAndIndex" => {
+                self.transaction_at(chain?, params).await
+            }
+            "eth_getTransactionByHash" => self.transaction(chain?, params).await,
+            "eth_getRawTransactionByHash" | "debug_getRawTransaction" => {
+                self.raw_transaction(chain?, params).await
+            }
+            "eth_getTransactionReceipt" => self.receipt(url, params).await,
+
+            "eth_getLogs" => self.logs(chain?, params.required(0)?).await,
+            "eth_newFilter" => self.new_filter(chain?, logs::Watch::logs(params.required(0)?)).await,
+            "eth_newBlockFilter" => self.new_filter(chain?, logs::Watch::BlockHashes).await,
+            "eth_newPendingTransactionFilter" => {
+                self.new_filter(chain?, logs::Watch::TransactionHashes).await
+            }
+            "eth_getFilterChanges" => self.filter_changes(params).await,
+            "eth_getFilterLogs" => self.filter_logs(params).await,
+            "eth_uninstallFilter" => self.uninstall_filter(params),
+
+            "flotilla_getStatus" => self.network_status().await,
+            "flotilla_getSlot" => self.slot(params).await,
+            "flotilla_getRecord" => self.record(params).await,
+            "flotilla_getTransactionStatus" => self.transaction_status(url, params).await,
+            "flotilla_getJournal" => self.journal(url, params).await,
+            _ => Err(RpcError::MethodNotFound(method.chars().take(64).collect())),
+        }
+    }
+}
