@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, fmt};
 
 /// How many examples of each violation are kept.
 const EXAMPLES: usize = 3;
+const EXAMPLE_CHARS: usize = 2_000;
 /// The promise that goes beyond slot order, and so is reported apart.
 const REAL_TIME_PROMISE: u8 = 15;
 
@@ -127,7 +128,7 @@ impl Tally {
         let seen = findings.found.entry(violation).or_default();
         seen.count += 1;
         if seen.examples.len() < EXAMPLES {
-            seen.examples.push(example.to_string());
+            seen.examples.push(example.to_string().chars().take(EXAMPLE_CHARS).collect());
         }
     }
 

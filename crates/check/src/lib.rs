@@ -46,7 +46,8 @@ pub enum Error {
 
 /// Replays every final record from genesis, and judges the history by the result.
 ///
-/// It blocks for about as long as serial execution takes. `progress` is given each slot that is done, and the last.
+/// It blocks for about as long as serial execution takes, and waits on rayon's global pool, so it must not be
+/// called from that pool. `progress` is given each slot that is done, and the last.
 pub fn check(evidence: &Evidence<'_>, progress: &mut dyn FnMut(Slot, Slot)) -> Result<Findings, Error> {
     let tally = findings::Tally::default();
     let history = evidence.history.map(history::History::read).transpose()?;

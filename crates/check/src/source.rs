@@ -16,6 +16,7 @@ const MAX_REPLY_BYTES: u64 = 4 << 30;
 const ROUNDS: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
 
+#[derive(Clone, Debug)]
 pub struct FinalSlot {
     pub record: Record,
     /// Each chain's state root before and after, by chain index. `None` if it has not been verified.

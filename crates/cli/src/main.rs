@@ -37,6 +37,8 @@ enum Command {
     Export(export::Args),
     /// Replay an export, with no network and no state
     Verify(verify::Args),
+    /// Replay the final records, and check a load's history against the promises
+    Check(check::Args),
     /// Send a workload to a running cluster, and record what clients are told
     Load(load::Args),
     /// Work out the figures of a recorded history
@@ -58,6 +60,7 @@ fn main() {
         Command::Reorg(args) => block_on(reorg::run(args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::Verify(args) => verify::run(args),
+        Command::Check(args) => check::run(args),
         Command::Load(args) => block_on(load::run(args)),
         Command::Report(args) => report::run(args),
         Command::Bench(args) => block_on(bench::run(args)),

@@ -28,7 +28,7 @@ use revm::{
 use std::convert::Infallible;
 
 /// Enough stack for calls 1,024 deep.
-pub const STACK_BYTES: usize = 256 << 20;
+pub const STACK_BYTES: usize = 64 << 20;
 
 type Invalid = EVMError<Infallible>;
 

@@ -1,6 +1,7 @@
 //! `flotilla bench`: `up`, `load` with the workload's faults, and then `check`.
 
 use super::{
+    check,
     load::{self, WorkloadArgs},
     report, up,
 };
@@ -95,23 +96,8 @@ pub async fn run(args: Args) -> Result<()> {
 pub async fn measure(dir: &ClusterDir, workload: Workload) -> Result<(Report, Findings)> {
     let (options, population) = load::target(dir)?;
     let mut report = load::send(workload, population, options).await?;
-    let findings = judge(dir).await?;
+    let dir = dir.clone();
+    let findings = tokio::task::spawn_blocking(move || check::judge(&dir)).await??;
     report.violations = Some(findings.violations());
     Ok((report, findings))
-}
-
-async fn judge(dir: &ClusterDir) -> Result<Findings> {
-    let (cluster, genesis, history) = (dir.cluster()?, dir.genesis_state()?, dir.history());
-    let check = move || {
-        let source = flotilla_check::Gateways::new(&cluster.gateway_urls());
-        let evidence = flotilla_check::Evidence {
-            history: Some(&history),
-            params: &cluster.params,
-            genesis: &*genesis,
-            cold: None,
-            source: &source,
-        };
-        flotilla_check::check(&evidence, &mut |_, _| {})
-    };
-    Ok(tokio::task::spawn_blocking(check).await??)
 }

@@ -1,6 +1,7 @@
 //! One module for each subcommand.
 
 pub mod bench;
+pub mod check;
 pub mod demo;
 pub mod export;
 pub mod load;

@@ -1,0 +1,175 @@
+//! The judge's crossing rules against the nodes', on random programs.
+
+use crate::{
+    network::{CHAINS, IChains, Network, SIGNERS, Signer, chain, funded, proxy_of},
+    programs::{CONTRACTS, Dice, contract},
+};
+use alloy_consensus::TxEip7702;
+use alloy_eips::eip2930::{AccessList, AccessListItem};
+use alloy_primitives::{TxKind, U256};
+use alloy_sol_types::{Revert, SolError};
+use flotilla_protocol::{
+    CallOutcome, ChainSet, Executed, SYSTEM_ADDRESS, Transaction,
+    genesis::{Genesis, GenesisAccount},
+};
+use rand::{SeedableRng, rngs::StdRng};
+use std::collections::BTreeSet;
+
+/// Each of these must come up, or the programs have stopped reaching a rule.
+const RULES: &[&str] = &[
+    "Call Success",
+    "Call Failure",
+    "Call Undeclared",
+    "Static Success",
+    "Static Failure",
+    "Static Undeclared",
+    "Leg Success",
+    "Leg Failure",
+    "Leg Undeclared",
+    "a failure that is caught",
+    "a success that is undone",
+    "a return to an earlier chain",
+    "a call to a proxy on the far chain",
+    "a callback to the signer's chain from a far leg",
+    "value that crosses",
+    "a refund that crosses",
+    "input over 1,024 bytes",
+    "output over 1,024 bytes",
+    "too little gas for the far chain",
+    "far reads and writes",
+    "far logs",
+    "UnknownChain",
+    "UndeclaredChain",
+    "flotilla: cannot delegate",
+    "flotilla: run must be the transaction's target",
+    "flotilla: bad calldata",
+    "flotilla: not payable",
+    "flotilla: open in a static call",
+    "flotilla: call to own chain",
+];
+
+#[test]
+fn both_implementations_agree_on_random_programs() {
+    let seeds = std::env::var("CROSSING_SEEDS").map_or(120, |seeds| seeds.parse().unwrap());
+    let reached: BTreeSet<String> = std::thread::scope(|scope| {
+        let share =
+            |first| move || (first..seeds).step_by(4).flat_map(compare_one_network).collect::<BTreeSet<_>>();
+        let threads = [0, 1, 2, 3].map(|first| scope.spawn(share(first)));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    let missed: Vec<_> = RULES.iter().filter(|rule| !reached.contains(**rule)).collect();
+    assert!(missed.is_empty(), "no program reached {missed:?}");
+}
+
+fn compare_one_network(seed: u64) -> BTreeSet<String> {
+    let mut dice = Dice(StdRng::seed_from_u64(seed));
+    let mut network = Network::new(genesis(&mut dice));
+    let mut reached = BTreeSet::new();
+    for _ in 0..4 {
+        for _ in 0..5 {
+            let signers: Vec<_> = (0..SIGNERS as u8).map(Signer).collect();
+            let frame = signers.iter().map(|&signer| transaction(&mut dice, &network, signer)).collect();
+            network.frame(frame).iter().for_each(|executed| note_rules(executed, &mut reached));
+        }
+        network.seal();
+    }
+    let findings = network.check(None);
+    assert!(findings.found.is_empty(), "seed {seed}: {findings}");
+    assert!(findings.compared["transactions"] > 40, "seed {seed}: {findings}");
+    reached
+}
+
+fn genesis(dice: &mut Dice) -> Genesis {
+    let mut genesis = funded();
+    for chain in ChainSet::first(CHAINS).iter() {
+        let alloc = genesis.chain_alloc.entry(chain).or_default();
+        for index in 0..CONTRACTS {
+            let (balance, storage) = (U256::from(dice.below(5000)), [(U256::ONE, U256::ONE)].into());
+            alloc.insert(
+                contract(index),
+                GenesisAccount { balance, storage, ..GenesisAccount::contract(dice.program(true)) },
+            );
+        }
+        // Coins sent to a proxy before it is opened.
+        let early = GenesisAccount { balance: U256::from(9), ..GenesisAccount::default() };
+        alloc.insert(proxy_of(dice.chain(), dice.contract()), early);
+    }
+    genesis
+}
+
+fn transaction(dice: &mut Dice, network: &Network, signer: Signer) -> Transaction {
+    let home = dice.chain();
+    let mut fields = network.blank(signer, home);
+    fields.max_priority_fee_per_gas = dice.pick(&[0, 7]);
+    fields.gas_limit = 70_000 + dice.pick(&[0, 50_000, 500_000, 2_000_000]) + dice.below(50_000) as u64;
+    fields.value = if dice.one_in(6) { U256::from(dice.below(1000)) } else { U256::ZERO };
+    let target = if dice.one_in(6) { SYSTEM_ADDRESS } else { dice.address() };
+    (fields.to, fields.input) = match dice.below(10) {
+        0 => (TxKind::Create, dice.program(true)),
+        1..4 => (SYSTEM_ADDRESS.into(), dice.legs().into()),
+        _ => (target.into(), dice.input_for(target)),
+    };
+    let all = (1..=CHAINS).map(|number| U256::from(chain(number).id()));
+    let ids: Vec<_> = if dice.one_in(4) { vec![dice.chain_id(), dice.chain_id()] } else { all.collect() };
+    let declaration =
+        AccessListItem { address: SYSTEM_ADDRESS, storage_keys: ids.into_iter().map(Into::into).collect() };
+    let hint = AccessListItem { address: dice.contract(), storage_keys: vec![U256::ONE.into()] };
+    fields.access_list = AccessList([declaration, hint].into_iter().filter(|_| !dice.one_in(8)).collect());
+
+    match fields.to {
+        TxKind::Call(to) if dice.one_in(12) => {
+            let authority = Signer(dice.below(SIGNERS) as u8);
+            let nonce = network.blank(authority, home).nonce + u64::from(authority == signer);
+            let delegate = if dice.one_in(4) { SYSTEM_ADDRESS } else { dice.address() };
+            signer.sign(TxEip7702 {
+                authorization_list: vec![authority.authorize(delegate, nonce)],
+                to,
+                chain_id: fields.chain_id,
+                nonce: fields.nonce,
+                gas_limit: fields.gas_limit,
+                max_fee_per_gas: fields.max_fee_per_gas,
+                max_priority_fee_per_gas: fields.max_priority_fee_per_gas,
+                value: fields.value,
+                access_list: fields.access_list,
+                input: fields.input,
+            })
+        }
+        _ => signer.sign(fields),
+    }
+}
+
+fn note_rules(executed: &Executed, reached: &mut BTreeSet<String>) {
+    let home = executed.context.home;
+    for output in executed.journal.iter().map(|call| &call.response.output).chain([&executed.output]) {
+        reached.extend(Revert::abi_decode(output).map(|revert| revert.reason));
+        reached.extend(IChains::UnknownChain::abi_decode(output).map(|_| "UnknownChain".into()));
+        reached.extend(IChains::UndeclaredChain::abi_decode(output).map(|_| "UndeclaredChain".into()));
+    }
+    for call in &executed.journal {
+        let (request, response) = (&call.request, &call.response);
+        let succeeded = response.outcome == CallOutcome::Success;
+        let forwarded = executed
+            .journal
+            .iter()
+            .any(|next| (next.entered, next.request.depth) == (call.entered + 1, request.depth + 1));
+        reached.insert(format!("{:?} {:?}", request.kind, response.outcome));
+        let rules = [
+            ("a failure that is caught", !succeeded && executed.context.success),
+            ("a success that is undone", call.undone.is_some() && executed.context.success),
+            ("a return to an earlier chain", succeeded && call.to_chain == home),
+            ("a call to a proxy on the far chain", forwarded && request.to != SYSTEM_ADDRESS),
+            (
+                "a callback to the signer's chain from a far leg",
+                call.to_chain == home && request.origin_chain != home,
+            ),
+            ("value that crosses", succeeded && !request.value.is_zero()),
+            ("a refund that crosses", response.gas_refunded != 0),
+            ("input over 1,024 bytes", request.input.len() > 1024),
+            ("output over 1,024 bytes", response.output.len() > 1024),
+            ("too little gas for the far chain", response.gas_used == request.gas),
+            ("far reads and writes", !call.effects.reads.is_empty() && !call.effects.writes.is_empty()),
+            ("far logs", executed.logs.iter().any(|(chain, _)| *chain != home)),
+        ];
+        reached.extend(rules.into_iter().filter(|(_, met)| *met).map(|(rule, _)| rule.into()));
+    }
+}

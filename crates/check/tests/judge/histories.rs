@@ -1,0 +1,301 @@
+//! Faults planted in what clients were told, over true records.
+
+use crate::{
+    assert_finds,
+    run::{Run, SECOND},
+};
+use alloy_primitives::B256;
+use flotilla_check::{Findings, Violation::*};
+use flotilla_load::history::{Class::*, *};
+use flotilla_protocol::ChainSet;
+
+/// Send 0 is final in slot 1. Sends 1 and 2 are revoked from slot 7, and redone behind send 3. Send 4 is refused.
+fn eventful_run() -> Run {
+    let mut run = Run::new();
+    run.transact(0, Probe);
+    run.read(Level::Latest, 1);
+    run.probe(0, ChainSet::first(2), 0);
+    run.read(Level::Finalized, 0);
+    run.seal(6);
+    run.read(Level::Finalized, 1);
+    run.status(0, TxState::Final, Some(1));
+
+    let fork = run.network.clone();
+    let revoked = [run.transact(1, Cross), run.transact(2, Cross)];
+    run.seal(3);
+    run.read(Level::Latest, 3);
+    run.read(Level::Slot(7), 3);
+    let (_, competing) = run.send(3, Probe);
+    run.reorg(fork);
+    run.execute(&competing);
+    run.network.revisions = 1;
+    for (id, transaction) in revoked {
+        run.answer(id, Outcome::Revoked);
+        let receipt = run.execute(&transaction);
+        run.answer(id, receipt);
+    }
+    run.network.revisions = 0;
+    run.refuse(Other);
+    run.seal(1);
+    run.read(Level::Slot(7), 4);
+    run.read(Level::Latest, 4);
+    run.probe(0, ChainSet::first(2), 0);
+    run
+}
+
+/// The eventful run, and then more.
+fn then(more: impl FnOnce(&mut Run)) -> Findings {
+    let mut run = eventful_run();
+    more(&mut run);
+    run.judge()
+}
+
+/// Changes the first receipt of one send.
+fn with_receipt(send: SendId, change: impl FnOnce(&mut Receipt)) -> Findings {
+    then(|run| {
+        let receipt = run.items.iter_mut().find_map(|item| match item {
+            Item::Answer(Answer { id, outcome: Outcome::Receipt(receipt), .. }) if *id == send => {
+                Some(receipt)
+            }
+            _ => None,
+        });
+        change(receipt.unwrap());
+    })
+}
+
+fn without(unwanted: impl Fn(&Item) -> bool) -> Findings {
+    then(|run| run.items.retain(|item| !unwanted(item)))
+}
+
+#[test]
+fn a_true_history_passes() {
+    let findings = then(|_| {});
+    assert_finds(&findings, &[]);
+    let compared =
+        ["receipts", "revoked receipts", "refusals", "reads", "reorgs"].map(|what| findings.compared[what]);
+    assert_eq!(compared, [5, 2, 1, 5, 1]);
+}
+
+#[test]
+fn a_final_answer_that_does_not_last() {
+    assert_finds(&then(|run| run.status(0, TxState::Final, Some(2))), &[FinalChanged]);
+    assert_finds(&then(|run| run.status(4, TxState::Final, Some(1))), &[FinalChanged]);
+    let other_root = |run: &mut Run| {
+        run.announce_final(1);
+        let Some(Item::Finality(notice)) = run.items.last_mut() else { panic!() };
+        notice.blocks[2].1 = B256::ZERO;
+    };
+    assert_finds(&then(other_root), &[FinalChanged]);
+}
+
+#[test]
+fn finality_one_slot_early_or_unverified() {
+    let mut run = Run::new();
+    run.seal(4);
+    run.finalized = 1;
+    run.head();
+    assert_finds(&run.judge(), &[FinalTooEarly]);
+    let on_append = |run: &mut Run| {
+        run.status(3, TxState::Final, Some(7));
+        run.head();
+    };
+    assert_finds(&then(on_append), &[FinalTooEarly]);
+    assert_finds(&then(|run| run.head().verified = 0), &[Unverified]);
+}
+
+#[test]
+fn a_probe_that_sees_half_or_a_torn_sum() {
+    assert_finds(&then(|run| run.probe(0, ChainSet::first(1), 0)), &[HalfApplied]);
+    assert_finds(&then(|run| run.probe(0, ChainSet::first(2), 5)), &[TornSnapshot]);
+    assert_finds(&then(|run| run.probe(4, ChainSet::first(2), 0)), &[WrongRead]);
+    assert_finds(&then(|run| run.probe(0, ChainSet::EMPTY, 0)), &[StaleRead]);
+}
+
+#[test]
+fn a_value_that_the_key_did_not_hold() {
+    assert_finds(&then(|run| run.read(Level::Latest, 9)), &[WrongRead]);
+    assert_finds(&then(|run| run.read(Level::Slot(7), 3)), &[WrongRead]);
+    let unfinal_as_final = |run: &mut Run| {
+        run.read(Level::Finalized, 4);
+        run.head();
+    };
+    assert_finds(&then(unfinal_as_final), &[WrongRead]);
+    let from_the_future = |run: &mut Run| {
+        run.read(Level::Latest, run.count() + 1);
+        run.transact(0, Cross);
+    };
+    assert_finds(&then(from_the_future), &[WrongRead]);
+}
+
+#[test]
+fn a_receipt_that_changes_with_no_reorg() {
+    assert_finds(&with_receipt(0, |receipt| receipt.gas_used += 1), &[ReceiptChanged]);
+    assert_finds(&with_receipt(0, |receipt| receipt.index += 1), &[ReceiptChanged]);
+    assert_finds(&with_receipt(0, |receipt| receipt.logs ^= 1), &[ReceiptChanged]);
+    assert_finds(&with_receipt(0, |receipt| receipt.block_hash = B256::ZERO), &[ReceiptChanged]);
+    assert_finds(&then(|run| run.answer(0, Outcome::Revoked)), &[ReceiptChanged]);
+    let lost_in_a_takeover = |run: &mut Run| {
+        let standby = run.network.clone();
+        run.transact(0, Probe);
+        run.network = standby;
+    };
+    assert_finds(&then(lost_in_a_takeover), &[ReceiptChanged]);
+}
+
+#[test]
+fn a_reorg_that_nobody_caused_or_heard_of() {
+    assert_finds(&without(|item| matches!(item, Item::Fault(_))), &[BranchWithoutReorg]);
+    assert_finds(&without(|item| matches!(item, Item::Reorg(_))), &[RevocationHidden]);
+    let untold = without(|item| matches!(item, Item::Answer(Answer { outcome: Outcome::Revoked, .. })));
+    assert_finds(&untold, &[RevocationHidden]);
+}
+
+#[test]
+fn a_revoked_transaction_that_vanishes_or_hides_its_past() {
+    for (redone, dropped, expected) in
+        [(true, false, &[RevocationHidden][..]), (false, false, &[RevocationHidden]), (false, true, &[])]
+    {
+        let findings = then(|run| {
+            let fork = run.network.clone();
+            let (id, transaction) = run.transact(0, Cross);
+            run.reorg(fork);
+            run.answer(id, if dropped { Outcome::Dropped } else { Outcome::Revoked });
+            if redone {
+                run.execute(&transaction);
+            }
+        });
+        assert_finds(&findings, expected);
+    }
+}
+
+#[test]
+fn a_refusal_that_executes_unless_it_was_sent_again_or_only_timed_out() {
+    let refused = Outcome::Refused("overloaded".into());
+    let timed_out = Outcome::Unknown("timeout".into());
+    for (outcome, again, expected) in
+        [(&refused, false, &[RefusedExecuted][..]), (&refused, true, &[]), (&timed_out, false, &[])]
+    {
+        let findings = then(|run| {
+            let (id, transaction) = run.send(0, Cross);
+            run.answer(id, outcome.clone());
+            if again {
+                run.note_send(&transaction, Cross);
+            }
+            run.execute(&transaction);
+        });
+        assert_finds(&findings, expected);
+    }
+}
+
+#[test]
+fn a_transaction_that_succeeds_although_it_must_not() {
+    for (plan, expected) in [(Plan::Fail, HalfApplied), (Plan::Undeclared, UndeclaredChain)] {
+        let findings = then(|run| {
+            let Item::Sent(first) = &mut run.items[1] else { panic!() };
+            first.plan = plan;
+        });
+        assert_finds(&findings, &[expected]);
+    }
+}
+
+#[test]
+fn a_takeover_of_more_than_two_seconds() {
+    for (wait, expected) in [(19 * SECOND / 10, &[][..]), (2 * SECOND, &[SlowTakeover])] {
+        let findings = then(|run| {
+            run.fault("pause", "builder");
+            let (id, transaction) = run.send(0, Cross);
+            run.now += wait;
+            let receipt = run.execute(&transaction);
+            run.answer(id, receipt);
+        });
+        assert_finds(&findings, expected);
+        assert_eq!(findings.compared["takeovers"], 1);
+    }
+}
+
+#[test]
+fn two_receipts_for_one_position_of_an_abandoned_block() {
+    assert_finds(&with_receipt(2, |receipt| receipt.index = 0), &[ConflictingAnswers]);
+}
+
+/// Ten-second windows, each with so many of each class served and refused.
+fn traffic(windows: &[&[(Class, usize, usize)]]) -> Findings {
+    let mut run = Run::new();
+    for (number, classes) in (0..).zip(windows) {
+        run.now = run.now.max(number * 10 * SECOND);
+        for &(class, served, refused) in *classes {
+            (0..refused).for_each(|_| run.refuse(class));
+            (0..served).for_each(|_| drop(run.transact(0, class)));
+        }
+    }
+    run.judge()
+}
+
+#[test]
+fn overload_that_sheds_one_class_or_never_ends() {
+    assert_finds(&traffic(&[&[(Cross, 40, 60), (Other, 50, 50)]]), &[]);
+    assert_finds(&traffic(&[&[(Cross, 40, 60), (Other, 100, 0)]]), &[CrossChainShed]);
+    assert_finds(&traffic(&[&[(Other, 5, 0)], &[(Other, 0, 5)]]), &[NoRecovery]);
+}
+
+#[test]
+fn a_hot_pool_that_takes_unrelated_traffic_down() {
+    let calm: &[_] = &[(Hot, 10, 0), (Other, 100, 0)];
+    assert_finds(&traffic(&[calm, &[(Hot, 50, 50), (Other, 100, 0)]]), &[]);
+    assert_finds(&traffic(&[calm, &[(Hot, 70, 30), (Other, 70, 30)]]), &[Starved]);
+}
+
+#[test]
+fn verification_that_falls_behind_or_a_receipt_that_is_never_final() {
+    let mut run = Run::new();
+    run.now = 15 * SECOND;
+    run.seal(1);
+    run.now = 35 * SECOND;
+    (0..4).for_each(|_| run.network.seal());
+    run.head().verified = 1;
+    assert_finds(&run.judge(), &[Backlog]);
+    let stuck = Receipt { slot: 99, block_hash: B256::ZERO, index: 0, success: true, gas_used: 0, logs: 0 };
+    let findings = then(|run| {
+        let (id, _) = run.send(0, Cross);
+        run.answer(id, Outcome::Receipt(stuck));
+    });
+    assert_finds(&findings, &[Backlog]);
+}
+
+#[test]
+fn a_transaction_applied_twice_or_never_sent() {
+    let twice = |run: &mut Run| {
+        let parts = run.network.sealed[0].record.blocks.values().flatten().map(|part| part.decode().unwrap());
+        let without_writes: Vec<_> =
+            parts.map(|part| flotilla_protocol::Part { changes: Default::default(), ..part }).collect();
+        run.network.publish(&without_writes);
+    };
+    assert_finds(&then(twice), &[AppliedTwice, InvalidTransaction]);
+    assert_finds(&without(|item| matches!(item, Item::Sent(Sent { id: 3, .. }))), &[NeverSent]);
+}
+
+#[test]
+fn time_that_runs_backwards_is_counted_apart() {
+    let overtaken = then(|run| {
+        let (id, first) = run.send(0, Cross);
+        let second = crate::run::count_on(&run.network, crate::network::Signer(1), &[1, 2]);
+        run.execute(&second);
+        let receipt = run.execute(&first);
+        run.answer(id, receipt);
+        run.note_send(&second, Cross);
+    });
+    assert_finds(&overtaken, &[Reordered]);
+    assert_eq!((overtaken.violations(), overtaken.real_time_breaches()), (0, 1));
+
+    assert_finds(&then(|run| run.read(Level::Latest, 3)), &[StaleRead]);
+    assert_finds(&then(|run| run.read(Level::Finalized, 0)), &[StaleRead]);
+    assert_finds(&then(|run| run.head().sealed -= 1), &[StaleRead]);
+    assert_finds(&then(|run| run.status(0, TxState::Unknown, None)), &[StaleRead]);
+    let seen_and_then_unseen = |run: &mut Run| {
+        let (_, unanswered) = run.send(0, Cross);
+        run.execute(&unanswered);
+        run.read(Level::Latest, 5);
+        run.read(Level::Latest, 4);
+    };
+    assert_finds(&then(seen_and_then_unseen), &[StaleRead]);
+}
