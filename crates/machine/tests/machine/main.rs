@@ -11,5 +11,6 @@ mod gas;
 mod legs;
 mod properties;
 mod proxies;
+mod replay;
 mod simulation;
 mod single_chain;

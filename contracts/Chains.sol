@@ -1,0 +1,55 @@
+// SPDX-License-Identifier: MIT OR Apache-2.0
+pragma solidity ^0.8.13;
+
+import {IChains} from "./IChains.sol";
+
+/// Helpers for contracts that call, or are called from, other chains.
+library Chains {
+    IChains internal constant SYSTEM = IChains(address(0xf107));
+
+    error WrongSender(address sender);
+
+    /// The id of chain number `number`.
+    function id(uint256 number) internal pure returns (uint256) {
+        return 7_350_000 + number;
+    }
+
+    /// The same as `IChains.proxyOf`, without the call, and without checking that the chain exists.
+    function proxyOf(uint256 chainId, address target) internal view returns (address) {
+        if (chainId == block.chainid) return target;
+        return address(uint160(uint256(keccak256(abi.encodePacked("flotilla.proxy", chainId, target)))));
+    }
+
+    /// Reverts unless the caller is `account` on chain `chainId`, which may be this chain.
+    function requireSender(uint256 chainId, address account) internal view {
+        if (msg.sender != proxyOf(chainId, account)) revert WrongSender(msg.sender);
+    }
+
+    /// The caller's own chain and address. A static crossing opens no proxy, so in a view function the answer
+    /// may be this chain and the proxy's address; use `requireSender` there.
+    function sender() internal view returns (uint256 chainId, address account) {
+        (chainId, account) = SYSTEM.remoteOf(msg.sender);
+        if (chainId == 0) return (block.chainid, msg.sender);
+    }
+
+    /// Calls `to` on any chain, this one included, and reverts as it does.
+    function callOn(uint256 chainId, address to, uint256 value, bytes memory data) internal returns (bytes memory) {
+        if (chainId != block.chainid) return SYSTEM.callOn{value: value}(chainId, to, data);
+        (bool success, bytes memory output) = to.call{value: value}(data);
+        return _passOn(success, output);
+    }
+
+    /// A static call of `to` on any chain, this one included.
+    function readOn(uint256 chainId, address to, bytes memory data) internal view returns (bytes memory) {
+        if (chainId != block.chainid) return SYSTEM.readOn(chainId, to, data);
+        (bool success, bytes memory output) = to.staticcall(data);
+        return _passOn(success, output);
+    }
+
+    function _passOn(bool success, bytes memory output) private pure returns (bytes memory) {
+        if (success) return output;
+        assembly ("memory-safe") {
+            revert(add(output, 32), mload(output))
+        }
+    }
+}
