@@ -3,7 +3,7 @@
 use super::{Case, index::Received};
 use crate::ledger::{Fate, Point};
 use flotilla_load::history::Micros;
-use flotilla_protocol::Slot;
+use flotilla_protocol::{Branch, Slot};
 use rayon::prelude::*;
 
 /// The greatest value that had been seen before each moment.
@@ -45,6 +45,8 @@ pub struct Clock {
     pub receipted: Floor<(Point, u32)>,
     /// The last point before transactions that had not been sent yet.
     pub unsent: Ceiling<Point>,
+    /// The newest branch, and its newest sealed slot.
+    pub sealed: Floor<(Branch, Slot)>,
     pub final_at_least: Floor<Slot>,
     pub final_at_most: Ceiling<Slot>,
 }
@@ -63,6 +65,7 @@ impl Clock {
             unsent: Ceiling::new(
                 executed.filter_map(|(send, fate)| Some((send.sent, fate.as_ref()?.before))),
             ),
+            sealed: Floor::new(heads.clone().map(|head| (head.asked.end, (head.branch, head.sealed)))),
             final_at_least: Floor::new(
                 heads.clone().map(|head| (head.asked.end, head.finalized)).chain(notices),
             ),

@@ -1,20 +1,16 @@
 //! What gateways said was sealed, verified and final: promises 1, 4 and 15.
 
-use super::{
-    Case,
-    clock::{Clock, Floor},
-};
+use super::{Case, clock::Clock};
 use crate::findings::report;
 use flotilla_load::history::{Finality, Head, Micros, StatusPoll, TxState};
 use flotilla_protocol::{ChainSet, FINALITY_DEPTH, Slot};
 
 pub fn check(case: Case<'_>, clock: &Clock) {
     let Case { history, tally, .. } = case;
-    let tips = Floor::new(history.heads.iter().map(|head| (head.asked.end, (head.branch, head.sealed))));
     for head in &history.heads {
         check_head(case, head);
         let start = head.asked.start;
-        if tips.before(start) > Some((head.branch, head.sealed))
+        if clock.sealed.before(start) > Some((head.branch, head.sealed))
             || clock.final_at_least.before(start) > Some(head.finalized)
         {
             report!(tally, StaleRead, "{head:?} is behind an earlier answer");

@@ -100,10 +100,20 @@ impl Read<'_> {
     fn window(&self, ledger: &Ledger<'_>, clock: &Clock, forks: &Forks) -> Option<Window> {
         let (Asked { start, end, .. }, level) = self.request();
         let end_of = |slot| ledger.record(slot).map(|record| record.end);
+        let receipted = clock.receipted.before(start).map_or(0, |(before, _)| before + 1);
         let mut forks = forks.still_to_come(start);
         let (earliest, latest) = match level {
             Level::Slot(slot) if forks.any(|fork| fork.slot < slot) => return None,
-            Level::Slot(slot) => (end_of(slot)?, end_of(slot)?),
+            Level::Slot(slot) => {
+                let record = ledger.record(slot)?;
+                let was_sealed = clock
+                    .sealed
+                    .before(start)
+                    .is_some_and(|(branch, sealed)| branch >= record.branch && sealed >= slot);
+                // An open slot's number names the head state. A reorg can reopen a slot that the client saw sealed.
+                let opened = end_of(slot.saturating_sub(1))?;
+                (if was_sealed { record.end } else { receipted.clamp(opened, record.end) }, record.end)
+            }
             Level::Finalized => {
                 let newest = clock.final_at_most.after(end).and_then(end_of).unwrap_or(ledger.end());
                 (end_of(clock.final_at_least.before(start).unwrap_or(0))?, newest)
@@ -113,7 +123,7 @@ impl Read<'_> {
                 if forks.any(|fork| fork.point <= latest) {
                     return None;
                 }
-                (clock.receipted.before(start).map_or(0, |(before, _)| before + 1), latest)
+                (receipted, latest)
             }
         };
         Some(Window { earliest, latest: latest.max(earliest) })
@@ -121,7 +131,7 @@ impl Read<'_> {
 
     fn first_match(&self, ledger: &Ledger<'_>, window: &Window) -> Option<Point> {
         let ends_a_slot = |point| ledger.slots.binary_search_by_key(&point, |record| record.end).is_ok();
-        let visible = |point| self.request().1 == Level::Latest || ends_a_slot(point);
+        let visible = |point| self.request().1 != Level::Finalized || ends_a_slot(point);
         (window.earliest..=window.latest).find(|&point| visible(point) && self.matches(ledger, point))
     }
 

@@ -128,6 +128,18 @@ fn a_value_that_the_key_did_not_hold() {
 }
 
 #[test]
+fn an_open_slot_read_by_number_shows_every_receipt_so_far() {
+    for (count, expected) in [(5, &[][..]), (4, &[WrongRead])] {
+        let findings = then(|run| {
+            run.transact(0, Cross);
+            run.read(Level::Slot(8), count);
+            run.transact(0, Cross);
+        });
+        assert_finds(&findings, expected);
+    }
+}
+
+#[test]
 fn a_receipt_that_changes_with_no_reorg() {
     assert_finds(&with_receipt(0, |receipt| receipt.gas_used += 1), &[ReceiptChanged]);
     assert_finds(&with_receipt(0, |receipt| receipt.index += 1), &[ReceiptChanged]);
