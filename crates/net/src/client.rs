@@ -1,7 +1,7 @@
 //! The pool of connections to each peer.
 //!
-//! Small calls share one connection. Large requests, and methods that have lately had a large response, take
-//! turns on several others. So heartbeats do not queue behind bulk data, and bulk data is not held to the speed
+//! Small calls share one connection. Large requests, and methods that have lately had a large response, are
+//! spread over several others. So heartbeats do not queue behind bulk data, and bulk data is not held to the speed
 //! of one TCP connection.
 
 use crate::{CallError, Caller, Channel, Identity, Transport, connection::Connection, isolation::Isolation};
@@ -41,8 +41,9 @@ impl Transport for TlsTransport {
             to: to.clone(),
             connector: self.connector.clone(),
             isolation: self.isolation.clone(),
-            lanes: Default::default(),
-            bulk: Mutex::default(),
+            small: Lane::default(),
+            bulk: Default::default(),
+            large_responses: Mutex::default(),
         };
         let key = (to.name.clone(), to.host.clone(), to.port);
         self.pools.lock().entry(key).or_insert_with(|| new().into()).clone()
@@ -53,19 +54,21 @@ struct Pool {
     to: NodeSpec,
     connector: TlsConnector,
     isolation: Isolation,
-    lanes: [tokio::sync::Mutex<Lane>; 1 + BULK_LANES],
-    bulk: Mutex<Bulk>,
-}
-
-#[derive(Default)]
-struct Bulk {
-    turn: usize,
+    small: Lane,
+    bulk: [Lane; BULK_LANES],
     /// When each method last had a large response.
-    responses: HashMap<&'static str, Instant>,
+    large_responses: Mutex<HashMap<&'static str, Instant>>,
 }
 
 #[derive(Default)]
-enum Lane {
+struct Lane {
+    state: tokio::sync::Mutex<State>,
+    /// Each call holds a clone.
+    users: Arc<()>,
+}
+
+#[derive(Default)]
+enum State {
     #[default]
     Unused,
     Open(Arc<Connection>),
@@ -76,30 +79,30 @@ enum Lane {
 }
 
 impl Pool {
-    fn choose_lane(&self, method: &'static str, request: &Bytes) -> usize {
-        let mut bulk = self.bulk.lock();
+    /// Of the bulk lanes it takes the first of the least busy, so a light user opens only one.
+    fn choose_lane(&self, method: &'static str, request: &Bytes) -> (&Lane, Arc<()>) {
+        let large_responses = self.large_responses.lock();
         let large_response_likely =
-            bulk.responses.get(method).is_some_and(|last| last.elapsed() < BULK_MEMORY);
-        if request.len() <= BULK_BYTES && !large_response_likely {
-            return 0;
-        }
-        bulk.turn += 1;
-        1 + bulk.turn % BULK_LANES
+            large_responses.get(method).is_some_and(|last| last.elapsed() < BULK_MEMORY);
+        let bulk = self.bulk.iter().min_by_key(|lane| Arc::strong_count(&lane.users));
+        let lane =
+            bulk.filter(|_| request.len() > BULK_BYTES || large_response_likely).unwrap_or(&self.small);
+        (lane, lane.users.clone())
     }
 
-    async fn connection(&self, lane: usize) -> Result<Arc<Connection>, String> {
-        let mut lane = self.lanes[lane].lock().await;
+    async fn connection(&self, lane: &Lane) -> Result<Arc<Connection>, String> {
+        let mut lane = lane.state.lock().await;
         match &*lane {
-            Lane::Open(connection) if connection.is_open() => return Ok(connection.clone()),
-            Lane::Failed { at, cause } if at.elapsed() < RECONNECT_PAUSE => return Err(cause.clone()),
+            State::Open(connection) if connection.is_open() => return Ok(connection.clone()),
+            State::Failed { at, cause } if at.elapsed() < RECONNECT_PAUSE => return Err(cause.clone()),
             _ => {}
         }
         let NodeSpec { name, host, port, .. } = &self.to;
         let attempt = timeout(CONNECT_TIMEOUT, self.connect()).await.unwrap_or_else(|late| Err(late.into()));
         let attempt = attempt.map_err(|error| format!("cannot reach {name} at {host}:{port}: {error}"));
         *lane = match &attempt {
-            Ok(connection) => Lane::Open(connection.clone()),
-            Err(cause) => Lane::Failed { at: Instant::now(), cause: cause.clone() },
+            Ok(connection) => State::Open(connection.clone()),
+            Err(cause) => State::Failed { at: Instant::now(), cause: cause.clone() },
         };
         attempt
     }
@@ -122,13 +125,14 @@ impl Channel for Pool {
     ) -> BoxFuture<'_, Result<Bytes, CallError>> {
         Box::pin(async move {
             let deadline = Instant::now() + timeout.min(Duration::from_secs(86_400));
-            let connection = timeout_at(deadline, self.connection(self.choose_lane(method, &request)))
+            let (lane, _using) = self.choose_lane(method, &request);
+            let connection = timeout_at(deadline, self.connection(lane))
                 .await
                 .unwrap_or_else(|_| Err(format!("timed out connecting to {}", self.to.name)))
                 .map_err(CallError::NotSent)?;
             let response = connection.call(method, request, deadline).await?;
             if response.len() > BULK_BYTES {
-                self.bulk.lock().responses.insert(method, Instant::now());
+                self.large_responses.lock().insert(method, Instant::now());
             }
             Ok(response)
         })

@@ -5,7 +5,7 @@
 //! An identity file is PEM: the private key, its certificate, and then the authority's certificate.
 
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
@@ -88,7 +88,7 @@ pub struct Authority(KeyPair);
 
 impl Authority {
     pub fn generate() -> Result<Self, KeyError> {
-        KeyPair::generate().map(Self).map_err(invalid)
+        KeyPair::generate_for(&PKCS_ED25519).map(Self).map_err(invalid)
     }
 
     /// A new identity, as the contents of its file.
@@ -105,7 +105,7 @@ impl Authority {
         own.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         let root = own.self_signed(&self.0).map_err(invalid)?;
 
-        let key = KeyPair::generate().map_err(invalid)?;
+        let key = KeyPair::generate_for(&PKCS_ED25519).map_err(invalid)?;
         let mut params = CertificateParams::new([holder.subject()]).map_err(invalid)?;
         params.distinguished_name.push(DnType::CommonName, name);
         let certificate = params.signed_by(&key, &Issuer::from_params(&own, &self.0)).map_err(invalid)?;
@@ -181,6 +181,7 @@ impl Identity {
         )]
         let provider = Arc::new(rustls::crypto::CryptoProvider {
             cipher_suites: vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![rustls::crypto::ring::kx_group::X25519],
             ..rustls::crypto::ring::default_provider()
         });
         let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());

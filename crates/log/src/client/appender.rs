@@ -131,7 +131,8 @@ impl Appender {
         }
     }
 
-    /// False while too many slots are not final or the log's disks are nearly full. Then make no frames, but
+    /// False while too many slots are not final or too few log nodes are alive with room on their disks.
+    /// Then make no frames, but
     /// go on sealing and sending heartbeats. A frame that meets a full log waits, and so does all behind it.
     pub fn has_room(&self) -> bool {
         self.signals.window_has_room.load(Relaxed) && self.signals.disks_have_room.load(Relaxed)
@@ -246,7 +247,10 @@ impl Pipeline {
         loop {
             if self.log.refresh_stores().await.is_ok() {
                 let stores = self.log.0.stores.all();
-                let with_room = stores.iter().filter(|store| store.has_room.load(Relaxed)).count();
+                let with_room = stores
+                    .iter()
+                    .filter(|store| store.alive.load(Relaxed) && store.has_room.load(Relaxed))
+                    .count();
                 self.signals.disks_have_room.store(with_room >= SYNCED_COPIES.min(stores.len()), Relaxed);
             }
             sleep(REFRESH_STORES).await;

@@ -57,8 +57,6 @@ pub(crate) struct Inner {
     pub stores: stores::Stores,
     /// On a builder, the bodies that it has appended or fetched and that are not final. Elsewhere, none.
     unfinal: parking_lot::Mutex<BodyCache>,
-    /// Differs between nodes, to spread their reads.
-    salt: usize,
     /// How many shared reads of the committed index have begun.
     reads_begun: AtomicU64,
     /// The number and result of the last one that ended. Locked while one runs.
@@ -75,7 +73,6 @@ impl LogClient {
             unfinal: BodyCache::new(builder.map_or(0, |node| (node.cache_mib as usize) << 19)).into(),
             leader: leader::Leader::new(voters),
             stores: stores::Stores::new(network.clone(), crate::voters(&cluster).map(Into::into)),
-            salt: network.name().bytes().map(usize::from).sum(),
             reads_begun: 0.into(),
             last_read: Mutex::new((0, Ok(0))),
         }))

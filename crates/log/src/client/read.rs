@@ -1,6 +1,6 @@
 //! Reading frames, records and headers.
 
-use super::{LogClient, LogError};
+use super::{LogClient, LogError, stores};
 use crate::{
     body::Body,
     ledger::{FrameRef, Listing, SlotInfo},
@@ -8,7 +8,8 @@ use crate::{
 };
 use flotilla_net::{CallError, Peer};
 use flotilla_protocol::{
-    Chain, ChainSet, EncodedPart, Frame, FrameHash, Record, RecordHash, RecordHeader, Slot,
+    BlockSummary, Chain, ChainSet, EncodedPart, Frame, FrameHash, PartInfo, Record, RecordHash, RecordHeader,
+    Slot,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -16,10 +17,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long to wait for a node before also asking another.
-const FRAME_PATIENCE: Duration = Duration::from_millis(25);
+const LISTING_PATIENCE: Duration = Duration::from_millis(100);
 const BULK_PATIENCE: Duration = Duration::from_millis(250);
-/// The slowest link that a frame's patience allows for.
-const BYTES_PER_MS: u64 = 20_000;
 /// About how much one bulk request asks for.
 const BULK_BYTES: u64 = 2 << 20;
 
@@ -49,8 +48,8 @@ impl LogClient {
     ) -> Result<Record, LogError> {
         // The hash vouches for any voter's answer, so readers spread over them and spare the leader.
         let voters = &self.0.leader.voters;
-        let nearby = &voters[(self.0.salt + slot as usize % voters.len()) % voters.len()];
-        if let Ok(Ok(found)) = nearby.call(&Lookup { slot, with_frames: true }, 4 * FRAME_PATIENCE).await
+        let nearby = &voters[(self.0.stores.salt + slot as usize % voters.len()) % voters.len()];
+        if let Ok(Ok(found)) = nearby.call(&Lookup { slot, with_frames: true }, LISTING_PATIENCE).await
             && let Ok(record) = self.read_found(found, hash, chains).await
         {
             return Ok(record);
@@ -81,7 +80,7 @@ impl LogClient {
         if let Some(body) = self.0.unfinal.lock().get(&frame.hash) {
             return Ok(body);
         }
-        let patience = FRAME_PATIENCE + Duration::from_millis(frame.bytes / BYTES_PER_MS);
+        let patience = stores::patience(frame.bytes);
         let ask =
             |peer: Peer, _| async move { Ok(ask_for_body(&peer, frame.hash).await?.map(|body| vec![body])) };
         let body = self.gather(std::slice::from_ref(frame), 1, patience, ask).await?.remove(0);
@@ -123,12 +122,11 @@ impl LogClient {
             Found::InArchive(_) => self.read_archived(&header, chains).await?,
             _ => self.read_striped(listing, chains).await?,
         };
-        // Hashing a whole record takes tens of milliseconds, so other tasks get a turn between chains.
         for chain in chains.iter() {
-            if !blocks.get(&chain).is_some_and(|parts| header.blocks[chain.index()].commits_to(parts)) {
+            let parts = blocks.get(&chain).ok_or(LogError::Corrupt)?;
+            if digest(chain, parts).await != header.blocks[chain.index()].digest {
                 return Err(LogError::Corrupt);
             }
-            tokio::task::yield_now().await;
         }
         Ok(Record { header, blocks })
     }
@@ -166,7 +164,7 @@ impl LogClient {
         let slot = header.slot();
         let read = |(turn, chains): (usize, ChainSet)| async move {
             let mut stores = self.0.stores.all().to_vec();
-            let first = (self.0.salt + turn) % stores.len();
+            let first = (self.0.stores.salt + turn) % stores.len();
             stores.rotate_left(first);
             stores.sort_by_cached_key(|store| store.is_suspect());
             for store in stores {
@@ -192,4 +190,22 @@ pub(crate) async fn ask_for_body(
         body.ok_or_else(|| StoreError::Failed("it sent a damaged body".into()))
     };
     Ok(peer.call(&GetBody(hash), READ_TIMEOUT).await?.and_then(|packed| packed.map(check).transpose()))
+}
+
+/// Hashing a large block takes tens of milliseconds, so other tasks get turns meanwhile.
+async fn digest(chain: Chain, parts: &[EncodedPart]) -> alloy_primitives::B256 {
+    let (mut summary, mut next_turn) = (BlockSummary::default(), 0);
+    for part in parts {
+        if summary.bytes >= next_turn {
+            next_turn = summary.bytes + (256 << 10);
+            tokio::task::yield_now().await;
+        }
+        summary.add(&PartInfo {
+            chain,
+            hash: part.hash(),
+            bytes: part.0.len() as u32,
+            totals: Default::default(),
+        });
+    }
+    summary.digest
 }

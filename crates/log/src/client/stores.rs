@@ -22,6 +22,12 @@ use std::{
 };
 use tokio::time::{Instant, timeout};
 
+/// How long to wait for a body of this size to cross a link before also trying another node.
+pub(super) fn patience(bytes: u64) -> Duration {
+    const SLOW_LINK_BYTES_PER_MS: u64 = 20_000;
+    Duration::from_millis(25 + bytes / SLOW_LINK_BYTES_PER_MS)
+}
+
 /// How long a node that was slow or failed is asked last.
 const SHUN: Duration = Duration::from_millis(500);
 
@@ -48,6 +54,8 @@ impl Store {
 
 pub(crate) struct Stores {
     network: Network,
+    /// Differs between nodes, to spread their reads.
+    pub salt: usize,
     known: Mutex<Arc<[Arc<Store>]>>,
 }
 
@@ -59,7 +67,8 @@ pub(crate) struct Shortfall {
 
 impl Stores {
     pub fn new(network: Network, voters: impl Iterator<Item = StoreAddress>) -> Self {
-        let stores = Self { network, known: Mutex::new([].into()) };
+        let salt = network.name().bytes().map(usize::from).sum();
+        let stores = Self { network, salt, known: Mutex::new([].into()) };
         stores.update(
             &voters.map(|address| StoreInfo { address, alive: true, has_room: true }).collect::<Vec<_>>(),
         );
@@ -124,8 +133,9 @@ impl Stores {
     {
         let stores = self.all();
         let suspect: Vec<_> = stores.iter().map(|store| store.is_suspect()).collect();
-        let salt = self.network.name().bytes().map(usize::from).sum();
-        let candidates: Vec<_> = frames.iter().map(|frame| candidates(frame, &suspect, salt)).collect();
+        let own = stores.iter().position(|store| store.peer.name() == self.network.name());
+        let candidates: Vec<_> =
+            frames.iter().map(|frame| candidates(frame, &suspect, own, self.salt)).collect();
         let mut found: Vec<Option<T>> = frames.iter().map(|_| None).collect();
         let (mut missing, mut all_answered) = (frames.len(), true);
         let mut unanswered = vec![0usize; stores.len()];
@@ -175,13 +185,14 @@ impl Stores {
     }
 }
 
-/// Every node, in the order in which to ask for `frame`. Readers spread over the holders that synced it.
-fn candidates(frame: &FrameRef, suspect: &[bool], salt: usize) -> Vec<usize> {
+/// Every node, in the order in which to ask for `frame`. Readers spread over the holders that synced it,
+/// except that a log node prefers its `own` copy.
+fn candidates(frame: &FrameRef, suspect: &[bool], own: Option<usize>, salt: usize) -> Vec<usize> {
     let mut holders: Vec<_> =
         frame.holders.iter().map(|&id| usize::from(id)).filter(|&id| id < suspect.len()).collect();
     let synced = holders.len().min(SYNCED_COPIES);
     holders[..synced].rotate_left((salt + usize::from(frame.hash[0])) % synced.max(1));
-    holders.sort_by_key(|&id| suspect[id]);
+    holders.sort_by_key(|&id| (suspect[id], Some(id) != own));
     let others: Vec<_> = (0..suspect.len()).filter(|id| !holders.contains(id)).collect();
     [holders, others].concat()
 }

@@ -1,6 +1,6 @@
 //! Copies one frame's body to the log's nodes.
 
-use super::stores::{Store, Stores};
+use super::stores::{Store, Stores, patience};
 use crate::{
     COPIES, SYNCED_COPIES,
     ledger::StoreId,
@@ -16,9 +16,6 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-/// After this long with no acknowledgement, one more node is tried. The wait grows, so that disks that are
-/// all slow are not given much more to do.
-const HEDGE_AFTER: Duration = Duration::from_millis(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const PUT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node that owes acknowledgements for this much is sent no more. Repair gives it its copies later.
@@ -48,7 +45,8 @@ pub(super) async fn upload(stores: &Stores, body: Bytes, turn: usize) -> Result<
             store.uploading.fetch_add(body.len(), Relaxed);
             tokio::spawn(put(store.clone(), body.clone(), acks.clone()));
         }
-        match timeout(HEDGE_AFTER * (1 << (2 * (wanted - COPIES))), answers.recv()).await {
+        // The wait before trying one more node grows, so that disks that are all slow get little extra work.
+        match timeout(patience(body.len() as u64) * (1 << (2 * (wanted - COPIES))), answers.recv()).await {
             Ok(Some((id, answer))) => {
                 sending.retain(|other| *other != id);
                 match answer {

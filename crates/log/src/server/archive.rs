@@ -59,6 +59,8 @@ impl S3Keys {
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     prefix: Path,
+    /// Whether writes leave the async threads. Encoding and signing a record takes tens of milliseconds.
+    own_thread: bool,
 }
 
 impl Archive {
@@ -72,7 +74,7 @@ impl Archive {
                 let dir = parsed.to_file_path().map_err(|()| unusable(&"it must be file:///DIR"))?;
                 std::fs::create_dir_all(&dir).map_err(|error| unusable(&error))?;
                 let store = LocalFileSystem::new_with_prefix(dir)?.with_fsync(true);
-                Ok(Self::new(Arc::new(store), "", params))
+                Ok(Self { own_thread: true, ..Self::new(Arc::new(store), "", params) })
             }
             "s3" => {
                 let keys = keys.ok_or(ArchiveError::Credentials)?;
@@ -93,14 +95,19 @@ impl Archive {
                 // The HTTP client takes its cryptography from here. Failure means that it is already set.
                 #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
                 drop(rustls::crypto::ring::default_provider().install_default());
-                Ok(Self::new(Arc::new(builder.build()?), parsed.path(), params))
+                Ok(Self { own_thread: true, ..Self::new(Arc::new(builder.build()?), parsed.path(), params) })
             }
             _ => Err(unusable(&"it must start with file:// or s3://")),
         }
     }
 
+    /// Uses no thread of its own, which suits a simulation.
     pub fn new(store: Arc<dyn ObjectStore>, prefix: &str, params: &Params) -> Self {
-        Self { store, prefix: Path::from(format!("{prefix}/{:x}", RecordHeader::genesis(params).hash())) }
+        Self {
+            store,
+            own_thread: false,
+            prefix: Path::from(format!("{prefix}/{:x}", RecordHeader::genesis(params).hash())),
+        }
     }
 
     fn path(&self, slot: Slot) -> Path {
@@ -109,11 +116,17 @@ impl Archive {
 
     /// `record` must have all its chains. Writing it again is harmless.
     pub(super) async fn write(&self, info: SlotInfo, record: Record) -> Result<(), ArchiveError> {
-        let mut blocks = Vec::new();
-        for parts in record.blocks.into_values() {
-            blocks.push(Bytes::from(codec::encode(&parts)));
-            tokio::task::yield_now().await;
+        if !self.own_thread {
+            return self.put(info, record).await;
         }
+        let (archive, runtime) = (self.clone(), tokio::runtime::Handle::current());
+        let written = tokio::task::spawn_blocking(move || runtime.block_on(archive.put(info, record))).await;
+        written.map_err(object_store::Error::from)?
+    }
+
+    async fn put(&self, info: SlotInfo, record: Record) -> Result<(), ArchiveError> {
+        let blocks: Vec<Bytes> =
+            record.blocks.into_values().map(|parts| codec::encode(&parts).into()).collect();
         let path = self.path(info.header.slot());
         let index =
             codec::encode(&Index { info, lengths: blocks.iter().map(|block| block.len() as u32).collect() });

@@ -8,6 +8,9 @@ const VERIFIER_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Long enough that a quick restart does not set off a round of repairs.
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A live builder was already waiting for the election to end, so it needs less time than usual to be heard.
+const SILENCE_AT_ELECTION: Duration = Duration::from_millis(200);
+
 pub(super) struct Roster {
     pub term: u64,
     /// Since when this voter has led without a break.
@@ -18,10 +21,11 @@ pub(super) struct Roster {
 }
 
 impl Roster {
-    pub fn new(term: u64, verifiers: &[Arc<str>]) -> Self {
+    pub fn new(term: u64, epoch: Epoch, just_elected: bool, verifiers: &[Arc<str>]) -> Self {
         let now = Instant::now();
         let verifiers = verifiers.iter().map(|name| (name.clone(), now)).collect();
-        Self { term, since: now, builder: (0, now), verifiers, stores: BTreeMap::new() }
+        let heard = now.checked_sub(SILENCE_AT_ELECTION).filter(|_| just_elected).unwrap_or(now);
+        Self { term, since: now, builder: (epoch, heard), verifiers, stores: BTreeMap::new() }
     }
 
     pub fn hear_builder(&mut self, epoch: Epoch) {

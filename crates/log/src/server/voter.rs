@@ -13,7 +13,10 @@ use flotilla_protocol::{cluster::Role, codec};
 use openraft::{Instant as _, ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::{
@@ -33,6 +36,7 @@ pub(super) struct Voter {
     pub raft: OnceLock<Raft>,
     /// Kept only while this voter leads.
     roster: Mutex<Option<Roster>>,
+    last_term_led: AtomicU64,
     pub leading: watch::Sender<bool>,
     verifiers: Vec<Arc<str>>,
 }
@@ -63,6 +67,7 @@ impl Voter {
             peers,
             raft: OnceLock::new(),
             roster: Mutex::default(),
+            last_term_led: 0.into(),
             leading: watch::Sender::new(false),
             verifiers: node.cluster.with_role(Role::Verifier).map(|node| node.name.as_str().into()).collect(),
         });
@@ -133,7 +138,11 @@ impl Voter {
             metrics::gauge!("flotilla_log_leading").set(u8::from(mandate.is_some()));
         }
         let (term, acked) = mandate.ok_or(NotLeader)?;
-        Ok(act(roster.get_or_insert_with(|| Roster::new(term, &self.verifiers)), acked))
+        let start = || {
+            let just_elected = self.last_term_led.swap(term, Relaxed) != term;
+            Roster::new(term, self.feed.read(|ledger| ledger.lease().epoch), just_elected, &self.verifiers)
+        };
+        Ok(act(roster.get_or_insert_with(start), acked))
     }
 
     pub fn leading_raft(&self) -> Result<&Raft, NotLeader> {

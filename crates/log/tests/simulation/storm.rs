@@ -25,6 +25,9 @@ pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) {
                 world.start(&target);
             }
             3 => {
+                // Slow disks leave more unsynced.
+                world.disks.values().for_each(|platter| platter.lock().sync_ms = dice.pick(&[3, 60, 200]));
+                sleep(dice.millis(400)).await;
                 let dark = if dice.chance(0.5) { &names } else { &logs };
                 dark.iter().for_each(|name| world.cut_power(name));
                 sleep(dice.millis(100)).await;
