@@ -1,6 +1,7 @@
 //! The binary, end to end, on clusters of separate processes.
 
 mod commands;
+mod examples;
 mod harness;
 mod recovery;
 
