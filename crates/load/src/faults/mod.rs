@@ -186,12 +186,18 @@ impl<'a> Injector<'a> {
                 for builder in operator.cluster.with_role(Role::Builder) {
                     operator.call(builder, &Misbehave::CrashOn(address)).await?;
                 }
-                let (sent, ()) =
-                    tokio::join!(rival::send_poison(self.shared, turn, address), hold(&mut note));
-                sent?;
-                if operator.call(node, &Probe).await.is_err() {
-                    process()?.restart(Kill).await?;
-                }
+                let mend = async {
+                    // The fault takes effect when the builder stops, if it does.
+                    while self.shared.now() < undo_at && operator.call(node, &Probe).await.is_ok() {
+                        tokio::time::sleep(Duration::from_millis(5)).await;
+                    }
+                    if self.shared.now() >= undo_at {
+                        return Ok(());
+                    }
+                    hold(&mut note).await;
+                    process()?.restart(Kill).await
+                };
+                tokio::try_join!(rival::send_poison(self.shared, turn, address), mend)?;
             }
             Reorg | Random => unreachable!("these have no victim"),
         }

@@ -187,3 +187,6 @@ pub(crate) fn blocking<T: Send + 'static>(
     let task = spawn_blocking(work);
     async { task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) }
 }
+
+#[cfg(test)]
+mod tests;

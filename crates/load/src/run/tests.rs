@@ -1,0 +1,213 @@
+//! A session against scripted gateways.
+
+use super::{Shared, link::LinkEvent, session::Session, shared::FinalSlot};
+use crate::{
+    Population, Traffic, Workload,
+    history::{GatewayId, Header, Item, Micros, Outcome, SendId, Writer},
+};
+use alloy_primitives::B256;
+use serde_json::{Value, json};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+
+const SECOND: Micros = 1_000_000;
+const SEND: &str = "eth_sendRawTransactionSync";
+
+/// One sender, and two gateways.
+struct Script {
+    shared: Arc<Shared>,
+    session: Session,
+    queues: Vec<mpsc::Receiver<String>>,
+    now: Micros,
+}
+
+struct Request {
+    gateway: GatewayId,
+    body: Value,
+}
+
+impl Script {
+    fn new() -> Self {
+        let text = "name = 't'\nseed = 1\nchains = 1\nusers = 1\n\
+                    [[phase]]\nseconds = 1\nrate = 100\nmix = [{ kind = 'transfer', share = 1 }]";
+        let workload = Workload::parse(text).unwrap();
+        let traffic = Traffic::new(workload.clone(), Population::of(&workload, false)).unwrap();
+        let header = Header { gateways: vec![String::new(); 2], ..Header::default() };
+        let history = Writer::create(tempfile::tempdir().unwrap().path(), &header).unwrap();
+        let lane = traffic.lane(0, 1);
+        let shared =
+            Arc::new(Shared::new(traffic, header, history, Duration::ZERO, Duration::ZERO, Arc::default()));
+        let mut session = Session::new(shared.clone(), lane, true);
+        let connect = |gateway| {
+            let (requests, queue) = mpsc::channel(1000);
+            session.handle(0, gateway, LinkEvent::Up(requests));
+            queue
+        };
+        let queues = (0..2).map(connect).collect();
+        Self { shared, session, queues, now: 1 }
+    }
+
+    /// Sends the next transaction, and gives its nonce and its request.
+    fn send(&mut self) -> (u64, Request) {
+        let generated = self.session.lane.next().unwrap();
+        let nonce = generated.signed.nonce;
+        self.session.send(self.now, generated);
+        (nonce, self.only(SEND))
+    }
+
+    fn requests(&mut self, method: &str) -> Vec<Request> {
+        let mut requests = Vec::new();
+        for (gateway, queue) in (0..).zip(&mut self.queues) {
+            let bodies =
+                std::iter::from_fn(|| queue.try_recv().ok()).map(|text| serde_json::from_str(&text).unwrap());
+            requests.extend(bodies.map(|body| Request { gateway, body }));
+        }
+        requests.retain(|request| request.body["method"] == method);
+        requests
+    }
+
+    fn only(&mut self, method: &str) -> Request {
+        let mut requests = self.requests(method);
+        assert_eq!(requests.len(), 1, "{method}");
+        requests.remove(0)
+    }
+
+    fn deliver(&mut self, gateway: GatewayId, message: Value) {
+        self.session.handle(self.now, gateway, LinkEvent::Reply(self.now, message.to_string().into()));
+    }
+
+    fn answer(&mut self, request: &Request, result: Value) {
+        self.deliver(request.gateway, json!({"id": request.body["id"], "result": result}));
+    }
+
+    fn fail(&mut self, request: &Request, code: i64, message: &str) {
+        self.deliver(
+            request.gateway,
+            json!({"id": request.body["id"], "error": {"code": code, "message": message}}),
+        );
+    }
+
+    fn reorg(&mut self, branch: u64, fork: u64) {
+        self.deliver(0, json!({"params": {"result": {"forkSlot": fork, "branch": branch, "dropped": []}}}));
+    }
+
+    fn finalize(&mut self, slot: u64, branch: u64) {
+        self.shared.finals.lock().insert(slot, FinalSlot { branch, transactions: 0, bytes: 0 });
+        self.session.tend(self.now);
+    }
+
+    fn wait(&mut self, time: Micros) {
+        self.now += time;
+        self.session.pursue(self.now);
+    }
+
+    /// The kinds of answer that the history has for one send.
+    fn outcomes(&self, id: SendId) -> Vec<&'static str> {
+        let kind = |item: &Item| match item {
+            Item::Answer(answer) if answer.id == id => Some(match answer.outcome {
+                Outcome::Receipt(_) => "receipt",
+                Outcome::Refused(_) => "refused",
+                Outcome::Unknown(_) => "unknown",
+                Outcome::Revoked => "revoked",
+                Outcome::Dropped => "dropped",
+            }),
+            _ => None,
+        };
+        self.session.items.iter().filter_map(kind).collect()
+    }
+}
+
+fn receipt(slot: u64, branch: u64) -> Value {
+    json!({"status": "0x1", "blockNumber": slot, "blockHash": B256::ZERO, "transactionIndex": "0x0",
+           "gasUsed": "0x5208", "branch": branch, "logs": []})
+}
+
+#[test]
+fn a_refusal_is_definite_and_frees_the_nonce() {
+    let mut script = Script::new();
+    let (_, request) = script.send();
+    script.fail(&request, -32005, "overloaded: retry in 200 ms");
+    assert_eq!(script.outcomes(0), ["refused"]);
+    assert!(script.session.is_settled());
+    let (nonce, again) = script.send();
+    assert_eq!((nonce, again.gateway), (0, request.gateway));
+}
+
+#[test]
+fn a_used_nonce_moves_the_sender_on() {
+    let mut script = Script::new();
+    let (_, request) = script.send();
+    script.fail(&request, -32000, "nonce too low: next nonce 7, tx nonce 0");
+    assert_eq!(script.send().0, 7);
+}
+
+#[test]
+fn after_a_lost_connection_the_same_bytes_go_elsewhere_and_no_refusal_is_definite() {
+    let mut script = Script::new();
+    let (_, first) = script.send();
+    script.session.handle(script.now, first.gateway, LinkEvent::Down);
+    let second = script.only(SEND);
+    assert_ne!(second.gateway, first.gateway);
+    assert_eq!(second.body["params"], first.body["params"]);
+
+    script.fail(&second, -32005, "overloaded: retry in 200 ms");
+    assert_eq!(script.send().0, 1, "the nonce is still taken");
+    script.wait(SECOND);
+    let third = script.only(SEND);
+    script.answer(&third, receipt(1, 0));
+    assert_eq!(script.outcomes(0), ["unknown", "unknown", "receipt"]);
+}
+
+#[test]
+fn a_silent_gateway_is_left_only_while_another_answers() {
+    let mut script = Script::new();
+    let (_, first) = script.send();
+    script.wait(5 * SECOND);
+    script.session.tend(script.now);
+    let ping = script.requests("flotilla_getStatus").into_iter().find(|ping| ping.gateway != first.gateway);
+    assert_eq!(script.outcomes(0), [""; 0]);
+
+    script.answer(&ping.unwrap(), json!({}));
+    script.session.tend(script.now);
+    assert_ne!(script.only(SEND).gateway, first.gateway);
+    script.fail(&first, -32005, "overloaded: retry in 200 ms");
+    assert_eq!(script.outcomes(0), ["unknown"], "the old gateway's refusal says nothing of the new attempt");
+}
+
+#[test]
+fn a_reorg_revokes_only_receipts_past_its_fork_and_their_new_outcomes_are_fetched() {
+    let mut script = Script::new();
+    for slot in [3, 4] {
+        let (_, request) = script.send();
+        script.answer(&request, receipt(slot, 0));
+    }
+    script.reorg(1, 3);
+    for answer in [receipt(4, 0), Value::Null, receipt(4, 1)] {
+        script.wait(SECOND);
+        let request = script.only("eth_getTransactionReceipt");
+        script.answer(&request, answer);
+    }
+    assert_eq!(script.outcomes(0), ["receipt"]);
+    assert_eq!(script.outcomes(1), ["receipt", "revoked", "receipt"]);
+    script.finalize(3, 0);
+    assert!(!script.session.is_settled());
+    script.finalize(4, 1);
+    assert!(script.session.is_settled());
+}
+
+#[test]
+fn finality_exposes_a_reorg_whose_notice_was_missed() {
+    let mut script = Script::new();
+    let (_, request) = script.send();
+    script.answer(&request, receipt(4, 0));
+    script.finalize(4, 1);
+    while !script.session.is_settled() {
+        script.wait(SECOND);
+        let text = script.queues[usize::from(request.gateway)].try_recv().unwrap();
+        let asked = Request { gateway: request.gateway, body: serde_json::from_str(&text).unwrap() };
+        let dropped = json!({"state": "dropped", "slot": null, "chains": [], "revisions": 1});
+        script.answer(&asked, if text.contains("TransactionStatus") { dropped } else { Value::Null });
+    }
+    assert_eq!(script.outcomes(0), ["receipt", "revoked", "dropped"]);
+    assert_eq!(script.send().0, 0);
+}
