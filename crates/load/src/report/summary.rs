@@ -64,6 +64,9 @@ impl Display for Report {
             self.final_ms, self.verifier_lag_slots_max
         )?;
         match &self.missed_conditions()[..] {
+            [] if !self.faults.is_empty() => {
+                writeln!(f, "conditions  held, judging recovery instead of the waits")?
+            }
             [] => writeln!(f, "conditions  held for {:.0} s", self.seconds)?,
             missed => writeln!(f, "conditions  NOT held: {}", missed.join("; "))?,
         }

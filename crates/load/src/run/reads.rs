@@ -3,12 +3,12 @@
 use super::{Shared, watch::Observer, wire::TxStatus};
 use crate::{
     contracts::{Contract, balance_slot, lookCall},
-    history::{GatewayId, HistoryError, Item, Level, ProbeRead, Query, StateRead, StatusPoll},
+    history::{GatewayId, Head, HistoryError, Item, Level, ProbeRead, Query, StateRead, StatusPoll},
     workload::Pool,
 };
 use alloy_primitives::{Bytes, U64, U256};
 use alloy_sol_types::SolCall;
-use flotilla_protocol::{CHAIN_ID_BASE, Chain, FINALITY_DEPTH};
+use flotilla_protocol::{CHAIN_ID_BASE, Chain};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IteratorRandom};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -19,29 +19,46 @@ const STATE_READS_PER_ROUND: usize = 3;
 struct Reader<'a> {
     observer: Observer<'a>,
     random: Xoshiro256PlusPlus,
+    /// As of the end of the last round.
+    head: Option<Head>,
 }
 
 pub fn sample(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
     let random = Xoshiro256PlusPlus::seed_from_u64(shared.header.origin_unix_us ^ u64::from(gateway));
-    let mut reader = Reader { observer: Observer::new(shared, gateway), random };
+    let mut reader = Reader { observer: Observer::new(shared, gateway), random, head: None };
     while shared.pause(INTERVAL) {
-        let mut items: Vec<Item> =
-            (0..STATE_READS_PER_ROUND).map_while(|_| reader.state()).map(Item::Read).collect();
-        items.extend(reader.probe().map(Item::Probe));
-        items.extend(reader.status().map(Item::Status));
-        shared.history.write(&items)?;
+        shared.history.write(&reader.round())?;
     }
     Ok(())
 }
 
 impl Reader<'_> {
-    /// Numbered slots range from two before the newest final one to the newest that must be sealed.
+    fn round(&mut self) -> Vec<Item> {
+        let mut items: Vec<Item> =
+            (0..STATE_READS_PER_ROUND).map_while(|_| self.state()).map(Item::Read).collect();
+        items.extend(self.probe().map(Item::Probe));
+        items.extend(self.status().map(Item::Status));
+        // After a reorg the same number may name the open slot, whose state is still changing.
+        let before = std::mem::replace(&mut self.head, self.observer.head());
+        if before.map(|head| head.branch) != self.head.map(|head| head.branch) {
+            items.retain(|item| {
+                !matches!(
+                    item,
+                    Item::Read(StateRead { level: Level::Slot(_), .. })
+                        | Item::Probe(ProbeRead { level: Level::Slot(_), .. })
+                )
+            });
+        }
+        items
+    }
+
+    /// Numbered slots range from two before the newest final one to the newest sealed one.
     fn level(&mut self) -> (Level, Value) {
-        let finalized = self.observer.shared.finals.lock().last_key_value().map(|(slot, _)| *slot);
-        match (self.random.random_range(0..4), finalized) {
+        match (self.random.random_range(0..4), self.head) {
             (0, _) => (Level::Finalized, json!("finalized")),
-            (1, Some(finalized)) => {
-                let slot = self.random.random_range(finalized.saturating_sub(2)..=finalized + FINALITY_DEPTH);
+            (1, Some(head)) => {
+                let slot =
+                    self.random.random_range(head.finalized.min(head.sealed).saturating_sub(2)..=head.sealed);
                 (Level::Slot(slot), json!(U64::from(slot)))
             }
             _ => (Level::Latest, json!("latest")),

@@ -36,7 +36,7 @@ impl<'a> Observer<'a> {
         Some((Asked { gateway: self.gateway, start, end: self.shared.now() }, answer))
     }
 
-    fn head(&self) -> Option<Head> {
+    pub fn head(&self) -> Option<Head> {
         let (asked, status) = self.ask::<super::wire::Status>(None, "flotilla_getStatus", json!([]))?;
         let (sealed, verified, finalized) = (status.sealed_slot, status.verified_slot, status.final_slot);
         Some(Head { asked, branch: status.branch, sealed, verified, finalized })
