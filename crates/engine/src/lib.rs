@@ -2,32 +2,55 @@
 //!
 //! One call to an [`Engine`] executes a list of transactions on a state that does not change meanwhile, and
 //! gives one frame's [`Batch`](flotilla_protocol::Batch) and a reason for each transaction left out.
+//!
+//! The parallel engine mostly does not interpret bytecode. It traces each path through a contract once, into a
+//! small guarded program that serves every later transaction on that path. Workers run programs on slightly
+//! stale state, and one committer redoes only the operations that depend on contended values.
 
+mod cells;
+mod facts;
+mod library;
+mod options;
 mod outcome;
+mod parallel;
 mod plain;
+mod program;
 mod roll;
 mod serial;
+mod trace;
 
+pub use options::{Options, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
 
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
-use std::sync::Arc;
+use parallel::Parallel;
+use std::{io, sync::Arc};
 
 pub struct Engine {
     params: Params,
-    machine: Machine,
+    kind: Kind,
+}
+
+enum Kind {
+    Serial(Box<Machine>),
+    Parallel(Box<Parallel>),
 }
 
 impl Engine {
     /// Runs every transaction in the machine, one after another, on the calling thread.
     pub fn serial(params: Params) -> Self {
-        Self { params, machine: Machine::new() }
+        Self { params, kind: Kind::Serial(Box::default()) }
+    }
+
+    /// Fails if its threads cannot start.
+    pub fn parallel(params: Params, options: Options) -> io::Result<Self> {
+        Ok(Self { params, kind: Kind::Parallel(Box::new(Parallel::start(options)?)) })
     }
 
     /// Executes as many of `transactions` as it can, in order. Each sender's must be in nonce order.
     ///
-    /// It blocks. It keeps nothing of `state`, so the next call may have any state and any slot.
+    /// It blocks. It relies on nothing from earlier states, so the next call may have any state and any slot.
     pub fn execute(
         &mut self,
         state: &(impl StateReader + Sync),
@@ -35,6 +58,35 @@ impl Engine {
         transactions: &[Arc<Transaction>],
         limits: Limits,
     ) -> Outcome {
-        serial::execute(&mut self.machine, &Env::new(&self.params, slot), state, transactions, limits)
+        self.execute_in(&Env::new(&self.params, slot), state, transactions, limits)
+    }
+
+    /// The same in any block environment, such as one from Ethereum's tests.
+    pub fn execute_in(
+        &mut self,
+        env: &Env,
+        state: &(impl StateReader + Sync),
+        transactions: &[Arc<Transaction>],
+        limits: Limits,
+    ) -> Outcome {
+        match &mut self.kind {
+            Kind::Serial(machine) => serial::execute(machine, env, state, transactions, limits),
+            Kind::Parallel(parallel) => parallel.execute(env, state, transactions, limits),
+        }
+    }
+
+    /// Waits for the traces and long transactions that earlier calls started. Only timing depends on it.
+    pub fn wait_for_background(&mut self) {
+        if let Kind::Parallel(parallel) = &mut self.kind {
+            parallel.collect(true);
+        }
+    }
+
+    /// All zeros for a serial engine.
+    pub fn stats(&self) -> Stats {
+        match &self.kind {
+            Kind::Serial(_) => Stats::default(),
+            Kind::Parallel(parallel) => parallel.stats,
+        }
     }
 }

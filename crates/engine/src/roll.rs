@@ -21,6 +21,15 @@ impl Roll {
         Self { limits, deadline, waiting: HashSet::default(), left_out: Vec::new() }
     }
 
+    pub fn deadline(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    /// How many transactions are left out so far.
+    pub fn left_out(&self) -> usize {
+        self.left_out.len()
+    }
+
     pub fn is_late(&self) -> bool {
         self.deadline.is_some_and(|deadline| Instant::now() >= deadline)
     }

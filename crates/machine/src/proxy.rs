@@ -3,7 +3,8 @@
 use alloy_primitives::{Address, Bytes, U256, keccak256};
 use flotilla_protocol::Chain;
 
-const DOMAIN: &[u8; 14] = b"flotilla.proxy";
+/// What the hash that gives a proxy its address starts with.
+pub const DOMAIN: &[u8; 14] = b"flotilla.proxy";
 /// EIP-3541 forbids deploying code that starts with `0xef`, so only the machine can make a proxy.
 const CODE_PREFIX: [u8; 2] = [0xef, 0xf1];
 

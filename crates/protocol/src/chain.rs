@@ -116,6 +116,11 @@ impl ChainSet {
         Self(self.0 & !other.0)
     }
 
+    /// Bit `n - 1` stands for chain `n`.
+    pub const fn bits(self) -> u64 {
+        self.0
+    }
+
     pub const fn len(self) -> usize {
         self.0.count_ones() as usize
     }

@@ -1,0 +1,178 @@
+//! The true state during one call: every key that an included transaction has read, and its value now.
+
+use crate::{
+    facts::Facts,
+    program::{Field, Found, Program, Registers},
+};
+use flotilla_machine::{Access, Tip};
+use flotilla_protocol::{Account, Chain, Changes, Key, MAX_CHAINS, StateReader, Value};
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use rayon::prelude::*;
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, Hasher},
+    sync::LazyLock,
+};
+
+static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+
+/// A key with its hash, which workers compute so that the committer need not.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Place {
+    hash: u64,
+    pub chain: Chain,
+    pub key: Key,
+}
+
+impl Place {
+    #[inline]
+    pub fn new(chain: Chain, key: Key) -> Self {
+        let mut hasher = HASHER.build_hasher();
+        hasher.write_u8(chain.number());
+        match &key {
+            Key::Account(address) => hasher.write(address.as_slice()),
+            Key::Code(hash) => hasher.write(hash.as_slice()),
+            Key::Storage(address, slot) => {
+                hasher.write(address.as_slice());
+                slot.as_limbs().iter().for_each(|limb| hasher.write_u64(*limb));
+            }
+        }
+        Self { hash: hasher.finish(), chain, key }
+    }
+}
+
+struct Cell {
+    place: Place,
+    first: Value,
+    written: Option<Value>,
+    /// Whether a program ran this account's code.
+    with_code: bool,
+}
+
+impl Cell {
+    fn now(&self) -> &Value {
+        self.written.as_ref().unwrap_or(&self.first)
+    }
+}
+
+/// A cell's number, or `None` for a key that has no cell and so still has its value from before the call.
+pub type Slot = Option<u32>;
+
+#[derive(Default)]
+pub struct Cells {
+    table: HashTable<u32>,
+    cells: Vec<Cell>,
+}
+
+/// The cells over the state from before the call.
+pub struct Current<'a, S>(pub &'a Cells, pub &'a S);
+
+impl<S: StateReader> StateReader for Current<'_, S> {
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        self.0.value(self.0.find(&Place::new(chain, *key))).cloned().or_else(|| self.1.get(chain, key))
+    }
+}
+
+impl Cells {
+    pub fn clear(&mut self) {
+        self.table.clear();
+        self.cells.clear();
+    }
+
+    #[inline]
+    pub fn find(&self, place: &Place) -> Slot {
+        self.table.find(place.hash, |cell| self.cells[*cell as usize].place == *place).copied()
+    }
+
+    #[inline]
+    pub fn value(&self, slot: Slot) -> Option<&Value> {
+        slot.map(|cell| self.cells[cell as usize].now())
+    }
+
+    /// Applies a transaction that the machine ran, apart from its tip.
+    pub fn commit_plain(&mut self, access: &Access) {
+        for touch in &access.touches {
+            let cell = self.open(&Place::new(touch.chain, touch.key), &touch.before);
+            if touch.after.is_some() {
+                cell.written.clone_from(&touch.after);
+            }
+        }
+    }
+
+    /// Applies a transaction that a program ran, apart from its tip. `slots` has a slot for each of `found`.
+    pub fn commit_program(
+        &mut self,
+        program: &Program,
+        facts: &Facts,
+        regs: &Registers,
+        found: &[Found],
+        slots: &mut [Slot],
+    ) {
+        for ((found, slot), access) in found.iter().zip(&mut *slots).zip(&program.accesses) {
+            let cell = *slot.get_or_insert_with(|| self.add(&found.place, &found.value));
+            self.cells[cell as usize].with_code |= access.with_code;
+        }
+        let mut update = |access: u16, change: &dyn Fn(&Value) -> Value| {
+            let cell =
+                &mut self.cells[slots[usize::from(access)].expect("every key has a cell by now") as usize];
+            cell.written = Some(change(cell.now()));
+        };
+        for write in &program.effects.writes {
+            update(write.access, &|old| match write.field {
+                Field::Word => Value::word(regs[write.value]),
+                _ => Value::account(Account { balance: regs[write.value], ..old.as_account() }),
+            });
+        }
+        let gas_used = program.effects.gas_used(facts, regs);
+        update(0, &|sender| Value::account(facts.charge(sender.as_account(), gas_used)));
+    }
+
+    /// `before` is the coinbase's account from before the call.
+    pub fn credit(&mut self, tip: &Tip, before: &Found) {
+        let cell = self.open(&before.place, &before.value);
+        cell.written = Some(tip.credit(cell.now()));
+    }
+
+    /// Each chain's net writes and its other reads, sorted by key, as the machine's overlay gives them.
+    pub fn changes(&mut self) -> BTreeMap<Chain, Changes> {
+        for at in 0..self.cells.len() {
+            let cell = &self.cells[at];
+            if cell.with_code
+                && let Some(hash) = cell.now().as_account().code_hash
+            {
+                self.open(&Place::new(cell.place.chain, Key::Code(hash)), &Value::Absent);
+            }
+        }
+        let mut by_chain = vec![Vec::new(); MAX_CHAINS.into()];
+        self.cells.iter().for_each(|cell| by_chain[cell.place.chain.index()].push(cell));
+        by_chain.retain(|cells| !cells.is_empty());
+        by_chain.into_par_iter().map(|cells| (cells[0].place.chain, changes_of(cells))).collect()
+    }
+
+    fn open(&mut self, place: &Place, first: &Value) -> &mut Cell {
+        let cell = self.find(place).unwrap_or_else(|| self.add(place, first));
+        &mut self.cells[cell as usize]
+    }
+
+    fn add(&mut self, place: &Place, first: &Value) -> u32 {
+        let cell = self.cells.len() as u32;
+        self.cells.push(Cell { place: *place, first: first.clone(), written: None, with_code: false });
+        self.table.insert_unique(place.hash, cell, |cell| self.cells[*cell as usize].place.hash);
+        cell
+    }
+}
+
+fn changes_of(mut cells: Vec<&Cell>) -> Changes {
+    cells.par_sort_unstable_by(|a, b| a.place.key.cmp(&b.place.key));
+    let mut changes = Changes::default();
+    for Cell { place: Place { key, .. }, first, written, .. } in cells {
+        match written {
+            Some(last) if last != first || matches!(key, Key::Code(_)) => {
+                changes.writes.push((*key, last.clone()))
+            }
+            _ => changes.reads.push(*key),
+        }
+    }
+    changes
+}

@@ -1,0 +1,132 @@
+//! What is known of a transaction before any state is read.
+
+use crate::program::{COSTS, Input};
+use alloy_consensus::Transaction as _;
+use alloy_eips::eip2930::AccessListItem;
+use alloy_primitives::{Address, U256};
+use flotilla_machine::{Env, Machine, Tip, declared_chains};
+use flotilla_protocol::{Account, Chain, Key, SYSTEM_ADDRESS, Transaction, TxContext};
+
+const MAX_CALLDATA: usize = 8 << 10;
+/// Programs search the access list from the start for each key.
+const MAX_LISTED_KEYS: usize = 128;
+
+#[derive(Clone, Copy)]
+pub struct Facts<'a> {
+    pub env: &'a Env,
+    pub context: TxContext,
+    pub to: Address,
+    pub calldata: &'a [u8],
+    value: U256,
+    nonce: u64,
+    gas_limit: u64,
+    intrinsic_gas: u64,
+    floor_gas: u64,
+    max_cost: U256,
+    access_list: &'a [AccessListItem],
+}
+
+/// How much of the access list a program has to consult.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Listing {
+    /// It is empty, or only declares chains.
+    Chains,
+    Keys,
+}
+
+impl<'a> Facts<'a> {
+    /// `None` for a transaction that only the machine can judge: an invalid one, a creation or a delegation.
+    pub fn new(machine: &Machine, env: &'a Env, transaction: &'a Transaction) -> Option<Self> {
+        let Transaction { envelope, hash, signer, home, .. } = transaction;
+        let access_list = envelope.access_list().map_or(&[][..], |list| &list.0);
+        let listed_keys: usize = access_list.iter().map(|item| 1 + item.storage_keys.len()).sum();
+        let calldata = envelope.input();
+        if envelope.is_eip7702() || calldata.len() > MAX_CALLDATA || listed_keys > MAX_LISTED_KEYS {
+            return None;
+        }
+        let (value, gas_limit) = (envelope.value(), envelope.gas_limit());
+        Some(Self {
+            intrinsic_gas: machine.validate(env, transaction).ok()?,
+            floor_gas: COSTS.initial_tx_gas(calldata, false, 0, 0, 0, None).floor_gas(),
+            context: TxContext {
+                hash: *hash,
+                signer: *signer,
+                home: *home,
+                declared: declared_chains(env, transaction),
+                gas_price: envelope.effective_gas_price(Some(env.base_fee)),
+                success: false,
+            },
+            max_cost: price(gas_limit, envelope.max_fee_per_gas()).checked_add(value)?,
+            to: envelope.to()?,
+            nonce: envelope.nonce(),
+            env,
+            calldata,
+            value,
+            gas_limit,
+            access_list,
+        })
+    }
+
+    #[inline]
+    pub fn input(&self, input: Input) -> U256 {
+        match input {
+            Input::Signer => self.context.signer.into_word().into(),
+            Input::To => self.to.into_word().into(),
+            Input::Value => self.value,
+            Input::Home => U256::from(self.context.home.id()),
+            Input::Declared => U256::from(self.context.declared.bits()),
+            Input::Gas => U256::from(self.gas_limit - self.intrinsic_gas),
+            Input::GasPrice => U256::from(self.context.gas_price),
+            Input::Prepaid => price(self.gas_limit, self.context.gas_price),
+            Input::Timestamp => U256::from(self.env.timestamp),
+            Input::Number => U256::from(self.env.slot),
+            Input::Prevrandao => self.env.prevrandao.into(),
+        }
+    }
+
+    pub fn listing(&self) -> Listing {
+        let only_chains = self.access_list.iter().all(|item| item.address == SYSTEM_ADDRESS);
+        if only_chains { Listing::Chains } else { Listing::Keys }
+    }
+
+    pub fn lists(&self, chain: Chain, key: &Key) -> bool {
+        chain == self.context.home
+            && self.access_list.iter().any(|item| match *key {
+                Key::Account(address) => item.address == address,
+                Key::Storage(address, slot) => {
+                    item.address == address && item.storage_keys.contains(&slot.into())
+                }
+                Key::Code(_) => false,
+            })
+    }
+
+    /// Whether a sender with this account may send the transaction now.
+    pub fn is_admissible(&self, sender: &Account) -> bool {
+        sender.nonce == self.nonce && sender.balance >= self.max_cost
+    }
+
+    /// What the receipt shows when the first frame spent this much and earned this refund.
+    pub fn gas_used(&self, spent: u64, refund: i64) -> u64 {
+        let spent = self.intrinsic_gas + spent;
+        let refund = (refund.max(0) as u64).min(spent / COSTS.max_refund_quotient());
+        (spent - refund).max(self.floor_gas)
+    }
+
+    /// The sender's account once it has used its nonce and paid for its gas.
+    pub fn charge(&self, sender: Account, gas_used: u64) -> Account {
+        Account {
+            nonce: sender.nonce + 1,
+            balance: sender.balance - price(gas_used, self.context.gas_price),
+            ..sender
+        }
+    }
+
+    pub fn tip(&self, gas_used: u64) -> Option<Tip> {
+        let amount = price(gas_used, self.context.gas_price - u128::from(self.env.base_fee));
+        (!amount.is_zero()).then_some(Tip { chain: self.context.home, coinbase: self.env.coinbase, amount })
+    }
+}
+
+fn price(gas: u64, per_gas: u128) -> U256 {
+    U256::from(gas) * U256::from(per_gas)
+}

@@ -1,0 +1,152 @@
+//! The programs learned so far, arranged so that a failed guard leads to the next one worth trying.
+//!
+//! The arrangement is only a guide. Each program checks everything that it relies on.
+
+use crate::{
+    facts::{Facts, Listing},
+    program::{Exit, Found, Program, Reg, Registers, Slice, Stop},
+};
+use alloy_primitives::B256;
+use flotilla_protocol::{Chain, Key, StateReader};
+use foldhash::HashMap;
+
+/// A library that passes this size starts again from empty, which hot contracts refill within a few calls.
+const CAPACITY_BYTES: usize = 64 << 20;
+/// The most programs that one transaction tries.
+const MAX_DEPTH: u8 = 16;
+/// The most programs under one entry.
+const MAX_FAMILY: u32 = 512;
+const MAX_GAPS: usize = 1 << 16;
+
+pub type PathId = u32;
+
+/// A place where a program is looked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fork {
+    Entry { code_hash: Option<B256>, selector: [u8; 4], len: u16, listing: Listing },
+    Exit(PathId, Exit),
+}
+
+pub struct Path {
+    pub program: Program,
+    pub slice: Slice,
+    /// The first path under the same entry.
+    root: PathId,
+    depth: u8,
+    /// For a root, how many paths it has.
+    family: u32,
+}
+
+/// A fork with no program.
+struct Gap {
+    /// How many more transactions must end up here before one is traced.
+    wait: u32,
+    tries: u32,
+}
+
+pub enum Walk {
+    /// The registers hold this path's results.
+    Arrived(PathId),
+    DeadEnd(Fork),
+    Missing(Vec<(Chain, Key)>),
+}
+
+#[derive(Default)]
+pub struct Library {
+    /// Counts restarts, each of which makes all earlier forks meaningless.
+    pub edition: u64,
+    paths: Vec<Path>,
+    routes: HashMap<Fork, PathId>,
+    gaps: HashMap<Fork, Gap>,
+    bytes: usize,
+}
+
+impl Library {
+    pub fn path(&self, id: PathId) -> &Path {
+        &self.paths[id as usize]
+    }
+
+    /// Tries programs until one's guards all hold. `found` then has what it read.
+    pub fn walk(
+        &self,
+        facts: &Facts,
+        state: &impl StateReader,
+        regs: &mut Registers,
+        found: &mut Vec<Found>,
+    ) -> Walk {
+        let target = state.get(facts.context.home, &Key::Account(facts.to)).unwrap_or_default();
+        let code_hash = target.as_account().code_hash;
+        let selector = code_hash.and(facts.calldata.first_chunk().copied()).unwrap_or_default();
+        let mut fork =
+            Fork::Entry { code_hash, selector, len: facts.calldata.len() as u16, listing: facts.listing() };
+        let mut missing = Vec::new();
+        while let Some(&id) = self.routes.get(&fork) {
+            let program = &self.path(id).program;
+            let stop =
+                if missing.is_empty() { program.run(facts, state, regs, found) } else { Err(Stop::Missing) };
+            let exit = match stop {
+                Ok(()) => return Walk::Arrived(id),
+                Err(Stop::Exit(exit)) => exit,
+                Err(Stop::Missing) => match program.find_missing(facts, state, regs, &mut missing) {
+                    Ok(()) => return Walk::Missing(missing),
+                    Err(exit) => exit,
+                },
+            };
+            fork = Fork::Exit(id, exit);
+        }
+        Walk::DeadEnd(fork)
+    }
+
+    /// Counts a transaction that found no program at `fork`, and says whether it is worth tracing.
+    /// Forks that resist tracing, and entries that already have many paths, wait longer.
+    pub fn wants(&mut self, fork: Fork, patience: u32) -> bool {
+        let (depth, family) =
+            self.lineage(fork).map_or((0, 0), |(root, depth)| (depth, self.path(root).family));
+        if depth >= MAX_DEPTH || family >= MAX_FAMILY {
+            return false;
+        }
+        if self.gaps.len() >= MAX_GAPS {
+            self.gaps.clear();
+        }
+        let gap = self.gaps.entry(fork).or_insert(Gap { wait: patience * (1 + family / 32), tries: 0 });
+        if gap.wait > 0 {
+            gap.wait -= 1;
+            return false;
+        }
+        gap.tries += 1;
+        gap.wait = patience << (3 + 2 * gap.tries).min(14);
+        true
+    }
+
+    pub fn add(&mut self, fork: Fork, program: Program, slice: Slice) {
+        if self.bytes > CAPACITY_BYTES {
+            return self.clear();
+        }
+        if self.routes.contains_key(&fork) {
+            return;
+        }
+        let id = self.paths.len() as PathId;
+        let (root, depth) = self.lineage(fork).unwrap_or((id, 0));
+        self.bytes += program.bytes() + slice.len() * size_of::<crate::program::Op>();
+        self.paths.push(Path { program, slice, root, depth, family: 0 });
+        self.paths[root as usize].family += 1;
+        self.routes.insert(fork, id);
+        self.gaps.remove(&fork);
+    }
+
+    /// Extends a path's slice to a value that has turned out to be contended.
+    pub fn cover(&mut self, id: PathId, observed: Reg) {
+        let path = &mut self.paths[id as usize];
+        path.slice = Slice::new(&path.program, Some(&path.slice), Some(observed));
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self { edition: self.edition + 1, ..Self::default() };
+    }
+
+    /// The root and the depth that a path at this fork would have, unless it would be a root itself.
+    fn lineage(&self, fork: Fork) -> Option<(PathId, u8)> {
+        let Fork::Exit(parent, _) = fork else { return None };
+        Some((self.path(parent).root, self.path(parent).depth + 1))
+    }
+}

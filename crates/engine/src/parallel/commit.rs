@@ -1,0 +1,312 @@
+//! The committer's part: giving each transaction, in order, its result on the true state.
+//!
+//! It takes the cheapest way that is exact: redo a program's slice, keep a machine result whose reads are
+//! current, run other programs in full, or run the machine.
+
+use super::{
+    aside::{Aside, Progress},
+    guess::{Guess, Run, Scratch, Setting, target},
+    shares::{Contract, Shares},
+};
+use crate::{
+    LeftOut, Stats,
+    cells::{Cells, Current, Place, Slot},
+    library::{Fork, PathId},
+    plain,
+    program::{Found, Reg, Stale},
+    roll::Roll,
+};
+use flotilla_machine::{Access, Outcome, Tip};
+use flotilla_protocol::{Key, MAX_CHAINS, StateReader, Transaction};
+use foldhash::HashSet;
+use std::{sync::Arc, time::Instant};
+
+/// A slice shorter than this costs little more than any commit, so it is neither timed nor throttled.
+const FREE_SLICE_OPS: usize = 64;
+/// Reading the clock costs a tenth of a short commit, so a run of those shares one reading.
+const CLOCK_EVERY: usize = 32;
+
+pub struct Committer<'c, 'a, S> {
+    pub setting: &'c Setting<'a, S>,
+    pub cells: &'c mut Cells,
+    pub shares: &'c mut Shares,
+    pub aside: &'c mut Aside,
+    pub stats: &'c mut Stats,
+    pub roll: Roll,
+    pub notes: Notes,
+    pub buffers: Buffers,
+}
+
+/// What the call has taught, to be acted on once workers no longer read the library.
+#[derive(Default)]
+pub struct Notes {
+    pub contended: HashSet<(PathId, Reg)>,
+    pub futile: HashSet<Contract>,
+    /// Transactions that found no program: where, their places in the batch, and what the machine read and wrote.
+    pub unlearned: Vec<(Fork, usize, Access)>,
+}
+
+pub struct Buffers {
+    slots: Vec<Slot>,
+    coinbases: Vec<Option<Found>>,
+    is_late: bool,
+}
+
+impl Default for Buffers {
+    fn default() -> Self {
+        Self { slots: Vec::new(), coinbases: (0..MAX_CHAINS).map(|_| None).collect(), is_late: false }
+    }
+}
+
+impl<'a, S: StateReader> Committer<'_, 'a, S> {
+    /// Leaves in `guess` the transaction's true result, or nothing if it is left out.
+    pub fn take_turn(
+        &mut self,
+        index: usize,
+        transaction: &'a Arc<Transaction>,
+        guess: &mut Guess<'a>,
+        scratch: &mut Scratch,
+    ) {
+        if index > 0 && (index.is_multiple_of(CLOCK_EVERY) || !matches!(guess, Guess::Program(_))) {
+            self.buffers.is_late = self.roll.is_late();
+        }
+        let result = match (&mut *guess, self.roll.obstacle(transaction)) {
+            (Guess::Missing(keys), _) => Err(LeftOut::Missing(std::mem::take(keys))),
+            (_, Some(obstacle)) => Err(obstacle),
+            _ if self.buffers.is_late => Err(LeftOut::NoRoom),
+            _ => self.settle(transaction, guess, scratch),
+        };
+        if let Err(why) = result {
+            self.roll.leave_out(index, transaction, why);
+            *guess = Guess::None;
+        } else if let Guess::Plain(outcome, Some(fork)) = guess {
+            self.notes.unlearned.push((
+                *fork,
+                index - self.roll.left_out(),
+                std::mem::take(&mut outcome.access),
+            ));
+        }
+    }
+
+    fn settle(
+        &mut self,
+        transaction: &'a Arc<Transaction>,
+        guess: &mut Guess<'a>,
+        scratch: &mut Scratch,
+    ) -> Result<(), LeftOut> {
+        let contract = match guess {
+            Guess::Program(run) => {
+                if !self.locate(run) {
+                    return self.by_machine(transaction, guess, None, scratch);
+                }
+                let is_short = self.setting.library.path(run.path).slice.len() < FREE_SLICE_OPS;
+                if is_short && self.redo(run, scratch)? {
+                    return Ok(());
+                }
+                let now = |(found, slot): (&'_ Found, &Slot)| {
+                    self.cells.value(*slot).is_some_and(|now| *now != found.value)
+                };
+                let stale = run.found.iter().zip(&self.buffers.slots).filter(|pair| now(*pair));
+                contended(stale.map(|(found, _)| found.place))
+            }
+            Guess::Plain(outcome, _) => {
+                if self.stale_places(outcome).next().is_none() && self.nonce_is_next(transaction) {
+                    self.stats.speculated += 1;
+                    return self.commit_plain(outcome);
+                }
+                contended(self.stale_places(outcome))
+            }
+            Guess::Long(_) if !self.nonce_is_next(transaction) => {
+                return self.by_machine(transaction, guess, None, scratch);
+            }
+            Guess::Long(_) | Guess::None | Guess::Missing(_) => None,
+        };
+        if let Guess::Long(fork) = *guess
+            && self.try_aside(transaction, guess, fork)?
+        {
+            return Ok(());
+        }
+        let contract = contract.unwrap_or_else(|| target(transaction));
+        if self.shares.is_spent(&contract) {
+            if matches!(guess, Guess::Plain(..)) {
+                self.notes.futile.insert(target(transaction));
+            }
+            return Err(LeftOut::Throttled { chain: contract.0, contract: contract.1 });
+        }
+        let started = self.shares.is_enforced().then(Instant::now);
+        let result = self.work_out(transaction, guess, scratch);
+        if let Some(started) = started {
+            self.shares.charge(contract, started.elapsed());
+        }
+        result
+    }
+
+    /// The ways that take real time on the serial path.
+    fn work_out(
+        &mut self,
+        transaction: &'a Arc<Transaction>,
+        guess: &mut Guess<'a>,
+        scratch: &mut Scratch,
+    ) -> Result<(), LeftOut> {
+        if let Guess::Program(run) = guess
+            && self.redo(run, scratch)?
+        {
+            return Ok(());
+        }
+        let was_aside = matches!(guess, Guess::Long(_));
+        let result =
+            match self.setting.by_program(&Current(self.cells, self.setting.state), transaction, scratch) {
+                Ok(Guess::Program(run)) if self.locate(&run) => {
+                    self.stats.rerun += 1;
+                    let result = self.commit_program(&run, scratch);
+                    *guess = Guess::Program(run);
+                    result
+                }
+                Ok(Guess::Missing(keys)) => Err(LeftOut::Missing(keys)),
+                Ok(_) => self.by_machine(transaction, guess, None, scratch),
+                Err(fork)
+                    if !was_aside
+                        && self.setting.is_long(transaction)
+                        && self.try_aside(transaction, guess, fork)? =>
+                {
+                    Ok(())
+                }
+                Err(fork) => self.by_machine(transaction, guess, fork, scratch),
+            };
+        self.buffers.is_late = self.roll.is_late();
+        result
+    }
+
+    /// Finds the cells of a run's keys, and says whether the sender may send the transaction now.
+    fn locate(&mut self, run: &Run) -> bool {
+        let slots = &mut self.buffers.slots;
+        slots.clear();
+        slots.extend(run.found.iter().map(|found| self.cells.find(&found.place)));
+        run.facts.is_admissible(&self.cells.value(slots[0]).unwrap_or(&run.found[0].value).as_account())
+    }
+
+    /// Says whether the run's path still holds, in which case the transaction is committed.
+    fn redo(&mut self, run: &mut Run, scratch: &mut Scratch) -> Result<bool, LeftOut> {
+        let path = self.setting.library.path(run.path);
+        let now = |access: u16| {
+            let Found { place, value } = &run.found[usize::from(access)];
+            (
+                place.chain,
+                &place.key,
+                self.cells.value(self.buffers.slots[usize::from(access)]).unwrap_or(value),
+            )
+        };
+        match path.slice.redo(&path.program, &run.facts, &mut run.carried, &mut scratch.regs, now) {
+            Ok(()) => {
+                self.stats.redone += 1;
+                return self.commit_program(run, scratch).map(|()| true);
+            }
+            Err(Stale::Uncovered(observed)) => drop(self.notes.contended.insert((run.path, observed))),
+            Err(Stale::Diverged) => {}
+        }
+        Ok(false)
+    }
+
+    fn by_machine(
+        &mut self,
+        transaction: &Transaction,
+        guess: &mut Guess,
+        fork: Option<Fork>,
+        scratch: &mut Scratch,
+    ) -> Result<(), LeftOut> {
+        let state = Current(self.cells, self.setting.state);
+        let outcome = plain::execute(&mut scratch.machine, self.setting.env, &state, transaction)?;
+        self.stats.serial += 1;
+        self.commit_plain(&outcome)?;
+        *guess = Guess::Plain(Box::new(outcome), fork);
+        Ok(())
+    }
+
+    /// Says whether the transaction is now committed. If not, it is to run on the serial path.
+    fn try_aside(
+        &mut self,
+        transaction: &Arc<Transaction>,
+        guess: &mut Guess,
+        fork: Option<Fork>,
+    ) -> Result<bool, LeftOut> {
+        let state = Current(self.cells, self.setting.state);
+        let is_current = |outcome: &Outcome| {
+            // A key that is not in memory cannot be vouched for. New code is the only kind never read first.
+            outcome.access.touches.iter().all(|touch| match state.get(touch.chain, &touch.key) {
+                _ if matches!(touch.key, Key::Code(_)) => true,
+                now => now.as_ref() == Some(&touch.before),
+            })
+        };
+        match self.aside.advance(self.setting.env, &state, transaction, is_current) {
+            Progress::Done(outcome) => {
+                self.stats.aside += 1;
+                self.commit_plain(&outcome)?;
+                *guess = Guess::Plain(outcome, fork);
+                Ok(true)
+            }
+            Progress::Inline => Ok(false),
+            Progress::Waiting(why) => Err(why),
+        }
+    }
+
+    fn stale_places(&self, outcome: &Outcome) -> impl Iterator<Item = Place> {
+        // A hash names its code for good, so only other keys go stale.
+        outcome.access.touches.iter().filter(|touch| !matches!(touch.key, Key::Code(_))).filter_map(|touch| {
+            let place = Place::new(touch.chain, touch.key);
+            (*self.cells.value(self.cells.find(&place))? != touch.before).then_some(place)
+        })
+    }
+
+    fn nonce_is_next(&self, transaction: &Transaction) -> bool {
+        let sender =
+            Current(self.cells, self.setting.state).get(transaction.home, &Key::Account(transaction.signer));
+        sender.is_none_or(|sender| sender.as_account().nonce == transaction.nonce())
+    }
+
+    fn commit_plain(&mut self, outcome: &Outcome) -> Result<(), LeftOut> {
+        self.commit(outcome.executed.gas_used, outcome.access.tip, |cells, _| {
+            cells.commit_plain(&outcome.access)
+        })
+    }
+
+    /// The run's results must be in the registers, and its cells located.
+    fn commit_program(&mut self, run: &Run, scratch: &Scratch) -> Result<(), LeftOut> {
+        let program = &self.setting.library.path(run.path).program;
+        let gas_used = program.effects.gas_used(&run.facts, &scratch.regs);
+        self.commit(gas_used, run.facts.tip(gas_used), |cells, slots| {
+            cells.commit_program(program, &run.facts, &scratch.regs, &run.found, slots);
+        })
+    }
+
+    fn commit(
+        &mut self,
+        gas_used: u64,
+        tip: Option<Tip>,
+        write: impl FnOnce(&mut Cells, &mut [Slot]),
+    ) -> Result<(), LeftOut> {
+        let Buffers { slots, coinbases, .. } = &mut self.buffers;
+        if let Some(tip) = tip {
+            let coinbase = match &mut coinbases[tip.chain.index()] {
+                Some(coinbase) => coinbase,
+                unread => {
+                    let missing = || LeftOut::Missing(vec![(tip.chain, tip.key())]);
+                    let value = self.setting.state.get(tip.chain, &tip.key()).ok_or_else(missing)?;
+                    unread.insert(Found { place: Place::new(tip.chain, tip.key()), value })
+                }
+            };
+            write(self.cells, slots);
+            self.cells.credit(&tip, coinbase);
+        } else {
+            write(self.cells, slots);
+        }
+        self.roll.include(gas_used);
+        Ok(())
+    }
+}
+
+/// The contract to blame for these stale keys: the first whose storage is among them.
+fn contended(mut stale: impl Iterator<Item = Place>) -> Option<Contract> {
+    stale.find_map(
+        |place| if let Key::Storage(address, _) = place.key { Some((place.chain, address)) } else { None },
+    )
+}

@@ -1,0 +1,118 @@
+//! A worker's part: running a transaction on the state from before the call.
+
+use super::{aside::LONG_GAS, shares::Futile};
+use crate::{
+    LeftOut,
+    facts::Facts,
+    library::{Fork, Library, PathId, Walk},
+    plain::{self, AsIfNext},
+    program::{Found, Registers},
+};
+use alloy_consensus::Transaction as _;
+use alloy_primitives::U256;
+use flotilla_machine::{Env, Machine, Outcome};
+use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// One thread's tools.
+#[derive(Default)]
+pub struct Scratch {
+    pub machine: Machine,
+    pub regs: Registers,
+    found: Vec<Found>,
+}
+
+/// What a transaction would do if nothing before it in the call mattered. The committer puts it right.
+#[derive(Default)]
+pub enum Guess<'a> {
+    #[default]
+    None,
+    Missing(Vec<(Chain, Key)>),
+    /// No program covers it, and it may take too long to run within a call.
+    Long(Option<Fork>),
+    Program(Run<'a>),
+    /// The machine's result, and where a program was lacking.
+    Plain(Box<Outcome>, Option<Fork>),
+}
+
+pub struct Run<'a> {
+    pub facts: Facts<'a>,
+    pub path: PathId,
+    pub found: Vec<Found>,
+    pub carried: Vec<U256>,
+}
+
+/// All that is fixed during a call.
+pub struct Setting<'a, S> {
+    pub env: &'a Env,
+    pub state: &'a S,
+    pub library: &'a Library,
+    pub futile: &'a Futile,
+    pub use_programs: bool,
+    /// Whether others may pass a transaction that is long or throttled.
+    pub isolate: bool,
+}
+
+impl<'a, S: StateReader> Setting<'a, S> {
+    pub fn guess(&self, transaction: &'a Transaction, scratch: &mut Scratch) -> Guess<'a> {
+        let fork = match self.by_program(self.state, transaction, scratch) {
+            Ok(guess) => return guess,
+            Err(fork) => fork,
+        };
+        if self.is_long(transaction) {
+            return Guess::Long(fork);
+        }
+        if self.isolate && self.futile.contains(&target(transaction)) {
+            return Guess::None;
+        }
+        match plain::execute(&mut scratch.machine, self.env, &AsIfNext(self.state, transaction), transaction)
+        {
+            Ok(outcome) => Guess::Plain(Box::new(outcome), fork),
+            Err(LeftOut::Missing(keys)) => Guess::Missing(keys),
+            Err(_) => Guess::None,
+        }
+    }
+
+    pub fn is_long(&self, transaction: &Transaction) -> bool {
+        self.isolate && transaction.envelope.gas_limit() > LONG_GAS
+    }
+
+    /// Gives a run, whose results are also in the registers, or missing keys, or else where a program is lacking.
+    pub fn by_program(
+        &self,
+        state: &impl StateReader,
+        transaction: &'a Transaction,
+        scratch: &mut Scratch,
+    ) -> Result<Guess<'a>, Option<Fork>> {
+        let Scratch { machine, regs, found } = scratch;
+        let facts =
+            self.use_programs.then(|| Facts::new(machine, self.env, transaction)).flatten().ok_or(None)?;
+        match catch_unwind(AssertUnwindSafe(|| self.library.walk(&facts, state, regs, found)))
+            .or(Err(None))?
+        {
+            Walk::Arrived(path) => {
+                let carried = self.library.path(path).slice.save(regs);
+                Ok(Guess::Program(Run { facts, path, found: found.split_off(0), carried }))
+            }
+            Walk::Missing(keys) => Ok(Guess::Missing(keys)),
+            Walk::DeadEnd(fork) => Err(Some(fork)),
+        }
+    }
+
+    /// The receipt of a transaction that the committer has included.
+    pub fn executed(&self, guess: Guess, regs: &mut Registers) -> Option<Executed> {
+        match guess {
+            Guess::Program(run) => {
+                let path = self.library.path(run.path);
+                path.slice.restore(&path.program, &run.carried, regs);
+                Some(path.program.effects.executed(&run.facts, regs))
+            }
+            Guess::Plain(outcome, _) => Some(outcome.executed),
+            Guess::None | Guess::Missing(_) | Guess::Long(_) => None,
+        }
+    }
+}
+
+pub fn target(transaction: &Transaction) -> super::shares::Contract {
+    (transaction.home, transaction.envelope.to().unwrap_or_default())
+}

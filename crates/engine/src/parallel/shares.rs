@@ -1,0 +1,59 @@
+//! Bounds the committer's time that any one contended contract can take in a call.
+
+use alloy_primitives::Address;
+use flotilla_protocol::Chain;
+use foldhash::HashMap;
+use std::time::Duration;
+
+pub type Contract = (Chain, Address);
+
+/// For how many calls workers leave a target alone after running it in the machine proved a waste.
+const FUTILE_CALLS: u8 = 64;
+
+#[derive(Default)]
+pub struct Shares {
+    /// `None` while nothing is throttled.
+    share: Option<Duration>,
+    /// Includes what a contract overspent in earlier calls.
+    used: HashMap<Contract, Duration>,
+}
+
+impl Shares {
+    pub fn start_call(&mut self, share: Option<Duration>) {
+        let repaid = std::mem::replace(&mut self.share, share).unwrap_or(Duration::MAX);
+        self.used.retain(|_, used| {
+            *used = used.saturating_sub(repaid);
+            !used.is_zero()
+        });
+    }
+
+    pub fn is_enforced(&self) -> bool {
+        self.share.is_some()
+    }
+
+    pub fn is_spent(&self, contract: &Contract) -> bool {
+        self.share.is_some_and(|share| self.used.get(contract).is_some_and(|used| *used >= share))
+    }
+
+    pub fn charge(&mut self, contract: Contract, time: Duration) {
+        *self.used.entry(contract).or_default() += time;
+    }
+}
+
+/// Targets whose transactions are throttled even though a worker has run them.
+#[derive(Default)]
+pub struct Futile(HashMap<Contract, u8>);
+
+impl Futile {
+    pub fn next_call(&mut self, newly: impl IntoIterator<Item = Contract>) {
+        self.0.retain(|_, calls| {
+            *calls -= 1;
+            *calls > 0
+        });
+        self.0.extend(newly.into_iter().map(|target| (target, FUTILE_CALLS)));
+    }
+
+    pub fn contains(&self, target: &Contract) -> bool {
+        self.0.contains_key(target)
+    }
+}

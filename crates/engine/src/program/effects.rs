@@ -1,0 +1,172 @@
+//! A path's receipt, journal and writes, with registers in place of whatever varies.
+
+use super::{Field, Reg, Registers, Template};
+use crate::facts::Facts;
+use flotilla_protocol::{
+    Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, Executed, Log, StorageAccess,
+    Tick, TxContext,
+};
+
+#[derive(Clone)]
+pub struct Effects {
+    /// Of the transaction's first frame.
+    pub ending: EndingShape,
+    pub logs: Vec<LogShape>,
+    pub journal: Vec<CallShape>,
+    /// The signer's balance is written as it would be if gas were free.
+    pub writes: Vec<Write>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Write {
+    pub access: u16,
+    /// A word or a balance.
+    pub field: Field,
+    pub value: Reg,
+}
+
+#[derive(Clone)]
+pub struct EndingShape {
+    pub outcome: CallOutcome,
+    pub spent: Reg,
+    pub refund: Reg,
+    pub output: Template,
+}
+
+#[derive(Clone)]
+pub struct LogShape {
+    pub chain: Reg,
+    pub address: Reg,
+    pub topics: Vec<Reg>,
+    pub data: Template,
+}
+
+#[derive(Clone)]
+pub struct RequestShape {
+    pub kind: CallKind,
+    pub from_chain: Reg,
+    pub to_chain: Reg,
+    pub origin_chain: Reg,
+    pub caller: Reg,
+    pub to: Reg,
+    pub value: Reg,
+    pub gas: Reg,
+    pub depth: u16,
+}
+
+#[derive(Clone)]
+pub struct CallShape {
+    pub request: RequestShape,
+    pub input: Template,
+    pub ending: EndingShape,
+    pub entered: Tick,
+    pub exited: Tick,
+    pub undone: Option<Tick>,
+    /// Address, slot and value, once for each slot.
+    pub reads: Vec<[Reg; 3]>,
+    pub writes: Vec<[Reg; 3]>,
+}
+
+impl EndingShape {
+    fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
+        visit(&mut self.spent);
+        visit(&mut self.refund);
+        self.output.visit(visit);
+    }
+
+    fn spent(&self, regs: &Registers) -> u64 {
+        regs[self.spent].wrapping_to()
+    }
+
+    fn refund(&self, regs: &Registers) -> i64 {
+        regs[self.refund].wrapping_to::<u64>() as i64
+    }
+}
+
+impl Effects {
+    pub fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
+        self.ending.visit(visit);
+        self.writes.iter_mut().for_each(|write| visit(&mut write.value));
+        for LogShape { chain, address, topics, data } in &mut self.logs {
+            [chain, address].into_iter().chain(topics).for_each(&mut *visit);
+            data.visit(visit);
+        }
+        for CallShape { request, input, ending, reads, writes, .. } in &mut self.journal {
+            let RequestShape { from_chain, to_chain, origin_chain, caller, to, value, gas, .. } = request;
+            [from_chain, to_chain, origin_chain, caller, to, value, gas].into_iter().for_each(&mut *visit);
+            reads.iter_mut().chain(writes).flatten().for_each(&mut *visit);
+            input.visit(visit);
+            ending.visit(visit);
+        }
+    }
+
+    pub fn regs(&self) -> Vec<Reg> {
+        let mut regs = Vec::new();
+        self.clone().visit(&mut |reg| regs.push(*reg));
+        regs
+    }
+
+    pub fn gas_used(&self, facts: &Facts, regs: &Registers) -> u64 {
+        facts.gas_used(self.ending.spent(regs), self.ending.refund(regs))
+    }
+
+    pub fn executed(&self, facts: &Facts, regs: &Registers) -> Executed {
+        let log = |log: &LogShape| Log {
+            address: regs.address(log.address),
+            topics: log.topics.iter().map(|topic| regs[*topic].into()).collect(),
+            data: log.data.to_bytes(regs, facts.calldata),
+        };
+        Executed {
+            context: TxContext { success: self.ending.outcome == CallOutcome::Success, ..facts.context },
+            gas_used: self.gas_used(facts, regs),
+            output: self.ending.output.to_bytes(regs, facts.calldata),
+            logs: self.logs.iter().map(|shape| (chain(regs, shape.chain), log(shape))).collect(),
+            journal: self.journal.iter().map(|shape| shape.call(regs, facts.calldata)).collect(),
+        }
+    }
+}
+
+impl CallShape {
+    fn call(&self, regs: &Registers, calldata: &[u8]) -> Call {
+        let Self { request, input, ending, entered, exited, undone, reads, writes } = self;
+        Call {
+            from_chain: chain(regs, request.from_chain),
+            to_chain: chain(regs, request.to_chain),
+            request: CallRequest {
+                kind: request.kind,
+                caller: regs.address(request.caller),
+                to: regs.address(request.to),
+                value: regs[request.value],
+                gas: regs[request.gas].wrapping_to(),
+                depth: request.depth,
+                origin_chain: chain(regs, request.origin_chain),
+                input: input.to_bytes(regs, calldata),
+            },
+            response: CallResponse {
+                outcome: ending.outcome,
+                gas_used: ending.spent(regs),
+                gas_refunded: ending.refund(regs),
+                output: ending.output.to_bytes(regs, calldata),
+            },
+            entered: *entered,
+            exited: *exited,
+            undone: *undone,
+            effects: CallEffects { reads: sorted(regs, reads), writes: sorted(regs, writes) },
+        }
+    }
+}
+
+fn chain(regs: &Registers, reg: Reg) -> Chain {
+    regs.chain(reg).expect("a guard has checked every chain that was entered")
+}
+
+fn sorted(regs: &Registers, shapes: &[[Reg; 3]]) -> Vec<StorageAccess> {
+    let access = |&[address, slot, value]: &[Reg; 3]| StorageAccess {
+        address: regs.address(address),
+        slot: regs[slot],
+        value: regs[value],
+    };
+    let mut accesses: Vec<_> = shapes.iter().map(access).collect();
+    accesses.sort_unstable_by_key(|access| (access.address, access.slot));
+    accesses
+}

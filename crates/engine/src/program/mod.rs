@@ -1,0 +1,81 @@
+//! A program does what the machine does for every transaction that takes one path through some contracts.
+//!
+//! It is straight-line code over registers that are assigned once. Guards check that the transaction and the
+//! state really lead down its path. If they all hold, its [`Effects`] are exactly the machine's, and if one
+//! fails it has done nothing. Addresses, chains, amounts and gas are all computed, so one program serves every
+//! sender, and the same code wherever it is deployed.
+
+mod effects;
+mod op;
+mod run;
+mod slice;
+mod template;
+
+pub use effects::*;
+pub use op::*;
+pub use run::*;
+pub use slice::*;
+pub use template::*;
+
+use alloy_primitives::U256;
+
+pub struct Program {
+    pub shape: Shape,
+    /// The first registers.
+    pub constants: Vec<U256>,
+    pub ops: Vec<Op>,
+    /// What each [`Code::Keccak`] hashes.
+    pub hashed: Vec<Template>,
+    pub accesses: Vec<Access>,
+    pub effects: Effects,
+}
+
+/// The bytes of a transaction's data that the path depends on, such as offsets, lengths and selectors.
+pub struct Shape {
+    pub mask: Vec<u8>,
+    pub expected: Vec<u8>,
+}
+
+/// A key that the path reads. The first is always the signer's account at home.
+#[derive(Clone, Copy)]
+pub struct Access {
+    /// The chain's id.
+    pub chain: Reg,
+    pub address: Reg,
+    /// `None` for the account itself.
+    pub slot: Option<Reg>,
+    /// Whether the account's code is read too.
+    pub with_code: bool,
+}
+
+impl Access {
+    pub fn regs(&self) -> impl Iterator<Item = Reg> + use<> {
+        [self.chain, self.address].into_iter().chain(self.slot)
+    }
+}
+
+impl Program {
+    /// The registers that an operation reads, those of its template or its key included.
+    pub fn inputs_of(&self, op: &Op) -> impl Iterator<Item = Reg> {
+        let hashed = (op.code == Code::Keccak).then(|| self.hashed[usize::from(op.imm)].regs());
+        let key = (op.code == Code::Open).then(|| self.accesses[usize::from(op.imm)].regs());
+        op.operands().iter().copied().chain(hashed.into_iter().flatten()).chain(key.into_iter().flatten())
+    }
+
+    pub fn hashes(&self) -> usize {
+        self.ops.iter().filter(|op| op.code == Code::Keccak).count()
+    }
+
+    /// Roughly how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let Effects { ending, logs, journal, .. } = &self.effects;
+        let templates = (self.hashed.iter().chain([&ending.output]).chain(logs.iter().map(|log| &log.data)))
+            .chain(journal.iter().flat_map(|call| [&call.input, &call.ending.output]));
+        let fixed = size_of_val(&self.ops[..]) + size_of_val(&self.constants[..]) + 2 * self.shape.mask.len();
+        size_of::<Self>() + fixed + templates.map(Template::bytes).sum::<usize>()
+    }
+
+    pub fn registers(&self) -> usize {
+        self.ops.iter().map(|op| usize::from(op.out) + 1).max().unwrap_or(0)
+    }
+}

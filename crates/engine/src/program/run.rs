@@ -1,0 +1,211 @@
+//! Runs a whole program.
+
+use super::{Access, Code, Field, Op, Program, Reg, Shape};
+use crate::{cells::Place, facts::Facts};
+use alloy_primitives::{Address, U256, keccak256};
+use flotilla_protocol::{Chain, Key, StateReader, Value};
+use std::ops::{Index, IndexMut};
+
+/// One thread's scratch space. There is room for every [`Reg`], so indexing needs no check.
+pub struct Registers {
+    words: Box<[U256; 1 << Reg::BITS]>,
+    pub(super) preimage: Vec<u8>,
+}
+
+impl Default for Registers {
+    fn default() -> Self {
+        let words = vec![U256::ZERO; 1 << Reg::BITS].try_into().expect("the lengths are the same");
+        Self { words, preimage: Vec::new() }
+    }
+}
+
+impl Registers {
+    pub fn load_constants(&mut self, program: &Program) {
+        self.words[..program.constants.len()].copy_from_slice(&program.constants);
+    }
+
+    pub fn address(&self, reg: Reg) -> Address {
+        Address::from_word(self[reg].into())
+    }
+
+    pub fn chain(&self, reg: Reg) -> Option<Chain> {
+        Chain::from_word(self[reg])
+    }
+}
+
+impl Index<Reg> for Registers {
+    type Output = U256;
+
+    #[inline(always)]
+    fn index(&self, reg: Reg) -> &U256 {
+        &self.words[usize::from(reg)]
+    }
+}
+
+impl IndexMut<Reg> for Registers {
+    #[inline(always)]
+    fn index_mut(&mut self, reg: Reg) -> &mut U256 {
+        &mut self.words[usize::from(reg)]
+    }
+}
+
+/// Where a transaction left a program's path. Transactions with the same exit are likely to share a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Exit {
+    /// The failed guard's register, or zero for the shape.
+    pub guard: Reg,
+    /// A digest of what the guard found instead.
+    pub found: u64,
+}
+
+pub enum Stop {
+    Exit(Exit),
+    /// A key is not in memory.
+    Missing,
+}
+
+/// A key that a run read, and what it held.
+pub struct Found {
+    pub place: Place,
+    pub value: Value,
+}
+
+impl Field {
+    #[inline]
+    pub fn of(self, value: &Value) -> U256 {
+        match (self, value) {
+            (Self::Word, Value::Word(word)) => *word,
+            (Self::Balance, Value::Account(account)) => account.balance,
+            (Self::Nonce, Value::Account(account)) => U256::from(account.nonce),
+            (Self::CodeHash, Value::Account(account)) => account.code_hash.unwrap_or_default().into(),
+            _ => U256::ZERO,
+        }
+    }
+}
+
+impl Access {
+    pub fn key(&self, regs: &Registers) -> Option<(Chain, Key)> {
+        let address = regs.address(self.address);
+        let key = self.slot.map_or(Key::Account(address), |slot| Key::Storage(address, regs[slot]));
+        Some((regs.chain(self.chain)?, key))
+    }
+}
+
+impl Shape {
+    fn check(&self, calldata: &[u8]) -> Result<(), Exit> {
+        let masked = || calldata.iter().zip(&self.mask).map(|(byte, mask)| byte & mask);
+        if masked().zip(&self.expected).fold(0, |differs, (byte, expected)| differs | (byte ^ expected)) == 0
+        {
+            return Ok(());
+        }
+        Err(Exit { guard: 0, found: masked().fold(0, |digest, byte| mix(digest, byte.into())) })
+    }
+}
+
+impl Program {
+    /// Leaves the results in `regs`, and in `found` one item for each access.
+    pub fn run(
+        &self,
+        facts: &Facts,
+        state: &impl StateReader,
+        regs: &mut Registers,
+        found: &mut Vec<Found>,
+    ) -> Result<(), Stop> {
+        self.shape.check(facts.calldata).map_err(Stop::Exit)?;
+        regs.load_constants(self);
+        found.clear();
+        for op in &self.ops {
+            match op.code {
+                Code::Open => {
+                    let exit = |found| Stop::Exit(Exit { guard: op.out, found });
+                    let (chain, key) = self.accesses[usize::from(op.imm)].key(regs).ok_or(exit(u64::MAX))?;
+                    let place = Place::new(chain, key);
+                    if let Some(twin) = found.iter().position(|earlier| earlier.place == place) {
+                        return Err(exit(twin as u64));
+                    }
+                    found.push(Found { place, value: state.get(chain, &key).ok_or(Stop::Missing)? });
+                }
+                Code::Observe(field) => regs[op.out] = field.of(&found[usize::from(op.imm)].value),
+                _ => self.step(op, facts, regs).map_err(Stop::Exit)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds to `missing` the keys that are not in memory, skipping whatever depends on their values.
+    pub fn find_missing(
+        &self,
+        facts: &Facts,
+        state: &impl StateReader,
+        regs: &mut Registers,
+        missing: &mut Vec<(Chain, Key)>,
+    ) -> Result<(), Exit> {
+        self.shape.check(facts.calldata)?;
+        regs.load_constants(self);
+        let mut unknown = vec![false; self.registers()];
+        let mut values = vec![None; self.accesses.len()];
+        for op in &self.ops {
+            let index = usize::from(op.imm);
+            match op.code {
+                _ if self.inputs_of(op).any(|reg| unknown[usize::from(reg)]) => {
+                    unknown[usize::from(op.out)] = true
+                }
+                Code::Open => {
+                    let Some((chain, key)) = self.accesses[index].key(regs) else { continue };
+                    values[index] = state.get(chain, &key);
+                    if values[index].is_none() && !missing.contains(&(chain, key)) {
+                        missing.push((chain, key));
+                    }
+                }
+                Code::Observe(field) => match &values[index] {
+                    Some(value) => regs[op.out] = field.of(value),
+                    None => unknown[usize::from(op.out)] = true,
+                },
+                _ => self.step(op, facts, regs)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Does one operation that does not read the state.
+    #[inline(always)]
+    pub(super) fn step(&self, op: &Op, facts: &Facts, regs: &mut Registers) -> Result<(), Exit> {
+        let [a, b, c] = op.args;
+        let check = |holds: bool| if holds { Ok(()) } else { Err(Exit { guard: op.out, found: 0 }) };
+        regs[op.out] = match op.code {
+            Code::Pure(pure) => pure.apply(&regs[a], &regs[b], &regs[c]),
+            Code::ExpectZero => return check(regs[a].is_zero()),
+            Code::ExpectNonZero => return check(!regs[a].is_zero()),
+            Code::ExpectEqual if regs[a] == regs[b] => return Ok(()),
+            Code::ExpectEqual => {
+                return Err(Exit { guard: op.out, found: regs[a].into_limbs().into_iter().fold(0, mix) });
+            }
+            Code::Input(input) => facts.input(input),
+            Code::Listed => {
+                let key = self.accesses[usize::from(op.imm)].key(regs);
+                U256::from(key.is_some_and(|(chain, key)| facts.lists(chain, &key)))
+            }
+            Code::Calldata => {
+                let rest = &facts.calldata[usize::from(op.imm)..];
+                let mut word = [0; 32];
+                match rest.first_chunk() {
+                    Some(whole) => word = *whole,
+                    None => word[..rest.len()].copy_from_slice(rest),
+                }
+                U256::from_be_bytes(word)
+            }
+            Code::Keccak => {
+                let mut preimage = std::mem::take(&mut regs.preimage);
+                self.hashed[usize::from(op.imm)].fill(&mut preimage, regs, facts.calldata);
+                regs.preimage = preimage;
+                keccak256(&regs.preimage).into()
+            }
+            Code::Open | Code::Observe(_) => unreachable!("the caller reads the state"),
+        };
+        Ok(())
+    }
+}
+
+fn mix(digest: u64, word: u64) -> u64 {
+    (digest.rotate_left(5) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}

@@ -1,0 +1,118 @@
+//! Byte strings of a fixed length whose contents come from registers and the transaction's data.
+
+use super::{Reg, Registers};
+use alloy_primitives::Bytes;
+
+/// Where one byte comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Byte {
+    Const(u8),
+    /// An offset in the transaction's data.
+    Calldata(u16),
+    /// A place in a register, counted from the most significant byte.
+    Of(Reg, u8),
+}
+
+impl Byte {
+    pub const ZERO: Self = Self::Const(0);
+
+    /// Whether `next` is the following byte of the same source.
+    pub fn runs_into(&self, next: &Self) -> bool {
+        match (*self, *next) {
+            (Self::Const(_), Self::Const(_)) => true,
+            (Self::Calldata(offset), Self::Calldata(next)) => offset + 1 == next,
+            (Self::Of(reg, place), Self::Of(next_reg, next)) => reg == next_reg && place + 1 == next,
+            _ => false,
+        }
+    }
+
+    pub fn as_calldata(self) -> Option<u16> {
+        if let Self::Calldata(offset) = self { Some(offset) } else { None }
+    }
+
+    pub fn as_const(self) -> Option<u8> {
+        if let Self::Const(byte) = self { Some(byte) } else { None }
+    }
+}
+
+/// Splits bytes into runs from one source, each with its offset.
+pub fn runs(bytes: &[Byte]) -> impl Iterator<Item = (usize, &[Byte])> {
+    bytes.chunk_by(Byte::runs_into).scan(0, |offset, run| {
+        *offset += run.len();
+        Some((*offset - run.len(), run))
+    })
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Template {
+    /// The constant bytes, with zeros where the patches go.
+    base: Bytes,
+    patches: Vec<Patch>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Patch {
+    offset: u32,
+    len: u16,
+    first: Byte,
+}
+
+impl Template {
+    pub fn new(bytes: &[Byte]) -> Self {
+        let patches = runs(bytes).filter(|(_, run)| run[0].as_const().is_none()).map(|(offset, run)| Patch {
+            offset: offset as u32,
+            len: run.len() as u16,
+            first: run[0],
+        });
+        Self {
+            base: bytes.iter().map(|byte| byte.as_const().unwrap_or(0)).collect(),
+            patches: patches.collect(),
+        }
+    }
+
+    pub fn as_const(&self) -> Option<&[u8]> {
+        self.patches.is_empty().then_some(&self.base)
+    }
+
+    /// How much memory it takes.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.base.len() + size_of_val(&self.patches[..])
+    }
+
+    pub fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
+        for patch in &mut self.patches {
+            if let Byte::Of(reg, _) = &mut patch.first {
+                visit(reg);
+            }
+        }
+    }
+
+    pub fn regs(&self) -> impl Iterator<Item = Reg> {
+        self.patches
+            .iter()
+            .filter_map(|patch| if let Byte::Of(reg, _) = patch.first { Some(reg) } else { None })
+    }
+
+    /// Replaces the contents of `out`.
+    pub fn fill(&self, out: &mut Vec<u8>, regs: &Registers, calldata: &[u8]) {
+        out.clear();
+        out.extend_from_slice(&self.base);
+        for patch in &self.patches {
+            let len = usize::from(patch.len);
+            let target = &mut out[patch.offset as usize..][..len];
+            match patch.first {
+                Byte::Const(_) => {}
+                Byte::Calldata(offset) => target.copy_from_slice(&calldata[offset.into()..][..len]),
+                Byte::Of(reg, place) => {
+                    target.copy_from_slice(&regs[reg].to_be_bytes::<32>()[place.into()..][..len])
+                }
+            }
+        }
+    }
+
+    pub fn to_bytes(&self, regs: &Registers, calldata: &[u8]) -> Bytes {
+        let mut out = Vec::with_capacity(self.base.len());
+        self.fill(&mut out, regs, calldata);
+        out.into()
+    }
+}

@@ -1,0 +1,207 @@
+//! Calls within one chain, starting with the transaction's own.
+
+use super::{Tracer, Unsupported, frame::Frame, graph::ZERO, meter::Meter, world::is_precompile};
+use crate::program::{Byte, COSTS, Effects, EndingShape, Input, Pure, Reg, Template};
+use alloy_primitives::{Bytes, U256};
+use flotilla_machine::proxy;
+use flotilla_protocol::{CallOutcome, SYSTEM_ADDRESS};
+use revm::bytecode::{
+    Bytecode,
+    opcode::{CALL, DELEGATECALL, STATICCALL},
+};
+
+const MAX_DEPTH: u16 = 24;
+
+pub struct Message {
+    pub chain: Reg,
+    /// Where `tx.origin` is the signer itself.
+    pub origin_chain: Reg,
+    pub caller: Reg,
+    /// Whose storage and balance the frame uses.
+    pub target: Reg,
+    pub value: Reg,
+    pub input: Vec<Byte>,
+    pub gas: Reg,
+    pub depth: u16,
+    pub is_static: bool,
+    pub is_delegated: bool,
+}
+
+pub struct Ending {
+    pub outcome: CallOutcome,
+    pub output: Vec<Byte>,
+    pub meter: Meter,
+}
+
+/// What a caller learns of its callee, and pays, before it can call.
+pub struct Callee {
+    address: Reg,
+    code: Bytes,
+    pub gas: Reg,
+    /// The part of `gas` that the caller does not pay for.
+    pub stipend: u64,
+}
+
+impl Tracer<'_> {
+    pub(super) fn transaction(&mut self, input: Vec<Byte>) -> Result<Effects, Unsupported> {
+        let [home, signer, to, value, gas] =
+            [Input::Home, Input::Signer, Input::To, Input::Value, Input::Gas].map(|input| self.input(input));
+        let sender = self.warm_account(home, signer)?;
+        if !self.code(sender)?.is_empty() {
+            return Err(Unsupported::Native);
+        }
+        let target = self.warm_account(home, to)?;
+        let callee = Callee { address: to, code: self.code(target)?, gas, stipend: 0 };
+        let message = Message {
+            chain: home,
+            origin_chain: home,
+            caller: signer,
+            target: to,
+            value,
+            input,
+            gas,
+            depth: 0,
+            is_static: false,
+            is_delegated: false,
+        };
+        let ending = self.call(&message, &callee)?;
+        Ok(Effects {
+            ending: self.shape_of(&ending),
+            writes: self.writes()?,
+            logs: std::mem::take(&mut self.world.logs),
+            journal: self.journal.finish(),
+        })
+    }
+
+    /// CALL, DELEGATECALL or STATICCALL, up to the push of its result.
+    pub(super) fn call_instruction(
+        &mut self,
+        frame: &mut Frame,
+        opcode: u8,
+    ) -> Result<CallOutcome, Unsupported> {
+        let parent = frame.message;
+        let [gas, address] = frame.cursor.pop()?;
+        let [value] = if opcode == CALL { frame.cursor.pop()? } else { [ZERO] };
+        let [input_at, input_len, output_at, output_len] = frame.cursor.pop()?;
+        if parent.is_static && self.graph.truth(value) {
+            return Err(Unsupported::Halt);
+        }
+        let input = frame.range(&mut self.graph, input_at, input_len)?;
+        let window = frame.range(&mut self.graph, output_at, output_len)?;
+        let address = self.graph.address(address);
+        let asked = Some(gas).filter(|_| frame.last_gas != Some(gas));
+        let callee = self.prepare(&mut frame.meter, parent.chain, address, value, asked)?;
+        let is_delegated = opcode == DELEGATECALL;
+        let (caller, target, value) = if is_delegated {
+            (parent.caller, parent.target, parent.value)
+        } else {
+            (parent.target, address, value)
+        };
+        let message = Message {
+            caller,
+            target,
+            value,
+            input: frame.memory[input].to_vec(),
+            gas: callee.gas,
+            depth: parent.depth + 1,
+            is_static: parent.is_static || opcode == STATICCALL,
+            is_delegated,
+            ..*parent
+        };
+        let ending = self.call(&message, &callee)?;
+        frame.meter.absorb(&mut self.graph, &ending.meter);
+        frame.meter.discount(callee.stipend);
+        frame.memory[window].iter_mut().zip(&ending.output).for_each(|(byte, returned)| *byte = *returned);
+        frame.returned = ending.output;
+        Ok(ending.outcome)
+    }
+
+    /// Pays for a call, apart from its base cost, and works out its gas: `asked`, or else as much as it may have.
+    pub(super) fn prepare(
+        &mut self,
+        meter: &mut Meter,
+        chain: Reg,
+        address: Reg,
+        value: Reg,
+        asked: Option<Reg>,
+    ) -> Result<Callee, Unsupported> {
+        let account = self.visit(meter, chain, address)?;
+        let code = self.code(account)?;
+        let mut stipend = 0;
+        if self.graph.truth(value) {
+            meter.charge(COSTS.transfer_value_cost());
+            if code.is_empty() {
+                self.pay_if_new(meter, account);
+            }
+            // An unused stipend comes back, so the frame's last guard would not cover this moment.
+            meter.require(&mut self.graph, 0)?;
+            stipend = COSTS.call_stipend();
+        }
+        let asked = asked.unwrap_or_else(|| self.graph.constant(U256::MAX));
+        let (remaining, extra) = (meter.remaining(&mut self.graph), self.graph.number(stipend));
+        let forwarded = self.graph.binary(Pure::Forward, remaining, asked);
+        Ok(Callee { address, code, gas: self.graph.binary(Pure::Add, forwarded, extra), stipend })
+    }
+
+    pub(super) fn call(&mut self, message: &Message, callee: &Callee) -> Result<Ending, Unsupported> {
+        if message.depth > MAX_DEPTH {
+            return Err(Unsupported::TooLong);
+        }
+        self.atomically(|tracer| {
+            if !message.is_delegated && tracer.graph.truth(message.value) {
+                let from = tracer.account(message.chain, message.caller)?;
+                let to = tracer.account(message.chain, message.target)?;
+                tracer.debit(from, message.value)?;
+                tracer.credit(to, message.value)?;
+            }
+            match (tracer.reserved(callee.address), proxy::parse(&callee.code)) {
+                (Some(SYSTEM_ADDRESS), _) => tracer.system_frame(message),
+                (Some(address), _) if is_precompile(&address) => Err(Unsupported::Native),
+                (_, Some((chain, target))) => tracer.proxy_frame(message, chain, target),
+                _ if callee.code.is_empty() => {
+                    tracer.end(CallOutcome::Success, Vec::new(), Meter::new(message.gas))
+                }
+                _ if callee.code[0] == 0xef => Err(Unsupported::Native),
+                _ => tracer.run_code(message, &Bytecode::new_legacy(callee.code.clone())),
+            }
+        })
+    }
+
+    /// Runs `body`, and undoes it unless it succeeds. Its reads and guards stay.
+    pub(super) fn atomically(
+        &mut self,
+        body: impl FnOnce(&mut Self) -> Result<Ending, Unsupported>,
+    ) -> Result<Ending, Unsupported> {
+        let (world, mark) = (self.world.clone(), self.journal.mark());
+        let ending = body(self)?;
+        if ending.outcome != CallOutcome::Success {
+            self.world = world;
+            self.journal.revert(mark);
+        }
+        Ok(ending)
+    }
+
+    /// Ends a frame, with a guard that it had enough gas.
+    pub(super) fn end(
+        &mut self,
+        outcome: CallOutcome,
+        output: Vec<Byte>,
+        mut meter: Meter,
+    ) -> Result<Ending, Unsupported> {
+        meter.require(&mut self.graph, 0)?;
+        if outcome != CallOutcome::Success {
+            meter.refund = ZERO;
+        }
+        Ok(Ending { outcome, output, meter })
+    }
+
+    pub(super) fn shape_of(&mut self, ending: &Ending) -> EndingShape {
+        let Ending { outcome, output, meter } = ending;
+        EndingShape {
+            outcome: *outcome,
+            spent: meter.spent(&mut self.graph),
+            refund: meter.refund,
+            output: Template::new(output),
+        }
+    }
+}

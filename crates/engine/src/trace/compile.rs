@@ -1,0 +1,56 @@
+//! Keeps the nodes that a guard or an effect needs, and numbers them densely with the constants first.
+
+use super::Tracer;
+use crate::program::{Code, Effects, Program, Reg, Shape};
+use alloy_primitives::map::HashSet;
+
+impl Tracer<'_> {
+    /// `fixed` has the offsets of the data that the trace took to be constant.
+    pub(super) fn compile(self, effects: Effects, fixed: &HashSet<u16>) -> Program {
+        let nodes = self.graph.nodes;
+        let mask: Vec<u8> = (0..self.facts.calldata.len() as u16)
+            .map(|at| if fixed.contains(&at) { 0xff } else { 0 })
+            .collect();
+        let expected = self.facts.calldata.iter().zip(&mask).map(|(byte, mask)| byte & mask).collect();
+        let mut program = Program {
+            shape: Shape { mask, expected },
+            constants: Vec::new(),
+            ops: nodes.iter().filter_map(|node| node.op).collect(),
+            hashed: self.graph.hashed,
+            accesses: self.accessed.into_iter().map(|accessed| accessed.access).collect(),
+            effects,
+        };
+
+        let mut live = vec![false; nodes.len()];
+        // Register zero is never an operation's, which leaves it free to stand for the shape in an exit.
+        program.effects.regs().into_iter().chain([0]).for_each(|reg| live[usize::from(reg)] = true);
+        for op in program.ops.iter().rev() {
+            if live[usize::from(op.out)] || op.code.can_exit() {
+                program.inputs_of(op).chain([op.out]).for_each(|reg| live[usize::from(reg)] = true);
+            }
+        }
+        program.ops.retain(|op| live[usize::from(op.out)]);
+
+        let constants: Vec<usize> =
+            (0..nodes.len()).filter(|at| live[*at] && nodes[*at].op.is_none()).collect();
+        program.constants = constants.iter().map(|at| nodes[*at].value).collect();
+        let mut renamed: Vec<Reg> = vec![0; nodes.len()];
+        let order = constants.into_iter().chain(program.ops.iter().map(|op| op.out.into()));
+        order.zip(0..).for_each(|(old, new)| renamed[old] = new);
+        rename(&mut program, &mut |reg| *reg = renamed[usize::from(*reg)]);
+        program
+    }
+}
+
+fn rename(program: &mut Program, rename: &mut impl FnMut(&mut Reg)) {
+    for op in &mut program.ops {
+        op.args.iter_mut().chain([&mut op.out]).for_each(&mut *rename);
+        if op.code == Code::Keccak {
+            program.hashed[usize::from(op.imm)].visit(rename);
+        }
+    }
+    for access in &mut program.accesses {
+        [&mut access.chain, &mut access.address].into_iter().chain(&mut access.slot).for_each(&mut *rename);
+    }
+    program.effects.visit(rename);
+}
