@@ -4,6 +4,7 @@ use crate::{
     facts::Facts,
     program::{Field, Found, Program, Registers},
 };
+use alloy_primitives::{U256, keccak256};
 use flotilla_machine::{Access, Tip};
 use flotilla_protocol::{Account, Chain, Changes, Key, MAX_CHAINS, StateReader, Value};
 use foldhash::fast::RandomState;
@@ -106,6 +107,7 @@ impl Cells {
         program: &Program,
         facts: &Facts,
         regs: &Registers,
+        gas_used: u64,
         found: &[Found],
         slots: &mut [Slot],
     ) {
@@ -113,19 +115,19 @@ impl Cells {
             let cell = *slot.get_or_insert_with(|| self.add(&found.place, &found.value));
             self.cells[cell as usize].with_code |= access.with_code;
         }
-        let mut update = |access: u16, change: &dyn Fn(&Value) -> Value| {
-            let cell =
-                &mut self.cells[slots[usize::from(access)].expect("every key has a cell by now") as usize];
-            cell.written = Some(change(cell.now()));
-        };
+        let cell_of = |access: u16| slots[usize::from(access)].expect("every key has a cell by now") as usize;
         for write in &program.effects.writes {
-            update(write.access, &|old| match write.field {
-                Field::Word => Value::word(regs[write.value]),
-                _ => Value::account(Account { balance: regs[write.value], ..old.as_account() }),
-            });
+            let (cell, value) = (&mut self.cells[cell_of(write.access)], regs[write.value]);
+            match write.field {
+                Field::Word => cell.written = Some(Value::word(value)),
+                Field::CodeHash => self.open_proxy(cell_of(write.access), value),
+                _ => {
+                    cell.written = Some(Value::account(Account { balance: value, ..cell.now().as_account() }))
+                }
+            }
         }
-        let gas_used = program.effects.gas_used(facts, regs);
-        update(0, &|sender| Value::account(facts.charge(sender.as_account(), gas_used)));
+        let sender = &mut self.cells[cell_of(0)];
+        sender.written = Some(Value::account(facts.charge(sender.now().as_account(), gas_used)));
     }
 
     /// `before` is the coinbase's account from before the call.
@@ -136,6 +138,15 @@ impl Cells {
 
     /// Each chain's net writes and its other reads, sorted by key, as the machine's overlay gives them.
     pub fn changes(&mut self) -> BTreeMap<Chain, Changes> {
+        self.by_chain().into_iter().map(changes_of).collect()
+    }
+
+    /// The same, on the current pool's threads.
+    pub fn changes_in_parallel(&mut self) -> BTreeMap<Chain, Changes> {
+        self.by_chain().into_par_iter().map(changes_of).collect()
+    }
+
+    fn by_chain(&mut self) -> Vec<Vec<&Cell>> {
         for at in 0..self.cells.len() {
             let cell = &self.cells[at];
             if cell.with_code
@@ -147,7 +158,19 @@ impl Cells {
         let mut by_chain = vec![Vec::new(); MAX_CHAINS.into()];
         self.cells.iter().for_each(|cell| by_chain[cell.place.chain.index()].push(cell));
         by_chain.retain(|cells| !cells.is_empty());
-        by_chain.into_par_iter().map(|cells| (cells[0].place.chain, changes_of(cells))).collect()
+        by_chain
+    }
+
+    fn open_proxy(&mut self, cell: usize, code: U256) {
+        let cell = &mut self.cells[cell];
+        let (chain, account) = (cell.place.chain, cell.now().as_account());
+        if account.code_hash.is_none() {
+            let code = code.to_be_bytes_trimmed_vec();
+            let hash = keccak256(&code);
+            cell.written = Some(Value::account(Account { nonce: 1, code_hash: Some(hash), ..account }));
+            self.open(&Place::new(chain, Key::Code(hash)), &Value::Absent).written =
+                Some(Value::Code(code.into()));
+        }
     }
 
     fn open(&mut self, place: &Place, first: &Value) -> &mut Cell {
@@ -163,10 +186,11 @@ impl Cells {
     }
 }
 
-fn changes_of(mut cells: Vec<&Cell>) -> Changes {
-    cells.par_sort_unstable_by(|a, b| a.place.key.cmp(&b.place.key));
+fn changes_of(cells: Vec<&Cell>) -> (Chain, Changes) {
+    let mut sorted: Vec<_> = cells.iter().map(|cell| (leading_bits(&cell.place.key), *cell)).collect();
+    sorted.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.place.key.cmp(&b.1.place.key)));
     let mut changes = Changes::default();
-    for Cell { place: Place { key, .. }, first, written, .. } in cells {
+    for (_, Cell { place: Place { key, .. }, first, written, .. }) in sorted {
         match written {
             Some(last) if last != first || matches!(key, Key::Code(_)) => {
                 changes.writes.push((*key, last.clone()))
@@ -174,5 +198,16 @@ fn changes_of(mut cells: Vec<&Cell>) -> Changes {
             _ => changes.reads.push(*key),
         }
     }
-    changes
+    (cells[0].place.chain, changes)
+}
+
+/// Sorts as the key does, apart from ties, and several times faster.
+fn leading_bits(key: &Key) -> (u128, u128) {
+    let (kind, address, slot) = match key {
+        Key::Account(address) => (0, address, 0),
+        Key::Storage(address, slot) => (1, address, slot.as_limbs()[3]),
+        Key::Code(_) => return (u128::MAX, 0),
+    };
+    let [low, middle, high, _] = U256::from_be_bytes(address.into_word().0).into_limbs().map(u128::from);
+    (kind << 96 | high << 64 | middle, low << 64 | u128::from(slot))
 }

@@ -19,6 +19,11 @@ mod roll;
 mod serial;
 mod trace;
 
+#[cfg(test)]
+extern crate self as flotilla_engine;
+#[cfg(test)]
+mod guard_tests;
+
 pub use options::{Options, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
 

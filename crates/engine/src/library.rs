@@ -42,6 +42,7 @@ struct Gap {
     /// How many more transactions must end up here before one is traced.
     wait: u32,
     tries: u32,
+    is_being_traced: bool,
 }
 
 pub enum Walk {
@@ -108,14 +109,24 @@ impl Library {
         if self.gaps.len() >= MAX_GAPS {
             self.gaps.clear();
         }
-        let gap = self.gaps.entry(fork).or_insert(Gap { wait: patience * (1 + family / 32), tries: 0 });
-        if gap.wait > 0 {
-            gap.wait -= 1;
+        let gap = self.gaps.entry(fork).or_insert(Gap {
+            wait: patience * (1 + family / 32),
+            tries: 0,
+            is_being_traced: false,
+        });
+        if gap.wait > 0 || gap.is_being_traced {
+            gap.wait = gap.wait.saturating_sub(1);
             return false;
         }
         gap.tries += 1;
+        gap.is_being_traced = true;
         gap.wait = patience << (3 + 2 * gap.tries).min(14);
         true
+    }
+
+    /// Lets a fork be traced again, after a trace gave no program.
+    pub fn give_up(&mut self, fork: Fork) {
+        self.gaps.entry(fork).and_modify(|gap| gap.is_being_traced = false);
     }
 
     pub fn add(&mut self, fork: Fork, program: Program, slice: Slice) {
@@ -138,6 +149,14 @@ impl Library {
     pub fn cover(&mut self, id: PathId, observed: Reg) {
         let path = &mut self.paths[id as usize];
         path.slice = Slice::new(&path.program, Some(&path.slice), Some(observed));
+    }
+
+    #[cfg(test)]
+    pub fn tamper(&mut self, change: impl Fn(&mut Program)) {
+        for path in &mut self.paths {
+            change(&mut path.program);
+            path.slice = Slice::new(&path.program, Some(&path.slice), None);
+        }
     }
 
     pub fn clear(&mut self) {

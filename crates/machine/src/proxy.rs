@@ -6,7 +6,7 @@ use flotilla_protocol::Chain;
 /// What the hash that gives a proxy its address starts with.
 pub const DOMAIN: &[u8; 14] = b"flotilla.proxy";
 /// EIP-3541 forbids deploying code that starts with `0xef`, so only the machine can make a proxy.
-const CODE_PREFIX: [u8; 2] = [0xef, 0xf1];
+pub const CODE_PREFIX: [u8; 2] = [0xef, 0xf1];
 
 /// The address that stands for `target` of `chain` on every other chain.
 pub fn proxy_of(chain: Chain, target: Address) -> Address {

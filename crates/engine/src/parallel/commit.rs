@@ -67,7 +67,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         guess: &mut Guess<'a>,
         scratch: &mut Scratch,
     ) {
-        if index > 0 && (index.is_multiple_of(CLOCK_EVERY) || !matches!(guess, Guess::Program(_))) {
+        if index > 0 && (index % CLOCK_EVERY == 1 || !matches!(guess, Guess::Program(_))) {
             self.buffers.is_late = self.roll.is_late();
         }
         let result = match (&mut *guess, self.roll.obstacle(transaction)) {
@@ -106,7 +106,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
                 let now = |(found, slot): (&'_ Found, &Slot)| {
                     self.cells.value(*slot).is_some_and(|now| *now != found.value)
                 };
-                let stale = run.found.iter().zip(&self.buffers.slots).filter(|pair| now(*pair));
+                let stale = run.trail.found.iter().zip(&self.buffers.slots).filter(|pair| now(*pair));
                 contended(stale.map(|(found, _)| found.place))
             }
             Guess::Plain(outcome, _) => {
@@ -181,22 +181,22 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
     fn locate(&mut self, run: &Run) -> bool {
         let slots = &mut self.buffers.slots;
         slots.clear();
-        slots.extend(run.found.iter().map(|found| self.cells.find(&found.place)));
-        run.facts.is_admissible(&self.cells.value(slots[0]).unwrap_or(&run.found[0].value).as_account())
+        slots.extend(run.trail.found.iter().map(|found| self.cells.find(&found.place)));
+        run.facts.is_admissible(&self.cells.value(slots[0]).unwrap_or(&run.trail.found[0].value).as_account())
     }
 
     /// Says whether the run's path still holds, in which case the transaction is committed.
     fn redo(&mut self, run: &mut Run, scratch: &mut Scratch) -> Result<bool, LeftOut> {
         let path = self.setting.library.path(run.path);
         let now = |access: u16| {
-            let Found { place, value } = &run.found[usize::from(access)];
+            let Found { place, value } = &run.trail.found[usize::from(access)];
             (
                 place.chain,
                 &place.key,
                 self.cells.value(self.buffers.slots[usize::from(access)]).unwrap_or(value),
             )
         };
-        match path.slice.redo(&path.program, &run.facts, &mut run.carried, &mut scratch.regs, now) {
+        match path.slice.redo(&path.program, &run.facts, &mut run.trail.carried, &mut scratch.regs, now) {
             Ok(()) => {
                 self.stats.redone += 1;
                 return self.commit_program(run, scratch).map(|()| true);
@@ -274,7 +274,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         let program = &self.setting.library.path(run.path).program;
         let gas_used = program.effects.gas_used(&run.facts, &scratch.regs);
         self.commit(gas_used, run.facts.tip(gas_used), |cells, slots| {
-            cells.commit_program(program, &run.facts, &scratch.regs, &run.found, slots);
+            cells.commit_program(program, &run.facts, &scratch.regs, gas_used, &run.trail.found, slots);
         })
     }
 

@@ -14,12 +14,15 @@ use flotilla_machine::{Env, Machine, Outcome};
 use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+const MAX_SPARE_TRAILS: usize = 1024;
+
 /// One thread's tools.
 #[derive(Default)]
 pub struct Scratch {
     pub machine: Machine,
     pub regs: Registers,
-    found: Vec<Found>,
+    /// The buffers of finished runs. Freeing them on one thread and allocating on another costs far more.
+    spare: Vec<Trail>,
 }
 
 /// What a transaction would do if nothing before it in the call mattered. The committer puts it right.
@@ -38,6 +41,11 @@ pub enum Guess<'a> {
 pub struct Run<'a> {
     pub facts: Facts<'a>,
     pub path: PathId,
+    pub trail: Trail,
+}
+
+#[derive(Default)]
+pub struct Trail {
     pub found: Vec<Found>,
     pub carried: Vec<U256>,
 }
@@ -84,15 +92,17 @@ impl<'a, S: StateReader> Setting<'a, S> {
         transaction: &'a Transaction,
         scratch: &mut Scratch,
     ) -> Result<Guess<'a>, Option<Fork>> {
-        let Scratch { machine, regs, found } = scratch;
+        let Scratch { machine, regs, spare } = scratch;
         let facts =
             self.use_programs.then(|| Facts::new(machine, self.env, transaction)).flatten().ok_or(None)?;
+        let mut trail = spare.pop().unwrap_or_default();
+        let found = &mut trail.found;
         match catch_unwind(AssertUnwindSafe(|| self.library.walk(&facts, state, regs, found)))
             .or(Err(None))?
         {
             Walk::Arrived(path) => {
-                let carried = self.library.path(path).slice.save(regs);
-                Ok(Guess::Program(Run { facts, path, found: found.split_off(0), carried }))
+                self.library.path(path).slice.save(regs, &mut trail.carried);
+                Ok(Guess::Program(Run { facts, path, trail }))
             }
             Walk::Missing(keys) => Ok(Guess::Missing(keys)),
             Walk::DeadEnd(fork) => Err(Some(fork)),
@@ -100,12 +110,15 @@ impl<'a, S: StateReader> Setting<'a, S> {
     }
 
     /// The receipt of a transaction that the committer has included.
-    pub fn executed(&self, guess: Guess, regs: &mut Registers) -> Option<Executed> {
+    pub fn executed(&self, guess: Guess, scratch: &mut Scratch) -> Option<Executed> {
         match guess {
             Guess::Program(run) => {
                 let path = self.library.path(run.path);
-                path.slice.restore(&path.program, &run.carried, regs);
-                Some(path.program.effects.executed(&run.facts, regs))
+                path.slice.restore(&path.program, &run.trail.carried, &mut scratch.regs);
+                if scratch.spare.len() < MAX_SPARE_TRAILS {
+                    scratch.spare.push(run.trail);
+                }
+                Some(path.program.effects.executed(&run.facts, &scratch.regs))
             }
             Guess::Plain(outcome, _) => Some(outcome.executed),
             Guess::None | Guess::Missing(_) | Guess::Long(_) => None,

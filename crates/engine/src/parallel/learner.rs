@@ -75,6 +75,7 @@ impl Learner {
         }
         let slice = Slice::new(&program, None, None);
         tracing::debug!(ops = program.ops.len(), hashes = program.hashes(), slice = slice.len(), fork = ?lesson.fork, "learned");
+        tracing::trace!("the program is:\n{program}");
         Ok((program, slice))
     }
 
@@ -84,7 +85,14 @@ impl Learner {
             return false;
         }
         let (mut ours, mut theirs) = (Cells::default(), Cells::default());
-        ours.commit_program(program, facts, &self.regs, &found, &mut vec![None; found.len()]);
+        ours.commit_program(
+            program,
+            facts,
+            &self.regs,
+            lesson.included.executed.gas_used,
+            &found,
+            &mut vec![None; found.len()],
+        );
         theirs.commit_plain(&lesson.access);
         program.effects.executed(facts, &self.regs) == lesson.included.executed
             && facts.tip(lesson.included.executed.gas_used) == lesson.access.tip

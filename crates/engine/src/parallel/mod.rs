@@ -44,7 +44,7 @@ pub struct Parallel {
     pool: ThreadPool,
     /// One for each of the pool's threads.
     scratch: Vec<Mutex<Scratch>>,
-    library: Library,
+    pub library: Library,
     /// What the library's programs take to be constant.
     constants: Option<Constants>,
     learner: Crew<Lesson, Learned>,
@@ -86,8 +86,11 @@ impl Parallel {
                     self.stats.programs += 1;
                     self.library.add(fork, program, slice);
                 }
-                Err(Failure::Rejected) => self.stats.rejected_traces += 1,
-                Ok(_) | Err(Failure::Unsupported) => {}
+                Ok(_) => {}
+                Err(failure) => {
+                    self.stats.rejected_traces += u64::from(failure == Failure::Rejected);
+                    self.library.give_up(fork);
+                }
             }
         }
     }
@@ -123,7 +126,7 @@ impl Parallel {
             Committer { setting: &setting, cells, shares, aside, stats, roll, notes, buffers };
         let (changes, included) = pool.install(|| {
             let chunks = call.commit(&mut committer);
-            rayon::join(|| committer.cells.changes(), || call.receipts(chunks))
+            rayon::join(|| committer.cells.changes_in_parallel(), || call.receipts(chunks))
         });
 
         let Committer { roll, notes, .. } = committer;
@@ -200,9 +203,9 @@ impl<'a, S: StateReader + Sync> Call<'_, 'a, S> {
 
     fn receipts(&self, chunks: Vec<Vec<Guess>>) -> Vec<Included> {
         let receipts = |(guesses, transactions): (Vec<Guess>, &[Arc<Transaction>])| {
-            let regs = &mut self.own_scratch().regs;
+            let scratch = &mut self.own_scratch();
             let include = |(guess, transaction): (Guess, &Arc<Transaction>)| {
-                let executed = self.setting.executed(guess, regs)?;
+                let executed = self.setting.executed(guess, scratch)?;
                 Some(Included { transaction: transaction.clone(), executed, revisions: 0 })
             };
             guesses.into_iter().zip(transactions).filter_map(include).collect()

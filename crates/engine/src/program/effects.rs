@@ -20,7 +20,7 @@ pub struct Effects {
 #[derive(Clone, Copy)]
 pub struct Write {
     pub access: u16,
-    /// A word or a balance.
+    /// A word, a balance, or the code hash of a proxy to be opened if it has none. For that, `value` ends in the code.
     pub field: Field,
     pub value: Reg,
 }

@@ -6,6 +6,7 @@
 //! sender, and the same code wherever it is deployed.
 
 mod effects;
+mod hashes;
 mod op;
 mod run;
 mod slice;
@@ -18,6 +19,7 @@ pub use slice::*;
 pub use template::*;
 
 use alloy_primitives::U256;
+use std::fmt;
 
 pub struct Program {
     pub shape: Shape,
@@ -77,5 +79,20 @@ impl Program {
 
     pub fn registers(&self) -> usize {
         self.ops.iter().map(|op| usize::from(op.out) + 1).max().unwrap_or(0)
+    }
+}
+
+impl fmt::Display for Program {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.ops.iter().try_for_each(|op| {
+            write!(f, "r{} = {:?}", op.out, op.code)?;
+            for reg in self.inputs_of(op) {
+                match self.constants.get(usize::from(reg)) {
+                    Some(constant) => write!(f, " {constant:#x}")?,
+                    None => write!(f, " r{reg}")?,
+                }
+            }
+            if op.code.arity() == 0 { writeln!(f, " #{}", op.imm) } else { writeln!(f) }
+        })
     }
 }

@@ -44,9 +44,11 @@ pub enum Code {
     Observe(Field),
     /// Whether the key of access number `imm` is in the transaction's access list.
     Listed,
-    /// Guards. They exit unless the operand is zero, is not zero, or equals the second operand.
+    /// Guards, which exit unless their operands are as expected.
     ExpectZero,
     ExpectNonZero,
+    ExpectLess,
+    ExpectAtLeast,
     ExpectEqual,
 }
 
@@ -58,12 +60,15 @@ impl Code {
                 0
             }
             Self::ExpectZero | Self::ExpectNonZero => 1,
-            Self::ExpectEqual => 2,
+            Self::ExpectLess | Self::ExpectAtLeast | Self::ExpectEqual => 2,
         }
     }
 
     pub fn can_exit(self) -> bool {
-        matches!(self, Self::Open | Self::ExpectZero | Self::ExpectNonZero | Self::ExpectEqual)
+        !matches!(
+            self,
+            Self::Pure(_) | Self::Input(_) | Self::Calldata | Self::Keccak | Self::Observe(_) | Self::Listed
+        )
     }
 }
 
@@ -125,6 +130,8 @@ pub enum Pure {
     Clz,
     /// `if a != 0 { b } else { c }`
     Select,
+    /// `a * b / b == a`, which is how contracts check a product for overflow.
+    MulFits,
     /// The gas that a call gets when `a` is left and `b` is asked for (EIP-150).
     Forward,
     /// What SSTORE adds to a warm slot's base cost, given the original, present and new values.
@@ -178,6 +185,10 @@ impl Pure {
             Self::Sar => b.arithmetic_shr(small(a).min(255)),
             Self::Clz => U256::from(a.leading_zeros()),
             Self::Select => *if a.is_zero() { c } else { b },
+            Self::MulFits if b.is_zero() => truth(a.is_zero()),
+            Self::MulFits => {
+                truth(a.leading_zeros() + b.leading_zeros() >= 256 || a.checked_mul(*b).is_some())
+            }
             Self::Forward => U256::from(COSTS.call_stipend_reduction(a.wrapping_to()).min(b.saturating_to())),
             Self::StoreCost => U256::from(COSTS.sstore_dynamic_gas(true, &store(), false)),
             Self::StoreRefund => {

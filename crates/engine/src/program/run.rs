@@ -1,21 +1,22 @@
 //! Runs a whole program.
 
-use super::{Access, Code, Field, Op, Program, Reg, Shape};
+use super::{Access, Code, Field, Op, Program, Reg, Shape, hashes::Hashes};
 use crate::{cells::Place, facts::Facts};
-use alloy_primitives::{Address, U256, keccak256};
+use alloy_primitives::{Address, U256};
 use flotilla_protocol::{Chain, Key, StateReader, Value};
 use std::ops::{Index, IndexMut};
 
 /// One thread's scratch space. There is room for every [`Reg`], so indexing needs no check.
 pub struct Registers {
     words: Box<[U256; 1 << Reg::BITS]>,
-    pub(super) preimage: Vec<u8>,
+    preimage: Vec<u8>,
+    hashes: Hashes,
 }
 
 impl Default for Registers {
     fn default() -> Self {
         let words = vec![U256::ZERO; 1 << Reg::BITS].try_into().expect("the lengths are the same");
-        Self { words, preimage: Vec::new() }
+        Self { words, preimage: Vec::new(), hashes: Hashes::default() }
     }
 }
 
@@ -176,6 +177,8 @@ impl Program {
             Code::Pure(pure) => pure.apply(&regs[a], &regs[b], &regs[c]),
             Code::ExpectZero => return check(regs[a].is_zero()),
             Code::ExpectNonZero => return check(!regs[a].is_zero()),
+            Code::ExpectLess => return check(regs[a] < regs[b]),
+            Code::ExpectAtLeast => return check(regs[a] >= regs[b]),
             Code::ExpectEqual if regs[a] == regs[b] => return Ok(()),
             Code::ExpectEqual => {
                 return Err(Exit { guard: op.out, found: regs[a].into_limbs().into_iter().fold(0, mix) });
@@ -198,7 +201,7 @@ impl Program {
                 let mut preimage = std::mem::take(&mut regs.preimage);
                 self.hashed[usize::from(op.imm)].fill(&mut preimage, regs, facts.calldata);
                 regs.preimage = preimage;
-                keccak256(&regs.preimage).into()
+                regs.hashes.keccak(&regs.preimage)
             }
             Code::Open | Code::Observe(_) => unreachable!("the caller reads the state"),
         };

@@ -69,8 +69,9 @@ impl Slice {
         self.ops.len()
     }
 
-    pub fn save(&self, regs: &Registers) -> Vec<U256> {
-        self.carried.iter().map(|reg| regs[*reg]).collect()
+    pub fn save(&self, regs: &Registers, carried: &mut Vec<U256>) {
+        carried.clear();
+        carried.extend(self.carried.iter().map(|reg| regs[*reg]));
     }
 
     pub fn restore(&self, program: &Program, carried: &[U256], regs: &mut Registers) {

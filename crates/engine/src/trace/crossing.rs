@@ -6,7 +6,7 @@ use super::{
     graph::ONE,
     meter::Meter,
 };
-use crate::program::{Byte, COSTS, Field, Input, Pure, Reg, RequestShape, Template};
+use crate::program::{Byte, COSTS, Input, Pure, Reg, RequestShape, Template};
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::{SolCall, SolError};
 use flotilla_machine::{IChains, gas, proxy};
@@ -170,16 +170,14 @@ impl Tracer<'_> {
                 tracer.proxy_of(request.from_chain, request.caller)
             };
             let sender = tracer.warm_account(chain, caller)?;
+            let mut meter = Meter::new(request.gas);
             if kind == CallKind::Call {
-                let code_hash = tracer.observe(sender, Field::CodeHash);
-                if !tracer.graph.truth(code_hash) {
-                    return Err(Unsupported::Native);
-                }
+                let code = tracer.proxy_code(request.from_chain, request.caller);
+                tracer.open_proxy(&mut meter, sender, code);
                 if tracer.graph.truth(value) {
                     tracer.credit(sender, value)?;
                 }
             }
-            let mut meter = Meter::new(request.gas);
             meter.charge(COSTS.warm_storage_read_cost());
             let callee = tracer.prepare(&mut meter, chain, to, value, None)?;
             let message = Message {
@@ -208,6 +206,19 @@ impl Tracer<'_> {
             [&domain[..], &self.graph.node(chain).bytes, &self.graph.node(target).bytes[12..]].concat();
         let hash = self.graph.keccak(&preimage);
         self.graph.address(hash)
+    }
+
+    /// A proxy's code, at the end of a word.
+    fn proxy_code(&mut self, chain: Reg, target: Reg) -> Reg {
+        let prefix = proxy::CODE_PREFIX.map(Byte::Const);
+        let word = [
+            &[Byte::ZERO; 2],
+            &prefix,
+            &self.graph.node(chain).bytes[24..],
+            &self.graph.node(target).bytes[12..],
+        ]
+        .concat();
+        self.graph.assemble(array::from_fn(|at| word[at]))
     }
 
     /// Guards whether a chain id is in a set of chains.

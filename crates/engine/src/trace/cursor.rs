@@ -107,6 +107,10 @@ impl Cursor {
             Some((taken, if_not.iter().find(meets)?))
         })?;
         let pairs = taken.stack.iter().zip(&not.stack);
+        // `&&` and `||` feed a branch that needs a guard anyway, and two guards cost less than merging.
+        if pairs.clone().next_back().is_some_and(|(a, b)| a != b && graph.bits(*a).max(graph.bits(*b)) <= 1) {
+            return None;
+        }
         self.stack = pairs.map(|(taken, not)| graph.apply(Pure::Select, [condition, *taken, *not])).collect();
         self.pc = taken.pc;
         self.gas = taken.gas.min(not.gas);

@@ -189,8 +189,11 @@ impl Graph {
         if let Some(Op { code: Code::Pure(Pure::IsZero), args, .. }) = self.node(reg).op {
             self.truth(args[0]);
         } else if self.known_truth(reg).is_none() {
-            let code = if holds { Code::ExpectNonZero } else { Code::ExpectZero };
-            self.intern(code, [reg, ZERO, ZERO], 0, U256::ZERO, 256);
+            let (code, args) = match self.operands_of(Pure::Lt, reg) {
+                Some(args) => (if holds { Code::ExpectLess } else { Code::ExpectAtLeast }, args),
+                None => (if holds { Code::ExpectNonZero } else { Code::ExpectZero }, [reg, ZERO, ZERO]),
+            };
+            self.intern(code, args, 0, U256::ZERO, 256);
             self.guarded.insert(reg);
         }
         holds
@@ -294,7 +297,7 @@ impl Graph {
     fn unsimplified(&mut self, pure: Pure, args: [Reg; 3]) -> Reg {
         let [a, b, c] = args.map(|arg| self.bits(arg));
         let bits = match pure {
-            Pure::Lt | Pure::SLt | Pure::Eq | Pure::IsZero => 1,
+            Pure::Lt | Pure::SLt | Pure::Eq | Pure::IsZero | Pure::MulFits => 1,
             Pure::Add => a.max(b) + 1,
             Pure::Mul => a + b,
             Pure::Div => a,

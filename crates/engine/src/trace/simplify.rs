@@ -1,7 +1,7 @@
 //! Rewrites that hold for every value of the operands.
 
 use super::graph::{Graph, ONE, Word, ZERO};
-use crate::program::{Byte, Code, Op, Pure, Reg};
+use crate::program::{Byte, Code, Pure, Reg};
 use alloy_primitives::U256;
 use std::array;
 
@@ -16,6 +16,19 @@ impl Graph {
             (Sub | Xor | Lt | SLt, ..) if a == b => Some(ZERO),
             (Eq, ..) if a == b => Some(ONE),
             (Eq, _, ZERO) => Some(self.unary(IsZero, a)),
+            (Eq, ..) => {
+                let factor = |dividend: Reg, quotient: Reg| {
+                    let [product, divisor, _] = self.operands_of(Div, quotient)?;
+                    let [x, y, _] = self.operands_of(Mul, product)?;
+                    ([x, y] == [dividend, divisor] || [y, x] == [dividend, divisor])
+                        .then_some((dividend, divisor))
+                };
+                let (a, b) = factor(a, b).or_else(|| factor(b, a))?;
+                Some(self.binary(MulFits, a, b))
+            }
+            (MulFits, ..) if self.known_truth(b) == Some(true) && self.bits(a) + self.bits(b) <= 256 => {
+                Some(ONE)
+            }
             (Lt, ZERO, _) => {
                 let is_zero = self.unary(IsZero, b);
                 Some(self.unary(IsZero, is_zero))
@@ -24,17 +37,16 @@ impl Graph {
             (Lt, ..) if self.known(a).is_some_and(|limit| limit.trailing_ones() >= self.bits(b)) => {
                 Some(ZERO)
             }
-            (IsZero, ..) => self.operand_of(IsZero, a).filter(|inner| self.bits(*inner) <= 1),
+            (IsZero, ..) => {
+                self.operands_of(IsZero, a).map(|[inner, ..]| inner).filter(|inner| self.bits(*inner) <= 1)
+            }
             (Select, ..) if b == c => Some(b),
-            (Select, ..) => match (self.known_truth(a), self.operand_of(IsZero, a)) {
+            (Select, ..) => match (self.known_truth(a), self.operands_of(IsZero, a)) {
                 (Some(holds), _) => Some(if holds { b } else { c }),
-                (None, Some(negated)) => Some(self.apply(Select, [negated, c, b])),
+                (None, Some([negated, ..])) => Some(self.apply(Select, [negated, c, b])),
                 (None, None) => None,
             },
-            (SignExtend, ..) => {
-                let Op { code, args, .. } = self.node(b).op?;
-                (code == Code::Pure(SignExtend) && args[0] == a).then_some(b)
-            }
+            (SignExtend, ..) => (self.operands_of(SignExtend, b)?[0] == a).then_some(b),
             (StoreCost | StoreRefund, ..) if b == c => Some(ZERO),
             (Mul | Div, ..) => {
                 let power = self.known(b).filter(|factor| factor.is_power_of_two())?;
@@ -61,8 +73,9 @@ impl Graph {
         }
     }
 
-    fn operand_of(&self, pure: Pure, reg: Reg) -> Option<Reg> {
-        self.node(reg).op.filter(|op| op.code == Code::Pure(pure)).map(|op| op.args[0])
+    /// The node's operands, if it is that operation.
+    pub(super) fn operands_of(&self, pure: Pure, reg: Reg) -> Option<[Reg; 3]> {
+        self.node(reg).op.filter(|op| op.code == Code::Pure(pure)).map(|op| op.args)
     }
 }
 

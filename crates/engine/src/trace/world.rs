@@ -12,6 +12,7 @@ use alloy_primitives::{
     Address, Bytes, U256,
     map::{HashMap, HashSet},
 };
+use flotilla_machine::gas;
 use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, Value};
 use revm::{
     bytecode::opcode::BALANCE,
@@ -40,6 +41,8 @@ pub struct World {
     /// Words and balances.
     written: HashMap<AccessId, Reg>,
     warm: HashSet<AccessId>,
+    /// Proxies that are open by now, and the code that they were given if they were not before.
+    opened: HashMap<AccessId, Reg>,
     /// Chain, address and slot, and the value.
     transient: Vec<([Reg; 3], Reg)>,
     pub logs: Vec<LogShape>,
@@ -102,14 +105,18 @@ impl Tracer<'_> {
         let hash = self.observe(account, Field::CodeHash);
         let hash = self.graph.pin(hash);
         if hash.is_zero() {
-            return Ok(Bytes::new());
+            return if self.world.opened.contains_key(&account) {
+                Err(Unsupported::Native)
+            } else {
+                Ok(Bytes::new())
+            };
         }
         let accessed = &mut self.accessed[usize::from(account)];
         accessed.access.with_code = true;
         Ok(self.state.get(accessed.chain, &Key::Code(hash.into())).ok_or(Unsupported::Unread)?.as_code())
     }
 
-    pub(super) fn observe(&mut self, id: AccessId, field: Field) -> Reg {
+    fn observe(&mut self, id: AccessId, field: Field) -> Reg {
         self.graph.observe(id, field, field.of(&self.accessed[usize::from(id)].value))
     }
 
@@ -150,14 +157,20 @@ impl Tracer<'_> {
         if self.graph.less(sum, amount) { Err(Unsupported::Halt) } else { Ok(()) }
     }
 
+    /// Opens a proxy unless it is open. The path is the same either way.
+    pub(super) fn open_proxy(&mut self, meter: &mut Meter, account: AccessId, code: Reg) {
+        if self.world.opened.insert(account, code).is_none() {
+            let code_hash = self.observe(account, Field::CodeHash);
+            self.pay_unless(meter, code_hash, gas::OPEN_PROXY);
+        }
+    }
+
     /// Pays for sending value to an account with no code, if that creates it.
     pub(super) fn pay_if_new(&mut self, meter: &mut Meter, account: AccessId) {
         if account != SIGNER {
             let (balance, nonce) = (self.current(account), self.observe(account, Field::Nonce));
             let exists = self.graph.binary(Pure::Or, balance, nonce);
-            let cost = self.graph.number(COSTS.new_account_cost(true, true));
-            let cost = self.graph.apply(Pure::Select, [exists, ZERO, cost]);
-            meter.charge_node(&mut self.graph, cost);
+            self.pay_unless(meter, exists, COSTS.new_account_cost(true, true));
         }
     }
 
@@ -217,7 +230,9 @@ impl Tracer<'_> {
         let write = |(access, accessed): (AccessId, &Accessed)| {
             Some(Write { access, field: accessed.field(), value: *self.world.written.get(&access)? })
         };
-        Ok((0..).zip(&self.accessed).filter_map(write).collect())
+        let opened =
+            self.world.opened.iter().map(|(&access, &value)| Write { access, field: Field::CodeHash, value });
+        Ok((0..).zip(&self.accessed).filter_map(write).chain(opened).collect())
     }
 
     fn original(&mut self, id: AccessId) -> Reg {
@@ -247,8 +262,13 @@ impl Tracer<'_> {
         if self.facts.listing() == Listing::Chains && key != Key::Account(SYSTEM_ADDRESS) {
             return meter.charge(cost);
         }
-        let (listed, cost) = (self.graph.listed(id, self.facts.lists(chain, &key)), self.graph.number(cost));
-        let cost = self.graph.apply(Pure::Select, [listed, ZERO, cost]);
+        let listed = self.graph.listed(id, self.facts.lists(chain, &key));
+        self.pay_unless(meter, listed, cost);
+    }
+
+    fn pay_unless(&mut self, meter: &mut Meter, condition: Reg, cost: u64) {
+        let cost = self.graph.number(cost);
+        let cost = self.graph.apply(Pure::Select, [condition, ZERO, cost]);
         meter.charge_node(&mut self.graph, cost);
     }
 

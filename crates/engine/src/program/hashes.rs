@@ -1,0 +1,42 @@
+//! Remembers recent hashes. A hot pool's address and slots are hashed by every swap, and by every program tried.
+
+use alloy_primitives::{U256, keccak256};
+use foldhash::fast::RandomState;
+use std::hash::BuildHasher;
+
+const ENTRIES: usize = 512;
+/// Enough for a mapping's slot and a CREATE2 address.
+const MAX_PREIMAGE: usize = 95;
+
+#[derive(Clone)]
+struct Entry {
+    len: u8,
+    preimage: [u8; MAX_PREIMAGE],
+    hash: U256,
+}
+
+pub struct Hashes {
+    entries: Vec<Entry>,
+    places: RandomState,
+}
+
+impl Default for Hashes {
+    fn default() -> Self {
+        let empty = Entry { len: 0, preimage: [0; MAX_PREIMAGE], hash: keccak256([]).into() };
+        Self { entries: vec![empty; ENTRIES], places: RandomState::default() }
+    }
+}
+
+impl Hashes {
+    pub fn keccak(&mut self, preimage: &[u8]) -> U256 {
+        if preimage.len() > MAX_PREIMAGE {
+            return keccak256(preimage).into();
+        }
+        let entry = &mut self.entries[self.places.hash_one(preimage) as usize % ENTRIES];
+        if entry.preimage[..entry.len.into()] != *preimage {
+            (entry.len, entry.hash) = (preimage.len() as u8, keccak256(preimage).into());
+            entry.preimage[..preimage.len()].copy_from_slice(preimage);
+        }
+        entry.hash
+    }
+}

@@ -1,0 +1,144 @@
+//! Gives the same transactions to the parallel and the serial engine, and compares all that they say.
+
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+use alloy_eips::{
+    Encodable2718,
+    eip2930::{AccessList, AccessListItem},
+};
+use alloy_primitives::{Address, Signature, TxKind, U256, keccak256};
+use flotilla_engine::{Engine, Limits, Options, Outcome};
+use flotilla_machine::MemoryState;
+use flotilla_protocol::{
+    Account, Batch, Chain, Key, Params, RecordHeader, SYSTEM_ADDRESS, SlotEnv, Transaction, Value,
+    genesis::Genesis,
+};
+use std::{collections::HashMap, num::NonZeroUsize, sync::Arc};
+
+pub const CHAINS: [Chain; 3] = [Chain::new(1).unwrap(), Chain::new(2).unwrap(), Chain::new(3).unwrap()];
+
+pub struct Duel {
+    pub parallel: Engine,
+    pub serial: Engine,
+    pub slot: SlotEnv,
+    pub state: MemoryState,
+    nonces: HashMap<(Chain, Address), u64>,
+}
+
+/// An engine that traces every path at first sight.
+pub fn eager(params: &Params) -> Engine {
+    let options = Options { patience: 0, ..Options::new(NonZeroUsize::new(3).unwrap()) };
+    Engine::parallel(params.clone(), options).unwrap()
+}
+
+/// Runs `body` on a thread of its own. A rayon worker that waited for an engine itself would meanwhile start
+/// other jobs, each with another engine, without limit.
+pub fn apart<T: Send>(body: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| scope.spawn(body).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+pub fn user(number: u8) -> Address {
+    Address::repeat_byte(0xa0 + number)
+}
+
+pub fn call(home: Chain, to: Address, input: Vec<u8>) -> TxEip1559 {
+    TxEip1559 {
+        chain_id: home.id(),
+        gas_limit: 900_000,
+        max_fee_per_gas: 100,
+        max_priority_fee_per_gas: 2,
+        to: TxKind::Call(to),
+        input: input.into(),
+        ..TxEip1559::default()
+    }
+}
+
+pub fn declare(chains: &[Chain]) -> AccessList {
+    let storage_keys = chains.iter().map(|chain| U256::from(chain.id()).into()).collect();
+    AccessList(vec![AccessListItem { address: SYSTEM_ADDRESS, storage_keys }])
+}
+
+/// Engines trust the signer that they are given, so the signature only has to make the hash unique.
+pub fn signed(signer: Address, tx: TxEip1559) -> Arc<Transaction> {
+    let signature = Signature::new(signer.into_word().into(), U256::ONE, false);
+    let raw = TxEnvelope::from(tx.into_signed(signature)).encoded_2718();
+    Arc::new(Transaction::with_signer(raw.into(), signer).unwrap())
+}
+
+/// The first thing on which two outcomes differ.
+pub fn difference(parallel: &Outcome, serial: &Outcome) -> Option<String> {
+    let mut pairs = parallel.batch.transactions.iter().zip(&serial.batch.transactions);
+    if let Some((parallel, serial)) = pairs.find(|(parallel, serial)| parallel != serial) {
+        return Some(format!("parallel: {:#?}\nserial: {:#?}", parallel.executed, serial.executed));
+    }
+    if parallel.left_out != serial.left_out {
+        return Some(format!("left out: {:?}\nserial: {:?}", parallel.left_out, serial.left_out));
+    }
+    let [ours, theirs] = [parallel, serial].map(|outcome| &outcome.batch);
+    (ours != theirs).then(|| format!("changes: {:?}\nserial: {:?}", ours.changes, theirs.changes))
+}
+
+impl Duel {
+    /// Sixteen users are rich on every chain.
+    pub fn new() -> Self {
+        let params = Params { chains: CHAINS.len() as u8, base_fee: 7, ..Params::default() };
+        let mut duel = Self {
+            parallel: eager(&params),
+            slot: RecordHeader::genesis(&params).child(0, 1_800_000_000),
+            serial: Engine::serial(params),
+            state: MemoryState::default(),
+            nonces: HashMap::new(),
+        };
+        for chain in CHAINS {
+            Genesis::default()
+                .state(chain)
+                .into_iter()
+                .for_each(|(key, value)| duel.state.set(chain, key, value));
+            (0..16).for_each(|number| duel.install(chain, user(number), &[], 10u128.pow(30)));
+        }
+        duel
+    }
+
+    pub fn install(&mut self, chain: Chain, address: Address, code: &[u8], balance: u128) {
+        let code_hash = (!code.is_empty()).then(|| keccak256(code));
+        let account = Account { nonce: code_hash.is_some().into(), balance: U256::from(balance), code_hash };
+        self.state.set(chain, Key::Account(address), Value::account(account));
+        if let Some(hash) = code_hash {
+            self.state.set(chain, Key::Code(hash), Value::Code(code.to_vec().into()));
+        }
+    }
+
+    /// Gives the transaction its sender's next nonce.
+    pub fn sign(&mut self, signer: Address, tx: TxEip1559) -> Arc<Transaction> {
+        let nonce = self.nonces.entry((Chain::from_id(tx.chain_id).unwrap(), signer)).or_default();
+        *nonce += 1;
+        signed(signer, TxEip1559 { nonce: *nonce - 1, ..tx })
+    }
+
+    /// Executes and applies one frame, and lets the parallel engine finish learning from it.
+    pub fn try_frame(&mut self, offer: &[Arc<Transaction>]) -> Result<Outcome, String> {
+        let parallel = self.parallel.execute(&self.state, &self.slot, offer, Limits::NONE);
+        let serial = self.serial.execute(&self.state, &self.slot, offer, Limits::NONE);
+        self.parallel.wait_for_background();
+        if self.parallel.stats().rejected_traces > 0 {
+            return Err("a trace did not reproduce the machine's result".into());
+        }
+        self.apply(&serial.batch);
+        difference(&parallel, &serial).map_or(Ok(serial), Err)
+    }
+
+    pub fn frame(&mut self, offer: &[Arc<Transaction>]) -> Outcome {
+        self.try_frame(offer).unwrap_or_else(|difference| panic!("{difference}"))
+    }
+
+    pub fn apply(&mut self, batch: &Batch) {
+        for (chain, changes) in &batch.changes {
+            changes.writes.iter().for_each(|(key, value)| self.state.set(*chain, *key, value.clone()));
+        }
+    }
+
+    pub fn next_slot(&mut self) {
+        self.slot.slot += 1;
+        self.slot.timestamp += 2;
+    }
+}

@@ -1,0 +1,133 @@
+//! What both engines say of transactions that cannot be included.
+
+use crate::{
+    asm::*,
+    duel::{CHAINS, Duel, call, signed, user},
+};
+use alloy_consensus::TxEip1559;
+use alloy_primitives::{Address, U256};
+use flotilla_engine::{LeftOut, Limits, Order};
+use flotilla_machine::MemoryState;
+use flotilla_protocol::{Chain, Key, Refusal, StateReader, Transaction, Value};
+use std::{sync::Arc, time::Duration};
+
+const HOME: Chain = CHAINS[0];
+/// Adds one to the slot that its input names, and to the next.
+const COUNTER: Address = Address::repeat_byte(0xc0);
+
+struct Partial<'a>(&'a MemoryState, fn(&Key) -> bool);
+
+impl StateReader for Partial<'_> {
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        self.1(key).then(|| self.0.value(chain, key))
+    }
+}
+
+fn slot(number: u64) -> (Chain, Key) {
+    (HOME, Key::Storage(COUNTER, U256::from(number)))
+}
+
+fn is_below_100(key: &Key) -> bool {
+    !matches!(key, Key::Storage(_, slot) if *slot >= U256::from(100))
+}
+
+fn count(sender: u8, nonce: u64, slot: u64) -> Arc<Transaction> {
+    signed(user(sender), TxEip1559 { nonce, ..call(HOME, COUNTER, U256::from(slot).to_be_bytes_vec()) })
+}
+
+/// Checks the serial engine, and the parallel one both before and after it has a program for the counter.
+fn assert_left_out(
+    offer: &[Arc<Transaction>],
+    limits: Limits,
+    in_memory: fn(&Key) -> bool,
+    expected: &[(usize, LeftOut)],
+) {
+    let mut duel = Duel::new();
+    let bump = |step| {
+        asm()
+            .ops(&[PUSH0, CALLDATALOAD])
+            .push(step)
+            .ops(&[ADD, DUP1, SLOAD])
+            .push(1)
+            .ops(&[ADD, SWAP1, SSTORE])
+    };
+    duel.install(HOME, COUNTER, &bump(0).then(bump(1)).0, 0);
+    for round in 0..2 {
+        let state = Partial(&duel.state, in_memory);
+        let [parallel, serial] = [&mut duel.parallel, &mut duel.serial]
+            .map(|engine| engine.execute(&state, &duel.slot, offer, limits));
+        assert_eq!(serial.left_out, expected);
+        assert_eq!(parallel.left_out, expected, "round {round}");
+        assert_eq!(parallel.batch, serial.batch);
+        assert_eq!(serial.batch.transactions.len() + expected.len(), offer.len());
+        duel.frame(&[count(15, round, 50)]);
+    }
+    assert!(duel.parallel.stats().redone > 0);
+}
+
+#[test]
+fn wrong_nonces_and_poor_senders_are_refused_and_hold_up_nobody() {
+    let offer = [count(0, 0, 0), count(0, 0, 1), count(0, 2, 0), count(0, 1, 0), count(40, 0, 0)];
+    let refusals = [
+        (1, Refusal::NonceTooLow { expected: 1, got: 0 }),
+        (2, Refusal::NonceTooHigh { expected: 1, got: 2 }),
+        (4, Refusal::InsufficientFunds { balance: U256::ZERO, cost: U256::from(90_000_000) }),
+    ];
+    assert_left_out(
+        &offer,
+        Limits::NONE,
+        |_| true,
+        &refusals.map(|(index, refusal)| (index, LeftOut::Refused(refusal))),
+    );
+}
+
+#[test]
+fn a_miss_reports_all_its_keys_and_holds_up_only_its_sender() {
+    let offer = [count(0, 0, 100), count(0, 1, 0), count(1, 0, 0), count(0, 2, 99)];
+    let expected = [
+        (0, LeftOut::Missing(vec![slot(100), slot(101)])),
+        (1, LeftOut::Behind),
+        (3, LeftOut::Missing(vec![slot(100)])),
+    ];
+    assert_left_out(&offer, Limits::NONE, is_below_100, &expected);
+}
+
+#[test]
+fn in_strict_order_nothing_passes_a_miss() {
+    let offer = [count(0, 0, 0), count(1, 0, 99), count(2, 0, 0), count(3, 0, 200)];
+    let expected = [
+        (1, LeftOut::Missing(vec![slot(100)])),
+        (2, LeftOut::Behind),
+        (3, LeftOut::Missing(vec![slot(200), slot(201)])),
+    ];
+    assert_left_out(&offer, Limits { order: Order::Strict, ..Limits::NONE }, is_below_100, &expected);
+}
+
+#[test]
+fn a_transaction_whose_gas_limit_does_not_fit_waits() {
+    let offer = [count(0, 0, 0), count(1, 0, 0), count(1, 1, 0)];
+    assert_left_out(
+        &offer,
+        Limits { gas: 900_001, ..Limits::NONE },
+        |_| true,
+        &[(1, LeftOut::NoRoom), (2, LeftOut::Behind)],
+    );
+}
+
+#[test]
+fn with_no_time_only_the_first_transaction_runs() {
+    let offer = [count(0, 0, 0), count(1, 0, 0)];
+    assert_left_out(
+        &offer,
+        Limits { time: Duration::ZERO, ..Limits::NONE },
+        |_| true,
+        &[(1, LeftOut::NoRoom)],
+    );
+}
+
+#[test]
+fn a_panic_costs_only_its_own_transaction() {
+    let offer = [count(0, 0, 0), count(1, 0, 100), count(2, 0, 0)];
+    let panics = |key: &Key| is_below_100(key) || panic!("a planted fault");
+    assert_left_out(&offer, Limits::NONE, panics, &[(1, LeftOut::Panicked)]);
+}

@@ -1,0 +1,15 @@
+//! The parallel engine must say exactly what the serial one says.
+
+#[allow(dead_code)]
+#[path = "../../../machine/tests/machine/asm.rs"]
+mod asm;
+mod duel;
+mod market;
+mod random;
+
+mod ethereum;
+mod isolation;
+mod leaving_out;
+mod programs;
+mod uniswap;
+mod workloads;

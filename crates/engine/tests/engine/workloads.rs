@@ -1,0 +1,72 @@
+//! The load generator's traffic, on Uniswap's own bytecode.
+
+use crate::{
+    duel::{difference, eager},
+    market::Market,
+};
+use flotilla_engine::{Engine, Limits, Stats};
+use flotilla_load::Workload;
+
+fn play(users: u32, frame: usize, mix: &str) -> Stats {
+    let phase = "seconds = 1\nrate = 6000\nuser_skew = 0.8\nrecipient_skew = 1.0\nchain_skew = 0.6\ncold_share = 0.02";
+    let text =
+        format!("name = 'test'\nseed = 1\nchains = 6\nusers = {users}\n[[phase]]\n{phase}\nmix = [{mix}]");
+    let mut market = Market::open(Workload::parse(&text).unwrap());
+    let (mut parallel, mut serial) = (eager(&market.params), Engine::serial(market.params.clone()));
+    for number in 0..6000 / frame {
+        let offer = market.offer(frame);
+        let [ours, theirs] = [&mut parallel, &mut serial]
+            .map(|engine| engine.execute(&market.state(), &market.slot, &offer, Limits::NONE));
+        assert_eq!(difference(&ours, &theirs), None, "frame {number}");
+        assert_eq!(theirs.batch.transactions.len(), frame);
+        market.apply(&theirs.batch);
+        parallel.wait_for_background();
+        if number % 4 == 3 {
+            market.next_slot();
+        }
+    }
+    let stats = parallel.stats();
+    assert_eq!(stats.rejected_traces, 0);
+    stats
+}
+
+fn assert_mostly_by_programs(stats: Stats) {
+    assert!(stats.redone + stats.rerun > 2 * (stats.speculated + stats.serial), "{stats:?}");
+}
+
+fn pool_mix(version: &str) -> String {
+    let pool = format!("pool = {{ chain = 2, version = '{version}' }}");
+    format!(
+        "{{ kind = 'swap', share = 0.4, slippage_bps = 3, {pool} }},
+         {{ kind = 'cross_swap', share = 0.3, span = [2, 5], slippage_bps = 100, fail_share = 0.1, undeclared_share = 0.1, {pool} }},
+         {{ kind = 'cross_arbitrage', share = 0.1, span = [2, 3], fail_share = 0.1, {pool} }},
+         {{ kind = 'add_liquidity', share = 0.1, {pool} }},
+         {{ kind = 'remove_liquidity', share = 0.1, {pool} }}"
+    )
+}
+
+#[test]
+fn swaps_liquidity_changes_and_crossings_on_one_v2_pool() {
+    assert_mostly_by_programs(play(200, 100, &pool_mix("v2")));
+}
+
+#[test]
+fn swaps_liquidity_changes_and_crossings_on_one_v3_pool() {
+    assert_mostly_by_programs(play(200, 100, &pool_mix("v3")));
+}
+
+#[test]
+fn payments_and_deployments() {
+    assert_mostly_by_programs(play(
+        200,
+        100,
+        "{ kind = 'cross_payment', share = 0.4, span = [2, 5], fail_share = 0.1, undeclared_share = 0.1 },
+         { kind = 'token_transfer', share = 0.3 }, { kind = 'transfer', share = 0.28 }, { kind = 'deploy', share = 0.02 }",
+    ));
+}
+
+#[test]
+fn senders_with_a_thousand_transactions_in_one_call() {
+    let stats = play(2, 2000, "{ kind = 'swap', share = 0.5 }, { kind = 'token_transfer', share = 0.5 }");
+    assert!(stats.redone > 1000, "{stats:?}");
+}
