@@ -9,7 +9,7 @@ use std::time::Duration;
 pub struct Limits {
     /// A transaction is included only if its gas limit fits in what the batch has left of this.
     pub gas: u64,
-    /// Transactions stop starting after about this long, except that the first always does. One contended
+    /// No transaction starts to execute after this long, except that the first always does. One contended
     /// contract may take a third of it. With `Duration::MAX`, nothing is throttled or run aside.
     pub time: Duration,
     pub order: Order,

@@ -23,8 +23,6 @@ use std::{sync::Arc, time::Instant};
 
 /// A slice shorter than this costs little more than any commit, so it is neither timed nor throttled.
 const FREE_SLICE_OPS: usize = 64;
-/// Reading the clock costs a tenth of a short commit, so a run of those shares one reading.
-const CLOCK_EVERY: usize = 32;
 
 pub struct Committer<'c, 'a, S> {
     pub setting: &'c Setting<'a, S>,
@@ -49,12 +47,12 @@ pub struct Notes {
 pub struct Buffers {
     slots: Vec<Slot>,
     coinbases: Vec<Option<Found>>,
-    is_late: bool,
+    is_first: bool,
 }
 
 impl Default for Buffers {
     fn default() -> Self {
-        Self { slots: Vec::new(), coinbases: (0..MAX_CHAINS).map(|_| None).collect(), is_late: false }
+        Self { slots: Vec::new(), coinbases: (0..MAX_CHAINS).map(|_| None).collect(), is_first: true }
     }
 }
 
@@ -67,13 +65,11 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         guess: &mut Guess<'a>,
         scratch: &mut Scratch,
     ) {
-        if index > 0 && (index % CLOCK_EVERY == 1 || !matches!(guess, Guess::Program(_))) {
-            self.buffers.is_late = self.roll.is_late();
-        }
+        self.buffers.is_first = index == 0;
         let result = match (&mut *guess, self.roll.obstacle(transaction)) {
             (Guess::Missing(keys), _) => Err(LeftOut::Missing(std::mem::take(keys))),
             (_, Some(obstacle)) => Err(obstacle),
-            _ if self.buffers.is_late => Err(LeftOut::NoRoom),
+
             _ => self.settle(transaction, guess, scratch),
         };
         if let Err(why) = result {
@@ -128,10 +124,13 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         }
         let contract = contract.unwrap_or_else(|| target(transaction));
         if self.shares.is_spent(&contract) {
-            if matches!(guess, Guess::Plain(..)) {
+            if !matches!(guess, Guess::Program(_)) {
                 self.notes.futile.insert(target(transaction));
             }
             return Err(LeftOut::Throttled { chain: contract.0, contract: contract.1 });
+        }
+        if !self.buffers.is_first && self.roll.is_late() {
+            return Err(LeftOut::NoRoom);
         }
         let started = self.shares.is_enforced().then(Instant::now);
         let result = self.work_out(transaction, guess, scratch);
@@ -154,27 +153,24 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
             return Ok(());
         }
         let was_aside = matches!(guess, Guess::Long(_));
-        let result =
-            match self.setting.by_program(&Current(self.cells, self.setting.state), transaction, scratch) {
-                Ok(Guess::Program(run)) if self.locate(&run) => {
-                    self.stats.rerun += 1;
-                    let result = self.commit_program(&run, scratch);
-                    *guess = Guess::Program(run);
-                    result
-                }
-                Ok(Guess::Missing(keys)) => Err(LeftOut::Missing(keys)),
-                Ok(_) => self.by_machine(transaction, guess, None, scratch),
-                Err(fork)
-                    if !was_aside
-                        && self.setting.is_long(transaction)
-                        && self.try_aside(transaction, guess, fork)? =>
-                {
-                    Ok(())
-                }
-                Err(fork) => self.by_machine(transaction, guess, fork, scratch),
-            };
-        self.buffers.is_late = self.roll.is_late();
-        result
+        match self.setting.by_program(&Current(self.cells, self.setting.state), transaction, scratch) {
+            Ok(Guess::Program(run)) if self.locate(&run) => {
+                self.stats.rerun += 1;
+                let result = self.commit_program(&run, scratch);
+                *guess = Guess::Program(run);
+                result
+            }
+            Ok(Guess::Missing(keys)) => Err(LeftOut::Missing(keys)),
+            Ok(_) => self.by_machine(transaction, guess, None, scratch),
+            Err(fork)
+                if !was_aside
+                    && self.setting.is_long(transaction)
+                    && self.try_aside(transaction, guess, fork)? =>
+            {
+                Ok(())
+            }
+            Err(fork) => self.by_machine(transaction, guess, fork, scratch),
+        }
     }
 
     /// Finds the cells of a run's keys, and says whether the sender may send the transaction now.

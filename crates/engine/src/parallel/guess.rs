@@ -62,7 +62,8 @@ pub struct Setting<'a, S> {
 }
 
 impl<'a, S: StateReader> Setting<'a, S> {
-    pub fn guess(&self, transaction: &'a Transaction, scratch: &mut Scratch) -> Guess<'a> {
+    /// A worker that is `hurried` leaves to the committer whatever needs the machine.
+    pub fn guess(&self, transaction: &'a Transaction, hurried: bool, scratch: &mut Scratch) -> Guess<'a> {
         let fork = match self.by_program(self.state, transaction, scratch) {
             Ok(guess) => return guess,
             Err(fork) => fork,
@@ -70,7 +71,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
         if self.is_long(transaction) {
             return Guess::Long(fork);
         }
-        if self.isolate && self.futile.contains(&target(transaction)) {
+        if self.isolate && (hurried || self.futile.contains(&target(transaction))) {
             return Guess::None;
         }
         match plain::execute(&mut scratch.machine, self.env, &AsIfNext(self.state, transaction), transaction)

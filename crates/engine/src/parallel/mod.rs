@@ -33,6 +33,8 @@ use std::{
 
 /// Transactions that a worker takes at a time.
 const CHUNK: usize = 16;
+/// The committer waits for each chunk, so a worker hurries once it has spent this long on one.
+const CHUNK_TIME: Duration = Duration::from_millis(2);
 /// One contended contract may take one part in this many of a call's time limit.
 const SHARES_OF_A_CALL: u32 = 3;
 const MAX_LESSONS: usize = 64;
@@ -192,9 +194,13 @@ impl<'a, S: StateReader + Sync> Call<'_, 'a, S> {
         let number = self.next.fetch_add(1, Ordering::Relaxed);
         let Some(transactions) = self.transactions.chunks(CHUNK).nth(number) else { return false };
         chunks[number].get_or_init(|| {
-            let guess = |transaction: &'a Arc<Transaction>| match self.deadline {
-                Some(deadline) if Instant::now() >= deadline => Guess::None,
-                _ => self.setting.guess(transaction, scratch),
+            let mut started = None;
+            let guess = |transaction: &'a Arc<Transaction>| {
+                let now = Instant::now();
+                if self.deadline.is_some_and(|deadline| now >= deadline) {
+                    return Guess::None;
+                }
+                self.setting.guess(transaction, now - *started.get_or_insert(now) > CHUNK_TIME, scratch)
             };
             Mutex::new(transactions.iter().map(guess).collect())
         });

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 pub type Contract = (Chain, Address);
 
-/// For how many calls workers leave a target alone after running it in the machine proved a waste.
+/// For how many calls workers don't run a throttled target in the machine.
 const FUTILE_CALLS: u8 = 64;
 
 #[derive(Default)]
@@ -40,7 +40,7 @@ impl Shares {
     }
 }
 
-/// Targets whose transactions are throttled even though a worker has run them.
+/// Targets whose transactions have no program and are being throttled.
 #[derive(Default)]
 pub struct Futile(HashMap<Contract, u8>);
 
