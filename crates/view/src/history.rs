@@ -45,10 +45,14 @@ impl History {
         earlier.iter().rfind(|version| version.is_live(abandoned)).map(|version| &version.value)
     }
 
-    pub fn write(&mut self, since: Stamp, value: Value) {
-        if self.older.is_empty() {
+    /// A busy key sheds the versions that no reader can see whenever it would otherwise need more room.
+    pub fn write(&mut self, since: Stamp, value: Value, horizon: Stamp, abandoned: &Abandoned) {
+        if self.older.capacity() == 0 {
             // Most keys are written once, and `push` would make room for four.
             self.older.reserve_exact(1);
+        } else if self.older.len() == self.older.capacity() {
+            let settled = &self.older[..self.older.partition_point(|version| version.since <= horizon)];
+            self.older.drain(..settled.iter().rposition(|version| version.is_live(abandoned)).unwrap_or(0));
         }
         self.older.push(mem::replace(&mut self.newest, Version { since, value }));
     }
@@ -58,7 +62,7 @@ impl History {
         self.older.insert(0, Version { since: BASE, value });
     }
 
-    /// Drops the versions that no reader can see. Returns false if that is all of them.
+    /// Drops abandoned versions, and a settled key's older ones. Returns false if none is left.
     pub fn prune(&mut self, horizon: Stamp, abandoned: &Abandoned) -> bool {
         if !abandoned.is_empty() {
             self.older.retain(|version| version.is_live(abandoned));
@@ -69,9 +73,6 @@ impl History {
         }
         if self.newest.since <= horizon {
             self.older = Vec::new();
-        } else if self.older.len() > 1 {
-            let settled = self.older.partition_point(|version| version.since <= horizon);
-            self.older.drain(..settled.saturating_sub(1));
         }
         true
     }

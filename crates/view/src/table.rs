@@ -16,9 +16,12 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-const SEGMENTS: usize = 4096;
-/// How many entries the hand passes for each one that is written or fetched.
-const SWEEP_RATE: usize = 2;
+const SEGMENTS: usize = 1024;
+/// What each entry that is written or fetched pays, and what passing one costs. The hand hurries only when
+/// there may be something to evict, or abandoned versions to remove.
+const PAYMENT: usize = 4;
+const HURRIED_TOLL: usize = 2;
+const RELAXED_TOLL: usize = 16;
 /// What an entry costs, given that tables are about two thirds full.
 const ENTRY_BYTES: usize = size_of::<Entry>() * 3 / 2;
 
@@ -46,7 +49,7 @@ pub(crate) struct Table {
     budget_bytes: usize,
     /// How many segments the hand has passed in all.
     swept: u64,
-    /// How many entries it has yet to pass.
+    /// What has been paid and not yet spent on tolls.
     owed: isize,
 }
 
@@ -81,16 +84,17 @@ impl Table {
         Some(&entry.history)
     }
 
-    pub fn write(&mut self, chain: Chain, key: Key, stamp: Stamp, value: Value) {
-        self.upsert(
-            chain,
-            key,
-            value,
-            |value| History::written(stamp, value),
-            |history, value| {
-                history.write(stamp, value);
-            },
-        );
+    pub fn write(
+        &mut self,
+        chain: Chain,
+        key: Key,
+        value: Value,
+        stamp: Stamp,
+        horizon: Stamp,
+        abandoned: &Abandoned,
+    ) {
+        let update = |history: &mut History, value| history.write(stamp, value, horizon, abandoned);
+        self.upsert(chain, key, value, |value| History::written(stamp, value), update);
     }
 
     /// Takes a shard's value as of `stamp`, unless the key's history already reaches back that far.
@@ -116,7 +120,7 @@ impl Table {
         create: impl FnOnce(Value) -> History,
         update: impl FnOnce(&mut History, Value),
     ) -> Option<usize> {
-        self.owed += (SWEEP_RATE * cost(&value) / ENTRY_BYTES) as isize;
+        self.owed += (PAYMENT * cost(&value) / ENTRY_BYTES) as isize;
         let hashed = hash(&self.hasher, chain, &key);
         let segment = segment_of(hashed);
         let rehash = |entry: &Entry| hash(&self.hasher, entry.chain, &entry.key);
@@ -147,6 +151,8 @@ impl Table {
     /// Moves the hand as far as the insertions since the last call have paid for. It stops short of a
     /// whole lap, so that a key which was just fetched is there to be read however small the budget is.
     pub fn sweep(&mut self, horizon: Stamp, abandoned: &Abandoned) {
+        let may_be_full = (self.len * ENTRY_BYTES).max(self.cached_bytes) > self.budget_bytes;
+        let toll = if may_be_full || !abandoned.is_empty() { HURRIED_TOLL } else { RELAXED_TOLL };
         for _ in 0..SEGMENTS / 16 {
             if self.owed <= 0 {
                 return;
@@ -154,7 +160,7 @@ impl Table {
             let evicting = self.cached_bytes > self.budget_bytes;
             let segment = &mut self.segments[self.swept as usize % SEGMENTS];
             self.swept += 1;
-            self.owed -= segment.entries.len() as isize + 1;
+            self.owed -= (toll * (segment.entries.len() + 1)) as isize;
             self.len -= segment.entries.len();
             self.cached_bytes -= segment.cached_bytes;
             segment.sweep(horizon, abandoned, evicting);
@@ -181,6 +187,7 @@ impl Segment {
 }
 
 impl Entry {
+    #[inline]
     fn is(&self, chain: Chain, key: &Key) -> bool {
         self.chain == chain && self.key == *key
     }

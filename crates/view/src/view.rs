@@ -90,9 +90,10 @@ impl View {
     /// Adds one frame to the open slot.
     pub fn apply<'a>(&mut self, frame: impl IntoIterator<Item = (Chain, &'a Changes)>) {
         self.head = self.layers.push_frame();
+        let horizon = self.layers.horizon_stamp();
         for (chain, changes) in frame {
             for (key, value) in &changes.writes {
-                self.table.write(chain, *key, self.head, value.clone());
+                self.table.write(chain, *key, value.clone(), self.head, horizon, &self.abandoned);
             }
         }
         self.sweep();
