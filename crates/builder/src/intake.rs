@@ -32,7 +32,7 @@ const LONG_POLL: Duration = Duration::from_secs(1);
 const INLINE_DECODE: usize = 128;
 /// The most refusals in one answer.
 const MAX_ANSWER: usize = 16_384;
-/// A session that leaves this many refusals uncollected has lost its gateway, and the oldest go.
+/// A session that leaves this many refusals uncollected has lost its gateway, and is told no more.
 const MAX_UNCOLLECTED: usize = 1 << 19;
 /// Sessions that have been silent for this long are forgotten when a new one starts.
 const SESSION_IDLE: Duration = Duration::from_secs(600);
@@ -121,9 +121,10 @@ impl Intake {
     pub async fn refusals(&self, request: Refusals) -> Result<Refused, NotBuilding> {
         let line = self.line(request.epoch, request.session).await?;
         line.mail.send_if_modified(|mail| {
-            mail.discard(request.seen.saturating_sub(mail.collected) as usize);
-            // If some were lost uncollected, count on from where the gateway is.
-            mail.collected = mail.collected.min(request.seen);
+            let seen = (request.seen.saturating_sub(mail.collected) as usize).min(mail.refusals.len());
+            mail.refusals.drain(..seen);
+            mail.collected += seen as u64;
+
             false
         });
         let mut mail = line.mail.subscribe();
@@ -176,17 +177,9 @@ impl Line {
             self.mail.send_modify(|mail| {
                 mail.through = mail.through.max(through);
                 mail.refusals.extend(refusals);
-                mail.discard(mail.refusals.len().saturating_sub(MAX_UNCOLLECTED));
+                mail.refusals.truncate(MAX_UNCOLLECTED);
             });
         }
-    }
-}
-
-impl Mail {
-    fn discard(&mut self, count: usize) {
-        let count = count.min(self.refusals.len());
-        self.refusals.drain(..count);
-        self.collected += count as u64;
     }
 }
 

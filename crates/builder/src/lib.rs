@@ -32,6 +32,8 @@ mod simulation;
 mod term;
 #[cfg(test)]
 mod testing;
+#[cfg(test)]
+mod tests;
 mod trial;
 mod workers;
 
@@ -132,11 +134,17 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
         answers,
     })?;
 
-    let unpin = shards.watch_progress().for_each(async |slot| _ = stored.send(Input::Stored(slot)).await);
     tokio::select! {
         served = node.serve(router) => Ok(served?),
-        _ = futures::future::join(following.run(), unpin) => unreachable!("neither ends"),
+        _ = futures::future::join(following.run(), report_progress(shards, stored)) => unreachable!("neither ends"),
         _ = stopped => Err(Error::Panicked),
+    }
+}
+
+async fn report_progress(shards: Shards, sequencer: mpsc::Sender<Input>) {
+    let mut progress = shards.watch_progress();
+    while let Some(slot) = progress.next().await {
+        _ = sequencer.send(Input::Stored(slot)).await;
     }
 }
 

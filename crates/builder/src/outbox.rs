@@ -69,8 +69,8 @@ impl Outbox {
     }
 
     /// Gives up on all that is unconfirmed. Returns the executed transactions, and the refused ones.
-    pub fn abandon(&mut self) -> (Vec<Pending>, Vec<Pending>) {
+    pub fn abandon(&mut self) -> (Vec<Pending>, Vec<(Pending, Refusal)>) {
         let executed = self.steps.drain(..).flat_map(|step| step.included).collect();
-        (executed, self.refusals.drain(..).map(|(_, pending, _)| pending).collect())
+        (executed, self.refusals.drain(..).map(|(_, pending, refusal)| (pending, refusal)).collect())
     }
 }

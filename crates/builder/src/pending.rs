@@ -30,6 +30,8 @@ pub struct Pending {
     pub fetch_rounds: u8,
     /// An earlier builder may have had it.
     pub was_resent: bool,
+    /// It did not pass its trial, so it must never reach the pool.
+    pub is_set_aside: bool,
 }
 
 impl Pending {
@@ -43,6 +45,7 @@ impl Pending {
             arrived,
             fetch_rounds: 0,
             was_resent: false,
+            is_set_aside: false,
         }
     }
 

@@ -160,7 +160,7 @@ impl Sequencer {
             }
             Input::SetAside { epoch, transactions, refusal } => {
                 if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch) {
-                    transactions.into_iter().for_each(|pending| term.shed(pending, refusal.clone()));
+                    transactions.into_iter().for_each(|pending| term.set_aside(pending, refusal.clone()));
                 }
             }
             Input::Inquiry { keys, reply } => {

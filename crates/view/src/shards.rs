@@ -20,7 +20,7 @@ use flotilla_protocol::{
 use futures::{
     FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt,
     future::{BoxFuture, join_all, select_ok},
-    stream::{self, FuturesUnordered},
+    stream::{self, BoxStream, FuturesUnordered},
 };
 use std::{
     collections::{BTreeMap, HashMap},
@@ -156,8 +156,8 @@ impl Shards {
     }
 
     /// Polls [`Self::progress`] for ever. That also finds dead nodes, and those that are back, before a read has to.
-    pub fn watch_progress(&self) -> impl Stream<Item = Slot> + Send + '_ {
-        stream::repeat(()).filter_map(|()| sleep(PROGRESS_INTERVAL).then(|()| self.progress()))
+    pub fn watch_progress(&self) -> BoxStream<'_, Slot> {
+        stream::repeat(()).filter_map(|()| sleep(PROGRESS_INTERVAL).then(|()| self.progress())).boxed()
     }
 
     fn shard_of(&self, (chain, key): &ChainKey) -> Shard {

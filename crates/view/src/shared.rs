@@ -86,7 +86,7 @@ impl StateReader for Snapshot {
 }
 
 async fn release_stored_slots(view: Weak<RwLock<View>>, shards: Shards) {
-    let mut progress = pin!(shards.watch_progress());
+    let mut progress = shards.watch_progress();
     while let Some((slot, view)) = progress.next().await.zip(view.upgrade()) {
         view.write().release(slot);
     }

@@ -138,7 +138,12 @@ impl Term {
         }
     }
 
-    pub fn shed(&mut self, pending: Pending, refusal: Refusal) {
+    pub fn set_aside(&mut self, mut pending: Pending, refusal: Refusal) {
+        pending.is_set_aside = true;
+        self.outbox.refuse(pending, refusal);
+    }
+
+    fn shed(&mut self, pending: Pending, refusal: Refusal) {
         self.admission.note_shed(&pending);
         self.outbox.refuse(pending, refusal);
     }
@@ -166,7 +171,13 @@ impl Term {
         self.log_has_room = true;
         let (executed, refused) = self.outbox.abandon();
         executed.into_iter().for_each(|pending| self.admit(head, pending, now));
-        refused.into_iter().for_each(|pending| self.submit(head, pending, now));
+        for (pending, refusal) in refused {
+            if pending.is_set_aside {
+                self.outbox.refuse(pending, refusal)
+            } else {
+                self.submit(head, pending, now)
+            }
+        }
     }
 
     /// Whether the log takes no frames for now. A frame sent anyway would hold up the seals behind it.

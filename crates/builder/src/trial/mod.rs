@@ -110,18 +110,21 @@ impl Court {
     }
 
     async fn judge(&self, sitting: &mut Sitting, epoch: Epoch, suspects: Vec<Pending>) {
-        let mut groups = vec![suspects];
-        while let Some(mut group) = groups.pop() {
+        // A lone suspect must stop two children, since one may have died of something else.
+        let mut groups = vec![(suspects, 0)];
+        while let Some((mut group, deaths)) = groups.pop() {
             let Err(error) = self.try_out(sitting, epoch, &mut group).await else { continue };
             if sitting.child.take().is_none() {
                 tracing::error!(%error, "cannot start a process for trials, so suspects are refused");
                 self.discharge(epoch, group, Some(overloaded(IDLE))).await;
-            } else if let [culprit] = &group[..] {
-                self.convict(culprit.transaction.hash);
-                self.discharge(epoch, group, Some(Refusal::Poisonous)).await;
+            } else if group.len() > 1 {
+                groups.push((group.split_off(group.len() / 2), 0));
+                groups.push((group, 0));
+            } else if deaths == 0 {
+                groups.push((group, 1));
             } else {
-                groups.push(group.split_off(group.len() / 2));
-                groups.push(group);
+                group.iter().for_each(|culprit| self.convict(culprit.transaction.hash));
+                self.discharge(epoch, group, Some(Refusal::Poisonous)).await;
             }
         }
     }

@@ -4,6 +4,9 @@ use crate::sequencer::Standing;
 use flotilla_protocol::{Epoch, Lease};
 use std::time::{Duration, Instant};
 
+#[cfg(test)]
+mod tests;
+
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(60);
 /// How long the log must have heard nothing from the builder.
 const SILENCE: Duration = Duration::from_millis(400);

@@ -1,0 +1,54 @@
+use super::*;
+
+const FOR_EVER: Option<Duration> = Some(Duration::from_secs(3600));
+
+fn failover(name: &str) -> Failover {
+    Failover::new(name.into(), ["a", "b", "c"].map(String::from).into())
+}
+
+fn following(holder: Option<&str>, now: Instant) -> Standing {
+    let lease = Some(Lease { epoch: 7, holder: holder.map(String::from) });
+    Standing { lease, building: false, index: 0, stepped: now, waiting_since: None }
+}
+
+/// The least silence after which this builder takes over.
+fn patience(failover: &Failover, standing: &Standing) -> Duration {
+    let takes_over =
+        |silence: &Duration| failover.epoch_to_succeed(standing, Some(*silence), standing.stepped) == Some(7);
+    (0..10_000).map(Duration::from_millis).find(takes_over).unwrap()
+}
+
+#[test]
+fn standbys_take_over_in_turn_and_a_restarted_holder_at_once() {
+    let standing = following(Some("b"), Instant::now());
+    let patiences = ["a", "b", "c"].map(|name| patience(&failover(name), &standing));
+    assert_eq!(patiences, [SILENCE, Duration::ZERO, SILENCE + STAGGER]);
+}
+
+#[test]
+fn a_fenced_builder_lets_the_others_go_first() {
+    let (mut fenced, mut other) = (failover("a"), failover("c"));
+    let previous = Lease { epoch: 6, holder: Some("a".into()) };
+    [&mut fenced, &mut other].into_iter().for_each(|builder| builder.fenced(&previous, 7));
+    let standing = following(None, Instant::now());
+    assert!(patience(&other, &standing) < patience(&fenced, &standing));
+}
+
+#[test]
+fn nobody_takes_over_without_a_leader_or_a_sound_view() {
+    let (standby, now) = (failover("a"), Instant::now());
+    let sound = following(Some("b"), now);
+    assert_eq!(standby.epoch_to_succeed(&sound, FOR_EVER, now), Some(7));
+    assert_eq!(standby.epoch_to_succeed(&sound, None, now), None);
+    assert_eq!(standby.epoch_to_succeed(&sound, FOR_EVER, now + WEDGED), None);
+    assert_eq!(standby.epoch_to_succeed(&Standing { lease: None, ..sound }, FOR_EVER, now), None);
+}
+
+#[test]
+fn heartbeats_stop_when_execution_or_publishing_is_wedged() {
+    let now = Instant::now();
+    let building = Standing { building: true, waiting_since: Some(now), ..following(Some("a"), now) };
+    assert!(is_healthy(&building, now + WEDGED / 2));
+    assert!(!is_healthy(&building, now + WEDGED));
+    assert!(!is_healthy(&Standing { stepped: now + UNCONFIRMED, ..building }, now + UNCONFIRMED));
+}

@@ -1,0 +1,187 @@
+//! Whole builders, on a real log and real sockets. Nothing is verified, so genesis stays the final slot.
+
+use crate::{sequencer::decode, testing};
+use alloy_primitives::{Address, TxHash, U256};
+use flotilla_log::{Follower, Select, testing::TestLog};
+use flotilla_net::{Network, Peer, Router, testing::specs};
+use flotilla_protocol::{
+    Account, Chain, Epoch, Event, Key, Lease, LogIndex, Params, Position, Refusal, Shard, Transaction, Value,
+    cluster::{NodeSpec, Role},
+    rpc::{
+        builder::{NotBuilding, Refusals, Refused, Submission, Submit},
+        shard::{Read, ShardError, Values},
+    },
+};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{task::JoinHandle, time::timeout};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Rig {
+    log: TestLog,
+    builders: HashMap<String, JoinHandle<Result<(), crate::Error>>>,
+    shards_are_down: Arc<AtomicBool>,
+    gateway: Network,
+    follower: Follower,
+    lease: Lease,
+    /// Each executed transaction, with its frame's place and index.
+    receipts: Vec<(TxHash, Position, LogIndex)>,
+    sealed: u64,
+}
+
+fn payment(user: u8, nonce: u64) -> Arc<Transaction> {
+    testing::sign(user, nonce, Address::repeat_byte(9), 1)
+}
+
+impl Rig {
+    /// Every account is rich.
+    async fn start(params: Params, builders: usize) -> Self {
+        let params = Params { chains: 2, ..params };
+        let mut nodes =
+            [specs(Role::Chain, 1), specs(Role::Builder, builders), specs(Role::Gateway, 1)].concat();
+        nodes[0].shards = params.all_chains().iter().flat_map(|chain| Shard::all(chain, 0)).collect();
+        let log = TestLog::start(params, nodes).await;
+
+        let (chain, shards_are_down) = (log.nodes.node("chain-0"), Arc::<AtomicBool>::default());
+        let is_down = shards_are_down.clone();
+        let router = Router::new().route(move |request: Read| {
+            let rich = Value::account(Account { balance: U256::from(u64::MAX), ..Account::default() });
+            let value = |(_, key): &(Chain, Key)| {
+                if let Key::Account(_) = key { rich.clone() } else { Value::Absent }
+            };
+            let values = Values { slot: 0, values: request.keys.iter().map(value).collect() };
+            std::future::ready(if is_down.load(Relaxed) { Err(ShardError::Behind) } else { Ok(values) })
+        });
+        tokio::spawn(async move { chain.serve(router).await });
+
+        let start =
+            |spec: NodeSpec| (spec.name.clone(), tokio::spawn(crate::run(log.nodes.node(&spec.name))));
+        let mut rig = Self {
+            builders: specs(Role::Builder, builders).into_iter().map(start).collect(),
+            shards_are_down,
+            gateway: log.nodes.node("gateway-0").net,
+            follower: log.client("gateway-0").follow(Select::Frames),
+            lease: Lease::default(),
+            receipts: Vec::new(),
+            sealed: 0,
+            log,
+        };
+        rig.follow_until(|rig| rig.lease.holder.is_some()).await;
+        rig
+    }
+
+    async fn follow_until(&mut self, done: impl Fn(&Self) -> bool) {
+        let follow = async {
+            while !done(self) {
+                match self.follower.next().await {
+                    (_, Event::Epoch(lease) | Event::CaughtUp { lease, .. }) => self.lease = lease,
+                    (_, Event::Sealed { record, .. }) => self.sealed = record.slot(),
+                    (index, Event::Frame(frame)) => {
+                        let entries = decode(&frame).into_iter().flat_map(|part| part.entries);
+                        self.receipts
+                            .extend(entries.map(|entry| (entry.context.hash, frame.header.position, index)));
+                    }
+                    _ => {}
+                }
+            }
+        };
+        timeout(PATIENCE, follow).await.expect("the log never showed it");
+    }
+
+    fn builder(&self) -> (Peer, Epoch) {
+        let holder = self.log.nodes.cluster.node(self.lease.holder.as_ref().unwrap()).unwrap();
+        (self.gateway.peer(holder), self.lease.epoch)
+    }
+
+    async fn submit(&self, session: u64, sequence: u64, transactions: &[Arc<Transaction>]) {
+        let (builder, epoch) = self.builder();
+        let submission = |tx: &Arc<Transaction>| Submission {
+            raw: tx.raw.clone(),
+            signer: tx.signer,
+            earlier_builders: 0,
+        };
+        let request =
+            Submit { epoch, session, sequence, transactions: transactions.iter().map(submission).collect() };
+        let insist = async { while builder.call(&request, PATIENCE).await.unwrap() == Err(NotBuilding) {} };
+        timeout(PATIENCE, insist).await.expect("the batch was never taken");
+    }
+
+    async fn refusals(&self, session: u64, seen: u64) -> Refused {
+        let (builder, epoch) = self.builder();
+        for _ in 0..PATIENCE.as_secs() {
+            let refused = builder.call(&Refusals { epoch, session, seen }, PATIENCE).await.unwrap().unwrap();
+            if !refused.refusals.is_empty() {
+                return refused;
+            }
+        }
+        panic!("nothing was refused");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn batches_are_taken_in_order_and_once_and_a_late_copy_is_refused_after_its_receipt() {
+    let mut rig = Rig::start(Params::default(), 1).await;
+    let (first, second) = ([payment(1, 0)], [payment(1, 1)]);
+    tokio::join!(rig.submit(0, 1, &second), rig.submit(0, 0, &first));
+    rig.follow_until(|rig| rig.receipts.len() == 2).await;
+    assert_eq!([rig.receipts[0].0, rig.receipts[1].0], [first[0].hash, second[0].hash]);
+
+    rig.submit(0, 0, &first).await;
+    rig.submit(0, 2, &second).await;
+    let Refused { through, refusals } = rig.refusals(0, 0).await;
+    assert_eq!(refusals, [(second[0].hash, Refusal::NonceTooLow { expected: 2, got: 1 })]);
+    assert!(through >= rig.receipts[1].2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_continues_the_same_slot() {
+    let mut rig = Rig::start(Params { slot_ms: 3_600_000, ..Params::default() }, 2).await;
+    rig.submit(0, 0, &[payment(1, 0)]).await;
+    rig.follow_until(|rig| rig.receipts.len() == 1).await;
+
+    let old = rig.lease.clone();
+    rig.builders[old.holder.as_ref().unwrap()].abort();
+    rig.follow_until(|rig| rig.lease.epoch > old.epoch).await;
+    assert_ne!(rig.lease.holder, old.holder);
+    rig.submit(0, 0, &[payment(1, 1)]).await;
+    rig.follow_until(|rig| rig.receipts.len() == 2).await;
+    assert!(rig.receipts.iter().map(|(_, place, _)| (place.slot, place.index)).eq([(1, 0), (1, 1)]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_the_unfinal_window_full_it_refuses_work_and_seals_on() {
+    let mut rig = Rig::start(Params { slot_ms: 50, max_unfinal_slots: 6, ..Params::default() }, 1).await;
+    rig.follow_until(|rig| rig.sealed >= 6).await;
+    rig.submit(0, 0, &[payment(1, 0)]).await;
+    assert!(matches!(rig.refusals(0, 0).await.refusals[..], [(_, Refusal::Overloaded { .. })]));
+
+    let sealed = rig.sealed;
+    rig.follow_until(|rig| rig.sealed > sealed + 20).await;
+    assert_eq!(rig.receipts, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreadable_keys_refuse_their_transaction_and_hold_up_no_other() {
+    let mut rig = Rig::start(Params::default(), 1).await;
+    rig.submit(0, 0, &[payment(1, 0)]).await;
+    rig.follow_until(|rig| rig.receipts.len() == 1).await;
+
+    rig.shards_are_down.store(true, Relaxed);
+    let (cold, warm) = (payment(2, 0), payment(1, 1));
+    rig.submit(0, 1, &[cold.clone(), warm.clone()]).await;
+    rig.follow_until(|rig| rig.receipts.len() == 2).await;
+    assert_eq!(rig.receipts[1].0, warm.hash);
+    let refusals = rig.refusals(0, 0).await.refusals;
+    assert!(matches!(refusals[..], [(hash, Refusal::Overloaded { .. })] if hash == cold.hash));
+
+    rig.shards_are_down.store(false, Relaxed);
+    rig.submit(0, 2, &[cold]).await;
+    rig.follow_until(|rig| rig.receipts.len() == 3).await;
+}
