@@ -20,7 +20,10 @@ pub const SUBSCRIPTIONS: usize = 8_192;
 pub const PENDING_TRANSACTIONS: usize = 1 << 18;
 pub const PENDING_BYTES: usize = 256 << 20;
 /// Those of them that are waiting for their signature to be checked.
-pub const UNRECOVERED_TRANSACTIONS: usize = 8_192;
+pub const INTAKE_TRANSACTIONS: usize = 16_384;
+/// How long they may wait, once their queue has not emptied for [`INTAKE_BURST`].
+pub const INTAKE_WAIT: Duration = Duration::from_millis(30);
+pub const INTAKE_BURST: Duration = Duration::from_secs(1);
 pub const PENDING_LIFETIME: Duration = Duration::from_secs(300);
 /// Requests that may wait for one transaction.
 pub const WAITERS_PER_TRANSACTION: usize = 64;

@@ -1,6 +1,7 @@
 //! The API: sends, subscriptions and reads.
 
 mod accounts;
+mod activity;
 mod blocks;
 mod calls;
 mod filters;

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 impl Api {
     pub(super) async fn network_status(&self) -> Reply {
         self.mirror.catch_up().await?;
-        let lease = self.mirror.lease();
+        let (lease, wait) = (self.mirror.lease(), self.sender.longest_wait());
         let ledger = self.mirror.ledger()?;
         let (heights, open) = (ledger.heights(), ledger.open_env());
         Ok(Json::of(&json!({
@@ -26,6 +26,7 @@ impl Api {
             "epoch": lease.epoch,
             "builder": lease.holder,
             "chains": self.mirror.params.chains,
+            "longestWaitMs": wait.as_millis(),
             "slotMs": self.mirror.params.slot_ms,
         })))
     }

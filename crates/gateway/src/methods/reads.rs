@@ -16,7 +16,7 @@ const ATTEMPTS: usize = 3;
 fn weight(method: &str) -> u32 {
     match method {
         "flotilla_getRecord" | "debug_traceTransaction" => 256,
-        "eth_getBlockReceipts" | "debug_traceCall" => 64,
+        "eth_getBlockReceipts" | "debug_traceCall" | "flotilla_getBusiestContracts" => 64,
         "eth_getLogs" | "eth_getFilterLogs" | "eth_getFilterChanges" => 32,
         "eth_getBlockByNumber" | "eth_getBlockByHash" => 8,
         "eth_call" => 2,
@@ -112,6 +112,7 @@ impl Api {
             "eth_uninstallFilter" => self.uninstall_filter(params),
 
             "flotilla_getStatus" => self.network_status().await,
+            "flotilla_getBusiestContracts" => self.busiest_contracts().await,
             "flotilla_getSlot" => self.slot(params).await,
             "flotilla_getRecord" => self.record(params).await,
             "flotilla_getTransactionStatus" => self.transaction_status(url, params).await,

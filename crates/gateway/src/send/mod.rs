@@ -4,6 +4,7 @@
 //! the builder, and the log's follower resolves it when a committed frame holds it.
 
 mod forward;
+mod intake;
 mod pending;
 #[cfg(test)]
 mod pending_tests;
@@ -50,6 +51,8 @@ pub struct Sender {
     has_reached_builder: AtomicBool,
     /// Sweeps since the log's last event.
     silent_sweeps: AtomicU32,
+    /// The longest wait for a receipt in each of the last few sweeps.
+    waits: Mutex<[Duration; 4]>,
 }
 
 /// Where transactions go.
@@ -76,6 +79,7 @@ impl Sender {
             route: watch::Sender::default(),
             has_reached_builder: AtomicBool::new(false),
             silent_sweeps: AtomicU32::new(0),
+            waits: Mutex::default(),
         }
     }
 
@@ -109,9 +113,9 @@ impl Sender {
     /// Gives receipts for a committed frame.
     pub fn executed(&self, parts: &[Arc<PlacedPart>]) {
         self.silent_sweeps.store(0, Relaxed);
-        let mut pending = self.pending.lock();
+        let (mut pending, now) = (self.pending.lock(), Instant::now());
         for part in parts {
-            part.entries().filter(Placed::is_home).for_each(|transaction| pending.executed(transaction));
+            part.entries().filter(Placed::is_home).for_each(|transaction| pending.executed(transaction, now));
             MutexGuard::bump(&mut pending);
         }
     }
@@ -139,11 +143,27 @@ impl Sender {
             tokio::time::sleep(SWEEP_INTERVAL).await;
             self.silent_sweeps.fetch_add(1, Relaxed);
             self.node.ready.set(self.is_ready() && self.mirror.ledger().is_ok());
-            let mut pending = self.pending.lock();
-            pending.sweep(Instant::now());
-            metrics::gauge!("flotilla_gateway_pending_transactions").set(pending.len() as f64);
+            let (count, wait) = {
+                let mut pending = self.pending.lock();
+                pending.sweep(Instant::now());
+                (pending.len(), pending.take_longest_wait())
+            };
             self.queued.notify_one();
+            self.note_wait(wait);
+            metrics::gauge!("flotilla_gateway_pending_transactions").set(count as f64);
+            metrics::gauge!("flotilla_gateway_longest_wait_seconds").set(self.longest_wait());
         }
+    }
+
+    fn note_wait(&self, wait: Duration) {
+        let mut waits = self.waits.lock();
+        waits.rotate_right(1);
+        waits[0] = wait;
+    }
+
+    /// The longest time from a send to its receipt, among the last second's receipts.
+    pub fn longest_wait(&self) -> Duration {
+        self.waits.lock().iter().copied().max().unwrap_or_default()
     }
 
     pub fn home_of(&self, hash: &TxHash) -> Option<Chain> {

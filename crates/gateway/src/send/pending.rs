@@ -8,6 +8,7 @@
 //! A refusal is definite only if the transaction was never forwarded, or went to one builder and that one
 //! rejected it. Any other rejection is reported as [`Outcome::Unknown`].
 
+use super::intake::Intake;
 use crate::{block::Placed, limits};
 use alloy_primitives::{
     Address, Bytes, TxHash,
@@ -16,7 +17,7 @@ use alloy_primitives::{
 use flotilla_protocol::{Chain, Refusal, Transaction, rpc::builder::Submission};
 use std::{
     collections::{BTreeSet, VecDeque},
-    time::Instant,
+    time::{Duration, Instant},
 };
 use tokio::sync::oneshot;
 
@@ -45,11 +46,13 @@ pub struct Nonce {
 pub struct Pending {
     waiting: B256Map<Waiting>,
     bytes: usize,
-    unrecovered: VecDeque<Transaction>,
+    intake: Intake,
     outbox: VecDeque<TxHash>,
     /// The nonces of transactions whose senders were told a hash, and so count on them.
     acknowledged: BTreeSet<Nonce>,
     generation: Generation,
+    /// The longest that a receipt has taken since [`Self::take_longest_wait`].
+    longest_wait: Duration,
 }
 
 struct Waiting {
@@ -97,7 +100,7 @@ impl Pending {
     /// Takes in a transaction that is not here yet and whose signer is not yet known, if there is room.
     pub fn admit(&mut self, transaction: Transaction, now: Instant) -> Option<oneshot::Receiver<Outcome>> {
         if self.waiting.len() >= limits::PENDING_TRANSACTIONS
-            || self.unrecovered.len() >= limits::UNRECOVERED_TRANSACTIONS
+            || !self.intake.has_room(now)
             || self.bytes + transaction.raw.len() > limits::PENDING_BYTES
         {
             return None;
@@ -115,12 +118,12 @@ impl Pending {
         };
         self.bytes += waiting.raw.len();
         self.waiting.insert(transaction.hash, waiting);
-        self.unrecovered.push_back(transaction);
+        self.intake.push(transaction, now);
         Some(receiver)
     }
 
     pub fn take_unrecovered(&mut self, most: usize) -> Vec<Transaction> {
-        self.unrecovered.drain(..most.min(self.unrecovered.len())).collect()
+        self.intake.take(most)
     }
 
     /// Queues a transaction for the builder, or refuses it if it has no signer.
@@ -176,8 +179,11 @@ impl Pending {
         self.outbox.extend(queued.into_iter().map(|(_, hash)| hash));
     }
 
-    pub fn executed(&mut self, transaction: Placed) {
-        self.resolve(&transaction.hash(), || Outcome::Executed(transaction));
+    pub fn executed(&mut self, transaction: Placed, now: Instant) {
+        if let Some(waiting) = self.waiting.get(&transaction.hash()) {
+            self.longest_wait = self.longest_wait.max(now - waiting.since);
+            self.resolve(&transaction.hash(), || Outcome::Executed(transaction));
+        }
     }
 
     /// Takes a builder's refusal. Returns the nonce if the builder found it used: the caller must then find
@@ -238,6 +244,10 @@ impl Pending {
         for hash in hashes {
             self.resolve(&hash, || Outcome::Unknown("no builder published it in time".into()));
         }
+    }
+
+    pub fn take_longest_wait(&mut self) -> Duration {
+        std::mem::take(&mut self.longest_wait)
     }
 
     pub fn home_of(&self, hash: &TxHash) -> Option<Chain> {

@@ -76,7 +76,7 @@ fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
     let mut repeat = pending.watch(&hash(0)).unwrap();
 
     let parts = Story::new(0).execute(vec![crossing(0, true)]);
-    pending.executed(parts[0].find(&hash(0)).unwrap());
+    pending.executed(parts[0].find(&hash(0)).unwrap(), start);
     let generation = pending.reroute();
 
     assert!(matches!(outcomes[0].try_recv(), Ok(Outcome::Executed(_))));
@@ -115,11 +115,23 @@ fn expiry_is_not_a_refusal() {
 
 #[test]
 fn admission_stops_at_the_bound_and_resumes_below_it() {
-    let (mut pending, bound) = (Pending::default(), limits::UNRECOVERED_TRANSACTIONS as u64);
-    let admitted = (0..bound + 5).filter_map(|nonce| pending.admit(transaction(nonce), Instant::now()));
+    let (mut pending, bound) = (Pending::default(), limits::INTAKE_TRANSACTIONS as u64);
+    let now = Instant::now();
+    let admitted = (0..bound + 5).filter_map(|nonce| pending.admit(transaction(nonce), now));
     assert_eq!(admitted.count() as u64, bound);
     pending.take_unrecovered(1);
-    assert!(pending.admit(transaction(bound), Instant::now()).is_some());
+    assert!(pending.admit(transaction(bound), now).is_some());
+}
+
+#[test]
+fn a_burst_may_wait_but_a_standing_queue_may_not() {
+    let (mut pending, start) = (Pending::default(), Instant::now());
+    let late = start + limits::INTAKE_BURST + limits::INTAKE_WAIT;
+    assert!(pending.admit(transaction(0), start).is_some());
+    assert!(pending.admit(transaction(1), start + limits::INTAKE_BURST).is_some());
+    assert!(pending.admit(transaction(2), late).is_none());
+    pending.take_unrecovered(1);
+    assert!(pending.admit(transaction(2), late).is_some());
 }
 
 #[test]
