@@ -25,7 +25,8 @@ test("a seeded scenario gets the same replies as from anvil", async (t) => {
   let word = keccak256(toHex(seed));
   /** @param {number} bound */
   const below = (bound) => BigInt((word = keccak256(word))) % BigInt(bound);
-  const anvil = await startAnvil(t, "--chain-id", String(chainId(CHAIN)), "--hardfork", "osaka");
+  const { url: anvil, stop } = await startAnvil("--chain-id", String(chainId(CHAIN)), "--hardfork", "osaka");
+  t.after(stop);
   const { sign, address: from } = await newUser(CHAIN, word);
   await ask(anvil, "anvil_setBalance", from, toHex(parseEther("1")));
   const [baseFee, fromBlock] = [await rpc(CHAIN, "eth_gasPrice"), await rpc(CHAIN, "eth_blockNumber")];

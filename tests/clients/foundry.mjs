@@ -14,14 +14,13 @@ export function binary(tool) {
   return join(packages, native, "bin", tool);
 }
 
-/** Gives its URL. @param {import("node:test").TestContext} t @param {string[]} options @returns {Promise<string>} */
-export async function startAnvil(t, ...options) {
+/** On a free port. @param {string[]} options */
+export async function startAnvil(...options) {
   const anvil = spawn(binary("anvil"), ["--port", "0", ...options], { stdio: ["ignore", "pipe", "inherit"] });
-  t.after(() => anvil.kill());
   let address;
   for await (const line of createInterface(anvil.stdout)) {
     if ((address = line.match(/^Listening on (.*)/)?.[1])) break;
   }
   anvil.stdout.resume();
-  return `http://${address ?? assert.fail("anvil did not start")}`;
+  return { url: `http://${address ?? assert.fail("anvil did not start")}`, stop: () => void anvil.kill() };
 }

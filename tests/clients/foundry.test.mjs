@@ -54,8 +54,10 @@ test("forge script simulates and broadcasts, with CREATE and CREATE2", async (t)
   writeFileSync(join(project, "foundry.toml"), `[profile.default]\nsolc = ${solc}\noffline = true\n`);
   const { key, client } = await newUser(3);
   // Forge insists on the exact bytes of its own CREATE2 factory, so deploy a copy of anvil's.
+  const anvil = await startAnvil();
+  t.after(anvil.stop);
   /** @type {import("viem").Hex} */
-  const factory = (await ask(await startAnvil(t), "eth_getCode", FACTORY, "latest")).result;
+  const factory = (await ask(anvil.url, "eth_getCode", FACTORY, "latest")).result;
   const returnWhatFollows = concat(["0x60", toHex(size(factory)), "0x8060095f395ff3"]);
   const { contractAddress, blockNumber } = await client.sendTransactionSync({ data: concat([returnWhatFollows, factory]) });
   // Forge simulates on the newest sealed block.

@@ -7,6 +7,7 @@ import WebSocket from "ws";
 /** @param {string} url */
 export async function openSocket(url) {
   const socket = new WebSocket(url);
+  let nextId = 0;
   /** @type {Map<number, (reply: import("./support.mjs").Reply) => void>} */
   const waiting = new Map();
   /** @type {Map<string, any[]>} */
@@ -17,13 +18,14 @@ export async function openSocket(url) {
     const { id, params, ...reply } = JSON.parse(text.toString());
     if (params) feed(params.subscription).push(params.result);
     else waiting.get(id)?.(reply);
+    waiting.delete(id);
   });
   await once(socket, "open");
 
   /** @param {string} method @param {unknown[]} params @returns {Promise<import("./support.mjs").Reply>} */
   const ask = (method, ...params) =>
     new Promise((resolve) => {
-      const id = waiting.size;
+      const id = nextId++;
       waiting.set(id, resolve);
       socket.send(JSON.stringify({ jsonrpc: "2.0", id, method, params }));
     });
