@@ -13,7 +13,6 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fs::{self, File},
     io::{ErrorKind, Write},
-    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -79,15 +78,6 @@ pub fn sync(path: &Path) -> Result<()> {
 pub fn replace(from: &Path, to: &Path) -> Result<()> {
     fs::rename(from, to).at(to)?;
     to.parent().map_or(Ok(()), sync)
-}
-
-/// Hints that part of a file will soon be read. Only Linux takes the hint.
-#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-pub fn will_read(file: &File, bytes: Range<u64>) {
-    #[cfg(target_os = "linux")]
-    if let Some(length) = std::num::NonZero::new(bytes.end - bytes.start) {
-        _ = rustix::fs::fadvise(file, bytes.start, Some(length), rustix::fs::Advice::WillNeed);
-    }
 }
 
 /// Ends a file whose body has `offset` bytes: `footer | offset: u64 | xxh3(footer): u64 | version: u8`.

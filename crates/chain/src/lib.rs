@@ -22,6 +22,7 @@ mod files;
 mod follow;
 mod history;
 mod ledger;
+mod os;
 mod service;
 mod state;
 mod stored;
@@ -122,7 +123,7 @@ impl Settings {
 
     fn pool(&self) -> Result<rayon::ThreadPool> {
         let builder = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("shards-{index}"));
-        Ok(builder.num_threads(self.threads).build()?)
+        Ok(builder.num_threads(self.threads).start_handler(|_| os::yield_to_reads()).build()?)
     }
 }
 

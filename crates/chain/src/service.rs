@@ -77,7 +77,11 @@ impl Service {
             let (stored, keys) = (stored.clone(), keys.to_vec());
             self.on_disk(Lane::Read, move || stored.read(slot, &keys))
         });
-        let values = try_join_all(jobs).await?.into_iter().flatten().collect();
+        // Handing a small read to another thread and back takes longer than doing it.
+        let values = match (keys.len() <= KEYS_PER_JOB).then(|| stored.read_cached(slot, &keys)).flatten() {
+            Some(values) => values,
+            None => try_join_all(jobs).await?.into_iter().flatten().collect(),
+        };
         metrics::counter!("flotilla_chain_read_keys_total").increment(keys.len() as u64);
         metrics::histogram!("flotilla_chain_read_seconds").record(started.elapsed());
         Ok(Values { slot, values })

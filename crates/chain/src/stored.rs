@@ -1,6 +1,10 @@
 //! A node's final slots as readers see them: a snapshot that slot processing replaces and never changes.
 
-use crate::{error::Result, history::History, state::State};
+use crate::{
+    error::Result,
+    history::History,
+    state::{ReadBuffer, State},
+};
 use flotilla_protocol::{Chain, Key, Shard, Slot, Value, rpc::shard::ShardError};
 use std::{collections::BTreeMap, ops::RangeInclusive, path::PathBuf};
 
@@ -29,7 +33,16 @@ impl Stored {
 
     /// The values of keys at a readable slot. This may wait for the disk.
     pub fn read(&self, slot: Slot, keys: &[(Chain, Key)]) -> Answer<Vec<Value>> {
-        let (mut values, mut buffer) = (Vec::with_capacity(keys.len()), Vec::new());
+        self.read_into(ReadBuffer::default(), slot, keys)
+    }
+
+    /// The same, if it can be had from memory alone.
+    pub(crate) fn read_cached(&self, slot: Slot, keys: &[(Chain, Key)]) -> Option<Vec<Value>> {
+        self.read_into(ReadBuffer::cached_only(), slot, keys).ok()?.ok()
+    }
+
+    fn read_into(&self, mut buffer: ReadBuffer, slot: Slot, keys: &[(Chain, Key)]) -> Answer<Vec<Value>> {
+        let mut values = Vec::with_capacity(keys.len());
         for (chain, key) in keys {
             let path = key.path();
             let Ok(shard) = self.held(*chain, |bits| Shard::of(*chain, bits, &path)) else {

@@ -158,9 +158,11 @@ impl Rig {
     async fn expect_everything(&mut self) {
         self.expect_witnesses("whole", self.model.newest()).await;
         let last = self.wait_for_final("whole").await;
-        let (keys, values) = self.model.sample(last, 1000);
-        let read = self.ask("whole", Read { oldest: 0, newest: Slot::MAX, keys }).await.unwrap();
-        assert_eq!((read.slot, read.values), (last, values));
+        for count in [50, 1000] {
+            let (keys, values) = self.model.sample(last, count);
+            let read = self.ask("whole", Read { oldest: 0, newest: Slot::MAX, keys }).await.unwrap();
+            assert_eq!((read.slot, read.values), (last, values));
+        }
         for (slot, (chain, _)) in (1..=last).flat_map(|slot| CHAINS.map(|chain| (slot, chain))) {
             let (mut block, mut before) = (Vec::new(), Totals::default());
             for part in self.model.at(slot).block(chain) {

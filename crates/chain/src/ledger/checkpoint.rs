@@ -6,7 +6,8 @@ use crate::{
     Settings,
     error::{Error, Result},
     files::StoreDir,
-    state::{Grid, Table, TableWriter},
+    os,
+    state::{Grid, ReadBuffer, Table, TableWriter},
 };
 use flotilla_protocol::Slot;
 use flotilla_trie::Tree;
@@ -52,10 +53,11 @@ impl Checkpoint {
         let (path, stop) = (StoreDir::of(&settings.data_dir).table(shard), Arc::new(AtomicBool::new(false)));
         let stopped = stop.clone();
         let write = move || {
+            os::yield_to_reads();
             let (started, old) = (Instant::now(), &state.table);
             let grid = Grid { shard, levels: budget.levels(state.expected_leaves()) };
             let mut writer = TableWriter::create(path, grid, slot)?;
-            let (mut next, mut buffer) = (0, Vec::new());
+            let (mut next, mut buffer) = (0, ReadBuffer::default());
             while next < old.grid.buckets() {
                 if stopped.load(Ordering::Relaxed) {
                     return Err(Error::Stopping);

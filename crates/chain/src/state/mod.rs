@@ -7,7 +7,7 @@ mod run;
 mod table;
 
 pub use run::Run;
-pub use table::{Table, TableWriter};
+pub use table::{ReadBuffer, Table, TableWriter};
 
 use crate::error::{Error, Result};
 use alloy_primitives::B256;
@@ -78,7 +78,7 @@ impl State {
     }
 
     /// The value at `path` after `slot`.
-    pub fn get(&self, path: &B256, slot: Slot, buffer: &mut Vec<u8>) -> Result<Value> {
+    pub fn get(&self, path: &B256, slot: Slot, buffer: &mut ReadBuffer) -> Result<Value> {
         let grid = self.table.grid;
         let bytes = match self.runs.iter().rev().find_map(|run| run.get(path, slot)) {
             Some(written) => written,
@@ -99,7 +99,7 @@ impl State {
         &'a self,
         buckets: Range<usize>,
         slot: Slot,
-        buffer: &'a mut Vec<u8>,
+        buffer: &'a mut ReadBuffer,
     ) -> Result<Vec<Leaf<'a>>> {
         let mut leaves = self.table.read(buckets.clone(), buffer)?;
         let stored = leaves.len();
@@ -136,13 +136,13 @@ impl State {
 
     /// The buckets after every write here.
     pub fn newest(&self) -> impl Buckets<Error = Error> {
-        Newest { state: self, buffer: Vec::new() }
+        Newest { state: self, buffer: ReadBuffer::default() }
     }
 }
 
 struct Newest<'a> {
     state: &'a State,
-    buffer: Vec<u8>,
+    buffer: ReadBuffer,
 }
 
 impl Buckets for Newest<'_> {

@@ -7,7 +7,7 @@
 use super::{Grid, leaves};
 use crate::{
     error::{At, Error, Result},
-    files,
+    files, os,
 };
 use alloy_primitives::B256;
 use flotilla_protocol::Slot;
@@ -46,6 +46,20 @@ pub struct Table {
     path: PathBuf,
 }
 
+/// Holds the bytes that a read's leaves point into.
+#[derive(Default)]
+pub struct ReadBuffer {
+    bytes: Vec<u8>,
+    cached_only: bool,
+}
+
+impl ReadBuffer {
+    /// Reads into this one fail rather than wait for the disk.
+    pub fn cached_only() -> Self {
+        Self { bytes: Vec::new(), cached_only: true }
+    }
+}
+
 fn checksum(bucket: usize, leaves: &[u8]) -> [u8; 4] {
     (xxh3_64_with_seed(leaves, bucket as u64) as u32).to_le_bytes()
 }
@@ -70,17 +84,18 @@ impl Table {
     /// Starts reading these buckets of a large table, so that the disk works on many at once.
     pub fn prefetch(&self, buckets: impl Iterator<Item = usize>) {
         if self.bytes() >= PREFETCH_FROM_BYTES {
-            buckets.for_each(|bucket| {
-                files::will_read(&self.file, self.offsets[bucket]..self.offsets[bucket + 1])
-            });
+            buckets
+                .for_each(|bucket| os::will_read(&self.file, self.offsets[bucket]..self.offsets[bucket + 1]));
         }
     }
 
     /// The leaves of some buckets, in order.
-    pub fn read<'a>(&self, buckets: Range<usize>, buffer: &'a mut Vec<u8>) -> Result<Vec<Leaf<'a>>> {
+    pub fn read<'a>(&self, buckets: Range<usize>, buffer: &'a mut ReadBuffer) -> Result<Vec<Leaf<'a>>> {
+        let ReadBuffer { bytes: buffer, cached_only } = buffer;
         let start = self.offsets[buckets.start];
         buffer.resize((self.offsets[buckets.end] - start) as usize, 0);
-        self.file.read_exact_at(buffer, start).at(&self.path)?;
+        let read = if *cached_only { os::read_cached } else { File::read_exact_at };
+        read(&self.file, buffer, start).at(&self.path)?;
         let mut leaves = Vec::with_capacity(buffer.len() / 32);
         let mut rest = &buffer[..];
         for bucket in buckets {

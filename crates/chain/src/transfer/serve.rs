@@ -5,7 +5,7 @@ use crate::{
     error::Result,
     history::IndexKey,
     service::{Lane, Reply, Service},
-    state::leaves,
+    state::{ReadBuffer, leaves},
     stored::Stored,
 };
 use flotilla_net::Router;
@@ -86,7 +86,7 @@ fn leaves_page(stored: &Stored, shard: Shard, slot: Slot, first: usize) -> Resul
     let all = state.table.grid.buckets();
     let buckets = state.span(first.min(all), PAGE_BYTES as u64);
     let next = if buckets.end < all { Cursor::Leaves(buckets.end) } else { Cursor::Blocks(1) };
-    let leaves = leaves::encode(state.leaves(buckets, slot, &mut Vec::new())?).into();
+    let leaves = leaves::encode(state.leaves(buckets, slot, &mut ReadBuffer::default())?).into();
     Ok(Page { leaves, next: Some(next), ..Page::default() })
 }
 
