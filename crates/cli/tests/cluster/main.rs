@@ -3,6 +3,7 @@
 mod commands;
 mod examples;
 mod harness;
+mod load;
 mod recovery;
 
 use alloy_primitives::U256;

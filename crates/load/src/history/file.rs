@@ -46,6 +46,15 @@ pub fn files(path: &Path) -> Result<Vec<PathBuf>, HistoryError> {
     if files.is_empty() {
         return Err(at(path)(io::Error::other("there is no .history file here")));
     }
+    let origin = Reader::open(&files[0])?.header.origin_unix_us;
+    for file in &files[1..] {
+        if Reader::open(file)?.header.origin_unix_us != origin {
+            return Err(at(file)(io::Error::other(format!(
+                "it is from another run than {}",
+                files[0].display()
+            ))));
+        }
+    }
     Ok(files)
 }
 

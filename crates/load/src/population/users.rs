@@ -22,7 +22,7 @@ pub struct Users {
 }
 
 impl Users {
-    /// Takes about a microsecond a user, spread over all cores.
+    /// Takes a microsecond or two a user, spread over all cores.
     pub fn derive(population: &Population) -> Self {
         let first = Secret::derive("users", population.seed);
         let weights = ChainWeights::new(population.chains, population.chain_skew);

@@ -1,57 +1,20 @@
 //! A lane's thread: it keeps the schedule, and passes events between the links and the session.
 
-use super::{
-    RunError, Shared,
-    http::{Http, RpcFailure},
-    link,
-    probes::{FIRST_PROBE_HOME, PROBER, Prober},
-    session::Session,
+use super::{RunError, Shared, joined, link, probes::Prober, session::Session};
+use crate::{
+    history::{Item, Micros},
+    traffic::Lane,
 };
-use crate::{Traffic, history::Micros, traffic::Lane};
-use flotilla_protocol::Chain;
-use rayon::prelude::*;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
-use tokio::{sync::mpsc, time::sleep_until};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use tokio::{sync::mpsc, task::spawn_blocking, time::sleep_until};
 
 /// The most sends, and then replies, that one turn of the loop deals with.
 const BURST: usize = 256;
 const QUEUED_REPLIES: usize = 1 << 14;
+const MAX_UNWRITTEN_ITEMS: usize = 1 << 22;
 const TEND_INTERVAL: Micros = 100_000;
 /// The longest sleep, which bounds the lateness of retries.
 const IDLE: Micros = 10_000;
-
-/// Makes the lanes. On a cluster that has had load before, it fetches the nonce of every account that will send.
-pub fn prepare(
-    traffic: &Arc<Traffic>,
-    places: &[(u32, u32)],
-    generator: u16,
-    http: &Http,
-) -> Result<Vec<Lane>, RpcFailure> {
-    let population = &traffic.population;
-    let used = http.nonces(FIRST_PROBE_HOME, &[population.prober(0).address])? != [0];
-    let prober = population.prober(generator).address;
-    let prepare = |&(index, count): &(u32, u32)| {
-        let mut lane = traffic.lane(index, count);
-        if used {
-            let mut senders: BTreeMap<Chain, BTreeSet<u32>> =
-                population.all_chains().iter().map(|chain| (chain, [PROBER].into())).collect();
-            for (user, chain) in traffic.accounts(index, count) {
-                senders.entry(chain).or_default().insert(user);
-            }
-            for (chain, users) in senders {
-                let address =
-                    |user: &u32| traffic.users.all.get(*user as usize).map_or(prober, |user| user.address);
-                let nonces = http.nonces(chain, &users.iter().map(address).collect::<Vec<_>>())?;
-                users.into_iter().zip(nonces).for_each(|(user, next)| lane.skip_nonces((user, chain), next));
-            }
-        }
-        Ok(lane)
-    };
-    places.par_iter().map(prepare).collect()
-}
 
 /// The `first` lane also sends the probes and records reorg notices.
 pub fn drive(shared: Arc<Shared>, lane: Lane, first: bool) -> Result<(), RunError> {
@@ -71,6 +34,11 @@ async fn keep_schedule(
     }
     let end = shared.header.duration_us;
     let (mut arrived, mut next_tending, mut quiet_since) = (Vec::new(), 0, end);
+    let write = |items: Vec<Item>| {
+        let shared = shared.clone();
+        spawn_blocking(move || shared.history.write(&items))
+    };
+    let mut writing = write(Vec::new());
     while !shared.is_stopped() {
         let now = shared.now();
         if now > 0 {
@@ -85,7 +53,11 @@ async fn keep_schedule(
         if now >= next_tending {
             next_tending = now + TEND_INTERVAL;
             session.tend(now);
-            shared.history.write(&std::mem::take(&mut session.items))?;
+            // A slow disk must not hold up the schedule. One write at a time keeps the items in order.
+            if writing.is_finished() || session.items.len() > MAX_UNWRITTEN_ITEMS {
+                joined(writing).await?;
+                writing = write(std::mem::take(&mut session.items));
+            }
             if next_due.is_some() || now < end || shared.expects_faults() {
                 quiet_since = now.max(end);
             } else if session.is_settled() || now > quiet_since + shared.patience {
@@ -106,6 +78,7 @@ async fn keep_schedule(
         let now = shared.now();
         arrived.drain(..).for_each(|(gateway, event)| session.handle(now, gateway, event));
     }
+    joined(writing).await?;
     Ok(shared.history.write(&session.items)?)
 }
 

@@ -7,6 +7,7 @@ mod costs;
 mod gateways;
 mod lane;
 mod link;
+mod prepare;
 mod probes;
 mod reads;
 mod receipts;
@@ -35,7 +36,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 /// How many transactions a second one thread is given by default.
 const RATE_PER_THREAD: f64 = 25_000.0;
@@ -64,8 +65,10 @@ pub struct Options {
 pub enum RunError {
     #[error("{0}")]
     Options(String),
-    #[error("no gateway answers: {0}")]
-    Unreachable(#[from] RpcFailure),
+    #[error("the cluster's genesis {0}; give --dir, or make the cluster with the same --workload")]
+    Genesis(&'static str),
+    #[error("cannot prepare the load: {0}")]
+    Gateway(#[from] RpcFailure),
     #[error("cannot write the history: {0}")]
     History(#[from] HistoryError),
     #[error(transparent)]
@@ -129,7 +132,8 @@ pub async fn run(
     let generator = options.generator;
     let (first_slot, lanes) = blocking(move || {
         let (http, status) = Http::first_answering(&urls)?;
-        Ok::<_, RunError>((status.sealed_slot + 1, lane::prepare(&for_lanes, &places, generator, &http)?))
+        prepare::check_genesis(&for_lanes, &http)?;
+        Ok::<_, RunError>((status.sealed_slot + 1, prepare::lanes(&for_lanes, &places, generator, &http)?))
     })
     .await?;
 
@@ -184,8 +188,11 @@ pub async fn run(
 pub(crate) fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> impl Future<Output = T> {
-    let task = spawn_blocking(work);
-    async { task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) }
+    joined(spawn_blocking(work))
+}
+
+async fn joined<T>(task: JoinHandle<T>) -> T {
+    task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
 #[cfg(test)]
