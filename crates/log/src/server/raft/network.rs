@@ -18,7 +18,7 @@ use std::{sync::Arc, time::Duration};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-// An answer of `None` means that the voter is not taking part yet.
+// An answer of `None` means that the voter is not taking part yet, or has barred the sender.
 
 #[derive(Serialize, Deserialize)]
 struct Append(AppendEntriesRequest<Types>);
@@ -38,21 +38,33 @@ request!(Install, "raft.snapshot", Option<SnapshotResponse<Types>>);
 
 /// Answers other voters, and nobody else.
 pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
-    let router = route(router, voter, |_, raft, Append(request)| async move {
-        Some(raft.append_entries(request).await.ok()?.map_err(Into::into))
+    let router = route(router, voter, |voter, raft, Append(request)| async move {
+        let result =
+            voter.rejoin.admit(request.vote, async { raft.append_entries(request).await.ok() }).await?;
+        Some(result.map_err(Into::into))
     });
     let router = route(router, voter, |voter, raft, Canvass { request, binding }| async move {
-        match binding {
-            _ if !voter.rejoin.may_vote_for(request.last_log_id) => None,
-            true => raft.vote(request).await.ok(),
-            false => raft.pre_vote(request).await.ok(),
-        }
+        let sender = request.vote;
+        let vote = async {
+            match binding {
+                _ if !voter.rejoin.may_vote_for(request.last_log_id) => None,
+                true => raft.vote(request).await.ok(),
+                false => raft.pre_vote(request).await.ok(),
+            }
+        };
+        voter.rejoin.admit(sender, vote).await
     });
-    let router = route(router, voter, |_, raft, Install(vote, meta, snapshot)| async move {
-        raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()
+    let router = route(router, voter, |voter, raft, Install(vote, meta, snapshot)| async move {
+        voter
+            .rejoin
+            .admit(vote, async { raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok() })
+            .await
     });
     let voter = voter.clone();
-    router.route_if(is_peer(&voter), move |_, GetStanding| std::future::ready(voter.rejoin.standing()))
+    router.route_if(is_peer(&voter), move |_, request: GetStanding| {
+        let voter = voter.clone();
+        async move { voter.rejoin.answer(request).await }
+    })
 }
 
 fn is_peer(voter: &Arc<Voter>) -> impl Fn(&Caller) -> bool + use<> {
@@ -90,7 +102,7 @@ impl Link {
         R: Request<Response = Option<T>>,
     {
         let answer = self.0.call(&request, timeout).await.map_err(|error| Unreachable::new(&error))?;
-        answer.ok_or_else(|| Unreachable::from_string("the voter is catching up"))
+        answer.ok_or_else(|| Unreachable::from_string("the voter is not taking part"))
     }
 }
 

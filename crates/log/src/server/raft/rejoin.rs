@@ -5,24 +5,36 @@
 //! leaders and candidates. Their newest entry is its *floor*: until its own log reaches that, it does not stand
 //! for election or vote for a log that is older. Peers answer while they are starting too, so a whole cluster
 //! can restart.
+//!
+//! With more than three voters, "enough" may leave out the leader, which could still be counting a forgotten
+//! acknowledgement towards a quorum. Then the peers that did answer are first made to *bar* that leader.
 
-use super::{LogId, Raft, Vote, Wal};
+use super::{LogId, Raft, Types, Vote, Wal};
 use flotilla_net::Peer;
 use flotilla_protocol::request;
-use futures::{StreamExt, stream::FuturesUnordered};
-use openraft::storage::RaftLogStorage;
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use openraft::{storage::RaftLogStorage, type_config::alias::LeaderIdOf};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{io, time::Duration};
-use tokio::time::{Instant, sleep, timeout_at};
+use std::{collections::BTreeMap, io, time::Duration};
+use tokio::{
+    sync::RwLock,
+    time::{Instant, sleep, timeout_at},
+};
 
-/// How long to wait for all peers before settling for enough. This outlasts Raft's calls, so a vote or an
-/// acknowledgement from before the restart is no longer being counted by a peer that does not answer.
+/// How long to wait for all peers before settling for enough. It outlasts a candidate's call for a vote.
 const WAIT_FOR_ALL: Duration = Duration::from_millis(1500);
+const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
+/// A term and who leads it, or hopes to. These are totally ordered.
+type LeaderId = LeaderIdOf<Types>;
+
 #[derive(Serialize, Deserialize)]
-pub(super) struct GetStanding;
+pub(super) struct GetStanding {
+    /// Before answering, stop taking messages from this leader and all earlier ones.
+    bar: Option<LeaderId>,
+}
 request!(GetStanding, "raft.standing", Standing);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -30,25 +42,51 @@ pub(super) struct Standing {
     vote: Vote,
     last: Option<LogId>,
     floor: Option<LogId>,
+    barred: Option<LeaderId>,
 }
+
+/// By voter id.
+type Answers = BTreeMap<u64, Standing>;
 
 pub(in crate::server) struct Rejoin {
     id: u64,
-    others: Vec<Peer>,
+    others: BTreeMap<u64, Peer>,
     wal: Wal,
     floor: Mutex<Option<LogId>>,
+    /// Held for reading while Raft handles a message, so that none is half done when the bar rises.
+    barred: RwLock<Option<LeaderId>>,
 }
 
 impl Rejoin {
     pub fn new(id: u64, voters: &[Peer], wal: Wal) -> Self {
-        let mut others = voters.to_vec();
-        others.remove(id as usize);
-        Self { id, others, wal, floor: Mutex::default() }
+        let others = (0..).zip(voters.iter().cloned()).filter(|(other, _)| *other != id).collect();
+        Self { id, others, wal, floor: Mutex::default(), barred: RwLock::default() }
     }
 
-    pub(super) fn standing(&self) -> Standing {
+    pub(super) async fn answer(&self, GetStanding { bar }: GetStanding) -> Standing {
+        let barred = self.raise_bar(bar).await;
         let (vote, last) = self.wal.standing();
-        Standing { vote, last, floor: *self.floor.lock() }
+        Standing { vote, last, floor: *self.floor.lock(), barred }
+    }
+
+    async fn raise_bar(&self, bar: Option<LeaderId>) -> Option<LeaderId> {
+        let barred = *self.barred.read().await;
+        if bar <= barred {
+            return barred;
+        }
+        let mut barred = self.barred.write().await;
+        *barred = bar.max(*barred);
+        *barred
+    }
+
+    /// Runs the handling of a message from `sender`, unless that is barred.
+    pub(super) async fn admit<T>(
+        &self,
+        sender: Vote,
+        handling: impl Future<Output = Option<T>>,
+    ) -> Option<T> {
+        let barred = self.barred.read().await;
+        if Some(sender.leader_id) > *barred { handling.await } else { None }
     }
 
     pub(super) fn may_vote_for(&self, log: Option<LogId>) -> bool {
@@ -59,8 +97,8 @@ impl Rejoin {
     pub async fn prepare(&self) -> io::Result<()> {
         let answers = self.survey().await;
         *self.floor.lock() = self.floor_of(&answers);
-        let own = self.standing().vote;
-        let leader_id = answers.iter().map(|peer| peer.vote.leader_id).fold(own.leader_id, Ord::max);
+        let (own, _) = self.wal.standing();
+        let leader_id = answers.values().map(|peer| peer.vote.leader_id).fold(own.leader_id, Ord::max);
         // A leader must be elected again: it may have forgotten entries that it sent in its term.
         if leader_id > own.leader_id || leader_id.node_id == self.id {
             self.wal.clone().save_vote(&Vote { leader_id, committed: false }).await?;
@@ -80,7 +118,7 @@ impl Rejoin {
             }
         };
         let reached = async {
-            while !self.may_vote_for(self.standing().last) {
+            while !self.may_vote_for(self.wal.standing().1) {
                 sleep(RETRY_PAUSE).await;
             }
         };
@@ -92,23 +130,39 @@ impl Rejoin {
     }
 
     /// A peer that is itself catching up stands in with its floor for peers that did not answer.
-    fn floor_of(&self, answers: &[Standing]) -> Option<LogId> {
+    fn floor_of(&self, answers: &Answers) -> Option<LogId> {
         let complete = answers.len() == self.others.len();
         answers
-            .iter()
+            .values()
             .map(|peer| if complete { peer.last } else { peer.last.max(peer.floor) })
             .max()
             .flatten()
     }
 
-    async fn survey(&self) -> Vec<Standing> {
+    async fn survey(&self) -> Answers {
+        loop {
+            let answers = self.ask_around().await;
+            let answers = if answers.len() == self.others.len() {
+                Some(answers)
+            } else {
+                self.bar_silent(answers).await
+            };
+            if let Some(answers) = answers {
+                // Bars are kept in memory only, so a voter that restarts takes them back from its peers.
+                self.raise_bar(answers.values().map(|peer| peer.barred).max().flatten()).await;
+                return answers;
+            }
+        }
+    }
+
+    async fn ask_around(&self) -> Answers {
         let voters = self.others.len() + 1;
         let quorum = voters / 2 + 1;
         let enough = (voters - quorum + 1).min(self.others.len());
-        let mut asking: FuturesUnordered<_> = self.others.iter().map(ask).collect();
-        let (mut answers, deadline) = (Vec::new(), Instant::now() + WAIT_FOR_ALL);
-        while let Ok(Some(answer)) = timeout_at(deadline, asking.next()).await {
-            answers.push(answer);
+        let mut asking: FuturesUnordered<_> = self.others.iter().map(|(&id, peer)| ask(id, peer)).collect();
+        let (mut answers, deadline) = (Answers::new(), Instant::now() + WAIT_FOR_ALL);
+        while let Ok(Some((id, answer))) = timeout_at(deadline, asking.next()).await {
+            answers.insert(id, answer);
         }
         while answers.len() < enough {
             tracing::warn!(heard = answers.len(), enough, "waiting for other voters before taking part");
@@ -116,12 +170,30 @@ impl Rejoin {
         }
         answers
     }
+
+    /// Asks the same peers again, until none follows a silent voter without having barred it.
+    async fn bar_silent(&self, mut answers: Answers) -> Option<Answers> {
+        let mut bar = None;
+        loop {
+            let ask_again = answers.keys().map(|&id| async move {
+                self.others[&id].call(&GetStanding { bar }, ASK_TIMEOUT).await.map(|answer| (id, answer))
+            });
+            answers = try_join_all(ask_again).await.ok()?.into_iter().collect();
+            let followed = answers.values().map(|peer| peer.vote.leader_id);
+            let silent =
+                followed.filter(|leader| leader.node_id != self.id && !answers.contains_key(&leader.node_id));
+            match silent.max() {
+                newest if newest <= bar => return Some(answers),
+                newest => bar = newest,
+            }
+        }
+    }
 }
 
-async fn ask(peer: &Peer) -> Standing {
+async fn ask(id: u64, peer: &Peer) -> (u64, Standing) {
     loop {
-        match peer.call(&GetStanding, WAIT_FOR_ALL / 3).await {
-            Ok(standing) => return standing,
+        match peer.call(&GetStanding { bar: None }, ASK_TIMEOUT).await {
+            Ok(standing) => return (id, standing),
             Err(_) => sleep(RETRY_PAUSE).await,
         }
     }
