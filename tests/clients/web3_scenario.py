@@ -44,7 +44,8 @@ def main(url: str, key: str, compiled: str) -> None:
     with w3.batch_requests() as batch:
         batch.add(w3.eth.get_block(receipt["blockNumber"], full_transactions=True))
         batch.add(w3.eth.get_transaction_count(account.address))
-        block, nonce = batch.execute()
+        replies: list[Any] = batch.execute()
+    block, nonce = replies
     assert block["transactions"][receipt["transactionIndex"]]["hash"] == receipt["transactionHash"]
     assert nonce == 2
     try:

@@ -26,8 +26,8 @@ fn an_export_verifies_offline_until_it_is_changed() {
     cluster.gateway(0).send(&sent);
     let slot = cluster.gateway(0).reaches("final", &sent)["slot"].to_string();
     let export = cluster.dir.path().join("export");
-    exits(0, cluster.command(&["export", "--slot", &slot, "--out"]).arg(&export));
-    let unsealed = exits(1, cluster.command(&["export", "--slot", "99999", "--out"]).arg(&export));
+    exits(0, cluster.command(&["export", "--slot", &slot]).arg("--out").arg(&export));
+    let unsealed = exits(1, cluster.command(&["export", "--slot", "99999"]).arg("--out").arg(&export));
     assert!(unsealed.contains("the newest sealed slot is"), "{unsealed}");
     cluster.stop();
 
