@@ -53,6 +53,7 @@ violations! {
     7 RevocationHidden "revocation-hidden": "Clients could not learn of a revocation, or of the transaction's new outcome.",
     7 BranchWithoutReorg "branch-without-reorg": "A new branch began although nobody had caused a reorg.",
     8 RefusedExecuted "refused-executed": "A transaction is final although every send of it was refused.",
+    8 SilentlyDropped "silently-dropped": "With no fault in force, a send was neither refused nor executed.",
     8 CrossChainShed "cross-chain-shed": "Overload was met by refusing cross-chain transactions first.",
     8 NoRecovery "no-recovery": "Service had not returned by the end of the run.",
     9 UndeclaredChain "undeclared-chain": "A record shows a transaction on a chain that its signer did not declare.",

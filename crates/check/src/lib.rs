@@ -52,7 +52,10 @@ pub fn check(evidence: &Evidence<'_>, progress: &mut dyn FnMut(Slot, Slot)) -> R
     let tally = findings::Tally::default();
     let history = evidence.history.map(history::History::read).transpose()?;
     let mut ledger = ledger::Ledger::new(evidence.params, history.as_ref());
-    replay::replay(evidence, &mut ledger, &tally, progress)?;
+    let last = evidence
+        .source
+        .newest_final(history.as_ref().map_or(0, history::History::last_slot_with_a_receipt))?;
+    replay::replay(evidence, last, &mut ledger, &tally, progress)?;
     match &history {
         Some(history) => history::judge(history, &ledger, &tally),
         None => tally.skip("what clients were told, because there is no history".into()),

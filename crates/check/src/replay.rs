@@ -34,12 +34,12 @@ pub struct ReplayedFrame {
 
 pub fn replay(
     evidence: &Evidence<'_>,
+    last: Slot,
     ledger: &mut Ledger<'_>,
     tally: &Tally,
     progress: &mut dyn FnMut(Slot, Slot),
 ) -> Result<(), Error> {
     let Evidence { params, genesis, source, .. } = *evidence;
-    let last = source.newest_final()?;
     let chains: Vec<Chain> = params.all_chains().iter().collect();
     let origin =
         |&chain| Origin { chain, table: Table::build(genesis, chain).into(), cold: evidence.cold.clone() };

@@ -7,10 +7,11 @@ use serde_json::json;
 use std::{
     sync::atomic::{AtomicUsize, Ordering},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+const FINALITY_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_REPLY_BYTES: u64 = 4 << 30;
 /// How many times each gateway is tried for one request.
 const ROUNDS: usize = 3;
@@ -31,7 +32,8 @@ pub struct SourceError {
 }
 
 pub trait Source: Sync {
-    fn newest_final(&self) -> Result<Slot, SourceError>;
+    /// Gives `wanted` a fair time to become final first.
+    fn newest_final(&self, wanted: Slot) -> Result<Slot, SourceError>;
     fn fetch(&self, slot: Slot) -> Result<FinalSlot, SourceError>;
 }
 
@@ -95,8 +97,15 @@ impl Gateways {
 }
 
 impl Source for Gateways {
-    fn newest_final(&self) -> Result<Slot, SourceError> {
-        Ok(self.call::<SlotReply>("flotilla_getSlot", "finalized")?.slot.to())
+    fn newest_final(&self, wanted: Slot) -> Result<Slot, SourceError> {
+        let deadline = Instant::now() + FINALITY_PATIENCE;
+        loop {
+            let newest = self.call::<SlotReply>("flotilla_getSlot", "finalized")?.slot.to();
+            if newest >= wanted || Instant::now() >= deadline {
+                return Ok(newest);
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
     }
 
     fn fetch(&self, slot: Slot) -> Result<FinalSlot, SourceError> {

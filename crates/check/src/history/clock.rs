@@ -47,6 +47,8 @@ pub struct Clock {
     pub unsent: Ceiling<Point>,
     /// The newest branch, and its newest sealed slot.
     pub sealed: Floor<(Branch, Slot)>,
+    /// The slot that was open, or a later one.
+    pub open_at_most: Ceiling<Slot>,
     pub final_at_least: Floor<Slot>,
     pub final_at_most: Ceiling<Slot>,
 }
@@ -66,6 +68,7 @@ impl Clock {
                 executed.filter_map(|(send, fate)| Some((send.sent, fate.as_ref()?.before))),
             ),
             sealed: Floor::new(heads.clone().map(|head| (head.asked.end, (head.branch, head.sealed)))),
+            open_at_most: Ceiling::new(heads.clone().map(|head| (head.asked.start, head.sealed + 1))),
             final_at_least: Floor::new(
                 heads.clone().map(|head| (head.asked.end, head.finalized)).chain(notices),
             ),

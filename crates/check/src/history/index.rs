@@ -96,7 +96,7 @@ impl History {
         }
         this.complete = ended >= generators.max(1);
         this.receipts.par_sort_unstable_by_key(|received| (received.send, received.at));
-        let slots_seen = this.receipts.iter().map(|received| received.receipt.slot);
+        let slots_seen = [this.last_slot_with_a_receipt()].into_iter();
         this.last_slot = slots_seen.chain(this.heads.iter().map(|head| head.sealed)).max().unwrap_or(0);
         Ok(this)
     }
@@ -145,6 +145,10 @@ impl History {
     /// Whether the history should hold every send that ended up in this slot.
     pub fn covers(&self, slot: Slot) -> bool {
         self.complete && (self.first_slot..=self.last_slot).contains(&slot)
+    }
+
+    pub fn last_slot_with_a_receipt(&self) -> Slot {
+        self.receipts.iter().map(|received| received.receipt.slot).max().unwrap_or(0)
     }
 
     pub fn keys_read(&self) -> impl Iterator<Item = (Chain, Key)> {

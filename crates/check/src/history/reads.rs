@@ -119,7 +119,7 @@ impl Read<'_> {
                 (end_of(clock.final_at_least.before(start).unwrap_or(0))?, newest)
             }
             Level::Latest => {
-                let latest = clock.unsent.after(end).unwrap_or(ledger.end());
+                let latest = clock.unsent.after(end).or_else(|| end_of(clock.open_at_most.after(end)?))?;
                 if forks.any(|fork| fork.point <= latest) {
                     return None;
                 }

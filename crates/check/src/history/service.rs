@@ -33,9 +33,11 @@ struct Traffic {
 }
 
 pub fn check(case: Case<'_>) {
-    for fault in case.history.faults.iter().filter(|fault| fault.target == "builder") {
-        check_takeover(case, fault);
-    }
+    // A builder that is made to misbehave, or is sent poison, fails at some later time that nobody noted.
+    let stops_builder =
+        |fault: &&FaultNote| fault.target == "builder" && !fault.reorgs && fault.kind != "poison";
+    case.history.faults.iter().filter(stops_builder).for_each(|fault| check_takeover(case, fault));
+    check_silence(case);
     check_fairness(case);
     check_recovery(case);
     check_backlog(case);
@@ -111,6 +113,18 @@ fn check_fairness(case: Case<'_>) {
     }
 }
 
+/// A fault may leave an outcome unknown for ever. Without one, each send must be refused or executed.
+fn check_silence(case: Case<'_>) {
+    let Case { history, ledger, tally } = case;
+    for (index, (send, fate)) in history.sends.iter().zip(&ledger.fates).enumerate() {
+        let had_receipt = || history.receipts.binary_search_by_key(&index, |received| received.send).is_ok();
+        let is_open = fate.is_none() && send.unrefused > 0 && send.class != Class::Probe && !had_receipt();
+        if history.complete && is_open && is_calm(case, send.sent..send.sent + WINDOW) {
+            report!(tally, SilentlyDropped, "{}, sent at {} ms", send.hash, send.sent / 1000);
+        }
+    }
+}
+
 fn check_recovery(case: Case<'_>) {
     let Case { history, ledger, tally } = case;
     let ending = history.duration.saturating_sub(TAKEOVER_LIMIT)..history.duration;
@@ -144,7 +158,7 @@ fn is_calm(case: Case<'_>, span: Range<Micros>) -> bool {
 }
 
 fn overlaps(fault: &FaultNote, span: &Range<Micros>) -> bool {
-    let lasts = if fault.kind == "reorg" { fault.applied } else { Micros::MAX };
+    let lasts = if fault.reorgs { fault.applied } else { Micros::MAX };
     fault.start < span.end && fault.undone.unwrap_or(lasts) >= span.start
 }
 

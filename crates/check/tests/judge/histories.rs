@@ -200,6 +200,20 @@ fn a_refusal_that_executes_unless_it_was_sent_again_or_only_timed_out() {
 }
 
 #[test]
+fn a_send_that_gets_no_outcome_unless_a_fault_explains_it() {
+    for (fault, expected) in [(false, &[SilentlyDropped][..]), (true, &[])] {
+        let mut run = Run::new();
+        let (id, _) = run.send(0, Cross);
+        if fault {
+            run.fault("kill", "gateway");
+        }
+        run.answer(id, Outcome::Unknown("timeout".into()));
+        run.transact(1, Cross);
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
 fn a_transaction_that_succeeds_although_it_must_not() {
     for (plan, expected) in [(Plan::Fail, HalfApplied), (Plan::Undeclared, UndeclaredChain)] {
         let findings = then(|run| {

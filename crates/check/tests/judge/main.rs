@@ -13,3 +13,15 @@ use flotilla_check::{Findings, Violation};
 fn assert_finds(findings: &Findings, expected: &[Violation]) {
     assert_eq!(findings.found.keys().copied().collect::<Vec<_>>(), expected, "{findings}");
 }
+
+#[test]
+fn every_violation_is_documented_and_planted() {
+    let docs = include_str!("../../../../docs/promises.md");
+    let planted = [include_str!("records.rs"), include_str!("histories.rs")].concat();
+    for violation in Violation::ALL {
+        let row =
+            docs.lines().find(|line| line.starts_with(&format!("| {} |", violation.promise()))).unwrap();
+        assert!(row.contains(&format!("`{}`", violation.name())), "{violation:?} is not documented");
+        assert!(planted.contains(&format!("{violation:?}")), "{violation:?} is never planted");
+    }
+}

@@ -195,7 +195,7 @@ impl StateReader for Network {
 }
 
 impl Source for Network {
-    fn newest_final(&self) -> Result<Slot, SourceError> {
+    fn newest_final(&self, _: Slot) -> Result<Slot, SourceError> {
         Ok(self.sealed.len() as Slot)
     }
 
