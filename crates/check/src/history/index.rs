@@ -96,8 +96,8 @@ impl History {
         }
         this.complete = ended >= generators.max(1);
         this.receipts.par_sort_unstable_by_key(|received| (received.send, received.at));
-        let slots_seen = [this.last_slot_with_a_receipt()].into_iter();
-        this.last_slot = slots_seen.chain(this.heads.iter().map(|head| head.sealed)).max().unwrap_or(0);
+        this.last_slot =
+            this.heads.iter().map(|head| head.sealed).fold(this.last_slot_with_a_receipt(), Slot::max);
         Ok(this)
     }
 
@@ -131,8 +131,8 @@ impl History {
         let send = &mut self.sends[index];
         match outcome {
             Outcome::Receipt(receipt) => self.receipts.push(Received { send: index, at, receipt }),
-            Outcome::Refused(_) => send.unrefused = send.unrefused.saturating_sub(1),
-            Outcome::Unknown(_) => {}
+            Outcome::Unknown(cause) if cause != history::NOT_SENT => {}
+            Outcome::Refused(_) | Outcome::Unknown(_) => send.unrefused = send.unrefused.saturating_sub(1),
             Outcome::Revoked => send.told_revoked = true,
             Outcome::Dropped => send.told_dropped = true,
         }

@@ -128,6 +128,17 @@ fn a_value_that_the_key_did_not_hold() {
 }
 
 #[test]
+fn a_read_of_state_beyond_the_final_records_is_not_judged() {
+    let findings = then(|run| {
+        let now = std::mem::replace(&mut run.now, 60 * SECOND);
+        run.read(Level::Latest, 9);
+        run.now = now;
+    });
+    assert_finds(&findings, &[]);
+    assert_eq!(findings.compared["reads"], 5);
+}
+
+#[test]
 fn an_open_slot_read_by_number_shows_every_receipt_so_far() {
     for (count, expected) in [(5, &[][..]), (4, &[WrongRead])] {
         let findings = then(|run| {

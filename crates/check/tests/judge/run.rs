@@ -211,6 +211,7 @@ impl Run {
     /// Ends the load, lets everything become final, and judges the run.
     pub fn judge(mut self) -> Findings {
         let header = Header { generators: 1, first_slot: 1, duration_us: self.now + 1, ..Header::default() };
+        self.head();
         self.seal(FINALITY_DEPTH + 1);
         self.network.sealed.truncate(self.finalized as usize);
         self.items.push(Item::End { at: self.now });

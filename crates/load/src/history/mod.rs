@@ -115,6 +115,9 @@ pub enum Outcome {
     Dropped,
 }
 
+/// The cause in an [`Outcome::Unknown`] for a transaction that the generator held back, and so cannot execute.
+pub const NOT_SENT: &str = "not sent: too many sends have no answer";
+
 /// The home chain's receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {

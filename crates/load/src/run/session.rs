@@ -84,7 +84,7 @@ impl Session {
         self.items.push(signed.sent(id, class, plan, scheduled, now));
         let tracked = Tracked { id, hash: signed.hash, account: (user, signed.home), nonce: signed.nonce };
         if self.in_flight.len() >= MAX_IN_FLIGHT {
-            self.answer(id, now, 0, Outcome::Unknown("not sent: too many sends have no answer".into()));
+            self.answer(id, now, 0, Outcome::Unknown(crate::history::NOT_SENT.into()));
             return self.lane.release_nonce(tracked.account, tracked.nonce);
         }
         self.in_flight
