@@ -6,6 +6,9 @@ use foldhash::HashSet;
 use rayon::prelude::*;
 use std::sync::Arc;
 
+/// A frame of fewer transactions is encoded on one thread.
+const PARALLEL_FROM: usize = 512;
+
 pub struct Assembler {
     epoch: Epoch,
     tip: Tip,
@@ -20,9 +23,9 @@ impl Assembler {
         Self { epoch, tip, listed, faults }
     }
 
-    /// Encodes the chains' parts in parallel.
     pub fn frame(&mut self, batch: Batch, redo_cursor: u64) -> Frame {
         let position = self.tip.position();
+        let parts_per_job = if batch.transactions.len() < PARALLEL_FROM { usize::MAX } else { 4 };
         let mut parts = batch.into_parts(position.index);
         self.faults.corrupt(&mut parts);
 
@@ -37,7 +40,7 @@ impl Assembler {
             part.encode()
         };
         let (parts, body) =
-            with_listed.collect::<Vec<_>>().into_par_iter().with_min_len(4).map(encode).unzip();
+            with_listed.collect::<Vec<_>>().into_par_iter().with_min_len(parts_per_job).map(encode).unzip();
 
         let header = FrameHeader { epoch: self.epoch, position, redo_cursor, parts };
         self.tip.extend(&header).expect("the frame was made for this tip");

@@ -6,8 +6,6 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use std::time::{Duration, Instant};
 
-/// Keys are collected for this long, so that each chain node gets a few large requests.
-const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 /// How long a key is asked for, before the transactions that need it are refused.
 const GIVE_UP: Duration = Duration::from_secs(3);
 /// With this many keys outstanding the shards are the bottleneck, and new misses are refused.
@@ -60,9 +58,15 @@ impl ColdKeys {
         (!self.unsent.is_empty()).then(|| self.next_batch.unwrap_or(now))
     }
 
-    pub fn take_batch(&mut self, now: Instant) -> Option<Vec<ChainKey>> {
+    /// Lets the next batch go at once.
+    pub fn hurry(&mut self) {
+        self.next_batch = None;
+    }
+
+    /// The batch after this one is due `pause` later.
+    pub fn take_batch(&mut self, now: Instant, pause: Duration) -> Option<Vec<ChainKey>> {
         self.due(now).filter(|due| *due <= now)?;
-        self.next_batch = Some(now + BATCH_INTERVAL);
+        self.next_batch = Some(now + pause);
         Some(std::mem::take(&mut self.unsent))
     }
 

@@ -3,6 +3,7 @@
 use crate::{
     effect::Effect,
     intake::Intake,
+    pending::Pending,
     run::{Run, Runner},
     sequencer::{Input, RunNews, Sequencer, Standing},
 };
@@ -24,6 +25,8 @@ use tokio::{
 const TICK: Duration = Duration::from_millis(20);
 /// How long it takes inputs before it gives execution a turn.
 const INPUT_TIME: Duration = Duration::from_millis(5);
+/// How many committed frames' transactions are freed together.
+const GARBAGE_FRAMES: usize = 16;
 const REFETCH_PAUSE: Duration = Duration::from_millis(25);
 
 pub struct Driver {
@@ -38,12 +41,17 @@ pub struct Driver {
     pub events: mpsc::Receiver<Input>,
     pub submissions: mpsc::Receiver<Input>,
     pub answers: (mpsc::Sender<Input>, mpsc::Receiver<Input>),
+    pub garbage: Vec<Vec<Pending>>,
 }
 
 impl Driver {
     pub async fn run(mut self) {
         let mut reported = Instant::now();
         while !self.events.is_closed() {
+            // Waking a thread costs more than handling most inputs, so they wait for the next frame.
+            if let Some(until) = self.sequencer.resting_until() {
+                std::thread::sleep(until.saturating_duration_since(Instant::now()));
+            }
             let now = Instant::now();
             let due = self.sequencer.due(now).map_or(now + TICK, |due| due.min(now + TICK));
             if due > now
@@ -59,9 +67,6 @@ impl Driver {
                 }
             }
 
-            // Keys that arrivals need are then on their way while the frame executes.
-            self.sequencer.fetch(Instant::now());
-            self.perform();
             self.sequencer.step(Instant::now());
             let now = Instant::now();
             self.sequencer.fetch(now);
@@ -118,9 +123,15 @@ impl Driver {
                 }
                 Effect::Refuse { epoch, through, refusals } => {
                     let intake = self.intake.clone();
-                    drop(self.runner.workers.run(move || intake.refuse(epoch, through, refusals)));
+                    self.runner.runtime.spawn_blocking(move || intake.refuse(epoch, through, refusals));
                 }
-                Effect::Free(transactions) => self.runner.workers.free(transactions),
+                Effect::Free(transactions) => {
+                    self.garbage.push(transactions);
+                    if self.garbage.len() >= GARBAGE_FRAMES {
+                        let garbage = std::mem::take(&mut self.garbage);
+                        self.runner.runtime.spawn_blocking(|| drop(garbage));
+                    }
+                }
             }
         }
     }

@@ -1,10 +1,17 @@
 //! The engines, and the choice between them.
 
 use crate::faults::{self, Faults};
-use flotilla_engine::{Engine, Limits, Outcome};
+use flotilla_engine::{Engine, Limits, Options, Order, Outcome};
 use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    io,
+    num::NonZeroUsize,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+const REHEARSAL_TIME: Duration = Duration::from_millis(5);
 
 pub struct Executor {
     fast: Engine,
@@ -14,8 +21,38 @@ pub struct Executor {
 }
 
 impl Executor {
-    pub fn new(params: &Params, _threads: usize, faults: Arc<Faults>) -> Self {
-        Self { fast: Engine::serial(params.clone()), serial: Engine::serial(params.clone()), faults }
+    pub fn new(params: &Params, threads: usize, faults: Arc<Faults>) -> io::Result<Self> {
+        let options = Options::new(NonZeroUsize::new(threads).unwrap_or(NonZeroUsize::MIN));
+        Ok(Self {
+            fast: Engine::parallel(params.clone(), options)?,
+            serial: Engine::serial(params.clone()),
+            faults,
+        })
+    }
+
+    /// Has no threads of its own, so that a simulation repeats itself.
+    #[cfg(test)]
+    pub fn serial(params: &Params) -> Self {
+        Self {
+            fast: Engine::serial(params.clone()),
+            serial: Engine::serial(params.clone()),
+            faults: Arc::default(),
+        }
+    }
+
+    /// Executes transactions that another builder has published, only so that the engine learns their paths.
+    pub fn rehearse(
+        &mut self,
+        state: &(impl StateReader + Sync),
+        env: &SlotEnv,
+        transactions: &[Arc<Transaction>],
+    ) {
+        self.fast.execute(
+            state,
+            env,
+            transactions,
+            Limits { time: REHEARSAL_TIME, order: Order::Strict, ..Limits::NONE },
+        );
     }
 
     pub fn execute(

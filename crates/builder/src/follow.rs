@@ -1,13 +1,18 @@
 //! Feeds the log's events to the sequencer, and takes the next epoch when the builder falls silent.
 
 use crate::{
+    digest::Digest,
     failover::Failover,
-    sequencer::{self, Input, Standing},
-    workers::Workers,
+    offload::offload,
+    sequencer::{Input, Standing},
 };
 use flotilla_log::{Follower, LogClient, LogError, Select};
 use flotilla_protocol::{Epoch, Event, Lease, LogIndex};
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream::FuturesOrdered,
+};
 use std::time::{Duration, Instant};
 use tokio::{
     sync::{mpsc, watch},
@@ -17,6 +22,8 @@ use tokio::{
 
 /// How many frames are decoded at once.
 const DECODING: usize = 8;
+/// How often a standby executes part of a frame, to keep its engine as warm as its view.
+const REHEARSAL_INTERVAL: Duration = Duration::from_millis(500);
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A standby that is further than this behind the log does not count as caught up.
 const CATCH_UP: Duration = Duration::from_millis(100);
@@ -26,9 +33,10 @@ const EPOCH_EVENT_WAIT: Duration = Duration::from_secs(2);
 pub struct Following {
     pub log: LogClient,
     pub failover: Failover,
-    pub workers: Workers,
+
     pub sequencer: mpsc::Sender<Input>,
     pub standing: watch::Receiver<Standing>,
+    pub rehearsed: Instant,
 }
 
 impl Following {
@@ -75,16 +83,19 @@ impl Following {
     }
 
     /// Decodes other builders' frames off the execution thread. The view has this builder's own already.
-    fn prepare(&self, index: LogIndex, event: Event) -> BoxFuture<'static, Input> {
+    fn prepare(&mut self, index: LogIndex, event: Event) -> BoxFuture<'static, Input> {
         let decoding = match &event {
             Event::Frame(frame) if !self.standing.borrow().building => {
                 let frame = frame.clone();
-                Some(self.workers.run(move || sequencer::decode(&frame)))
+                let with_sample = self.rehearsed.elapsed() >= REHEARSAL_INTERVAL;
+                if with_sample {
+                    self.rehearsed = Instant::now();
+                }
+                Some(offload(move || Digest::of(&frame, with_sample)))
             }
             _ => None,
         };
-        let parts = futures::future::OptionFuture::from(decoding);
-        parts.map(move |parts| Input::Log { index, event, parts }).boxed()
+        OptionFuture::from(decoding).map(move |digest| Input::Log { index, event, digest }).boxed()
     }
 
     /// `lease` is the follower's, which the silence is about. The sequencer may not have reached it yet.

@@ -1,7 +1,9 @@
 //! What a builder knows whether or not it is building: the committed tip, and a warm view. No I/O.
 
 use crate::cold::ColdKeys;
-use flotilla_protocol::{Event, FrameHeader, LogIndex, Params, Part, RecordHeader, Redo, SlotEnv, Tip};
+use flotilla_protocol::{
+    Chain, Changes, Event, FrameHeader, LogIndex, Params, RecordHeader, Redo, SlotEnv, Tip,
+};
 use flotilla_view::View;
 use std::{sync::Arc, time::Instant};
 
@@ -37,9 +39,9 @@ impl Head {
     }
 
     /// Applies another builder's frame, and fetches what it read: a takeover will need the same keys.
-    pub fn apply(&mut self, parts: &[Part], now: Instant) {
-        self.view.apply(parts.iter().map(|part| (part.chain, &part.changes)));
-        let reads = parts.iter().flat_map(|part| part.changes.reads.iter().map(|key| (part.chain, *key)));
+    pub fn apply(&mut self, frame: &[(Chain, Changes)], now: Instant) {
+        self.view.apply(frame.iter().map(|(chain, changes)| (*chain, changes)));
+        let reads = frame.iter().flat_map(|(chain, changes)| changes.reads.iter().map(|key| (*chain, *key)));
         self.cold.warm(&self.view, reads, now);
     }
 

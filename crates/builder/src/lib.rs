@@ -13,6 +13,7 @@
 mod admission;
 mod assembler;
 mod cold;
+mod digest;
 mod driver;
 mod effect;
 mod executor;
@@ -21,6 +22,7 @@ mod faults;
 mod follow;
 mod head;
 mod intake;
+mod offload;
 mod outbox;
 mod pending;
 mod pool;
@@ -35,7 +37,6 @@ mod testing;
 #[cfg(test)]
 mod tests;
 mod trial;
-mod workers;
 
 pub use trial::{TrialCommand, serve_trials};
 
@@ -49,7 +50,6 @@ use crate::{
     run::Runner,
     sequencer::{Input, Sequencer},
     trial::Court,
-    workers::Workers,
 };
 use flotilla_log::LogClient;
 use flotilla_net::{Node, Router, ServeError};
@@ -90,9 +90,9 @@ pub async fn run(node: Node) -> Result<(), Error> {
 pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Result<(), Error> {
     let Node { spec, cluster, net, .. } = &node;
     let (log, shards) = (LogClient::new(net, cluster.clone()), Shards::new(net, cluster));
-    let workers = Workers::new(spec.threads.div_ceil(2).max(2)).map_err(std::io::Error::other)?;
+
     let faults = Arc::<Faults>::default();
-    let executor = Executor::new(&cluster.params, spec.threads, faults.clone());
+    let executor = Executor::new(&cluster.params, spec.threads, faults.clone())?;
     let sequencer =
         Sequencer::new(spec.name.clone(), cluster.params.clone(), spec.cache_mib, executor, Instant::now());
 
@@ -116,14 +116,14 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
     let following = Following {
         log: log.clone(),
         failover: Failover::new(spec.name.clone(), builders),
-        workers: workers.clone(),
+        rehearsed: Instant::now(),
         sequencer: follower,
         standing: standing.clone(),
     };
     let router = log.serve_bodies(router(&intake, &faults, cluster.fault_injection));
     let stopped = spawn_execution_thread(Driver {
         sequencer,
-        runner: Runner { runtime: Handle::current(), log, workers, faults, standing },
+        runner: Runner { runtime: Handle::current(), log, faults, standing },
         run: None,
         shards: shards.clone(),
         intake,
@@ -132,6 +132,7 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
         events,
         submissions,
         answers,
+        garbage: Vec::new(),
     })?;
 
     tokio::select! {

@@ -8,7 +8,7 @@ use alloy_primitives::{Bytes, TxHash};
 use flotilla_engine::{LeftOut, Outcome};
 use flotilla_protocol::{Batch, Chain, EntryKind, Part, Redo, Transaction};
 use flotilla_view::ChainKey;
-use rayon::prelude::*;
+
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 /// How many transactions are loaded ahead, so that their keys arrive before they are needed.
@@ -70,7 +70,7 @@ impl Chunk {
                 revisions: revisions.saturating_add(1),
             }
         };
-        chunk.items = places.into_par_iter().with_min_len(64).map(item).collect();
+        chunk.items = places.map(item).collect();
         chunk
     }
 }

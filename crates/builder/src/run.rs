@@ -2,12 +2,13 @@
 
 use crate::{
     assembler::Assembler,
+    digest,
     effect::{Job, RunStart},
     failover::{self, HEARTBEAT_INTERVAL},
     faults::Faults,
+    offload::offload,
     redo::Chunk,
     sequencer::{RunNews, Standing, seal_id},
-    workers::Workers,
 };
 use flotilla_log::{AppendError, Appender, LogClient};
 use flotilla_protocol::{Redo, RedoSource};
@@ -32,7 +33,7 @@ const RELOAD_PAUSE: Duration = Duration::from_millis(100);
 pub struct Runner {
     pub runtime: Handle,
     pub log: LogClient,
-    pub workers: Workers,
+
     pub faults: Arc<Faults>,
     pub standing: watch::Receiver<Standing>,
 }
@@ -86,7 +87,7 @@ impl Runner {
                 Job::Frame { id, batch, redo_cursor } => {
                     let frame;
                     (frame, assembler) =
-                        self.workers.run(move || (assembler.frame(batch, redo_cursor), assembler)).await;
+                        offload(move || (assembler.frame(batch, redo_cursor), assembler)).await;
                     _ = id.set(frame.header.hash());
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
                     metrics::counter!("flotilla_builder_frame_bytes_total")
@@ -133,7 +134,7 @@ impl Runner {
 
     async fn load_source(&self, source: RedoSource, recover_signers: bool) -> Chunk {
         let (hash, places) = match source {
-            RedoSource::Competing(raw) => return self.workers.run(|| Chunk::competing(raw)).await,
+            RedoSource::Competing(raw) => return offload(|| Chunk::competing(raw)).await,
             RedoSource::Abandoned { frame, skip, count } => (frame, skip as usize..(skip + count) as usize),
         };
         let frame = loop {
@@ -143,8 +144,6 @@ impl Runner {
             }
             sleep(RELOAD_PAUSE).await;
         };
-        self.workers
-            .run(move || Chunk::abandoned(crate::sequencer::decode(&frame), places, recover_signers))
-            .await
+        offload(move || Chunk::abandoned(digest::parts(&frame), places, recover_signers)).await
     }
 }

@@ -4,24 +4,28 @@
 //! [`Term`]. Losing the epoch drops the term and the uncommitted layers, and keeps the view warm.
 
 use crate::{
-    effect::Effect, executor::Executor, head::Head, pending::Pending, redo::Chunk, term::Term,
-    trial::Evidence,
+    digest::Digest, effect::Effect, executor::Executor, head::Head, pending::Pending, redo::Chunk,
+    term::Term, trial::Evidence,
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{
-    Epoch, Event, Frame, Lease, LogIndex, Params, Part, Refusal, Slot, SlotEnv, StateReader, codec,
-};
+use flotilla_protocol::{Epoch, Event, Lease, LogIndex, Params, Refusal, Slot, SlotEnv, StateReader, codec};
 use flotilla_view::{ChainKey, Fetched};
-use rayon::prelude::*;
-use std::time::Instant;
+
+use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
+/// Enough for a few seconds of Tidewater's peak, which is what a reorg queues up.
+const MIN_POOL_MIB: usize = 256;
+/// A request costs far more than a key, so keys gather for this long unless a frame has just missed some.
+const FETCH_PAUSE: Duration = Duration::from_millis(10);
+const STANDBY_FETCH_PAUSE: Duration = Duration::from_millis(100);
+
 pub enum Input {
-    /// `parts` is a frame's body, if it has been decoded already.
+    /// `digest` is a frame's, if that has been decoded already.
     Log {
         index: LogIndex,
         event: Event,
-        parts: Option<Vec<Part>>,
+        digest: Option<Digest>,
     },
     /// The cache may be wrong. An [`Event::Start`] follows.
     Distrust,
@@ -114,6 +118,11 @@ impl Sequencer {
         building.into_iter().chain(self.head.cold.due(now)).min()
     }
 
+    /// Until when it would only gather its inputs, so that it need not wake for each.
+    pub fn resting_until(&self) -> Option<Instant> {
+        self.term.as_ref()?.resting_until()
+    }
+
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.effects)
     }
@@ -127,7 +136,8 @@ impl Sequencer {
 
     /// Asks for the cold keys that have gathered, if they are due.
     pub fn fetch(&mut self, now: Instant) {
-        if let Some(keys) = self.head.cold.take_batch(now) {
+        let pause = if self.term.is_some() { FETCH_PAUSE } else { STANDBY_FETCH_PAUSE };
+        if let Some(keys) = self.head.cold.take_batch(now, pause) {
             let window = self.head.view.window(self.head.view.head()).expect("the head is held");
             self.effects.push(Effect::Fetch { window, keys });
         }
@@ -144,9 +154,9 @@ impl Sequencer {
     pub fn handle(&mut self, input: Input, now: Instant) {
         let head = &mut self.head;
         match input {
-            Input::Log { index, event, parts } => {
+            Input::Log { index, event, digest } => {
                 head.index = index;
-                self.follow(&event, parts, now);
+                self.follow(&event, digest, now);
             }
             Input::Distrust => {
                 self.step_down();
@@ -183,7 +193,7 @@ impl Sequencer {
         }
     }
 
-    fn follow(&mut self, event: &Event, parts: Option<Vec<Part>>, now: Instant) {
+    fn follow(&mut self, event: &Event, digest: Option<Digest>, now: Instant) {
         match event {
             Event::Start { .. } => {
                 self.step_down();
@@ -193,7 +203,14 @@ impl Sequencer {
             Event::CaughtUp { lease, .. } => self.lease = Some(lease.clone()),
             Event::Epoch(lease) if self.lease.is_some() => self.change_epoch(lease, now),
             Event::Frame(frame) => {
-                let apply = |head: &mut Head| head.apply(&parts.unwrap_or_else(|| decode(frame)), now);
+                if let Some(digest) =
+                    digest.as_ref().filter(|digest| !digest.sample.is_empty() && self.term.is_none())
+                {
+                    self.executor.rehearse(&self.head.view, self.head.tip.env(), &digest.sample);
+                }
+                let apply = |head: &mut Head| {
+                    head.apply(&digest.unwrap_or_else(|| Digest::of(frame, false)).changes, now)
+                };
                 return self.extend(event, frame.header.hash(), apply, now);
             }
             Event::Sealed { next, .. } => {
@@ -263,20 +280,7 @@ impl Sequencer {
     }
 }
 
-/// Enough for a few seconds of Tidewater's peak, which is what a reorg queues up.
-const MIN_POOL_MIB: usize = 256;
-
 /// Identifies a seal by the slot that it opens, which commits to the sealed record too.
 pub fn seal_id(next: &SlotEnv) -> B256 {
     codec::digest("seal", next)
-}
-
-/// A part that does not decode makes its record invalid. Verifiers will drop that, and views with it.
-pub fn decode(frame: &Frame) -> Vec<Part> {
-    let parts = frame.body.par_iter().with_min_len(8).map(|part| part.decode());
-    parts
-        .filter_map(|part| {
-            part.inspect_err(|error| tracing::error!(%error, "a committed part is malformed")).ok()
-        })
-        .collect()
 }

@@ -1,6 +1,6 @@
 //! Whole builders, on a real log and real sockets. Nothing is verified, so genesis stays the final slot.
 
-use crate::{sequencer::decode, testing};
+use crate::{digest, testing};
 use alloy_primitives::{Address, TxHash, U256};
 use flotilla_log::{Follower, Select, testing::TestLog};
 use flotilla_net::{Network, Peer, Router, testing::specs};
@@ -84,7 +84,7 @@ impl Rig {
                     (_, Event::Epoch(lease) | Event::CaughtUp { lease, .. }) => self.lease = lease,
                     (_, Event::Sealed { record, .. }) => self.sealed = record.slot(),
                     (index, Event::Frame(frame)) => {
-                        let entries = decode(&frame).into_iter().flat_map(|part| part.entries);
+                        let entries = digest::parts(&frame).into_iter().flat_map(|part| part.entries);
                         self.receipts
                             .extend(entries.map(|entry| (entry.context.hash, frame.header.position, index)));
                     }

@@ -14,9 +14,10 @@ pub struct Part {
     pub chain: Chain,
     /// The frame's number within its slot.
     pub frame: u32,
+    /// Comes before the entries, so that [`EncodedPart::decode_changes`] can stop here.
+    pub changes: Changes,
     /// In strictly ascending [`Entry::order`].
     pub entries: Vec<Entry>,
-    pub changes: Changes,
     /// Revoked transactions of this chain that turned out to be no longer valid.
     pub dropped: Vec<TxHash>,
 }
@@ -146,13 +147,24 @@ impl EncodedPart {
     }
 
     pub fn decode(&self) -> Result<Part, DecodeError> {
+        codec::decode(&self.decompress()?)
+    }
+
+    /// Only what a follower of the state needs. The rest of the part is not checked.
+    pub fn decode_changes(&self) -> Result<(Chain, Changes), DecodeError> {
+        let (chain, _frame, changes): (_, u32, _) =
+            postcard::from_bytes(codec::strip_version(&self.decompress()?)?)
+                .map_err(DecodeError::malformed)?;
+        Ok((chain, changes))
+    }
+
+    fn decompress(&self) -> Result<Vec<u8>, DecodeError> {
         let compressed = codec::strip_version(&self.0)?;
         let size = match zstd::zstd_safe::get_frame_content_size(compressed) {
             Ok(Some(size)) if size <= MAX_PART_BYTES as u64 => size as usize,
             _ => return Err(DecodeError::malformed("a part's size is missing or over the limit")),
         };
-        let plain = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, size));
-        codec::decode(&plain.map_err(DecodeError::malformed)?)
+        DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, size)).map_err(DecodeError::malformed)
     }
 }
 

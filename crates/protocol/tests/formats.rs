@@ -72,7 +72,7 @@ fn version_1_is_unchanged() {
     let all = (part(), frame.hash(), record.hash(), tip.env().block_hash(HOME), Links::of([&part()]), paths);
     assert_eq!(
         codec::digest("formats", &all),
-        b256!("0x7a1ef305631dff3e1e0b08ccc8cd878e624f9d9be69a9ff53e7db88b521b1dc6")
+        b256!("0x559aeb5c4f3694582461872b23ed746abe016a85bc73db919ac2524fef5bbcb2")
     );
 }
 
@@ -154,4 +154,9 @@ proptest! {
     fn random_bytes_are_no_transaction(kind in 0..6u8, rest: Vec<u8>) {
         prop_assert!(Transaction::recover([vec![kind], rest].concat().into()).is_err());
     }
+}
+
+#[test]
+fn a_parts_changes_decode_alone() {
+    assert_eq!(part().encode().1.decode_changes(), Ok((part().chain, part().changes)));
 }

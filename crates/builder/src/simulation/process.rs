@@ -8,11 +8,12 @@ use super::{
 };
 use crate::{
     assembler::Assembler,
+    digest,
     effect::{Effect, Job, RunStart},
     executor::Executor,
     failover::Failover,
     redo::Chunk,
-    sequencer::{self, Input, RunNews, Sequencer, seal_id},
+    sequencer::{Input, RunNews, Sequencer, seal_id},
 };
 use flotilla_log::ledger::Item;
 use flotilla_protocol::{Event, Lease, RedoSource, Slot};
@@ -42,7 +43,7 @@ struct Run {
 
 impl Process {
     pub fn start(name: &'static str, log: &Log, now: Instant) -> Self {
-        let executor = Executor::new(&params(), 1, Arc::default());
+        let executor = Executor::serial(&params());
         let mut process = Self {
             name,
             paused_until: now,
@@ -63,7 +64,7 @@ impl Process {
             let is_last = matches!(event, Event::CaughtUp { .. });
             self.replay.extend(is_last.then(|| Input::RedoCursor(log.redo_cursor())));
             let index = if is_last { log.ledger.index() } else { 0 };
-            self.replay.push_back(Input::Log { index, event, parts: None });
+            self.replay.push_back(Input::Log { index, event, digest: None });
         }
         self.next_event = log.events.len();
     }
@@ -114,7 +115,7 @@ impl Process {
             self.subscribe(log);
             return Some(Input::Distrust);
         }
-        Some(Input::Log { index, event, parts: None })
+        Some(Input::Log { index, event, digest: None })
     }
 
     fn answer_a_fetch(&mut self, log: &Log, rng: &mut StdRng) -> Option<Input> {
@@ -139,7 +140,7 @@ impl Process {
             RedoSource::Competing(raw) => Chunk::competing(raw),
             RedoSource::Abandoned { frame, skip, count } => {
                 let places = skip as usize..(skip + count) as usize;
-                Chunk::abandoned(sequencer::decode(&log.bodies[&frame]), places, run.recover_signers)
+                Chunk::abandoned(digest::parts(&log.bodies[&frame]), places, run.recover_signers)
             }
         };
         Some(Input::Run(RunNews::Redo(chunk)))

@@ -15,22 +15,28 @@ use std::time::{Duration, Instant};
 
 /// How long one frame may execute.
 const FRAME_TIME: Duration = Duration::from_millis(10);
-/// A frame costs every node something however small it is. So the pause before the next one grows with its
-/// size: a quiet network answers at once, and a busy one gathers large frames.
-const SHORTEST_GAP: Duration = Duration::from_millis(1);
-const GAP_PER_TRANSACTION: Duration = Duration::from_micros(250);
-const LONGEST_GAP: Duration = Duration::from_millis(8);
+/// A frame costs every node much however small it is, so only full ones come closer together than this.
+const FRAME_GAP: Duration = Duration::from_millis(8);
+/// The pause after an attempt that made no frame.
+const RETRY_GAP: Duration = Duration::from_millis(1);
 /// How far the builder runs ahead of the log.
 const MAX_UNCONFIRMED: usize = 64;
 
 impl Term {
     /// When [`Self::step`] next has work that no new input brings, apart from expiring waits.
     pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {
-        let frame_at = self.can_build(head).then(|| {
-            let is_full = self.run.redo.is_some() || self.pool.runnable() >= FRAME_TRANSACTIONS;
-            if is_full && !self.run.stalled { now } else { self.run.frame_at }
-        });
+        let frame_at = self
+            .can_build(head)
+            .then(|| if self.has_full_frame() && !self.run.stalled { now } else { self.run.frame_at });
         frame_at.into_iter().chain(self.can_seal(head).then_some(self.run.seal_at)).min()
+    }
+
+    pub fn resting_until(&self) -> Option<Instant> {
+        (!self.has_full_frame()).then_some(self.run.frame_at.min(self.run.seal_at))
+    }
+
+    fn has_full_frame(&self) -> bool {
+        self.run.redo.is_some() || self.pool.runnable() >= FRAME_TRANSACTIONS
     }
 
     /// Issues at most one frame or seal.
@@ -89,13 +95,15 @@ impl Term {
 
     fn build(&mut self, head: &mut Head, executor: &mut Executor, now: Instant, effects: &mut Vec<Effect>) {
         let Some(env) = self.run.env.clone() else { return };
+        let unconfirmed = self.outbox.steps();
         let dealt_with = if self.run.redo.is_some() {
             self.build_redo(head, executor, &env, now, effects)
         } else {
             self.build_new(head, executor, &env, now, effects)
         };
         self.run.stalled = dealt_with == 0;
-        self.run.frame_at = now + (SHORTEST_GAP + GAP_PER_TRANSACTION * dealt_with as u32).min(LONGEST_GAP);
+        self.run.frame_at = now + if self.outbox.steps() > unconfirmed { FRAME_GAP } else { RETRY_GAP };
+        head.cold.hurry();
     }
 
     /// Returns how many transactions it executed, refused or set aside for their keys.

@@ -1,6 +1,6 @@
 //! The sacrificial process, and the messages on its pipes: a little-endian `u32` length, then the encoding.
 
-use crate::executor::Executor;
+use crate::{executor::Executor, faults::Faults};
 use alloy_primitives::{Address, Bytes};
 use flotilla_engine::{LeftOut, Limits};
 use flotilla_protocol::{
@@ -56,16 +56,17 @@ impl StateReader for State {
 pub fn serve_trials() -> io::Result<()> {
     let (mut input, mut output) = (io::stdin().lock(), io::stdout().lock());
     let (mut state, mut executor) = (State::default(), None);
+    let faults = Arc::<Faults>::default();
     let mut length = [0; 4];
     while input.read_exact(&mut length).is_ok() {
         let mut encoded = Vec::new();
         input.by_ref().take(u32::from_le_bytes(length).into()).read_to_end(&mut encoded)?;
         let round: Round = codec::decode(&encoded).map_err(io::Error::other)?;
-        let executor = executor.get_or_insert_with(|| {
-            let faults = Arc::<crate::Faults>::default();
-            round.crash_on.into_iter().for_each(|address| faults.arm(Misbehave::CrashOn(address)));
-            Executor::new(&round.params, THREADS, faults)
-        });
+        round.crash_on.into_iter().for_each(|address| faults.arm(Misbehave::CrashOn(address)));
+        let executor = match &mut executor {
+            Some(executor) => executor,
+            none => none.insert(Executor::new(&round.params, THREADS, faults.clone())?),
+        };
         output.write_all(&message(&play(executor, &mut state, round)?))?;
         output.flush()?;
     }

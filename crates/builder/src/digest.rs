@@ -1,0 +1,46 @@
+//! Reading committed frames. No I/O.
+//!
+//! A part that does not decode is passed over. It makes its record invalid, so verifiers will drop that
+//! record, and every builder its view.
+
+use flotilla_protocol::{
+    Chain, Changes, EncodedPart, EntryKind, Frame, Part, Transaction, codec::DecodeError,
+};
+use std::sync::Arc;
+
+/// How many of a frame's transactions a standby rehearses.
+const SAMPLE: usize = 128;
+
+/// What a standby needs of a frame.
+pub struct Digest {
+    pub changes: Vec<(Chain, Changes)>,
+    /// The frame's first transactions, if they were asked for.
+    pub sample: Vec<Arc<Transaction>>,
+}
+
+impl Digest {
+    pub fn of(frame: &Frame, with_sample: bool) -> Self {
+        let changes = decode_each(frame, EncodedPart::decode_changes);
+        Self { changes, sample: if with_sample { sample(frame) } else { Vec::new() } }
+    }
+}
+
+pub fn parts(frame: &Frame) -> Vec<Part> {
+    decode_each(frame, EncodedPart::decode)
+}
+
+fn sample(frame: &Frame) -> Vec<Arc<Transaction>> {
+    let entries = parts(frame).into_iter().flat_map(|part| part.entries);
+    let mut first: Vec<_> = entries.filter(|entry| (entry.rank as usize) < SAMPLE).collect();
+    first.sort_unstable_by_key(|entry| entry.order());
+    let transactions = first.into_iter().filter_map(|entry| match entry.kind {
+        EntryKind::Home { raw, .. } => Transaction::with_signer(raw, entry.context.signer).ok(),
+        EntryKind::Guest => None,
+    });
+    transactions.map(Arc::new).collect()
+}
+
+fn decode_each<T>(frame: &Frame, decode: impl Fn(&EncodedPart) -> Result<T, DecodeError>) -> Vec<T> {
+    let complain = |error: &DecodeError| tracing::error!(%error, "a committed part is malformed");
+    frame.body.iter().filter_map(|part| decode(part).inspect_err(complain).ok()).collect()
+}
