@@ -4,7 +4,7 @@ use alloy_consensus::TxEnvelope;
 use alloy_eips::Decodable2718;
 use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::{
-    Branch, Chain, ChainRoots, Entry, EntryKind, Part, RecordHash, RecordHeader, Slot, SlotEnv, Totals,
+    Branch, Chain, ChainRoots, Entry, EntryKind, Log, Part, RecordHash, RecordHeader, Slot, SlotEnv, Totals,
     codec::DecodeError, rpc::shard::StoredPart,
 };
 use serde::Serialize;
@@ -138,7 +138,34 @@ pub struct Placed {
     pub before: Totals,
 }
 
+/// Where a transaction is.
+#[derive(Clone, Copy, Debug)]
+pub struct TxPlace {
+    pub block: BlockRef,
+    pub hash: TxHash,
+    pub index: u64,
+}
+
+/// Where a log is.
+#[derive(Clone, Copy, Debug)]
+pub struct LogPlace {
+    pub transaction: TxPlace,
+    /// Counts from the start of the block.
+    pub index: u64,
+}
+
 impl Placed {
+    pub fn place(&self) -> TxPlace {
+        TxPlace { block: *self.block(), hash: self.hash(), index: self.before.listed }
+    }
+
+    pub fn logs(&self) -> impl Iterator<Item = (LogPlace, &Log)> {
+        let transaction = self.place();
+        let place =
+            move |nth: usize| LogPlace { transaction, index: self.before.logs.saturating_add(nth as u64) };
+        self.entry().logs.iter().enumerate().map(move |(nth, log)| (place(nth), log))
+    }
+
     pub fn entry(&self) -> &Entry {
         &self.part.part.entries[self.index]
     }

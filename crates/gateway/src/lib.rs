@@ -8,6 +8,7 @@
 //! A gateway stores nothing. Receipts come only from frames that the log has committed.
 
 mod block;
+mod cache;
 #[cfg(test)]
 mod fixtures;
 mod follow;
@@ -36,6 +37,8 @@ pub enum Error {
     Serve(#[from] ServeError),
     #[error("the log gave a frame of slot {slot} that cannot be applied: {cause}")]
     Frame { slot: Slot, cause: ExtendError },
+    #[error("cannot start threads: {0}")]
+    Threads(io::Error),
     #[error("the thread that follows the log stopped: {0}")]
     Follower(#[from] tokio::task::JoinError),
 }
@@ -49,7 +52,7 @@ pub async fn run(node: Node) -> Result<(), Error> {
     let view = SharedView::new(Shards::new(&node.net, &node.cluster), node.spec.cache_mib / 2);
     let log = LogClient::new(&node.net, node.cluster.clone());
     let slot_bytes = (node.spec.cache_mib as usize / 4) << 20;
-    let workers = workers::Workers::new(node.spec.threads.div_ceil(2));
+    let workers = workers::Workers::start(node.spec.threads.div_ceil(2)).map_err(Error::Threads)?;
     let mirror = Arc::new(mirror::Mirror::new(node.cluster.params.clone(), log, view, slot_bytes));
     let sender = Arc::new(send::Sender::new(node.clone(), mirror.clone()));
     let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers));

@@ -1,48 +1,50 @@
 //! The threads on which reads do their heavy work. There are few, so reads cannot starve sends.
 
-use crate::rpc::RpcError;
+use crate::{limits, rpc::RpcError};
 use flotilla_machine::Machine;
-use parking_lot::Mutex;
-use std::sync::Arc;
-use tokio::sync::Semaphore;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use tokio::sync::oneshot;
 
-pub struct Workers {
-    turns: Arc<Semaphore>,
-    /// At most one for each turn. They keep analysed bytecode between calls.
-    machines: Arc<Mutex<Vec<Machine>>>,
-}
+type Job = Box<dyn FnOnce(&mut Machine) + Send>;
+
+/// Jobs run in the order given. The threads end when this is dropped.
+pub struct Workers(flume::Sender<Job>);
 
 impl Workers {
-    pub fn new(threads: usize) -> Self {
-        Self { turns: Arc::new(Semaphore::new(threads.max(1))), machines: Arc::default() }
+    pub fn start(threads: usize) -> std::io::Result<Self> {
+        let (jobs, queue) = flume::bounded::<Job>(limits::CONCURRENT_READS + limits::SUBSCRIPTIONS);
+        for _ in 0..threads.max(1) {
+            let queue = queue.clone();
+            std::thread::Builder::new().name("reads".into()).spawn(move || {
+                let mut machine = Machine::new();
+                for job in queue {
+                    // A panic costs only its own request, whose reply is dropped.
+                    _ = catch_unwind(AssertUnwindSafe(|| job(&mut machine)));
+                }
+            })?;
+        }
+        Ok(Self(jobs))
     }
 
-    /// Waits for a turn, first come first served. [`CONCURRENT_READS`](crate::limits::CONCURRENT_READS)
-    /// bounds the queue.
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> Result<T, RpcError> + Send + 'static,
     ) -> Result<T, RpcError> {
-        let turn = self.turns.clone().acquire_owned().await.expect("the semaphore is never closed");
-        let work = tokio::task::spawn_blocking(move || {
-            let _turn = turn;
-            work()
-        });
-        work.await.map_err(|panic| RpcError::Internal(panic.to_string()))?
+        self.execute(|_| work()).await?
     }
 
+    /// Work whose caller has stopped waiting is skipped.
     pub async fn execute<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Machine) -> T + Send + 'static,
     ) -> Result<T, RpcError> {
-        let machines = self.machines.clone();
-        let work = move || {
-            let spare = machines.lock().pop();
-            let mut machine = spare.unwrap_or_default();
-            let result = work(&mut machine);
-            machines.lock().push(machine);
-            Ok(result)
+        let (reply, result) = oneshot::channel();
+        let job = move |machine: &mut Machine| {
+            if !reply.is_closed() {
+                _ = reply.send(work(machine));
+            }
         };
-        self.run(work).await
+        self.0.try_send(Box::new(job)).map_err(|_| RpcError::OVERLOADED)?;
+        result.await.map_err(|_| RpcError::Internal("the request caused a panic".into()))
     }
 }

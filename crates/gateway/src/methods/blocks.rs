@@ -3,6 +3,7 @@
 use super::{Api, Reply};
 use crate::{
     block::{Block, Placed, PlacedPart, Stage},
+    cache::SizedCache,
     limits,
     render::{self, Contents, Json},
     rpc::{Params, RpcError},
@@ -10,35 +11,15 @@ use crate::{
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{B256, TxHash, U64};
 use flotilla_protocol::{Chain, EntryKind, Totals, Transaction};
-use futures::{StreamExt, TryStreamExt, stream};
-use quick_cache::{Weighter, sync::Cache};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde_json::json;
 
-const RENDERED_BYTES: u64 = 64 << 20;
 const MOST_PERCENTILES: usize = 100;
 const HEADERS_FETCHED_AT_ONCE: usize = 32;
 
-/// Sealed blocks as JSON. Wallets ask for the latest before every send, and a busy one takes milliseconds.
-pub struct Rendered(Cache<RenderedKey, Json, ByLength>);
-
-/// The block's hash, whether its state root is known, and how much is shown.
-type RenderedKey = (B256, bool, Contents);
-
-#[derive(Clone)]
-struct ByLength;
-
-impl Weighter<RenderedKey, Json> for ByLength {
-    fn weight(&self, _: &RenderedKey, json: &Json) -> u64 {
-        json.as_str().len() as u64
-    }
-}
-
-impl Default for Rendered {
-    fn default() -> Self {
-        // Few items means few cache shards, each with room for a busy block.
-        Self(Cache::with_weighter(128, RENDERED_BYTES, ByLength))
-    }
-}
+/// Sealed blocks as JSON, by hash, whether the state root is known, and how much is shown. Wallets ask for the
+/// latest block before every send, and a busy one takes milliseconds.
+pub type Rendered = SizedCache<(B256, bool, Contents), Json>;
 
 impl Api {
     pub(super) async fn block_number(&self) -> Reply {
@@ -58,10 +39,10 @@ impl Api {
         let (key, stage) = ((header.block(block.chain).hash, header.roots.is_some(), contents), header.stage);
         let render = self.workers.run(move || Ok(render::block(&block, &params, contents)?));
         if stage == Stage::Open {
-            render.await
-        } else {
-            self.rendered.0.get_or_insert_async(&key, render).await
+            return render.await;
         }
+        let sized = render.map_ok(|json| (json.clone(), json.as_str().len()));
+        Ok(self.rendered.get_or_insert_async(&key, sized).await?.0)
     }
 
     pub(super) async fn block_receipts(&self, chain: Chain, params: &Params<'_>) -> Reply {

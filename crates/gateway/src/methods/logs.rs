@@ -2,17 +2,27 @@
 
 use super::{Api, Reply};
 use crate::{
-    block::{Block, Stage},
+    block::{Block, LogPlace, Stage},
+    cache::SizedCache,
     limits,
     mirror::Step,
     render::{self, Contents, Json},
     rpc::RpcError,
 };
 use alloy_eips::BlockNumberOrTag;
+use alloy_primitives::B256;
 use alloy_rpc_types_eth::{Filter, FilterBlockOption};
-use flotilla_protocol::{Chain, Slot};
+use flotilla_protocol::{Chain, Log, Slot, codec::DecodeError};
 use futures::{Stream, TryStreamExt, stream};
 use std::{pin::pin, sync::Arc};
+
+/// The logs of sealed blocks, by block hash. Every filter and subscription of a chain reads the same new block.
+pub type Logged = SizedCache<B256, Arc<[PlacedLog]>>;
+
+pub struct PlacedLog {
+    place: LogPlace,
+    log: Log,
+}
 
 /// What a filter or a subscription is after.
 #[derive(Clone)]
@@ -98,15 +108,19 @@ impl Api {
         let mut items = Vec::new();
         match watch.clone() {
             Watch::Logs(filter) if totals.logs > 0 && in_range(&filter, block.header.slot()) => {
+                let cache = self.logged.clone();
                 let select = move || {
-                    block.for_each_listed(|transaction| {
-                        for (index, log) in transaction.entry().logs.iter().enumerate() {
-                            if filter.matches_address(log.address) && filter.matches_topics(&log.topics) {
-                                items.push(render::log(&transaction, index, removed));
-                            }
-                        }
-                    })?;
-                    Ok(items)
+                    let hash = block.header.block(block.chain).hash;
+                    let (logs, _) = cache.get_or_insert_with(&hash, || logs_of(&block))?;
+                    let wanted = |placed: &&PlacedLog| {
+                        filter.matches_address(placed.log.address)
+                            && filter.matches_topics(&placed.log.topics)
+                    };
+                    Ok(logs
+                        .iter()
+                        .filter(wanted)
+                        .map(|placed| render::log(&placed.place, &placed.log, removed))
+                        .collect())
                 };
                 return self.workers.run(select).await;
             }
@@ -123,6 +137,17 @@ impl Api {
         }
         Ok(items)
     }
+}
+
+fn logs_of(block: &Block) -> Result<(Arc<[PlacedLog]>, usize), DecodeError> {
+    let (mut logs, mut bytes) = (Vec::new(), 0);
+    block.for_each_listed(|transaction| {
+        for (place, log) in transaction.logs() {
+            bytes += size_of::<PlacedLog>() + size_of_val(&log.topics[..]) + log.data.len();
+            logs.push(PlacedLog { place, log: log.clone() });
+        }
+    })?;
+    Ok((logs.into(), bytes))
 }
 
 fn in_range(filter: &Filter, slot: Slot) -> bool {

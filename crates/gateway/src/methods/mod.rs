@@ -15,6 +15,7 @@ mod traces;
 pub use subscriptions::{Push, Subscriptions};
 
 use crate::{
+    cache::sized_cache,
     limits,
     mirror::Mirror,
     render::Json,
@@ -26,6 +27,9 @@ use flotilla_protocol::Chain;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 
+const RENDERED_BYTES: u64 = 64 << 20;
+const LOGGED_BYTES: u64 = 128 << 20;
+
 type Reply = Result<Json, RpcError>;
 
 pub struct Api {
@@ -36,6 +40,7 @@ pub struct Api {
     subscriptions: Arc<Semaphore>,
     filters: filters::Filters,
     rendered: blocks::Rendered,
+    logged: Arc<logs::Logged>,
 }
 
 /// One connection, or one HTTP request.
@@ -88,7 +93,8 @@ impl Api {
             reads: Arc::new(Semaphore::new(limits::CONCURRENT_READS)),
             subscriptions: Arc::new(Semaphore::new(limits::SUBSCRIPTIONS)),
             filters: filters::Filters::default(),
-            rendered: blocks::Rendered::default(),
+            rendered: sized_cache(RENDERED_BYTES),
+            logged: Arc::new(sized_cache(LOGGED_BYTES)),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Receipts and logs.
 
 use super::{Json, transaction::guest_call};
-use crate::block::Placed;
+use crate::block::{LogPlace, Placed, TxPlace};
 use alloy_consensus::{Transaction as _, TxType};
 use alloy_primitives::Bloom;
 use flotilla_protocol::{Log, SYSTEM_ADDRESS};
@@ -11,7 +11,7 @@ pub fn receipt(transaction: &Placed) -> Json {
     let (context, gas_used) = (&entry.context, entry.totals().gas_used);
     let mut json = Json::with_capacity(1280 + 768 * entry.logs.len());
     json.number(r#"{"status":"#, context.success);
-    position(&mut json, transaction);
+    position(&mut json, &transaction.place());
     match transaction.envelope() {
         Some(envelope) => {
             let created = envelope.is_create().then(|| context.signer.create(envelope.nonce()));
@@ -39,38 +39,37 @@ pub fn receipt(transaction: &Placed) -> Json {
         .number(r#","rank":"#, entry.rank)
         .data(r#","logsBloom":"#, bloom)
         .text(r#","logs":["#);
-    for index in 0..entry.logs.len() {
-        write_log(json.next_item(), transaction, index, false);
+    for (place, log) in transaction.logs() {
+        write_log(json.next_item(), &place, log, false);
     }
     json.text("]}");
     json
 }
 
-/// One of a transaction's logs. `removed` says that a reorg abandoned its block.
-pub fn log(transaction: &Placed, index: usize, removed: bool) -> Json {
+/// `removed` says that a reorg abandoned its block.
+pub fn log(place: &LogPlace, log: &Log, removed: bool) -> Json {
     let mut json = Json::with_capacity(768);
-    write_log(&mut json, transaction, index, removed);
+    write_log(&mut json, place, log, removed);
     json
 }
 
-fn write_log(json: &mut Json, transaction: &Placed, index: usize, removed: bool) {
-    let log = &transaction.entry().logs[index];
+fn write_log(json: &mut Json, place: &LogPlace, log: &Log, removed: bool) {
     json.data(r#"{"address":"#, log.address).text(r#","topics":["#);
     for topic in &log.topics {
         json.next_item().data("", topic);
     }
     json.data(r#"],"data":"#, &log.data);
-    position(json, transaction);
-    json.number(r#","blockTimestamp":"#, transaction.block().timestamp)
-        .number(r#","logIndex":"#, transaction.before.logs.saturating_add(index as u64))
+    position(json, &place.transaction);
+    json.number(r#","blockTimestamp":"#, place.transaction.block.timestamp)
+        .number(r#","logIndex":"#, place.index)
         .text(if removed { r#","removed":true}"# } else { r#","removed":false}"# });
 }
 
-fn position(json: &mut Json, transaction: &Placed) {
-    json.data(r#","transactionHash":"#, transaction.hash())
-        .number(r#","transactionIndex":"#, transaction.before.listed)
-        .data(r#","blockHash":"#, transaction.block().hash)
-        .number(r#","blockNumber":"#, transaction.block().slot);
+fn position(json: &mut Json, place: &TxPlace) {
+    json.data(r#","transactionHash":"#, place.hash)
+        .number(r#","transactionIndex":"#, place.index)
+        .data(r#","blockHash":"#, place.block.hash)
+        .number(r#","blockNumber":"#, place.block.slot);
 }
 
 pub(super) fn accrue(bloom: &mut Bloom, logs: &[Log]) {
