@@ -143,7 +143,7 @@ impl Cells {
 
     /// The same, on the current pool's threads.
     pub fn changes_in_parallel(&mut self) -> BTreeMap<Chain, Changes> {
-        self.by_chain().into_par_iter().map(changes_of).collect()
+        self.by_chain().into_par_iter().with_min_len(4).map(changes_of).collect()
     }
 
     fn by_chain(&mut self) -> Vec<Vec<&Cell>> {

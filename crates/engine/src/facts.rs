@@ -27,7 +27,7 @@ pub struct Facts<'a> {
 }
 
 /// How much of the access list a program has to consult.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Listing {
     /// It is empty, or only declares chains.
     Chains,

@@ -67,14 +67,20 @@ impl Library {
         &self.paths[id as usize]
     }
 
-    /// Tries programs until one's guards all hold. `found` then has what it read.
+    /// Tries programs until one's guards all hold. `found` then has what it read. `hint` is tried first.
     pub fn walk(
         &self,
         facts: &Facts,
+        hint: Option<PathId>,
         state: &impl StateReader,
         regs: &mut Registers,
         found: &mut Vec<Found>,
     ) -> Walk {
+        if let Some(id) = hint
+            && self.path(id).program.run(facts, state, regs, found).is_ok()
+        {
+            return Walk::Arrived(id);
+        }
         let target = state.get(facts.context.home, &Key::Account(facts.to)).unwrap_or_default();
         let code_hash = target.as_account().code_hash;
         let selector = code_hash.and(facts.calldata.first_chunk().copied()).unwrap_or_default();

@@ -18,7 +18,7 @@ use crate::{
 };
 use flotilla_machine::{Access, Outcome, Tip};
 use flotilla_protocol::{Key, MAX_CHAINS, StateReader, Transaction};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use std::{sync::Arc, time::Instant};
 
 /// A slice shorter than this costs little more than any commit, so it is neither timed nor throttled.
@@ -45,14 +45,24 @@ pub struct Notes {
 }
 
 pub struct Buffers {
+    /// The path that the last transaction took whose redo failed at the same guard.
+    detours: HashMap<(PathId, Reg), PathId>,
     slots: Vec<Slot>,
     coinbases: Vec<Option<Found>>,
     is_first: bool,
+    /// Where this transaction's redo failed.
+    diverged: Option<(PathId, Reg)>,
 }
 
 impl Default for Buffers {
     fn default() -> Self {
-        Self { slots: Vec::new(), coinbases: (0..MAX_CHAINS).map(|_| None).collect(), is_first: true }
+        Self {
+            detours: HashMap::default(),
+            slots: Vec::new(),
+            coinbases: (0..MAX_CHAINS).map(|_| None).collect(),
+            is_first: true,
+            diverged: None,
+        }
     }
 }
 
@@ -65,7 +75,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         guess: &mut Guess<'a>,
         scratch: &mut Scratch,
     ) {
-        self.buffers.is_first = index == 0;
+        (self.buffers.is_first, self.buffers.diverged) = (index == 0, None);
         let result = match (&mut *guess, self.roll.obstacle(transaction)) {
             (Guess::Missing(keys), _) => Err(LeftOut::Missing(std::mem::take(keys))),
             (_, Some(obstacle)) => Err(obstacle),
@@ -122,6 +132,9 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         {
             return Ok(());
         }
+        if !self.buffers.is_first && self.roll.is_late() {
+            return Err(LeftOut::NoRoom);
+        }
         let contract = contract.unwrap_or_else(|| target(transaction));
         if self.shares.is_spent(&contract) {
             if !matches!(guess, Guess::Program(_)) {
@@ -129,9 +142,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
             }
             return Err(LeftOut::Throttled { chain: contract.0, contract: contract.1 });
         }
-        if !self.buffers.is_first && self.roll.is_late() {
-            return Err(LeftOut::NoRoom);
-        }
+
         let started = self.shares.is_enforced().then(Instant::now);
         let result = self.work_out(transaction, guess, scratch);
         if let Some(started) = started {
@@ -148,14 +159,17 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         scratch: &mut Scratch,
     ) -> Result<(), LeftOut> {
         if let Guess::Program(run) = guess
+            && self.buffers.diverged.is_none()
             && self.redo(run, scratch)?
         {
             return Ok(());
         }
         let was_aside = matches!(guess, Guess::Long(_));
-        match self.setting.by_program(&Current(self.cells, self.setting.state), transaction, scratch) {
+        let hint = self.buffers.diverged.and_then(|place| self.buffers.detours.get(&place).copied());
+        match self.setting.by_program(&Current(self.cells, self.setting.state), transaction, hint, scratch) {
             Ok(Guess::Program(run)) if self.locate(&run) => {
                 self.stats.rerun += 1;
+                self.buffers.detours.extend(self.buffers.diverged.zip(Some(run.path)));
                 let result = self.commit_program(&run, scratch);
                 *guess = Guess::Program(run);
                 result
@@ -198,7 +212,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
                 return self.commit_program(run, scratch).map(|()| true);
             }
             Err(Stale::Uncovered(observed)) => drop(self.notes.contended.insert((run.path, observed))),
-            Err(Stale::Diverged) => {}
+            Err(Stale::Diverged(guard)) => self.buffers.diverged = Some((run.path, guard)),
         }
         Ok(false)
     }

@@ -64,7 +64,7 @@ pub struct Setting<'a, S> {
 impl<'a, S: StateReader> Setting<'a, S> {
     /// A worker that is `hurried` leaves to the committer whatever needs the machine.
     pub fn guess(&self, transaction: &'a Transaction, hurried: bool, scratch: &mut Scratch) -> Guess<'a> {
-        let fork = match self.by_program(self.state, transaction, scratch) {
+        let fork = match self.by_program(self.state, transaction, None, scratch) {
             Ok(guess) => return guess,
             Err(fork) => fork,
         };
@@ -91,6 +91,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
         &self,
         state: &impl StateReader,
         transaction: &'a Transaction,
+        hint: Option<PathId>,
         scratch: &mut Scratch,
     ) -> Result<Guess<'a>, Option<Fork>> {
         let Scratch { machine, regs, spare } = scratch;
@@ -98,7 +99,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
             self.use_programs.then(|| Facts::new(machine, self.env, transaction)).flatten().ok_or(None)?;
         let mut trail = spare.pop().unwrap_or_default();
         let found = &mut trail.found;
-        match catch_unwind(AssertUnwindSafe(|| self.library.walk(&facts, state, regs, found)))
+        match catch_unwind(AssertUnwindSafe(|| self.library.walk(&facts, hint, state, regs, found)))
             .or(Err(None))?
         {
             Walk::Arrived(path) => {

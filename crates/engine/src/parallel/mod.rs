@@ -33,6 +33,8 @@ use std::{
 
 /// Transactions that a worker takes at a time.
 const CHUNK: usize = 16;
+/// Waking a thread for less costs more than it saves.
+const CHUNKS_PER_THREAD: usize = 3;
 /// The committer waits for each chunk, so a worker hurries once it has spent this long on one.
 const CHUNK_TIME: Duration = Duration::from_millis(2);
 /// One contended contract may take one part in this many of a call's time limit.
@@ -128,6 +130,9 @@ impl Parallel {
             Committer { setting: &setting, cells, shares, aside, stats, roll, notes, buffers };
         let (changes, included) = pool.install(|| {
             let chunks = call.commit(&mut committer);
+            if chunks.len() < 2 * CHUNKS_PER_THREAD {
+                return (committer.cells.changes(), call.receipts(chunks));
+            }
             rayon::join(|| committer.cells.changes_in_parallel(), || call.receipts(chunks))
         });
 
@@ -169,7 +174,7 @@ impl<'a, S: StateReader + Sync> Call<'_, 'a, S> {
     fn commit(&self, committer: &mut Committer<'_, 'a, S>) -> Vec<Vec<Guess<'a>>> {
         let chunks: Vec<Chunk> = self.transactions.chunks(CHUNK).map(|_| OnceLock::new()).collect();
         rayon::in_place_scope(|scope| {
-            for _ in 1..self.scratch.len().min(chunks.len()) {
+            for _ in 1..self.scratch.len().min(chunks.len().div_ceil(CHUNKS_PER_THREAD)) {
                 scope.spawn(|_| {
                     let mut scratch = self.own_scratch();
                     while self.guess_next(&chunks, &mut scratch) {}
@@ -216,8 +221,12 @@ impl<'a, S: StateReader + Sync> Call<'_, 'a, S> {
             };
             guesses.into_iter().zip(transactions).filter_map(include).collect()
         };
-        let chunks: Vec<Vec<Included>> =
-            chunks.into_par_iter().zip(self.transactions.par_chunks(CHUNK)).map(receipts).collect();
+        let chunks: Vec<Vec<Included>> = chunks
+            .into_par_iter()
+            .zip(self.transactions.par_chunks(CHUNK))
+            .with_min_len(CHUNKS_PER_THREAD)
+            .map(receipts)
+            .collect();
         let mut included = Vec::with_capacity(self.transactions.len());
         chunks.into_iter().for_each(|chunk| included.extend(chunk));
         included

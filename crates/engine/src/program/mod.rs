@@ -18,6 +18,7 @@ pub use run::*;
 pub use slice::*;
 pub use template::*;
 
+use crate::facts::Listing;
 use alloy_primitives::U256;
 use std::fmt;
 
@@ -36,6 +37,8 @@ pub struct Program {
 pub struct Shape {
     pub mask: Vec<u8>,
     pub expected: Vec<u8>,
+    /// The most that the access list may hold.
+    pub listing: Listing,
 }
 
 /// A key that the path reads. The first is always the signer's account at home.

@@ -93,10 +93,12 @@ impl Access {
 }
 
 impl Shape {
-    fn check(&self, calldata: &[u8]) -> Result<(), Exit> {
+    fn check(&self, facts: &Facts) -> Result<(), Exit> {
+        let calldata = facts.calldata;
         let masked = || calldata.iter().zip(&self.mask).map(|(byte, mask)| byte & mask);
-        if masked().zip(&self.expected).fold(0, |differs, (byte, expected)| differs | (byte ^ expected)) == 0
-        {
+        let differs =
+            masked().zip(&self.expected).fold(0, |differs, (byte, expected)| differs | (byte ^ expected));
+        if differs == 0 && calldata.len() == self.mask.len() && facts.listing() <= self.listing {
             return Ok(());
         }
         Err(Exit { guard: 0, found: masked().fold(0, |digest, byte| mix(digest, byte.into())) })
@@ -112,7 +114,7 @@ impl Program {
         regs: &mut Registers,
         found: &mut Vec<Found>,
     ) -> Result<(), Stop> {
-        self.shape.check(facts.calldata).map_err(Stop::Exit)?;
+        self.shape.check(facts).map_err(Stop::Exit)?;
         regs.load_constants(self);
         found.clear();
         for op in &self.ops {
@@ -141,7 +143,7 @@ impl Program {
         regs: &mut Registers,
         missing: &mut Vec<(Chain, Key)>,
     ) -> Result<(), Exit> {
-        self.shape.check(facts.calldata)?;
+        self.shape.check(facts)?;
         regs.load_constants(self);
         let mut unknown = vec![false; self.registers()];
         let mut values = vec![None; self.accesses.len()];

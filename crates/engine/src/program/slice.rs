@@ -28,8 +28,8 @@ struct Observed {
 pub enum Stale {
     /// This register holds a value that the slice takes for granted, and it has changed.
     Uncovered(Reg),
-    /// The true values lead down another path, or to other keys.
-    Diverged,
+    /// At this guard, the true values lead down another path or to other keys.
+    Diverged(Reg),
 }
 
 impl Slice {
@@ -113,7 +113,7 @@ impl Slice {
                 program.step(op, facts, regs).is_ok()
             };
             if !holds {
-                return Err(Stale::Diverged);
+                return Err(Stale::Diverged(op.out));
             }
         }
         for (reg, value) in self.carried[..self.redone].iter().zip(carried) {

@@ -13,7 +13,7 @@ impl Tracer<'_> {
             .collect();
         let expected = self.facts.calldata.iter().zip(&mask).map(|(byte, mask)| byte & mask).collect();
         let mut program = Program {
-            shape: Shape { mask, expected },
+            shape: Shape { mask, expected, listing: self.facts.listing() },
             constants: Vec::new(),
             ops: nodes.iter().filter_map(|node| node.op).collect(),
             hashed: self.graph.hashed,
