@@ -8,6 +8,7 @@
 use super::{Error, routes::Shelves};
 use crate::{
     COPIES, LogClient, LogError,
+    body::Body,
     client::ask_for_body,
     ledger::{Command, FrameRef, Listing},
     messages::{Duties, Found, ListUnfinal, Lookup, Report, StoreError},
@@ -128,7 +129,8 @@ impl Keeper {
         Ok(!repaired.contains(&false))
     }
 
-    async fn repair(&self, frame: &FrameRef) -> Result<bool, Error> {
+    /// From a log node or, failing that, from a builder's memory.
+    async fn fetch(&self, frame: &FrameRef) -> Result<Body, LogError> {
         let mut fetched = self.log.fetch_body(frame).await;
         for builder in self.node.cluster.with_role(Role::Builder) {
             if fetched.is_err()
@@ -137,7 +139,11 @@ impl Keeper {
                 fetched = Ok(body);
             }
         }
-        match fetched {
+        fetched
+    }
+
+    async fn repair(&self, frame: &FrameRef) -> Result<bool, Error> {
+        match self.fetch(frame).await {
             Ok(body) => {
                 metrics::counter!("flotilla_log_repaired_bodies_total").increment(1);
                 Ok(matches!(self.shelves.store.put(body.packed).await, Ok(()) | Err(StoreError::Invalid(_))))
@@ -149,12 +155,16 @@ impl Keeper {
         }
     }
 
-    /// No node had the body. That is a loss only if it is still so later, and the frame is still needed.
+    /// No node had the body. That is a loss only if it is needed, and both are still so a while later.
     async fn is_lost(&self, frame: &FrameRef) -> bool {
-        sleep(5 * AUDIT_INTERVAL).await;
-        if !matches!(self.log.fetch_body(frame).await, Err(LogError::Lost)) {
+        if !self.is_needed(frame).await {
             return false;
         }
+        sleep(5 * AUDIT_INTERVAL).await;
+        matches!(self.fetch(frame).await, Err(LogError::Lost)) && self.is_needed(frame).await
+    }
+
+    async fn is_needed(&self, frame: &FrameRef) -> bool {
         let is_unfinal = matches!(self.log.locate(frame.hash).await, Ok(Some(_)));
         let listing = self.log.lookup(Lookup { slot: frame.slot, with_frames: true }).await;
         let is_listed = matches!(listing, Ok(Found::OnLog(Listing { frames, .. })) if frames.contains(frame));
@@ -167,7 +177,9 @@ impl Keeper {
         loop {
             let duties = self.fresh_duties().await;
             done.retain(|slot| *slot > duties.archived);
-            for &slot in &duties.to_archive {
+            let pending: Vec<_> =
+                duties.to_archive.iter().copied().filter(|slot| !done.contains(slot)).collect();
+            for slot in pending {
                 let attempt = async {
                     let info = self.log.header(slot).await?.ok_or(LogError::NotFound)?;
                     let all = self.node.cluster.params.all_chains();
@@ -177,9 +189,6 @@ impl Keeper {
                     self.log.propose(Command::Archived(slot)).await?;
                     Ok::<_, Box<dyn std::error::Error + Send + Sync>>(())
                 };
-                if done.contains(&slot) {
-                    continue;
-                }
                 if let Err(error) = attempt.await {
                     metrics::counter!("flotilla_log_archive_failures_total").increment(1);
                     tracing::error!(slot, %error, "cannot archive a record; it stays on the log");
