@@ -41,6 +41,8 @@ enum Command {
     Check(check::Args),
     /// Send a workload to a running cluster, and record what clients are told
     Load(load::Args),
+    /// Add faults that came from outside, such as a power cut, to a recorded history
+    Mark(mark::Args),
     /// Work out the figures of a recorded history
     Report(report::Args),
     /// Start a cluster, send it a workload with its faults, and check the history
@@ -62,6 +64,7 @@ fn main() {
         Command::Verify(args) => verify::run(args),
         Command::Check(args) => check::run(args),
         Command::Load(args) => block_on(load::run(args)),
+        Command::Mark(args) => mark::run(args),
         Command::Report(args) => report::run(args),
         Command::Bench(args) => block_on(bench::run(args)),
         Command::Trial => flotilla_builder::serve_trials().map_err(Into::into),

@@ -165,6 +165,7 @@ pub async fn send(workload: Workload, population: Population, options: Options) 
     };
     bar.finish_and_clear();
     let costs = costs?;
+    files::write_json(&report::costs_file(&own_history), &costs)?;
     Ok(tokio::task::spawn_blocking(move || Report::new(&own_history, &costs)).await??)
 }
 

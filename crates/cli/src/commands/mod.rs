@@ -5,6 +5,7 @@ pub mod check;
 pub mod demo;
 pub mod export;
 pub mod load;
+pub mod mark;
 pub mod node;
 pub mod plan;
 pub mod reorg;

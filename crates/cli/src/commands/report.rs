@@ -2,7 +2,7 @@
 
 use crate::files;
 use anyhow::Result;
-use flotilla_load::{report::Report, run::Costs};
+use flotilla_load::{history, report::Report, run::Costs};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -15,7 +15,24 @@ pub struct Args {
 }
 
 pub fn run(Args { history, report }: Args) -> Result<()> {
-    publish(&Report::new(&history, &Costs::default())?, report.as_deref())
+    publish(&Report::new(&history, &read_costs(&history)?)?, report.as_deref())
+}
+
+/// Where `load` leaves the costs that it measured while it wrote this history file.
+pub fn costs_file(history_file: &Path) -> PathBuf {
+    history_file.with_extension("costs.json")
+}
+
+/// Every generator measures the whole cluster, so only their own CPU adds up.
+fn read_costs(history: &Path) -> Result<Costs> {
+    let paths = history::files(history)?.into_iter().map(|file| costs_file(&file));
+    let each: Vec<Costs> =
+        paths.filter(|path| path.exists()).map(|path| files::read_json(&path)).collect::<Result<_>>()?;
+    let mut costs = each.iter().max_by_key(|costs| costs.cpu.len()).cloned().unwrap_or_default();
+    if let Some(load) = costs.cpu.get_mut("load") {
+        *load = each.iter().filter_map(|costs| costs.cpu.get("load")).sum();
+    }
+    Ok(costs)
 }
 
 /// Prints the chart and the figures, the headline last.

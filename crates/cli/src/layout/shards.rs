@@ -32,7 +32,7 @@ fn parse_hot(text: &str) -> Result<(Chain, u8)> {
 }
 
 impl Sharding {
-    /// Gives each copy to the least loaded chain node, preferring one with less of the same chain.
+    /// Gives each copy of each group of shards to the least loaded chain node, preferring one with less of the same chain.
     /// Two copies never share a machine, unless the whole cluster is on one.
     pub(super) fn place(&self, chains: u8, copies: usize, nodes: &mut [NodeSpec]) -> Result<()> {
         ensure!(copies > 0, "--copies must be at least 1");
@@ -42,18 +42,20 @@ impl Sharding {
         let one_machine = nodes.iter().all(|node| node.host == nodes[0].host);
         let failure_domain = |node: &NodeSpec| if one_machine { &node.name } else { &node.host }.clone();
 
-        for shard in self.shards(chains) {
+        let holders = nodes.iter().filter(|node| node.role == Role::Chain).count();
+        let per_node = self.shards(chains).count() * copies / holders.max(1);
+        for group in self.groups(chains, per_node.max(1)) {
             let mut taken = HashSet::new();
             for _ in 0..copies {
                 let holder = nodes
                     .iter_mut()
                     .filter(|node| node.role == Role::Chain && !taken.contains(&failure_domain(node)))
                     .min_by_key(|node| {
-                        let of_chain = node.shards.iter().filter(|held| held.chain == shard.chain).count();
+                        let of_chain = node.shards.iter().filter(|held| held.chain == group[0].chain).count();
                         (node.shards.len() * 1000 / node.threads, of_chain)
                     })
                     .with_context(|| format!("{0} copies need {0} separate chain machines", copies))?;
-                holder.shards.push(shard);
+                holder.shards.extend(&group);
                 taken.insert(failure_domain(holder));
             }
         }
@@ -61,6 +63,15 @@ impl Sharding {
             Some(idle) => Err(anyhow!("{} on {} would hold nothing: raise --shards", idle.name, idle.host)),
             None => Ok(()),
         }
+    }
+
+    /// The shards that stay together. A node reads a chain's whole genesis and its whole part of each record,
+    /// however few of its shards it holds, so an ordinary chain stays on few nodes. A hot one is spread.
+    fn groups(&self, chains: u8, per_node: usize) -> Vec<Vec<Shard>> {
+        let is_hot = |shard: &Shard| self.hot.iter().any(|(hot, _)| *hot == shard.chain);
+        let (hot, ordinary): (Vec<_>, Vec<_>) = self.shards(chains).partition(is_hot);
+        let together = ordinary.chunks(1 << per_node.ilog2().min(self.bits.into()));
+        together.chain(hot.chunks(1)).map(Vec::from).collect()
     }
 
     pub fn shards(&self, chains: u8) -> impl Iterator<Item = Shard> {

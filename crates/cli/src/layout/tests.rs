@@ -41,6 +41,16 @@ fn a_hot_chain_is_spread_over_many_machines() {
 }
 
 #[test]
+fn a_large_chain_shares_no_machine_with_another() {
+    let holder = |n| Machine { host: format!("m{n}"), cores: 1, memory_gib: 4, roles: vec![Role::Chain] };
+    let machines: Vec<_> = (0..520).map(holder).collect();
+    let sharding = Sharding { copies: None, bits: 3, hot: vec![(Chain::new(7).unwrap(), 4)] };
+    for node in lay_out(&machines, 64, &sharding, 2, 9000).unwrap() {
+        assert!(matches!(node.shards[..], [a, b] if a.chain == b.chain), "{:?}", node.shards);
+    }
+}
+
+#[test]
 fn ports_are_distinct_and_within_the_range() {
     let nodes =
         lay_out(&machines(3, 3), 8, &Sharding { copies: None, bits: 0, hot: vec![] }, 3, 9000).unwrap();

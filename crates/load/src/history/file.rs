@@ -77,6 +77,13 @@ impl Writer {
         Ok(Self { file: create().map_err(at(&path))?, path })
     }
 
+    /// Adds to a file that is already there, and gives its header.
+    pub fn reopen(path: &Path) -> Result<(Self, Header), HistoryError> {
+        let header = Reader::open(path)?.header;
+        let file = File::options().append(true).open(path).map_err(at(path))?;
+        Ok((Self { path: path.to_owned(), file: Mutex::new(file) }, header))
+    }
+
     pub fn write(&self, items: &[Item]) -> Result<(), HistoryError> {
         let append = |items| block(items).and_then(|block| self.file.lock().write_all(&block));
         items.chunks(MAX_BLOCK_ITEMS).try_for_each(append).map_err(at(&self.path))

@@ -13,7 +13,7 @@ const WITNESS_BYTES: &str = "flotilla_verifier_witness_bytes_total";
 const VERIFIED_TRANSACTIONS: &str = "flotilla_verifier_transactions_total";
 
 /// From the first send until the last receipt was final.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Costs {
     /// CPU seconds of all nodes of each role, and of this generator as `load`.
     pub cpu: BTreeMap<String, f64>,
