@@ -287,7 +287,8 @@ impl Composer<'_> {
     /// Fills the low bits that a float leaves zero, which would make calldata cheaper than it is.
     fn roughen(&mut self, amount: f64) -> u128 {
         let amount = amount as u128;
-        amount ^ (self.random.random::<u128>() & (amount >> 50).next_power_of_two() - 1)
+        let low_bits = (amount >> 50).next_power_of_two() - 1;
+        amount ^ (self.random.random::<u128>() & low_bits)
     }
 }
 
