@@ -19,6 +19,8 @@ use tokio::{task::JoinHandle, time::sleep};
 const GENESIS: Filled = Filled(30_000);
 const PATIENCE: Duration = Duration::from_secs(120);
 
+type Running = (JoinHandle<Result<(), Error>>, Ready);
+
 /// `whole` holds every shard. `left` and `right` hold a second copy between them.
 struct Rig {
     log: TestLog,
@@ -29,7 +31,7 @@ struct Rig {
     model: Model,
     /// From slot 0 on.
     records: Vec<RecordHash>,
-    running: BTreeMap<&'static str, (JoinHandle<Result<(), Error>>, Ready)>,
+    running: BTreeMap<&'static str, Running>,
 }
 
 impl Rig {

@@ -2,7 +2,7 @@
 
 use super::{Cursor, NextPage, Page, Pin};
 use crate::{
-    Settings,
+    READ_WINDOW, Settings,
     error::{Error, Result},
     files::StoreDir,
     history::{Head, History},
@@ -107,7 +107,12 @@ async fn plan<'a>(node: &'a Node, settings: &Settings, failed: &[String]) -> Opt
         let best = holders.max_by_key(|&at| (!failed.contains(&reached[at].0.name), reached[at].1))?;
         chosen.entry(best).or_default().push(shard);
     }
-    let slot = chosen.keys().map(|&at| reached[at].1).min().filter(|&slot| slot > 0)?;
+    // One source may still be catching up, and the others can go back only so far. Slot 0 has no roots.
+    let slots = chosen.keys().map(|&at| reached[at].1);
+    let (slot, newest) = (slots.clone().min()?, slots.max()?);
+    if slot == 0 || newest - slot > READ_WINDOW / 2 {
+        return None;
+    }
     Some(Plan { slot, sources: chosen.into_iter().map(|(at, shards)| (reached[at].0, shards)).collect() })
 }
 

@@ -1,0 +1,94 @@
+# The state store: rows, buckets, or neither
+
+At 40,000 tx/s, about 5 keys a transaction and two copies, chain nodes touch 400,000 keys a second. On one machine they
+can have about 10 cores, so the aim was under 12 µs of CPU a key, with everything counted. At full size a shard has
+87M keys on a one-core machine with 4 GiB, so a key should also cost one disk read and no more.
+
+Every option keeps the trie's upper levels in memory, over buckets of a few leaves that are hashed again when touched. They
+differ in where the leaves live.
+
+## Rows against buckets
+
+The plan was fjall. An earlier spike had measured 25,000 to 49,000 updates a second on two cores for a row per key
+(fjall), and about 31,000 for a row per bucket (RocksDB), without batched hashing. Neither was near the aim, so we built a
+third layout, and then all three on the same trie code and the same traffic. The fjall layouts are in commit `dc17e3b`
+(`--example store -- --lsm rows` or `buckets`).
+
+8 chains of 1M keys, 200 slots of 12,500 transactions, 512 MiB of cache, 4 to 8 leaves a bucket. One run each, started
+together on a 32-core machine with a load average of 20 to 55, so these are CPU times and all of them are inflated.
+
+| Layout | CPU a key | One read | Written to disk |
+|---|---|---|---|
+| fjall, a row per key | 25.3 µs | 6.0 µs | 1.9 GB |
+| fjall, a row per bucket | 17.1 µs | 4.4 µs | 15.6 GB |
+| **Table and runs** | **11.5 µs** | **2.2 µs** | 8.7 GB |
+
+The comparison flatters fjall. Its two runs keep only the newest state. The third also keeps unfinal layers and a 32-slot
+read window, and writes witnesses, blocks and the transaction index, with syncs.
+
+- **Rows** write least, but fetching a bucket is a range scan, which opens every level and cannot use a filter. On a cold
+  disk that is several reads for each key.
+- **Buckets** need one lookup, but rewrite about 450 bytes to change 60, and compaction then moves them again.
+- A general store also pays for what we do not need. Our keys are hashes, so their place can be computed. There is one writer,
+  and it writes a sorted batch every 2.5 s.
+
+## Table and runs
+
+A shard is one file of buckets that never changes, with their offsets in memory, under sorted runs of later writes, also in
+memory. Each write in a run carries its slot. fjall stays as the commit point: one batch holds a final slot's writes,
+blocks, index rows and number. When the runs outgrow their share of memory, a background thread writes the shard a new file.
+
+Much came free with that shape:
+
+- A snapshot is a list of `Arc`s. Reads, checkpoints and copies to a wiped node take no lock that slot processing holds.
+- An unfinal slot is just one more run. A reorg drops runs and hashes their buckets again, with no undo log.
+- A checkpoint hashes every leaf and compares the root with the verified one, so it doubles as a scrub. It also picks the
+  number of buckets afresh, so a growing shard needs no other mechanism.
+- Genesis, checkpoints and copies share one table writer.
+
+What it costs: a checkpoint rewrites the whole shard and needs room for a second copy of it, and a bucket that holds
+bytecode is read and hashed whole when a neighbour is touched. The rewriting is cheap only while a shard is some GB: at the
+spike's worst case of 6,000 keys a second, 6 GB would be written about every ten minutes (an estimate).
+
+Two designs were dropped on paper. An append-only log of whole buckets would have written about 400 MB/s on one machine,
+beside the settlement log's syncs. A persistent tree of `Arc`s makes layers trivial, but costs about 800 bytes for each written key in each
+version.
+
+## Wrong guesses
+
+- We estimated 5 µs a key and measured 10.6. The profile is flat. Hashing a bucket's values one by one is the largest
+  item, then copying, then cache misses in the tree and the runs. Halving the buckets, to 2 to 4 leaves where memory allows,
+  took 8.5 µs to 7.8 in two runs side by side, for twice the tree's memory.
+- fjall with two workers spent about 3% of the process passing one message to itself: worker 0 puts a compaction back on
+  the queue, and takes it again, for as long as the other worker is busy. We use one.
+- We meant to skip the sync after each slot, because the log can replay. But fjall flushes keyspaces separately, and we did not want to rely on
+  an unsynced batch staying whole across a power loss. One sync every 2.5 s is cheap, and off the receipt path.
+- The first restart replayed the stored writes by reading and hashing their buckets: 1.6 to 2.0 s for 8M keys, and at full size it would
+  read most of the table. Each stored slot now carries its buckets' new roots, half as many bytes again, and a restart reads no
+  leaves: 0.5 to 0.8 s. This takes the place of a separate checkpoint of the tree.
+
+## One shard at full size
+
+`--chains 1 --keys 87500000 --threads 1 --cache-mib 2048 --transactions 3000 --slots 100 --cold`: an eighth of a 50 GB
+chain, with the table evicted from the page cache before every slot. The host may still have cached the virtual disk. The load
+average was over 100, so wall times are pessimistic.
+
+| | |
+|---|---|
+| Genesis | 1.2 µs of CPU a key; 0.67M keys a second on one thread |
+| A slot of 12,400 keys | 16 µs of CPU a key; the slowest took 543 ms |
+| Reorg of 3 slots | 0.38 s |
+| Restart | 3.1 s |
+| Cold reads, one at a time | 63 µs each |
+| Peak resident memory | 1.03 GiB |
+
+On 8 small chains and two threads, genesis ran at 2.0M to 2.6M keys a second.
+A node that holds one shard of eight still produces and hashes the keys of all eight, which these figures leave out.
+
+## Where it is weak
+
+That run was too short to reach a checkpoint, so we forced them: `--chains 1 --keys 20000000 --threads 1 --cache-mib 128
+--transactions 3000 --slots 250`, a 1.2 GB table with a tenth of that in cache. It cost **35 µs a key**, wrote 12 GB, and
+its slowest slot took 2 s, waiting for a table. The process peaked at 350 MiB, the benchmark's own model included. A
+checkpoint starts once an eighth of the cache is full of writes, so its cost a write grows with table ÷ cache. Keep that ratio
+under about 3, as in the full-size layout. Beyond it the fix is a second level of tables on disk, which is not built.
