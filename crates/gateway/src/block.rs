@@ -87,10 +87,8 @@ impl Block {
     pub fn for_each_listed(&self, mut visit: impl FnMut(Placed)) -> Result<(), DecodeError> {
         let block = self.header.block(self.chain);
         for stored in &self.parts {
-            PlacedPart::decode(block, stored)?
-                .entries()
-                .filter(|tx| tx.entry().is_listed())
-                .for_each(&mut visit);
+            let entries = PlacedPart::decode(block, stored)?.into_entries();
+            entries.filter(|tx| tx.entry().is_listed()).for_each(&mut visit);
         }
         Ok(())
     }
@@ -106,36 +104,32 @@ pub struct PlacedPart {
 }
 
 impl PlacedPart {
-    pub fn decode(block: BlockRef, stored: &StoredPart) -> Result<Arc<Self>, DecodeError> {
-        Ok(Arc::new(Self { block, before: stored.before, part: stored.part.decode()? }))
+    pub fn decode(block: BlockRef, stored: &StoredPart) -> Result<Self, DecodeError> {
+        Ok(Self { block, before: stored.before, part: stored.part.decode()? })
     }
 
-    pub fn entries(self: &Arc<Self>) -> impl Iterator<Item = Placed> {
-        self.running_totals().map(|(index, before)| Placed { part: self.clone(), index, before })
-    }
-
-    pub fn find(self: &Arc<Self>, hash: &TxHash) -> Option<Placed> {
-        let (index, before) =
-            self.running_totals().find(|(index, _)| self.part.entries[*index].context.hash == *hash)?;
-        Some(Placed { part: self.clone(), index, before })
-    }
-
-    fn running_totals(&self) -> impl Iterator<Item = (usize, Totals)> {
-        self.part.entries.iter().enumerate().scan(self.before, |totals, (index, entry)| {
-            let before = *totals;
-            *totals += entry.totals();
-            Some((index, before))
+    pub fn into_entries(self) -> impl Iterator<Item = Placed> {
+        let Self { block, before: mut totals, part: Part { frame, entries, .. } } = self;
+        entries.into_iter().map(move |entry| {
+            let before = totals;
+            totals += entry.totals();
+            Placed { block, frame, before, entry }
         })
+    }
+
+    pub fn find(self, hash: &TxHash) -> Option<Placed> {
+        self.into_entries().find(|transaction| transaction.hash() == *hash)
     }
 }
 
 /// One transaction in one chain's block.
 #[derive(Clone, Debug)]
 pub struct Placed {
-    part: Arc<PlacedPart>,
-    index: usize,
+    block: BlockRef,
+    frame: u32,
     /// The totals of the block's earlier transactions.
     pub before: Totals,
+    entry: Entry,
 }
 
 /// Where a transaction is.
@@ -167,7 +161,7 @@ impl Placed {
     }
 
     pub fn entry(&self) -> &Entry {
-        &self.part.part.entries[self.index]
+        &self.entry
     }
 
     pub fn hash(&self) -> TxHash {
@@ -175,11 +169,11 @@ impl Placed {
     }
 
     pub fn block(&self) -> &BlockRef {
-        &self.part.block
+        &self.block
     }
 
     pub fn frame(&self) -> u32 {
-        self.part.part.frame
+        self.frame
     }
 
     pub fn is_home(&self) -> bool {

@@ -73,11 +73,11 @@ impl Story {
         Self { ledger, tip: Tip::open(open, 2), records: vec![genesis] }
     }
 
-    pub fn execute(&mut self, transactions: Vec<Included>) -> Vec<Arc<PlacedPart>> {
+    pub fn execute(&mut self, transactions: Vec<Included>) -> Vec<PlacedPart> {
         self.publish(Batch { transactions, ..Batch::default() })
     }
 
-    pub fn publish(&mut self, batch: Batch) -> Vec<Arc<PlacedPart>> {
+    pub fn publish(&mut self, batch: Batch) -> Vec<PlacedPart> {
         let position = self.tip.position();
         let parts = batch.into_parts(position.index);
         let (infos, body) = parts.iter().map(Part::encode).unzip();

@@ -8,21 +8,28 @@ use crate::{Error, mirror::Mirror, send::Sender};
 use flotilla_log::Select;
 use flotilla_protocol::{EncodedPart, Event, Frame, LogIndex, Part, PartInfo};
 use std::sync::Arc;
-use tokio::sync::mpsc;
+use tokio::{runtime::Handle, sync::oneshot};
 
-const EVENTS_AHEAD: usize = 64;
-
+/// Dropping the future stops the thread.
 pub async fn follow(mirror: Arc<Mirror>, sender: Arc<Sender>) -> Result<(), Error> {
-    let mut follower = mirror.log().follow(Select::Frames);
-    let (events, mut queue) = mpsc::channel(EVENTS_AHEAD);
-    let applier = tokio::task::spawn_blocking(move || {
-        while let Some((index, event)) = queue.blocking_recv() {
-            apply(&mirror, &sender, index, &event)?;
-        }
-        Ok(())
-    });
-    while events.send(follower.next().await).await.is_ok() {}
-    applier.await?
+    let (mut follower, runtime) = (mirror.log().follow(Select::Frames), Handle::current());
+    let (mut failure, failed) = oneshot::channel();
+    let run = move || {
+        let error = runtime.block_on(async {
+            loop {
+                let (index, event) = tokio::select! {
+                    next = follower.next() => next,
+                    () = failure.closed() => return None,
+                };
+                if let Err(error) = apply(&mirror, &sender, index, &event) {
+                    return Some(error);
+                }
+            }
+        });
+        _ = error.map(|error| failure.send(error));
+    };
+    std::thread::Builder::new().name("follower".into()).spawn(run).map_err(Error::Threads)?;
+    Err(failed.await.unwrap_or(Error::FollowerPanicked))
 }
 
 fn apply(mirror: &Mirror, sender: &Sender, index: LogIndex, event: &Event) -> Result<(), Error> {
@@ -30,7 +37,7 @@ fn apply(mirror: &Mirror, sender: &Sender, index: LogIndex, event: &Event) -> Re
         Event::Frame(frame) => {
             let slot = frame.header.position.slot;
             let parts = mirror.extend(frame, decode(frame)).map_err(|cause| Error::Frame { slot, cause })?;
-            sender.executed(&parts);
+            sender.executed(parts);
         }
         event => {
             mirror.observe(event);

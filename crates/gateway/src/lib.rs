@@ -39,8 +39,8 @@ pub enum Error {
     Frame { slot: Slot, cause: ExtendError },
     #[error("cannot start threads: {0}")]
     Threads(io::Error),
-    #[error("the thread that follows the log stopped: {0}")]
-    Follower(#[from] tokio::task::JoinError),
+    #[error("the thread that follows the log panicked")]
+    FollowerPanicked,
 }
 
 /// Runs a gateway. Returns only on a fatal error.

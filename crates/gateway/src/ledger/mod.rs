@@ -74,7 +74,7 @@ impl Ledger {
     }
 
     /// Adds a committed frame, given its decoded parts, and places those in their blocks.
-    pub fn extend(&mut self, frame: &Frame, parts: Vec<Part>) -> Result<Vec<Arc<PlacedPart>>, ExtendError> {
+    pub fn extend(&mut self, frame: &Frame, parts: Vec<Part>) -> Result<Vec<PlacedPart>, ExtendError> {
         let before = self.tip.record().blocks.clone();
         self.tip.extend(&frame.header)?;
         self.redo.take_if(|count| frame.header.redo_cursor >= *count);
@@ -83,7 +83,7 @@ impl Ledger {
             let revisions_of =
                 |hash: &TxHash| revoked(&self.abandoned, hash).map_or(1, |place| place.revisions);
             self.open.add(&part, encoded, before, revisions_of);
-            Arc::new(PlacedPart { block: self.open.block(part.chain), before, part })
+            PlacedPart { block: self.open.block(part.chain), before, part }
         };
         Ok(parts.into_iter().zip(&frame.body).map(place).collect())
     }

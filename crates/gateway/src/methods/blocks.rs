@@ -76,7 +76,7 @@ impl Api {
         });
         let is_it =
             |transaction: &Placed| transaction.entry().is_listed() && transaction.before.listed == index;
-        let found = part.transpose()?.and_then(|part| part.entries().find(is_it));
+        let found = part.transpose()?.and_then(|part| part.into_entries().find(is_it));
         Ok(Json::of(&found.as_ref().map(render::placed_transaction)))
     }
 

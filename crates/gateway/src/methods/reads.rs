@@ -8,6 +8,8 @@ use crate::{
 };
 use alloy_primitives::{Bytes, keccak256};
 use flotilla_protocol::Chain;
+use futures::TryFutureExt;
+use tokio::time::timeout;
 
 /// A reorg can take away the state that a read began on. It then starts again, up to this many times in all.
 const ATTEMPTS: usize = 3;
@@ -25,8 +27,7 @@ fn weight(method: &str) -> u32 {
 }
 
 impl Client {
-    /// A read waits for its client's earlier ones, but is refused if the whole gateway is full. It then has a task
-    /// of its own, so a client that stops listening holds up only itself, with a bounded number of replies.
+    /// A read waits for its client's earlier ones, but is refused if the whole gateway is full.
     pub(super) async fn read(&self, method: &str, params: Option<&str>) -> Reply {
         let weight = weight(method);
         let _own_turn = self.reads.acquire_many(weight).await;
@@ -44,11 +45,13 @@ impl Client {
             }
             Err(RpcError::Superseded)
         };
-        match tokio::spawn(tokio::time::timeout(limits::READ_TIMEOUT, read)).await {
-            Ok(Ok(reply)) => reply,
-            Ok(Err(_)) => Err(RpcError::unavailable("request timed out")),
-            Err(panic) => Err(RpcError::Internal(panic.to_string())),
+        let read = timeout(limits::READ_TIMEOUT, read)
+            .unwrap_or_else(|_| Err(RpcError::unavailable("request timed out")));
+        if self.subscriptions.is_none() {
+            return read.await;
         }
+        // A socket's task stops polling while its client is not listening, and the read must not hold its turn then.
+        tokio::spawn(read).await.map_err(|panic| RpcError::Internal(panic.to_string()))?
     }
 }
 

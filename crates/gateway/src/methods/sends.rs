@@ -32,7 +32,7 @@ impl Api {
                     .await
                     .map_err(|error| unknown(error.to_string()))?
             {
-                return Ok(Outcome::Executed(executed));
+                return Ok(Outcome::Executed(executed.into()));
             }
             let sent = self.sender.send(transaction).map_err(|error| self.refuse(hash, error))?;
             sent.outcome.await.map_err(|_| unknown("the gateway is stopping".into()))

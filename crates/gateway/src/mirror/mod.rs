@@ -85,7 +85,7 @@ impl Mirror {
         &self.log
     }
 
-    pub fn extend(&self, frame: &Frame, parts: Vec<Part>) -> Result<Vec<Arc<PlacedPart>>, ExtendError> {
+    pub fn extend(&self, frame: &Frame, parts: Vec<Part>) -> Result<Vec<PlacedPart>, ExtendError> {
         self.view.write().apply(parts.iter().map(|part| (part.chain, &part.changes)));
         self.head.write().ledger.extend(frame, parts)
     }

@@ -119,7 +119,7 @@ impl Sender {
     /// A transaction's nonce may have been used by that very transaction, at any time in the past.
     async fn explain_used_nonce(&self, home: Chain, hash: TxHash, refusal: Refusal) -> Outcome {
         match self.mirror.transaction(home, hash).await {
-            Ok(Some(transaction)) => Outcome::Executed(transaction),
+            Ok(Some(transaction)) => Outcome::Executed(transaction.into()),
             Ok(None) => Outcome::Refused(refusal),
             Err(error) => Outcome::Unknown(format!("its nonce is used, and the history is {error}")),
         }

@@ -21,7 +21,7 @@ use crate::{
 use alloy_primitives::{Address, Bytes, TxHash};
 use flotilla_net::Node;
 use flotilla_protocol::{Chain, Event, Lease, Transaction};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use pending::{Generation, Pending};
 use std::{
     convert::Infallible,
@@ -111,12 +111,12 @@ impl Sender {
     }
 
     /// Gives receipts for a committed frame.
-    pub fn executed(&self, parts: &[Arc<PlacedPart>]) {
+    pub fn executed(&self, parts: Vec<PlacedPart>) {
         self.silent_sweeps.store(0, Relaxed);
-        let (mut pending, now) = (self.pending.lock(), Instant::now());
+        let now = Instant::now();
         for part in parts {
-            part.entries().filter(Placed::is_home).for_each(|transaction| pending.executed(transaction, now));
-            MutexGuard::bump(&mut pending);
+            let (mut pending, at_home) = (self.pending.lock(), part.into_entries().filter(Placed::is_home));
+            at_home.for_each(|transaction| pending.executed(transaction, now));
         }
     }
 

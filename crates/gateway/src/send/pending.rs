@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 #[derive(Clone, Debug)]
 pub enum Outcome {
     /// It is in a committed frame.
-    Executed(Placed),
+    Executed(Box<Placed>),
     /// It will not execute unless it is sent again.
     Refused(Refusal),
     /// The gateway stopped trying, for this reason. It may have executed, or yet do so.
@@ -182,7 +182,7 @@ impl Pending {
     pub fn executed(&mut self, transaction: Placed, now: Instant) {
         if let Some(waiting) = self.waiting.get(&transaction.hash()) {
             self.longest_wait = self.longest_wait.max(now - waiting.since);
-            self.resolve(&transaction.hash(), || Outcome::Executed(transaction));
+            self.resolve(&transaction.hash(), || Outcome::Executed(transaction.into()));
         }
     }
 

@@ -75,8 +75,8 @@ fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
     assert_eq!(pending.take_batch(0, usize::MAX).len(), 20);
     let mut repeat = pending.watch(&hash(0)).unwrap();
 
-    let parts = Story::new(0).execute(vec![crossing(0, true)]);
-    pending.executed(parts[0].find(&hash(0)).unwrap(), start);
+    let part = Story::new(0).execute(vec![crossing(0, true)]).remove(0);
+    pending.executed(part.find(&hash(0)).unwrap(), start);
     let generation = pending.reroute();
 
     assert!(matches!(outcomes[0].try_recv(), Ok(Outcome::Executed(_))));

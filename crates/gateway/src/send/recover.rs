@@ -5,10 +5,11 @@ use flotilla_protocol::{Transaction, recover_signer};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
-/// About 2.5 ms of work.
-const CHUNK: usize = 64;
-/// Waking a thread costs a good part of a signature, so under load arrivals gather for this long.
-const GATHER: Duration = Duration::from_millis(1);
+/// About 4 ms of work.
+const CHUNK: usize = 96;
+/// Each chunk wakes several threads here and in the builder, and a wake-up can cost as much as a signature.
+/// So after starting one that is not full, arrivals gather for this long.
+const GATHER: Duration = Duration::from_millis(3);
 
 impl Sender {
     pub(super) async fn recover_signers(self: Arc<Self>) -> Infallible {
