@@ -189,7 +189,9 @@ impl Cells {
 fn changes_of(cells: Vec<&Cell>) -> (Chain, Changes) {
     let mut sorted: Vec<_> = cells.iter().map(|cell| (leading_bits(&cell.place.key), *cell)).collect();
     sorted.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.place.key.cmp(&b.1.place.key)));
-    let mut changes = Changes::default();
+    let written = cells.iter().filter(|cell| cell.written.is_some()).count();
+    let mut changes =
+        Changes { reads: Vec::with_capacity(cells.len() - written), writes: Vec::with_capacity(written) };
     for (_, Cell { place: Place { key, .. }, first, written, .. }) in sorted {
         match written {
             Some(last) if last != first || matches!(key, Key::Code(_)) => {

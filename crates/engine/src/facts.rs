@@ -45,9 +45,10 @@ impl<'a> Facts<'a> {
             return None;
         }
         let (value, gas_limit) = (envelope.value(), envelope.gas_limit());
+        let (intrinsic_gas, floor_gas) = machine.initial_gas(env, transaction).ok()?;
         Some(Self {
-            intrinsic_gas: machine.validate(env, transaction).ok()?,
-            floor_gas: COSTS.initial_tx_gas(calldata, false, 0, 0, 0, None).floor_gas(),
+            intrinsic_gas,
+            floor_gas,
             context: TxContext {
                 hash: *hash,
                 signer: *signer,

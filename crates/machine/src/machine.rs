@@ -94,7 +94,13 @@ impl Machine {
 
     /// Applies every check that needs no state, and gives the transaction's intrinsic gas.
     pub fn validate(&self, env: &Env, transaction: &Transaction) -> Result<u64, Refusal> {
-        Tx::signed(env, transaction).validate(env, &self.rules).map(|gas| gas.initial_total_gas())
+        self.initial_gas(env, transaction).map(|(intrinsic, _)| intrinsic)
+    }
+
+    /// The same checks. Gives the intrinsic gas and the floor that EIP-7623 puts under the gas used.
+    pub fn initial_gas(&self, env: &Env, transaction: &Transaction) -> Result<(u64, u64), Refusal> {
+        let gas = Tx::signed(env, transaction).validate(env, &self.rules)?;
+        Ok((gas.initial_total_gas(), gas.floor_gas()))
     }
 
     pub fn execute(

@@ -6,7 +6,7 @@ use revm::{
     interpreter::instructions::i256::{i256_cmp, i256_div, i256_mod},
     primitives::hardfork::SpecId,
 };
-use std::sync::LazyLock;
+use std::{hint::select_unpredictable, sync::LazyLock};
 
 pub const SPEC: SpecId = SpecId::OSAKA;
 pub static COSTS: LazyLock<GasParams> = LazyLock::new(|| GasParams::new_spec(SPEC));
@@ -149,15 +149,60 @@ impl Pure {
         }
     }
 
+    /// The cheap operations work on halves, which stay in machine registers. Through `U256` each result took a
+    /// trip over the stack that cost several times the operation.
     #[inline(always)]
     pub fn apply(self, a: &U256, b: &U256, c: &U256) -> U256 {
-        let truth = |holds: bool| U256::from_limbs([holds.into(), 0, 0, 0]);
-        let small = |word: &U256| word.saturating_to::<usize>();
+        let (x, y) = (Halves::of(a), Halves::of(b));
+        let truth = |holds: bool| Halves { high: 0, low: holds.into() };
+        let result = match self {
+            Self::Add => {
+                let (low, carry) = x.low.overflowing_add(y.low);
+                Halves { high: x.high.wrapping_add(y.high).wrapping_add(carry.into()), low }
+            }
+            Self::Sub => {
+                let (low, borrow) = x.low.overflowing_sub(y.low);
+                Halves { high: x.high.wrapping_sub(y.high).wrapping_sub(borrow.into()), low }
+            }
+            Self::Mul => {
+                let (low, carry) = x.low.carrying_mul(y.low, 0);
+                Halves {
+                    high: carry
+                        .wrapping_add(x.low.wrapping_mul(y.high))
+                        .wrapping_add(x.high.wrapping_mul(y.low)),
+                    low,
+                }
+            }
+            Self::Lt => truth(x < y),
+            Self::Eq => truth(x == y),
+            Self::IsZero => truth(x.is_zero()),
+            Self::And => Halves { high: x.high & y.high, low: x.low & y.low },
+            Self::Or => Halves { high: x.high | y.high, low: x.low | y.low },
+            Self::Xor => Halves { high: x.high ^ y.high, low: x.low ^ y.low },
+            Self::Not => Halves { high: !x.high, low: !x.low },
+            Self::Shl => match x.small() {
+                0 => y,
+                by @ 1..128 => Halves { high: y.high << by | y.low >> (128 - by), low: y.low << by },
+                by @ 128..256 => Halves { high: y.low << (by - 128), low: 0 },
+                _ => truth(false),
+            },
+            Self::Shr => match x.small() {
+                0 => y,
+                by @ 1..128 => Halves { high: y.high >> by, low: y.low >> by | y.high << (128 - by) },
+                by @ 128..256 => Halves { high: 0, low: y.high >> (by - 128) },
+                _ => truth(false),
+            },
+            Self::Select => Halves::of(select_unpredictable(x.is_zero(), c, b)),
+            _ => Halves::of(&self.apply_costly(a, b, c)),
+        };
+        result.word()
+    }
+
+    #[inline(never)]
+    fn apply_costly(self, a: &U256, b: &U256, c: &U256) -> U256 {
+        let small = Halves::of(a).small();
         let store = || SStoreResult { original_value: *a, present_value: *b, new_value: *c };
         match self {
-            Self::Add => a.wrapping_add(*b),
-            Self::Mul => a.wrapping_mul(*b),
-            Self::Sub => a.wrapping_sub(*b),
             Self::Div => a.checked_div(*b).unwrap_or_default(),
             Self::SDiv => i256_div(*a, *b),
             Self::Mod => a.checked_rem(*b).unwrap_or_default(),
@@ -165,29 +210,16 @@ impl Pure {
             Self::AddMod => a.add_mod(*b, *c),
             Self::MulMod => a.mul_mod(*b, *c),
             Self::Exp => a.wrapping_pow(*b),
-            Self::SignExtend if small(a) >= 31 => *b,
-            Self::SignExtend => {
-                let unused = 248 - 8 * small(a);
-                (*b << unused).arithmetic_shr(unused)
-            }
-            Self::Lt => truth(a < b),
-            Self::SLt => truth(i256_cmp(a, b).is_lt()),
-            Self::Eq => truth(a == b),
-            Self::IsZero => truth(a.is_zero()),
-            Self::And => a & b,
-            Self::Or => a | b,
-            Self::Xor => a ^ b,
-            Self::Not => !*a,
-            Self::Byte if small(a) >= 32 => U256::ZERO,
-            Self::Byte => U256::from(b.byte(31 - small(a))),
-            Self::Shl => b.wrapping_shl(small(a).min(256)),
-            Self::Shr => b.wrapping_shr(small(a).min(256)),
-            Self::Sar => b.arithmetic_shr(small(a).min(255)),
+            Self::SignExtend if small >= 31 => *b,
+            Self::SignExtend => (*b << (248 - 8 * small)).arithmetic_shr(248 - 8 * small),
+            Self::SLt => U256::from(i256_cmp(a, b).is_lt()),
+            Self::Byte if small >= 32 => U256::ZERO,
+            Self::Byte => U256::from(b.byte(31 - small)),
+            Self::Sar => b.arithmetic_shr(small.min(255)),
             Self::Clz => U256::from(a.leading_zeros()),
-            Self::Select => *if a.is_zero() { c } else { b },
-            Self::MulFits if b.is_zero() => truth(a.is_zero()),
+            Self::MulFits if b.is_zero() => U256::from(a.is_zero()),
             Self::MulFits => {
-                truth(a.leading_zeros() + b.leading_zeros() >= 256 || a.checked_mul(*b).is_some())
+                U256::from(a.leading_zeros() + b.leading_zeros() >= 256 || a.checked_mul(*b).is_some())
             }
             Self::Forward => U256::from(COSTS.call_stipend_reduction(a.wrapping_to()).min(b.saturating_to())),
             Self::StoreCost => U256::from(COSTS.sstore_dynamic_gas(true, &store(), false)),
@@ -196,6 +228,43 @@ impl Pure {
                 let sign = (refund >> 63) as u64;
                 U256::from_limbs([refund as u64, sign, sign, sign])
             }
+            cheap => unreachable!("{cheap:?} works on halves"),
         }
+    }
+}
+
+/// A word, which compares as the word does.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Halves {
+    high: u128,
+    low: u128,
+}
+
+impl Halves {
+    #[inline(always)]
+    pub fn of(word: &U256) -> Self {
+        let half = |at: usize| u128::from(word.as_limbs()[at + 1]) << 64 | u128::from(word.as_limbs()[at]);
+        Self { high: half(2), low: half(0) }
+    }
+
+    #[inline(always)]
+    pub fn is_zero(self) -> bool {
+        self.high | self.low == 0
+    }
+
+    /// The value, or 256 if it is more.
+    #[inline(always)]
+    fn small(self) -> usize {
+        if self.high == 0 { self.low.min(256) as usize } else { 256 }
+    }
+
+    #[inline(always)]
+    fn word(self) -> U256 {
+        U256::from_limbs([
+            self.low as u64,
+            (self.low >> 64) as u64,
+            self.high as u64,
+            (self.high >> 64) as u64,
+        ])
     }
 }

@@ -1,6 +1,6 @@
 //! Runs a whole program.
 
-use super::{Access, Code, Field, Op, Program, Reg, Shape, hashes::Hashes};
+use super::{Access, Code, Field, Halves, Op, Program, Reg, Shape, hashes::Hashes};
 use crate::{cells::Place, facts::Facts};
 use alloy_primitives::{Address, U256};
 use flotilla_protocol::{Chain, Key, StateReader, Value};
@@ -174,17 +174,33 @@ impl Program {
     #[inline(always)]
     pub(super) fn step(&self, op: &Op, facts: &Facts, regs: &mut Registers) -> Result<(), Exit> {
         let [a, b, c] = op.args;
-        let check = |holds: bool| if holds { Ok(()) } else { Err(Exit { guard: op.out, found: 0 }) };
-        regs[op.out] = match op.code {
-            Code::Pure(pure) => pure.apply(&regs[a], &regs[b], &regs[c]),
-            Code::ExpectZero => return check(regs[a].is_zero()),
-            Code::ExpectNonZero => return check(!regs[a].is_zero()),
-            Code::ExpectLess => return check(regs[a] < regs[b]),
-            Code::ExpectAtLeast => return check(regs[a] >= regs[b]),
-            Code::ExpectEqual if regs[a] == regs[b] => return Ok(()),
-            Code::ExpectEqual => {
-                return Err(Exit { guard: op.out, found: regs[a].into_limbs().into_iter().fold(0, mix) });
+        let halves = |reg| Halves::of(&regs[reg]);
+        let holds = match op.code {
+            Code::Pure(pure) => {
+                regs[op.out] = pure.apply(&regs[a], &regs[b], &regs[c]);
+                true
             }
+            Code::ExpectZero => halves(a).is_zero(),
+            Code::ExpectNonZero => !halves(a).is_zero(),
+            Code::ExpectLess => halves(a) < halves(b),
+            Code::ExpectAtLeast => halves(a) >= halves(b),
+            Code::ExpectEqual => halves(a) == halves(b),
+            _ => {
+                regs[op.out] = self.gather(op, facts, regs);
+                true
+            }
+        };
+        if holds {
+            return Ok(());
+        }
+        let found =
+            if op.code == Code::ExpectEqual { regs[a].into_limbs().into_iter().fold(0, mix) } else { 0 };
+        Err(Exit { guard: op.out, found })
+    }
+
+    /// The operations whose inputs are not operands.
+    fn gather(&self, op: &Op, facts: &Facts, regs: &mut Registers) -> U256 {
+        match op.code {
             Code::Input(input) => facts.input(input),
             Code::Listed => {
                 let key = self.accesses[usize::from(op.imm)].key(regs);
@@ -205,9 +221,8 @@ impl Program {
                 regs.preimage = preimage;
                 regs.hashes.keccak(&regs.preimage)
             }
-            Code::Open | Code::Observe(_) => unreachable!("the caller reads the state"),
-        };
-        Ok(())
+            other => unreachable!("{other:?} is not gathered"),
+        }
     }
 }
 
