@@ -6,19 +6,27 @@ use flotilla_chain::{Error, Ledger, READ_WINDOW, Settings, genesis};
 use flotilla_net::testing::spec;
 use flotilla_protocol::{cluster::Role, genesis::GenesisState, rpc::shard::ShardError, *};
 use rand::RngExt;
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{
+    env, fs,
+    io::{BufRead, BufReader},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    sync::Arc,
+    time::Duration,
+};
 use support::*;
 use tempfile::TempDir;
 
 /// With so little memory that tables are written all the time.
-fn settings(dir: &TempDir, shards: Vec<Shard>) -> Settings {
+fn settings(dir: &Path, shards: Vec<Shard>) -> Settings {
     let node = cluster::NodeSpec { shards, cache_mib: 1, ..spec("chain-0", Role::Chain) };
-    Settings::new(&node, dir.path().into())
+    Settings::new(&node, dir.into())
 }
 
 struct Rig {
     ledger: Option<Ledger>,
-    dir: TempDir,
+    dir: PathBuf,
+    _temporary: Option<TempDir>,
     model: Model,
     /// From slot 0 on.
     headers: Vec<Arc<RecordHeader>>,
@@ -27,11 +35,22 @@ struct Rig {
 
 impl Rig {
     fn new(genesis: Filled, keys: u64) -> Self {
-        let (dir, base) = (TempDir::new().unwrap(), RecordHeader::genesis(&params()));
-        genesis::build(&settings(&dir, all_shards()), &genesis, base.hash()).unwrap();
-        let model = Model::new(genesis, keys);
-        let mut rig = Self { ledger: None, dir, model, headers: vec![base.into()], branch: 0 };
-        rig.restart().unwrap();
+        let temporary = TempDir::new().unwrap();
+        let rig = Self::open(temporary.path().into(), genesis, keys, seed(), 0);
+        Self { _temporary: Some(temporary), ..rig }
+    }
+
+    /// Builds genesis if need be, and then brings the model up to the store with slots of this many writes.
+    fn open(dir: PathBuf, genesis: Filled, keys: u64, seed: u64, writes: usize) -> Self {
+        let (settings, base) = (settings(&dir, all_shards()), RecordHeader::genesis(&params()));
+        if !dir.join("store").exists() {
+            genesis::build(&settings, &genesis, base.hash()).unwrap();
+        }
+        let (ledger, model) = (Some(Ledger::open(settings).unwrap()), Model::new(genesis, keys, seed));
+        let mut rig = Self { ledger, dir, _temporary: None, model, headers: vec![base.into()], branch: 0 };
+        while rig.model.newest() < rig.ledger().final_slot() {
+            rig.grow(writes);
+        }
         rig
     }
 
@@ -82,7 +101,7 @@ impl Rig {
     }
 
     fn table(&self) -> PathBuf {
-        self.dir.path().join("store/tables/2-0.table")
+        self.dir.join("store/tables/2-0.table")
     }
 
     fn flip_table_byte(&self, place: impl FnOnce(usize) -> usize) {
@@ -153,7 +172,7 @@ fn a_genesis_that_repeats_a_key_leaves_no_store() {
         }
     }
     let dir = TempDir::new().unwrap();
-    let settings = settings(&dir, all_shards());
+    let settings = settings(dir.path(), all_shards());
     assert!(matches!(genesis::build(&settings, &Twice, Default::default()), Err(Error::BadLeaves(_))));
     assert!(!dir.path().join("store").exists());
     genesis::build(&settings, &Filled(10), Default::default()).unwrap();
@@ -212,7 +231,7 @@ fn a_table_that_is_older_than_the_database_fails_the_start() {
 fn a_full_disk_is_an_error_and_loses_no_final_slot() {
     let mut rig = Rig::new(Filled(100), 100);
     (0..6).for_each(|_| rig.advance(50).unwrap());
-    std::os::unix::fs::symlink("/dev/full", rig.dir.path().join("store/witnesses/draft")).unwrap();
+    std::os::unix::fs::symlink("/dev/full", rig.dir.join("store/witnesses/draft")).unwrap();
     let full = rig.advance(50);
     assert!(
         matches!(full, Err(Error::Io { source, .. }) if source.kind() == std::io::ErrorKind::StorageFull)
@@ -223,6 +242,43 @@ fn a_full_disk_is_an_error_and_loses_no_final_slot() {
 
 #[test]
 fn a_store_of_other_shards_is_refused() {
-    let Rig { dir, .. } = { Rig::new(Filled(10), 10) };
-    assert!(matches!(Ledger::open(settings(&dir, all_shards()[1..].into())), Err(Error::OtherShards)));
+    let mut rig = Rig::new(Filled(10), 10);
+    rig.ledger = None;
+    assert!(matches!(Ledger::open(settings(&rig.dir, all_shards()[1..].into())), Err(Error::OtherShards)));
+}
+
+/// The process that is killed is this test again, told where to work.
+#[test]
+fn a_process_killed_at_any_moment_loses_no_stored_slot() {
+    const WRITES: usize = 600;
+    let seed = seed();
+    let open = |dir: PathBuf| Rig::open(dir, Filled(500), 3000, seed, WRITES);
+    if let Some(dir) = env::var_os("VICTIM_DIR") {
+        let mut rig = open(dir.into());
+        loop {
+            rig.advance(WRITES).unwrap();
+            println!("stored {}", rig.ledger().final_slot());
+        }
+    }
+
+    let dir = TempDir::new().unwrap();
+    for goal in (READ_WINDOW..).step_by(6).take(12) {
+        let mut victim = Command::new(env::current_exe().unwrap());
+        victim.args(["--nocapture", "a_process_killed_at_any_moment"]).stdout(Stdio::piped());
+        let mut victim = victim.env("VICTIM_DIR", dir.path()).env("SEED", seed.to_string()).spawn().unwrap();
+        let mut lines = BufReader::new(victim.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let reported = |line: String| line.strip_prefix("stored ")?.parse().ok().filter(|&slot| slot >= goal);
+        let reported: Slot = lines.find_map(reported).expect("the victim failed by itself");
+        std::thread::sleep(Duration::from_micros(rand::random_range(0..30_000)));
+        victim.kill().unwrap();
+        victim.wait().unwrap();
+
+        let mut rig = open(dir.path().into());
+        let stored = rig.ledger().stored();
+        assert!(stored.slot >= reported);
+        for slot in [stored.oldest_readable, stored.slot] {
+            let (keys, values) = rig.model.sample(slot, 2000);
+            assert_eq!(stored.read(slot, &keys).unwrap(), Ok(values));
+        }
+    }
 }

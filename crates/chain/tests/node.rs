@@ -51,7 +51,7 @@ impl Rig {
             panic!("a follower starts at Start")
         };
         let (tip, appender) = (Tip::open(open, params().chains), builder.appender(epoch));
-        let (model, records) = (Model::new(GENESIS, 40_000), vec![base.hash()]);
+        let (model, records) = (Model::new(GENESIS, 40_000, seed()), vec![base.hash()]);
         Self { log, builder, appender, epoch, tip, model, records, running: BTreeMap::new() }
     }
 

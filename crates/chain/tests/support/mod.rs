@@ -18,6 +18,13 @@ pub fn all_shards() -> Vec<Shard> {
     CHAINS.iter().flat_map(|&(chain, bits)| Shard::all(chain, bits)).collect()
 }
 
+/// A fresh seed, or the one in `SEED`. A failing test prints it.
+pub fn seed() -> u64 {
+    let seed = std::env::var("SEED").map_or_else(|_| rand::random(), |seed| seed.parse().unwrap());
+    println!("SEED={seed}");
+    seed
+}
+
 pub fn key(number: u64) -> Key {
     Key::Storage(Address::ZERO, U256::from(number))
 }
@@ -65,10 +72,7 @@ pub struct Model {
 }
 
 impl Model {
-    /// Prints its seed, which `SEED` sets.
-    pub fn new(genesis: Filled, keys: u64) -> Self {
-        let seed = std::env::var("SEED").map_or_else(|_| rand::random(), |seed| seed.parse().unwrap());
-        println!("SEED={seed}");
+    pub fn new(genesis: Filled, keys: u64, seed: u64) -> Self {
         let state = |(chain, _)| {
             let mut state = Vec::new();
             (0..3)
