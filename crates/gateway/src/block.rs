@@ -4,8 +4,8 @@ use alloy_consensus::TxEnvelope;
 use alloy_eips::Decodable2718;
 use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::{
-    Branch, Chain, ChainRoots, Entry, EntryKind, Log, Part, RecordHash, RecordHeader, Slot, SlotEnv, Totals,
-    codec::DecodeError, rpc::shard::StoredPart,
+    Branch, Chain, ChainRoots, Entry, EntryKind, EntryOutline, Log, Outline, RecordHash, RecordHeader, Slot,
+    SlotEnv, Totals, codec::DecodeError, rpc::shard::StoredPart,
 };
 use serde::Serialize;
 use std::sync::Arc;
@@ -87,38 +87,45 @@ impl Block {
     pub fn for_each_listed(&self, mut visit: impl FnMut(Placed)) -> Result<(), DecodeError> {
         let block = self.header.block(self.chain);
         for stored in &self.parts {
-            let entries = PlacedPart::decode(block, stored)?.into_entries();
-            entries.filter(|tx| tx.entry().is_listed()).for_each(&mut visit);
+            let part = PlacedPart::decode(block, stored)?;
+            for transaction in part.select(|entry, _| entry.totals.listed > 0) {
+                visit(transaction?);
+            }
         }
         Ok(())
     }
 }
 
-/// A decoded part that knows where in its block it lies.
+/// A part that knows where in its block it lies.
 #[derive(Debug)]
 pub struct PlacedPart {
     pub block: BlockRef,
     /// The totals of the block's earlier parts.
     pub before: Totals,
-    pub part: Part,
+    pub outline: Outline,
 }
 
 impl PlacedPart {
     pub fn decode(block: BlockRef, stored: &StoredPart) -> Result<Self, DecodeError> {
-        Ok(Self { block, before: stored.before, part: stored.part.decode()? })
+        Ok(Self { block, before: stored.before, outline: stored.part.outline()? })
     }
 
-    pub fn into_entries(self) -> impl Iterator<Item = Placed> {
-        let Self { block, before: mut totals, part: Part { frame, entries, .. } } = self;
-        entries.into_iter().map(move |entry| {
+    /// Decodes the entries that are `wanted`, which also sees the totals of the block's earlier transactions.
+    pub fn select(
+        &self,
+        mut wanted: impl FnMut(&EntryOutline, Totals) -> bool,
+    ) -> impl Iterator<Item = Result<Placed, DecodeError>> {
+        let (block, frame, mut totals) = (self.block, self.outline.frame, self.before);
+        self.outline.entries.iter().filter_map(move |entry| {
             let before = totals;
-            totals += entry.totals();
-            Placed { block, frame, before, entry }
+            totals += entry.totals;
+            let place = |entry| Placed { block, frame, before, entry };
+            wanted(entry, before).then(|| self.outline.decode(entry).map(place))
         })
     }
 
-    pub fn find(self, hash: &TxHash) -> Option<Placed> {
-        self.into_entries().find(|transaction| transaction.hash() == *hash)
+    pub fn find(&self, hash: &TxHash) -> Result<Option<Placed>, DecodeError> {
+        self.select(|entry, _| entry.context.hash == *hash).next().transpose()
     }
 }
 

@@ -80,10 +80,11 @@ impl Story {
     pub fn publish(&mut self, batch: Batch) -> Vec<PlacedPart> {
         let position = self.tip.position();
         let parts = batch.into_parts(position.index);
-        let (infos, body) = parts.iter().map(Part::encode).unzip();
+        let (infos, body): (_, Vec<_>) = parts.iter().map(Part::encode).unzip();
+        let outlines = body.iter().map(|part| part.outline().unwrap()).collect();
         let frame = Frame { header: FrameHeader { epoch: 1, position, redo_cursor: 0, parts: infos }, body };
         self.tip.extend(&frame.header).unwrap();
-        self.ledger.extend(&frame, parts).unwrap()
+        self.ledger.extend(&frame, outlines).unwrap()
     }
 
     pub fn seal(&mut self) -> Arc<RecordHeader> {

@@ -5,25 +5,25 @@
 //! a position cannot overtake a receipt.
 
 use crate::{Error, mirror::Mirror, send::Sender};
-use flotilla_log::Select;
-use flotilla_protocol::{EncodedPart, Event, Frame, LogIndex, Part, PartInfo};
-use std::sync::Arc;
+use flotilla_log::{Follower, Select};
+use flotilla_protocol::{EncodedPart, Event, Frame, LogIndex, Outline, PartInfo};
+use futures::{FutureExt, StreamExt, future::ready, stream};
+use std::{pin::pin, sync::Arc};
 use tokio::{runtime::Handle, sync::oneshot};
+
+/// A frame of this size is worth the wake-ups of reading it on another thread, ahead of its turn.
+const LARGE_FRAME_BYTES: u64 = 128 << 10;
+const EVENTS_AHEAD: usize = 8;
 
 /// Dropping the future stops the thread.
 pub async fn follow(mirror: Arc<Mirror>, sender: Arc<Sender>) -> Result<(), Error> {
-    let (mut follower, runtime) = (mirror.log().follow(Select::Frames), Handle::current());
+    let (follower, runtime) = (mirror.log().follow(Select::Frames), Handle::current());
     let (mut failure, failed) = oneshot::channel();
     let run = move || {
         let error = runtime.block_on(async {
-            loop {
-                let (index, event) = tokio::select! {
-                    next = follower.next() => next,
-                    () = failure.closed() => return None,
-                };
-                if let Err(error) = apply(&mirror, &sender, index, &event) {
-                    return Some(error);
-                }
+            tokio::select! {
+                result = apply_all(follower, &mirror, &sender) => result.err(),
+                () = failure.closed() => None,
             }
         });
         _ = error.map(|error| failure.send(error));
@@ -32,32 +32,42 @@ pub async fn follow(mirror: Arc<Mirror>, sender: Arc<Sender>) -> Result<(), Erro
     Err(failed.await.unwrap_or(Error::FollowerPanicked))
 }
 
-fn apply(mirror: &Mirror, sender: &Sender, index: LogIndex, event: &Event) -> Result<(), Error> {
-    match event {
-        Event::Frame(frame) => {
+async fn apply_all(follower: Follower, mirror: &Mirror, sender: &Sender) -> Result<(), Error> {
+    let events = stream::unfold(follower, async |mut follower| Some((follower.next().await, follower)));
+    let read = |(index, event): (LogIndex, Event)| {
+        let parts = match event.clone() {
+            Event::Frame(frame) if frame.header.body_bytes() >= LARGE_FRAME_BYTES => {
+                tokio::task::spawn_blocking(move || Some(outline(&frame))).left_future()
+            }
+            _ => ready(Ok(None)).right_future(),
+        };
+        parts.map(move |parts| (index, event, parts))
+    };
+    let mut events = pin!(events.map(read).buffered(EVENTS_AHEAD));
+    while let Some((index, event, parts)) = events.next().await {
+        if let Event::Frame(frame) = &event {
             let slot = frame.header.position.slot;
-            let parts = mirror.extend(frame, decode(frame)).map_err(|cause| Error::Frame { slot, cause })?;
-            sender.executed(parts);
+            let parts = parts.map_err(|_| Error::FollowerPanicked)?.unwrap_or_else(|| outline(frame));
+            sender.executed(&mirror.extend(frame, parts).map_err(|cause| Error::Frame { slot, cause })?);
+        } else {
+            mirror.observe(&event);
+            sender.observe(&event);
         }
-        event => {
-            mirror.observe(event);
-            sender.observe(event);
-        }
+        mirror.reached(index);
     }
-    mirror.reached(index);
     Ok(())
 }
 
 /// The log checks a part's hash but not its contents. A part that a faulty builder garbled counts as empty
 /// until the verifiers have its record dropped.
-fn decode(frame: &Frame) -> Vec<Part> {
+fn outline(frame: &Frame) -> Vec<Outline> {
     let position = frame.header.position;
-    let decode = |(info, encoded): (&PartInfo, &EncodedPart)| {
-        let fits = |part: &Part| part.chain == info.chain && part.frame == position.index;
-        encoded.decode().ok().filter(fits).unwrap_or_else(|| {
+    let outline = |(info, encoded): (&PartInfo, &EncodedPart)| {
+        let fits = |part: &Outline| part.chain == info.chain && part.frame == position.index;
+        encoded.outline().ok().filter(fits).unwrap_or_else(|| {
             tracing::error!(slot = position.slot, frame = position.index, chain = %info.chain, "garbled part");
-            Part::new(info.chain, position.index)
+            Outline::empty(info.chain, position.index)
         })
     };
-    frame.header.parts.iter().zip(&frame.body).map(decode).collect()
+    frame.header.parts.iter().zip(&frame.body).map(outline).collect()
 }

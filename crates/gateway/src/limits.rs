@@ -25,6 +25,14 @@ pub const INTAKE_TRANSACTIONS: usize = 16_384;
 pub const INTAKE_WAIT: Duration = Duration::from_millis(30);
 pub const INTAKE_BURST: Duration = Duration::from_secs(1);
 pub const PENDING_LIFETIME: Duration = Duration::from_secs(300);
+/// One that has gone to no builder after this long is refused.
+pub const UNFORWARDED_LIFETIME: Duration = Duration::from_secs(10);
+/// New ones are refused once no builder has kept up for this long. A takeover is shorter.
+pub const OUTBOX_STALL: Duration = Duration::from_secs(3);
+/// They are also refused while the gateway is this far behind the log.
+pub const FOLLOWER_LAG: Duration = Duration::from_secs(1);
+/// How often the gateway itself retries after a builder's "overloaded". Without a bound, retries feed the overload.
+pub const DEFERRALS: u8 = 2;
 /// Requests that may wait for one transaction.
 pub const WAITERS_PER_TRANSACTION: usize = 64;
 pub const DEFAULT_SYNC_TIMEOUT: Duration = Duration::from_secs(30);

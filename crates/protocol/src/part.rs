@@ -158,7 +158,7 @@ impl EncodedPart {
         Ok((chain, changes))
     }
 
-    fn decompress(&self) -> Result<Vec<u8>, DecodeError> {
+    pub(crate) fn decompress(&self) -> Result<Vec<u8>, DecodeError> {
         let compressed = codec::strip_version(&self.0)?;
         let size = match zstd::zstd_safe::get_frame_content_size(compressed) {
             Ok(Some(size)) if size <= MAX_PART_BYTES as u64 => size as usize,

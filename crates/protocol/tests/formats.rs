@@ -151,6 +151,30 @@ proptest! {
     }
 
     #[test]
+    fn an_outline_agrees_with_a_full_decode(damage: Vec<(Index, u8)>, keep in 0..3usize) {
+        let mut whole = part();
+        let guest = |success| {
+            let context = TxContext { success, ..whole.entries[0].context };
+            Entry { kind: EntryKind::Guest, context, ..whole.entries[0].clone() }
+        };
+        whole.entries.extend([guest(true), guest(false)]);
+        let mut plain = codec::encode(&whole);
+        damage.iter().take(keep).for_each(|(at, byte)| *at.get_mut(&mut plain) = *byte);
+        let encoded = EncodedPart([vec![codec::FORMAT_VERSION], zstd::bulk::compress(&plain, 1)?].concat().into());
+
+        prop_assert_eq!(encoded.outline().is_ok(), encoded.decode().is_ok());
+        if let (Ok(outline), Ok(part)) = (encoded.outline(), encoded.decode()) {
+            prop_assert_eq!((outline.chain, outline.frame), (part.chain, part.frame));
+            prop_assert_eq!((&outline.changes.writes, &outline.dropped), (&part.changes.writes, &part.dropped));
+            prop_assert_eq!(outline.entries.len(), part.entries.len());
+            for (brief, entry) in outline.entries.iter().zip(part.entries) {
+                prop_assert_eq!((brief.context, brief.totals), (entry.context, entry.totals()));
+                prop_assert_eq!(outline.decode(brief), Ok(entry));
+            }
+        }
+    }
+
+    #[test]
     fn random_bytes_are_no_transaction(kind in 0..6u8, rest: Vec<u8>) {
         prop_assert!(Transaction::recover([vec![kind], rest].concat().into()).is_err());
     }

@@ -12,8 +12,8 @@ pub use slot::{HeldSlot, Place};
 use crate::block::{Block, PlacedPart, SlotHeader, Stage};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
-    Chain, ChainRoots, EncodedPart, ExtendError, Frame, Part, RecordHash, RecordHeader, Reorg, Slot, SlotEnv,
-    Tip,
+    Chain, ChainRoots, EncodedPart, ExtendError, Frame, Outline, RecordHash, RecordHeader, Reorg, Slot,
+    SlotEnv, Tip,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -74,16 +74,16 @@ impl Ledger {
     }
 
     /// Adds a committed frame, given its decoded parts, and places those in their blocks.
-    pub fn extend(&mut self, frame: &Frame, parts: Vec<Part>) -> Result<Vec<PlacedPart>, ExtendError> {
+    pub fn extend(&mut self, frame: &Frame, parts: Vec<Outline>) -> Result<Vec<PlacedPart>, ExtendError> {
         let before = self.tip.record().blocks.clone();
         self.tip.extend(&frame.header)?;
         self.redo.take_if(|count| frame.header.redo_cursor >= *count);
-        let place = |(part, encoded): (Part, &EncodedPart)| {
+        let place = |(part, encoded): (Outline, &EncodedPart)| {
             let before = before[part.chain.index()].totals;
             let revisions_of =
                 |hash: &TxHash| revoked(&self.abandoned, hash).map_or(1, |place| place.revisions);
             self.open.add(&part, encoded, before, revisions_of);
-            PlacedPart { block: self.open.block(part.chain), before, part }
+            PlacedPart { block: self.open.block(part.chain), before, outline: part }
         };
         Ok(parts.into_iter().zip(&frame.body).map(place).collect())
     }

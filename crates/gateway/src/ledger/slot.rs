@@ -3,7 +3,7 @@
 use crate::block::BlockRef;
 use alloy_primitives::{TxHash, map::B256Map};
 use flotilla_protocol::{
-    Chain, ChainSet, EncodedPart, EntryKind, Part, Slot, SlotEnv, Totals, rpc::shard::StoredPart,
+    Chain, ChainSet, EncodedPart, Outline, Slot, SlotEnv, Totals, rpc::shard::StoredPart,
 };
 
 pub struct HeldSlot {
@@ -45,7 +45,7 @@ impl HeldSlot {
     /// `revisions_of` says how often a dropped transaction was revoked, which parts do not record.
     pub(super) fn add(
         &mut self,
-        part: &Part,
+        part: &Outline,
         encoded: &EncodedPart,
         before: Totals,
         revisions_of: impl Fn(&TxHash) -> u16,
@@ -64,9 +64,7 @@ impl HeldSlot {
                 *place = executed;
             }
             place.chains.insert(part.chain);
-            if let EntryKind::Home { revisions, .. } = entry.kind {
-                place.revisions = revisions;
-            }
+            place.revisions = entry.revisions.unwrap_or(place.revisions);
         }
         self.part_bytes += encoded.0.len();
         self.blocks[part.chain.index()].parts.push((frame, StoredPart { before, part: encoded.clone() }));

@@ -10,7 +10,7 @@ use crate::{
 };
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{B256, TxHash, U64};
-use flotilla_protocol::{Chain, EntryKind, Totals, Transaction};
+use flotilla_protocol::{Chain, EntryKind, EntryOutline, Totals, Transaction};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde_json::json;
 
@@ -74,9 +74,8 @@ impl Api {
             let stored = block.parts.iter().rfind(|stored| stored.before.listed <= index)?;
             Some(PlacedPart::decode(block.header.block(chain), stored))
         });
-        let is_it =
-            |transaction: &Placed| transaction.entry().is_listed() && transaction.before.listed == index;
-        let found = part.transpose()?.and_then(|part| part.into_entries().find(is_it));
+        let is_it = |entry: &EntryOutline, before: Totals| entry.totals.listed > 0 && before.listed == index;
+        let found = part.transpose()?.and_then(|part| part.select(is_it).next()).transpose()?;
         Ok(Json::of(&found.as_ref().map(render::placed_transaction)))
     }
 

@@ -20,7 +20,7 @@ use crate::{
 };
 use flotilla_log::LogClient;
 use flotilla_protocol::{
-    Event, ExtendError, Frame, Lease, LogIndex, Params, Part, RecordHeader, Reorg, Slot,
+    Event, ExtendError, Frame, Lease, LogIndex, Outline, Params, RecordHeader, Reorg, Slot,
 };
 use flotilla_view::SharedView;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
@@ -85,7 +85,7 @@ impl Mirror {
         &self.log
     }
 
-    pub fn extend(&self, frame: &Frame, parts: Vec<Part>) -> Result<Vec<PlacedPart>, ExtendError> {
+    pub fn extend(&self, frame: &Frame, parts: Vec<Outline>) -> Result<Vec<PlacedPart>, ExtendError> {
         self.view.write().apply(parts.iter().map(|part| (part.chain, &part.changes)));
         self.head.write().ledger.extend(frame, parts)
     }

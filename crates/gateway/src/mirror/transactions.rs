@@ -169,7 +169,8 @@ impl Mirror {
 }
 
 fn entries_in(parts: &[(BlockRef, StoredPart)], hash: &TxHash) -> Result<Vec<Placed>, RpcError> {
-    let find =
-        |(block, stored): &(_, _)| PlacedPart::decode(*block, stored).map(|part| part.find(hash)).transpose();
+    let find = |(block, stored): &(_, _)| {
+        PlacedPart::decode(*block, stored).and_then(|part| part.find(hash)).transpose()
+    };
     Ok(parts.iter().filter_map(find).collect::<Result<_, _>>()?)
 }

@@ -19,7 +19,8 @@ fn quantities_have_no_leading_zeros() {
 fn a_receipt_at_home_counts_from_the_start_of_its_block() {
     let mut story = Story::new(0);
     story.execute(vec![crossing(0, true)]);
-    let placed = story.execute(vec![crossing(1, true)]).remove(0).find(&transaction(1).hash).unwrap();
+    let placed =
+        story.execute(vec![crossing(1, true)]).remove(0).find(&transaction(1).hash).unwrap().unwrap();
 
     let read: TransactionReceipt = from_str(receipt(&placed).as_str()).unwrap();
 
@@ -36,7 +37,8 @@ fn a_receipt_at_home_counts_from_the_start_of_its_block() {
 
 #[test]
 fn away_from_home_it_is_a_free_call_from_the_system_contract() {
-    let placed = Story::new(0).execute(vec![crossing(5, true)]).remove(1).find(&transaction(5).hash).unwrap();
+    let placed =
+        Story::new(0).execute(vec![crossing(5, true)]).remove(1).find(&transaction(5).hash).unwrap().unwrap();
 
     let read: TransactionReceipt = from_str(receipt(&placed).as_str()).unwrap();
     let object = placed_transaction(&placed);

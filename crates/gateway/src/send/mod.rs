@@ -12,15 +12,10 @@ mod recover;
 
 pub use pending::{Nonce, Outcome};
 
-use crate::{
-    block::{Placed, PlacedPart},
-    limits,
-    mirror::Mirror,
-    rpc::RpcError,
-};
+use crate::{block::PlacedPart, limits, mirror::Mirror, rpc::RpcError};
 use alloy_primitives::{Address, Bytes, TxHash};
 use flotilla_net::Node;
-use flotilla_protocol::{Chain, Event, Lease, Transaction};
+use flotilla_protocol::{Chain, EntryOutline, Event, Lease, Transaction};
 use parking_lot::Mutex;
 use pending::{Generation, Pending};
 use std::{
@@ -49,6 +44,8 @@ pub struct Sender {
     route: watch::Sender<Route>,
     /// Whether any builder has taken a batch from this gateway yet.
     has_reached_builder: AtomicBool,
+    /// Whether the follower is far behind the log, so that receipts would be late.
+    is_lagging: AtomicBool,
     /// Sweeps since the log's last event.
     silent_sweeps: AtomicU32,
     /// The longest wait for a receipt in each of the last few sweeps.
@@ -78,6 +75,7 @@ impl Sender {
             queued: Notify::new(),
             route: watch::Sender::default(),
             has_reached_builder: AtomicBool::new(false),
+            is_lagging: AtomicBool::new(false),
             silent_sweeps: AtomicU32::new(0),
             waits: Mutex::default(),
         }
@@ -87,8 +85,9 @@ impl Sender {
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().recover_signers());
         tasks.spawn(self.clone().forward());
+        tasks.spawn(self.clone().watch_lag());
         tasks.spawn(self.sweep());
-        match tasks.join_next().await.expect("three tasks were spawned") {
+        match tasks.join_next().await.expect("tasks were spawned") {
             Err(stopped) => std::panic::resume_unwind(stopped.into_panic()),
         }
     }
@@ -104,6 +103,9 @@ impl Sender {
         if !self.is_ready() {
             return Err(RpcError::NotReady(hash));
         }
+        if self.is_lagging.load(Relaxed) {
+            return Err(RpcError::OVERLOADED);
+        }
         let outcome = pending.admit(transaction, Instant::now()).ok_or(RpcError::OVERLOADED)?;
         drop(pending);
         self.admitted.notify_one();
@@ -111,12 +113,16 @@ impl Sender {
     }
 
     /// Gives receipts for a committed frame.
-    pub fn executed(&self, parts: Vec<PlacedPart>) {
+    pub fn executed(&self, parts: &[PlacedPart]) {
         self.silent_sweeps.store(0, Relaxed);
         let now = Instant::now();
+        let is_awaited =
+            |entry: &EntryOutline, _| entry.totals.home > 0 && self.home_of(&entry.context.hash).is_some();
         for part in parts {
-            let (mut pending, at_home) = (self.pending.lock(), part.into_entries().filter(Placed::is_home));
-            at_home.for_each(|transaction| pending.executed(transaction, now));
+            // An entry whose outline was read always decodes.
+            part.select(is_awaited)
+                .flatten()
+                .for_each(|transaction| self.pending.lock().executed(transaction, now));
         }
     }
 
@@ -136,6 +142,17 @@ impl Sender {
     fn is_ready(&self) -> bool {
         let silence = SWEEP_INTERVAL.saturating_mul(self.silent_sweeps.load(Relaxed));
         self.has_reached_builder.load(Relaxed) && silence < limits::LOG_SILENCE
+    }
+
+    async fn watch_lag(self: Arc<Self>) -> Infallible {
+        loop {
+            if let Ok(index) = self.mirror.log().committed().await {
+                let is_late =
+                    tokio::time::timeout(limits::FOLLOWER_LAG, self.mirror.reach(index)).await.is_err();
+                self.is_lagging.store(is_late, Relaxed);
+            }
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+        }
     }
 
     async fn sweep(self: Arc<Self>) -> Infallible {

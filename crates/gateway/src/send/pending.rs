@@ -48,6 +48,8 @@ pub struct Pending {
     bytes: usize,
     intake: Intake,
     outbox: VecDeque<TxHash>,
+    /// When a sweep found the outbox in use, if it has not emptied since.
+    backed_up_since: Option<Instant>,
     /// The nonces of transactions whose senders were told a hash, and so count on them.
     acknowledged: BTreeSet<Nonce>,
     generation: Generation,
@@ -64,6 +66,7 @@ struct Waiting {
     builders: u8,
     /// The last generation in which it was forwarded.
     forwarded_in: Option<Generation>,
+    deferrals: u8,
     acknowledged: bool,
     waiters: Vec<oneshot::Sender<Outcome>>,
 }
@@ -101,6 +104,7 @@ impl Pending {
     pub fn admit(&mut self, transaction: Transaction, now: Instant) -> Option<oneshot::Receiver<Outcome>> {
         if self.waiting.len() >= limits::PENDING_TRANSACTIONS
             || !self.intake.has_room(now)
+            || self.backed_up_since.is_some_and(|since| now - since > limits::OUTBOX_STALL)
             || self.bytes + transaction.raw.len() > limits::PENDING_BYTES
         {
             return None;
@@ -113,6 +117,7 @@ impl Pending {
             since: now,
             builders: 0,
             forwarded_in: None,
+            deferrals: 0,
             acknowledged: false,
             waiters: vec![sender],
         };
@@ -158,6 +163,7 @@ impl Pending {
             let (raw, signer) = (waiting.raw.clone(), waiting.nonce.signer);
             batch.push(Submission { raw, signer, earlier_builders: waiting.builders - 1 });
         }
+        self.backed_up_since.take_if(|_| self.outbox.is_empty());
         batch
     }
 
@@ -195,8 +201,12 @@ impl Pending {
                 waiting.stage = Stage::Suspended;
                 return Some(waiting.nonce);
             }
-            Refusal::Overloaded { .. } if waiting.builders > 1 || waiting.acknowledged => {
-                waiting.stage = Stage::Deferred
+            Refusal::Overloaded { .. }
+                if (waiting.builders > 1 || waiting.acknowledged)
+                    && waiting.deferrals < limits::DEFERRALS =>
+            {
+                waiting.deferrals += 1;
+                waiting.stage = Stage::Deferred;
             }
             _ => self.conclude(&hash, Outcome::Refused(refusal)),
         }
@@ -238,11 +248,25 @@ impl Pending {
     /// Offers deferred transactions again, and gives up on those that have waited too long.
     pub fn sweep(&mut self, now: Instant) {
         self.requeue(|stage| stage == Stage::Deferred);
-        let expired = |waiting: &Waiting| now.duration_since(waiting.since) > limits::PENDING_LIFETIME;
-        let hashes: Vec<_> =
-            self.waiting.iter().filter(|(_, it)| expired(it)).map(|(hash, _)| *hash).collect();
-        for hash in hashes {
-            self.resolve(&hash, || Outcome::Unknown("no builder published it in time".into()));
+        if self.outbox.is_empty() {
+            self.backed_up_since = None;
+        } else {
+            self.backed_up_since.get_or_insert(now);
+        }
+        let overdue = |(hash, waiting): (&TxHash, &Waiting)| {
+            let age = now - waiting.since;
+            if waiting.builders == 0 && !waiting.acknowledged && age > limits::UNFORWARDED_LIFETIME {
+                Some((
+                    *hash,
+                    Outcome::Refused(Refusal::Overloaded { retry_after_ms: limits::RETRY_AFTER_MS }),
+                ))
+            } else {
+                (age > limits::PENDING_LIFETIME)
+                    .then(|| (*hash, Outcome::Unknown("no builder published it in time".into())))
+            }
+        };
+        for (hash, outcome) in self.waiting.iter().filter_map(overdue).collect::<Vec<_>>() {
+            self.resolve(&hash, || outcome);
         }
     }
 

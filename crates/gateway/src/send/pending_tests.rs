@@ -58,6 +58,32 @@ fn overload_after_a_takeover_is_retried_without_counting_another_builder() {
 }
 
 #[test]
+fn those_retries_end() {
+    let (mut pending, mut outcome) = forwarded(2);
+    for _ in 0..=limits::DEFERRALS {
+        assert!(outcome.try_recv().is_err());
+        pending.refused(2, hash(0), OVERLOADED);
+        pending.sweep(Instant::now());
+        pending.take_batch(2, 1);
+    }
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
+}
+
+#[test]
+fn while_no_builder_takes_anything_new_sends_and_then_waiting_ones_are_refused() {
+    let (mut pending, start) = (Pending::default(), Instant::now());
+    let mut outcome = queue(&mut pending, 0, start);
+    pending.sweep(start);
+    assert!(pending.admit(transaction(1), start + 2 * limits::OUTBOX_STALL).is_none());
+
+    let late = start + 2 * limits::UNFORWARDED_LIFETIME;
+    pending.sweep(late);
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
+    assert!(pending.take_batch(0, 1).is_empty());
+    assert!(pending.admit(transaction(1), late).is_some());
+}
+
+#[test]
 fn an_old_route_can_neither_take_nor_refuse() {
     let (mut pending, mut outcome) = forwarded(1);
     let generation = pending.reroute();
@@ -76,7 +102,7 @@ fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
     let mut repeat = pending.watch(&hash(0)).unwrap();
 
     let part = Story::new(0).execute(vec![crossing(0, true)]).remove(0);
-    pending.executed(part.find(&hash(0)).unwrap(), start);
+    pending.executed(part.find(&hash(0)).unwrap().unwrap(), start);
     let generation = pending.reroute();
 
     assert!(matches!(outcomes[0].try_recv(), Ok(Outcome::Executed(_))));
