@@ -1,9 +1,15 @@
 //! A whole cluster on this machine, with every node in a process of its own.
 
-use crate::{cluster_dir::ClusterDir, files, layout::PORT_RANGE, node_lock, operator::Operator};
+use crate::{
+    cluster_dir::ClusterDir,
+    files,
+    layout::PORT_RANGE,
+    node_lock,
+    operator::Operator,
+    startup::{Startup, metrics_url},
+};
 use anyhow::{Context, Result, bail};
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
-use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use std::{
     fs::{self, File},
@@ -59,7 +65,7 @@ impl LocalCluster {
             "pid": child.id(),
             "data_dir": self.dir.data(&node.name),
             "command": std::iter::once(&*program).chain(arguments).collect::<Vec<_>>(),
-            "metrics": format!("http://{}:{}/metrics", node.host, node.metrics_port),
+            "metrics": metrics_url(node),
         });
         self.children.push((node.name.clone(), child));
         Ok(listed)
@@ -67,24 +73,14 @@ impl LocalCluster {
 
     /// Waits until every node is ready. A node that stops before then is an error.
     pub async fn ready(&mut self) -> Result<()> {
-        let operator = Operator::open(&self.dir)?;
-        let total = self.cluster.nodes.len();
-        let style = ProgressStyle::with_template("{bar:30} {pos}/{len} nodes ready, {elapsed}  {wide_msg}")?;
-        let bar = ProgressBar::new(total as u64).with_style(style);
-        loop {
+        let startup = Startup::new(Operator::open(&self.dir)?)?;
+        while !startup.all_ready().await {
             if let Some(report) = self.next_stopped()? {
                 bail!(report);
             }
-            let states = operator.node_states().await;
-            let waiting: Vec<_> = states.iter().filter(|(_, state)| !state.is_ready()).collect();
-            let Some((node, state)) = waiting.first() else {
-                bar.finish_and_clear();
-                return Ok(());
-            };
-            bar.set_position((total - waiting.len()) as u64);
-            bar.set_message(format!("{} is {state}", node.name));
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+        Ok(())
     }
 
     /// Reports each node that stops, for ever. It restarts none.

@@ -10,6 +10,7 @@ mod monitor;
 mod node_lock;
 mod operator;
 mod origin;
+mod startup;
 
 use clap::Parser;
 use commands::*;
