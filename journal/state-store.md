@@ -85,9 +85,18 @@ average was over 100, so wall times are pessimistic.
 On 8 small chains and two threads, genesis ran at 2.0M to 2.6M keys a second.
 A node that holds one shard of eight still produces and hashes the keys of all eight, which these figures leave out.
 
+## In a running cluster
+
+Four chain nodes on the Tidewater mix at 6,000 tx/s, on a loaded machine. A third of their CPU was on the runtime's threads, mostly
+in waking them: a read of about 50 keys went to a blocking thread and back. Small reads now try the page cache in place
+(`RWF_NOWAIT`), and those threads' share was 20% in a later run. That run was a development build and included a wipe and a
+reorg, so the two compare only roughly. Page zeroing was 10% of the profile; we blamed the allocator's purging, but delaying that changed nothing.
+
+In the later run a wiped node copied 2.9M keys in 1.4 s, and was ready 1.8 s after it started.
+
 ## Where it is weak
 
-That run was too short to reach a checkpoint, so we forced them: `--chains 1 --keys 20000000 --threads 1 --cache-mib 128
+The full-size run was too short to reach a checkpoint, so we forced them: `--chains 1 --keys 20000000 --threads 1 --cache-mib 128
 --transactions 3000 --slots 250`, a 1.2 GB table with a tenth of that in cache. It cost **35 µs a key**, wrote 12 GB, and
 its slowest slot took 2 s, waiting for a table. The process peaked at 350 MiB, the benchmark's own model included. A
 checkpoint starts once an eighth of the cache is full of writes, so its cost a write grows with table ÷ cache. Keep that ratio
