@@ -63,8 +63,8 @@ The history takes 71 bytes a transaction on disk with those stand-ins, whose rec
 
 Polling 40,000 statuses a second would be a second workload. A block's hash names its slot and branch, so one `flotilla_getSlot` for each
 final slot settles every receipt in it. A reorg notice revokes every held receipt past the fork, and finality on another branch catches a
-notice that was missed. New outcomes are fetched by hash, oldest first, 1,024 at a time for each lane, pausing when the asking
-overtakes the redo. Sending the bytes again would have been simpler, but would put 300,000 duplicates in front of the builder during the
+notice that was missed. New outcomes are fetched by hash, oldest first, in a window that grows with answers and shrinks with
+misses. Sending the bytes again would have been simpler, but would put 300,000 duplicates in front of the builder during the
 very recovery that is being timed.
 
 ## Genesis
@@ -84,6 +84,9 @@ slot, and reverts if that reads as zero. Replacing 2% of the mix with a separate
   reads if the branch changed meanwhile.
 - **The poison fault hid its own recovery.** The dead builder was restarted only once the poison had an answer, which took 30 s when both
   builders had died of it.
+- **Asking after revoked transactions was itself a load.** The first version kept 1,024 requests out and paused 20 ms after a miss, which
+  allows 50,000 useless requests a second for as long as the redo lasts. In a reorg of 85,000 transactions the generator's send lag reached
+  356 ms (p99) and its CPU 88 µs a transaction, against 12 ms and 50 µs without faults. The window now shrinks to 32.
 - **`final_tps` over the length of the load** would equal the offered rate for any backlog that drains afterwards. It now divides by the
   time of the last receipt, or of the last finality less 15 s, if either is later.
 - **Six clusters at once, beside compilers,** gave waits of seconds at 500 tx/s and takeovers past 2 s. The poison workload's gap was 2.2 s

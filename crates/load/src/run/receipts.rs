@@ -6,11 +6,14 @@ use crate::{
 };
 use alloy_primitives::{TxHash, map::HashMap};
 use flotilla_protocol::{Branch, Slot};
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+};
 
 /// How many revoked transactions a lane asks about at once.
-const SEEK_WINDOW: usize = 1024;
-/// How long to wait once the asking has overtaken the builder's redo.
+const SEEK_WINDOW: RangeInclusive<usize> = 32..=1024;
+/// How long to wait before asking again about one that the builder's redo has not reached.
 const SEEK_DELAY: Micros = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,47 +68,60 @@ impl Unsettled {
 pub struct Sought {
     pub tracked: Tracked,
     pub misses: u32,
+    turn: u64,
 }
 
-/// Transactions whose outcome is asked for by hash. The oldest go first, as they do in the builder's redo.
+/// Transactions whose outcome is asked for by hash, in the order of their old receipts, as in the builder's redo.
+///
+/// The window grows with each answer and shrinks with each miss. So the asking keeps up with the redo, and
+/// costs the gateways little once it has caught up.
 #[derive(Default)]
 pub struct Seeker {
-    waiting: BTreeMap<SendId, Sought>,
+    waiting: BTreeMap<u64, Sought>,
     asked: HashMap<SendId, (GatewayId, Sought)>,
-    resume_at: Micros,
+    /// Recent misses, and when each may be asked about again. They keep their places in the window.
+    resting: VecDeque<(Micros, Sought)>,
+    turns: u64,
+    widening: usize,
 }
 
 impl Seeker {
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.asked.is_empty()
+        self.waiting.is_empty() && self.asked.is_empty() && self.resting.is_empty()
     }
 
     pub fn seek(&mut self, tracked: Tracked) {
-        self.waiting.insert(tracked.id, Sought { tracked, misses: 0 });
+        self.turns += 1;
+        self.waiting.insert(self.turns, Sought { tracked, misses: 0, turn: self.turns });
     }
 
     /// `ask` gives the gateway that it asked, if it could.
     pub fn poll(&mut self, now: Micros, mut ask: impl FnMut(&Sought) -> Option<GatewayId>) {
-        while now >= self.resume_at && self.asked.len() < SEEK_WINDOW {
+        while let Some((_, sought)) = self.resting.pop_front_if(|(due, _)| *due <= now) {
+            self.waiting.insert(sought.turn, sought);
+        }
+        while self.asked.len() + self.resting.len() < SEEK_WINDOW.start() + self.widening {
             let Some(next) = self.waiting.first_entry() else { return };
             let Some(gateway) = ask(next.get()) else { return };
-            let (id, sought) = next.remove_entry();
-            self.asked.insert(id, (gateway, sought));
+            let sought = next.remove();
+            self.asked.insert(sought.tracked.id, (gateway, sought));
         }
     }
 
+    /// Give it back to [`Self::missed`] if the answer is no outcome.
     pub fn answered(&mut self, id: SendId) -> Option<Sought> {
+        self.widening = (self.widening + 1).min(SEEK_WINDOW.end() - SEEK_WINDOW.start());
         self.asked.remove(&id).map(|(_, sought)| sought)
     }
 
     pub fn missed(&mut self, now: Micros, sought: Sought) {
-        self.waiting.insert(sought.tracked.id, Sought { misses: sought.misses + 1, ..sought });
-        self.resume_at = now + SEEK_DELAY;
+        self.widening = self.widening.saturating_sub(2);
+        self.resting.push_back((now + SEEK_DELAY, Sought { misses: sought.misses + 1, ..sought }));
     }
 
     /// Stops waiting for this gateway's answers.
     pub fn leave(&mut self, gateway: GatewayId) {
         let asked = self.asked.extract_if(|_, (at, _)| *at == gateway);
-        self.waiting.extend(asked.map(|(id, (_, sought))| (id, sought)));
+        self.waiting.extend(asked.map(|(_, (_, sought))| (sought.turn, sought)));
     }
 }

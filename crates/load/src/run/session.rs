@@ -25,8 +25,8 @@ use std::{
 /// Past this many unanswered sends, a lane records further ones as unanswered without sending them.
 const MAX_IN_FLIGHT: usize = 1 << 20;
 const RETRY_DELAY: Micros = 200_000;
-/// How often a transaction in doubt may be refused before it is given up.
-const MAX_DOUBTFUL_REFUSALS: u8 = 50;
+/// For how long a transaction in doubt is sent again when it is refused.
+const DOUBT_PATIENCE: Micros = 10_000_000;
 /// Every so many misses, a revoked transaction's status is asked for, in case it was dropped.
 const MISSES_PER_STATUS: u32 = 16;
 
@@ -43,8 +43,8 @@ struct InFlight {
     raw: Bytes,
     /// `None` while it waits to be sent again.
     gateway: Option<GatewayId>,
-    in_doubt: bool,
-    refusals: u8,
+    /// When an attempt last had an unknown end.
+    doubted: Option<Micros>,
 }
 
 pub struct Session {
@@ -87,8 +87,7 @@ impl Session {
             self.answer(id, now, 0, Outcome::Unknown(crate::history::NOT_SENT.into()));
             return self.lane.release_nonce(tracked.account, tracked.nonce);
         }
-        self.in_flight
-            .insert(id, InFlight { tracked, raw: signed.raw, gateway: None, in_doubt: false, refusals: 0 });
+        self.in_flight.insert(id, InFlight { tracked, raw: signed.raw, gateway: None, doubted: None });
         self.attempt(now, id);
     }
 
@@ -110,7 +109,7 @@ impl Session {
             self.attempt(now, id);
         }
         let gateways = &self.gateways;
-        self.seeker.poll(now, |Sought { tracked, misses }| {
+        self.seeker.poll(now, |Sought { tracked, misses, .. }| {
             let (kind, method) = match (misses + 1) % MISSES_PER_STATUS {
                 0 => (STATUS, "flotilla_getTransactionStatus"),
                 _ => (RECEIPT, "eth_getTransactionReceipt"),
@@ -198,23 +197,21 @@ impl Session {
         send.gateway = None;
         let (tracked, answered) = (send.tracked, refusal_or_doubt(&error));
         match answered {
-            Answered::Doubt => send.in_doubt = true,
+            Answered::Doubt => send.doubted = Some(at),
             Answered::NotReady => {
                 self.gateways.distrust(gateway);
                 if !self.gateways.answers(gateway) && self.gateways.any_answers() {
                     return self.attempt(at, id);
                 }
             }
-            Answered::NonceUsed { .. } | Answered::Refused => send.refusals += 1,
+            Answered::NonceUsed { .. } | Answered::Refused => {}
         }
-        let in_doubt = send.in_doubt;
+        let in_doubt = send.doubted.is_some();
         if let Answered::NonceUsed { next } = answered {
             self.lane.skip_nonces(tracked.account, next);
+            // Had this very transaction used the nonce, the gateway would have given its receipt.
             self.in_flight.remove(&id);
-            if in_doubt {
-                self.seeker.seek(tracked);
-            }
-        } else if in_doubt && send.refusals < MAX_DOUBTFUL_REFUSALS {
+        } else if send.doubted.is_some_and(|doubted| at < doubted + DOUBT_PATIENCE) {
             self.retries.push_back((at + RETRY_DELAY, id));
         } else {
             self.lane.release_nonce(tracked.account, tracked.nonce);
@@ -275,7 +272,7 @@ impl Session {
         self.seeker.leave(gateway);
         let mut moved = Vec::new();
         for send in self.in_flight.values_mut().filter(|send| send.gateway == Some(gateway)) {
-            send.in_doubt = true;
+            send.doubted = Some(now);
             moved.push(send.tracked.id);
         }
         moved.sort_unstable();

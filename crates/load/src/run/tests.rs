@@ -29,7 +29,7 @@ struct Request {
 impl Script {
     fn new() -> Self {
         let text = "name = 't'\nseed = 1\nchains = 1\nusers = 1\n\
-                    [[phase]]\nseconds = 1\nrate = 100\nmix = [{ kind = 'transfer', share = 1 }]";
+                    [[phase]]\nseconds = 1\nrate = 1000\nmix = [{ kind = 'transfer', share = 1 }]";
         let workload = Workload::parse(text).unwrap();
         let traffic = Traffic::new(workload.clone(), Population::of(&workload, false)).unwrap();
         let header = Header { gateways: vec![String::new(); 2], ..Header::default() };
@@ -210,4 +210,36 @@ fn finality_exposes_a_reorg_whose_notice_was_missed() {
     }
     assert_eq!(script.outcomes(0), ["receipt", "revoked", "dropped"]);
     assert_eq!(script.send().0, 0);
+}
+
+#[test]
+fn a_send_in_doubt_that_is_refused_for_long_enough_is_given_up_but_never_called_refused() {
+    let mut script = Script::new();
+    let (_, first) = script.send();
+    script.fail(&first, 4, "it may yet execute");
+    for _ in 0..2 {
+        script.wait(6 * SECOND);
+        let again = script.only(SEND);
+        script.fail(&again, 6, "nonce too high: next nonce 0, tx nonce 1");
+    }
+    assert!(script.session.is_settled());
+    assert_eq!(script.outcomes(0), ["unknown"; 3]);
+}
+
+#[test]
+fn asking_after_revoked_transactions_speeds_up_with_answers_and_backs_off_with_misses() {
+    let mut script = Script::new();
+    for _ in 0..400 {
+        let (_, request) = script.send();
+        script.answer(&request, receipt(4, 0));
+    }
+    script.reorg(1, 3);
+    let (miss, hit) = (Value::Null, receipt(4, 1));
+    let windows = [&miss, &hit, &hit, &miss, &miss].map(|answer| {
+        script.wait(SECOND);
+        let requests = script.requests("eth_getTransactionReceipt");
+        requests.iter().for_each(|request| script.answer(request, answer.clone()));
+        requests.len()
+    });
+    assert_eq!(windows, [32, 32, 64, 128, 32]);
 }
