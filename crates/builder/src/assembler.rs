@@ -1,48 +1,64 @@
 //! Turns executed batches into frames, and frames into a record. No I/O.
+//!
+//! Only [`Lister`] and [`Linker`] must see frames in order, and they do little. The costly step between them,
+//! [`Draft::encode`], runs for several frames at once.
 
 use crate::faults::Faults;
-use flotilla_protocol::{Batch, Epoch, Frame, FrameHeader, Key, Part, Position, SlotEnv, Tip};
+use flotilla_protocol::{
+    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Key, PartInfo, Position, SlotEnv, Tip,
+};
 use foldhash::HashSet;
-use rayon::prelude::*;
-use std::sync::Arc;
 
-/// A frame of fewer transactions is encoded on one thread.
-const PARALLEL_FROM: usize = 512;
-
-pub struct Assembler {
-    epoch: Epoch,
-    tip: Tip,
-    /// By chain index, the keys that this run has listed in the open slot.
-    listed: Vec<HashSet<Key>>,
-    faults: Arc<Faults>,
+/// Numbers a slot's frames, and lists each key that is read only once in the slot.
+pub struct Lister {
+    frame: u32,
+    listed: HashSet<(Chain, Key)>,
 }
 
-impl Assembler {
-    pub fn new(epoch: Epoch, tip: Tip, faults: Arc<Faults>) -> Self {
-        let listed = vec![HashSet::default(); tip.record().blocks.len()];
-        Self { epoch, tip, listed, faults }
+pub struct Draft {
+    batch: Batch,
+    frame: u32,
+}
+
+pub type Body = Vec<(PartInfo, EncodedPart)>;
+
+/// Chains frames and seals to the tip.
+pub struct Linker {
+    pub epoch: Epoch,
+    pub tip: Tip,
+}
+
+impl Lister {
+    pub fn new(tip: &Tip) -> Self {
+        Self { frame: tip.position().index, listed: HashSet::default() }
     }
 
-    pub fn frame(&mut self, batch: Batch, redo_cursor: u64) -> Frame {
-        let position = self.tip.position();
-        let parts_per_job = if batch.transactions.len() < PARALLEL_FROM { usize::MAX } else { 4 };
-        let mut parts = batch.into_parts(position.index);
-        self.faults.corrupt(&mut parts);
+    pub fn draft(&mut self, mut batch: Batch) -> Draft {
+        for (chain, changes) in &mut batch.changes {
+            changes.reads.retain(|key| self.listed.insert((*chain, *key)));
+        }
+        self.frame += 1;
+        Draft { batch, frame: self.frame - 1 }
+    }
 
-        let mut parts = parts.into_iter().peekable();
-        let with_listed =
-            self.listed.iter_mut().enumerate().filter_map(|(index, listed)| {
-                Some((parts.next_if(|part| part.chain.index() == index)?, listed))
-            });
-        let encode = |(mut part, listed): (Part, &mut HashSet<Key>)| {
-            part.changes.reads.retain(|key| listed.insert(*key));
-            listed.extend(part.changes.writes.iter().map(|(key, _)| *key));
-            part.encode()
-        };
-        let (parts, body) =
-            with_listed.collect::<Vec<_>>().into_par_iter().with_min_len(parts_per_job).map(encode).unzip();
+    pub fn next_slot(&mut self) {
+        self.frame = 0;
+        self.listed.clear();
+    }
+}
 
-        let header = FrameHeader { epoch: self.epoch, position, redo_cursor, parts };
+impl Draft {
+    pub fn encode(self, faults: &Faults) -> Body {
+        let mut parts = self.batch.into_parts(self.frame);
+        faults.corrupt(&mut parts);
+        parts.into_iter().map(|part| part.encode()).collect()
+    }
+}
+
+impl Linker {
+    pub fn frame(&mut self, body: Body, redo_cursor: u64) -> Frame {
+        let (parts, body) = body.into_iter().unzip();
+        let header = FrameHeader { epoch: self.epoch, position: self.tip.position(), redo_cursor, parts };
         self.tip.extend(&header).expect("the frame was made for this tip");
         Frame { header, body }
     }
@@ -51,7 +67,6 @@ impl Assembler {
     pub fn seal(&mut self, timestamp: u64) -> (Position, SlotEnv) {
         let position = self.tip.position();
         self.tip.seal(timestamp);
-        self.listed.iter_mut().for_each(HashSet::clear);
         (position, self.tip.env().clone())
     }
 }

@@ -27,6 +27,7 @@ const TICK: Duration = Duration::from_millis(20);
 const INPUT_TIME: Duration = Duration::from_millis(5);
 /// How many committed frames' transactions are freed together.
 const GARBAGE_FRAMES: usize = 16;
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const REFETCH_PAUSE: Duration = Duration::from_millis(25);
 
 pub struct Driver {
@@ -47,6 +48,8 @@ pub struct Driver {
 impl Driver {
     pub async fn run(mut self) {
         let mut reported = Instant::now();
+        let [on_inputs, on_steps] = ["inputs", "steps"]
+            .map(|work| metrics::counter!("flotilla_builder_busy_microseconds_total", "on" => work));
         while !self.events.is_closed() {
             // Waking a thread costs more than handling most inputs, so they wait for the next frame.
             if let Some(until) = self.sequencer.resting_until() {
@@ -59,7 +62,8 @@ impl Driver {
             {
                 self.handle(input);
             }
-            let deadline = Instant::now() + INPUT_TIME;
+            let awake = Instant::now();
+            let deadline = awake + INPUT_TIME;
             while let Some(input) = self.next_input().now_or_never() {
                 self.handle(input);
                 if Instant::now() >= deadline {
@@ -67,11 +71,14 @@ impl Driver {
                 }
             }
 
-            self.sequencer.step(Instant::now());
+            let fed = Instant::now();
+            self.sequencer.step(fed);
             let now = Instant::now();
             self.sequencer.fetch(now);
             self.perform();
-            if now >= reported + TICK {
+            on_inputs.increment((fed - awake).as_micros() as u64);
+            on_steps.increment((now - fed).as_micros() as u64);
+            if now >= reported + REPORT_INTERVAL {
                 self.sequencer.report();
                 reported = now;
             }

@@ -1,7 +1,7 @@
 //! The engines, and the choice between them.
 
 use crate::faults::{self, Faults};
-use flotilla_engine::{Engine, Limits, Options, Order, Outcome};
+use flotilla_engine::{Engine, Limits, Options, Order, Outcome, Stats};
 use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
 
 use std::{
@@ -40,6 +40,23 @@ impl Executor {
         }
     }
 
+    pub fn report(&self) {
+        let Stats { redone, rerun, speculated, aside, serial, programs, rejected_traces, .. } =
+            self.fast.stats();
+        let ways = [
+            ("redone", redone),
+            ("rerun", rerun),
+            ("speculated", speculated),
+            ("aside", aside),
+            ("serial", serial),
+        ];
+        for (way, count) in ways {
+            metrics::counter!("flotilla_builder_engine_results_total", "way" => way).absolute(count);
+        }
+        metrics::counter!("flotilla_builder_engine_programs_total").absolute(programs);
+        metrics::counter!("flotilla_builder_engine_rejected_traces_total").absolute(rejected_traces);
+    }
+
     /// Executes transactions that another builder has published, only so that the engine learns their paths.
     pub fn rehearse(
         &mut self,
@@ -64,6 +81,7 @@ impl Executor {
         serial: bool,
     ) -> Outcome {
         faults::crash_if_called(self.faults.crash_address(), transactions);
+        metrics::counter!("flotilla_builder_engine_offers_total").increment(transactions.len() as u64);
         let started = Instant::now();
         let engine = if serial { &mut self.serial } else { &mut self.fast };
         let outcome = engine.execute(state, env, transactions, limits);

@@ -4,7 +4,7 @@ use futures::FutureExt;
 use tokio::task::spawn_blocking;
 
 /// Starts `work` at once, on a thread that sleeps between jobs. Rayon's spin, which costs more than a small
-/// frame does, so only large frames go on to use those.
+/// frame does.
 pub fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = T> {
     spawn_blocking(work).then(|joined| async {
         match joined.map_err(|error| error.try_into_panic()) {

@@ -1,7 +1,7 @@
 //! The tasks behind one run of frames: publishing, heartbeats, and loading a redo.
 
 use crate::{
-    assembler::Assembler,
+    assembler::{Linker, Lister},
     digest,
     effect::{Job, RunStart},
     failover::{self, HEARTBEAT_INTERVAL},
@@ -12,7 +12,7 @@ use crate::{
 };
 use flotilla_log::{AppendError, Appender, LogClient};
 use flotilla_protocol::{Redo, RedoSource};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::ready, stream};
 use std::{
     sync::Arc,
     time::{Duration, Instant, SystemTime},
@@ -26,6 +26,8 @@ use tokio::{
 
 /// How many abandoned frames are fetched and decoded at once.
 const LOADING: usize = 16;
+/// How many frames are encoded at once.
+const ENCODING: usize = 6;
 const RELOAD_PAUSE: Duration = Duration::from_millis(100);
 
 /// What every run needs.
@@ -53,8 +55,7 @@ impl Runner {
         let RunStart { epoch, tip, redo, redo_cursor } = start;
         let (jobs, queued) = mpsc::unbounded_channel();
         let ((reporter, news), (loader, chunks)) = (mpsc::channel(4), mpsc::channel(LOADING));
-        let (appender, assembler) =
-            (self.log.appender(epoch), Assembler::new(epoch, tip, self.faults.clone()));
+        let (appender, linker) = (self.log.appender(epoch), Linker { epoch, tip });
         let mut tasks = JoinSet::new();
         if let Some(redo) = redo {
             tasks.spawn(self.clone().load(redo, redo_cursor, loader));
@@ -62,7 +63,7 @@ impl Runner {
         let runner = self.clone();
         tasks.spawn(async move {
             let error = tokio::select! {
-                Err(error) = runner.publish(assembler, &appender, queued, &reporter) => error,
+                Err(error) = runner.publish(linker, &appender, queued, &reporter) => error,
                 error = appender.failed() => error,
                 never = runner.beat(&appender, &reporter) => match never {},
             };
@@ -77,26 +78,36 @@ impl Runner {
 
     async fn publish(
         &self,
-        mut assembler: Assembler,
+        mut linker: Linker,
         appender: &Appender,
         mut jobs: mpsc::UnboundedReceiver<Job>,
         reporter: &mpsc::Sender<RunNews>,
     ) -> Result<(), AppendError> {
-        while let Some(job) = jobs.recv().await {
-            match job {
-                Job::Frame { id, batch, redo_cursor } => {
-                    let frame;
-                    (frame, assembler) =
-                        offload(move || (assembler.frame(batch, redo_cursor), assembler)).await;
+        let mut lister = Lister::new(&linker.tip);
+        let encode = |job| match job {
+            Job::Frame { id, batch, redo_cursor } => {
+                let (draft, faults) = (lister.draft(batch), self.faults.clone());
+                offload(move || (id, Some((draft.encode(&faults), redo_cursor)))).left_future()
+            }
+            Job::Seal { id } => {
+                lister.next_slot();
+                ready((id, None)).right_future()
+            }
+        };
+        let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(encode).buffered(ENCODING);
+        while let Some((id, frame)) = encoded.next().await {
+            match frame {
+                Some((body, redo_cursor)) => {
+                    let frame = linker.frame(body, redo_cursor);
                     _ = id.set(frame.header.hash());
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
                     metrics::counter!("flotilla_builder_frame_bytes_total")
                         .increment(frame.header.body_bytes());
                     appender.frame(frame.into()).await?;
                 }
-                Job::Seal { id } => {
+                None => {
                     let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
-                    let (position, next) = assembler.seal(now);
+                    let (position, next) = linker.seal(now);
                     _ = id.set(seal_id(&next));
                     _ = reporter.send(RunNews::SlotOpened(next)).await;
                     appender.seal(position, now).await?;

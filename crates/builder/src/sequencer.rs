@@ -149,6 +149,7 @@ impl Sequencer {
         metrics::gauge!("flotilla_builder_cache_bytes").set(self.head.view.cached_bytes() as f64);
         metrics::gauge!("flotilla_builder_keys_being_fetched").set(self.head.cold.len() as f64);
         self.term.iter().for_each(Term::report);
+        self.executor.report();
     }
 
     pub fn handle(&mut self, input: Input, now: Instant) {

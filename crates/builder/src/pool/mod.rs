@@ -56,10 +56,14 @@ pub struct Pool {
     /// Senders that have had a turn and were kept waiting. They go before `fresh` ones.
     resumed: VecDeque<Ticket>,
     fresh: VecDeque<Ticket>,
+    /// Senders that had more than one turn could take. They share a part of each frame.
+    continuing: VecDeque<Ticket>,
     /// With the time since which each has been throttled.
     throttled: BTreeMap<(Chain, Address), VecDeque<(Ticket, Instant)>>,
     /// When to stop waiting for a missing nonce.
     deadlines: BinaryHeap<Reverse<(Instant, Ticket)>>,
+    /// Turns since the last one of a `continuing` sender.
+    passed: usize,
     tickets: u64,
     len: usize,
     runnable: usize,

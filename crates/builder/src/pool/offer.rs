@@ -22,6 +22,8 @@ pub const FRAME_BYTES: usize = 256 << 10;
 const THROTTLED_TURNS: usize = 256;
 /// A sender's turn is this long at least. It is longer when few others wait.
 const SHORTEST_TURN: usize = 64;
+/// A sender with a long queue gets a turn after this many of the others'.
+const CONTINUING_EVERY: usize = 2 * SHORTEST_TURN;
 /// Each round of fetching costs an execution, so a long chain of dependent cold reads is cut short.
 /// What was fetched stays cached, and sending the transaction again continues from there.
 const MAX_FETCH_ROUNDS: u8 = 64;
@@ -94,11 +96,16 @@ impl Pool {
             }
         }
 
-        let turn = (FRAME_TRANSACTIONS / (self.resumed.len() + self.fresh.len()).max(1)).max(SHORTEST_TURN);
+        let senders = self.resumed.len() + self.fresh.len() + self.continuing.len();
+        let turn = (FRAME_TRANSACTIONS / senders.max(1)).max(SHORTEST_TURN);
         // However large the throttled transactions are, others get a share.
         offer.bytes = offer.bytes.min(FRAME_BYTES / 2);
         while !offer.is_full() {
-            let Some(ticket) = self.resumed.pop_front().or_else(|| self.fresh.pop_front()) else { break };
+            // Long queues neither wait out the whole line for each turn, nor crowd it out.
+            let owed = self.continuing.pop_front_if(|_| self.passed >= CONTINUING_EVERY);
+            self.passed = if owed.is_some() { 0 } else { self.passed.saturating_add(1) };
+            let next = owed.or_else(|| self.resumed.pop_front()).or_else(|| self.fresh.pop_front());
+            let Some(ticket) = next.or_else(|| self.continuing.pop_front()) else { break };
             if let Some(queue) = self.unseat(ticket) {
                 offer.add(ticket.sender, queue, turn, None);
             }
@@ -157,7 +164,7 @@ impl Pool {
         match obstacle {
             None => {
                 let ticket = self.seat(sender, queue, Wait::Turn);
-                self.fresh.push_back(ticket);
+                self.continuing.push_back(ticket);
             }
             Some(LeftOut::Missing(keys)) if !keys.is_empty() => {
                 queue[0].fetch_rounds = queue[0].fetch_rounds.saturating_add(1);

@@ -121,3 +121,21 @@ fn only_a_throttled_contracts_excess_is_refused() {
     assert!(matches!(refusals[0], Refusal::Overloaded { .. }));
     assert!(!pool.has_work());
 }
+
+#[test]
+fn a_long_queue_and_a_long_line_both_move() {
+    let now = Instant::now();
+    let mut pool = fill((0..2000).map(|nonce| (1, nonce)), now);
+    let template = crate::testing::sign(2, 0, Address::ZERO, 0);
+    for signer in (0..10_000u64).map(|number| alloy_primitives::U160::from(number).into()) {
+        pool.insert(Pending::new(Transaction { signer, ..Transaction::clone(&template) }.into(), 0, now))
+            .unwrap();
+    }
+    turn(&mut pool, now, |_| None);
+    let busy = crate::testing::address(1);
+    for _ in 0..5 {
+        let included = turn(&mut pool, now, |_| None).included;
+        let share = included.iter().filter(|pending| pending.transaction.signer == busy).count();
+        assert!((1..=included.len() / 2).contains(&share), "{share} of {}", included.len());
+    }
+}

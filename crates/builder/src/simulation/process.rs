@@ -7,11 +7,12 @@ use super::{
     params,
 };
 use crate::{
-    assembler::Assembler,
+    assembler::{Linker, Lister},
     digest,
     effect::{Effect, Job, RunStart},
     executor::Executor,
     failover::Failover,
+    faults::Faults,
     redo::Chunk,
     sequencer::{Input, RunNews, Sequencer, seal_id},
 };
@@ -34,7 +35,8 @@ pub struct Process {
 }
 
 struct Run {
-    assembler: Assembler,
+    lister: Lister,
+    linker: Linker,
     wire: usize,
     news: VecDeque<RunNews>,
     redo: VecDeque<RedoSource>,
@@ -155,7 +157,8 @@ impl Process {
                     let redo = redo.unwrap_or_default();
                     log.wires.push(Wire { author: self.name, epoch, items: VecDeque::new() });
                     self.run = Some(Run {
-                        assembler: Assembler::new(epoch, tip, Arc::default()),
+                        lister: Lister::new(&tip),
+                        linker: Linker { epoch, tip },
                         wire: log.wires.len() - 1,
                         news: VecDeque::new(),
                         redo: redo.remaining(redo_cursor).collect(),
@@ -179,14 +182,16 @@ impl Run {
     fn publish(&mut self, job: Job, log: &mut Log) {
         let item = match job {
             Job::Frame { id, batch, redo_cursor } => {
-                let frame = self.assembler.frame(batch, redo_cursor);
+                let frame =
+                    self.linker.frame(self.lister.draft(batch).encode(&Faults::default()), redo_cursor);
                 let header = Arc::new(frame.header.clone());
                 id.set(header.hash()).unwrap();
                 log.bodies.insert(header.hash(), frame.into());
                 Item::Frame { header, holders: vec![0] }
             }
             Job::Seal { id } => {
-                let (position, next) = self.assembler.seal(0);
+                self.lister.next_slot();
+                let (position, next) = self.linker.seal(0);
                 id.set(seal_id(&next)).unwrap();
                 self.news.push_back(RunNews::SlotOpened(next));
                 Item::Seal { position, next_timestamp: 0 }

@@ -17,7 +17,7 @@ use std::{
 };
 
 const ROUND_TIME: Duration = Duration::from_millis(100);
-const THREADS: usize = 2;
+const THREADS: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Round {

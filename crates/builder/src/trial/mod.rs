@@ -9,9 +9,7 @@ mod child;
 
 pub use child::serve_trials;
 
-use crate::{
-    admission::overloaded, faults::Faults, pending::Pending, pool::FRAME_TRANSACTIONS, sequencer::Input,
-};
+use crate::{admission::overloaded, faults::Faults, pending::Pending, sequencer::Input};
 use alloy_primitives::TxHash;
 use child::{Round, Survived};
 use flotilla_protocol::{Epoch, Params, Refusal, SlotEnv, Value, codec};
@@ -32,6 +30,8 @@ const HUNG: Duration = Duration::from_secs(5);
 const GIVE_UP: Duration = Duration::from_secs(10);
 /// The child is ended once it has been idle for this long.
 const IDLE: Duration = Duration::from_secs(2);
+/// How many suspects are tried together. Each round waits for the execution thread, so groups are large.
+const GROUP: usize = 8192;
 const KEY_WAIT: Duration = Duration::from_millis(3);
 /// The most convicted transactions that are remembered.
 const MAX_CONVICTED: usize = 4096;
@@ -103,7 +103,7 @@ impl Court {
             let known = waiting.extract_if(.., convicted).collect();
             self.discharge(epoch, known, Some(Refusal::Poisonous)).await;
             while !waiting.is_empty() {
-                let group = waiting.drain(..waiting.len().min(FRAME_TRANSACTIONS)).collect();
+                let group = waiting.drain(..waiting.len().min(GROUP)).collect();
                 self.judge(&mut sitting, epoch, group).await;
             }
         }
