@@ -34,6 +34,8 @@ const WINDOW: usize = 64;
 const MAX_PROPOSALS: usize = 3;
 /// How often a frame that met a full log is offered again.
 const FULL_PAUSE: Duration = Duration::from_millis(25);
+/// Any proposal shows that the builder is alive, so a heartbeat this soon after one is left out.
+const JUST_HEARD: Duration = Duration::from_millis(15);
 const REFRESH_STORES: Duration = Duration::from_millis(250);
 /// A builder that cannot store a body for this long stops its heartbeats, so that a standby tries instead.
 const STALL: Duration = Duration::from_secs(3);
@@ -91,7 +93,13 @@ impl Appender {
         let (failure, error) = watch::channel(None);
         let signals =
             Signals { heartbeat: Notify::new(), window_has_room: true.into(), disks_have_room: true.into() };
-        let pipeline = Pipeline { log, epoch, signals: signals.into(), stalled_since: Default::default() };
+        let pipeline = Pipeline {
+            log,
+            epoch,
+            signals: signals.into(),
+            stalled_since: Default::default(),
+            last_proposal: Default::default(),
+        };
         let appender = Self { inputs, error, signals: pipeline.signals.clone() };
         tokio::spawn(async move {
             let ended = tokio::select! {
@@ -158,6 +166,7 @@ struct Pipeline {
     signals: Arc<Signals>,
     /// Since when the oldest upload has been the oldest.
     stalled_since: parking_lot::Mutex<Option<Instant>>,
+    last_proposal: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Pipeline {
@@ -173,6 +182,7 @@ impl Pipeline {
             let news = proposed < committed + stored.len();
             if news && proposals.len() < MAX_PROPOSALS || !stored.is_empty() && proposals.is_empty() {
                 proposed = committed + stored.len();
+                *self.last_proposal.lock() = Some(Instant::now());
                 let (first, items) = (committed, stored.iter().cloned().collect());
                 proposals.push(async move { self.propose(items).await.map(|accepted| first + accepted) });
             }
@@ -234,7 +244,8 @@ impl Pipeline {
     async fn beat(&self) -> Result<(), AppendError> {
         let beat = |()| async {
             let stalled = self.stalled_since.lock().is_some_and(|since| since.elapsed() > STALL);
-            if !stalled || !self.signals.disks_have_room.load(Relaxed) {
+            let needless = self.last_proposal.lock().is_some_and(|sent| sent.elapsed() < JUST_HEARD);
+            if !needless && (!stalled || !self.signals.disks_have_room.load(Relaxed)) {
                 self.propose(Vec::new()).await?;
             }
             Ok(())
