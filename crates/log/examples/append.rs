@@ -2,7 +2,7 @@
 //! threads of this process, on real sockets and disks. Parts are random bytes, with a Zipf share for each of 64 chains.
 //!
 //! `cargo run --release -p flotilla-log --example append -- ARGS`, where the optional arguments are
-//! MB/s, the frame interval in ms, seconds, log nodes, threads for each, and readers.
+//! MB/s, the frame interval in ms, seconds, log nodes, threads for each, readers, and the cache in MiB.
 //!
 //! Each reader follows records and reads one chain's block of each, as a chain node does.
 
@@ -23,8 +23,8 @@ use tokio::{
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     let mut given = std::env::args().skip(1).map(|text| text.parse().expect("a number"));
-    let [rate, interval_ms, seconds, nodes, threads, readers] =
-        [25, 8, 20, 3, 1, 0].map(|default: u32| given.next().unwrap_or(default));
+    let [rate, interval_ms, seconds, nodes, threads, readers, cache_mib] =
+        [25, 8, 20, 3, 2, 0, 256].map(|default: u32| given.next().unwrap_or(default));
     let (interval, frames) = (Duration::from_millis(interval_ms.into()), seconds * 1000 / interval_ms);
 
     let params = Params::default();
@@ -36,6 +36,7 @@ async fn main() {
     ]
     .concat();
     all.iter_mut().skip(3).for_each(|node| node.voter = false);
+    all.iter_mut().for_each(|node| node.cache_mib = cache_mib.into());
     let mut log = TestLog::stopped(TestCluster::new(params.clone(), all), Tuning::default());
     for node in log.nodes.cluster.clone().with_role(Role::Log) {
         let _inside = runtime("log", threads).enter();
@@ -57,10 +58,10 @@ async fn main() {
             let mut follower = client.follow(Select::Records { after: 0 });
             loop {
                 if let Event::Sealed { record, .. } = follower.next().await.1 {
-                    client
-                        .read_record(record.slot(), record.hash(), ChainSet::only(chain))
-                        .await
-                        .expect("a block");
+                    let (slot, hash) = (record.slot(), record.hash());
+                    while let Err(error) = client.read_record(slot, hash, ChainSet::only(chain)).await {
+                        eprintln!("a reader tries again: {error}");
+                    }
                 }
             }
         });

@@ -18,7 +18,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long to wait for a node before also asking another.
 const LISTING_PATIENCE: Duration = Duration::from_millis(100);
-const BULK_PATIENCE: Duration = Duration::from_millis(250);
+/// Long enough to wait for a turn while a node paces the reads that follow a seal.
+const BULK_PATIENCE: Duration = Duration::from_secs(1);
 /// About how much one bulk request asks for.
 const BULK_BYTES: u64 = 2 << 20;
 

@@ -140,11 +140,18 @@ impl Journal {
         (crc32fast::hash(&data) == place.checksum).then_some(data).ok_or_else(|| self.corrupt(place))
     }
 
-    /// Pieces of a record's data, which the caller must check for itself.
-    pub async fn read_unchecked(&self, place: Place, pieces: Vec<Range<usize>>) -> io::Result<Vec<Bytes>> {
-        let in_file = |at: usize| (place.offset + at as u64).min(place.end());
-        let ranges = pieces.into_iter().map(|piece| in_file(piece.start)..in_file(piece.end)).collect();
-        self.files.disk.read(self.files.file(place.segment), ranges).await
+    /// Pieces of records' data, which the caller must check for itself.
+    pub async fn read_unchecked(&self, pieces: &[(Place, Range<usize>)]) -> io::Result<Vec<Bytes>> {
+        let in_file = |(place, piece): &(Place, Range<usize>)| {
+            let [start, end] = [piece.start, piece.end].map(|at| (place.offset + at as u64).min(place.end()));
+            start..end
+        };
+        let mut data = Vec::new();
+        for run in pieces.chunk_by(|a, b| a.0.segment == b.0.segment) {
+            let ranges = run.iter().map(in_file).collect();
+            data.extend(self.files.disk.read(self.files.file(run[0].0.segment), ranges).await?);
+        }
+        Ok(data)
     }
 
     pub fn corrupt(&self, place: Place) -> Error {

@@ -3,6 +3,7 @@
 mod archive;
 mod feed;
 mod keeper;
+mod pacer;
 mod raft;
 mod roster;
 mod routes;
@@ -118,7 +119,8 @@ where
     let cache_bytes = (node.spec.cache_mib as usize) << 20;
     let store =
         Arc::new(Store::open(host.disk.clone(), cache_bytes, &host.tuning, Halt(halt.clone())).await?);
-    let shelves = Arc::new(Shelves { store: store.clone(), archive: host.archive.clone() });
+    let shelves =
+        Arc::new(Shelves { store: store.clone(), archive: host.archive.clone(), pacer: pacer::Pacer::new() });
     let mut router = routes::of_store(Router::new(), shelves.clone());
     let mut tasks = JoinSet::new();
     if let Some((voter, running)) = Voter::open(node, &host, store, Halt(halt)).await? {

@@ -1,6 +1,6 @@
 //! Answers the requests in [`crate::messages`].
 
-use super::{Archive, Voter, store::Store};
+use super::{Archive, Voter, pacer::Pacer, store::Store};
 use crate::{
     ledger::{Command, Ledger, Listing, Outcome, Proposal, Rejection, StoreAddress},
     messages::*,
@@ -33,19 +33,25 @@ impl<S: Send + Sync + 'static> Routes<S> {
 pub(super) struct Shelves {
     pub store: Arc<Store>,
     pub archive: Option<Archive>,
+    pub pacer: Pacer,
 }
 
 pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
     Routes(router, shelves)
         .add(Some(Role::Builder), |node, _, PutBody(body)| async move { node.store.put(body).await })
         .add(None, |node, _, GetBody(hash)| async move { node.store.body(hash).await })
-        .add(
-            None,
-            |node, _, GetParts { frames, chains }| async move { node.store.parts(frames, chains).await },
-        )
+        .add(None, |node, _, GetParts { frames, chains }| async move {
+            let _turn = node.pacer.turn().await?;
+            let parts = node.store.parts(frames, chains).await?;
+            node.pacer.pace(&parts.iter().flatten().collect::<Vec<_>>()).await;
+            Ok(parts)
+        })
         .add(None, |node, _, ReadArchive { slot, chains }| async move {
             let archive = node.archive.as_ref().ok_or(StoreError::Invalid("there is no archive".into()))?;
-            archive.read(slot, chains).await.map_err(|error| StoreError::Failed(error.to_string()))
+            let record =
+                archive.read(slot, chains).await.map_err(|error| StoreError::Failed(error.to_string()))?;
+            node.pacer.pace(&record.blocks.values().collect::<Vec<_>>()).await;
+            Ok(record)
         })
         .0
 }

@@ -18,7 +18,6 @@ use crate::{
 use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_protocol::{ChainSet, EncodedPart, FrameHash, Slot, codec};
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -28,6 +27,8 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
+
+const FRAMES_READ_AT_ONCE: usize = 32;
 
 pub(super) struct Store {
     disk: Arc<dyn Disk>,
@@ -150,15 +151,11 @@ impl Store {
         if let Some(body) = self.cache.lock().get(&hash) {
             return Ok(Some(body.packed));
         }
-        self.read(hash, |place| self.journal.read(place)).await
+        self.read(hash, Ok).await
     }
 
     pub async fn listing(&self, slot: Slot) -> Result<Option<Listing>, StoreError> {
-        self.read(
-            listing_key(slot),
-            |place| async move { Ok(codec::decode(&self.journal.read(place).await?)?) },
-        )
-        .await
+        self.read(listing_key(slot), |data| Ok(codec::decode(&data)?)).await
     }
 
     pub async fn parts(
@@ -169,48 +166,69 @@ impl Store {
         if frames.len() > MAX_FRAMES_ASKED {
             return Err(StoreError::Invalid(format!("a request may name {MAX_FRAMES_ASKED} frames")));
         }
-        let read = |hash| async move {
-            let Some(Body { frame, .. }) = self.cache.lock().get(&hash) else {
-                return self.read(hash, |place| self.read_parts(hash, place, chains)).await;
-            };
+        let cached = |hash| {
+            let frame = self.cache.lock().get(hash)?.frame;
             let parts =
                 frame.header.parts.iter().zip(&frame.body).filter(|(info, _)| chains.contains(info.chain));
-            Ok(Some(parts.map(|(_, part)| part.clone()).collect()))
+            Some(parts.map(|(_, part)| part.clone()).collect())
         };
-        stream::iter(frames).map(read).buffered(4).try_collect().await
+        let mut found: Vec<_> = frames.iter().map(cached).collect();
+        for (frames, found) in frames.chunks(FRAMES_READ_AT_ONCE).zip(found.chunks_mut(FRAMES_READ_AT_ONCE)) {
+            let missing = frames.iter().zip(found).filter(|(_, parts)| parts.is_none());
+            let (on_disk, gaps): (Vec<_>, Vec<_>) =
+                missing.filter_map(|(hash, gap)| Some(((*hash, self.place(hash)?), gap))).unzip();
+            let read = self.unless_deleted(&on_disk, self.read_parts(&on_disk, chains).await)?;
+            gaps.into_iter().zip(read.into_iter().flatten()).for_each(|(gap, parts)| *gap = Some(parts));
+        }
+        Ok(found)
     }
 
+    /// Reads the frames' headers together, and then their wanted parts together.
     async fn read_parts(
         &self,
-        hash: FrameHash,
-        place: Place,
+        frames: &[(FrameHash, Place)],
         chains: ChainSet,
-    ) -> Result<Vec<EncodedPart>, Error> {
-        let start = self.journal.read_unchecked(place, std::iter::once(0..MAX_HEAD_BYTES).collect()).await?;
-        let head =
-            start.first().and_then(|start| Head::read(start).ok()).filter(|head| head.header.hash() == hash);
-        let head = head.ok_or_else(|| self.journal.corrupt(place))?;
-        let wanted = head.parts().filter(|(info, _)| chains.contains(info.chain));
-        let (hashes, ranges): (Vec<_>, Vec<_>) = wanted.map(|(info, range)| (info.hash, range)).unzip();
-        let parts: Vec<_> =
-            self.journal.read_unchecked(place, ranges).await?.into_iter().map(EncodedPart).collect();
-        parts
-            .iter()
-            .map(EncodedPart::hash)
-            .eq(hashes)
-            .then_some(parts)
-            .ok_or_else(|| self.journal.corrupt(place))
+    ) -> Result<Vec<Vec<EncodedPart>>, Error> {
+        let starts: Vec<_> = frames.iter().map(|&(_, place)| (place, 0..MAX_HEAD_BYTES)).collect();
+        let (mut pieces, mut hashes) = (Vec::new(), Vec::new());
+        for (&(hash, place), start) in frames.iter().zip(self.journal.read_unchecked(&starts).await?) {
+            let head = Head::read(&start).ok().filter(|head| head.header.hash() == hash);
+            let head = head.ok_or_else(|| self.journal.corrupt(place))?;
+            let wanted: Vec<_> = head.parts().filter(|(info, _)| chains.contains(info.chain)).collect();
+            hashes.push((place, wanted.iter().map(|(info, _)| info.hash).collect::<Vec<_>>()));
+            pieces.extend(wanted.into_iter().map(|(_, range)| (place, range)));
+        }
+        let mut data = self.journal.read_unchecked(&pieces).await?.into_iter().map(EncodedPart);
+        let check = |(place, hashes): (Place, Vec<B256>)| {
+            let parts: Vec<_> = data.by_ref().take(hashes.len()).collect();
+            parts
+                .iter()
+                .map(EncodedPart::hash)
+                .eq(hashes)
+                .then_some(parts)
+                .ok_or_else(|| self.journal.corrupt(place))
+        };
+        hashes.into_iter().map(check).collect()
     }
 
-    async fn read<T, F>(&self, key: B256, read: impl FnOnce(Place) -> F) -> Result<Option<T>, StoreError>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
+    async fn read<T>(
+        &self,
+        key: B256,
+        decode: fn(Bytes) -> Result<T, Error>,
+    ) -> Result<Option<T>, StoreError> {
         let Some(place) = self.place(&key) else { return Ok(None) };
-        match read(place).await {
+        self.unless_deleted(&[(key, place)], self.journal.read(place).await.and_then(decode))
+    }
+
+    /// A failed read halts the node, unless one of its records was deleted meanwhile.
+    fn unless_deleted<T>(
+        &self,
+        records: &[(B256, Place)],
+        read: Result<T, Error>,
+    ) -> Result<Option<T>, StoreError> {
+        match read {
             Ok(value) => Ok(Some(value)),
-            // Its segment was deleted meanwhile.
-            Err(_) if self.place(&key) != Some(place) => Ok(None),
+            Err(_) if records.iter().any(|(key, place)| self.place(key) != Some(*place)) => Ok(None),
             Err(error) => {
                 let failure = StoreError::Failed(error.to_string());
                 self.halt.with(error);

@@ -236,7 +236,7 @@ async fn a_nearly_full_disk_refuses_only_frames_and_a_full_one_stops_the_node() 
     builder.appender.flush().await.unwrap();
 
     free.send_replace(0);
-    builder.appender.heartbeat();
+    builder.appender.seal(builder.tip.position(), 1).await.unwrap();
     assert!(
         matches!(running.await.unwrap(), Err(Error::Disk(error)) if error.kind() == io::ErrorKind::StorageFull)
     );

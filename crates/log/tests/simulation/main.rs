@@ -10,14 +10,12 @@ mod dice;
 mod disk;
 mod network;
 mod oracle;
+mod rejoin;
 mod replica;
 mod storm;
 mod world;
 
 use dice::Dice;
-use flotilla_log::LogClient;
-use flotilla_net::Caller;
-use flotilla_protocol::cluster::Role;
 use network::Name;
 use rayon::prelude::*;
 use std::{collections::BTreeMap, ops::Range, time::Duration};
@@ -40,7 +38,9 @@ fn seeds(default: Range<u64>) -> Range<u64> {
 /// Runs all seeds on all cores, and names those that fail.
 fn for_seeds<T: Send>(seeds: Range<u64>, scenario: impl AsyncFn(Dice) -> T + Sync) -> Vec<T> {
     let run = |seed| {
-        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| simulate(seed, &scenario))).map_err(|_| seed)
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| simulate(seed, &scenario)))
+            .map_err(|_| seed)
+            .inspect_err(|seed| eprintln!("seed {seed} failed"))
     };
     let results: Vec<_> = seeds.into_par_iter().map(run).collect();
     let failed: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
@@ -124,49 +124,5 @@ fn slow_disks_cause_no_election_and_no_takeover() {
         let after = world.wait_for("the leader", |_| true).await;
         assert_eq!((after.leader, after.lease), (before.leader, before.lease));
         assert!(after.sealed > before.sealed);
-    });
-}
-
-/// Of five voters, only the leader and one follower get an entry. The follower loses its disk and rejoins without
-/// hearing from the leader. If the leader then reached one more voter, it would count three copies where there
-/// are two, and the other three could elect a leader that lacks the entry.
-#[test]
-fn an_acknowledgement_that_a_disk_forgot_commits_nothing() {
-    for_seeds(seeds(0..30), async |dice| {
-        let mut world = World::new(dice, 5, 0);
-        world.oracle.lock().careful = true;
-        let status = world.wait_for("a final slot", |status| status.finalized > 0).await;
-        let leader: Name = status.leader.into();
-        let logs: Vec<_> = world.disks.keys().cloned().collect();
-        let others: Vec<_> = logs.iter().filter(|name| **name != leader).collect();
-        let [forgetful, late, b, c] = others[..] else { unreachable!() };
-        let net = world.net.clone();
-        let connect_only = |links: &[(&Name, &Name)]| {
-            let pairs = logs.iter().flat_map(|from| logs.iter().map(move |to| (from, to)));
-            let cut = pairs.filter(|&(from, to)| {
-                from != to && !links.contains(&(from, to)) && !links.contains(&(to, from))
-            });
-            net.weather.lock().cuts = cut.map(|(from, to)| (from.clone(), to.clone())).collect();
-        };
-
-        connect_only(&[(&leader, forgetful), (&leader, b), (&leader, c)]);
-        sleep(world.dice.millis(1000)).await;
-        connect_only(&[(&leader, forgetful)]);
-        let (builder, epoch) =
-            (Caller { name: "builder-9".into(), role: Some(Role::Builder) }, status.lease.epoch);
-        let builder = LogClient::new(&net.connect(builder), world.cluster.clone());
-        let entry = tokio::spawn(async move { builder.take_epoch(epoch).await });
-        sleep(Duration::from_millis(30)).await;
-        world.cut_power(forgetful);
-        world.disks[forgetful].lock().files.clear();
-        connect_only(&[(forgetful, late), (forgetful, b), (forgetful, c)]);
-        world.start(forgetful);
-        sleep(Duration::from_millis(1550)).await;
-        connect_only(&[(&leader, late)]);
-        sleep(Duration::from_secs(2)).await;
-        assert!(!entry.is_finished(), "committed with two copies of five");
-        connect_only(&[(forgetful, b), (forgetful, c), (b, c)]);
-        sleep(Duration::from_secs(4)).await;
-        world.settle().await;
     });
 }

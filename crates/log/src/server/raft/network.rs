@@ -39,26 +39,22 @@ request!(Install, "raft.snapshot", Option<SnapshotResponse<Types>>);
 /// Answers other voters, and nobody else.
 pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     let router = route(router, voter, |voter, raft, Append(request)| async move {
-        let result =
-            voter.rejoin.admit(request.vote, async { raft.append_entries(request).await.ok() }).await?;
-        Some(result.map_err(Into::into))
+        Some(match voter.rejoin.admit(request.vote, raft.append_entries(request)).await {
+            Ok(result) => result.ok()?.map_err(Into::into),
+            Err(later) => Err(StreamAppendError::HigherVote(later)),
+        })
     });
     let router = route(router, voter, |voter, raft, Canvass { request, binding }| async move {
-        let sender = request.vote;
-        let vote = async {
-            match binding {
-                _ if !voter.rejoin.may_vote_for(request.last_log_id) => None,
-                true => raft.vote(request).await.ok(),
-                false => raft.pre_vote(request).await.ok(),
-            }
-        };
-        voter.rejoin.admit(sender, vote).await
+        match binding {
+            _ if !voter.rejoin.may_vote_for(request.last_log_id) => None,
+            true => voter.rejoin.admit(request.vote, raft.vote(request)).await.ok()?.ok(),
+            // Never barred, because the answer is how a candidate that is terms behind finds that out.
+            false => raft.pre_vote(request).await.ok(),
+        }
     });
     let router = route(router, voter, |voter, raft, Install(vote, meta, snapshot)| async move {
-        voter
-            .rejoin
-            .admit(vote, async { raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok() })
-            .await
+        let install = raft.install_full_snapshot(vote, Snapshot { meta, snapshot });
+        voter.rejoin.admit(vote, install).await.ok()?.ok()
     });
     let voter = voter.clone();
     router.route_if(is_peer(&voter), move |_, request: GetStanding| {

@@ -79,14 +79,14 @@ impl Rejoin {
         *barred
     }
 
-    /// Runs the handling of a message from `sender`, unless that is barred.
-    pub(super) async fn admit<T>(
-        &self,
-        sender: Vote,
-        handling: impl Future<Output = Option<T>>,
-    ) -> Option<T> {
+    /// Runs the handling of a message from `sender`. If that is barred, gives a vote to answer it with instead:
+    /// one of a later term, so that it steps down and can stand again. It may have the only log that can win.
+    pub(super) async fn admit<T>(&self, sender: Vote, handling: impl Future<Output = T>) -> Result<T, Vote> {
         let barred = self.barred.read().await;
-        if Some(sender.leader_id) > *barred { handling.await } else { None }
+        match barred.filter(|barred| sender.leader_id <= *barred) {
+            None => Ok(handling.await),
+            Some(barred) => Err(Vote::new(barred.term + 1, self.id)),
+        }
     }
 
     pub(super) fn may_vote_for(&self, log: Option<LogId>) -> bool {

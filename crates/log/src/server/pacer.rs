@@ -1,0 +1,54 @@
+//! Keeps bulk reads out of the way of new frames.
+//!
+//! At each seal, every chain node and verifier asks for its share at once, which is several times the slot's
+//! size. Served flat out, that would fill the node's threads, disk and network card. So reads take turns, and
+//! are spread over time.
+
+use crate::messages::StoreError;
+use flotilla_protocol::EncodedPart;
+use parking_lot::Mutex;
+use std::time::Duration;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::{Instant, sleep_until, timeout},
+};
+
+/// That is 250 MB/s, a little over half of what one small machine can send.
+const NANOS_PER_BYTE: u64 = 4;
+/// Small responses go at once, as long as the node is no further ahead of its pace than this.
+const BURST: Duration = Duration::from_millis(2);
+const READS_AT_ONCE: usize = 2;
+/// Shorter than a reader's timeout, so that no work is done for one that has left.
+const MAX_WAIT: Duration = Duration::from_secs(3);
+
+pub(super) struct Pacer {
+    turns: Semaphore,
+    free_at: Mutex<Instant>,
+}
+
+impl Pacer {
+    pub fn new() -> Self {
+        Self { turns: Semaphore::new(READS_AT_ONCE), free_at: Instant::now().into() }
+    }
+
+    /// Hold it while reading and pacing.
+    pub async fn turn(&self) -> Result<SemaphorePermit<'_>, StoreError> {
+        let turn = timeout(MAX_WAIT, self.turns.acquire()).await.ok().and_then(Result::ok);
+        turn.ok_or_else(|| StoreError::Failed("too many reads are waiting".into()))
+    }
+
+    /// Waits until these parts may be sent.
+    pub async fn pace(&self, parts: &[&Vec<EncodedPart>]) {
+        let bytes: u64 = parts.iter().copied().flatten().map(|part| part.0.len() as u64).sum();
+        let now = Instant::now();
+        let start = {
+            let mut free_at = self.free_at.lock();
+            let start = now.max(*free_at);
+            *free_at = start + Duration::from_nanos(bytes * NANOS_PER_BYTE);
+            start
+        };
+        if start > now + BURST {
+            sleep_until(start - BURST).await;
+        }
+    }
+}
