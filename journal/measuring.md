@@ -86,7 +86,8 @@ slot, and reverts if that reads as zero. Replacing 2% of the mix with a separate
   builders had died of it.
 - **Asking after revoked transactions was itself a load.** The first version kept 1,024 requests out and paused 20 ms after a miss, which
   allows 50,000 useless requests a second for as long as the redo lasts. In a reorg of 85,000 transactions the generator's send lag reached
-  356 ms (p99) and its CPU 88 µs a transaction, against 12 ms and 50 µs without faults. The window now shrinks to 32.
+  356 ms (p99) and its CPU 88 µs a transaction, against 12 ms and 50 µs without faults. The window now shrinks to 32. I cannot say how much
+  of that lag the asking caused: a run with no reorg showed 293 ms at load average 70, and I have not repeated the large reorg since.
 - **`final_tps` over the length of the load** would equal the offered rate for any backlog that drains afterwards. It now divides by the
   time of the last receipt, or of the last finality less 15 s, if either is later.
 - **Six clusters at once, beside compilers,** gave waits of seconds at 500 tx/s and takeovers past 2 s. The poison workload's gap was 2.2 s
