@@ -30,7 +30,7 @@ use flotilla_protocol::Chain;
 use futures::{StreamExt, stream::FuturesUnordered};
 use message::{Message, rejection, reply};
 use std::{io, net::SocketAddr, sync::Arc};
-use tokio::net::TcpSocket;
+use tokio::{net::TcpSocket, task::coop::unconstrained};
 use tower_http::cors::CorsLayer;
 
 /// Clients that send over HTTP open connections by the thousand.
@@ -104,7 +104,7 @@ async fn answer_batch(client: &Client, calls: Vec<&str>) -> Option<String> {
     let mut running = FuturesUnordered::new();
     for (index, call) in calls.into_iter().enumerate() {
         match Call::parse(call) {
-            Ok(call) => running.push(async move { (index, client.call(&call).await, call) }),
+            Ok(call) => running.push(async move { (index, unconstrained(client.call(&call)).await, call) }),
             Err(error) => replies[index] = Some(rejection(error)),
         }
     }

@@ -2,6 +2,9 @@
 //!
 //! Its calls run concurrently and are answered as they finish. A frame resolves hundreds of sends at once,
 //! so all replies that are ready go out in one write.
+//!
+//! Calls are exempt from tokio's budget. Once a task has spent that, every ready call would be polled in vain and
+//! woken again, which is quadratic in a backlog. The socket's own reads and writes still make the task yield.
 
 use super::answer;
 use crate::{
@@ -16,7 +19,7 @@ use axum::{
 use flotilla_protocol::Chain;
 use futures::{FutureExt, SinkExt, StreamExt, stream::FuturesUnordered};
 use std::sync::Arc;
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{sync::mpsc, task::coop::unconstrained, time::timeout};
 
 /// The whole buffer is zeroed before every read, so it is kept small.
 const READ_BUFFER_BYTES: usize = 16 << 10;
@@ -48,7 +51,7 @@ async fn converse(mut socket: WebSocket, client: &Client, mut pushes: mpsc::Rece
                         Message::Ping(_) | Message::Pong(_) | Message::Close(_) => continue,
                     };
                     load += weight(&request);
-                    running.push(respond(client, request));
+                    running.push(unconstrained(respond(client, request)));
                     if load >= limits::SOCKET_BYTES {
                         break;
                     }
