@@ -1,0 +1,63 @@
+# Moving frames: transport, striping and reads
+
+## The problem
+
+An earlier spike measured small machines: one TCP connection carries 30-47 MB/s, one pair of machines 35-96 MB/s, and one machine
+about 400 MB/s to many. The stream is up to 100 MB/s, so it cannot go through a Raft leader, or over any single link. Everything
+below was measured on loopback, on a 32-core machine shared with other builds (load average 30-130), in the optimised dev profile.
+**None of it has run between real machines**, and tails are noisy.
+
+## Bodies
+
+A body goes to three nodes and is ordered once two have synced it. The entry names those two first, so readers ask nodes that have just
+proved fast, and a paused node drops out of the read path by itself. Nobody assigns repairs: each node derives from the holders and the
+live list whether it should have a body. That one audit serves third copies, wiped disks and dead nodes, and moving a copy needs no
+Raft entry, since readers fall back to all nodes. A builder keeps its own bodies, so its follower does not fetch back what it just sent.
+
+`examples/append.rs`, from append to a follower having the frame, with three followers:
+
+| Stream | Log nodes | p50 | p99 | Log CPU |
+|---|---|---|---|---|
+| 1 MB/s, a frame every 2 ms | 3 | 3.6 ms | 4.8 ms | 1.97 cores |
+| 1 MB/s, every 8 ms | 3 | 4.2 ms | 5.2 ms | 0.69 |
+| 25 MB/s, every 8 ms | 3 | 5.9 ms | 9.3 ms | 1.00 |
+| 100 MB/s, every 5 ms | 15, one thread each | 7.3 ms | 57 ms | 1.96 |
+| 100 MB/s, every 5 ms | 3 | 62 ms | 559 ms | 1.78 |
+
+I expected bytes to be the cost. Frames are: each takes six syncs and about fourteen calls, 4-5 ms of CPU over three nodes, of which a
+quarter is `fdatasync` and a quarter sockets and wake-ups. No function stands out. So the builder spaces frames 8 ms apart, and heartbeats
+are left out while frames flow. The last row is why nodes are added with the rate; I did not find what limits it.
+
+Tried and dropped:
+
+- **Preallocated or overwritten segments.** 128 KB and a sync took 0.9 ms appended, 0.9 preallocated and 0.7 overwritten (p99 8.8, 8.6
+  and 7.2). This ext4 has no journal; one with a journal may differ.
+- **One async thread for a log node.** It saved 12-22% of the CPU, but with 320 readers p99 went from 172 ms to 3.2 s.
+
+## Hundreds of readers
+
+I assumed that reading only one chain's parts made chain nodes cheap. With 320 of them, five for each chain, and a cache smaller than a
+slot, five runs had a p99 of 154 ms to 24 s (commit d49fe84). Each missed frame cost two trips to a blocking thread, with no limit, and
+readers that ran out of patience asked the next node too. Now misses are read 32 frames at a time, two requests at once, paced to 250 MB/s.
+
+| 25 MB/s, 3 log nodes, 320 readers | p99, batched only | p99, also limited and paced |
+|---|---|---|
+| 32 MiB cache, on disk, one run each | 1,100 ms | 148 ms |
+| 256 MiB cache, on disk, one run each | 21 ms | 452 ms |
+| 256 MiB cache, on tmpfs, three alternating runs | 14, 49, 72 ms | 17, 14, 26 ms |
+
+The second row points the wrong way. I suspect the shared disk, which is why I repeated it on tmpfs, but did not prove that. Pacing is meant
+for real network cards, which loopback cannot show, so its rate is a guess from the spike. The readers cost about 0.2-0.7 cores in all when
+the cache holds a slot. Give log nodes a cache of at least two slots.
+
+Followers of records wait on their own signal, so frames do not wake them, and they take a slot's list of frames from any voter.
+
+## Transport
+
+Calls are multiplexed on TLS connections of our own framing. HTTP/2 would put a peer's streams on one connection, and that connection is the
+limit, so the pool was needed anyway. I did not measure gRPC. Callers do not say what is bulk. The first version marked a method as bulk for
+ever after one large message, so one big Raft batch would have put all later ones behind bodies. Now requests go by their size, and responses by
+what the method lately returned. Bulk calls take the first least-busy of four connections, so a light user opens one.
+
+A profile showed over 4% of all CPU in big-number multiplication. The certificate library's default key is P-384, which made every
+handshake slow, and handshakes come just when a node has failed. Keys are now Ed25519.
