@@ -38,7 +38,7 @@ The gateway resends only once it has read the new epoch's entry, so what is pend
 publish. By that argument the new builder's refusal is definite too. I still report it as code 4, unknown. The argument fails when the
 follower has lost its place and skipped frames, and it leans on the old builder discarding its queue before it ever leads again. The
 price is one more round trip for the client, whose resend goes to one builder and gets a definite answer. "Overloaded" is the one likely
-refusal at that moment, when the backlog lands all at once, so the gateway retries that itself.
+refusal at that moment, when the backlog lands all at once, so the gateway retries that itself, twice.
 
 Nothing is forwarded until the new builder has taken an empty batch. Otherwise every transaction that arrived while it was starting
 would count as having been to a builder, and builders treat those as suspects for the crash.
@@ -67,3 +67,14 @@ view shows the nonce to be early.
 A bound on length alone has no good value. 4,096 nonces from one sender arrive in one burst and must all be taken, but a queue that
 long is 80 ms of work for two threads (at 40 µs each, an earlier spike's figure), and under steady overload it would always be full.
 So the queue takes bursts of up to 16,384, and once it has not emptied for a second it refuses arrivals whenever its oldest has waited 30 ms.
+
+## Other queues
+
+A run at 20,000 tx/s on a machine with a load average of 90 collapsed instead of refusing: 1,900 tx/s became final, and old sends
+were still executing 85 s after the load ended. I did not reproduce it, so what follows are suspects that I removed, not a diagnosis.
+
+- The retry after a takeover had no bound. Up to 262,144 transactions could be offered again every 250 ms for five minutes.
+- The pending set was bounded by count alone, and at a low rate of service that count is minutes of waiting. Sends are now also refused
+  while the follower lags by a second or the builder has not emptied the outbox for three. One that no builder took in 10 s is refused,
+  which is definite because it never left.
+- A socket's backlog was polled quadratically (see `rpc-transport.md`).
