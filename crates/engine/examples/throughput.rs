@@ -2,8 +2,8 @@
 //!
 //! `taskset -c 0-7 cargo run --release -p flotilla-engine --example throughput -- mix`
 //!
-//! Only calls to the engines are timed, from the first, so learning is included. The parallel engine goes first
-//! in each frame, which leaves the serial one the warmer CPU caches.
+//! The serial engine runs first, as the transactions are made, because slippage limits follow its prices. Then the
+//! state is wound back and the parallel engine runs. Only calls are timed, from the first, so learning is included.
 
 #[path = "../tests/engine/market.rs"]
 mod market;
@@ -11,9 +11,11 @@ mod market;
 use clap::{Parser, ValueEnum};
 use flotilla_engine::{Engine, Limits, Options};
 use flotilla_load::Workload;
+use flotilla_protocol::{Batch, Transaction};
 use market::Market;
 use std::{
     num::NonZeroUsize,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -77,47 +79,62 @@ fn workload(args: &Args, seed: u32) -> Workload {
     workload
 }
 
+/// Times one call, and moves to the next slot when it is due.
+fn execute(
+    engine: &mut Engine,
+    market: &mut Market,
+    offer: &[Arc<Transaction>],
+    times: &mut Vec<Duration>,
+) -> Batch {
+    let started = Instant::now();
+    let outcome = engine.execute(&market.state(), &market.slot, offer, Limits::NONE);
+    times.push(started.elapsed());
+    assert_eq!(outcome.left_out, []);
+    if times.len() * offer.len() % TRANSACTIONS_PER_SLOT < offer.len() {
+        market.next_slot();
+    }
+    outcome.batch
+}
+
 fn main() {
     tracing_subscriber::fmt::init();
     let args = Args::parse();
     let seed = args.seed.unwrap_or_else(rand::random);
     let mut market = Market::open(workload(&args, seed));
+    let first_slot = market.slot.clone();
+
+    let mut serial = Engine::serial(market.params.clone());
+    let (mut frames, mut undo, mut serial_times) = (Vec::new(), Vec::new(), Vec::new());
+    while let offer @ [_, ..] = &market.offer(args.frame)[..] {
+        let batch = execute(&mut serial, &mut market, offer, &mut serial_times);
+        undo.extend(market.apply(&batch));
+        frames.push((offer.to_vec(), batch));
+    }
+    undo.into_iter().rev().for_each(|(chain, key, value)| drop(market.set(chain, key, value)));
+    market.slot = first_slot;
+
     let options = Options {
         use_programs: !args.no_programs,
         merge_branches: !args.no_merging,
         ..Options::new(args.threads)
     };
-    let mut engines =
-        [Engine::parallel(market.params.clone(), options).unwrap(), Engine::serial(market.params.clone())];
-
-    let (mut times, mut count, mut reverted) = ([Vec::new(), Vec::new()], 0, 0);
-    loop {
-        let offer = market.offer(args.frame);
-        if offer.is_empty() {
-            break;
-        }
-        let [parallel, serial] = std::array::from_fn(|which| {
-            let started = Instant::now();
-            let outcome = engines[which].execute(&market.state(), &market.slot, &offer, Limits::NONE);
-            times[which].push(started.elapsed());
-            assert_eq!(outcome.left_out, []);
-            outcome.batch
-        });
-        assert!(parallel == serial, "the engines differ after {count} transactions (seed {seed})");
-        reverted += serial.transactions.iter().filter(|included| !included.executed.context.success).count();
-        market.apply(&serial);
-        count += offer.len();
-        if count % TRANSACTIONS_PER_SLOT < args.frame {
-            market.next_slot();
-        }
+    let (mut parallel, mut parallel_times) =
+        (Engine::parallel(market.params.clone(), options).unwrap(), Vec::new());
+    for (number, (offer, expected)) in frames.iter().enumerate() {
+        let batch = execute(&mut parallel, &mut market, offer, &mut parallel_times);
+        assert!(batch == *expected, "the engines differ in frame {number} (seed {seed})");
+        market.apply(&batch);
     }
 
+    let included = || frames.iter().flat_map(|(_, batch)| &batch.transactions);
+    let (count, reverted) =
+        (included().count(), included().filter(|included| !included.executed.context.success).count());
     println!("{:?}, seed {seed}: {count} transactions, {reverted} reverted, all batches equal", args.row);
-    for (name, mut times) in ["parallel", "serial"].into_iter().zip(times) {
+    for (name, mut times) in [("parallel", parallel_times), ("serial", serial_times)] {
         let rate = count as f64 / times.iter().sum::<Duration>().as_secs_f64();
         times.sort_unstable();
         let [median, p99] = [50, 99].map(|percent| times[times.len() * percent / 100]);
         println!("{name:>8}: {rate:>9.0} tx/s; a frame takes {median:.2?} (median), {p99:.2?} (p99)");
     }
-    println!("{:?}", engines[0].stats());
+    println!("{:?}", parallel.stats());
 }

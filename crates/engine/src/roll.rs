@@ -3,7 +3,7 @@
 use crate::{LeftOut, Limits, Order};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
-use flotilla_protocol::{Chain, Transaction};
+use flotilla_protocol::{Chain, TX_GAS_CAP, Transaction};
 use foldhash::HashSet;
 use std::time::Instant;
 
@@ -36,11 +36,13 @@ impl Roll {
 
     /// Why the transaction cannot be next, if it cannot.
     pub fn obstacle(&self, transaction: &Transaction) -> Option<LeftOut> {
-        let follows = self.limits.order == Order::Strict || self.waiting.contains(&sender(transaction));
-        if !self.waiting.is_empty() && follows {
+        let follows = || self.limits.order == Order::Strict || self.waiting.contains(&sender(transaction));
+        if !self.waiting.is_empty() && follows() {
             Some(LeftOut::Behind)
         } else {
-            (transaction.envelope.gas_limit() > self.limits.gas).then_some(LeftOut::NoRoom)
+            // The first test spares the committer a read of the transaction, which is not in its cache.
+            (self.limits.gas < TX_GAS_CAP && transaction.envelope.gas_limit() > self.limits.gas)
+                .then_some(LeftOut::NoRoom)
         }
     }
 

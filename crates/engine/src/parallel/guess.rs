@@ -11,8 +11,11 @@ use crate::{
 use alloy_consensus::Transaction as _;
 use alloy_primitives::U256;
 use flotilla_machine::{Env, Machine, Outcome};
-use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction, Value};
+use std::{
+    hint::black_box,
+    panic::{AssertUnwindSafe, catch_unwind},
+};
 
 const MAX_SPARE_TRAILS: usize = 1024;
 
@@ -36,6 +39,20 @@ pub enum Guess<'a> {
     Program(Run<'a>),
     /// The machine's result, and where a program was lacking.
     Plain(Box<Outcome>, Option<Fork>),
+}
+
+impl Guess<'_> {
+    /// Reads a little of each cache line that the committer will need. Another core wrote them, and this way
+    /// they arrive together instead of one after another.
+    pub fn prefetch(&self) {
+        if let Self::Program(Run { trail, .. }) = self {
+            let words = trail.carried.iter().step_by(2).map(|word| word.as_limbs()[0]);
+            let keys = trail.found.iter().map(|found| {
+                u64::from(found.place.chain.number()) + u64::from(matches!(found.value, Value::Absent))
+            });
+            black_box(words.chain(keys).fold(0, u64::wrapping_add));
+        }
+    }
 }
 
 pub struct Run<'a> {

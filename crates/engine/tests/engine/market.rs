@@ -50,14 +50,21 @@ impl Market {
         self.lane.by_ref().take(count).map(|generated| Arc::new(generated.signed.transaction())).collect()
     }
 
-    pub fn apply(&mut self, batch: &Batch) {
+    /// Returns what undoes its writes.
+    pub fn apply(&mut self, batch: &Batch) -> Vec<(Chain, Key, Value)> {
         self.frames += 1;
-        for (chain, changes) in &batch.changes {
-            self.state[chain.index()].extend(changes.writes.iter().cloned());
-        }
         for (chain, log) in batch.transactions.iter().flat_map(|included| &included.executed.logs) {
             self.traffic.prices.observe(*chain, (0, self.frames, 0), log.address, &log.topics, &log.data);
         }
+        let writes = batch.changes.iter().flat_map(|(chain, changes)| {
+            changes.writes.iter().map(|(key, value)| (*chain, *key, value.clone()))
+        });
+        writes.map(|(chain, key, value)| (chain, key, self.set(chain, key, value))).collect()
+    }
+
+    /// Returns the old value.
+    pub fn set(&mut self, chain: Chain, key: Key, value: Value) -> Value {
+        self.state[chain.index()].insert(key, value).unwrap_or_default()
     }
 
     pub fn next_slot(&mut self) {
