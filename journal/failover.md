@@ -66,12 +66,15 @@ the *previous* branch, and so skipped revoked transactions. The cursor now comes
 
 ## Figures
 
-One run each, on a quiet 32-core machine with every role on it, in release, with the Uniswap bytecode:
+One run each, on a 32-core virtual machine that ran nothing else, with every role on it, in release, with the Uniswap bytecode:
 `flotilla bench workloads/three-failures.toml --rate R --seconds 45`.
 
 | Commit | R | First receipt after the kill | After the pause | Revoked | First new receipt after the reorg |
 |---|---|---|---|---|---|
 | b284ea8 | 25,000 | 493 ms | 496 ms | 211,186 | 4.5 s |
+| a6a6385 | 20,000 | 486 ms | 519 ms | 164,962 | 4.2 s |
 
-There were no violations. But that rate was close to the cluster's limit, so the reorg's backlog had not drained when
-the pause came, and the run ended with refusals.
+There were no violations, and takeovers meet the 1 s goal. The reorg misses its own: the redo ran at 39,000-47,000 tx/s
+against the 100,000 wanted. Both rates were close to the builder's limit, so the backlog had not drained when the pause
+came. All of it was then suspect, and both runs refused work for about 10 s. The second run's host was busier (its
+processors waited 162 s in all, against 17 s), so the two rows don't compare the commits.

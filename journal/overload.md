@@ -50,3 +50,21 @@ four cores in the gateways and the log, since every node pays for each frame. Fr
 apart, and the execution thread sleeps between them instead of waking for each input. Encoding with rayon was dropped
 for the same reason: a third of those threads' samples were scheduling and spinning. Frames are now encoded one to a
 thread, several at once.
+
+## Where the limit is
+
+Commit a6a6385, release, every role on one 32-core virtual machine with a busy host, one run:
+`flotilla bench workloads/tidewater.toml --rate 40000 --seconds 20` with the Uniswap bytecode served 24,700 tx/s and
+refused the rest. (The baseline stopped at 11,000. Commit b284ea8 served 26,900 on a quieter host.) The execution thread
+was never idle. By the builder's own counters it took, for each included transaction:
+
+| Work | Wall time |
+|---|---|
+| In the engine, which was offered 1.8 transactions for each included, because of cold misses | 26 µs |
+| The pool, and applying writes to the view | 6.6 µs |
+| Inputs: admission, installing fetched keys, confirmations | 5.7 µs |
+
+The engine's eight threads kept under two cores busy, so its calls are mostly serial or waiting for threads to wake. Its
+largest single cost was reading the view, at 15% of its samples. 4.5% of transactions fell back to the machine on the
+committer. The 12 µs outside the engine would alone cap the builder near 80,000 tx/s; they are mostly cache misses and
+fresh pages, and none of that work overlaps with execution yet.
