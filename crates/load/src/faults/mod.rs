@@ -3,6 +3,7 @@
 mod process;
 mod random;
 mod rival;
+mod rolling;
 
 pub use process::LocalNode;
 pub use random::expand;
@@ -49,6 +50,8 @@ pub enum FaultError {
     Needs { kind: &'static str, what: &'static str },
     #[error("no running node fits the fault target `{0}`")]
     NoTarget(Target),
+    #[error("the rolling restart stopped, because {0} did not become ready")]
+    NotReady(String),
     #[error("a fault could not reach {node}: {cause}")]
     Call { node: String, cause: CallError },
     #[error("a fault could not control {node}: {cause}")]
@@ -68,7 +71,9 @@ impl Operator {
         faults.iter().try_for_each(|fault| {
             let what = match (operator, fault.kind) {
                 (None, _) => "the cluster's directory: give --dir, or --no-faults",
-                (Some(operator), Kill | Pause | Wipe | OldDisk | Poison) if operator.local.is_empty() => {
+                (Some(operator), Kill | Pause | Wipe | OldDisk | Poison | RollingRestart)
+                    if operator.local.is_empty() =>
+                {
                     "a cluster that `flotilla up` started on this machine"
                 }
                 (Some(operator), Partition | WrongWrite | HalfCall | Poison)
@@ -120,6 +125,9 @@ impl<'a> Injector<'a> {
         let at = (fault.at * 1e6) as Micros;
         let lead = if fault.kind == FaultKind::OldDisk { OLD_DISK_AGE } else { AIM_TIME };
         self.sleep_until(at.saturating_sub(lead)).await;
+        if fault.kind == FaultKind::RollingRestart {
+            return self.restart_each(turn, fault).await;
+        }
         let note = if fault.kind == FaultKind::Reorg {
             let competing = rival::competing_swap(self.shared, turn).await?;
             let depth = fault.depth.unwrap_or(0);
@@ -199,7 +207,7 @@ impl<'a> Injector<'a> {
                 };
                 tokio::try_join!(rival::send_poison(self.shared, turn, address), mend)?;
             }
-            Reorg | Random => unreachable!("these have no victim"),
+            Reorg | Random | RollingRestart => unreachable!("these have no victim"),
         }
         Ok(note)
     }
@@ -257,18 +265,9 @@ impl<'a> Injector<'a> {
 
     async fn fitting(&self, target: Target) -> Vec<&'a NodeSpec> {
         let Ok(status) = self.log.status().await else { return Vec::new() };
-        let fits = |node: &&NodeSpec| {
-            let (builds, leads) =
-                (status.lease.holder.as_ref() == Some(&node.name), status.leader == node.name);
-            match target {
-                Target::Builder => builds,
-                Target::Standby => node.role == Role::Builder && !builds,
-                Target::LogLeader => leads,
-                Target::LogFollower => node.role == Role::Log && !leads,
-                Target::Gateway => node.role == Role::Gateway,
-                Target::Verifier => node.role == Role::Verifier,
-                Target::Chain(chain) => node.shards.iter().any(|shard| shard.chain == chain),
-            }
+        let fits = |node: &&NodeSpec| match target {
+            Target::Chain(chain) => node.shards.iter().any(|shard| shard.chain == chain),
+            _ => rolling::target_of(node, &status) == Some(target),
         };
         self.operator.cluster.nodes.iter().filter(fits).collect()
     }

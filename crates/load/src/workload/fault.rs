@@ -36,6 +36,8 @@ pub enum FaultKind {
     Poison,
     /// Faults of the first six kinds, drawn from the seed, one after another for `seconds`.
     Random,
+    /// Kills and restarts every node in turn, each once the one before is ready. Each is down for `seconds`.
+    RollingRestart,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -76,6 +78,7 @@ impl FaultKind {
             Self::HalfCall => "half_call",
             Self::Poison => "poison",
             Self::Random => "random",
+            Self::RollingRestart => "rolling_restart",
         }
     }
 }

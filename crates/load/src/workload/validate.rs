@@ -106,6 +106,9 @@ impl Workload {
         within("seconds", fault.seconds.unwrap_or(0.0), SECONDS)?;
         match (fault.target, FaultKind::TARGETED.contains(&fault.kind)) {
             (None, true) => return Err(Mistake::new("target", format_args!("{kind} needs one"))),
+            (Some(_), _) if fault.kind == FaultKind::RollingRestart => {
+                return Err(Mistake::new("target", format_args!("{kind} takes every node")));
+            }
             (Some(Target::Chain(chain)), _) => within("target", chain.number(), 1..=self.chains)?,
             _ => {}
         }
