@@ -8,12 +8,14 @@ use crate::{
     operator::Operator,
     startup::{Startup, metrics_url},
 };
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use serde_json::json;
 use std::{
     fs::{self, File},
     net::TcpListener,
+    os::unix::process::CommandExt,
     process::{Child, Command, ExitStatus, Stdio},
     time::Duration,
 };
@@ -21,6 +23,8 @@ use std::{
 pub const LOOPBACK: &str = "127.0.0.1";
 /// Below the ports that Linux hands to outgoing connections.
 const SPARE_PORTS: std::ops::Range<u16> = 20_000..32_000;
+/// Tells a node the id of the process that it must not outlive.
+const PARENT_VARIABLE: &str = "FLOTILLA_PARENT";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Dropping it stops every node of the cluster, also those that someone else has restarted.
@@ -31,7 +35,7 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Starts every node and writes `cluster.json`.
+    /// Starts every node and writes `cluster.json`. The nodes end with the calling thread, so call it on the main one.
     pub fn start(dir: ClusterDir, cluster: Cluster) -> Result<Self> {
         check_stopped(&dir, &cluster)?;
         cluster.nodes.iter().try_for_each(check_ports)?;
@@ -53,6 +57,9 @@ impl LocalCluster {
         let log = File::options().create(true).append(true).open(&log_path)?;
         let child = Command::new(&program)
             .args(arguments)
+            .env(PARENT_VARIABLE, std::process::id().to_string())
+            // Ctrl-C must reach only this process, or it would look like nodes failing.
+            .process_group(0)
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
@@ -126,6 +133,18 @@ impl Drop for LocalCluster {
             }
         }
     }
+}
+
+/// In a node of a [`LocalCluster`], has the kernel end this process when the cluster's does, even by SIGKILL.
+pub fn end_with_parent() -> Result<()> {
+    if let Ok(parent) = std::env::var(PARENT_VARIABLE) {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(
+            parent == std::os::unix::process::parent_id().to_string(),
+            "process {parent}, which started this node, has ended"
+        );
+    }
+    Ok(())
 }
 
 pub fn check_stopped(dir: &ClusterDir, cluster: &Cluster) -> Result<()> {

@@ -1,5 +1,6 @@
 //! The `flotilla` command.
 
+mod alloc;
 mod cluster_dir;
 mod commands;
 mod export_dir;
@@ -71,9 +72,18 @@ fn main() {
         Command::Trial => flotilla_builder::serve_trials().map_err(Into::into),
     };
     if let Err(error) = outcome {
-        eprintln!("error: {error:#}");
+        eprintln!("error: {}", explain(&error));
         std::process::exit(1);
     }
+}
+
+/// The error and its causes on one line. Many errors already quote their cause, which is then not repeated.
+fn explain(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(
+        error.to_string(),
+        |told, cause| if told.ends_with(&cause) { told } else { format!("{told}: {cause}") },
+    )
 }
 
 fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {

@@ -1,15 +1,15 @@
 //! The flags that say what a new network starts from, and turning them into its directory.
 
-use crate::{cluster_dir::ClusterDir, files};
-use anyhow::{Context, Result, anyhow, ensure};
+use crate::{alloc, cluster_dir::ClusterDir, files};
+use anyhow::{Result, anyhow, ensure};
 use flotilla_load::{
     Population, Workload, dev_accounts,
     population::{COLD_KEY_BYTES, Uniswap},
 };
 use flotilla_protocol::{
-    Chain, MAX_CHAINS, Params,
+    MAX_CHAINS, Params,
     cluster::{CONFIG_VERSION, Cluster, NodeSpec},
-    genesis::{Alloc, Genesis},
+    genesis::Genesis,
 };
 use std::{
     path::{Path, PathBuf},
@@ -80,7 +80,7 @@ impl Origin {
             None => Genesis::default(),
         };
         for argument in &self.alloc {
-            add_alloc(&mut genesis, argument, cluster.params.chains)?;
+            alloc::add(&mut genesis, argument, cluster.params.chains)?;
         }
         dir.create(&cluster, &genesis, population.as_ref())
     }
@@ -121,22 +121,6 @@ impl Origin {
         population.validate()?;
         Ok(Some(population))
     }
-}
-
-fn add_alloc(genesis: &mut Genesis, argument: &str, chains: u8) -> Result<()> {
-    let (accounts, path) = match argument.split_once('=') {
-        Some((number, path)) if number.bytes().all(|byte| byte.is_ascii_digit()) => {
-            let chain = number.parse().ok().filter(|chain: &Chain| chain.number() <= chains);
-            let chain = chain.with_context(|| format!("--alloc {argument}: the chains are 1 to {chains}"))?;
-            (genesis.chain_alloc.entry(chain).or_default(), path)
-        }
-        _ => (&mut genesis.alloc, argument),
-    };
-    let file: serde_json::Value = files::read_json(Path::new(path))?;
-    let listed: Alloc = serde_path_to_error::deserialize(file.get("alloc").unwrap_or(&file))
-        .with_context(|| path.to_owned())?;
-    accounts.extend(listed);
-    genesis.validate().with_context(|| path.to_owned())
 }
 
 pub fn file_url(path: &Path) -> Result<String> {

@@ -51,6 +51,11 @@ impl Args {
         let (genesis, cold) = self.genesis()?;
         let urls = if self.gateway.is_empty() { cluster.gateway_urls() } else { self.gateway.clone() };
         let history = self.history.clone().unwrap_or_else(|| self.dir.history());
+        ensure!(
+            self.records_only || history.exists(),
+            "there is no history at {}; `flotilla load` records one, and --records-only needs none",
+            history.display()
+        );
         let (history, source) = ((!self.records_only).then_some(&*history), &Gateways::new(&urls));
         let evidence = Evidence { history, params: &cluster.params, genesis: &*genesis, cold, source };
 

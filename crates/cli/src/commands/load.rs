@@ -51,6 +51,7 @@ pub struct Args {
 /// A workload file, and what to change in it.
 #[derive(clap::Args)]
 pub struct WorkloadArgs {
+    /// A workload file, such as workloads/every-kind.toml
     #[arg(value_name = "W.toml")]
     pub file: PathBuf,
     /// Multiply rates and users

@@ -1,6 +1,6 @@
 //! `flotilla node`: runs one role until it fails or is killed.
 
-use crate::{cluster_dir::ClusterDir, monitor, node_lock};
+use crate::{cluster_dir::ClusterDir, local, monitor, node_lock};
 use anyhow::{Context, Result};
 use flotilla_builder::TrialCommand;
 use flotilla_net::{Node, Ready};
@@ -24,6 +24,7 @@ pub struct Args {
 }
 
 pub fn run(Args { dir, name, data_dir }: Args) -> Result<()> {
+    local::end_with_parent()?;
     let cluster = dir.cluster()?;
     let spec = cluster.node(&name).with_context(|| format!("the config has no node named {name:?}"))?.clone();
     let _lock = node_lock::acquire(&dir.lock(&name)).with_context(|| format!("cannot start {name}"))?;

@@ -1,7 +1,10 @@
 //! `flotilla status`: who leads, how far the slots have come, and which nodes answer.
 
-use crate::{cluster_dir::ClusterDir, operator::Operator};
-use anyhow::{Context, Result};
+use crate::{
+    cluster_dir::ClusterDir,
+    operator::{NodeState, Operator},
+};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -17,6 +20,11 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     let operator = Operator::open(&dir)?;
     let log = operator.log();
     let (status, states) = tokio::join!(log.status(), operator.node_states());
+    ensure!(
+        states.iter().any(|(_, state)| *state != NodeState::Unreachable),
+        "no node of {} answers; `flotilla up` or `flotilla node` starts them",
+        dir.path().display()
+    );
     let trouble = states.iter().filter(|(_, state)| !state.is_ready());
     let trouble: Vec<_> = trouble.map(|(node, state)| format!("{} is {state}", node.name)).collect();
     let status = status.with_context(|| format!("the log gives no status ({})", trouble.join(", ")))?;

@@ -27,15 +27,19 @@ pub struct Args {
 
 #[derive(Parser)]
 pub struct Size {
+    /// They serve JSON-RPC, on PORT and the ports after it
     #[arg(long, value_name = "N", default_value_t = 2)]
     gateways: usize,
     /// One builds and the others stand by
     #[arg(long, value_name = "N", default_value_t = 2)]
     builders: usize,
+    /// They hold the settlement log; at least 3
     #[arg(long, value_name = "N", default_value_t = 3)]
     log_nodes: usize,
+    /// They hold the shards of state; at least as many as --copies
     #[arg(long, value_name = "N", default_value_t = 4)]
     chain_nodes: usize,
+    /// They replay each record; at least 2
     #[arg(long, value_name = "N", default_value_t = 3)]
     verifiers: usize,
     #[command(flatten)]
@@ -49,8 +53,9 @@ pub async fn run(args: Args) -> Result<()> {
     let serve = async {
         local.ready().await?;
         let gateway = &cluster.gateway_urls()[0];
-        println!("ready: chains 1 to {} are at {gateway}/chain/<n>", cluster.params.chains);
-        println!("{} nodes are listed in {dir}/cluster.json. Ctrl-C stops them.", cluster.nodes.len());
+        let (chains, nodes) = (cluster.params.chains, cluster.nodes.len());
+        println!("ready: chains 1 to {chains} are at {gateway}/chain/<n>, and a status page at {gateway}/");
+        eprintln!("{nodes} nodes are listed in {dir}/cluster.json. Ctrl-C stops them.");
         local.watch().await
     };
     tokio::select! {
@@ -61,7 +66,8 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Creates the cluster unless the directory has one, and starts its nodes.
 pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cluster)> {
-    if !dir.holds_cluster() {
+    let resumes = dir.holds_cluster();
+    if !resumes {
         let origin = Origin { dev_accounts: true, ..origin.clone() };
         let nodes = size.lay_out(origin.chains()?, port.unwrap_or(DEFAULT_PORT))?;
         let archive = Some(crate::origin::file_url(&dir.path().join("archive"))?);
@@ -79,7 +85,11 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
         layout::assign_ports(&mut cluster.nodes, port)?;
         dir.save(&cluster)?;
     }
-    Ok((LocalCluster::start(dir, cluster.clone())?, cluster))
+    let local = LocalCluster::start(dir, cluster.clone())?;
+    if resumes {
+        eprintln!("resuming: the genesis and nodes are those that the cluster was made with");
+    }
+    Ok((local, cluster))
 }
 
 impl Default for Size {
@@ -91,6 +101,10 @@ impl Default for Size {
 impl Size {
     fn lay_out(&self, chains: u8, port: u16) -> Result<Vec<NodeSpec>> {
         let copies = self.sharding.copies.unwrap_or(2);
+        ensure!(
+            self.chain_nodes >= copies,
+            "{copies} copies of each shard need --chain-nodes {copies}, or lower --copies"
+        );
         let counts = [
             (Role::Log, self.log_nodes),
             (Role::Chain, self.chain_nodes.min(self.sharding.shards(chains).count() * copies)),

@@ -1,7 +1,7 @@
 //! `flotilla verify`: replays an export with no network and no state.
 
 use crate::export_dir;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use flotilla_protocol::Chain;
 use std::path::PathBuf;
 
@@ -16,6 +16,7 @@ pub struct Args {
 }
 
 pub fn run(Args { export, chain }: Args) -> Result<()> {
+    ensure!(export.is_dir(), "{} is not a directory; `flotilla export` writes one", export.display());
     let export = export_dir::read(&export, chain).context("invalid")?;
     chain.map_or_else(|| export.verify(), |chain| export.verify_chain(chain)).context("invalid")?;
     let header = &export.record.header;

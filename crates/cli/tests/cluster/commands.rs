@@ -7,6 +7,7 @@ use crate::{
 };
 use alloy_primitives::{U256, address};
 use flotilla_protocol::Chain;
+use rustix::process::Signal;
 use serde_json::json;
 use std::{collections::BTreeSet, fs, net::TcpListener};
 
@@ -74,6 +75,15 @@ fn nodes_report_their_health_and_stop_with_up_even_after_a_restart() {
     until("it is ready again", || get(&verifier.metrics.replace("metrics", "ready")));
     assert!(cluster.stop());
     assert!(!restarted.wait().unwrap().success());
+}
+
+#[test]
+fn nodes_do_not_outlive_a_killed_up() {
+    let mut cluster = Cluster::up(&["--chains", "4"]);
+    assert!(!cluster.end_with(Signal::KILL));
+    let refuses = |url: &str| ureq::get(url).call().is_err();
+    until("every node is gone", || cluster.nodes().iter().all(|node| refuses(&node.metrics)).then_some(()));
+    assert!(exits(1, &mut cluster.command(&["status"])).contains("no node of"));
 }
 
 #[test]

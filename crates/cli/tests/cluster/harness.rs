@@ -75,8 +75,13 @@ impl Cluster {
     }
 
     pub fn stop(&mut self) -> bool {
+        self.end_with(Signal::TERM)
+    }
+
+    /// Signals `up` alone, and says whether it exited cleanly.
+    pub fn end_with(&mut self, signal: Signal) -> bool {
         self.up.take().is_none_or(|mut up| {
-            kill_process(Pid::from_child(&up), Signal::TERM).unwrap();
+            kill_process(Pid::from_child(&up), signal).unwrap();
             up.wait().unwrap().success()
         })
     }

@@ -1,0 +1,71 @@
+//! The files of `--alloc`: geth's `alloc`, alone or inside a genesis file.
+
+use crate::files;
+use alloy_primitives::{Address, Bytes, U64, U256};
+use anyhow::{Context, Result, ensure};
+use flotilla_protocol::{
+    Chain, SYSTEM_ADDRESS,
+    genesis::{Alloc, Genesis, GenesisAccount},
+};
+use serde::{Deserialize, de::IgnoredAny};
+use std::{collections::BTreeMap, path::Path};
+
+/// A misspelt key is refused, since the account would silently lose that field.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Listed {
+    balance: U256,
+    nonce: Option<U64>,
+    code: Option<Bytes>,
+    storage: Option<BTreeMap<HexWord, HexWord>>,
+    /// Other clients' files have these notes.
+    #[serde(rename = "comment")]
+    _comment: IgnoredAny,
+    #[serde(rename = "privateKey", alias = "secretKey")]
+    _key: IgnoredAny,
+}
+
+/// Storage is hex with or without `0x`, as in geth. A balance without it is decimal.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(try_from = "String")]
+struct HexWord(U256);
+
+impl TryFrom<String> for HexWord {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let word = U256::from_str_radix(text.strip_prefix("0x").unwrap_or(&text), 16);
+        word.map(Self).map_err(|_| format!("{text:?} is not hex of at most 32 bytes"))
+    }
+}
+
+impl From<Listed> for GenesisAccount {
+    fn from(Listed { balance, nonce, code, storage, .. }: Listed) -> Self {
+        let storage = storage.into_iter().flatten().map(|(slot, word)| (slot.0, word.0)).collect();
+        Self { balance, nonce: nonce.unwrap_or_default(), code: code.unwrap_or_default(), storage }
+    }
+}
+
+/// Adds the accounts of one `[CHAIN=]FILE`.
+pub fn add(genesis: &mut Genesis, argument: &str, chains: u8) -> Result<()> {
+    let (accounts, path) = match argument.split_once('=') {
+        Some((number, path)) if number.bytes().all(|byte| byte.is_ascii_digit()) => {
+            let chain = number.parse().ok().filter(|chain: &Chain| chain.number() <= chains);
+            let chain = chain.with_context(|| format!("--alloc {argument}: the chains are 1 to {chains}"))?;
+            (genesis.chain_alloc.entry(chain).or_default(), path)
+        }
+        _ => (&mut genesis.alloc, argument),
+    };
+    accounts.extend(parse(&files::read_json(Path::new(path))?).with_context(|| path.to_owned())?);
+    genesis.validate().with_context(|| path.to_owned())
+}
+
+fn parse(file: &serde_json::Value) -> Result<Alloc> {
+    let listed: BTreeMap<Address, Listed> =
+        serde_path_to_error::deserialize(file.get("alloc").unwrap_or(file))?;
+    ensure!(!listed.contains_key(&SYSTEM_ADDRESS), "{SYSTEM_ADDRESS} is the system contract's address");
+    Ok(listed.into_iter().map(|(address, account)| (address, account.into())).collect())
+}
+
+#[cfg(test)]
+mod tests;

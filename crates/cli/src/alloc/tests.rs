@@ -1,0 +1,31 @@
+use super::*;
+use serde_json::json;
+
+const HOLDER: Address = Address::repeat_byte(0x11);
+
+fn account(fields: serde_json::Value) -> Result<GenesisAccount> {
+    Ok(parse(&json!({HOLDER.to_string(): fields}))?[&HOLDER].clone())
+}
+
+#[test]
+fn without_a_prefix_storage_is_hex_and_a_balance_is_decimal() {
+    let storage = json!({"10": format!("{:064x}", 0x20), "0x01": "ff"});
+    let read = account(json!({"balance": "10", "nonce": 1, "storage": storage})).unwrap();
+    assert_eq!(read.balance, U256::from(10));
+    let expected = [(0x10, 0x20), (1, 0xff)].map(|(slot, word)| (U256::from(slot), U256::from(word)));
+    assert_eq!(read.storage, expected.into());
+}
+
+#[test]
+fn other_clients_notes_and_nulls_are_skipped() {
+    let read = account(json!({"balance": "0x10", "secretKey": "0x01", "comment": "", "code": null})).unwrap();
+    assert_eq!(read, GenesisAccount { balance: U256::from(16), ..GenesisAccount::default() });
+}
+
+#[test]
+fn what_would_be_dropped_is_refused() {
+    let misspelt = account(json!({"balanse": "0x10"})).unwrap_err();
+    assert!(misspelt.to_string().contains("unknown field `balanse`"), "{misspelt}");
+    let system = parse(&json!({SYSTEM_ADDRESS.to_string(): {"balance": "1"}})).unwrap_err();
+    assert!(system.to_string().contains("the system contract's address"), "{system}");
+}
