@@ -24,7 +24,7 @@ pub enum Order {
     /// Other senders pass a transaction that has to wait.
     Free,
     /// Nothing passes a transaction that has to wait, and nothing is throttled or run aside.
-    /// Later transactions still report their missing keys.
+    /// Later transactions still report their missing keys. Work that has begun may overrun the time limit tenfold.
     Strict,
 }
 

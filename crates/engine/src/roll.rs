@@ -7,9 +7,29 @@ use flotilla_protocol::{Chain, TX_GAS_CAP, Transaction};
 use foldhash::HashSet;
 use std::time::Instant;
 
+/// In strict order one transaction without a result wastes all the work done on later ones. So work that has
+/// begun may go on for this many times the limit.
+const STRICT_GRACE: u32 = 10;
+
+#[derive(Clone, Copy)]
+pub struct Deadlines {
+    new_work: Option<Instant>,
+    all_work: Option<Instant>,
+}
+
+impl Deadlines {
+    pub fn stops_new_work(self) -> bool {
+        self.new_work.is_some_and(|deadline| Instant::now() >= deadline)
+    }
+
+    pub fn stops_all_work(self) -> bool {
+        self.all_work.is_some_and(|deadline| Instant::now() >= deadline)
+    }
+}
+
 pub struct Roll {
     limits: Limits,
-    deadline: Option<Instant>,
+    pub deadlines: Deadlines,
     /// Senders that have a transaction waiting.
     waiting: HashSet<(Chain, Address)>,
     left_out: Vec<(usize, LeftOut)>,
@@ -17,21 +37,20 @@ pub struct Roll {
 
 impl Roll {
     pub fn new(limits: Limits) -> Self {
-        let deadline = Instant::now().checked_add(limits.time);
-        Self { limits, deadline, waiting: HashSet::default(), left_out: Vec::new() }
-    }
-
-    pub fn deadline(&self) -> Option<Instant> {
-        self.deadline
+        let grace = if limits.order == Order::Strict { STRICT_GRACE } else { 1 };
+        let [new_work, all_work] =
+            [1, grace].map(|times| Instant::now().checked_add(limits.time.saturating_mul(times)));
+        Self {
+            limits,
+            deadlines: Deadlines { new_work, all_work },
+            waiting: HashSet::default(),
+            left_out: Vec::new(),
+        }
     }
 
     /// How many transactions are left out so far.
     pub fn left_out(&self) -> usize {
         self.left_out.len()
-    }
-
-    pub fn is_late(&self) -> bool {
-        self.deadline.is_some_and(|deadline| Instant::now() >= deadline)
     }
 
     /// Why the transaction cannot be next, if it cannot.

@@ -21,7 +21,9 @@ pub fn execute(
     let mut included = Vec::with_capacity(transactions.len());
     for (index, transaction) in transactions.iter().enumerate() {
         let result = match roll.obstacle(transaction) {
-            obstacle if index > 0 && roll.is_late() => Err(obstacle.unwrap_or(LeftOut::NoRoom)),
+            obstacle if index > 0 && roll.deadlines.stops_new_work() => {
+                Err(obstacle.unwrap_or(LeftOut::NoRoom))
+            }
             None => plain::execute(machine, env, &overlay, transaction),
             Some(LeftOut::Behind) => {
                 match plain::execute(machine, env, &AsIfNext(&overlay, transaction), transaction) {

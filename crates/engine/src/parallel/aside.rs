@@ -28,6 +28,16 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(2);
 #[derive(Default)]
 struct Copies(HashMap<(Chain, Key), Value>);
 
+impl Copies {
+    /// Whether the keys that a run read from these still have their values. It wrote any others without reading.
+    fn are_current(&self, outcome: &Outcome, state: &impl StateReader) -> bool {
+        outcome.access.touches.iter().all(|touch| {
+            let copy = self.0.get(&(touch.chain, touch.key));
+            copy.is_none() || state.get(touch.chain, &touch.key).as_ref() == copy
+        })
+    }
+}
+
 impl StateReader for Copies {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
         self.0.get(&(chain, *key)).cloned()
@@ -43,7 +53,7 @@ struct Job {
 struct Finished {
     hash: TxHash,
     slot: (B256, u64),
-    keys: Vec<(Chain, Key)>,
+    copies: Copies,
     result: Result<Outcome, LeftOut>,
 }
 
@@ -92,13 +102,12 @@ impl Aside {
         });
     }
 
-    /// Moves a transaction on at its turn. `is_current` says whether an outcome holds on `state`.
+    /// Moves a transaction on at its turn.
     pub fn advance(
         &mut self,
         env: &Env,
         state: &impl StateReader,
         transaction: &Arc<Transaction>,
-        is_current: impl FnOnce(&Outcome) -> bool,
     ) -> Progress {
         let mut entry = match self.entries.remove(&transaction.hash) {
             Some(entry) => Entry { offered: Instant::now(), ..entry },
@@ -113,9 +122,10 @@ impl Aside {
             },
         };
         if let Stage::Finished(finished) = entry.stage {
-            let Finished { slot, mut keys, result, .. } = *finished;
+            let Finished { slot, copies, result, .. } = *finished;
+            let mut keys: Vec<_> = copies.0.keys().copied().collect();
             match result {
-                Ok(outcome) if slot == slot_of(env) && is_current(&outcome) => {
+                Ok(outcome) if slot == slot_of(env) && copies.are_current(&outcome, state) => {
                     return Progress::Done(Box::new(outcome));
                 }
                 Ok(outcome) if outcome.gas_spent > LONG_GAS && entry.stale_runs + 1 < MAX_STALE_RUNS => {
@@ -145,7 +155,7 @@ impl Aside {
 
 fn run(machine: &mut Machine, Job { env, transaction, copies }: Job) -> Finished {
     let result = plain::execute(machine, &env, &copies, &transaction);
-    Finished { hash: transaction.hash, slot: slot_of(&env), keys: copies.0.into_keys().collect(), result }
+    Finished { hash: transaction.hash, slot: slot_of(&env), copies, result }
 }
 
 fn slot_of(env: &Env) -> (B256, u64) {

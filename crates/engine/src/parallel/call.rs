@@ -31,7 +31,6 @@ struct Chunk<'a> {
 pub struct Call<'c, 'a, S> {
     setting: &'c Setting<'a, S>,
     scratch: &'c [Mutex<Scratch>],
-    deadline: Option<Instant>,
     chunks: Vec<Chunk<'a>>,
     /// The first chunk that no thread has taken to guess.
     next: AtomicUsize,
@@ -42,14 +41,12 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         setting: &'c Setting<'a, S>,
         transactions: &'a [Arc<Transaction>],
         scratch: &'c [Mutex<Scratch>],
-        deadline: Option<Instant>,
     ) -> Self {
         let chunk =
             |transactions| Chunk { transactions, guesses: OnceLock::new(), included: OnceLock::new() };
         Self {
             setting,
             scratch,
-            deadline,
             chunks: transactions.chunks(CHUNK).map(chunk).collect(),
             next: AtomicUsize::new(0),
         }
@@ -87,12 +84,13 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     fn guess_next(&self, scratch: &mut Scratch) -> bool {
         let Some(chunk) = self.chunks.get(self.next.fetch_add(1, Ordering::Relaxed)) else { return false };
         let started = Instant::now();
+        let deadlines = self.setting.deadlines;
+        let is_late = deadlines.stops_new_work();
         let guess = |transaction: &'a Arc<Transaction>| {
-            let now = Instant::now();
-            if self.deadline.is_some_and(|deadline| now >= deadline) {
+            if is_late || deadlines.stops_all_work() {
                 return Guess::None;
             }
-            self.setting.guess(transaction, now - started > CHUNK_TIME, scratch)
+            self.setting.guess(transaction, started.elapsed() > CHUNK_TIME, scratch)
         };
         chunk.guesses.get_or_init(|| Mutex::new(chunk.transactions.iter().map(guess).collect()));
         true

@@ -4,7 +4,7 @@
 //! current, run other programs in full, or run the machine.
 
 use super::{
-    aside::{Aside, Progress},
+    aside::{Aside, LONG_GAS, Progress},
     guess::{Guess, Run, Scratch, Setting, target},
     shares::{Contract, Shares},
 };
@@ -40,7 +40,7 @@ pub struct Committer<'c, 'a, S> {
 pub struct Notes {
     pub contended: HashSet<(PathId, Reg)>,
     pub futile: HashSet<Contract>,
-    /// Transactions that found no program: where, their places in the batch, and what the machine read and wrote.
+    /// Short transactions that found no program: where, their places in the batch, and what the machine read and wrote.
     pub unlearned: Vec<(Fork, usize, Access)>,
 }
 
@@ -79,13 +79,14 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         let result = match (&mut *guess, self.roll.obstacle(transaction)) {
             (Guess::Missing(keys), _) => Err(LeftOut::Missing(std::mem::take(keys))),
             (_, Some(obstacle)) => Err(obstacle),
-
             _ => self.settle(transaction, guess, scratch),
         };
         if let Err(why) = result {
             self.roll.leave_out(index, transaction, why);
             *guess = Guess::None;
-        } else if let Guess::Plain(outcome, Some(fork)) = guess {
+        } else if let Guess::Plain(outcome, Some(fork)) = guess
+            && outcome.gas_spent <= LONG_GAS
+        {
             self.notes.unlearned.push((
                 *fork,
                 index - self.roll.left_out(),
@@ -132,12 +133,18 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         {
             return Ok(());
         }
-        if !self.buffers.is_first && self.roll.is_late() {
+        let deadlines = self.setting.deadlines;
+        let is_late = if matches!(guess, Guess::None) {
+            deadlines.stops_new_work()
+        } else {
+            deadlines.stops_all_work()
+        };
+        if is_late && !self.buffers.is_first {
             return Err(LeftOut::NoRoom);
         }
         let contract = contract.unwrap_or_else(|| target(transaction));
         if self.shares.is_spent(&contract) {
-            if !matches!(guess, Guess::Program(_)) {
+            if matches!(guess, Guess::Plain(..)) || self.setting.futile.contains(&target(transaction)) {
                 self.notes.futile.insert(target(transaction));
             }
             return Err(LeftOut::Throttled { chain: contract.0, contract: contract.1 });
@@ -240,14 +247,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         fork: Option<Fork>,
     ) -> Result<bool, LeftOut> {
         let state = Current(self.cells, self.setting.state);
-        let is_current = |outcome: &Outcome| {
-            // A key that is not in memory cannot be vouched for. New code is the only kind never read first.
-            outcome.access.touches.iter().all(|touch| match state.get(touch.chain, &touch.key) {
-                _ if matches!(touch.key, Key::Code(_)) => true,
-                now => now.as_ref() == Some(&touch.before),
-            })
-        };
-        match self.aside.advance(self.setting.env, &state, transaction, is_current) {
+        match self.aside.advance(self.setting.env, &state, transaction) {
             Progress::Done(outcome) => {
                 self.stats.aside += 1;
                 self.commit_plain(&outcome)?;

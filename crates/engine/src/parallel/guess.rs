@@ -7,6 +7,7 @@ use crate::{
     library::{Fork, Library, PathId, Walk},
     plain::{self, AsIfNext},
     program::{Found, Registers},
+    roll::Deadlines,
 };
 use alloy_consensus::Transaction as _;
 use alloy_primitives::U256;
@@ -30,6 +31,7 @@ pub struct Scratch {
 
 /// What a transaction would do if nothing before it in the call mattered. The committer puts it right.
 #[derive(Default)]
+#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub enum Guess<'a> {
     #[default]
     None,
@@ -73,6 +75,7 @@ pub struct Setting<'a, S> {
     pub state: &'a S,
     pub library: &'a Library,
     pub futile: &'a Futile,
+    pub deadlines: Deadlines,
     pub use_programs: bool,
     /// Whether others may pass a transaction that is long or throttled.
     pub isolate: bool,

@@ -105,9 +105,17 @@ impl Parallel {
         self.cells.clear();
 
         let Self { options, pool, scratch, library, aside, shares, futile, cells, stats, .. } = self;
-        let setting = Setting { env, state, library, futile, use_programs: options.use_programs, isolate };
+        let setting = Setting {
+            env,
+            state,
+            library,
+            futile,
+            deadlines: roll.deadlines,
+            use_programs: options.use_programs,
+            isolate,
+        };
         let (notes, buffers) = (Notes::default(), Buffers::default());
-        let call = Call::new(&setting, transactions, scratch, roll.deadline());
+        let call = Call::new(&setting, transactions, scratch);
         let mut committer =
             Committer { setting: &setting, cells, shares, aside, stats, roll, notes, buffers };
         let batch = pool.install(|| call.run(&mut committer));

@@ -40,7 +40,7 @@ impl Shares {
     }
 }
 
-/// Targets whose transactions have no program and are being throttled.
+/// Targets whose transactions are being throttled because the machine's results for them go stale.
 #[derive(Default)]
 pub struct Futile(HashMap<Contract, u8>);
 

@@ -74,9 +74,9 @@ fn run_file(path: &Path) -> (u64, Stats) {
 }
 
 #[test]
-#[ignore = "needs Ethereum's state tests, in the folder that FLOTILLA_STATE_TESTS names"]
+#[ignore = "needs Ethereum's state tests, in the folder that STATE_TESTS names"]
 fn ethereums_state_tests_equal_serial_execution_from_stale_state() {
-    let files = find_files(std::env::var("FLOTILLA_STATE_TESTS").unwrap().as_ref()).unwrap();
+    let files = find_files(std::env::var("STATE_TESTS").unwrap().as_ref()).unwrap();
     let count = |path: &std::path::PathBuf| {
         let (cases, stats) = apart(|| run_file(path));
         [cases, stats.redone + stats.rerun, stats.speculated + stats.serial]

@@ -131,3 +131,17 @@ fn a_panic_costs_only_its_own_transaction() {
     let panics = |key: &Key| is_below_100(key) || panic!("a planted fault");
     assert_left_out(&offer, Limits::NONE, panics, &[(1, LeftOut::Panicked)]);
 }
+
+/// Every read is slow and every guess is stale, so a worker cannot finish its share within the limit.
+#[test]
+fn in_strict_order_slow_guesses_are_not_thrown_away() {
+    let mut duel = Duel::new();
+    duel.install(HOME, COUNTER, &asm().load(0).push(1).ops(&[ADD]).save(0).0, 0);
+    let slow = |key: &Key| {
+        std::thread::sleep(Duration::from_millis(if matches!(key, Key::Storage(..)) { 60 } else { 0 }));
+        true
+    };
+    let offer: Vec<_> = (0..16).map(|sender| count(sender, 0, 0)).collect();
+    let limits = Limits { time: Duration::from_millis(800), order: Order::Strict, ..Limits::NONE };
+    assert_eq!(duel.parallel.execute(&Partial(&duel.state, slow), &duel.slot, &offer, limits).left_out, []);
+}
