@@ -59,10 +59,12 @@ fn check_notice(case: Case<'_>, notice: &Finality, clock: &Clock) {
 fn check_status(case: Case<'_>, send: usize, status: &StatusPoll, clock: &Clock) {
     let Case { history, ledger, tally } = case;
     let (hash, fate) = (history.sends[send].hash, ledger.fates[send]);
+    // An entry counts afresh once its transaction has been dropped, and a status counts on.
+    let counts_agree = |in_entry| {
+        status.revisions == in_entry || (status.revisions > in_entry && ledger.dropped.contains(&hash))
+    };
     match (status.state, fate) {
-        (TxState::Final, Some(fate))
-            if (status.slot, status.revisions) == (Some(fate.slot), fate.revisions) =>
-        {
+        (TxState::Final, Some(fate)) if status.slot == Some(fate.slot) && counts_agree(fate.revisions) => {
             check_not_early(case, fate.slot, status.asked.end, clock);
         }
         (TxState::Final, _) => report!(tally, FinalChanged, "{hash} had {status:?}, and ends as {fate:?}"),

@@ -235,13 +235,22 @@ impl Ledger {
             && self.dropped(hash).is_none()
     }
 
+    /// How many of an executed transaction's receipts were revoked, given the count in its entry.
+    pub fn revisions(&self, hash: &TxHash, in_entry: u16) -> u16 {
+        self.revoked(hash).map_or(0, |place| place.revisions).max(in_entry)
+    }
+
     /// The transaction's newest outcome on an abandoned branch, with that revocation counted.
     pub fn revoked(&self, hash: &TxHash) -> Option<Place> {
         revoked(&self.abandoned, hash)
     }
 }
 
+/// An entry counts only the redos that led to it, and a competing or resent transaction starts again from zero.
+/// So the count is carried over from the earlier abandoned slots.
 fn revoked(abandoned: &VecDeque<Abandoned>, hash: &TxHash) -> Option<Place> {
-    let place = abandoned.iter().rev().find_map(|gone| gone.held.place(hash))?;
-    Some(Place { revisions: place.revisions.saturating_add((!place.dropped).into()), ..place })
+    abandoned.iter().filter_map(|gone| gone.held.place(hash)).fold(None, |earlier: Option<Place>, place| {
+        let before = earlier.map_or(0, |earlier| earlier.revisions).max(place.revisions);
+        Some(Place { revisions: before.saturating_add((!place.dropped).into()), ..place })
+    })
 }

@@ -70,6 +70,18 @@ fn revisions_count_each_revoked_receipt_and_survive_a_drop() {
 }
 
 #[test]
+fn revisions_count_a_transaction_that_returns_as_a_competitor_or_a_resend() {
+    let (mut story, hash) = (Story::new(0), transaction(0).hash);
+    for revoked in 0..3 {
+        story.execute(vec![crossing(0, true)]);
+        assert_eq!(story.ledger.revisions(&hash, 0), revoked);
+        story.seal();
+        story.publish(Batch { dropped: vec![(HOME, hash)], ..Batch::default() });
+        story.reorg(0);
+    }
+}
+
+#[test]
 fn an_entry_outranks_a_later_drop() {
     let (mut story, hash) = (Story::new(0), transaction(0).hash);
     story.execute(vec![crossing(0, true)]);

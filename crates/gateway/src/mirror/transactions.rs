@@ -72,6 +72,7 @@ impl Mirror {
             let ledger = self.ledger()?;
             if let Some((Place { chains, revisions, .. }, held)) = ledger.executed(&hash) {
                 let is_final = held.slot() <= ledger.heights().finalized;
+                let revisions = ledger.revisions(&hash, revisions);
                 return Ok(Some(Fate::Executed { slot: held.slot(), is_final, chains, revisions }));
             }
             (ledger.search_through(&hash), ledger.dropped(&hash).or_else(|| ledger.revoked(&hash)))
@@ -91,6 +92,7 @@ impl Mirror {
         Ok(Some(match entries.iter().find_map(Placed::revisions) {
             Some(revisions) => {
                 let chains = entries.iter().map(|entry| entry.block().chain).collect();
+                let revisions = self.ledger()?.revisions(&hash, revisions);
                 Fate::Executed { slot: location.slot, is_final: true, chains, revisions }
             }
             None => Fate::Dropped { home: chain, revisions: revoked.map_or(1, |place| place.revisions) },
