@@ -15,9 +15,6 @@ use std::time::{Duration, Instant};
 
 /// How long one frame may execute.
 const FRAME_TIME: Duration = Duration::from_millis(10);
-/// The same in a redo, where nothing runs aside. A call waits for every guess that has begun and keeps none behind
-/// the first that it has no time for, so a limit much shorter than the longest transaction wastes nearly all work.
-const REDO_FRAME_TIME: Duration = Duration::from_millis(200);
 /// A frame costs every node much however small it is, so only full ones come closer together than this.
 const FRAME_GAP: Duration = Duration::from_millis(8);
 /// The pause after an attempt that made no frame.
@@ -174,8 +171,7 @@ impl Term {
     }
 
     fn limits(&self, head: &Head, order: Order) -> Limits {
-        let time = if order == Order::Strict { REDO_FRAME_TIME } else { FRAME_TIME };
-        Limits { gas: head.params.slot_gas_limit.saturating_sub(self.run.gas_used), time, order }
+        Limits { gas: head.params.slot_gas_limit.saturating_sub(self.run.gas_used), time: FRAME_TIME, order }
     }
 
     fn issue(
