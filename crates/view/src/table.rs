@@ -10,13 +10,19 @@ use crate::{
 };
 use flotilla_protocol::{Chain, Key, Value};
 use foldhash::quality::RandomState;
-use hashbrown::{HashTable, hash_table};
+use hashbrown::HashTable;
+use rayon::prelude::*;
 use std::{
     hash::{BuildHasher, Hasher},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 const SEGMENTS: usize = 1024;
+/// A batch of updates is split into this many lanes of neighbouring segments.
+const LANES: usize = 8;
+const LANE_SEGMENTS: usize = SEGMENTS / LANES;
+/// A smaller batch takes less time than waking other threads.
+const PARALLEL_UPDATES: usize = 1024;
 /// What each entry that is written or fetched pays, and what passing one costs. The hand hurries only when
 /// there may be something to evict, or abandoned versions to remove.
 const PAYMENT: usize = 4;
@@ -24,6 +30,8 @@ const HURRIED_TOLL: usize = 2;
 const RELAXED_TOLL: usize = 16;
 /// What an entry costs, given that tables are about two thirds full.
 const ENTRY_BYTES: usize = size_of::<Entry>() * 3 / 2;
+
+pub(crate) type Update<'a> = (Chain, &'a Key, &'a Value);
 
 struct Entry {
     chain: Chain,
@@ -84,59 +92,71 @@ impl Table {
         Some(&entry.history)
     }
 
-    pub fn write(
-        &mut self,
-        chain: Chain,
-        key: Key,
-        value: Value,
-        stamp: Stamp,
-        horizon: Stamp,
-        abandoned: &Abandoned,
-    ) {
-        let update = |history: &mut History, value| history.write(stamp, value, horizon, abandoned);
-        self.upsert(chain, key, value, |value| History::written(stamp, value), update);
-    }
-
-    /// Takes a shard's value as of `stamp`, unless the key's history already reaches back that far.
-    pub fn fill(&mut self, chain: Chain, key: Key, stamp: Stamp, value: Value, abandoned: &Abandoned) {
-        let bytes = cost(&value);
-        let inserted = self.upsert(chain, key, value, History::fetched, |history, value| {
-            if history.at(stamp, abandoned).is_none() {
-                history.underlay(value);
-            }
-        });
-        if let Some(segment) = inserted {
-            self.segments[segment].cached_bytes += bytes;
-            self.cached_bytes += bytes;
-        }
-    }
-
-    /// Returns the segment if the key is new.
-    fn upsert(
-        &mut self,
-        chain: Chain,
-        key: Key,
-        value: Value,
-        create: impl FnOnce(Value) -> History,
-        update: impl FnOnce(&mut History, Value),
-    ) -> Option<usize> {
-        self.owed += (PAYMENT * cost(&value) / ENTRY_BYTES) as isize;
-        let hashed = hash(&self.hasher, chain, &key);
-        let segment = segment_of(hashed);
-        let rehash = |entry: &Entry| hash(&self.hasher, entry.chain, &entry.key);
-        match self.segments[segment].entries.entry(hashed, |entry| entry.is(chain, &key), rehash) {
-            hash_table::Entry::Occupied(occupied) => {
-                let entry = occupied.into_mut();
-                *entry.used.get_mut() = true;
-                update(&mut entry.history, value);
+    pub fn write(&mut self, writes: &[Update], stamp: Stamp, horizon: Stamp, abandoned: &Abandoned) {
+        self.update(writes, |_, entry, value| match entry {
+            Some(history) => {
+                history.write(stamp, value.clone(), horizon, abandoned);
                 None
             }
-            hash_table::Entry::Vacant(vacant) => {
-                vacant.insert(Entry { chain, key, used: true.into(), history: create(value) });
-                self.len += 1;
-                Some(segment)
+            None => Some(History::written(stamp, value.clone())),
+        });
+    }
+
+    /// Takes a shard's values as of `stamp`, except for keys whose history already reaches back that far.
+    pub fn fill(&mut self, values: &[Update], stamp: Stamp, abandoned: &Abandoned) {
+        self.update(values, |cached_bytes, entry, value| match entry {
+            Some(history) => {
+                if history.at(stamp, abandoned).is_none() {
+                    history.underlay(value.clone());
+                }
+                None
             }
+            None => {
+                *cached_bytes += cost(value);
+                Some(History::fetched(value.clone()))
+            }
+        });
+    }
+
+    /// Calls `change` with each key's history, or else stores the history that it returns.
+    ///
+    /// Nearly all of the cost is waiting for memory, so a large batch is shared out by segment.
+    fn update(
+        &mut self,
+        updates: &[Update],
+        change: impl Fn(&mut usize, Option<&mut History>, &Value) -> Option<History> + Sync,
+    ) {
+        let hasher = &self.hasher;
+        let mut lanes = [const { Vec::new() }; LANES];
+        for update @ (chain, key, value) in updates {
+            let hashed = hash(hasher, *chain, key);
+            lanes[segment_of(hashed) / LANE_SEGMENTS].push((hashed, update));
+            self.owed += (PAYMENT * cost(value) / ENTRY_BYTES) as isize;
         }
+        let run = |(segments, lane): (&mut [Segment], Vec<(u64, &Update)>)| {
+            let (mut added, mut added_bytes) = (0, 0);
+            for (hashed, &(chain, key, value)) in lane {
+                let Segment { entries, cached_bytes } = &mut segments[segment_of(hashed) % LANE_SEGMENTS];
+                let mut found = entries.find_mut(hashed, |entry| entry.is(chain, key));
+                found.iter_mut().for_each(|entry| *entry.used.get_mut() = true);
+                let before = *cached_bytes;
+                if let Some(history) = change(cached_bytes, found.map(|entry| &mut entry.history), value) {
+                    let entry = Entry { chain, key: *key, used: true.into(), history };
+                    entries.insert_unique(hashed, entry, |entry| hash(hasher, entry.chain, &entry.key));
+                    added += 1;
+                }
+                added_bytes += *cached_bytes - before;
+            }
+            (added, added_bytes)
+        };
+        let sum = |a: (usize, usize), b: (usize, usize)| (a.0 + b.0, a.1 + b.1);
+        let (added, added_bytes) = if updates.len() < PARALLEL_UPDATES {
+            self.segments.chunks_mut(LANE_SEGMENTS).zip(lanes).map(run).fold((0, 0), sum)
+        } else {
+            self.segments.par_chunks_mut(LANE_SEGMENTS).zip(lanes).map(run).reduce(|| (0, 0), sum)
+        };
+        self.len += added;
+        self.cached_bytes += added_bytes;
     }
 
     /// What [`Self::swept`] will be once the hand has passed every segment again.

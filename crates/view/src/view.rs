@@ -90,12 +90,11 @@ impl View {
     /// Adds one frame to the open slot.
     pub fn apply<'a>(&mut self, frame: impl IntoIterator<Item = (Chain, &'a Changes)>) {
         self.head = self.layers.push_frame();
-        let horizon = self.layers.horizon_stamp();
+        let mut writes = Vec::new();
         for (chain, changes) in frame {
-            for (key, value) in &changes.writes {
-                self.table.write(chain, *key, value.clone(), self.head, horizon, &self.abandoned);
-            }
+            writes.extend(changes.writes.iter().map(|(key, value)| (chain, key, value)));
         }
+        self.table.write(&writes, self.head, self.layers.horizon_stamp(), &self.abandoned);
         self.sweep();
     }
 
@@ -179,9 +178,9 @@ impl View {
         let Fetched { slot, keys, values } = fetched;
         let Some(end) = self.end_of(slot).filter(|_| slot <= self.final_slot) else { return Err(keys) };
         self.sweep();
-        for ((chain, key), value) in keys.into_iter().zip(values) {
-            self.table.fill(chain, key, end.stamp, value, &self.abandoned);
-        }
+        let values: Vec<_> =
+            keys.iter().zip(&values).map(|((chain, key), value)| (*chain, key, value)).collect();
+        self.table.fill(&values, end.stamp, &self.abandoned);
         Ok(())
     }
 
