@@ -174,6 +174,21 @@ fn a_late_answer_cannot_undo_a_write_that_was_evicted_meanwhile() {
 }
 
 #[test]
+fn batches_large_enough_for_several_threads_lose_no_key() {
+    let mut view = View::new(64);
+    let (keys, values) = (0..6_000).map(|number| (key(number), word(1))).unzip();
+    write(&mut view, (4_000..8_000).map(|number| (number, 2)));
+    view.install(Fetched { slot: 0, keys, values }).unwrap();
+
+    assert_eq!(view.keys(), 8_000);
+    let genesis = view.at(view.end_of(0).unwrap()).unwrap();
+    for number in 0..8_000 {
+        assert_eq!(read(&view, number), Some(word(if number < 4_000 { 1 } else { 2 })));
+        assert_eq!(read(&genesis, number), (number < 6_000).then(|| word(1)));
+    }
+}
+
+#[test]
 fn an_answer_from_a_shard_that_is_ahead_is_not_installed() {
     let mut view = View::new(1);
     view.seal();
