@@ -40,7 +40,7 @@ impl Chunk {
     }
 
     /// Some of an abandoned frame's transactions, by their places in its order. There is an item for each
-    /// place even if an invalid frame has too few, since the cursor counts what the log counted.
+    /// place even if the frame has too few, since the cursor counts what the log counted.
     pub fn abandoned(parts: Vec<Part>, places: Range<usize>, recover_signers: bool) -> Self {
         let mut chunk = Self::default();
         let mut homes = Vec::new();

@@ -6,7 +6,8 @@ use flotilla_log::{
     testing::{made_up_frame, made_up_verdicts},
 };
 use flotilla_protocol::{
-    Chain, Event, ExtendError, Params, RecordHeader, RedoSource, Reorg, Slot, Tip, Verdict, codec,
+    Chain, Event, ExtendError, FrameHeader, Params, RecordHeader, RedoSource, Reorg, Slot, Tip, Totals,
+    Verdict, codec,
 };
 use proptest::prelude::*;
 use std::sync::Arc;
@@ -214,6 +215,19 @@ fn two_whole_rejections_drop_a_record_and_fence_its_builder() {
     assert_eq!((lease.epoch, &lease.holder, reorg.fork.slot(), reorg.dropped.len()), (2, &None, 1, 2));
     assert!(reorg.redo.after_invalid_record);
     assert!(bench.reorg(0, "").redo.after_invalid_record, "an unfinished careful redo stays careful");
+}
+
+#[test]
+fn a_frame_that_only_lists_dropped_transactions_is_redone() {
+    let mut bench = Bench::new();
+    let Item::Frame { header, holders } = bench.frame(0) else { panic!() };
+    let mut header = FrameHeader::clone(&header);
+    header.parts.iter_mut().for_each(|part| part.totals = Totals::default());
+    let frame = header.hash();
+    assert_eq!(bench.append(&[Item::Frame { header: header.into(), holders }]), (1, None));
+
+    let redo = bench.reorg(0, "a").redo.clone();
+    assert_eq!(redo.remaining(1).collect::<Vec<_>>(), [RedoSource::Abandoned { frame, skip: 0, count: 1 }]);
 }
 
 #[test]

@@ -86,10 +86,10 @@ impl Ledger {
         frames.append(&mut self.open_frames);
 
         let earlier = self.recovery.unfinished().unwrap_or_default();
-        let abandoned = frames
-            .iter()
-            .filter(|frame| frame.transactions > 0)
-            .map(|frame| RedoSource::Abandoned { frame: frame.hash, skip: 0, count: frame.transactions });
+        // A frame that only lists dropped transactions takes one place, so that the new branch lists them again.
+        let abandoned = frames.iter().filter(|frame| !frame.chains.is_empty()).map(|frame| {
+            RedoSource::Abandoned { frame: frame.hash, skip: 0, count: frame.transactions.max(1) }
+        });
         let competing = first.into_iter().map(RedoSource::Competing);
         let redo = Arc::new(Redo {
             sources: competing.chain(abandoned).chain(earlier.remaining(self.recovery.cursor)).collect(),
