@@ -77,7 +77,7 @@ records before they are dropped would close it.
   its queue, late reads saw state that the judge did not have, and unfinal receipts looked like a backlog. It now waits for
   finality, and skips reads that it cannot bound.
 - **A check that passed for nothing.** Takeover was timed from the moment a builder was told to misbehave, which is not when
-  it fails, and gave 51 ms. Only kills, pauses, partitions and lost disks are timed now.
+  it fails, and gave 51 ms. Only kills, aborts, pauses, partitions and lost disks are timed now.
 - **A deadlock in my first test**, which called the judge from rayon workers while the judge's stages waited for that pool.
 
 ## Speed promises

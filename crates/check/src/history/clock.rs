@@ -49,6 +49,8 @@ pub struct Clock {
     pub sealed: Floor<(Branch, Slot)>,
     /// The slot that was open, or a later one.
     pub open_at_most: Ceiling<Slot>,
+    /// Everything sent before this is final or was refused, so the final records hold all that it did.
+    pub settled_until: Micros,
     pub final_at_least: Floor<Slot>,
     pub final_at_most: Ceiling<Slot>,
 }
@@ -60,6 +62,8 @@ impl Clock {
             case.lasting_fate(received).map(|fate| (received.at, (fate.before, fate.rank)))
         });
         let executed = history.sends.iter().zip(&ledger.fates);
+        let unsettled = executed.clone().filter(|(send, fate)| fate.is_none() && send.unrefused > 0);
+        let settled_until = unsettled.map(|(send, _)| send.sent).min().unwrap_or(Micros::MAX);
         let notices = history.finalities.iter().map(|notice| (notice.asked.end, notice.slot));
         let heads = history.heads.iter();
         Self {
@@ -69,6 +73,7 @@ impl Clock {
             ),
             sealed: Floor::new(heads.clone().map(|head| (head.asked.end, (head.branch, head.sealed)))),
             open_at_most: Ceiling::new(heads.clone().map(|head| (head.asked.start, head.sealed + 1))),
+            settled_until: if history.complete { settled_until } else { 0 },
             final_at_least: Floor::new(
                 heads.clone().map(|head| (head.asked.end, head.finalized)).chain(notices),
             ),

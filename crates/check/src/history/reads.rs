@@ -111,15 +111,17 @@ impl Read<'_> {
                     .before(start)
                     .is_some_and(|(branch, sealed)| branch >= record.branch && sealed >= slot);
                 // An open slot's number names the head state. A reorg can reopen a slot that the client saw sealed.
-                let opened = end_of(slot.saturating_sub(1))?;
-                (if was_sealed { record.end } else { receipted.clamp(opened, record.end) }, record.end)
+                let opened = if was_sealed { record.end } else { end_of(slot.saturating_sub(1))? };
+                let unsent = clock.unsent.after(end).unwrap_or(record.end);
+                (receipted.clamp(opened, record.end), unsent.min(record.end))
             }
             Level::Finalized => {
                 let newest = clock.final_at_most.after(end).and_then(end_of).unwrap_or(ledger.end());
                 (end_of(clock.final_at_least.before(start).unwrap_or(0))?, newest)
             }
             Level::Latest => {
-                let latest = clock.unsent.after(end).or_else(|| end_of(clock.open_at_most.after(end)?))?;
+                let latest = clock.unsent.after(end).or_else(|| end_of(clock.open_at_most.after(end)?));
+                let latest = latest.or((end < clock.settled_until).then(|| ledger.end()))?;
                 if forks.any(|fork| fork.point <= latest) {
                     return None;
                 }

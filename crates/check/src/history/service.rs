@@ -33,28 +33,36 @@ struct Traffic {
 }
 
 pub fn check(case: Case<'_>) {
-    // A builder that is made to misbehave, or is sent poison, fails at some later time that nobody noted.
-    let stops_builder =
-        |fault: &&FaultNote| fault.target == "builder" && !fault.reorgs && fault.kind != "poison";
-    case.history.faults.iter().filter(stops_builder).for_each(|fault| check_takeover(case, fault));
+    for fault in &case.history.faults {
+        if let Some(failed) = builder_failure(fault) {
+            check_takeover(case, fault, failed);
+        }
+    }
     check_silence(case);
     check_fairness(case);
     check_recovery(case);
     check_backlog(case);
 }
 
-fn check_takeover(Case { history, tally, .. }: Case<'_>, fault: &FaultNote) {
+/// When the fault stopped the builder. One that is made to misbehave is fenced at a time that nobody noted.
+fn builder_failure(fault: &FaultNote) -> Option<Micros> {
+    match fault.kind.as_str() {
+        _ if fault.target != "builder" || fault.reorgs => None,
+        // Poison is noted as applied when the builder is seen to stop, and has nothing to undo if it never does.
+        "poison" => fault.undone.map(|_| fault.applied),
+        _ => Some(fault.start),
+    }
+}
+
+fn check_takeover(Case { history, tally, .. }: Case<'_>, fault: &FaultNote, failed: Micros) {
     let name = format!("the builder's {} at {} ms", fault.kind, fault.start / 1000);
     let took_the_standby = |other: &FaultNote| {
         let is_builder = other.target == "builder" || other.target == "standby";
-        other.node != fault.node
-            && is_builder
-            && overlaps(other, &(fault.start..fault.start + TAKEOVER_LIMIT))
+        other.node != fault.node && is_builder && overlaps(other, &(failed..failed + TAKEOVER_LIMIT))
     };
     // Keyed by chain, and by `None` for the whole network.
     let mut soon_after = BTreeMap::<Option<Chain>, u64>::new();
-    for send in history.sends.iter().filter(|send| (fault.applied..fault.start + SECOND).contains(&send.sent))
-    {
+    for send in history.sends.iter().filter(|send| (fault.applied..failed + SECOND).contains(&send.sent)) {
         [None, Some(send.home)].into_iter().for_each(|scope| *soon_after.entry(scope).or_default() += 1);
     }
     if soon_after.is_empty() || history.faults.iter().any(took_the_standby) {
@@ -72,7 +80,7 @@ fn check_takeover(Case { history, tally, .. }: Case<'_>, fault: &FaultNote) {
     }
     let judged = soon_after.iter().filter(|(scope, sends)| scope.is_none() || **sends >= TAKEOVER_SAMPLE);
     let first = judged.map(|(scope, _)| first_receipt.get(scope).copied().unwrap_or(Micros::MAX)).max();
-    match first.map(|first| (first, first.saturating_sub(fault.start))) {
+    match first.map(|first| (first, first.saturating_sub(failed))) {
         Some((Micros::MAX, _)) => report!(tally, SlowTakeover, "a chain never gave a receipt after {name}"),
         Some((_, gap)) if gap > TAKEOVER_LIMIT => {
             report!(tally, SlowTakeover, "{} ms after {name}", gap / 1000)

@@ -128,19 +128,24 @@ fn a_value_that_the_key_did_not_hold() {
 }
 
 #[test]
-fn a_read_of_state_beyond_the_final_records_is_not_judged() {
-    let findings = then(|run| {
+fn a_read_beyond_the_final_records_is_judged_unless_a_send_may_yet_execute() {
+    let read_late = |run: &mut Run| {
         let now = std::mem::replace(&mut run.now, 60 * SECOND);
         run.read(Level::Latest, 9);
         run.now = now;
+    };
+    assert_finds(&then(read_late), &[WrongRead]);
+    let findings = then(|run| {
+        run.send(0, Probe);
+        read_late(run);
     });
     assert_finds(&findings, &[]);
     assert_eq!(findings.compared["reads"], 5);
 }
 
 #[test]
-fn an_open_slot_read_by_number_shows_every_receipt_so_far() {
-    for (count, expected) in [(5, &[][..]), (4, &[WrongRead])] {
+fn an_open_slot_read_by_number_shows_every_receipt_so_far_and_nothing_unsent() {
+    for (count, expected) in [(5, &[][..]), (4, &[WrongRead]), (6, &[WrongRead])] {
         let findings = then(|run| {
             run.transact(0, Cross);
             run.read(Level::Slot(8), count);
@@ -240,6 +245,24 @@ fn a_takeover_of_more_than_two_seconds() {
     for (wait, expected) in [(19 * SECOND / 10, &[][..]), (2 * SECOND, &[SlowTakeover])] {
         let findings = then(|run| {
             run.fault("pause", "builder");
+            let (id, transaction) = run.send(0, Cross);
+            run.now += wait;
+            let receipt = run.execute(&transaction);
+            run.answer(id, receipt);
+        });
+        assert_finds(&findings, expected);
+        assert_eq!(findings.compared["takeovers"], 1);
+    }
+}
+
+#[test]
+fn a_takeover_after_poison_is_timed_from_the_builders_stop() {
+    for (wait, expected) in [(19 * SECOND / 10, &[][..]), (2 * SECOND, &[SlowTakeover])] {
+        let findings = then(|run| {
+            run.fault("poison", "builder");
+            run.now += SECOND;
+            let Some(Item::Fault(note)) = run.items.last_mut() else { unreachable!() };
+            (note.applied, note.undone) = (run.now, Some(run.now + SECOND));
             let (id, transaction) = run.send(0, Cross);
             run.now += wait;
             let receipt = run.execute(&transaction);

@@ -38,17 +38,9 @@ impl Reader<'_> {
             (0..STATE_READS_PER_ROUND).map_while(|_| self.state()).map(Item::Read).collect();
         items.extend(self.probe().map(Item::Probe));
         items.extend(self.status().map(Item::Status));
-        // After a reorg the same number may name the open slot, whose state is still changing.
-        let before = std::mem::replace(&mut self.head, self.observer.head());
-        if before.map(|head| head.branch) != self.head.map(|head| head.branch) {
-            items.retain(|item| {
-                !matches!(
-                    item,
-                    Item::Read(StateRead { level: Level::Slot(_), .. })
-                        | Item::Probe(ProbeRead { level: Level::Slot(_), .. })
-                )
-            });
-        }
+        // The judge needs the head to know which numbered slots were sealed.
+        self.head = self.observer.head();
+        items.extend(self.head.map(Item::Head));
         items
     }
 
