@@ -1,6 +1,6 @@
 //! Follows events with its own bookkeeping, and panics at any that breaks the log's promises.
 
-use flotilla_protocol::{Event, FINALITY_DEPTH, Lease, RecordHash, Redo, Slot, Tip};
+use flotilla_protocol::{Branch, Event, FINALITY_DEPTH, Lease, RecordHash, Redo, Slot, Tip};
 use std::{collections::BTreeMap, sync::Arc};
 
 #[derive(Default)]
@@ -12,6 +12,7 @@ pub struct Replica {
     pub lease: Lease,
     pub redo: Option<Arc<Redo>>,
     pub records: BTreeMap<Slot, RecordHash>,
+    pub branches: BTreeMap<Slot, Branch>,
     pub verified: Slot,
     pub finalized: Slot,
 }
@@ -32,6 +33,7 @@ impl Replica {
             assert_eq!(open.parent, base.hash());
             (self.verified, self.finalized, self.caught_up) = (base.slot(), base.slot(), false);
             self.records = [(base.slot(), base.hash())].into();
+            self.branches = [(base.slot(), base.env.branch)].into();
             self.tip = Some(Tip::open(open.clone(), chains));
         }
         let tip = self.tip.as_mut().expect("Start comes first");
@@ -39,6 +41,12 @@ impl Replica {
             Event::Start { .. } | Event::Heartbeat => {}
             Event::CaughtUp { lease, redo } => {
                 assert!(lease.epoch >= self.lease.epoch, "a fence was undone");
+                // Only a reorg can take away the records that made a slot final.
+                let reorged = tip.env().branch > self.branches[&self.finalized];
+                assert!(
+                    self.finalized == 0 || reorged || self.finalized + FINALITY_DEPTH < tip.env().slot,
+                    "a replayed slot became final too early"
+                );
                 (self.lease, self.redo, self.caught_up) = (lease.clone(), redo.clone(), true);
             }
             Event::Epoch(lease) => {
@@ -57,6 +65,7 @@ impl Replica {
                 assert_eq!((&record.env, next.parent), (tip.env(), record.hash()));
                 assert!(!self.sees_frames || **record == *tip.record(), "a record is not exactly its frames");
                 self.records.insert(record.slot(), record.hash());
+                self.branches.insert(record.slot(), record.env.branch);
                 *tip = Tip::open(next.clone(), chains);
             }
             Event::Verified { slot, .. } => {
@@ -66,7 +75,7 @@ impl Replica {
             Event::Final { slot } => {
                 self.finalized += 1;
                 assert!(*slot == self.finalized && *slot <= self.verified, "an unverified slot became final");
-                // Replayed history gives each old slot its finality at once.
+                // Replayed history gives each old slot its finality at once, so it is checked at its end.
                 assert!(
                     !self.caught_up || slot + FINALITY_DEPTH < tip.env().slot,
                     "a slot became final too early"
