@@ -48,7 +48,8 @@ impl StoreDir {
 
     /// Makes a complete incoming store the node's own.
     pub fn adopt(self) -> Result<()> {
-        sync(&self.0)?;
+        // The database does not sync the directory that lists its keyspaces when it adds one.
+        sync_directories(&self.0)?;
         replace(&self.0, &self.0.with_file_name("store"))
     }
 
@@ -72,6 +73,17 @@ impl StoreDir {
 /// Syncs a file or a directory.
 pub fn sync(path: &Path) -> Result<()> {
     File::open(path).and_then(|file| file.sync_all()).at(path)
+}
+
+/// Syncs a directory and every directory under it.
+fn sync_directories(dir: &Path) -> Result<()> {
+    for entry in fs::read_dir(dir).at(dir)? {
+        let path = entry.at(dir)?.path();
+        if path.is_dir() {
+            sync_directories(&path)?;
+        }
+    }
+    sync(dir)
 }
 
 /// Renames durably.

@@ -33,7 +33,7 @@ pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
         file.write_all(contents.as_ref())?;
         file.as_file().sync_all()?;
         file.persist(&path)?;
-        Ok(())
+        fs::File::open(folder)?.sync_all()
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
 }

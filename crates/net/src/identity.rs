@@ -123,7 +123,8 @@ pub fn write_keys(dir: &Path, cluster: &Cluster) -> Result<(), KeyError> {
     holders.try_for_each(|holder| {
         let pem = authority.issue(&holder)?;
         create_missing(dir, &holder.name, || Ok(pem))
-    })
+    })?;
+    fs::File::open(dir).and_then(|dir| dir.sync_all()).map_err(file_error(dir))
 }
 
 fn file_error(path: &Path) -> impl Fn(io::Error) -> KeyError {
