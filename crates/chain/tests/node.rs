@@ -336,3 +336,23 @@ async fn a_wiped_node_rejects_a_copy_with_the_wrong_root() {
     // Only a node that replayed the log has this.
     rig.expect_witnesses("whole", 1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_rejects_a_copy_that_lacks_part_of_a_block() {
+    let mut rig = Rig::new().await;
+    rig.start("left", GENESIS).await;
+    rig.start("right", GENESIS).await;
+    rig.advance(6).await;
+    rig.wait_for_final("left").await;
+    rig.wait_for_final("right").await;
+    rig.stop("right").await;
+    {
+        let database = fjall::Database::builder(rig.store("right").join("history")).open().unwrap();
+        let parts = database.keyspace("parts", Default::default).unwrap();
+        parts.remove(parts.last_key_value().unwrap().key().unwrap()).unwrap();
+    }
+    rig.start("right", GENESIS).await;
+
+    rig.start("whole", GENESIS).await;
+    rig.expect_everything().await;
+}

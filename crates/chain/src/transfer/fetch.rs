@@ -1,6 +1,6 @@
 //! The receiving side of a copy.
 
-use super::{Cursor, NextPage, Page, Pin};
+use super::{Cursor, NextPage, Page, Pin, blocks};
 use crate::{
     READ_WINDOW, Settings,
     error::{Error, Result},
@@ -148,6 +148,11 @@ async fn attempt(
     // Every writer must have ended before another attempt clears the directory.
     let copied: Result<Vec<_>, _> = join_all(sources.iter().map(from_one)).await.into_iter().collect();
     let head = Head { slot, record, roots: copied?.into_iter().flatten().collect() };
+    if let Some((shard, slot)) = blocks::first_wrong(log, &target.history, &settings.shards, slot).await? {
+        let (source, _) =
+            sources.iter().find(|(_, shards)| shards.contains(&shard)).expect("a planned shard");
+        return Err(Failure::of(source, format!("the block of {shard} in slot {slot} is not the log's")));
+    }
     in_thread(move || target.history.complete(&head).and_then(|()| target.dir.adopt())).await?;
     tracing::info!(slot, seconds = started.elapsed().as_secs_f64(), "copied every shard");
     Ok(())

@@ -1,8 +1,10 @@
 //! Copying shards from one chain node to another that has lost its disk.
 //!
 //! The new node picks one final slot for all its shards, and pages through each shard's leaves, blocks and
-//! index as of that slot. It hashes the leaves itself, and adopts the copy only if every root is the log's.
+//! index as of that slot. It hashes the leaves itself, and adopts the copy only if every root and every
+//! block is the log's. The index, and each part's place in its block, are taken on the sender's word.
 
+mod blocks;
 mod fetch;
 mod serve;
 
