@@ -20,9 +20,7 @@ const EARLY_CHECK: Duration = Duration::from_millis(5);
 impl Api {
     /// Answers with the receipt. Sending a transaction again, at any time, gives that same receipt.
     pub(super) async fn send_and_wait(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
-        let wait = params.optional::<U64>(1)?.filter(|ms| !ms.is_zero());
-        let wait = wait.map_or(limits::DEFAULT_SYNC_TIMEOUT, |ms| Duration::from_millis(ms.to()));
-        let wait = wait.min(limits::PENDING_LIFETIME);
+        let wait = sync_timeout(params);
         let transaction = self.decode(url, params)?;
         let hash = transaction.hash;
         let unknown = |cause: String| RpcError::OutcomeUnknown { hash, cause };
@@ -104,6 +102,28 @@ impl Api {
             Some(url) if url != signed => Err(RpcError::OtherChain { signed, url }),
             _ if !self.has_chain(signed) => Err(Refusal::WrongChain(signed.id()).into()),
             _ => Ok(transaction),
+        }
+    }
+}
+
+/// EIP-7966 has a timeout that is invalid, or over the node's maximum, replaced by the default.
+fn sync_timeout(params: &Params) -> Duration {
+    let asked = params.optional::<U64>(1).ok().flatten().map(|ms| Duration::from_millis(ms.to()));
+    let valid = asked.filter(|wait| !wait.is_zero() && *wait <= limits::PENDING_LIFETIME);
+    valid.unwrap_or(limits::DEFAULT_SYNC_TIMEOUT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_invalid_timeout_means_the_default() {
+        let given = |json| sync_timeout(&Params::parse(Some(&format!(r#"["0x",{json}]"#))).unwrap());
+        assert_eq!(["200", r#""0xc8""#].map(given), [Duration::from_millis(200); 2]);
+        assert_eq!(given("300000"), limits::PENDING_LIFETIME);
+        for json in ["null", "0", "-1", "1.5", r#""soon""#, "300001"] {
+            assert_eq!(given(json), limits::DEFAULT_SYNC_TIMEOUT, "{json}");
         }
     }
 }

@@ -14,6 +14,9 @@ pub enum Message<'a> {
 
 #[derive(Deserialize)]
 pub struct Call<'a> {
+    /// It may be left out, but must not name another version.
+    #[serde(default, rename = "jsonrpc")]
+    _version: Option<Version>,
     /// Absent from a notification, which gets no reply. `null` is an id like any other.
     #[serde(default, borrow, deserialize_with = "present")]
     pub id: Option<&'a RawValue>,
@@ -21,6 +24,12 @@ pub struct Call<'a> {
     pub method: Cow<'a, str>,
     #[serde(default, borrow)]
     pub params: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+enum Version {
+    #[serde(rename = "2.0")]
+    Two,
 }
 
 fn present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<&'de RawValue>, D::Error> {
@@ -49,9 +58,9 @@ impl<'a> Call<'a> {
     pub fn parse(text: &'a str) -> Result<Self, RpcError> {
         let invalid = || RpcError::InvalidRequest("invalid request".into());
         let call: Self = serde_json::from_str(text)
-            .map_err(|error| if error.is_data() { invalid() } else { RpcError::Parse })?;
-        let compound = |json: &str| json.starts_with(['[', '{']);
-        if text.starts_with('[') || call.id.is_some_and(|id| compound(id.get())) {
+            .map_err(|_| serde_json::from_str::<&RawValue>(text).map_or(RpcError::Parse, |_| invalid()))?;
+        // An id is a string, a number or null.
+        if text.starts_with('[') || call.id.is_some_and(|id| id.get().starts_with(['[', '{', 't', 'f'])) {
             return Err(invalid());
         }
         Ok(call)
@@ -98,5 +107,26 @@ impl<'a> Params<'a> {
 
     pub fn or_default<T: Deserialize<'a> + Default>(&self, index: usize) -> Result<T, RpcError> {
         self.optional(index).map(Option::unwrap_or_default)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn envelopes_get_the_codes_of_the_specification() {
+        for (text, code) in [
+            (r#"{"jsonrpc":"2.0","id":1,"method":"m"}"#, None),
+            (r#"{"id":null,"method":"m"}"#, None),
+            (r#"{"jsonrpc":"1.0","id":1,"method":"m"}"#, Some(-32600)),
+            (r#"{"jsonrpc":2,"id":1,"method":"m"}"#, Some(-32600)),
+            (r#"{"jsonrpc":"2.0","id":true,"method":"m"}"#, Some(-32600)),
+            (r#"{"jsonrpc":"2.0","method":1,"params":"bar"}"#, Some(-32600)),
+            (r#"{"jsonrpc":"2.0","method":1,"#, Some(-32700)),
+            ("", Some(-32700)),
+        ] {
+            assert_eq!(Message::parse(text.as_bytes()).err().map(|error| error.code()), code, "{text}");
+        }
     }
 }
