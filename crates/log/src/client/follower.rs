@@ -73,11 +73,6 @@ impl Follower {
         (index, event)
     }
 
-    /// Whether a leader that a quorum follows has just answered.
-    pub fn has_leader(&self) -> bool {
-        self.fresh_pulse().is_some()
-    }
-
     /// For how long the leader has heard nothing from the holder of the newest epoch that [`Self::next`] gave.
     /// Time without a leader does not count, and nor does this follower's own lag. `None` if the log has no
     /// leader, or has moved to a later epoch.
