@@ -68,3 +68,42 @@ impl OutsideFault {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_load::history::{Header, Reader};
+
+    #[test]
+    fn faults_move_to_the_historys_clock_and_a_bad_file_adds_none() {
+        let dir = tempfile::tempdir().unwrap();
+        let header = Header {
+            workload: "test".into(),
+            origin_unix_us: 1_000_000_000,
+            clock_error_us: 0,
+            generator: 0,
+            generators: 1,
+            gateways: Vec::new(),
+            first_slot: 1,
+            duration_us: 60_000_000,
+        };
+        Writer::create(dir.path(), &header).unwrap();
+        let mark = |text: &str| {
+            let faults = dir.path().join("faults.toml");
+            files::write(&faults, text).unwrap();
+            run(Args { history: dir.path().into(), faults }).map_err(|error| format!("{error:#}"))
+        };
+        let cut = "[[fault]]\nkind = 'power_loss'\nstart = 1002.5\napplied = 1003\n";
+
+        let early = cut.replace("1002.5", "999");
+        assert!(mark(&(cut.to_owned() + &early)).unwrap_err().contains("before the load began"));
+        assert!(mark(&cut.replace("1003", "1001")).unwrap_err().contains("in that order"));
+        mark(cut).unwrap();
+
+        let items: Vec<_> = Reader::open(&history::file_of(dir.path(), 0)).unwrap().collect();
+        assert!(matches!(
+            items[..],
+            [Ok(Item::Fault(FaultNote { start: 2_500_000, applied: 3_000_000, reorgs: false, .. }))]
+        ));
+    }
+}
