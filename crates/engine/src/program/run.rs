@@ -101,7 +101,9 @@ impl Shape {
         if differs == 0 && calldata.len() == self.mask.len() && facts.listing() <= self.listing {
             return Ok(());
         }
-        Err(Exit { guard: 0, found: masked().fold(0, |digest, byte| mix(digest, byte.into())) })
+        // Only the first difference tells layouts apart. Past it, the mask may cover an amount or an address.
+        let first = (0..).zip(masked().zip(&self.expected)).find(|(_, (byte, expected))| byte != *expected);
+        Err(Exit { guard: 0, found: first.map_or(0, |(at, (byte, _))| mix(at, byte.into())) })
     }
 }
 

@@ -4,8 +4,10 @@ use crate::{
     duel::{difference, eager},
     market::Market,
 };
-use flotilla_engine::{Engine, Limits, Stats};
+use flotilla_engine::{Engine, LeftOut, Limits, Stats};
 use flotilla_load::Workload;
+use flotilla_protocol::{Chain, Key, StateReader, Value};
+use std::collections::HashSet;
 
 fn play(users: u32, frame: usize, mix: &str) -> Stats {
     let phase = "seconds = 1\nrate = 6000\nuser_skew = 0.8\nrecipient_skew = 1.0\nchain_skew = 0.6\ncold_share = 0.02";
@@ -69,4 +71,53 @@ fn payments_and_deployments() {
 fn senders_with_a_thousand_transactions_in_one_call() {
     let stats = play(2, 2000, "{ kind = 'swap', share = 0.5 }, { kind = 'token_transfer', share = 0.5 }");
     assert!(stats.redone > 1000, "{stats:?}");
+}
+
+/// A state that holds only the keys which have been fetched.
+struct Cache<'a, S>(S, &'a HashSet<(Chain, Key)>);
+
+impl<S: StateReader> StateReader for Cache<'_, S> {
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        self.0.get(chain, key).filter(|_| self.1.contains(&(chain, *key)))
+    }
+}
+
+#[test]
+fn tidewater_from_an_empty_cache() {
+    let mut workload = Workload::parse(include_str!("../../../../workloads/tidewater.toml")).unwrap();
+    workload.scale(0.01);
+    let mut market = Market::open(workload);
+    let (mut parallel, mut serial) = (eager(&market.params), Engine::serial(market.params.clone()));
+    let (mut fetched, mut offer) = (HashSet::new(), Vec::new());
+    for number in 0..150 {
+        offer.extend(market.offer(200));
+        let outcome = parallel.execute(&Cache(market.state(), &fetched), &market.slot, &offer, Limits::NONE);
+        let published: Vec<_> =
+            outcome.batch.transactions.iter().map(|included| included.transaction.clone()).collect();
+        assert!(
+            outcome.batch == serial.execute(&market.state(), &market.slot, &published, Limits::NONE).batch
+        );
+        market.apply(&outcome.batch);
+        fetched.extend(
+            outcome
+                .batch
+                .changes
+                .iter()
+                .flat_map(|(chain, changes)| changes.writes.iter().map(|(key, _)| (*chain, *key))),
+        );
+        offer = outcome.left_out.iter().map(|(index, _)| offer[*index].clone()).collect();
+        for (_, why) in outcome.left_out {
+            match why {
+                LeftOut::Missing(keys) => fetched.extend(keys),
+                why => assert_eq!(why, LeftOut::Behind),
+            }
+        }
+        parallel.wait_for_background();
+        if number % 25 == 24 {
+            market.next_slot();
+        }
+    }
+    // Calls to `run` of one length have several layouts, which must not lead to a program for each amount.
+    assert!(parallel.stats().programs < 200, "{:?}", parallel.stats());
+    assert_mostly_by_programs(parallel.stats());
 }
