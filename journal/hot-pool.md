@@ -1,0 +1,89 @@
+# The hot pool
+
+## Problem
+
+A fifth of Tidewater's traffic swaps on one pool, and results must equal serial execution to the byte. Serially, the machine does
+about 27,000 transactions a second of the mix, and 17,000 Uniswap V2 swaps.
+
+An earlier spike (its figures, not rerun) traced every transaction and redid only the operations that depend on the pool. That gave
+91,000 V2 swaps a second on 8 cores, limited by tracing at 1.4 times a plain run, and nothing for V3, where 97% of guards failed.
+It also ran pevm and grevm on one pool, and found them at 0.8 and 0.5 times serial.
+
+## Designs built
+
+Measured with `examples/throughput.rs` on 8 cores of an idle VM, 1,024 transactions a call, one run each, at commit 7997027.
+The first three rows used 200,000 users and 100,000 transactions; the last, 2 million users and 200,000 to 1,000,000.
+
+| tx/s | Mix | One V2 pool | One V3 pool | ERC-20 |
+|---|---|---|---|---|
+| Serial | 22,900 | 15,200 | 12,100 | 125,000 |
+| A. Speculate in the machine, rerun what is stale (`--no-programs`) | 27,700 | 14,200 | 11,100 | 324,000 |
+| B. Reusable traces, every branch guarded (`--no-merging`) | not run | 160,000 | 14,700 | not run |
+| C. Reusable traces with merged branches | 226,000 | 168,000 | 38,100 | 430,000 |
+
+C is the default. All three arrived in commit ae95926, and A and B can still be run by those flags. A also remains as the
+fallback for whatever has no program.
+
+- **A** fails as the spike predicted. 40% of the mix and all of a pool's swaps are stale, and are run twice.
+- **B** makes calldata, sender, chain, addresses and gas symbolic, so nobody traces in the steady state (with C, 3 programs served 400,000
+  V2 swaps, and 89 served a million transactions of the mix on 64 chains). On V3, B hit the cap of 512 programs, since every bit of
+  the tick is a branch, and 30% of swaps still needed the machine.
+- **C** follows both arms of a branch for up to 48 stack-only instructions, and if they meet, selects between their stacks and their
+  gas. V3 then needs about 30 programs. A third of its swaps take another path than the worker guessed, and the committer runs
+  those in full, which is why V3 gains 3 times and V2 15.
+
+Not built: compiling hot bytecode, and tracing on the gateways.
+
+After that, receipts were built while the committer goes on, and the committer prefetches each chunk. The benchmark changed in the
+same commit (38e42f5): the engines used to alternate frame by frame, and now each has its own pass. So the step to the figures in
+`docs/execution.md` (248,000, 252,000, 40,000 and 616,000) is partly one of method, and I did not separate the two.
+
+## Choices inside C
+
+- **A tracer of its own, not a hook in the machine.** Merging needs to run an arm that was not taken, and chains must be symbolic,
+  or a payment across 5 of 64 chains would have a program for each set. So the crossing rules are stated twice. To contain that,
+  each program must reproduce the machine's result for its own transaction before use, and the tests fail on any that does not.
+  That check covers one input. The guards, the differential tests and the verifiers cover the rest.
+- **Bytes remember their source.** Masks, shifts and Solidity's copy loops then vanish. A first pass finds the calldata that acts
+  as offsets, and a second treats it as constant. A V2 swap of about 4,400 instructions becomes 252 operations, 143 in the slice.
+- **Gas is computed, not guarded.** The spike guarded SSTORE's zero and equality cases. Here they are operations, so a first-time
+  recipient or an unopened proxy takes the same path as any other.
+- **Whole programs, linked by their failed guards,** instead of one tree. Each is optimised alone and checks everything itself, so
+  the links cannot affect a result. The price is a restart at each hop, which a cache of hashes softens.
+
+## What went wrong
+
+- **Merging everything.** `a && b` merged into selects that were guarded at once. Leaving those alone, fusing comparisons into guards
+  and recognising overflow checks took a V2 swap from 344 operations to 252.
+- **Proxies opened only in the machine.** I took that for rare. With 64 chains there are thousands, and 2% of a 400,000-transaction
+  run went to the serial machine. Opening is now a conditional write.
+- **Routing by all of the calldata's fixed bytes.** On a cluster, 4.6% of transactions ran serially and programs never stopped
+  coming (500 against the benchmark's 78). Two layouts of `run` had one length, and when the rarer was learned first, its mask lay
+  over the other's amounts, so every amount was a new route. It depended on arrival order, and the benchmark never showed it. Routing
+  now uses the first differing byte. A test from an empty cache learned 1,087 programs before the fix; the cluster was not rerun.
+- **One deadline for workers and committer.** In strict order, slow guesses used up the call, the first stale one got no room, and
+  the rest were thrown away, so a redo ran at about 100 a second. Begun work may now finish.
+- **Blaming wide arithmetic.** V3's programs ran at about 10 ns an operation on a busy machine. Rewriting the cheap operations on
+  128-bit halves left the committer's redo at 7.9 µs against 7.8, and took whole runs from 26 to 22 µs. A bare dispatch loop here costs
+  2.3 ns an operation up to 1,000 operations and 7.4 ns at 4,000, so the branch predictor may be the limit. Native code is the next thing to try.
+
+## Isolation, on a cluster
+
+One 32-core VM with every role, Uniswap's bytecode, commit 7997027, one run each.
+
+| Workload | The storm | Everyone else |
+|---|---|---|
+| `gas-cap.toml`, 20 s | Ten 16M-gas transactions a second, all served | 10,000 a second, p99 61 ms, none refused |
+| `tangle.toml` | 2,500 a second offered, 76% refused | Kept 99% of their rate; p99 98 and 103 ms by class; 1,117 (0.4%) refused |
+| `stampede.toml` at 0.35 for 30 s | 21,000 V3 swaps a second offered, 0.7% refused | Kept their rate; p99 136-139 ms; 1 refused |
+
+So the 100 ms aim is met only for the gas cap. The stampede ran at 28,000 a second, about the limit of that machine for any traffic,
+and the pool was not offered twice what it can take. The payments refused under `tangle` are probably those whose own sender had a
+throttled transaction ahead of them. Their number fits that, but I did not check it.
+
+## Where the time goes
+
+On the mix the engine uses about 20 µs of CPU a transaction (sampled on a busy machine): 4.3 in state lookups, 2 in programs, 1 in
+hashing, and most of the rest in copying, allocation and waking threads. In a builder at 25,000 a second it took 22 µs of wall
+time for each included transaction, with 1.8 offers for each. Of its threads' samples, 14% were view lookups and 17% the scheduler.
+That was before the routing fix above.
