@@ -40,8 +40,8 @@ the line. That is fine while the line is one frame long. With seconds of backlog
 up to a third of each frame.
 
 A contract that the engine throttles also has its own line. Its oldest 256 senders are offered in each frame, and one
-that has waited 250 ms is refused. So that refusal takes longer than 100 ms; a shorter wait would also refuse the
-bursts that a pool can absorb.
+that has waited 60 ms is refused. The wait was 250 ms at first, to absorb longer bursts, but a refusal is due within
+100 ms and so is a receipt. The 60 is that budget less a frame and the way through the gateway and the log; it is not measured.
 
 ## Frames
 

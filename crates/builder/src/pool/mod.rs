@@ -24,8 +24,9 @@ use std::{
 pub const SENDER_LIMIT: usize = 16_384;
 /// How long a nonce that came early waits for the ones before it.
 pub const EARLY_NONCE_WAIT: Duration = Duration::from_secs(5);
-/// How long a sender waits for a throttled contract.
-const THROTTLE_WAIT: Duration = Duration::from_millis(250);
+/// How long a sender waits for a throttled contract. With the way here and back, its refusal takes under 100 ms.
+const THROTTLE_WAIT: Duration = Duration::from_millis(60);
+const THROTTLE_RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// A sender's place in one line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -174,7 +175,7 @@ impl Pool {
             overdue.extend(line.drain(..expired).map(|(ticket, _)| ticket));
             !line.is_empty()
         });
-        let overloaded = crate::admission::overloaded(THROTTLE_WAIT);
+        let overloaded = crate::admission::overloaded(THROTTLE_RETRY_AFTER);
         let evicted = overdue.into_iter().flat_map(|ticket| self.evict(ticket));
         evicted.map(|pending| (pending, overloaded.clone())).collect()
     }

@@ -123,6 +123,20 @@ fn only_a_throttled_contracts_excess_is_refused() {
 }
 
 #[test]
+fn being_offered_again_does_not_put_off_a_throttled_refusal() {
+    let start = Instant::now();
+    let mut pool = fill([(1, 0), (1, 1)], start);
+    let throttled = LeftOut::Throttled { chain: Chain::new(1).unwrap(), contract: Address::ZERO };
+    let mut refused = Vec::new();
+    // Frames are 8 ms apart, and a quarter of the 100 ms is left for the gateway and the log.
+    for now in (0..75).step_by(8).map(|ms| start + Duration::from_millis(ms)) {
+        refused.extend(pool.expire(now).into_iter().map(|(pending, _)| pending));
+        turn(&mut pool, now, |_| Some(throttled.clone()));
+    }
+    expect(&refused, &[(1, 0), (1, 1)]);
+}
+
+#[test]
 fn a_long_queue_and_a_long_line_both_move() {
     let now = Instant::now();
     let mut pool = fill((0..2000).map(|nonce| (1, nonce)), now);
