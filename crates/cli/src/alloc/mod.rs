@@ -8,13 +8,14 @@ use flotilla_protocol::{
     genesis::{Alloc, Genesis, GenesisAccount},
 };
 use serde::{Deserialize, de::IgnoredAny};
+use serde_json::Value;
 use std::{collections::BTreeMap, path::Path};
 
 /// A misspelt key is refused, since the account would silently lose that field.
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Listed {
-    balance: U256,
+    balance: Balance,
     nonce: Option<U64>,
     code: Option<Bytes>,
     storage: Option<BTreeMap<HexWord, HexWord>>,
@@ -25,7 +26,31 @@ struct Listed {
     _key: IgnoredAny,
 }
 
-/// Storage is hex with or without `0x`, as in geth. A balance without it is decimal.
+/// Hex with `0x`, or else decimal.
+#[derive(Default, Deserialize)]
+#[serde(try_from = "Value")]
+struct Balance(U256);
+
+impl TryFrom<Value> for Balance {
+    type Error = String;
+
+    fn try_from(value: Value) -> Result<Self, String> {
+        let Value::String(text) = &value else {
+            let advice =
+                "unless it is a whole number below 2^64, write the wei in quotes, as decimal or 0x hex";
+            return value
+                .as_u64()
+                .map(|wei| Self(U256::from(wei)))
+                .ok_or(format!("{value} is no exact balance: {advice}"));
+        };
+        let (digits, radix) = text.strip_prefix("0x").map_or((text.as_str(), 10), |hex| (hex, 16));
+        let has_digits = digits.starts_with(|first: char| first.is_digit(radix));
+        let wei = U256::from_str_radix(digits, radix.into()).ok().filter(|_| has_digits);
+        wei.map(Self).ok_or(format!("{value} is not a decimal or 0x hex number below 2^256"))
+    }
+}
+
+/// Storage is hex with or without `0x`, as in geth.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(try_from = "String")]
 struct HexWord(U256);
@@ -42,7 +67,7 @@ impl TryFrom<String> for HexWord {
 impl From<Listed> for GenesisAccount {
     fn from(Listed { balance, nonce, code, storage, .. }: Listed) -> Self {
         let storage = storage.into_iter().flatten().map(|(slot, word)| (slot.0, word.0)).collect();
-        Self { balance, nonce: nonce.unwrap_or_default(), code: code.unwrap_or_default(), storage }
+        Self { balance: balance.0, nonce: nonce.unwrap_or_default(), code: code.unwrap_or_default(), storage }
     }
 }
 
@@ -60,7 +85,7 @@ pub fn add(genesis: &mut Genesis, argument: &str, chains: u8) -> Result<()> {
     genesis.validate().with_context(|| path.to_owned())
 }
 
-fn parse(file: &serde_json::Value) -> Result<Alloc> {
+fn parse(file: &Value) -> Result<Alloc> {
     let listed: BTreeMap<Address, Listed> =
         serde_path_to_error::deserialize(file.get("alloc").unwrap_or(file))?;
     ensure!(!listed.contains_key(&SYSTEM_ADDRESS), "{SYSTEM_ADDRESS} is the system contract's address");

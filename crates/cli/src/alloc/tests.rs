@@ -29,3 +29,20 @@ fn what_would_be_dropped_is_refused() {
     let system = parse(&json!({SYSTEM_ADDRESS.to_string(): {"balance": "1"}})).unwrap_err();
     assert!(system.to_string().contains("the system contract's address"), "{system}");
 }
+
+#[test]
+fn a_balance_that_is_blank_or_inexact_is_refused() {
+    let balance = |json: &str| account(json!({"balance": json.parse::<Value>().unwrap()}));
+    for (json, advice) in [
+        (r#""""#, "not a decimal or 0x hex number"),
+        (r#""0x""#, "not a decimal or 0x hex number"),
+        (r#""1e18""#, "not a decimal or 0x hex number"),
+        ("100000000000000000001", "in quotes"),
+        ("-1", "in quotes"),
+    ] {
+        let error = balance(json).unwrap_err().to_string();
+        assert!(error.contains(".balance") && error.contains(advice), "{json}: {error}");
+    }
+    assert_eq!(balance(r#""100000000000000000001""#).unwrap().balance, U256::from(10u128.pow(20) + 1));
+    assert_eq!(balance("18446744073709551615").unwrap().balance, U256::from(u64::MAX));
+}
