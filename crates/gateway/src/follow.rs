@@ -4,16 +4,20 @@
 //! new position published. So a client that has a receipt can read its effects, and a refusal that waits for
 //! a position cannot overtake a receipt.
 
-use crate::{Error, mirror::Mirror, send::Sender};
-use flotilla_log::{Follower, Select};
-use flotilla_protocol::{EncodedPart, Event, Frame, LogIndex, Outline, PartInfo};
+use crate::{Error, ledger::Inherited, mirror::Mirror, send::Sender};
+use flotilla_log::{Follower, LogClient, LogError, Select};
+use flotilla_protocol::{
+    EncodedPart, Event, Frame, FrameHash, LogIndex, Outline, PartInfo, Redo, RedoSource,
+};
 use futures::{FutureExt, StreamExt, future::ready, stream};
-use std::{pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::{runtime::Handle, sync::oneshot};
 
 /// A frame of this size is worth the wake-ups of reading it on another thread, ahead of its turn.
 const LARGE_FRAME_BYTES: u64 = 128 << 10;
 const EVENTS_AHEAD: usize = 8;
+const ABANDONED_FRAMES_AHEAD: usize = 16;
+const REREAD_PAUSE: Duration = Duration::from_millis(100);
 
 /// Dropping the future stops the thread.
 pub async fn follow(mirror: Arc<Mirror>, sender: Arc<Sender>) -> Result<(), Error> {
@@ -50,12 +54,45 @@ async fn apply_all(follower: Follower, mirror: &Mirror, sender: &Sender) -> Resu
             let parts = parts.map_err(|_| Error::FollowerPanicked)?.unwrap_or_else(|| outline(frame));
             sender.executed(&mirror.extend(frame, parts).map_err(|cause| Error::Frame { slot, cause })?);
         } else {
+            if let Event::CaughtUp { redo: Some(redo), .. } = &event {
+                mirror.inherit(revoked_by(redo, mirror.log()).await?, redo.transactions());
+            }
             mirror.observe(&event);
             sender.observe(&event);
         }
         mirror.reached(index);
     }
     Ok(())
+}
+
+/// The gateway answers nothing until it has these, since it would call them unknown, or even refused.
+async fn revoked_by(redo: &Redo, log: &LogClient) -> Result<Inherited, Error> {
+    let frames = redo.sources.iter().filter_map(|source| match source {
+        RedoSource::Abandoned { frame, .. } => Some(*frame),
+        RedoSource::Competing(_) => None,
+    });
+    let read = async |hash| match abandoned_frame(log, hash).await {
+        Some(frame) => tokio::task::spawn_blocking(move || outline(&frame)).await,
+        None => Ok(Vec::new()),
+    };
+    let mut frames = pin!(stream::iter(frames).map(read).buffer_unordered(ABANDONED_FRAMES_AHEAD));
+    let mut inherited = Inherited::default();
+    while let Some(parts) = frames.next().await {
+        inherited.add(&parts.map_err(|_| Error::FollowerPanicked)?);
+    }
+    Ok(inherited)
+}
+
+/// `None` once the redo is final, when each of the frame's transactions has a new outcome.
+async fn abandoned_frame(log: &LogClient, hash: FrameHash) -> Option<Arc<Frame>> {
+    loop {
+        match log.read_frame(hash).await {
+            Ok(frame) => return Some(frame),
+            Err(LogError::NotFound) => return None,
+            Err(error) => tracing::warn!(%error, frame = %hash, "cannot read an abandoned frame"),
+        }
+        tokio::time::sleep(REREAD_PAUSE).await;
+    }
 }
 
 /// The log checks a part's hash but not its contents. A part that a faulty builder garbled counts as empty

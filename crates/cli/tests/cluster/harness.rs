@@ -146,9 +146,34 @@ impl Node {
     }
 }
 
+/// A node that the test started again, and so must end.
+pub struct Restarted(Child);
+
+impl Restarted {
+    pub fn once_stopped(node: &Node) -> Self {
+        until(&format!("{} has stopped", node.name), || (!node.is_running()).then_some(()));
+        Self(node.restart())
+    }
+}
+
+impl Drop for Restarted {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+pub fn slot_of(receipt: &Value) -> u64 {
+    u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap()
+}
+
 pub struct Gateway(Http);
 
 impl Gateway {
+    pub fn answers(&self) -> bool {
+        self.0.call::<Value>(None, "flotilla_getStatus", json!([])).is_ok()
+    }
+
     pub fn call(&self, chain: Chain, method: &str, params: Value) -> Value {
         self.0.call(Some(chain), method, params).unwrap_or_else(|error| panic!("{method}: {error}"))
     }

@@ -2,6 +2,7 @@
 
 mod commands;
 mod examples;
+mod gateways;
 mod harness;
 mod load;
 mod recovery;

@@ -2,14 +2,10 @@
 
 use crate::{
     CHAINS, SETTLE_ON, SWAP_ON, fees_paid,
-    harness::{Cluster, exits, until},
+    harness::{Cluster, exits, slot_of, until},
     trade,
 };
 use serde_json::Value;
-
-fn slot_of(receipt: &Value) -> u64 {
-    u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap()
-}
 
 #[test]
 fn the_standby_replaces_a_killed_builder_and_no_receipt_changes() {

@@ -3,10 +3,12 @@
 //! Parts stay compressed, as the log sent them, beside an index of about 70 bytes a transaction. Nothing
 //! here does I/O, and nothing is durable: a restarted gateway rebuilds it from the log.
 
+mod inherited;
 mod slot;
 #[cfg(test)]
 mod tests;
 
+pub use inherited::Inherited;
 pub use slot::{HeldSlot, Place};
 
 use crate::block::{Block, PlacedPart, SlotHeader, Stage};
@@ -35,6 +37,8 @@ pub struct Ledger {
     finalized: Slot,
     /// Oldest first.
     abandoned: VecDeque<Abandoned>,
+    /// What was abandoned before those, and the slot that was open when the gateway learned of it.
+    inherited: Option<(Inherited, Slot)>,
     /// How many transactions the newest reorg left to redo, until that is finished.
     redo: Option<u64>,
     /// What final slots may take, and what abandoned slots may.
@@ -68,9 +72,16 @@ impl Ledger {
             open: HeldSlot::new(&open, chains, 0),
             tip: Tip::open(open, chains),
             abandoned: VecDeque::new(),
+            inherited: None,
             redo: None,
             budget_bytes,
         }
+    }
+
+    /// Takes up a redo of `transactions` that began before this ledger did and is not finished.
+    pub fn inherit(&mut self, inherited: Inherited, transactions: u64) {
+        self.inherited = Some((inherited, self.tip.env().slot));
+        self.redo = Some(transactions);
     }
 
     /// Adds a committed frame, given its decoded parts, and places those in their blocks.
@@ -80,8 +91,9 @@ impl Ledger {
         self.redo.take_if(|count| frame.header.redo_cursor >= *count);
         let place = |(part, encoded): (Outline, &EncodedPart)| {
             let before = before[part.chain.index()].totals;
-            let revisions_of =
-                |hash: &TxHash| revoked(&self.abandoned, hash).map_or(1, |place| place.revisions);
+            let revisions_of = |hash: &TxHash| {
+                revoked(&self.inherited, &self.abandoned, hash).map_or(1, |place| place.revisions)
+            };
             self.open.add(&part, encoded, before, revisions_of);
             PlacedPart { block: self.open.block(part.chain), before, outline: part }
         };
@@ -125,6 +137,7 @@ impl Ledger {
             bytes -= gone.held.bytes();
             evicted.push(gone.held);
         }
+        self.inherited.take_if(|(_, since)| self.redo.is_none() && *since + ABANDONED_SLOTS < slot);
         evicted
     }
 
@@ -242,14 +255,19 @@ impl Ledger {
 
     /// The transaction's newest outcome on an abandoned branch, with that revocation counted.
     pub fn revoked(&self, hash: &TxHash) -> Option<Place> {
-        revoked(&self.abandoned, hash)
+        revoked(&self.inherited, &self.abandoned, hash)
     }
 }
 
 /// An entry counts only the redos that led to it, and a competing or resent transaction starts again from zero.
 /// So the count is carried over from the earlier abandoned slots.
-fn revoked(abandoned: &VecDeque<Abandoned>, hash: &TxHash) -> Option<Place> {
-    abandoned.iter().filter_map(|gone| gone.held.place(hash)).fold(None, |earlier: Option<Place>, place| {
+fn revoked(
+    inherited: &Option<(Inherited, Slot)>,
+    abandoned: &VecDeque<Abandoned>,
+    hash: &TxHash,
+) -> Option<Place> {
+    let oldest = inherited.as_ref().and_then(|(inherited, _)| inherited.place(hash));
+    abandoned.iter().filter_map(|gone| gone.held.place(hash)).fold(oldest, |earlier, place| {
         let before = earlier.map_or(0, |earlier| earlier.revisions).max(place.revisions);
         Some(Place { revisions: before.saturating_add((!place.dropped).into()), ..place })
     })

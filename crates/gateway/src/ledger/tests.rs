@@ -1,3 +1,4 @@
+use super::Inherited;
 use crate::{
     block::Stage,
     fixtures::{FAR, HOME, Story, crossing, transaction},
@@ -79,6 +80,22 @@ fn revisions_count_a_transaction_that_returns_as_a_competitor_or_a_resend() {
         story.publish(Batch { dropped: vec![(HOME, hash)], ..Batch::default() });
         story.reorg(0);
     }
+}
+
+#[test]
+fn a_ledger_that_begins_during_a_redo_knows_what_was_revoked() {
+    let (mut story, hash) = (Story::new(0), transaction(0).hash);
+    let abandoned = Story::new(0).execute(vec![Included { revisions: 1, ..crossing(0, true) }]);
+    let mut inherited = Inherited::default();
+    inherited.add(&Vec::from_iter(abandoned.into_iter().map(|part| part.outline)));
+    story.ledger.inherit(inherited, 1);
+
+    let place = story.ledger.revoked(&hash).unwrap();
+    assert_eq!((place.home, place.chains, place.revisions), (HOME, ChainSet::first(2), 2));
+    assert!(story.ledger.awaits_redo(&hash));
+    story.execute(vec![crossing(0, true)]);
+    story.reorg(0);
+    assert_eq!(story.ledger.revoked(&hash).unwrap().revisions, 3);
 }
 
 #[test]

@@ -14,7 +14,7 @@ pub use transactions::Fate;
 
 use crate::{
     block::{PlacedPart, SlotHeader},
-    ledger::Ledger,
+    ledger::{Inherited, Ledger},
     limits,
     rpc::RpcError,
 };
@@ -88,6 +88,11 @@ impl Mirror {
     pub fn extend(&self, frame: &Frame, parts: Vec<Outline>) -> Result<Vec<PlacedPart>, ExtendError> {
         self.view.write().apply(parts.iter().map(|part| (part.chain, &part.changes)));
         self.head.write().ledger.extend(frame, parts)
+    }
+
+    /// Comes before the `CaughtUp` that names the redo.
+    pub fn inherit(&self, inherited: Inherited, transactions: u64) {
+        self.head.write().ledger.inherit(inherited, transactions);
     }
 
     /// Applies any event but a frame.

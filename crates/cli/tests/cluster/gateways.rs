@@ -1,0 +1,72 @@
+//! A gateway stores nothing, so a restarted one must learn everything again.
+
+use crate::{
+    CHAINS, SWAP_ON,
+    harness::{Cluster, Gateway, Restarted, exits, slot_of, until},
+    trade,
+};
+use flotilla_protocol::Chain;
+use serde_json::{Value, json};
+
+fn restart_gateway(cluster: &Cluster) -> (Restarted, Gateway) {
+    let node = cluster.node("gateway-1");
+    node.kill();
+    let restarted = Restarted::once_stopped(&node);
+    until("the gateway answers", || cluster.gateway(1).answers().then_some(()));
+    (restarted, cluster.gateway(1))
+}
+
+#[test]
+fn a_gateway_that_starts_during_a_redo_reports_revoked() {
+    let cluster = Cluster::up(&["--slot-ms", "4000"]);
+    let builders = Vec::from_iter(cluster.nodes().into_iter().filter(|node| node.role == "builder"));
+    let signed = trade(0, 0, 1);
+    let slot = slot_of(&cluster.gateway(0).send(&signed));
+    // With no builder, the redo stays unfinished.
+    builders.iter().for_each(|builder| builder.kill());
+    let depth = cluster.status()["sealed_slot"].as_u64().unwrap() + 1 - slot;
+    exits(0, &mut cluster.command(&["reorg", "--depth", &depth.to_string()]));
+
+    let (_process, gateway) = restart_gateway(&cluster);
+    let revoked = json!({"state": "revoked", "slot": null, "chains": CHAINS.map(Chain::id), "revisions": 1});
+    for gateway in [&cluster.gateway(0), &gateway] {
+        assert_eq!(gateway.call(SWAP_ON, "flotilla_getTransactionStatus", json!([signed.hash])), revoked);
+        assert_eq!(gateway.receipt(SWAP_ON, &signed), Value::Null);
+    }
+
+    let _builder = Restarted::once_stopped(&builders[0]);
+    assert_eq!(gateway.reaches("executed", &signed)["revisions"], 1);
+}
+
+#[test]
+fn a_restarted_gateway_serves_long_final_slots_as_they_were() {
+    let cluster = Cluster::up(&["--slot-ms", "250"]);
+    let (gateway, signed) = (cluster.gateway(1), trade(0, 0, 1));
+    let slot = slot_of(&gateway.send(&signed));
+    let (hash, number) = (signed.hash, format!("{slot:#x}"));
+    let answers = |gateway: &Gateway, chain| {
+        let block_hash = gateway.receipt(chain, &signed)["blockHash"].take();
+        let calls = [
+            ("eth_getTransactionReceipt", json!([hash])),
+            ("eth_getTransactionByHash", json!([hash])),
+            ("eth_getBlockByNumber", json!([number, true])),
+            ("eth_getBlockByHash", json!([block_hash, false])),
+            ("eth_getBlockReceipts", json!([number])),
+            ("eth_getLogs", json!([{"fromBlock": "0x0", "toBlock": "finalized"}])),
+            ("flotilla_getJournal", json!([hash])),
+            ("flotilla_getTransactionStatus", json!([hash])),
+            ("flotilla_getSlot", json!([number])),
+        ];
+        calls.map(|(method, params)| (method, gateway.call(chain, method, params)))
+    };
+    gateway.reaches("final", &signed);
+    let before = CHAINS.map(|chain| answers(&gateway, chain));
+    for (method, answer) in &before[0] {
+        assert!(!answer.is_null() && *answer != json!([]), "{method} gave {answer}");
+    }
+
+    // Past the 32 slots for which chain nodes keep old state.
+    until("the slot is old", || (cluster.status()["final_slot"].as_u64()? > slot + 40).then_some(()));
+    let (_process, gateway) = restart_gateway(&cluster);
+    assert_eq!(CHAINS.map(|chain| answers(&gateway, chain)), before);
+}
