@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+/// Open HTTP and WebSocket connections together.
+pub const CONNECTIONS: usize = 16_384;
+/// Connections past that which are being told so, and for how long. Any more are closed without a word.
+pub const REFUSED_CONNECTIONS: usize = 1_024;
+pub const REFUSAL_LINGER: Duration = Duration::from_secs(1);
 /// One HTTP body or WebSocket message.
 pub const REQUEST_BYTES: usize = 5 << 20;
 pub const BATCH_CALLS: usize = 10_000;

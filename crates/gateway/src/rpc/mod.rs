@@ -7,6 +7,9 @@
 //! | `/` | The status page. |
 
 mod error;
+mod listener;
+#[cfg(test)]
+mod listener_tests;
 mod message;
 mod socket;
 
@@ -24,26 +27,20 @@ use axum::{
     http::{StatusCode, header::CONTENT_TYPE},
     response::{Html, IntoResponse, Response},
     routing::{get, post},
-    serve::ListenerExt,
 };
 use flotilla_protocol::Chain;
 use futures::{StreamExt, stream::FuturesUnordered};
+use listener::CappedListener;
 use message::{Message, rejection, reply};
 use std::{io, net::SocketAddr, sync::Arc};
-use tokio::{net::TcpSocket, task::coop::unconstrained};
+use tokio::task::coop::unconstrained;
 use tower_http::cors::CorsLayer;
-
-/// Clients that send over HTTP open connections by the thousand.
-const LISTEN_BACKLOG: u32 = 4096;
 
 type Shared = State<Arc<Api>>;
 type ChainPath = Option<Path<String>>;
 
 pub async fn serve(address: SocketAddr, api: Arc<Api>) -> io::Result<()> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    let listener = socket.listen(LISTEN_BACKLOG)?.tap_io(|stream| _ = stream.set_nodelay(true));
+    let listener = CappedListener::bind(address, limits::CONNECTIONS)?;
     let rpc = post(over_http).get(over_socket);
     let router = Router::new()
         .route("/", get(Html(include_str!("status.html"))).post(async || no_such_chain("")))
