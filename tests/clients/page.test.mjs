@@ -6,7 +6,7 @@ import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { test } from "node:test";
 import { chromium } from "playwright-core";
-import { toHex } from "viem";
+import { keccak256, toHex } from "viem";
 import { GATEWAY, SYSTEM, calldata, chainId, newCounter, newUser, rpc } from "./support.mjs";
 
 const onPath = (process.env.PATH ?? "").split(delimiter).map((dir) => join(dir, "chromium"));
@@ -36,5 +36,14 @@ test("the status page shows the network and follows a transaction", { skip: !exe
   assert.deepEqual(await page.locator("#chains .touched b").allTextContents(), ["1", "3"]);
   assert.equal(await page.locator("#chains div").count(), chains);
   assert.equal(await page.locator("#builder").textContent(), builder);
+
+  // Followed before it is sent, so only the page's own refresh can show its outcome.
+  const { sign } = await newUser(1);
+  const unlucky = await sign(0, { to: near, data: calldata("add", 13n), gas: 100_000n });
+  await page.getByLabel("Transaction hash").fill(keccak256(unlucky));
+  await page.getByRole("button", { name: "Follow" }).click();
+  await page.getByRole("status").getByText("unknown").waitFor();
+  await rpc(1, "eth_sendRawTransactionSync", unlucky);
+  await page.getByRole("status").getByText(/^final in slot \d+, on chains 1; reverted: unlucky$/).waitFor();
   assert.deepEqual(errors, []);
 });
