@@ -24,7 +24,7 @@ use std::{
 pub const SENDER_LIMIT: usize = 16_384;
 /// How long a nonce that came early waits for the ones before it.
 pub const EARLY_NONCE_WAIT: Duration = Duration::from_secs(5);
-/// How long a sender waits for a throttled contract. With the way here and back, its refusal takes under 100 ms.
+/// How long a sender waits for a throttled contract. A refusal is due within 100 ms, the way here and back included.
 const THROTTLE_WAIT: Duration = Duration::from_millis(60);
 const THROTTLE_RETRY_AFTER: Duration = Duration::from_millis(250);
 
