@@ -55,6 +55,8 @@ enum Command {
 }
 
 fn main() {
+    // Every slot frees what the next will need. Handing that back to the OS would mean faulting it in again.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     let outcome = match Command::parse() {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Up(args) => block_on(up::run(args)),

@@ -44,9 +44,13 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
         let peers = machine.roles.iter().filter(|other| **other == role).count();
         let number = nodes.iter().filter(|node| node.role == role).count();
         // Roles on one machine peak at different times, so each may use more than an equal share of it.
-        let threads = match role {
-            Role::Builder => machine.cores.min(8),
-            _ => (machine.cores / peers).clamp(1, 8),
+        let cores = match role {
+            Role::Builder => machine.cores,
+            // These work in a burst at each seal. Fewer threads spread it out, so that receipts don't feel it.
+            Role::Chain | Role::Verifier if machine.roles.contains(&Role::Builder) => {
+                machine.cores * 3 / 8 / peers
+            }
+            _ => machine.cores / peers,
         };
         nodes.push(NodeSpec {
             name: format!("{role}-{number}"),
@@ -57,7 +61,7 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
             rpc_port: None,
             voter: false,
             shards: Vec::new(),
-            threads,
+            threads: cores.clamp(1, 8),
             cache_mib: (machine.memory_gib * 1024 / CACHE_SHARE / sharers as u64).max(64),
         });
     }
