@@ -52,12 +52,12 @@ two repeats of one to compare fixes. The last three ran on 73c7765, after every 
 No final result, finality notice or refusal was wrong, no read was stale, and no node panicked. The only torn reads were three
 on a branch where the builder had been told to publish half a call, which the verifiers then dropped.
 
-Takeovers took 0.40 to 0.58 s (26), or 0.68 to 0.79 s with the log's leader (8). Two more fell inside a redo: one took 2.2 s,
+Takeovers took 0.40 to 0.58 s (25), or 0.68 to 0.79 s with the log's leader (9). Two more fell inside a redo: one took 2.2 s,
 and the other's time is meaningless, because receipts of the redo were taken for new ones.
 
 | Finding | Cause | Outcome |
 |---|---|---|
-| **A redo of slow transactions collapsed.** 31,699 that first ran in about 10 s were redone at 100 a second, and nothing new had a receipt for 40 s. | In strict order the guesses used up the call's 10 ms. The engine then waited for them, and threw away all behind the first that had no room. | Fixed in add59de. A smaller case of 3,500 went from 25.1 s to 3.9 s, and floods of 26,000 to 27,000 now stop new receipts for 10 to 13 s. I first gave redo frames 200 ms (3d3c82c, 4.0 s), and reverted that, because with both fixes a call could outlast the builder's lease. |
+| **A redo of slow transactions collapsed.** 31,699 that first ran in about 10 s were redone at 100 a second, and nothing new had a receipt for 40 s. | In strict order the guesses used up the call's 10 ms. The engine then waited for them, and threw away all behind the first that had no room. | Fixed in add59de. A smaller case of 3,500 went from 25.1 s to 3.9 s, and three later floods stopped new receipts for 9 to 13 s. I first gave redo frames 200 ms (3d3c82c, 4.0 s), and reverted that, because with both fixes a call could outlast the builder's lease. |
 | **A `dropped` transaction became `unknown` for good** after a second reorg. | The log left frames with no transactions out of a redo, and with them their lists of dropped hashes. | Fixed in 4e1eb43. |
 | **A revoked transaction that returned by `reorg --first` had `revisions: 0`,** so its status hid the revocation. | Only the builder's redo counted. | Fixed in 88275b8 for gateways that remember the abandoned branch. The record still says 0, and so did restarted gateways, for four transactions in later runs. Documented. |
 | A gateway that started during a redo called revoked transactions `unknown`. | It never saw the abandoned frames. | Was documented, and has since been fixed in 8618651. The runs after it had no case. |
@@ -65,7 +65,7 @@ and the other's time is meaningless, because receipts of the redo were taken for
 | A plain send can return a hash and then be refused, with no sign but its status. | It answers at once for an early nonce. | Documented. |
 
 Still slow: a redo runs 12-million-gas transactions one at a time, 2 to 5 a second here, and new work waits. Eight reorgs in
-a row over 48 of them stopped new receipts for 16 s.
+a row over at most 48 of them stopped new receipts for 16 s.
 
 Two overload runs ended while transactions were still being redone or queued, and the checker flagged those as having no
 outcome. None had been refused. After the first I made the client wait for a fresh receipt before it stops.
