@@ -22,13 +22,8 @@ use flotilla_protocol::{
     Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
     cluster::{Cluster, Role},
 };
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
-    time::Duration,
-};
+use futures::future::{BoxFuture, FutureExt, Shared};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::Mutex;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,11 +52,13 @@ pub(crate) struct Inner {
     pub stores: stores::Stores,
     /// On a builder, the bodies that it has appended or fetched and that are not final. Elsewhere, none.
     unfinal: parking_lot::Mutex<BodyCache>,
-    /// How many shared reads of the committed index have begun.
-    reads_begun: AtomicU64,
-    /// The number and result of the last one that ended. Locked while one runs.
-    last_read: Mutex<(u64, Result<LogIndex, LogError>)>,
+    /// A read of the committed index that has not been sent yet, so that new callers may share it.
+    next_read: parking_lot::Mutex<Option<SharedRead>>,
+    /// Locked while such a read is under way.
+    reading: Mutex<()>,
 }
+
+type SharedRead = Shared<BoxFuture<'static, Result<LogIndex, LogError>>>;
 
 impl LogClient {
     /// Panics if the cluster has no voting log node.
@@ -73,8 +70,8 @@ impl LogClient {
             unfinal: BodyCache::new(builder.map_or(0, |node| (node.cache_mib as usize) << 19)).into(),
             leader: leader::Leader::new(voters),
             stores: stores::Stores::new(network.clone(), crate::voters(&cluster).map(Into::into)),
-            reads_begun: 0.into(),
-            last_read: Mutex::new((0, Ok(0))),
+            next_read: None.into(),
+            reading: Mutex::default(),
         }))
     }
 
@@ -112,16 +109,19 @@ impl LogClient {
     /// A [`Select::Frames`] follower that has reached this index has seen everything, bar heartbeats, that was
     /// committed before this call. Concurrent callers share one round trip.
     pub async fn committed(&self) -> Result<LogIndex, LogError> {
-        let too_old = self.0.reads_begun.load(SeqCst);
-        let shared = async {
-            let mut last = self.0.last_read.lock().await;
-            if last.0 <= too_old {
-                let number = self.0.reads_begun.fetch_add(1, SeqCst) + 1;
-                *last = (number, self.status().await.map(|status| status.index));
-            }
-            last.1.clone()
-        };
+        let shared = self.0.next_read.lock().get_or_insert_with(|| self.queue_read()).clone();
         tokio::time::timeout(leader::GIVE_UP_AFTER, shared).await.unwrap_or(Err(LogError::Unavailable))
+    }
+
+    /// Only its own task takes the lock. Callers that queued for it would wake one by one.
+    fn queue_read(&self) -> SharedRead {
+        let log = self.clone();
+        let read = tokio::spawn(async move {
+            let _turn = log.0.reading.lock().await;
+            *log.0.next_read.lock() = None;
+            log.status().await.map(|status| status.index)
+        });
+        read.map(|ended| ended.unwrap_or(Err(LogError::Unavailable))).boxed().shared()
     }
 
     /// For the operator. Drops the newest `depth` records and the open slot. `first` leads the new branch.
