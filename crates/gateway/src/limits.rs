@@ -56,6 +56,7 @@ pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Rounds of fetching cold keys for one call. Each round fetches all that the last run found missing.
 pub const FETCH_ROUNDS: usize = 1_024;
 pub const LOG_QUERY_BLOCKS: u64 = 10_000;
+pub const BLOCKS_FETCHED_AT_ONCE: usize = 16;
 /// The logs in one reply.
 pub const LOG_REPLY_BYTES: usize = 64 << 20;
 pub const FEE_HISTORY_BLOCKS: u64 = 1_024;

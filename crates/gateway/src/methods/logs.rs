@@ -13,11 +13,16 @@ use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::B256;
 use alloy_rpc_types_eth::{Filter, FilterBlockOption};
 use flotilla_protocol::{Chain, Log, Slot, codec::DecodeError};
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use std::{pin::pin, sync::Arc};
 
 /// The logs of sealed blocks, by block hash. Every filter and subscription of a chain reads the same new block.
 pub type Logged = SizedCache<B256, Arc<[PlacedLog]>>;
+/// Final blocks that log queries fetched from the chain nodes. `None` for an empty one.
+pub type Fetched = SizedCache<(Chain, Slot), Option<Block>>;
+
+/// An upper estimate of the header that a block holds.
+const HEADER_BYTES: usize = 32 << 10;
 
 pub struct PlacedLog {
     place: LogPlace,
@@ -74,7 +79,21 @@ impl Api {
                 limits::LOG_QUERY_BLOCKS
             )));
         }
-        self.collect_logs(self.mirror.blocks(chain, first..=last)?, filter).await
+        let stored = self.mirror.ledger()?.stored_through();
+        let recent = self.mirror.blocks(chain, first.max(stored + 1)..=last)?;
+        let old = stream::iter(first..=last.min(stored)).map(|slot| self.stored_block(chain, slot));
+        let old = old.buffered(limits::BLOCKS_FETCHED_AT_ONCE).try_filter_map(async |block| Ok(block));
+        self.collect_logs(old.chain(recent), filter).await
+    }
+
+    async fn stored_block(&self, chain: Chain, slot: Slot) -> Result<Option<Block>, RpcError> {
+        let fetch = async {
+            let block = pin!(self.mirror.blocks(chain, slot..=slot)?).try_next().await?;
+            let parts = block.iter().flat_map(|block| &block.parts).map(|stored| stored.part.0.len());
+            let bytes = parts.sum::<usize>() + block.as_ref().map_or(0, |_| HEADER_BYTES);
+            Ok::<_, RpcError>((block, bytes))
+        };
+        Ok(self.fetched.get_or_insert_async(&(chain, slot), fetch).await?.0)
     }
 
     async fn collect_logs(

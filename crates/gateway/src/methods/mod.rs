@@ -29,6 +29,7 @@ use tokio::sync::Semaphore;
 
 const RENDERED_BYTES: u64 = 64 << 20;
 const LOGGED_BYTES: u64 = 128 << 20;
+const FETCHED_BYTES: u64 = 64 << 20;
 
 type Reply = Result<Json, RpcError>;
 
@@ -41,6 +42,7 @@ pub struct Api {
     filters: filters::Filters,
     rendered: blocks::Rendered,
     logged: Arc<logs::Logged>,
+    fetched: logs::Fetched,
 }
 
 /// One connection, or one HTTP request.
@@ -95,6 +97,7 @@ impl Api {
             filters: filters::Filters::default(),
             rendered: sized_cache(RENDERED_BYTES),
             logged: Arc::new(sized_cache(LOGGED_BYTES)),
+            fetched: sized_cache(FETCHED_BYTES),
         }
     }
 

@@ -3,14 +3,13 @@
 use super::Mirror;
 use crate::{
     block::{Block, SlotHeader, Stage},
+    limits::BLOCKS_FETCHED_AT_ONCE,
     rpc::RpcError,
 };
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use flotilla_protocol::{Chain, ChainSet, Record, Slot, SlotEnv, slot_of_block_hash};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use std::ops::RangeInclusive;
-
-const BLOCKS_FETCHED_AT_ONCE: usize = 16;
 
 impl Mirror {
     /// The slot that a number or tag names. `latest` is the newest sealed slot and `pending` the open one.
