@@ -25,7 +25,8 @@ import { openSocket } from "./socket.mjs";
 /** @typedef {Awaited<ReturnType<typeof connect>>} Server */
 /** @typedef {import("./reads/world.mjs").Blocks} Blocks */
 
-const [CHAIN_ID, READERS, OUTSTANDING, WRITERS, PAYMENTS] = [7_350_001, 8, 256, 200, 1_000];
+const [CHAIN_ID, READERS, OUTSTANDING, WRITERS, PAYMENTS] = [7_350_001, 16, 256, 200, 1_000];
+const BLOCK_MS = 20;
 const METHODS = Object.keys(READS);
 
 /** @param {number} value */
@@ -53,7 +54,7 @@ async function startServers() {
     rmSync(scratch, { recursive: true, maxRetries: 10 });
   });
   // Without pruning, anvil copies its whole state for every block.
-  const limits = ["--prune-history", "--gas-limit", "1000000000", "--max-transactions", "10000"];
+  const limits = ["--prune-history", "--no-mining", "--gas-limit", "1000000000", "--max-transactions", "10000"];
   const anvil = await startAnvil("--init", genesis, "--base-fee", "1000000", ...limits);
   process.on("exit", anvil.stop);
   for await (const line of createInterface(cluster.stdout)) {
@@ -98,10 +99,8 @@ async function replay([flotilla, anvil], history) {
   const receipts = [];
   for (let at = 0; at < history.length; at += 50) receipts.push(...(await Promise.all(history.slice(at, at + 50).map(flotilla.send))));
   await anvil.call("anvil_setLoggingEnabled", false);
-  await anvil.call("evm_setAutomine", false);
   for (const raw of history) await anvil.call("eth_sendRawTransaction", raw);
   await anvil.call("evm_mine");
-  await anvil.call("evm_setAutomine", true);
   const mined = await anvil.call("eth_blockNumber");
   return [{ fromBlock: receipts[0].blockNumber, toBlock: receipts.at(-1).blockNumber }, { fromBlock: mined, toBlock: mined }];
 }
@@ -117,16 +116,20 @@ const signWrites = (first) =>
   );
 
 /** An open loop: each receipt's wait counts from when its transaction was due. @param {Server} server @param {Hex[]} signed */
-function write(server, signed) {
+async function write(server, signed) {
   const start = performance.now();
-  return Promise.all(
-    signed.map(async (raw, index) => {
-      const due = (1000 * index) / writes;
-      await sleep(due);
-      await server.send(raw);
-      return performance.now() - start - due;
-    }),
-  );
+  /** @type {number[]} */
+  const waits = [];
+  const sends = signed.map(async (raw, index) => {
+    const due = (1000 * index) / writes;
+    await sleep(due);
+    await server.send(raw);
+    waits.push(performance.now() - start - due);
+  });
+  // Left to itself, anvil mines a block for each transaction, and cannot keep up.
+  while (server.name === "anvil" && waits.length < signed.length) await Promise.all([server.call("evm_mine"), sleep(BLOCK_MS)]);
+  await Promise.all(sends);
+  return waits;
 }
 
 /** @param {Omit<import("./reads/reader.mjs").Job, "outstanding">} job */
