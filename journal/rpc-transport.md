@@ -1,6 +1,6 @@
 # The RPC transport, and what a gateway costs
 
-All figures were measured with the optimised dev profile on a shared 32-core VM whose load average was 30 to 130. CPU times are
+Except under Reads, all figures were measured with the optimised dev profile on a shared 32-core VM whose load average was 30 to 130. CPU times are
 inflated by that, and small differences mean nothing.
 
 ## jsonrpsee or a plain loop
@@ -55,20 +55,72 @@ parallel by chain, or gateways that only send and keep no view.
 
 ## Reads
 
-`tests/clients/reads.bench.mjs`: 1,000 accounts and one small contract, skewed, 256 calls outstanding on four WebSockets, every answer
-checked, no write load. One run each, in calls a second.
+`tests/clients/reads.bench.mjs` starts a default cluster and anvil 1.7.1 on one genesis, and measures them alternately for a second a
+case: 256 calls outstanding from 16 threads, Zipf-skewed, every answer checked. `eth_call` is Uniswap V2's `getAmountsOut`, and the
+estimate is of an ERC-20 transfer. Receipts and logs come from 1,000 transfers in one block, whatever the size of the state. One gateway
+(4 I/O threads and 4 for calls) faces an anvil that may use all 32 cores. Release builds, load average 14 to 37.
 
-| Method | First version | Anvil then | Now | Anvil now |
-|---|---|---|---|---|
-| `eth_getBalance` | 36,014 | 37,162 | 63,307 | 65,100 |
-| `eth_call` | 5,856 | 10,103 | 49,517 | 38,896 |
-| `eth_estimateGas` | 11,041 | 11,998 | 46,244 | 16,339 |
-| `eth_getTransactionReceipt` | 24,093 | 27,098 | 23,449 | 29,888 |
-| `eth_getLogs` | 609 | 1,153 | 13,529 | 1,114 |
+Each figure is its worst round, and the ratio is the worst of one round's pair. The last two columns are the receipt wait of 500 token
+transfers a second, p50 / p99 in ms.
 
-The machine was quieter for the second run, so compare each with its own anvil. The client is one Node.js thread, and probably
-limits the balance and receipt rows for both servers. Flotilla's figures include asking the log for its committed position, which
-concurrent reads share.
+| Accounts | Reads | Writes | Flotilla /s | Anvil /s | Ratio | Flotilla's wait | Anvil's wait |
+|---|---|---|---|---|---|---|---|
+| 1,000 | `eth_getBalance` | no | 134,201 | 570,174 | 0.2 |  |  |
+| 1,000 | `eth_call` | no | 102,412 | 76,424 | 1.2 |  |  |
+| 1,000 | `eth_estimateGas` | no | 80,947 | 22,678 | 2.8 |  |  |
+| 1,000 | `eth_getTransactionReceipt` | no | 26,789 | 14,162 | 1.4 |  |  |
+| 1,000 | `eth_getLogs` | no | 43,726 | 21,022 | 1.9 |  |  |
+| 1,000 | none | yes |  |  |  | 27 / 41 | 32 / 83 |
+| 1,000 | `eth_getBalance` | yes | 47,226 | 112,633 | 0.3 | 25 / 61 | 29 / 58 |
+| 1,000 | `eth_call` | yes | 42,911 | 21,894 | 1.6 | 28 / 47 | 39 / 73 |
+| 1,000 | `eth_estimateGas` | yes | 43,301 | 9,488 | 2.7 | 26 / 46 | 70 / 123 |
+| 1,000 | `eth_getTransactionReceipt` | yes | 11,226 | 10,050 | 1.1 | 26 / 50 | 70 / 107 |
+| 1,000 | `eth_getLogs` | yes | 64,624 | 30,660 | 2.0 | 21 / 47 | 37 / 55 |
+| 1,000,000 | `eth_getBalance` | no | 89,435 | 393,295 | 0.2 |  |  |
+| 1,000,000 | `eth_call` | no | 98,619 | 71,860 | 1.3 |  |  |
+| 1,000,000 | `eth_estimateGas` | no | 64,967 | 27,468 | 1.9 |  |  |
+| 1,000,000 | `eth_getTransactionReceipt` | no | 69,807 | 9,503 | 3.9 |  |  |
+| 1,000,000 | `eth_getLogs` | no | 53,517 | 18,430 | 2.1 |  |  |
+| 1,000,000 | none | yes |  |  |  | 22 / 28 | 7,468 / 9,961 |
+| 1,000,000 | `eth_getBalance` | yes | 83,873 | 159 | 445 | 21 / 36 | 7,401 / 7,962 |
+| 1,000,000 | `eth_call` | yes | 90,007 | 124 | 703 | 21 / 52 | 6,261 / 6,890 |
+| 1,000,000 | `eth_estimateGas` | yes | 59,702 | 122 | 166 | 23 / 65 | 6,810 / 7,371 |
+| 1,000,000 | `eth_getTransactionReceipt` | yes | 9,336 | 10,320 | 0.9 | 30 / 70 | 9,234 / 12,327 |
+| 1,000,000 | `eth_getLogs` | yes | 28,392 | 18,183 | 1.6 | 34 / 56 | 8,000 / 8,573 |
+
+The small state is one run of three rounds. The large one (with 1,000 pools, against 10) is four runs of one round; one ended before its
+write cases, when anvil gave up on a receipt after its own timeout.
+
+The aim of 2x is **not met** on balances or quotes without writes, nor on receipts in their worst rounds. Reads do not starve writes:
+the median wait stays within 12 ms of its figure without reads, though the p99 rises by up to 42 ms. Anvil's collapse on the large
+state is its mining, which takes about 2 s a block and stops state reads meanwhile; it says little about Flotilla.
+
+### What the benchmark got wrong at first
+
+- **One client thread.** It showed balances level, at 63,000 and 65,000 a second. With more threads anvil does over 400,000, and
+  may still be limited by the client. No client thread is more than 52% busy against Flotilla.
+- **Anvil's automatic mining** makes a block for each transaction. Its receipts waited up to 3 s on the small state, and timed out on the
+  large one. The script now mines for it, every 20 ms at most. That also gives both servers the same blocks to search for logs,
+  where the first version gave anvil 2,000 and claimed 12x.
+- With `--prune-history`, anvil fails about 1% of the calls that run while it mines. They are counted apart.
+
+### What changed in the gateway
 
 - Calls first took a semaphore and then a blocking task, so a worker idled through two wake-ups between jobs. Threads that pull from one queue fixed that.
 - Log queries decoded every part again. A sealed block's logs are now cached, which filters and subscriptions share.
+- **A convoy.** Balances, quotes and estimates all stopped near 90,000 a second, with a flat profile and under two cores busy. Every read
+  asks the log for its committed position, and those sharing an answer passed through one async mutex, each waking the next. They now await
+  one shared future. Small state, no writes, three rounds before (8 client threads, load average 38 to 48) and after: balances 45,000 to 93,000, then
+  134,000 to 178,000; receipts 18,000 to 24,000, then 42,000 and 81,000 while the gateway held their slot. Anvil also gained from the quieter
+  machine and the wider client, so part of that is not the change. On the large state, with the same client, receipts went from
+  1.2x anvil (one round) to at least 3.9x, and balances from 52,000 to at least 89,000.
+- **Old logs.** Late in a run, log queries fell from 70,000 a second to 12,000. The gateway had let the slot go, and fetched
+  its whole block from a chain node for each query, only to find its logs cached. Fetched blocks are now kept, up to 64 MiB: 65,000 to 79,000
+  at that stage on the small state.
+
+### What is left
+
+- A balance cost about 20 µs of gateway CPU before the convoy's fix, with nothing over 10% of the profile (`memmove`). Each also waits for
+  a round trip to the log, which anvil has no need of. I expect no small change to close that gap; more gateways share the load.
+- Receipts fall to between 9,000 and 36,000 a second late in a run. From reading the code, a slot that has been let go costs two calls
+  to a chain node for each receipt, and nothing caches them.

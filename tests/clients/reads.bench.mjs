@@ -123,7 +123,8 @@ async function write(server, signed) {
   const sends = signed.map(async (raw, index) => {
     const due = (1000 * index) / writes;
     await sleep(due);
-    await server.send(raw);
+    // On a large state anvil can give up waiting. Its wait is then understated.
+    await server.send(raw).catch((error) => assert.match(error.message, /^anvil .*confirmation timeout/));
     waits.push(performance.now() - start - due);
   });
   // Left to itself, anvil mines a block for each transaction, and cannot keep up.
