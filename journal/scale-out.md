@@ -1,7 +1,8 @@
 # Scaling out
 
 The plan had five steps: many processes on one machine, 40,000 tx/s on separate machines, the highest rate, one chain at 50 GB,
-and all 64. The figures below come from one shared 32-core machine, one run each. `reports/` has the commands.
+and all 64. We could get no separate machines, so only the first step and pieces of the fourth were run. The figures below
+come from one shared 32-core machine, one run each. `reports/` has the commands.
 
 ## What grows with the node count
 
