@@ -2,13 +2,16 @@
 //!
 //! A long queue is not overload: a burst, a takeover and a reorg each leave one, and it drains. Overload is
 //! a queue that stays long and does not shrink. Only then is the queue cut to what can be served promptly.
-//! The decision ignores what a transaction does, so no kind of traffic is shed before another.
+//! A contract that most of the offered transactions call is shed first. Otherwise the decision ignores what a
+//! transaction does, so no kind of traffic is shed before another.
 
 use crate::{
     pending::{Pending, Sender},
     pool::{Fit, Pool, SENDER_LIMIT},
 };
-use flotilla_protocol::Refusal;
+use alloy_consensus::Transaction as _;
+use alloy_primitives::Address;
+use flotilla_protocol::{Chain, Refusal};
 use foldhash::HashMap;
 use std::time::{Duration, Instant};
 
@@ -22,6 +25,8 @@ const TARGET_WAIT: Duration = Duration::from_millis(40);
 const GRACE_WINDOWS: u32 = 3;
 /// A queue that is shorter than this is never cut, so that frames stay large enough to be efficient.
 const SHORTEST_LIMIT: usize = 256;
+/// During a storm on one contract, other transactions are taken until the queue is this many times its limit.
+const BYSTANDER_ROOM: usize = 3;
 
 pub fn overloaded(retry_after: Duration) -> Refusal {
     Refusal::Overloaded { retry_after_ms: retry_after.as_millis() as u32 }
@@ -37,7 +42,11 @@ pub struct Admission {
     limit: Option<usize>,
     /// Each sender's lowest nonce that was shed in this window, and in the one before.
     shed: [HashMap<Sender, u64>; 2],
+    /// What most of the previous window's transactions called.
+    stormed: Option<Target>,
 }
+
+type Target = (Chain, Option<Address>);
 
 struct Window {
     started: Instant,
@@ -45,11 +54,28 @@ struct Window {
     /// The fewest runnable transactions that a frame left behind.
     shortest: usize,
     hit_limit: bool,
+    offered: usize,
+    /// A running majority vote: the only target that can have most of the offers, and its lead over the rest.
+    leader: Option<Target>,
+    lead: usize,
 }
 
 impl Window {
     fn new(started: Instant) -> Self {
-        Self { started, served: 0, shortest: usize::MAX, hit_limit: false }
+        Self { started, served: 0, shortest: usize::MAX, hit_limit: false, offered: 0, leader: None, lead: 0 }
+    }
+
+    fn note_offer(&mut self, target: Target) {
+        self.offered += 1;
+        if self.lead == 0 {
+            self.leader = Some(target);
+        }
+        self.lead = if self.leader == Some(target) { self.lead + 1 } else { self.lead - 1 };
+    }
+
+    /// Among even traffic the lead stays near zero. A tenth of all offers takes a share of about 55%.
+    fn stormed(&self) -> Option<Target> {
+        self.leader.filter(|_| self.lead * 10 > self.offered)
     }
 }
 
@@ -63,6 +89,7 @@ impl Admission {
             bad_windows: 0,
             limit: None,
             shed: Default::default(),
+            stormed: None,
         }
     }
 
@@ -72,7 +99,11 @@ impl Admission {
 
     /// `closed` means that the log takes no frames for now.
     pub fn check(&mut self, pending: &Pending, pool: &Pool, closed: bool) -> Result<(), Refusal> {
-        let at_limit = self.limit.is_some_and(|limit| pool.runnable() >= limit);
+        let target = (pending.transaction.home, pending.transaction.envelope.to());
+        self.window.note_offer(target);
+        // Bystanders get room beyond the limit, so that the storm's excess alone is refused.
+        let room = if self.stormed.is_some_and(|stormed| stormed != target) { BYSTANDER_ROOM } else { 1 };
+        let at_limit = self.limit.is_some_and(|limit| pool.runnable() >= room * limit);
         let admitted = match pool.fit(pending) {
             // The pool merges a copy. Refusing it here would call a waiting transaction refused.
             Fit::Occupied => true,
@@ -119,6 +150,7 @@ impl Admission {
             return;
         }
         let window = std::mem::replace(&mut self.window, Window::new(now));
+        self.stormed = window.stormed();
         self.shed.swap(0, 1);
         self.shed[0].clear();
 

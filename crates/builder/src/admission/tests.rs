@@ -30,20 +30,27 @@ impl Rig {
         Self { now, pool: Pool::default(), admission: Admission::new(1 << 30, now), template, senders: 0 }
     }
 
+    /// Returns how many were refused.
+    fn arrive(&mut self, each: usize) -> usize {
+        let mut refused = 0;
+        for _ in 0..each {
+            self.senders += 1;
+            let transaction =
+                Transaction { signer: U160::from(self.senders).into(), ..self.template.clone() };
+            let pending = Pending::new(transaction.into(), 0, self.now);
+            match self.admission.check(&pending, &self.pool, false) {
+                Ok(()) => _ = self.pool.insert(pending).unwrap(),
+                Err(_) => refused += 1,
+            }
+        }
+        refused
+    }
+
     fn offer(&mut self, frames: usize, each: usize) -> Tally {
         let mut tally = Tally::default();
         for _ in 0..frames {
             self.now += FRAME;
-            for _ in 0..each {
-                self.senders += 1;
-                let transaction =
-                    Transaction { signer: U160::from(self.senders).into(), ..self.template.clone() };
-                let pending = Pending::new(transaction.into(), 0, self.now);
-                match self.admission.check(&pending, &self.pool, false) {
-                    Ok(()) => _ = self.pool.insert(pending).unwrap(),
-                    Err(_) => tally.refused += 1,
-                }
-            }
+            tally.refused += self.arrive(each);
             self.admission.tick(self.now);
             let offer = self.pool.offer();
             let left_out =
@@ -90,4 +97,23 @@ fn a_shed_nonce_does_not_strand_its_sender() {
     admission
         .check(&pending(2, 0, 0, now), &pool, true)
         .expect("the nonce that others wait for is always taken");
+}
+
+#[test]
+fn a_storm_on_one_contract_is_shed_before_anything_else() {
+    let mut rig = Rig::new();
+    let (storm, bystander) =
+        (rig.template.clone(), Transaction::clone(&sign(1, 0, Address::repeat_byte(1), 0)));
+    let mut frames = |count| {
+        let mut refused = [0, 0];
+        for _ in 0..count {
+            rig.template = storm.clone();
+            refused[0] += rig.arrive(2 * CAPACITY);
+            rig.template = bystander.clone();
+            refused[1] += rig.offer(1, CAPACITY / 2).refused;
+        }
+        refused
+    };
+    frames(400);
+    assert_eq!(frames(400), [400 * (3 * CAPACITY / 2), 0]);
 }
