@@ -43,6 +43,19 @@ A contract that the engine throttles also has its own line. Its oldest 256 sende
 that has waited 60 ms is refused. The wait was 250 ms at first, to absorb longer bursts, but a refusal is due within
 100 ms and so is a receipt. The 60 is that budget less a frame and the way through the gateway and the log; it is not measured.
 
+## A storm that exceeds the whole builder
+
+We had assumed that the engine's throttle was all the isolation needed, and made admission blind to what a transaction does.
+`stampede.toml` showed otherwise. Its 80,000 a second is past the builder's capacity whatever the contract, so admission shed
+everything alike, and the payments kept about 40% of their rate for as long as the storm lasted. The checker reported `starved` in four windows.
+
+Admission now runs a majority vote over each window's targets, which takes two words of memory. If one target has most of the
+offers, it is refused at the limit and everything else only at three times the limit. In the next run the checker reported one
+window: the first, in which the payments lost 38%. Our reading is that nothing is shed for the first 750 ms, so the queue is far past
+three times its limit by the time that shedding starts, and everybody is refused while it drains. Shedding a storm without that grace, or
+evicting it from the queue, is the next thing to try. Two storms of equal size have no majority, and are not told apart from
+ordinary overload.
+
 ## Frames
 
 The first pacing sent a frame 1 ms after a small one, to answer a quiet network quickly. At 500 tx/s that burned over
