@@ -50,7 +50,8 @@ pub struct Ports {
 
 pub fn ports() -> Ports {
     let claim = |first| Some(Ports { first, _claim: TcpListener::bind(("127.0.0.1", first + 999)).ok()? });
-    until("a range of ports is free", || (2_000..8_000).step_by(1_000).find_map(claim))
+    // Not at round thousands: `fetch` refuses to connect to port 6000.
+    until("a range of ports is free", || (2_100..8_000).step_by(1_000).find_map(claim))
 }
 
 pub struct Cluster {
