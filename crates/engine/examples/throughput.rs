@@ -4,14 +4,16 @@
 //!
 //! The serial engine runs first, as the transactions are made, because slippage limits follow its prices. Then the
 //! state is wound back and the parallel engine runs. Only calls are timed, from the first, so learning is included.
+//! CPU time is that of the calls and of all other threads, their idling between calls included.
 
 #[path = "../tests/engine/market.rs"]
 mod market;
 
 use clap::{Parser, ValueEnum};
+use cpu_time::{ProcessTime, ThreadTime};
 use flotilla_engine::{Engine, Limits, Options};
 use flotilla_load::Workload;
-use flotilla_protocol::{Batch, Transaction};
+use flotilla_protocol::{Batch, Chain, Key, SlotEnv, Transaction, Value};
 use market::Market;
 use std::{
     num::NonZeroUsize,
@@ -37,6 +39,9 @@ struct Args {
     frame: usize,
     #[arg(long, default_value = "8")]
     threads: NonZeroUsize,
+    /// How many times a fresh parallel engine runs the same frames.
+    #[arg(long, default_value_t = 1)]
+    passes: usize,
     /// Omitted: a fresh one.
     #[arg(long)]
     seed: Option<u32>,
@@ -79,21 +84,79 @@ fn workload(args: &Args, seed: u32) -> Workload {
     workload
 }
 
-/// Times one call, and moves to the next slot when it is due.
-fn execute(
-    engine: &mut Engine,
-    market: &mut Market,
-    offer: &[Arc<Transaction>],
-    times: &mut Vec<Duration>,
-) -> Batch {
-    let started = Instant::now();
-    let outcome = engine.execute(&market.state(), &market.slot, offer, Limits::NONE);
-    times.push(started.elapsed());
-    assert_eq!(outcome.left_out, []);
-    if times.len() * offer.len() % TRANSACTIONS_PER_SLOT < offer.len() {
-        market.next_slot();
+/// One engine's run through all the frames.
+struct Pass {
+    engine: Engine,
+    calls: Vec<Duration>,
+    started: (ProcessTime, ThreadTime),
+    /// This thread's CPU time within calls.
+    own_cpu: Duration,
+    undo: Vec<(Chain, Key, Value)>,
+    first_slot: SlotEnv,
+    transactions: usize,
+}
+
+impl Pass {
+    fn start(engine: Engine, market: &Market) -> Self {
+        Self {
+            engine,
+            calls: Vec::new(),
+            started: (ProcessTime::now(), ThreadTime::now()),
+            own_cpu: Duration::ZERO,
+            undo: Vec::new(),
+            first_slot: market.slot.clone(),
+            transactions: 0,
+        }
     }
-    outcome.batch
+
+    /// Times one call and applies it, and moves to the next slot when that is due.
+    fn execute(&mut self, market: &mut Market, offer: &[Arc<Transaction>]) -> Batch {
+        let (cpu, wall) = (ThreadTime::now(), Instant::now());
+        let outcome = self.engine.execute(&market.state(), &market.slot, offer, Limits::NONE);
+        self.calls.push(wall.elapsed());
+        self.own_cpu += cpu.elapsed();
+        assert_eq!(outcome.left_out, []);
+        self.transactions += offer.len();
+        if self.transactions % TRANSACTIONS_PER_SLOT < offer.len() {
+            market.next_slot();
+        }
+        self.undo.extend(market.apply(&outcome.batch));
+        outcome.batch
+    }
+
+    /// Prints the figures, and winds the market back.
+    fn finish(mut self, name: &str, market: &mut Market) -> Engine {
+        let others_cpu = self.started.0.elapsed().saturating_sub(self.started.1.elapsed());
+        let cpu = (self.own_cpu + others_cpu) / self.transactions as u32;
+        let rate = self.transactions as f64 / self.calls.iter().sum::<Duration>().as_secs_f64();
+        self.calls.sort_unstable();
+        let [median, p99] = [50, 99].map(|percent| self.calls[self.calls.len() * percent / 100]);
+        println!(
+            "{name:>8}: {rate:>9.0} tx/s, {cpu:.2?} of CPU each; a frame takes {median:.2?} (median), {p99:.2?} (p99)"
+        );
+        self.undo.into_iter().rev().for_each(|(chain, key, value)| drop(market.set(chain, key, value)));
+        market.slot = self.first_slot;
+        self.engine
+    }
+}
+
+/// Times a scout on the offers, while the engine's further calls answer its requests.
+fn time_scout<'a>(
+    engine: &mut Engine,
+    market: &Market,
+    offers: impl Iterator<Item = &'a [Arc<Transaction>]>,
+) {
+    let (mut scout, mut keys) = (engine.scout(), Vec::new());
+    let (mut cpu, mut count, mut covered, mut found) = (Duration::ZERO, 0, 0, 0);
+    for offer in offers {
+        let started = ThreadTime::now();
+        covered += offer.iter().filter(|transaction| scout.keys(transaction, &mut keys)).count();
+        cpu += started.elapsed();
+        count += offer.len();
+        found += keys.drain(..).count();
+        engine.execute(&market.state(), &market.slot, &[], Limits::NONE);
+    }
+    println!("   scout: {:.2?} of CPU each; {covered} covered, {found} keys", cpu / count as u32);
 }
 
 fn main() {
@@ -101,40 +164,34 @@ fn main() {
     let args = Args::parse();
     let seed = args.seed.unwrap_or_else(rand::random);
     let mut market = Market::open(workload(&args, seed));
-    let first_slot = market.slot.clone();
 
-    let mut serial = Engine::serial(market.params.clone());
-    let (mut frames, mut undo, mut serial_times) = (Vec::new(), Vec::new(), Vec::new());
+    let mut serial = Pass::start(Engine::serial(market.params.clone()), &market);
+    let mut frames = Vec::new();
     while let offer @ [_, ..] = &market.offer(args.frame)[..] {
-        let batch = execute(&mut serial, &mut market, offer, &mut serial_times);
-        undo.extend(market.apply(&batch));
-        frames.push((offer.to_vec(), batch));
+        frames.push((offer.to_vec(), serial.execute(&mut market, offer)));
     }
-    undo.into_iter().rev().for_each(|(chain, key, value)| drop(market.set(chain, key, value)));
-    market.slot = first_slot;
+    let included = frames.iter().flat_map(|(_, batch)| &batch.transactions);
+    let reverted = included.filter(|included| !included.executed.context.success).count();
+    println!("{:?}, seed {seed}: {} transactions, {reverted} reverted", args.row, serial.transactions);
+    serial.finish("serial", &mut market);
 
     let options = Options {
         use_programs: !args.no_programs,
         merge_branches: !args.no_merging,
         ..Options::new(args.threads)
     };
-    let (mut parallel, mut parallel_times) =
-        (Engine::parallel(market.params.clone(), options).unwrap(), Vec::new());
-    for (number, (offer, expected)) in frames.iter().enumerate() {
-        let batch = execute(&mut parallel, &mut market, offer, &mut parallel_times);
-        assert!(batch == *expected, "the engines differ in frame {number} (seed {seed})");
-        market.apply(&batch);
+    for passes_left in (0..args.passes).rev() {
+        let mut parallel = Pass::start(Engine::parallel(market.params.clone(), options).unwrap(), &market);
+        for (number, (offer, expected)) in frames.iter().enumerate() {
+            assert!(
+                parallel.execute(&mut market, offer) == *expected,
+                "the engines differ in frame {number}"
+            );
+        }
+        let mut engine = parallel.finish("parallel", &mut market);
+        if passes_left == 0 {
+            println!("all batches equal; {:?}", engine.stats());
+            time_scout(&mut engine, &market, frames.iter().map(|(offer, _)| &offer[..]));
+        }
     }
-
-    let included = || frames.iter().flat_map(|(_, batch)| &batch.transactions);
-    let (count, reverted) =
-        (included().count(), included().filter(|included| !included.executed.context.success).count());
-    println!("{:?}, seed {seed}: {count} transactions, {reverted} reverted, all batches equal", args.row);
-    for (name, mut times) in [("parallel", parallel_times), ("serial", serial_times)] {
-        let rate = count as f64 / times.iter().sum::<Duration>().as_secs_f64();
-        times.sort_unstable();
-        let [median, p99] = [50, 99].map(|percent| times[times.len() * percent / 100]);
-        println!("{name:>8}: {rate:>9.0} tx/s; a frame takes {median:.2?} (median), {p99:.2?} (p99)");
-    }
-    println!("{:?}", parallel.stats());
 }

@@ -16,6 +16,7 @@ mod parallel;
 mod plain;
 mod program;
 mod roll;
+mod scout;
 mod serial;
 mod trace;
 
@@ -26,6 +27,7 @@ mod guard_tests;
 
 pub use options::{Options, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
+pub use scout::Scout;
 
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
@@ -77,6 +79,14 @@ impl Engine {
         match &mut self.kind {
             Kind::Serial(machine) => serial::execute(machine, env, state, transactions, limits),
             Kind::Parallel(parallel) => parallel.execute(env, state, transactions, limits),
+        }
+    }
+
+    /// A serial engine's scout knows no programs.
+    pub fn scout(&self) -> Scout {
+        match &self.kind {
+            Kind::Serial(_) => scout::Guide::default().scout(),
+            Kind::Parallel(parallel) => parallel.guide.scout(),
         }
     }
 

@@ -27,6 +27,14 @@ pub enum Fork {
     Exit(PathId, Exit),
 }
 
+impl Fork {
+    /// Where a transaction starts if its target has this code.
+    pub fn entry(facts: &Facts, code_hash: Option<B256>) -> Self {
+        let selector = code_hash.and(facts.calldata.first_chunk().copied()).unwrap_or_default();
+        Self::Entry { code_hash, selector, len: facts.calldata.len() as u16, listing: facts.listing() }
+    }
+}
+
 pub struct Path {
     pub program: Program,
     pub slice: Slice,
@@ -82,19 +90,23 @@ impl Library {
             return Walk::Arrived(id);
         }
         let target = state.get(facts.context.home, &Key::Account(facts.to)).unwrap_or_default();
-        let code_hash = target.as_account().code_hash;
-        let selector = code_hash.and(facts.calldata.first_chunk().copied()).unwrap_or_default();
-        let mut fork =
-            Fork::Entry { code_hash, selector, len: facts.calldata.len() as u16, listing: facts.listing() };
+        let mut fork = Fork::entry(facts, target.as_account().code_hash);
         let mut missing = Vec::new();
         while let Some(&id) = self.routes.get(&fork) {
             let program = &self.path(id).program;
             let stop =
                 if missing.is_empty() { program.run(facts, state, regs, found) } else { Err(Stop::Missing) };
+            let read = |_, place @ (chain, key)| {
+                let value = state.get(chain, &key);
+                if value.is_none() && !missing.contains(&place) {
+                    missing.push(place);
+                }
+                value
+            };
             let exit = match stop {
                 Ok(()) => return Walk::Arrived(id),
                 Err(Stop::Exit(exit)) => exit,
-                Err(Stop::Missing) => match program.find_missing(facts, state, regs, &mut missing) {
+                Err(Stop::Missing) => match program.explore(facts, regs, read, |_| true) {
                     Ok(()) => return Walk::Missing(missing),
                     Err(exit) => exit,
                 },
@@ -135,12 +147,13 @@ impl Library {
         self.gaps.entry(fork).and_modify(|gap| gap.is_being_traced = false);
     }
 
-    pub fn add(&mut self, fork: Fork, program: Program, slice: Slice) {
+    pub fn add(&mut self, fork: Fork, program: Program, slice: Slice) -> Option<PathId> {
         if self.bytes > CAPACITY_BYTES {
-            return self.clear();
+            self.clear();
+            return None;
         }
         if self.routes.contains_key(&fork) {
-            return;
+            return None;
         }
         let id = self.paths.len() as PathId;
         let (root, depth) = self.lineage(fork).unwrap_or((id, 0));
@@ -149,6 +162,7 @@ impl Library {
         self.paths[root as usize].family += 1;
         self.routes.insert(fork, id);
         self.gaps.remove(&fork);
+        Some(id)
     }
 
     /// Extends a path's slice to a value that has turned out to be contended.

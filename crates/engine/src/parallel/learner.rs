@@ -5,6 +5,7 @@ use crate::{
     facts::Facts,
     library::Fork,
     program::{Program, Registers, Slice},
+    scout::Sketch,
     trace::trace,
 };
 use flotilla_machine::{Access, Env, Machine};
@@ -24,7 +25,7 @@ pub struct Lesson {
 pub struct Learned {
     pub edition: u64,
     pub fork: Fork,
-    pub result: Result<(Program, Slice), Failure>,
+    pub result: Result<(Program, Slice, Sketch), Failure>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +64,7 @@ impl Learner {
         Learned { edition: lesson.edition, fork: lesson.fork, result }
     }
 
-    fn program(&mut self, lesson: &Lesson) -> Result<(Program, Slice), Failure> {
+    fn program(&mut self, lesson: &Lesson) -> Result<(Program, Slice, Sketch), Failure> {
         let facts = Facts::new(&self.machine, &lesson.env, &lesson.included.transaction)
             .ok_or(Failure::Unsupported)?;
         let program = trace(&facts, &Before(&lesson.access), lesson.merge_branches).map_err(|why| {
@@ -76,7 +77,8 @@ impl Learner {
         let slice = Slice::new(&program, None, None);
         tracing::debug!(ops = program.ops.len(), hashes = program.hashes(), slice = slice.len(), fork = ?lesson.fork, "learned");
         tracing::trace!("the program is:\n{program}");
-        Ok((program, slice))
+        let sketch = Sketch::new(&program);
+        Ok((program, slice, sketch))
     }
 
     fn reproduces(&mut self, program: &Program, facts: &Facts, lesson: &Lesson) -> bool {

@@ -12,7 +12,9 @@ mod guess;
 mod learner;
 mod shares;
 
-use crate::{Limits, Options, Order, Outcome, Stats, cells::Cells, library::Library, roll::Roll};
+use crate::{
+    Limits, Options, Order, Outcome, Stats, cells::Cells, library::Library, roll::Roll, scout::Guide,
+};
 use alloy_primitives::Address;
 use aside::Aside;
 use call::Call;
@@ -40,6 +42,7 @@ pub struct Parallel {
     /// What the library's programs take to be constant.
     constants: Option<Constants>,
     learner: Crew<Lesson, Learned>,
+    pub guide: Guide,
     aside: Aside,
     shares: Shares,
     futile: Futile,
@@ -61,6 +64,7 @@ impl Parallel {
             library: Library::default(),
             constants: None,
             learner: Crew::start("engine-learner", 1, MAX_LESSONS, Learner::learn)?,
+            guide: Guide::default(),
             aside: Aside::start()?,
             shares: Shares::default(),
             futile: Futile::default(),
@@ -74,9 +78,11 @@ impl Parallel {
         self.aside.collect(wait);
         while let Some(Learned { edition, fork, result }) = self.learner.collect(wait) {
             match result {
-                Ok((program, slice)) if edition == self.library.edition => {
+                Ok((program, slice, sketch)) if edition == self.library.edition => {
                     self.stats.programs += 1;
-                    self.library.add(fork, program, slice);
+                    if let Some(id) = self.library.add(fork, program, slice) {
+                        self.guide.announce(fork, id, sketch);
+                    }
                 }
                 Ok(_) => {}
                 Err(failure) => {
@@ -100,6 +106,7 @@ impl Parallel {
             self.library.clear();
         }
         self.collect(false);
+        self.guide.publish(env, state);
         let isolate = limits.order == Order::Free && limits.time != Duration::MAX;
         self.shares.start_call(isolate.then(|| limits.time / SHARES_OF_A_CALL));
         self.cells.clear();

@@ -22,6 +22,7 @@ use crate::facts::Listing;
 use alloy_primitives::U256;
 use std::fmt;
 
+#[derive(Clone)]
 pub struct Program {
     pub shape: Shape,
     /// The first registers.
@@ -34,6 +35,7 @@ pub struct Program {
 }
 
 /// The bytes of a transaction's data that the path depends on, such as offsets, lengths and selectors.
+#[derive(Clone)]
 pub struct Shape {
     pub mask: Vec<u8>,
     pub expected: Vec<u8>,
@@ -81,7 +83,7 @@ impl Program {
     }
 
     pub fn registers(&self) -> usize {
-        self.ops.iter().map(|op| usize::from(op.out) + 1).max().unwrap_or(0)
+        self.ops.last().map_or(0, |op| usize::from(op.out) + 1)
     }
 }
 

@@ -11,12 +11,14 @@ pub struct Registers {
     words: Box<[U256; 1 << Reg::BITS]>,
     preimage: Vec<u8>,
     hashes: Hashes,
+    /// What [`Program::explore`] has read.
+    values: Vec<Option<Value>>,
 }
 
 impl Default for Registers {
     fn default() -> Self {
         let words = vec![U256::ZERO; 1 << Reg::BITS].try_into().expect("the lengths are the same");
-        Self { words, preimage: Vec::new(), hashes: Hashes::default() }
+        Self { words, preimage: Vec::new(), hashes: Hashes::default(), values: Vec::new() }
     }
 }
 
@@ -137,36 +139,40 @@ impl Program {
         Ok(())
     }
 
-    /// Adds to `missing` the keys that are not in memory, skipping whatever depends on their values.
-    pub fn find_missing(
+    /// Runs on a partial state, skipping whatever depends on a value that `read` does not give for its access.
+    /// It stops at the wrong shape, and at a failed guard that `stops_at` accepts.
+    pub fn explore(
         &self,
         facts: &Facts,
-        state: &impl StateReader,
         regs: &mut Registers,
-        missing: &mut Vec<(Chain, Key)>,
+        mut read: impl FnMut(usize, (Chain, Key)) -> Option<Value>,
+        stops_at: impl Fn(Exit) -> bool,
     ) -> Result<(), Exit> {
         self.shape.check(facts)?;
         regs.load_constants(self);
-        let mut unknown = vec![false; self.registers()];
-        let mut values = vec![None; self.accesses.len()];
+        // Stays empty for as long as everything is known.
+        let mut unknown = Vec::new();
+        regs.values.clear();
+        regs.values.resize(self.accesses.len(), None);
         for op in &self.ops {
             let index = usize::from(op.imm);
             match op.code {
-                _ if self.inputs_of(op).any(|reg| unknown[usize::from(reg)]) => {
+                _ if !unknown.is_empty() && self.inputs_of(op).any(|reg| unknown[usize::from(reg)]) => {
                     unknown[usize::from(op.out)] = true
                 }
                 Code::Open => {
-                    let Some((chain, key)) = self.accesses[index].key(regs) else { continue };
-                    values[index] = state.get(chain, &key);
-                    if values[index].is_none() && !missing.contains(&(chain, key)) {
-                        missing.push((chain, key));
-                    }
+                    regs.values[index] = self.accesses[index].key(regs).and_then(|place| read(index, place))
                 }
-                Code::Observe(field) => match &values[index] {
+                Code::Observe(field) => match &regs.values[index] {
                     Some(value) => regs[op.out] = field.of(value),
-                    None => unknown[usize::from(op.out)] = true,
+                    None => {
+                        unknown.resize(self.registers(), false);
+                        unknown[usize::from(op.out)] = true;
+                    }
                 },
-                _ => self.step(op, facts, regs)?,
+                _ => self
+                    .step(op, facts, regs)
+                    .or_else(|exit| if stops_at(exit) { Err(exit) } else { Ok(()) })?,
             }
         }
         Ok(())

@@ -121,3 +121,32 @@ fn tidewater_from_an_empty_cache() {
     assert!(parallel.stats().programs < 200, "{:?}", parallel.stats());
     assert_mostly_by_programs(parallel.stats());
 }
+
+#[test]
+fn a_scout_foresees_the_keys_of_tidewaters_traffic() {
+    let mut workload = Workload::parse(include_str!("../../../../workloads/tidewater.toml")).unwrap();
+    workload.scale(0.01);
+    let mut market = Market::open(workload);
+    let mut engine = eager(&market.params);
+    let mut scout = engine.scout();
+    let (mut used, mut foreseen, mut needless, mut misses) = (HashSet::new(), 0, 0, 0);
+    for number in 0..150 {
+        let (offer, mut keys) = (market.offer(200), Vec::new());
+        offer.iter().for_each(|transaction| _ = scout.keys(transaction, &mut keys));
+        let batch = engine.execute(&market.state(), &market.slot, &offer, Limits::NONE).batch;
+        let read = batch.changes.iter().flat_map(|(chain, changes)| changes.keys().map(|key| (*chain, *key)));
+        let new: HashSet<_> =
+            read.filter(|place| !matches!(place.1, Key::Code(_)) && used.insert(*place)).collect();
+        if number >= 120 {
+            foreseen += new.iter().filter(|place| keys.contains(place)).count();
+            misses += new.iter().filter(|place| !keys.contains(place)).count();
+            needless += keys.iter().filter(|place| !used.contains(place)).count();
+        }
+        market.apply(&batch);
+        engine.wait_for_background();
+    }
+    println!(
+        "of the keys read for the first time, {foreseen} were foreseen and {misses} not; {needless} were needless"
+    );
+    assert!(misses * 20 < foreseen && needless * 20 < foreseen);
+}
