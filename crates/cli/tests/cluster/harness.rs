@@ -48,10 +48,13 @@ pub struct Ports {
     _claim: TcpListener,
 }
 
+/// `FLOTILLA_TEST_PORT` confines the tests to the one range that starts there.
 pub fn ports() -> Ports {
     let claim = |first| Some(Ports { first, _claim: TcpListener::bind(("127.0.0.1", first + 999)).ok()? });
     // Not at round thousands: `fetch` refuses to connect to port 6000.
-    until("a range of ports is free", || (2_100..8_000).step_by(1_000).find_map(claim))
+    let chosen = std::env::var("FLOTILLA_TEST_PORT").map(|port| port.parse().unwrap());
+    let starts = chosen.map_or(2_100..=7_100, |first| first..=first);
+    until("a range of ports is free", || starts.clone().step_by(1_000).find_map(claim))
 }
 
 pub struct Cluster {
