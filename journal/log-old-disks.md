@@ -47,9 +47,28 @@ restarted and took its uncommitted entry for their floor, so only it could be el
 pre-votes, was wrong; replaying the seeds showed the real one. A barred leader is now answered with a later term. A scripted test of this
 failed 10 of 10 seeds before that change.
 
-What remains: bars are in memory, and a restarted voter takes them back from its peers. A candidate that is paused for over 1.5 s in
-the middle of its campaign, unknown to all three peers, could still count a forgotten vote. That needs five voters and a lost disk
-at the same moment. Three voters hear from everyone and have no such gap.
+Bars are in memory, and a restarted voter takes them back from its peers.
+
+## Two more gaps with five voters
+
+That left a known gap, which I had excused as narrow. A candidate gets F's vote and is paused for over 1.5 s. F loses its disk and
+rejoins through three peers that never heard of the campaign, and helps the old leader to commit. The candidate wakes, gets one more
+vote, and leads without that entry. Safety rested on a timeout, and a pause outlasts any timeout.
+
+| Fix | Verdict |
+|---|---|
+| A rejoining voter raises its term by one | It cannot know the candidate's term, and every restart would cost an election. |
+| A candidate announces itself to a quorum before it asks for votes | The announcement can be forgotten in the same way, by a second disk. |
+| **A candidate that has enough votes asks each giver whether it has restarted since** | Chosen. It needs no clock, and adds one round trip to an election. |
+
+Each start of a voter has a random number, which its votes carry. If all of a quorum confirm theirs after the last vote arrived, there
+was a moment at which all held the vote. So anyone who loses a disk later hears of it from three peers of four.
+
+Writing down that argument showed another gap, in the bar. Only a silent voter that some peer *currently followed* was barred. But the one
+peer that knew of the leader may have moved on to a later campaign, while the other two never heard of it. Now a silent voter is barred
+from every term up to the highest vote heard, which is also less code.
+
+Both were found on paper. The simulation cannot reach the first, because its pauses hold messages and not timers, so each has a unit test.
 
 ## Torn writes and corruption
 

@@ -1,8 +1,11 @@
 //! openraft, fitted to the ledger, the journal and the transport.
 
+mod ballot;
 mod machine;
 mod network;
 mod rejoin;
+#[cfg(test)]
+mod rejoin_tests;
 mod wal;
 
 pub(super) use machine::Machine;
@@ -60,5 +63,5 @@ pub(super) async fn start(
         ..Config::default()
     };
     let config = Arc::new(config.validate().map_err(Error::raft)?);
-    Raft::new(id, config, network::Voters(voters), wal, machine).await.map_err(Error::raft)
+    Raft::new(id, config, network::Voters::new(voters), wal, machine).await.map_err(Error::raft)
 }

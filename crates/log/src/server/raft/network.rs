@@ -1,6 +1,10 @@
 //! Raft's messages, both ways.
 
-use super::{LogId, Raft, Snapshot, SnapshotMeta, Types, Vote, rejoin::GetStanding};
+use super::{
+    LogId, Raft, Snapshot, SnapshotMeta, Types, Vote,
+    ballot::Ballots,
+    rejoin::{Boot, GetStanding},
+};
 use crate::server::Voter;
 use bytes::Bytes;
 use flotilla_net::{Caller, Peer, Router};
@@ -15,6 +19,7 @@ use openraft::{
 };
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -30,7 +35,7 @@ struct Canvass {
     /// A pre-vote binds nobody.
     binding: bool,
 }
-request!(Canvass, "raft.vote", Option<VoteResponse<Types>>);
+request!(Canvass, "raft.vote", Option<(VoteResponse<Types>, Boot)>);
 
 #[derive(Serialize, Deserialize)]
 struct Install(Vote, SnapshotMeta, Bytes);
@@ -45,12 +50,13 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
         })
     });
     let router = route(router, voter, |voter, raft, Canvass { request, binding }| async move {
-        match binding {
+        let response = match binding {
             _ if !voter.rejoin.may_vote_for(request.last_log_id) => None,
             true => voter.rejoin.admit(request.vote, raft.vote(request)).await.ok()?.ok(),
             // Never barred, because the answer is how a candidate that is terms behind finds that out.
             false => raft.pre_vote(request).await.ok(),
-        }
+        };
+        Some((response?, voter.rejoin.boot))
     });
     let router = route(router, voter, |voter, raft, Install(vote, meta, snapshot)| async move {
         let install = raft.install_full_snapshot(vote, Snapshot { meta, snapshot });
@@ -80,24 +86,37 @@ where
     })
 }
 
-pub(super) struct Voters(pub Vec<Peer>);
+pub(super) struct Voters {
+    peers: Vec<Peer>,
+    ballots: Arc<Ballots>,
+}
+
+impl Voters {
+    pub fn new(peers: Vec<Peer>) -> Self {
+        Self { ballots: Ballots::new(peers.clone()).into(), peers }
+    }
+}
 
 impl RaftNetworkFactory<Types> for Voters {
     type Network = Link;
 
     async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Link {
-        Link(self.0[target as usize].clone())
+        Link { target, peer: self.peers[target as usize].clone(), ballots: self.ballots.clone() }
     }
 }
 
-pub(super) struct Link(Peer);
+pub(super) struct Link {
+    target: u64,
+    peer: Peer,
+    ballots: Arc<Ballots>,
+}
 
 impl Link {
     async fn call<T, R>(&self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
     where
         R: Request<Response = Option<T>>,
     {
-        let answer = self.0.call(&request, timeout).await.map_err(|error| Unreachable::new(&error))?;
+        let answer = self.peer.call(&request, timeout).await.map_err(|error| Unreachable::new(&error))?;
         answer.ok_or_else(|| Unreachable::from_string("the voter is not taking part"))
     }
 }
@@ -118,7 +137,13 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Canvass { request, binding: true }, TIMEOUT).await?)
+        let vote = request.vote;
+        let (response, boot) = self.call(Canvass { request, binding: true }, TIMEOUT).await?;
+        if response.vote_granted {
+            let confirming = timeout(TIMEOUT, self.ballots.confirm(vote, self.target, boot));
+            confirming.await.map_err(|late| Unreachable::new(&late))?;
+        }
+        Ok(response)
     }
 
     async fn pre_vote(
@@ -126,7 +151,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Canvass { request, binding: false }, TIMEOUT).await?)
+        Ok(self.call(Canvass { request, binding: false }, TIMEOUT).await?.0)
     }
 
     async fn full_snapshot(

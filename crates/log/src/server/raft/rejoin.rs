@@ -7,7 +7,8 @@
 //! can restart.
 //!
 //! With more than three voters, "enough" may leave out the leader, which could still be counting a forgotten
-//! acknowledgement towards a quorum. Then the peers that did answer are first made to *bar* that leader.
+//! acknowledgement towards a quorum. Then the peers that did answer are first made to *bar* that leader. It may
+//! also leave out a candidate that holds a forgotten vote, which [`super::ballot`] deals with.
 
 use super::{LogId, Raft, Types, Vote, Wal};
 use flotilla_net::Peer;
@@ -22,27 +23,30 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-/// How long to wait for all peers before settling for enough. It outlasts a candidate's call for a vote.
+/// How long to wait for all peers before settling for enough. Settling may cost an election.
 const WAIT_FOR_ALL: Duration = Duration::from_millis(1500);
-const ASK_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
 /// A term and who leads it, or hopes to. These are totally ordered.
 type LeaderId = LeaderIdOf<Types>;
+/// Tells one start of a voter from all others.
+pub(super) type Boot = u64;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct GetStanding {
     /// Before answering, stop taking messages from this leader and all earlier ones.
-    bar: Option<LeaderId>,
+    pub bar: Option<LeaderId>,
 }
 request!(GetStanding, "raft.standing", Standing);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Standing {
-    vote: Vote,
-    last: Option<LogId>,
-    floor: Option<LogId>,
-    barred: Option<LeaderId>,
+    pub boot: Boot,
+    pub vote: Vote,
+    pub last: Option<LogId>,
+    pub floor: Option<LogId>,
+    pub barred: Option<LeaderId>,
 }
 
 /// By voter id.
@@ -50,6 +54,7 @@ type Answers = BTreeMap<u64, Standing>;
 
 pub(in crate::server) struct Rejoin {
     id: u64,
+    pub(super) boot: Boot,
     others: BTreeMap<u64, Peer>,
     wal: Wal,
     floor: Mutex<Option<LogId>>,
@@ -60,13 +65,13 @@ pub(in crate::server) struct Rejoin {
 impl Rejoin {
     pub fn new(id: u64, voters: &[Peer], wal: Wal) -> Self {
         let others = (0..).zip(voters.iter().cloned()).filter(|(other, _)| *other != id).collect();
-        Self { id, others, wal, floor: Mutex::default(), barred: RwLock::default() }
+        Self { id, boot: rand::random(), others, wal, floor: Mutex::default(), barred: RwLock::default() }
     }
 
     pub(super) async fn answer(&self, GetStanding { bar }: GetStanding) -> Standing {
         let barred = self.raise_bar(bar).await;
         let (vote, last) = self.wal.standing();
-        Standing { vote, last, floor: *self.floor.lock(), barred }
+        Standing { boot: self.boot, vote, last, floor: *self.floor.lock(), barred }
     }
 
     async fn raise_bar(&self, bar: Option<LeaderId>) -> Option<LeaderId> {
@@ -171,23 +176,23 @@ impl Rejoin {
         answers
     }
 
-    /// Asks the same peers again, until none follows a silent voter without having barred it.
-    async fn bar_silent(&self, mut answers: Answers) -> Option<Answers> {
-        let mut bar = None;
-        loop {
-            let ask_again = answers.keys().map(|&id| async move {
-                self.others[&id].call(&GetStanding { bar }, ASK_TIMEOUT).await.map(|answer| (id, answer))
-            });
-            answers = try_join_all(ask_again).await.ok()?.into_iter().collect();
-            let followed = answers.values().map(|peer| peer.vote.leader_id);
-            let silent =
-                followed.filter(|leader| leader.node_id != self.id && !answers.contains_key(&leader.node_id));
-            match silent.max() {
-                newest if newest <= bar => return Some(answers),
-                newest => bar = newest,
-            }
-        }
+    /// Has the same peers bar each silent voter from any term in which it may have been elected, and gives their
+    /// answers as of then. A quorum held the vote for such a term, so the highest vote among them is no lower.
+    async fn bar_silent(&self, answers: Answers) -> Option<Answers> {
+        let highest = answers.values().map(|peer| peer.vote.leader_id).max()?;
+        let silent = self.others.keys().filter(|id| !answers.contains_key(id));
+        let bar = silent.filter_map(|&id| newest_term_of(id, highest)).max();
+        let ask_again = answers.keys().map(|&id| async move {
+            self.others[&id].call(&GetStanding { bar }, ASK_TIMEOUT).await.map(|answer| (id, answer))
+        });
+        Some(try_join_all(ask_again).await.ok()?.into_iter().collect())
     }
+}
+
+/// The greatest id, up to `highest`, under which `voter` could lead.
+pub(super) fn newest_term_of(voter: u64, highest: LeaderId) -> Option<LeaderId> {
+    let term = highest.term.checked_sub((voter > highest.node_id).into())?;
+    Some(Vote::new(term, voter).leader_id)
 }
 
 async fn ask(id: u64, peer: &Peer) -> (u64, Standing) {

@@ -1,0 +1,56 @@
+use super::{
+    Vote,
+    ballot::Ballots,
+    rejoin::{Standing, newest_term_of},
+};
+use bytes::Bytes;
+use flotilla_net::{CallError, Caller, Channel, Network, Transport, testing::specs};
+use flotilla_protocol::{
+    cluster::{NodeSpec, Role},
+    codec,
+};
+use futures::future::{BoxFuture, join, join3};
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+/// Voters that are all in boot 1.
+struct Running;
+
+impl Transport for Running {
+    fn channel(&self, _: &NodeSpec) -> Arc<dyn Channel> {
+        Arc::new(Self)
+    }
+}
+
+impl Channel for Running {
+    fn exchange(&self, _: &'static str, _: Bytes, _: Duration) -> BoxFuture<'_, Result<Bytes, CallError>> {
+        let standing = Standing { boot: 1, vote: Vote::new(0, 0), last: None, floor: None, barred: None };
+        Box::pin(async move { Ok(codec::encode(&standing).into()) })
+    }
+}
+
+async fn counted(confirming: impl Future) -> bool {
+    timeout(Duration::from_secs(60), confirming).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vote_from_before_its_givers_restart_elects_nobody() {
+    let network = Network::simulated(Caller::operator(), Arc::new(Running));
+    let ballots = Ballots::new(specs(Role::Log, 5).iter().map(|voter| network.peer(voter)).collect());
+    let grant = |term, giver, boot| ballots.confirm(Vote::new(term, 0), giver, boot);
+
+    assert!(!counted(grant(1, 1, 1)).await, "two votes of five");
+    assert!(!counted(grant(2, 2, 1)).await, "the other vote was for an earlier campaign");
+    assert!(!counted(join(grant(3, 1, 0), grant(3, 2, 1))).await, "voter 1 has restarted");
+    assert!(counted(join3(grant(4, 1, 0), grant(4, 2, 1), grant(4, 3, 1))).await);
+    assert!(counted(join(grant(5, 1, 1), grant(5, 2, 1))).await);
+}
+
+#[test]
+fn a_silent_voter_is_barred_from_every_term_that_it_may_have_won() {
+    let leader = |term, voter| Vote::new(term, voter).leader_id;
+    assert_eq!(newest_term_of(2, leader(7, 2)), Some(leader(7, 2)));
+    assert_eq!(newest_term_of(1, leader(7, 2)), Some(leader(7, 1)));
+    assert_eq!(newest_term_of(3, leader(7, 2)), Some(leader(6, 3)), "the leader of term 7 goes on");
+    assert_eq!(newest_term_of(3, leader(0, 0)), None);
+}
