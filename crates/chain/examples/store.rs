@@ -9,9 +9,14 @@
 
 use alloy_primitives::{Address, B256, U256};
 use clap::Parser;
-use flotilla_chain::{Error, Ledger, Settings, genesis};
+use flotilla_chain::{Error, Ledger, Settings, Stored, genesis};
 use flotilla_net::testing::spec;
-use flotilla_protocol::{cluster::Role, genesis::GenesisState, *};
+use flotilla_protocol::{
+    cluster::Role,
+    genesis::{Filler, GenesisState},
+    *,
+};
+use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rustix::time::{ClockId, clock_gettime};
 use std::{
@@ -26,6 +31,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const CHUNK_KEYS: u64 = 100_000;
 const FRAMES: u32 = 250;
+const FIRST: Chain = Chain::new(1).unwrap();
 
 #[derive(Parser)]
 struct Options {
@@ -34,6 +40,12 @@ struct Options {
     dir: PathBuf,
     #[arg(long, default_value_t = 8)]
     chains: u8,
+    /// Each chain has two to the power of this many shards.
+    #[arg(long, default_value_t = 0)]
+    shard_bits: u8,
+    /// How many of each chain's shards the node holds.
+    #[arg(long, default_value_t = 1)]
+    held: usize,
     /// Keys on each chain at genesis.
     #[arg(long, default_value_t = 1_000_000)]
     keys: u64,
@@ -51,14 +63,37 @@ struct Options {
     /// Evict the tables from the page cache before each step, as if they were far larger than memory.
     #[arg(long)]
     cold: bool,
+    /// Time a small read every millisecond while the slots go on.
+    #[arg(long)]
+    reader: bool,
+}
+
+impl Options {
+    fn shards(&self, chain: Chain) -> impl Iterator<Item = Shard> + use<> {
+        Shard::all(chain, self.shard_bits).take(self.held)
+    }
+
+    /// Numbers of genesis keys that the node holds.
+    fn draw(&self, random: &mut SmallRng, count: usize) -> Vec<u64> {
+        let is_held = |number: &u64| self.shards(FIRST).any(|shard| shard.contains(&key(*number).path()));
+        std::iter::repeat_with(|| random.random_range(0..self.keys)).filter(is_held).take(count).collect()
+    }
+}
+
+fn keys_of(numbers: &[u64]) -> Vec<(Chain, Key)> {
+    numbers.iter().map(|&number| (FIRST, key(number))).collect()
 }
 
 fn key(number: u64) -> Key {
-    Key::Storage(Address::ZERO, U256::from_be_bytes(codec::hash_bytes(&number.to_le_bytes()).0))
+    Key::Storage(Address::ZERO, U256::from(number))
+}
+
+fn word(number: u64, slot: Slot) -> U256 {
+    U256::from_limbs([number, slot, 1, u64::MAX])
 }
 
 fn value(number: u64, slot: Slot) -> Value {
-    Value::Word(U256::from_limbs([number, slot, 1, 0]))
+    Value::Word(word(number, slot))
 }
 
 impl GenesisState for Options {
@@ -69,6 +104,11 @@ impl GenesisState for Options {
     fn produce(&self, _: Chain, chunk: usize, sink: &mut dyn FnMut(Key, Value)) {
         let first = chunk as u64 * CHUNK_KEYS;
         (first..self.keys.min(first + CHUNK_KEYS)).for_each(|number| sink(key(number), value(number, 0)));
+    }
+
+    fn filler(&self, _: Chain) -> Option<Filler> {
+        let word = Box::new(|number: u32| word(number.into(), 0));
+        Some(Filler { first_chunk: 0, address: Address::ZERO, slots: self.keys, word })
     }
 }
 
@@ -86,8 +126,9 @@ impl Traffic<'_> {
         let mut blocks = std::collections::BTreeMap::new();
         for chain in ChainSet::first(self.options.chains).iter() {
             let parts: Vec<_> = (0..FRAMES).map(|frame| self.part(chain, frame)).collect();
+            let accesses = flotilla_trie::Accesses::new(parts.iter().map(|part| &part.changes));
             self.distinct_keys +=
-                flotilla_trie::Accesses::new(parts.iter().map(|part| &part.changes)).all().len();
+                self.options.shards(chain).map(|shard| accesses.of(shard).len()).sum::<usize>();
             blocks.insert(chain, parts.iter().map(|part| part.encode().1).collect());
         }
         Record { header: Arc::new(self.tip.seal(0)), blocks }
@@ -153,9 +194,32 @@ fn timed<T>(work: impl FnOnce() -> Result<T, Error>) -> Result<(T, f64, f64), Er
 /// Stands in for the verifiers. The restart and the reads check the state instead.
 fn finalize_next(ledger: &mut Ledger) -> Result<(), Error> {
     let slot = ledger.final_slot() + 1;
-    let roots = |root| ChainRoots { before: B256::ZERO, after: root, shards: vec![root] };
-    ledger.check(slot, &Vec::from_iter(ledger.roots(slot)?.into_values().map(roots)))?;
+    let mut roots =
+        vec![ChainRoots { before: B256::ZERO, after: B256::ZERO, shards: vec![] }; MAX_CHAINS.into()];
+    ledger.roots(slot)?.into_iter().for_each(|(shard, root)| roots[shard.chain.index()].shards.push(root));
+    ledger.check(slot, &roots)?;
     ledger.finalize()
+}
+
+/// Reads from the newest snapshot until there is none. Prints how late the answers were, counting from
+/// when the thread should have woken, and returns its CPU time.
+fn keep_reading(options: &Options, newest: &Mutex<Option<Arc<Stored>>>) -> Duration {
+    const PAUSE: Duration = Duration::from_millis(1);
+    let (mut random, mut waits) = (SmallRng::seed_from_u64(!options.seed), Vec::new());
+    while let Some(stored) = { newest.lock().clone() }.filter(|_| options.reader) {
+        let (keys, started) = (keys_of(&options.draw(&mut random, 3)), Instant::now());
+        std::thread::sleep(PAUSE);
+        stored.read(stored.slot, &keys).expect("the store works").expect("the keys are held");
+        waits.push(started.elapsed() - PAUSE);
+    }
+    waits.sort();
+    if let Some(slowest) = waits.last() {
+        let [p50, p99, p999] = [500, 990, 999].map(|rank| waits[waits.len() * rank / 1000]);
+        println!(
+            "reads of 3 keys meanwhile: p50 {p50:.1?}, p99 {p99:.1?}, p99.9 {p999:.1?}, slowest {slowest:.1?}"
+        );
+    }
+    cpu(ClockId::ThreadCPUTime)
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -163,13 +227,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let dir = tempfile::tempdir_in(&options.dir)?;
     let mut node = spec("chain-0", Role::Chain);
     (node.threads, node.cache_mib) = (options.threads, options.cache_mib);
-    node.shards = ChainSet::first(options.chains).iter().flat_map(|chain| Shard::all(chain, 0)).collect();
+    node.shards = ChainSet::first(options.chains).iter().flat_map(|chain| options.shards(chain)).collect();
     let settings = Settings::new(&node, dir.path().into());
     let base = RecordHeader::genesis(&Params { chains: options.chains, ..Params::default() });
     let chill = || options.cold.then(|| evict_tables(dir.path()));
     println!("seed {}", options.seed);
 
-    let keys = (options.keys * u64::from(options.chains)) as f64;
+    let keys = ((options.keys * node.shards.len() as u64) >> options.shard_bits) as f64;
     let ((), wall, used) = timed(|| genesis::build(&settings, &options, base.hash()))?;
     println!("genesis: {:.2}M keys/s, {:.2} us of CPU a key", keys / wall / 1e6, used / keys * 1e6);
 
@@ -177,7 +241,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut traffic = Traffic { options: &options, random, tip, written: HashMap::new(), distinct_keys: 0 };
     let mut ledger = Ledger::open(settings.clone())?;
     let (mut generating, mut slowest) = (Duration::ZERO, Duration::ZERO);
-    let ((), _, used) = timed(|| {
+    let newest = Mutex::new(Some(Arc::new(ledger.stored())));
+    let mut run_slots = || {
         for slot in 1..=options.slots + FINALITY_DEPTH {
             let before = cpu(ClockId::ThreadCPUTime);
             let record = (slot <= options.slots).then(|| traffic.record());
@@ -187,10 +252,19 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             record.map(|record| ledger.apply(&record)).transpose()?;
             (slot > FINALITY_DEPTH).then(|| finalize_next(&mut ledger)).transpose()?;
             slowest = slowest.max(started.elapsed());
+            *newest.lock() = Some(ledger.stored().into());
         }
         Ok(())
+    };
+    let (reading, _, used) = timed(|| {
+        std::thread::scope(|scope| {
+            let reader = scope.spawn(|| keep_reading(&options, &newest));
+            let outcome = run_slots();
+            *newest.lock() = None;
+            outcome.map(|()| reader.join().expect("reads succeed"))
+        })
     })?;
-    let micros = (used - generating.as_secs_f64()) * 1e6;
+    let micros = (used - (generating + reading).as_secs_f64()) * 1e6;
     let transactions = f64::from(options.transactions) * options.slots as f64;
     let (per_key, per_transaction) = (micros / traffic.distinct_keys as f64, micros / transactions);
     println!(
@@ -206,9 +280,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (ledger, wall, _) = timed(|| Ledger::open(settings))?;
     println!("restart: {wall:.2} s");
 
-    let (stored, chain) = (ledger.stored(), Chain::new(1).expect("1 is a chain"));
-    let numbers: Vec<_> = (0..100_000).map(|_| traffic.random.random_range(0..options.keys)).collect();
-    let wanted: Vec<_> = numbers.iter().map(|&number| (chain, key(number))).collect();
+    let (stored, numbers) = (ledger.stored(), options.draw(&mut traffic.random, 100_000));
+    let wanted = keys_of(&numbers);
     chill();
     let (values, wall, _) = timed(|| stored.read(stored.slot, &wanted))?;
     let expected = numbers.iter().map(|number| value(*number, written.get(number).copied().unwrap_or(0)));

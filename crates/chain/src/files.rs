@@ -19,7 +19,7 @@ use std::{
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The version of everything in a store.
-pub const STORE_VERSION: u8 = 1;
+pub const STORE_VERSION: u8 = 2;
 
 /// The footer's offset and checksum, and the version.
 const TRAILER_BYTES: usize = 17;

@@ -57,7 +57,7 @@ pub struct Hashes {
 }
 
 /// Part of a hash is enough: nobody can find another transaction with the same 128 bits as a given one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct IndexKey([u8; 18]);
 
 impl IndexKey {
@@ -66,18 +66,6 @@ impl IndexKey {
         key[1..17].copy_from_slice(&hash[..16]);
         key[17] = dropped.into();
         Self(key)
-    }
-
-    /// All the keys that a shard holds.
-    pub fn range(shard: Shard) -> RangeInclusive<Self> {
-        let width = 256 >> shard.bits;
-        let first = usize::from(shard.index) * width;
-        let bound = |lead: usize, fill: u8| {
-            let mut key = [fill; 18];
-            (key[0], key[1]) = (shard.chain.number(), lead as u8);
-            Self(key)
-        };
-        bound(first, 0)..=bound(first + width - 1, u8::MAX)
     }
 }
 
@@ -190,16 +178,6 @@ impl History {
             }
         }
         Ok(None)
-    }
-
-    pub fn index(
-        &self,
-        keys: RangeInclusive<IndexKey>,
-    ) -> impl Iterator<Item = Result<(IndexKey, Location)>> {
-        self.index.range(keys.start().0..=keys.end().0).map(|row| {
-            let (key, value) = row.into_inner()?;
-            Ok((IndexKey(key[..].try_into().map_err(|_| corrupt())?), decode(&value)?))
-        })
     }
 }
 

@@ -11,7 +11,7 @@
 //! | blocks and the transaction index | every final slot |
 //!
 //! A node that starts with no store builds genesis if nothing is final yet. Otherwise it copies its shards
-//! from other nodes, and failing that builds genesis and replays the log. After a copy its windows start at
+//! from other nodes, and failing that builds genesis and replays the log. After a copy its read window starts at
 //! the slot copied. Any failure of the disk stops the node.
 
 pub mod genesis;
@@ -27,6 +27,7 @@ mod service;
 mod state;
 mod stored;
 mod transfer;
+mod turn;
 mod witnesses;
 
 pub use error::Error;
@@ -53,7 +54,7 @@ pub const MAX_READ_KEYS: usize = 16 << 10;
 pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
     let (publisher, published) = watch::channel(None);
     let (failures, mut failed) = mpsc::channel(1);
-    let service = Service::new(published, failures);
+    let service = Service::new(published, failures, node.spec.threads)?;
     let router = transfer::add_routes(service.clone().router(), service);
     let work = async {
         let settings = Settings::new(&node.spec, node.data_dir.clone());
@@ -64,7 +65,8 @@ pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
         }
         let ledger = in_thread(move || Ledger::open(settings)).await?;
         tracing::info!(final_slot = ledger.final_slot(), "opened the store");
-        follow::follow(ledger, log, chains, node.ready.clone(), publisher).await
+        let turns = turn::Turns::new(&node.cluster, &node.spec.name);
+        follow::follow(ledger, log, chains, turns, node.ready.clone(), publisher).await
     };
     let stopped = tokio::select! {
         served = node.serve(router) => served.map_err(Error::from),
@@ -122,14 +124,21 @@ impl Settings {
     }
 
     fn pool(&self) -> Result<rayon::ThreadPool> {
-        let builder = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("shards-{index}"));
-        Ok(builder.num_threads(self.threads).start_handler(|_| os::yield_to_reads()).build()?)
+        pool("shards", self.threads, os::Priority::Slots)
     }
+}
+
+fn pool(name: &'static str, threads: usize, priority: os::Priority) -> Result<rayon::ThreadPool> {
+    let builder = rayon::ThreadPoolBuilder::new().thread_name(move |index| format!("{name}-{index}"));
+    Ok(builder.num_threads(threads.max(1)).start_handler(move |_| os::step_back(priority)).build()?)
 }
 
 /// Runs long blocking work on a thread of its own, which a runtime that is shutting down does not wait for.
 async fn in_thread<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     let (done, result) = oneshot::channel();
-    std::thread::spawn(move || done.send(work()));
+    std::thread::spawn(move || {
+        os::step_back(os::Priority::Slots);
+        done.send(work())
+    });
     result.await.unwrap_or(Err(Error::Panicked))
 }

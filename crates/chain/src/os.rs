@@ -2,12 +2,33 @@
 
 use std::{fs::File, io, ops::Range};
 
+/// Work that is less urgent than reads of state, which receipts wait for. The numbers are niceness.
+#[derive(Clone, Copy)]
+pub enum Priority {
+    /// Finality waits for these.
+    Slots = 5,
+    /// Checkpoints and copies.
+    Upkeep = 12,
+}
+
 /// Hints that part of a file will soon be read.
 #[cfg(target_os = "linux")]
 pub fn will_read(file: &File, bytes: Range<u64>) {
     if let Some(length) = std::num::NonZero::new(bytes.end - bytes.start) {
         _ = rustix::fs::fadvise(file, bytes.start, Some(length), rustix::fs::Advice::WillNeed);
     }
+}
+
+/// Stops the system from reading more of a file than is asked for.
+#[cfg(target_os = "linux")]
+pub fn reads_are_random(file: &File) {
+    _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random);
+}
+
+/// Starts writing a file's changes to the disk, and drops from the page cache what is there already.
+#[cfg(target_os = "linux")]
+pub fn write_back(file: &File) {
+    _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
 }
 
 /// Fills `buffer` from the page cache, or fails rather than wait for the disk.
@@ -18,10 +39,10 @@ pub fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()
     if read == wanted { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
 }
 
-/// Lets threads that serve reads go ahead of this one.
+/// Lets more urgent threads go ahead of this one.
 #[cfg(target_os = "linux")]
-pub fn yield_to_reads() {
-    _ = rustix::process::nice(5);
+pub fn step_back(to: Priority) {
+    _ = rustix::process::setpriority_process(None, to as i32);
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -33,4 +54,10 @@ pub fn read_cached(_: &File, _: &mut [u8], _: u64) -> io::Result<()> {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn yield_to_reads() {}
+pub fn step_back(_: Priority) {}
+
+#[cfg(not(target_os = "linux"))]
+pub fn reads_are_random(_: &File) {}
+
+#[cfg(not(target_os = "linux"))]
+pub fn write_back(_: &File) {}

@@ -5,6 +5,8 @@
 use crate::{
     MAX_READ_KEYS,
     error::Error,
+    os::Priority,
+    pool,
     stored::{Answer, Stored},
     witnesses,
 };
@@ -17,7 +19,7 @@ use flotilla_protocol::{
 use futures::future::try_join_all;
 use std::{sync::Arc, time::Duration};
 use tokio::{
-    sync::{Semaphore, mpsc, watch},
+    sync::{Semaphore, mpsc, oneshot, watch},
     time::{Instant, timeout, timeout_at},
 };
 
@@ -40,20 +42,25 @@ pub type Published = watch::Receiver<Option<Arc<Stored>>>;
 pub enum Lane {
     Read,
     Bulk,
+    /// These give way to all other work.
+    Copy,
 }
 
 #[derive(Clone)]
 pub struct Service {
     published: Published,
-    lanes: [Arc<Semaphore>; 2],
+    lanes: [Arc<Semaphore>; 3],
+    copiers: Arc<rayon::ThreadPool>,
     failures: mpsc::Sender<Error>,
 }
 
 impl Service {
     /// A failure of the store goes to `failures`, to stop the node.
-    pub fn new(published: Published, failures: mpsc::Sender<Error>) -> Self {
-        let lanes = [READ_THREADS, BULK_THREADS].map(|threads| Arc::new(Semaphore::new(threads)));
-        Self { published, lanes, failures }
+    pub fn new(published: Published, failures: mpsc::Sender<Error>, cores: usize) -> Result<Self, Error> {
+        // One more, for the time that they wait for the disk.
+        let copiers = Arc::new(pool("copies", cores + 1, Priority::Upkeep)?);
+        let lanes = [READ_THREADS, BULK_THREADS, 2 * (cores + 1)].map(|jobs| Arc::new(Semaphore::new(jobs)));
+        Ok(Self { published, lanes, copiers, failures })
     }
 
     pub fn router(self) -> Router {
@@ -145,8 +152,13 @@ impl Service {
         job: impl FnOnce() -> Answer<T> + Send + 'static,
     ) -> Reply<T> {
         let permit = self.lanes[lane as usize].clone().acquire_owned().await;
-        let answer = tokio::task::spawn_blocking(move || (job(), permit).0).await;
-        answer.unwrap_or(Err(Error::Panicked)).unwrap_or_else(|failure| {
+        let (done, answer) = oneshot::channel();
+        let work = move || _ = done.send((job(), permit).0);
+        match lane {
+            Lane::Read | Lane::Bulk => drop(tokio::task::spawn_blocking(work)),
+            Lane::Copy => self.copiers.spawn(work),
+        }
+        answer.await.unwrap_or(Err(Error::Panicked)).unwrap_or_else(|failure| {
             let refusal = ShardError::Failed(failure.to_string());
             _ = self.failures.try_send(failure);
             Err(refusal)

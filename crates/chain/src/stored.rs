@@ -5,7 +5,9 @@ use crate::{
     history::History,
     state::{ReadBuffer, State},
 };
+use alloy_primitives::B256;
 use flotilla_protocol::{Chain, Key, Shard, Slot, Value, rpc::shard::ShardError};
+use flotilla_trie::paths;
 use std::{collections::BTreeMap, ops::RangeInclusive, path::PathBuf};
 
 pub struct Stored {
@@ -42,15 +44,17 @@ impl Stored {
     }
 
     fn read_into(&self, mut buffer: ReadBuffer, slot: Slot, keys: &[(Chain, Key)]) -> Answer<Vec<Value>> {
-        let mut values = Vec::with_capacity(keys.len());
-        for (chain, key) in keys {
-            let path = key.path();
-            let Ok(shard) = self.held(*chain, |bits| Shard::of(*chain, bits, &path)) else {
-                return Ok(Err(ShardError::NotHeld));
-            };
-            values.push(self.states[&shard].get(&path, slot, &mut buffer)?);
+        let place = |(path, (chain, _)): (B256, &(Chain, Key))| {
+            Ok((&self.states[&self.held(*chain, |bits| Shard::of(*chain, bits, &path))?], path))
+        };
+        let places: Vec<_> = match paths(keys.iter().map(|(_, key)| *key)).zip(keys).map(place).collect() {
+            Ok(places) => places,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        if buffer.may_wait() && places.len() > 1 {
+            places.iter().for_each(|(state, path)| state.table.prefetch([state.table.grid.bucket_of(path)]));
         }
-        Ok(Ok(values))
+        places.iter().map(|(state, path)| state.get(path, slot, &mut buffer)).collect::<Result<_>>().map(Ok)
     }
 
     /// The shard that `pick` chooses, given that `chain` has `2^bits`, if this node holds it.

@@ -103,6 +103,11 @@ impl Witnesses {
         fs::remove_file(path_of(&self.dir, slot)).at(&self.dir)
     }
 
+    /// Removes every final slot's file.
+    pub fn clear(&mut self) -> Result<()> {
+        std::mem::take(&mut self.kept).into_keys().try_for_each(|slot| self.remove(slot))
+    }
+
     /// Makes a slot's file durable, and removes those that leave the window.
     pub fn keep(&mut self, slot: Slot) -> Result<()> {
         let path = path_of(&self.dir, slot);

@@ -2,9 +2,15 @@
 
 mod support;
 
+use alloy_primitives::{Address, U256};
 use flotilla_chain::{Error, Ledger, READ_WINDOW, Settings, genesis};
 use flotilla_net::testing::spec;
-use flotilla_protocol::{cluster::Role, genesis::GenesisState, rpc::shard::ShardError, *};
+use flotilla_protocol::{
+    cluster::Role,
+    genesis::{Filler, GenesisState},
+    rpc::shard::ShardError,
+    *,
+};
 use rand::RngExt;
 use std::{
     env, fs,
@@ -158,6 +164,31 @@ fn a_snapshot_outlives_the_table_that_it_reads() {
 #[test]
 fn a_genesis_that_spills_to_disk_has_the_models_roots() {
     Rig::new(Filled(500_000), 500_000).advance(100).unwrap();
+}
+
+#[test]
+fn a_genesis_with_a_filler_has_the_models_roots() {
+    /// The first two thirds of the keys come by formula.
+    struct ByFormula(u64);
+    impl GenesisState for ByFormula {
+        fn chunks(&self, _: Chain) -> usize {
+            8
+        }
+        fn produce(&self, chain: Chain, chunk: usize, sink: &mut dyn FnMut(Key, Value)) {
+            assert_eq!(chunk, 0, "the filler's chunks need not be produced");
+            (self.0 * 2 / 3..self.0)
+                .for_each(|number| sink(key(number), Value::word(U256::from(number + chain.id()))));
+        }
+        fn filler(&self, chain: Chain) -> Option<Filler> {
+            let word = Box::new(move |slot| U256::from(u64::from(slot) + chain.id()));
+            Some(Filler { first_chunk: 1, address: Address::ZERO, slots: self.0 * 2 / 3, word })
+        }
+    }
+    // So many that some tickets tie.
+    let (keys, dir) = (500_000, TempDir::new().unwrap());
+    let record = RecordHeader::genesis(&params()).hash();
+    genesis::build(&settings(dir.path(), all_shards()), &ByFormula(keys), record).unwrap();
+    Rig::open(dir.path().into(), Filled(keys), keys, seed(), 0).advance(100).unwrap();
 }
 
 #[test]

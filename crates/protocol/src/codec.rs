@@ -23,9 +23,15 @@ impl DecodeError {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut bytes = vec![FORMAT_VERSION];
-    postcard::to_io(value, &mut bytes).expect("protocol types always serialise");
+    let mut bytes = Vec::with_capacity(64);
+    encode_into(value, &mut bytes);
     bytes
+}
+
+/// Appends what [`encode`] gives.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+    bytes.push(FORMAT_VERSION);
+    postcard::to_io(value, bytes).expect("protocol types always serialise");
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {

@@ -30,6 +30,29 @@ pub trait GenesisState: Send + Sync {
 
     /// Gives `sink` each key of one chunk, once.
     fn produce(&self, chain: Chain, chunk: usize, sink: &mut dyn FnMut(Key, Value));
+
+    /// The same keys as the chain's last chunks give, if a formula can give them in any order.
+    fn filler(&self, _: Chain) -> Option<Filler> {
+        None
+    }
+}
+
+/// Storage slots `0..slots` of one contract. A shard sorts these by number, without writing them out twice.
+pub struct Filler {
+    /// This chunk and all later ones hold the filler and nothing else.
+    pub first_chunk: usize,
+    pub address: Address,
+    /// At most `2^32`.
+    pub slots: u64,
+    /// What a slot holds, which is never zero.
+    pub word: Box<dyn Fn(u32) -> U256 + Send + Sync>,
+}
+
+impl Filler {
+    #[inline]
+    pub fn key(&self, slot: u32) -> Key {
+        Key::Storage(self.address, U256::from(slot))
+    }
 }
 
 /// The accounts that are listed one by one.

@@ -15,17 +15,26 @@ pub enum Key {
 impl Key {
     /// The key's place in its chain's trie. Its leading bits choose the shard.
     pub fn path(&self) -> B256 {
-        // The three kinds hash inputs of different lengths, so they cannot collide.
+        codec::hash_bytes(&self.padded())
+    }
+
+    /// What the path is the hash of. It is one whole block, because SIMD hashes many of those at once.
+    #[inline]
+    pub fn padded(&self) -> [u8; 64] {
+        let mut block = [0; 64];
         match self {
-            Self::Account(address) => codec::hash_bytes(address.as_slice()),
-            Self::Code(hash) => codec::hash_bytes(hash.as_slice()),
+            Self::Account(address) => block[..20].copy_from_slice(address.as_slice()),
             Self::Storage(address, slot) => {
-                let mut input = [0; 52];
-                input[..20].copy_from_slice(address.as_slice());
-                input[20..].copy_from_slice(&slot.to_be_bytes::<32>());
-                codec::hash_bytes(&input)
+                block[..20].copy_from_slice(address.as_slice());
+                block[20..52].copy_from_slice(&slot.to_be_bytes::<32>());
+                block[63] = 1;
+            }
+            Self::Code(hash) => {
+                block[..32].copy_from_slice(hash.as_slice());
+                block[63] = 2;
             }
         }
+        block
     }
 }
 

@@ -1,8 +1,11 @@
 //! The keys that one block touches, in the order of the trie.
 
-use crate::hashing::HashedLeaf;
+use crate::{
+    Leaf,
+    hashing::{Placed, Plan, paths},
+};
 use alloy_primitives::{B256, map::HashMap};
-use flotilla_protocol::{Changes, Key, Shard, Value, codec::hash_bytes};
+use flotilla_protocol::{Changes, Key, Shard, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Access {
@@ -26,12 +29,13 @@ impl Accesses {
             }
             last_writes.extend(changes.writes.iter().map(|(key, value)| (key, Some(value))));
         }
-        let access = |(key, write): (&Key, Option<&Value>)| Access {
-            path: key.path(),
-            key: *key,
+        let access = |((key, write), path): ((&&Key, &Option<&Value>), B256)| Access {
+            path,
+            key: **key,
             write: write.map(|value| value.leaf_bytes().unwrap_or_default()),
         };
-        let mut accesses: Vec<_> = last_writes.into_iter().map(access).collect();
+        let paths = paths(last_writes.keys().map(|key| **key));
+        let mut accesses: Vec<_> = last_writes.iter().zip(paths).map(access).collect();
         accesses.sort_by_cached_key(|access| (crate::prefix(&access.path, 63), access.path));
         Self(accesses)
     }
@@ -49,13 +53,18 @@ impl Accesses {
 }
 
 /// Fills `leaves` with what a subtree of at most one leaf holds after these accesses.
-pub(crate) fn leaves_after(mut old: Option<HashedLeaf>, accesses: &[Access], leaves: &mut Vec<HashedLeaf>) {
+pub(crate) fn leaves_after(
+    mut old: Option<Placed>,
+    accesses: &[Access],
+    plan: &mut Plan,
+    leaves: &mut Vec<Placed>,
+) {
     leaves.clear();
     for Access { path, write, .. } in accesses {
         let Some(value) = write else { continue };
         leaves.extend(old.take_if(|old| old.0 <= *path).filter(|old| old.0 != *path));
         if !value.is_empty() {
-            leaves.push((*path, hash_bytes(value)));
+            leaves.push(plan.leaf(Leaf { path, value }));
         }
     }
     leaves.extend(old);

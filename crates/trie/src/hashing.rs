@@ -3,7 +3,7 @@
 use crate::node::{EMPTY_ROOT, Kind, LEAF_FLAG, Leaf, split};
 use alloy_primitives::B256;
 use blake3::{IncrementCounter, platform::Platform};
-use flotilla_protocol::codec::hash_bytes;
+use flotilla_protocol::{Key, codec::hash_bytes};
 
 /// BLAKE3's initial state, and its flags for a message of one block.
 const IV: [u32; 8] =
@@ -13,15 +13,43 @@ const CHUNK_START_END_ROOT: u8 = 0b1011;
 /// A plan is worth running at this many nodes: enough to fill the vector lanes, and still in cache.
 const FULL_PLAN: usize = 4096;
 
-/// Hashes each block into a node of the given kind.
-fn hash_blocks(blocks: &[[u8; 64]], kind: Kind) -> Vec<[u8; 32]> {
+/// The BLAKE3 hash of each block.
+fn hash_blocks(blocks: &[[u8; 64]]) -> Vec<[u8; 32]> {
     let inputs: Vec<_> = blocks.iter().collect();
     let mut hashes = vec![[0; 32]; blocks.len()];
     let out = hashes.as_flattened_mut();
     Platform::detect().hash_many(&inputs, &IV, 0, IncrementCounter::No, CHUNK_START_END_ROOT, 0, 0, out);
-    let flag = if kind == Kind::Leaf { LEAF_FLAG } else { 0 };
-    hashes.iter_mut().for_each(|hash| hash[0] = hash[0] & !LEAF_FLAG | flag);
     hashes
+}
+
+/// Hashes each block into a node of the given kind.
+fn hash_nodes(blocks: &[[u8; 64]], kind: Kind) -> impl Iterator<Item = B256> + use<> {
+    let flag = if kind == Kind::Leaf { LEAF_FLAG } else { 0 };
+    hash_blocks(blocks).into_iter().map(move |mut hash| {
+        hash[0] = hash[0] & !LEAF_FLAG | flag;
+        hash.into()
+    })
+}
+
+/// The [path](Key::path) of each key.
+pub fn paths(keys: impl IntoIterator<Item = Key>) -> impl Iterator<Item = B256> {
+    hash_blocks(&Vec::from_iter(keys.into_iter().map(|key| key.padded()))).into_iter().map(B256::new)
+}
+
+/// A short value as one block: its bytes, zeros, and its length.
+fn padded(value: &[u8]) -> Option<[u8; 64]> {
+    let mut block = [0; 64];
+    block[..63].get_mut(..value.len())?.copy_from_slice(value);
+    block[63] = value.len() as u8;
+    Some(block)
+}
+
+/// What a leaf commits to. A long value gains a byte, so that it cannot be taken for a padded one.
+pub(crate) fn value_hash(value: &[u8]) -> B256 {
+    match padded(value) {
+        Some(block) => hash_bytes(&block),
+        None => B256::new(blake3::Hasher::new().update(value).update(&[0]).finalize().into()),
+    }
 }
 
 fn block(left: &B256, right: &B256) -> [u8; 64] {
@@ -34,10 +62,10 @@ fn block(left: &B256, right: &B256) -> [u8; 64] {
 /// The parent of each pair of siblings.
 pub(crate) fn join_pairs<'a>(pairs: impl Iterator<Item = &'a [B256; 2]> + Clone) -> Vec<B256> {
     let blocks: Vec<_> = pairs.clone().map(|[left, right]| block(left, right)).collect();
-    let parent = |(pair, branch): (&[B256; 2], [u8; 32])| {
-        Kind::collapse(pair.each_ref().map(Kind::of)).map_or(branch.into(), |only| pair[only])
+    let parent = |(pair, branch): (&[B256; 2], B256)| {
+        Kind::collapse(pair.each_ref().map(Kind::of)).map_or(branch, |only| pair[only])
     };
-    pairs.zip(hash_blocks(&blocks, Kind::Branch)).map(parent).collect()
+    pairs.zip(hash_nodes(&blocks, Kind::Branch)).map(parent).collect()
 }
 
 /// A node of a [`Plan`]. Its kind is known at once, and its hash when the plan has run.
@@ -53,25 +81,32 @@ impl Node {
     pub const EMPTY: Self = Self { index: 0, height: 0, kind: Kind::Empty };
 }
 
-/// A leaf by its path and the hash of its value.
-pub(crate) type HashedLeaf = (B256, B256);
-
-pub(crate) fn hashed(leaf: &Leaf) -> HashedLeaf {
-    (*leaf.path, hash_bytes(leaf.value))
-}
+/// A leaf's node, with its path.
+pub(crate) type Placed = (B256, Node);
 
 /// Nodes to be hashed, gathered into rounds whose members do not depend on each other.
 pub(crate) struct Plan {
     hashes: Vec<B256>,
     leaves: Vec<u32>,
+    /// Each leaf's path and the hash of its value.
     leaf_blocks: Vec<[u8; 64]>,
+    /// The places among `leaves` of those whose value is still to be hashed, and those values.
+    unhashed: Vec<u32>,
+    value_blocks: Vec<[u8; 64]>,
     /// By height: a branch's index, and its children's.
     branches: Vec<Vec<[u32; 3]>>,
 }
 
 impl Default for Plan {
     fn default() -> Self {
-        Self { hashes: vec![EMPTY_ROOT], leaves: Vec::new(), leaf_blocks: Vec::new(), branches: Vec::new() }
+        Self {
+            hashes: vec![EMPTY_ROOT],
+            leaves: Vec::new(),
+            leaf_blocks: Vec::new(),
+            unhashed: Vec::new(),
+            value_blocks: Vec::new(),
+            branches: Vec::new(),
+        }
     }
 }
 
@@ -83,6 +118,20 @@ impl Plan {
 
     pub fn known(&mut self, hash: B256) -> Node {
         self.push(hash, Kind::of(&hash), 0)
+    }
+
+    pub fn leaf(&mut self, Leaf { path, value }: Leaf) -> Placed {
+        let Some(padded) = padded(value) else { return self.hashed_leaf(path, &value_hash(value)) };
+        self.unhashed.push(self.leaves.len() as u32);
+        self.value_blocks.push(padded);
+        self.hashed_leaf(path, &B256::ZERO)
+    }
+
+    pub fn hashed_leaf(&mut self, path: &B256, value_hash: &B256) -> Placed {
+        let leaf = self.push(EMPTY_ROOT, Kind::Leaf, 0);
+        self.leaves.push(leaf.index);
+        self.leaf_blocks.push(block(path, value_hash));
+        (*path, leaf)
     }
 
     pub fn join(&mut self, children: [Node; 2]) -> Node {
@@ -100,15 +149,10 @@ impl Plan {
     }
 
     /// The subtree of these leaves, which are distinct, in order, and alike in their first `depth` bits.
-    pub fn subtree(&mut self, depth: usize, leaves: &[HashedLeaf]) -> Node {
+    pub fn subtree(&mut self, depth: usize, leaves: &[Placed]) -> Node {
         match leaves {
             [] => Node::EMPTY,
-            [(path, value)] => {
-                let leaf = self.push(EMPTY_ROOT, Kind::Leaf, 0);
-                self.leaves.push(leaf.index);
-                self.leaf_blocks.push(block(path, value));
-                leaf
-            }
+            [(_, leaf)] => *leaf,
             _ => {
                 let children = split(leaves, depth, |leaf| &leaf.0).map(|half| self.subtree(depth + 1, half));
                 self.join(children)
@@ -122,15 +166,19 @@ impl Plan {
 
     /// Hashes every node, lends `read` the results, and starts afresh.
     pub fn run<T>(&mut self, read: impl FnOnce(&dyn Fn(Node) -> B256) -> T) -> T {
-        let Self { hashes, leaves, leaf_blocks: blocks, branches } = self;
-        for (index, hash) in leaves.drain(..).zip(hash_blocks(blocks, Kind::Leaf)) {
-            hashes[index as usize] = hash.into();
+        let Self { hashes, leaves, leaf_blocks: blocks, unhashed, value_blocks, branches } = self;
+        for (place, hash) in unhashed.drain(..).zip(hash_blocks(value_blocks)) {
+            blocks[place as usize][32..].copy_from_slice(&hash);
+        }
+        value_blocks.clear();
+        for (index, hash) in leaves.drain(..).zip(hash_nodes(blocks, Kind::Leaf)) {
+            hashes[index as usize] = hash;
         }
         for round in branches.iter_mut().filter(|round| !round.is_empty()) {
             blocks.clear();
             blocks.extend(round.iter().map(|&[_, l, r]| block(&hashes[l as usize], &hashes[r as usize])));
-            for ([index, ..], hash) in round.drain(..).zip(hash_blocks(blocks, Kind::Branch)) {
-                hashes[index as usize] = hash.into();
+            for ([index, ..], hash) in round.drain(..).zip(hash_nodes(blocks, Kind::Branch)) {
+                hashes[index as usize] = hash;
             }
         }
         let result = read(&|node| hashes[node.index as usize]);
@@ -144,7 +192,7 @@ impl Plan {
 #[derive(Default)]
 pub struct BucketHasher {
     plan: Plan,
-    leaves: Vec<HashedLeaf>,
+    leaves: Vec<Placed>,
     pending: Vec<Node>,
     roots: Vec<B256>,
 }
@@ -153,7 +201,7 @@ impl BucketHasher {
     /// Adds the subtree of these leaves, which are distinct, in order, and alike in their first `depth` bits.
     pub fn push<'a>(&mut self, depth: u8, leaves: impl IntoIterator<Item = Leaf<'a>>) {
         self.leaves.clear();
-        self.leaves.extend(leaves.into_iter().map(|leaf| hashed(&leaf)));
+        self.leaves.extend(leaves.into_iter().map(|leaf| self.plan.leaf(leaf)));
         self.pending.push(self.plan.subtree(depth.into(), &self.leaves));
         if self.plan.is_full() {
             self.flush();

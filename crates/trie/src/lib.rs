@@ -6,8 +6,10 @@
 //! | Subtree | Hash |
 //! |---|---|
 //! | no leaves | zero |
-//! | one leaf | `blake3(path ‖ blake3(value))` with the top bit set |
+//! | one leaf | `blake3(path ‖ blake3(padded value))` with the top bit set |
 //! | more | `blake3(left ‖ right)` with the top bit clear |
+//!
+//! A value of under 64 bytes is padded with zeros to 63, and then its length. A longer one gains one zero.
 //!
 //! A shard is a subtree, so shard roots [`combine`] into a root that does not depend on how many there are.
 //! The holder of a shard keeps a [`Tree`], which turns a block's [`Accesses`] into a witness. From that
@@ -22,7 +24,7 @@ mod verify;
 mod witness;
 
 pub use access::{Access, Accesses};
-pub use hashing::BucketHasher;
+pub use hashing::{BucketHasher, paths};
 pub use memory::MemoryState;
 pub use node::{EMPTY_ROOT, Leaf, combine, prefix};
 pub use tree::{Buckets, Tree};

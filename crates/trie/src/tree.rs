@@ -4,7 +4,7 @@
 use crate::{
     Access, BucketHasher,
     access::leaves_after,
-    hashing::{HashedLeaf, Node, Plan, hashed, join_pairs},
+    hashing::{Node, Placed, Plan, join_pairs},
     node::{Kind, Leaf, split},
     witness::{Tag, Writer},
 };
@@ -125,7 +125,7 @@ struct Update {
     /// New bucket roots that wait for the plan.
     pending: Vec<(usize, Node)>,
     written: Vec<usize>,
-    leaves: Vec<HashedLeaf>,
+    leaves: Vec<Placed>,
 }
 
 impl Update {
@@ -188,14 +188,15 @@ impl Update {
     fn lower(&mut self, depth: usize, leaves: &[Leaf], accesses: &[Access]) -> Node {
         if accesses.is_empty() {
             self.leaves.clear();
-            self.leaves.extend(leaves.iter().map(hashed));
+            self.leaves.extend(leaves.iter().map(|leaf| self.plan.leaf(*leaf)));
             let sibling = self.plan.subtree(depth, &self.leaves);
             self.record(|witness| witness.planned_sibling(sibling));
             return sibling;
         }
         if leaves.len() <= 1 {
             self.record(|witness| witness.terminal(leaves.first(), accesses));
-            leaves_after(leaves.first().map(hashed), accesses, &mut self.leaves);
+            let old = leaves.first().map(|leaf| self.plan.leaf(*leaf));
+            leaves_after(old, accesses, &mut self.plan, &mut self.leaves);
             return self.plan.subtree(depth, &self.leaves);
         }
         self.record(|witness| witness.tag(Tag::Subtree));

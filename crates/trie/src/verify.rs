@@ -1,9 +1,9 @@
 //! Reading a witness, which may be hostile.
 
 use crate::{
-    Access, Accesses,
+    Access, Accesses, Leaf,
     access::leaves_after,
-    hashing::{HashedLeaf, Node, Plan},
+    hashing::{Node, Placed, Plan},
     node::{Kind, PATH_BITS, goes_right, split},
     witness::{Reader, Tag, WitnessError},
 };
@@ -39,7 +39,7 @@ struct Walk<'a> {
     reader: Reader<'a>,
     plan: Plan,
     old: Vec<(Key, Value)>,
-    leaves: Vec<HashedLeaf>,
+    leaves: Vec<Placed>,
 }
 
 #[derive(Clone, Copy)]
@@ -76,7 +76,7 @@ impl Walk<'_> {
                 require(listed < accesses.len(), "a leaf names a key that is not under it")?;
                 let value = self.reader.bytes()?;
                 self.old[start + listed].1 = codec::decode(value)?;
-                Some((accesses[listed].path, codec::hash_bytes(value)))
+                Some(self.plan.leaf(Leaf { path: &accesses[listed].path, value }))
             }
             Tag::Unlisted => {
                 let (path, value) = (self.reader.hash()?, self.reader.hash()?);
@@ -86,14 +86,14 @@ impl Walk<'_> {
                 };
                 require(in_place, "a leaf is out of place")?;
                 require(accesses.iter().all(|access| access.path != path), "a listed key's value is hidden")?;
-                Some((path, value))
+                Some(self.plan.hashed_leaf(&path, &value))
             }
         };
         let before = self.plan.subtree(depth, leaf.as_slice());
         if accesses.iter().all(|access| access.write.is_none()) {
             return Ok(Subtree::unchanged(before));
         }
-        leaves_after(leaf, accesses, &mut self.leaves);
+        leaves_after(leaf, accesses, &mut self.plan, &mut self.leaves);
         Ok(Subtree { before, after: self.plan.subtree(depth, &self.leaves), written: true })
     }
 

@@ -16,14 +16,14 @@
 
 use crate::{
     Access,
-    hashing::Node,
+    hashing::{Node, value_hash},
     node::{Kind, Leaf},
 };
 use alloy_primitives::B256;
-use flotilla_protocol::codec::{DecodeError, hash_bytes};
+use flotilla_protocol::codec::DecodeError;
 
 /// The first byte of a witness.
-pub const WITNESS_VERSION: u8 = 1;
+pub const WITNESS_VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WitnessError {
@@ -107,7 +107,7 @@ impl Writer {
         } else {
             self.tag(Tag::Unlisted);
             self.data.extend_from_slice(leaf.path.as_slice());
-            self.data.extend_from_slice(hash_bytes(leaf.value).as_slice());
+            self.data.extend_from_slice(value_hash(leaf.value).as_slice());
         }
     }
 

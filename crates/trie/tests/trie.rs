@@ -33,7 +33,11 @@ fn blocks() -> impl Strategy<Value = Vec<Accesses>> {
 }
 
 fn nomt_root(state: &MemoryState) -> B256 {
-    let leaves = state.leaves().map(|leaf| (leaf.path.0, hash_bytes(leaf.value).0));
+    let padded = |value: &[u8]| match value.len() {
+        length @ ..64 => [value, &vec![0; 63 - length], &[length as u8]].concat(),
+        _ => [value, &[0]].concat(),
+    };
+    let leaves = state.leaves().map(|leaf| (leaf.path.0, hash_bytes(&padded(leaf.value)).0));
     build_trie::<Blake3Hasher>(0, leaves, |_| {}).into()
 }
 
@@ -61,6 +65,19 @@ fn last_step(mut blocks: Vec<Accesses>) -> (MemoryState, Accesses) {
     let (mut state, last) = (MemoryState::default(), blocks.pop().unwrap());
     blocks.iter().for_each(|block| state.apply(block));
     (state, last)
+}
+
+#[test]
+fn keys_of_each_kind_and_values_of_each_length_give_nomts_root() {
+    let keys = |byte| {
+        [Key::Account(Address::with_last_byte(byte)), key(byte.into()), Key::Code(B256::with_last_byte(byte))]
+    };
+    let write = |length: u8| keys(length).map(|key| (key, Value::Code(vec![0; length.into()].into())));
+    let changes = Changes { reads: vec![], writes: (0..100).flat_map(write).collect() };
+    let mut state = MemoryState::default();
+    state.apply(&Accesses::new([&changes]));
+    assert_eq!(state, MemoryState::from_iter(changes.writes));
+    assert_eq!((state.leaves().count(), state.root()), (300, nomt_root(&state)));
 }
 
 proptest! {

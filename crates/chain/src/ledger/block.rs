@@ -1,8 +1,8 @@
 //! What a node takes from one chain's block.
 
-use crate::history::IndexKey;
+use crate::history::{Batch, IndexKey};
 use flotilla_protocol::{
-    EncodedPart, Shard, Slot, Totals,
+    Chain, EncodedPart, Shard, Slot, Totals,
     rpc::shard::{Location, StoredPart},
 };
 use flotilla_trie::Accesses;
@@ -11,8 +11,15 @@ use flotilla_trie::Accesses;
 #[derive(Default)]
 pub struct Rows {
     /// By frame. Empty unless this node holds the shard that stores the block.
-    pub parts: Vec<(u32, StoredPart)>,
-    pub index: Vec<(IndexKey, Location)>,
+    parts: Vec<(u32, StoredPart)>,
+    index: Vec<(IndexKey, Location)>,
+}
+
+impl Rows {
+    pub fn add_to(self, batch: &mut Batch, chain: Chain, slot: Slot) {
+        self.parts.iter().for_each(|(frame, part)| batch.part(chain, slot, *frame, part));
+        self.index.into_iter().for_each(|(key, location)| batch.index(key, location));
+    }
 }
 
 /// Reads a block for some shards of its chain. It skips a part that does not decode: verifiers will reject

@@ -20,8 +20,6 @@ use std::{
     time::Instant,
 };
 
-/// How much of the old table is read at a time.
-const STEP_BYTES: u64 = 128 << 10;
 /// Fewer writes than this are not worth a new table while there is memory for them.
 const MIN_WRITES_BYTES: u64 = 4 << 20;
 
@@ -53,18 +51,16 @@ impl Checkpoint {
         let (path, stop) = (StoreDir::of(&settings.data_dir).table(shard), Arc::new(AtomicBool::new(false)));
         let stopped = stop.clone();
         let write = move || {
-            os::yield_to_reads();
-            let (started, old) = (Instant::now(), &state.table);
-            let grid = Grid { shard, levels: budget.levels(state.expected_leaves()) };
-            let mut writer = TableWriter::create(path, grid, slot)?;
-            let (mut next, mut buffer) = (0, ReadBuffer::default());
-            while next < old.grid.buckets() {
+            os::step_back(os::Priority::Upkeep);
+            let (started, size) = (Instant::now(), state.size());
+            let grid = Grid { shard, levels: budget.levels(size.leaves) };
+            let (slices, mut buffer) = (grid.slices(size.bytes), ReadBuffer::default());
+            let mut writer = TableWriter::create(path, grid, slices, slot)?;
+            for number in 0..slices.buckets() {
                 if stopped.load(Ordering::Relaxed) {
                     return Err(Error::Stopping);
                 }
-                let buckets = state.span(next, STEP_BYTES);
-                next = buckets.end;
-                writer.extend(state.leaves(buckets, slot, &mut buffer)?)?;
+                writer.push(&state.slice(slices, number, slot, &mut buffer)?)?;
             }
             let check = |ours| {
                 if ours == verified { Ok(()) } else { Err(Error::Diverged { shard, slot, ours, verified }) }

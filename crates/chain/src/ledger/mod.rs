@@ -1,6 +1,6 @@
 //! A node's shards as they move with the log. One thread drives this, and it knows nothing of the network.
 
-mod block;
+pub(crate) mod block;
 mod checkpoint;
 mod held;
 
@@ -155,10 +155,7 @@ impl Ledger {
         let mut batch = self.history.batch();
         batch.head(&self.head);
         writes.into_iter().for_each(|(shard, writes)| batch.writes(shard, slot, &writes));
-        for (chain, rows) in sealed.rows {
-            rows.parts.iter().for_each(|(frame, part)| batch.part(chain, slot, *frame, part));
-            rows.index.into_iter().for_each(|(key, location)| batch.index(key, location));
-        }
+        sealed.rows.into_iter().for_each(|(chain, rows)| rows.add_to(&mut batch, chain, slot));
         self.witnesses.keep(slot)?;
         batch.commit()?;
         self.tend_checkpoints()

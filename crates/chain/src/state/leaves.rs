@@ -6,8 +6,12 @@ use flotilla_trie::Leaf;
 
 pub fn put(bytes: &mut Vec<u8>, leaf: Leaf) {
     bytes.extend_from_slice(leaf.path.as_slice());
-    let mut length = [0; 10];
-    bytes.extend_from_slice(postcard::to_slice(&leaf.value.len(), &mut length).expect("a varint fits"));
+    let mut length = leaf.value.len();
+    while length >= 0x80 {
+        bytes.push(length as u8 | 0x80);
+        length >>= 7;
+    }
+    bytes.push(length as u8);
     bytes.extend_from_slice(leaf.value);
 }
 

@@ -16,6 +16,9 @@ use flotilla_trie::{Buckets, Leaf, prefix};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
+/// A slice has up to twice this much, which fits in a processor's cache.
+const SLICE_BYTES: u64 = 256 << 10;
+
 /// A shard's paths, cut into `2^levels` equal buckets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grid {
@@ -37,6 +40,16 @@ impl Grid {
         prefix(path, self.bits()) as usize & (self.buckets() - 1)
     }
 
+    /// The buckets that overlap some buckets of another grid.
+    pub fn covering(&self, other: Self, buckets: Range<usize>) -> Range<usize> {
+        (buckets.start << self.levels) >> other.levels..(buckets.end << self.levels).div_ceil(other.buckets())
+    }
+
+    /// A grid no finer than this, which cuts so many bytes into slices that are handled whole.
+    pub fn slices(&self, bytes: u64) -> Self {
+        Self { levels: self.levels.min((bytes / SLICE_BYTES).max(1).ilog2() as u8), ..*self }
+    }
+
     /// The buckets that these runs write to, in order.
     pub fn written_by<'a>(&self, runs: impl IntoIterator<Item = &'a Arc<Run>>) -> Vec<usize> {
         let writes = runs.into_iter().flat_map(|run| run.writes());
@@ -45,6 +58,12 @@ impl Grid {
         buckets.dedup();
         buckets
     }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Size {
+    pub leaves: u64,
+    pub bytes: u64,
 }
 
 #[derive(Clone)]
@@ -122,16 +141,28 @@ impl State {
         Ok(leaves)
     }
 
-    /// The buckets from `first` on that should hold about this many bytes, and at least one.
-    pub fn span(&self, first: usize, bytes: u64) -> Range<usize> {
-        let buckets = self.table.grid.buckets();
-        let total = self.table.bytes() + self.runs.iter().map(|run| run.memory_bytes()).sum::<u64>();
-        first..buckets.min(first + 1 + (bytes * buckets as u64 / total.max(1)) as usize)
+    /// The leaves after `slot` in one bucket of any grid over the shard, in order.
+    pub fn slice<'a>(
+        &'a self,
+        slices: Grid,
+        number: usize,
+        slot: Slot,
+        buffer: &'a mut ReadBuffer,
+    ) -> Result<Vec<Leaf<'a>>> {
+        let mut leaves = self.leaves(self.table.grid.covering(slices, number..number + 1), slot, buffer)?;
+        if slices.levels > self.table.grid.levels {
+            leaves.retain(|leaf| slices.bucket_of(leaf.path) == number);
+        }
+        Ok(leaves)
     }
 
-    /// A guess at the number of leaves, which takes half of the writes to be to new keys.
-    pub fn expected_leaves(&self) -> u64 {
-        self.table.leaves + self.runs.iter().map(|run| run.len() as u64).sum::<u64>() / 2
+    /// A guess, which takes half of the writes to be to new keys.
+    pub fn size(&self) -> Size {
+        let halved = |of: fn(&Run) -> u64| self.runs.iter().map(|run| of(run)).sum::<u64>() / 2;
+        Size {
+            leaves: self.table.leaves + halved(|run| run.len() as u64),
+            bytes: self.table.bytes() + halved(Run::memory_bytes),
+        }
     }
 
     /// The buckets after every write here.

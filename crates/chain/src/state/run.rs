@@ -101,9 +101,8 @@ impl Run {
 
     /// The writes that fall in some buckets of another grid.
     pub fn within(&self, grid: Grid, buckets: Range<usize>) -> impl Iterator<Item = Write<'_>> {
-        let first = (buckets.start << self.grid.levels) >> grid.levels;
-        let end = (buckets.end << self.grid.levels).div_ceil(grid.buckets());
-        self.cells(first..end).filter(move |write| buckets.contains(&grid.bucket_of(write.leaf.path)))
+        self.cells(self.grid.covering(grid, buckets.clone()))
+            .filter(move |write| buckets.contains(&grid.bucket_of(write.leaf.path)))
     }
 
     fn cells(&self, cells: Range<usize>) -> impl DoubleEndedIterator<Item = Write<'_>> {

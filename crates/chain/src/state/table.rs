@@ -15,17 +15,18 @@ use flotilla_trie::{BucketHasher, Leaf, Tree};
 use serde::{Deserialize, Serialize};
 use std::{
     fs::File,
-    io::{BufWriter, Write},
+    io::Write,
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Syncing this often keeps a large table from holding up other writers' syncs at the end.
-const SYNC_BYTES: u64 = 16 << 20;
+const WRITE_BYTES: usize = 256 << 10;
+const FLUSH_BYTES: u64 = 4 << 20;
+const SYNC_BYTES: u64 = 64 << 20;
 /// A smaller table is likely to be in the page cache, where a hint would cost almost as much as the read.
-const PREFETCH_FROM_BYTES: u64 = 256 << 20;
+const LARGE_BYTES: u64 = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Footer {
@@ -58,6 +59,10 @@ impl ReadBuffer {
     pub fn cached_only() -> Self {
         Self { bytes: Vec::new(), cached_only: true }
     }
+
+    pub fn may_wait(&self) -> bool {
+        !self.cached_only
+    }
 }
 
 fn checksum(bucket: usize, leaves: &[u8]) -> [u8; 4] {
@@ -74,6 +79,7 @@ impl Table {
 
     fn new(footer: Footer, file: File, path: PathBuf) -> (Self, Tree) {
         let Footer { grid, slot, leaves, offsets, bucket_roots } = footer;
+        os::reads_are_random(&file);
         (Self { grid, slot, leaves, offsets, file, path }, Tree::new(grid.shard.bits, bucket_roots))
     }
 
@@ -82,9 +88,10 @@ impl Table {
     }
 
     /// Starts reading these buckets of a large table, so that the disk works on many at once.
-    pub fn prefetch(&self, buckets: impl Iterator<Item = usize>) {
-        if self.bytes() >= PREFETCH_FROM_BYTES {
+    pub fn prefetch(&self, buckets: impl IntoIterator<Item = usize>) {
+        if self.bytes() >= LARGE_BYTES {
             buckets
+                .into_iter()
                 .for_each(|bucket| os::will_read(&self.file, self.offsets[bucket]..self.offsets[bucket + 1]));
         }
     }
@@ -110,61 +117,75 @@ impl Table {
     }
 }
 
-/// Writes a table beside its final name, and hashes it on the way.
+/// Writes a table beside its final name, one slice of its paths after another, and hashes it on the way.
 pub struct TableWriter {
     footer: Footer,
-    file: BufWriter<File>,
+    slices: Grid,
+    file: File,
     path: PathBuf,
     hasher: BucketHasher,
-    /// The leaves of the bucket being filled.
-    bucket: Vec<u8>,
-    last: Option<B256>,
+    unwritten: Vec<u8>,
     written: u64,
-    synced: u64,
 }
 
 impl TableWriter {
-    pub fn create(path: PathBuf, grid: Grid, slot: Slot) -> Result<Self> {
+    /// No slice may be smaller than a bucket.
+    pub fn create(path: PathBuf, grid: Grid, slices: Grid, slot: Slot) -> Result<Self> {
+        assert!(slices.levels <= grid.levels, "a slice is made of whole buckets");
         let draft = draft_of(&path);
         let file =
             File::options().read(true).write(true).create(true).truncate(true).open(&draft).at(&draft)?;
         let mut offsets = Vec::with_capacity(grid.buckets() + 1);
         offsets.push(0);
+        let footer = Footer { grid, slot, leaves: 0, offsets, bucket_roots: Vec::new() };
         Ok(Self {
-            footer: Footer { grid, slot, leaves: 0, offsets, bucket_roots: Vec::new() },
-            file: BufWriter::with_capacity(1 << 18, file),
+            footer,
+            slices,
+            file,
             path,
             hasher: BucketHasher::default(),
-            bucket: Vec::new(),
-            last: None,
+            unwritten: Vec::new(),
             written: 0,
-            synced: 0,
         })
     }
 
-    /// Adds the next leaves in order of path.
-    pub fn extend<'a>(&mut self, leaves: impl IntoIterator<Item = Leaf<'a>>) -> Result<()> {
-        let grid = self.footer.grid;
-        for leaf in leaves {
-            let in_order = self.last.is_none_or(|last| leaves::order(&last) < leaves::order(leaf.path));
-            if !in_order || !grid.shard.contains(leaf.path) {
-                return Err(Error::BadLeaves(grid.shard));
+    /// Adds all the leaves of the next slice, in order of path.
+    pub fn push(&mut self, mut leaves: &[Leaf]) -> Result<()> {
+        let (grid, first) = (self.footer.grid, self.footer.offsets.len() - 1);
+        let in_shard =
+            [leaves.first(), leaves.last()].iter().flatten().all(|end| grid.shard.contains(end.path));
+        if !in_shard || !leaves.is_sorted_by(|a, b| leaves::order(a.path) < leaves::order(b.path)) {
+            return Err(Error::BadLeaves(grid.shard));
+        }
+        self.footer.leaves += leaves.len() as u64;
+        for number in first..first + (grid.buckets() >> self.slices.levels) {
+            let (bucket, start);
+            (bucket, leaves) =
+                leaves.split_at(leaves.iter().take_while(|leaf| grid.bucket_of(leaf.path) == number).count());
+            self.hasher.push(grid.bits(), bucket.iter().copied());
+            start = self.unwritten.len();
+            if !bucket.is_empty() {
+                bucket.iter().for_each(|leaf| leaves::put(&mut self.unwritten, *leaf));
+                self.unwritten.extend(checksum(number, &self.unwritten[start..]));
             }
-            self.close_buckets_before(grid.bucket_of(leaf.path)).at(&self.path)?;
-            leaves::put(&mut self.bucket, leaf);
-            self.last = Some(*leaf.path);
-            self.footer.leaves += 1;
+            self.footer.offsets.push(self.written + self.unwritten.len() as u64);
+        }
+        if !leaves.is_empty() {
+            return Err(Error::BadLeaves(grid.shard));
+        }
+        if self.unwritten.len() >= WRITE_BYTES {
+            self.write().at(&self.path)?;
         }
         Ok(())
     }
 
     /// Durably puts the table in place of any earlier one, unless `check` rejects its root.
     pub fn finish(mut self, check: impl FnOnce(B256) -> Result<()>) -> Result<(Table, Tree)> {
-        self.close_buckets_before(self.footer.grid.buckets()).at(&self.path)?;
+        assert_eq!(self.footer.offsets.len(), self.footer.grid.buckets() + 1, "a table has all its slices");
+        self.write().at(&self.path)?;
         let Self { mut footer, mut file, path, hasher, written, .. } = self;
         footer.bucket_roots = hasher.finish();
         files::write_footer(&mut file, written, &footer).at(&path)?;
-        let file = file.into_inner().map_err(|unflushed| unflushed.into_error()).at(&path)?;
         file.sync_all().at(&path)?;
         let (table, tree) = Table::new(footer, file, path);
         check(tree.root())?;
@@ -172,21 +193,18 @@ impl TableWriter {
         Ok((table, tree))
     }
 
-    fn close_buckets_before(&mut self, end: usize) -> std::io::Result<()> {
-        for number in self.footer.offsets.len() - 1..end {
-            let leaves = leaves::decode(&self.bucket).expect("this writer encoded them");
-            self.hasher.push(self.footer.grid.bits(), leaves);
-            if !self.bucket.is_empty() {
-                self.bucket.extend(checksum(number, &self.bucket));
-                self.file.write_all(&self.bucket)?;
-                self.written += self.bucket.len() as u64;
-                self.bucket.clear();
-            }
-            self.footer.offsets.push(self.written);
-            if self.written - self.synced >= SYNC_BYTES {
-                self.file.get_ref().sync_data()?;
-                self.synced = self.written;
-            }
+    /// A large table goes to the disk as it is written. So it neither fills the page cache, nor holds up
+    /// other writers' syncs at the end.
+    fn write(&mut self) -> std::io::Result<()> {
+        self.file.write_all(&self.unwritten)?;
+        let before = self.written;
+        self.written += self.unwritten.len() as u64;
+        self.unwritten.clear();
+        if before / FLUSH_BYTES < self.written / FLUSH_BYTES && self.written >= LARGE_BYTES {
+            os::write_back(&self.file);
+        }
+        if before / SYNC_BYTES < self.written / SYNC_BYTES {
+            self.file.sync_data()?;
         }
         Ok(())
     }

@@ -1,56 +1,48 @@
-//! Copying shards from one chain node to another that has lost its disk.
+//! Copying shards from other chain nodes to one that has lost its disk.
 //!
-//! The new node picks one final slot for all its shards, and pages through each shard's leaves, blocks and
-//! index as of that slot. It hashes the leaves itself, and adopts the copy only if every root and every
-//! block is the log's. The index, and each part's place in its block, are taken on the sender's word.
+//! The new node picks one final slot for all its shards, and takes nothing on a sender's word.
+//!
+//! | What | From | Checked against |
+//! |---|---|---|
+//! | leaves | every copy of the shard, several slices at once | the verified root |
+//! | blocks | whoever stores each, or else the log | the record's header |
+//! | the transaction index | made afresh from the blocks | |
+//! | witnesses | any copy that still keeps them | the block and the verified roots |
 
-mod blocks;
 mod fetch;
+mod history;
+mod leaves;
 mod serve;
+mod sources;
 
 pub use fetch::copy;
 pub use serve::add_routes;
 
-use crate::{history::IndexKey, service::Reply};
-use bytes::Bytes;
-use flotilla_protocol::{
-    Shard, Slot, request,
-    rpc::shard::{Location, StoredPart},
+use crate::{
+    service::Reply,
+    state::{Grid, Size},
 };
+use bytes::Bytes;
+use flotilla_protocol::{Shard, Slot, request};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
-/// Keeps a readable slot readable for as long as its pages are being asked for.
-/// Answers with roughly how many leaves each of the shards has.
+/// How long a [`Pin`] lasts unless it is repeated.
+const PIN_LAPSE: Duration = Duration::from_secs(60);
+
+/// Keeps a readable slot readable. Answers with roughly how large each of the shards is.
 #[derive(Serialize, Deserialize)]
 struct Pin {
     slot: Slot,
     shards: Vec<Shard>,
 }
-request!(Pin, "chain.pin", Reply<Vec<u64>>);
+request!(Pin, "chain.pin", Reply<Vec<Size>>);
 
-/// Asks for the next page of a shard at a pinned slot.
+/// Asks for the leaves in one bucket of a grid, at a pinned slot. Every copy gives the same answer.
 #[derive(Serialize, Deserialize)]
-struct NextPage {
-    shard: Shard,
+struct Slice {
+    slices: Grid,
+    number: usize,
     slot: Slot,
-    from: Cursor,
 }
-request!(NextPage, "chain.page", Reply<Page>);
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-enum Cursor {
-    /// A bucket of the sender's table.
-    Leaves(usize),
-    Blocks(Slot),
-    Index(IndexKey),
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Page {
-    leaves: Bytes,
-    /// Each with its slot and frame.
-    parts: Vec<(Slot, u32, StoredPart)>,
-    index: Vec<(IndexKey, Location)>,
-    /// `None` on the shard's last page.
-    next: Option<Cursor>,
-}
+request!(Slice, "chain.slice", Reply<Bytes>);

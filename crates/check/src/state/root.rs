@@ -75,7 +75,15 @@ impl RootTracker {
 }
 
 fn leaf(path: &B256, bytes: &[u8]) -> Node {
-    Blake3Hasher::hash_leaf(&LeafData { key_path: path.0, value_hash: Blake3Hasher::hash_value(bytes) })
+    let mut block = [0; 64];
+    let value_hash = if bytes.len() < block.len() {
+        block[..bytes.len()].copy_from_slice(bytes);
+        block[63] = bytes.len() as u8;
+        Blake3Hasher::hash_value(&block)
+    } else {
+        Blake3Hasher::hash_value(&[bytes, &[0]].concat())
+    };
+    Blake3Hasher::hash_leaf(&LeafData { key_path: path.0, value_hash })
 }
 
 fn join(left: Node, right: Node) -> Node {

@@ -10,7 +10,7 @@ use crate::{contracts::Contract, workload::Pool};
 use alloy_primitives::U256;
 use flotilla_protocol::{
     Account, Chain, Key, Value,
-    genesis::{Genesis, GenesisState},
+    genesis::{Filler, Genesis, GenesisState},
 };
 use std::sync::OnceLock;
 
@@ -98,5 +98,16 @@ impl GenesisState for PopulationState {
             None if chunk == 0 => self.listed.produce(chain, 0, sink),
             None => self.produce_users(chain, chunk - 1, sink),
         }
+    }
+
+    fn filler(&self, chain: Chain) -> Option<Filler> {
+        let Population { seed, cold_keys: slots, .. } = self.population;
+        let word = Box::new(move |slot: u32| cold_value(seed, chain, slot.into()));
+        Some(Filler {
+            first_chunk: self.first_filler_chunk(),
+            address: Contract::Vault.address(),
+            slots,
+            word,
+        })
     }
 }

@@ -1,0 +1,205 @@
+//! Rebuilds the blocks, index and witnesses of some shards, from their chains' checked blocks.
+//!
+//! A shard stores only some of its chain's blocks, but indexes transactions from all of them. So it reads all.
+
+use super::sources::{CALL_TIMEOUT, Copies, Failure, RETRY_PAUSE, Sources, call};
+use crate::{
+    MAX_WITNESS_SLOTS,
+    files::StoreDir,
+    history::History,
+    in_thread,
+    ledger::{block, check_root},
+    witnesses::Witnesses,
+};
+use flotilla_log::LogClient;
+use flotilla_net::Node;
+use flotilla_protocol::{
+    Chain, ChainRoots, ChainSet, EncodedPart, RecordHeader, Shard, Slot,
+    rpc::shard::{Parts, ShardError, Witness},
+};
+use flotilla_trie::{Accesses, verify};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
+use tokio::time::sleep;
+
+const SLOTS_AT_ONCE: usize = 4;
+
+type Roots = Arc<[ChainRoots]>;
+
+/// A final slot's header and verified roots.
+pub async fn final_record(log: &LogClient, slot: Slot) -> Result<(Arc<RecordHeader>, Roots), String> {
+    let info = log.header(slot).await.map_err(|error| error.to_string())?;
+    let verified = info.filter(|info| info.is_final).and_then(|info| Some((info.header, info.roots?)));
+    verified.ok_or_else(|| format!("slot {slot} is not final"))
+}
+
+pub async fn copy(
+    node: &Node,
+    log: &LogClient,
+    sources: &Sources,
+    dir: &StoreDir,
+    database: &History,
+) -> Result<(), Failure> {
+    let shards = Vec::from_iter(sources.shards.keys().copied());
+    let blocks = Blocks { node, log, shards: &shards, failed: Mutex::default() };
+    let mut slots = stream::iter(1..=sources.slot).map(|slot| blocks.of(slot)).buffered(SLOTS_AT_ONCE);
+    let mut witnesses = Witnesses::open(dir.witnesses(), 0)?;
+    let mut first_witnessed = (sources.slot + 1).saturating_sub(MAX_WITNESS_SLOTS as u64);
+    let mut parent_roots = None;
+    while let Some((header, roots, parts)) = slots.try_next().await? {
+        let (slot, record) = (header.slot(), header.hash());
+        let (database, held) = (database.clone(), shards.clone());
+        let accesses = in_thread(move || store_blocks(&database, &held, slot, &parts)).await?;
+        let before = parent_roots.replace(roots.clone());
+        if slot < first_witnessed {
+            continue;
+        }
+        let fetch = async |shard: Shard| {
+            let (request, copies) = (Witness { shard, slot, record }, &sources.shards[&shard]);
+            let expected = Expected {
+                accesses: accesses[&shard.chain].clone(),
+                before: before.clone(),
+                after: roots.clone(),
+            };
+            let witness = copies.persist(|| witness(copies, &request, &expected)).await?;
+            Ok::<_, Failure>(witness.map(|witness| (shard, witness)))
+        };
+        let fetched: Vec<_> =
+            join_all(shards.iter().copied().map(fetch)).await.into_iter().collect::<Result<_, _>>()?;
+        first_witnessed =
+            fetched.iter().filter_map(|witness| witness.as_ref().err()).fold(slot, |a, b| a.max(*b));
+        let store = move || {
+            match fetched.into_iter().collect::<Result<Vec<_>, _>>() {
+                Ok(all) => witnesses.write(slot, record, &all).and_then(|()| witnesses.keep(slot))?,
+                // The window has no gaps.
+                Err(_) => witnesses.clear()?,
+            }
+            Ok(witnesses)
+        };
+        witnesses = in_thread(store).await?;
+    }
+    Ok(())
+}
+
+fn store_blocks(
+    database: &History,
+    shards: &[Shard],
+    slot: Slot,
+    blocks: &[Vec<EncodedPart>],
+) -> crate::error::Result<BTreeMap<Chain, Arc<Accesses>>> {
+    let (mut batch, mut touched) = (database.batch(), BTreeMap::new());
+    for (shards, parts) in shards.chunk_by(|a, b| a.chain == b.chain).zip(blocks) {
+        let (accesses, rows) = block::read(shards, slot, parts);
+        rows.add_to(&mut batch, shards[0].chain, slot);
+        touched.insert(shards[0].chain, accesses.into());
+    }
+    batch.commit().map(|()| touched)
+}
+
+/// Fetches the final blocks of some shards' chains.
+struct Blocks<'a> {
+    node: &'a Node,
+    log: &'a LogClient,
+    shards: &'a [Shard],
+    /// Nodes that are not asked again.
+    failed: Mutex<HashSet<&'a str>>,
+}
+
+impl Blocks<'_> {
+    /// The blocks are in order of chain. An outage of the log should not cost the copy, so this waits it out.
+    async fn of(&self, slot: Slot) -> Result<(Arc<RecordHeader>, Roots, Vec<Vec<EncodedPart>>), Failure> {
+        let (header, roots) = loop {
+            match final_record(self.log, slot).await {
+                Ok(record) => break record,
+                Err(cause) => tracing::warn!(slot, cause, "waiting for a header to check a copy against"),
+            }
+            sleep(RETRY_PAUSE).await;
+        };
+        let stores = |shards: &[Shard]| Shard::of_block(shards[0].chain, shards[0].bits, slot);
+        let stores = Vec::from_iter(self.shards.chunk_by(|a, b| a.chain == b.chain).map(stores));
+        let blocks = try_join_all(stores.into_iter().map(|shard| self.block(&header, shard))).await?;
+        Ok((header, roots, blocks))
+    }
+
+    /// The block that `shard` stores for this record.
+    async fn block(&self, header: &RecordHeader, shard: Shard) -> Result<Vec<EncodedPart>, Failure> {
+        let (chain, slot, summary) = (shard.chain, header.slot(), &header.blocks[shard.chain.index()]);
+        if summary.commits_to(&[]) {
+            return Ok(Vec::new());
+        }
+        let holders = Vec::from_iter(self.node.cluster.holders(shard));
+        for holder in holders {
+            if holder.name == self.node.spec.name || self.failed.lock().contains(&*holder.name) {
+                continue;
+            }
+            let answer =
+                call(&self.node.net.peer(holder), &Parts { chain, slot, frame: None }, CALL_TIMEOUT).await;
+            match answer.map(|stored| Vec::from_iter(stored.into_iter().map(|stored| stored.part))) {
+                Ok(parts) if summary.commits_to(&parts) => return Ok(parts),
+                wrong => {
+                    tracing::warn!(source = holder.name, %chain, slot, cause = wrong.err(), "was not sent the log's block")
+                }
+            }
+            self.failed.lock().insert(&holder.name);
+        }
+        let record = self.log.read_record(slot, header.hash(), ChainSet::only(chain)).await;
+        Ok(record.map_err(|error| Failure::Log(error.to_string()))?.blocks.into_values().flatten().collect())
+    }
+}
+
+/// What a witness must prove.
+#[derive(Clone)]
+struct Expected {
+    accesses: Arc<Accesses>,
+    /// The log has no shard roots for genesis. Whoever uses slot 1's witnesses checks them together.
+    before: Option<Roots>,
+    after: Roots,
+}
+
+impl Expected {
+    fn is_proved_by(&self, shard: Shard, witness: &[u8]) -> bool {
+        let is_in = |roots: &Roots, root| check_root(shard, 0, root, roots).is_ok();
+        verify(shard, witness, &self.accesses).is_ok_and(|proved| {
+            is_in(&self.after, proved.after)
+                && self.before.as_ref().is_none_or(|roots| is_in(roots, proved.before))
+        })
+    }
+}
+
+/// A checked witness or, if no copy keeps it any more, the first slot that one does keep.
+async fn witness(
+    copies: &Copies,
+    request: &Witness,
+    expected: &Expected,
+) -> Result<Result<Vec<u8>, Slot>, String> {
+    let (mut kept_from, mut failure) = (Slot::MAX, None);
+    for peer in copies.in_turn(request.slot as usize) {
+        let cause = match peer.call(request, CALL_TIMEOUT).await {
+            Ok(Ok(witness)) => {
+                let (expected, shard) = (expected.clone(), request.shard);
+                match in_thread(move || Ok(expected.is_proved_by(shard, &witness).then(|| witness.into())))
+                    .await
+                {
+                    Ok(Some(witness)) => return Ok(Ok(witness)),
+                    _ => format!("its witness for {shard} in slot {} is wrong", request.slot),
+                }
+            }
+            Ok(Err(ShardError::Pruned { oldest })) => {
+                kept_from = kept_from.min(oldest);
+                continue;
+            }
+            Ok(Err(refusal)) => refusal.to_string(),
+            Err(error) => error.to_string(),
+        };
+        failure = Some(format!("{}: {cause}", peer.name()));
+    }
+    failure.map_or(Ok(Err(kept_from)), Err)
+}
