@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
-    time::{MissedTickBehavior, interval, sleep, timeout},
+    time::{MissedTickBehavior, interval, timeout},
 };
 
 /// How many frames are decoded at once.
@@ -67,9 +67,6 @@ impl Following {
                         }
                         _ => {}
                     }
-                    if matches!(event, Event::CaughtUp { redo: Some(_), .. }) {
-                        inputs.push_back(redo_cursor(self.log.clone()).boxed());
-                    }
                     inputs.push_back(self.prepare(index, event));
                 }
                 _ = checks.tick() => {
@@ -103,18 +100,6 @@ impl Following {
         let standing = self.standing.borrow();
         let silence = follower.builder_silence().filter(|_| standing.lease.as_ref() == lease);
         self.failover.epoch_to_succeed(&standing, silence, Instant::now())
-    }
-}
-
-/// Replayed frames don't give the cursor: those that moved it may be final already, and those replayed may be
-/// of an earlier branch. If the log has moved on since, the events that show it set the cursor again, and
-/// they come before any epoch that this node takes.
-async fn redo_cursor(log: LogClient) -> Input {
-    loop {
-        match log.status().await {
-            Ok(status) => return Input::RedoCursor(status.redo_cursor),
-            Err(_) => sleep(CHECK_INTERVAL).await,
-        }
     }
 }
 

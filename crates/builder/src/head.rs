@@ -50,7 +50,9 @@ impl Head {
         match event {
             Event::Start { open, .. } => self.branch(open, None, now),
             Event::Reorg(reorg) => self.branch(&reorg.open, Some(&reorg.redo), now),
-            Event::CaughtUp { redo, .. } => self.redo = redo.clone(),
+            Event::CaughtUp { redo, redo_cursor, .. } => {
+                (self.redo, self.redo_cursor) = (redo.clone(), *redo_cursor)
+            }
             Event::Frame(frame) => self.extend(&frame.header),
             Event::Sealed { next, .. } => self.open(next, now),
             Event::Epoch(_) | Event::Heartbeat | Event::Verified { .. } | Event::Final { .. } => return,

@@ -14,21 +14,30 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 /// How many transactions are loaded ahead, so that their keys arrive before they are needed.
 const LOOKAHEAD: usize = 16 * FRAME_TRANSACTIONS;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Item {
     /// `None` if the bytes are not a valid transaction.
     transaction: Option<Arc<Transaction>>,
     /// What to report if it is no longer valid. A competing transaction never had a receipt.
     revoked: Option<(Chain, TxHash)>,
     revisions: u16,
+    /// What its abandoned frame listed as dropped, if it has that frame's first place. The new branch says so
+    /// again, once, in the frame whose cursor passes this item.
+    listed: Vec<(Chain, TxHash)>,
+}
+
+impl Item {
+    /// A dropped transaction is listed once for each receipt that it has lost.
+    fn drop_into(self, dropped: &mut Vec<(Chain, TxHash)>) {
+        dropped.extend(self.listed);
+        dropped.extend(self.revoked.into_iter().cycle().take(self.revisions.into()));
+    }
 }
 
 /// The transactions of one source of a redo.
 #[derive(Debug, Default)]
 pub struct Chunk {
     items: Vec<Item>,
-    /// What the abandoned frame listed as dropped. The new branch must say so again.
-    dropped: Vec<(Chain, TxHash)>,
     /// What they touched last time.
     pub keys: Vec<ChainKey>,
 }
@@ -36,17 +45,17 @@ pub struct Chunk {
 impl Chunk {
     pub fn competing(raw: Bytes) -> Self {
         let transaction = Transaction::recover(raw).ok().map(Arc::new);
-        Self { items: vec![Item { transaction, revoked: None, revisions: 0 }], ..Self::default() }
+        Self { items: vec![Item { transaction, ..Item::default() }], ..Self::default() }
     }
 
     /// Some of an abandoned frame's transactions, by their places in its order. There is an item for each
     /// place even if the frame has too few, since the cursor counts what the log counted.
     pub fn abandoned(parts: Vec<Part>, places: Range<usize>, recover_signers: bool) -> Self {
         let mut chunk = Self::default();
-        let mut homes = Vec::new();
+        let (mut homes, mut listed) = (Vec::new(), Vec::new());
         for Part { chain, entries, changes, dropped, .. } in parts {
             chunk.keys.extend(changes.keys().map(|key| (chain, *key)));
-            chunk.dropped.extend(dropped.into_iter().map(|hash| (chain, hash)));
+            listed.extend(dropped.into_iter().map(|hash| (chain, hash)));
             homes.extend(entries.into_iter().filter_map(|entry| {
                 let order = entry.order();
                 let EntryKind::Home { raw, revisions, .. } = entry.kind else { return None };
@@ -56,7 +65,7 @@ impl Chunk {
         homes.sort_unstable_by_key(|(order, ..)| *order);
         let item = |place: usize| {
             let Some((_, context, raw, revisions)) = homes.get(place) else {
-                return Item { transaction: None, revoked: None, revisions: 0 };
+                return Item::default();
             };
             let transaction = if recover_signers {
                 Transaction::recover(raw.clone())
@@ -68,9 +77,13 @@ impl Chunk {
                 transaction: transaction.ok().map(Arc::new),
                 revoked,
                 revisions: revisions.saturating_add(1),
+                listed: Vec::new(),
             }
         };
-        chunk.items = places.map(item).collect();
+        chunk.items = places.clone().map(item).collect();
+        if places.contains(&0) {
+            chunk.items[0].listed = listed;
+        }
         chunk
     }
 }
@@ -117,7 +130,6 @@ impl RedoQueue {
 
     /// `gas_limit` is a slot's. A transaction that asks for more would block the redo for ever.
     pub fn extend(&mut self, chunk: Chunk, gas_limit: u64) {
-        self.dropped.extend(chunk.dropped);
         self.items.extend(chunk.items.into_iter().map(|mut item| {
             item.transaction.take_if(|transaction| crate::pending::exceeds(transaction, gas_limit));
             item
@@ -127,7 +139,7 @@ impl RedoQueue {
     /// The next transactions, to be executed in strict order.
     pub fn offer(&mut self) -> Vec<Arc<Transaction>> {
         while let Some(invalid) = self.items.pop_front_if(|item| item.transaction.is_none()) {
-            self.dropped.extend(invalid.revoked);
+            invalid.drop_into(&mut self.dropped);
             self.cursor += 1;
         }
         let mut bytes = 0;
@@ -153,8 +165,9 @@ impl RedoQueue {
         let mut included = batch.transactions.iter_mut();
         for (place, item) in self.items.drain(..dealt_with).enumerate() {
             if invalid.next_if_eq(&place).is_some() {
-                self.dropped.extend(item.revoked);
+                item.drop_into(&mut self.dropped);
             } else {
+                self.dropped.extend(item.listed);
                 included.next().expect("it was not left out").revisions = item.revisions;
             }
         }

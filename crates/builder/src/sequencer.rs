@@ -48,8 +48,6 @@ pub enum Input {
     FetchFailed(Vec<ChainKey>),
     /// Every shard can serve this final slot.
     Stored(Slot),
-    /// How far the current branch's redo had got when a follower started.
-    RedoCursor(u64),
     /// From the current run's tasks only.
     Run(RunNews),
 }
@@ -183,7 +181,6 @@ impl Sequencer {
             Input::Fetched(fetched) => self.install(fetched, now),
             Input::FetchFailed(keys) => self.retry(keys, now),
             Input::Stored(slot) => head.view.release(slot),
-            Input::RedoCursor(cursor) => head.redo_cursor = cursor,
             Input::Run(news) => match (&mut self.term, news) {
                 (None, _) => {}
                 (Some(term), RunNews::SlotOpened(env)) => term.slot_opened(env),

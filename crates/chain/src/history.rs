@@ -5,7 +5,7 @@
 //! | `head` | `head` | the store's version, then [`Head`] |
 //! | `writes` | chain, shard index, slot | [`SlotWrites`], until a table holds them |
 //! | `parts` | slot, chain, frame | [`StoredPart`] |
-//! | `index` | chain, the first 16 bytes of a transaction's hash, whether it was dropped | [`Location`] |
+//! | `index` | chain, the first 16 bytes of a transaction's hash, and 0 for its entry or n for its nth listing as dropped | [`Location`] |
 
 use crate::{
     budget::Budget,
@@ -61,10 +61,10 @@ pub struct Hashes {
 pub struct IndexKey([u8; 18]);
 
 impl IndexKey {
-    pub fn new(chain: Chain, hash: &TxHash, dropped: bool) -> Self {
+    pub fn new(chain: Chain, hash: &TxHash, listing: u8) -> Self {
         let mut key = [chain.number(); 18];
         key[1..17].copy_from_slice(&hash[..16]);
-        key[17] = dropped.into();
+        key[17] = listing;
         Self(key)
     }
 }
@@ -172,12 +172,23 @@ impl History {
     }
 
     pub fn locate(&self, chain: Chain, hash: &TxHash) -> Result<Option<Location>> {
-        for dropped in [false, true] {
-            if let Some(row) = self.index.get(IndexKey::new(chain, hash, dropped).0)? {
+        for listing in [0, 1] {
+            if let Some(row) = self.index.get(IndexKey::new(chain, hash, listing).0)? {
                 return decode(&row).map(Some);
             }
         }
         Ok(None)
+    }
+
+    /// How many times the slots up to `through` list a transaction as dropped, as far as a byte counts.
+    pub fn count_drops(&self, chain: Chain, hash: &TxHash, through: Slot) -> Result<u8> {
+        for listing in 1..=u8::MAX {
+            match self.index.get(IndexKey::new(chain, hash, listing).0)? {
+                Some(row) if decode::<Location>(&row)?.slot <= through => {}
+                _ => return Ok(listing - 1),
+            }
+        }
+        Ok(u8::MAX)
     }
 }
 
@@ -210,6 +221,15 @@ impl Batch<'_> {
 
     pub fn index(&mut self, key: IndexKey, location: Location) {
         self.rows.insert(&self.history.index, key.0, codec::encode(&location));
+    }
+
+    /// Adds one slot's listings of a dropped transaction, after those of earlier slots.
+    pub fn drops(&mut self, chain: Chain, hash: &TxHash, slot: Slot, frames: &[u32]) -> Result<()> {
+        let earlier = self.history.count_drops(chain, hash, slot - 1)?;
+        for (listing, &frame) in (earlier..=u8::MAX).skip(1).zip(frames) {
+            self.index(IndexKey::new(chain, hash, listing), Location { slot, frame });
+        }
+        Ok(())
     }
 
     pub fn commit(self) -> Result<()> {

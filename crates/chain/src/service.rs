@@ -14,7 +14,9 @@ use bytes::Bytes;
 use flotilla_net::Router;
 use flotilla_protocol::{
     Shard, Slot,
-    rpc::shard::{Locate, Location, Parts, Progress, Read, ShardError, StoredPart, Values, Witness},
+    rpc::shard::{
+        CountDrops, Locate, Location, Parts, Progress, Read, ShardError, StoredPart, Values, Witness,
+    },
 };
 use futures::future::try_join_all;
 use std::{sync::Arc, time::Duration};
@@ -64,11 +66,12 @@ impl Service {
     }
 
     pub fn router(self) -> Router {
-        let [reads, witnesses, index, blocks] = std::array::from_fn(|_| self.clone());
+        let [reads, witnesses, index, drops, blocks] = std::array::from_fn(|_| self.clone());
         Router::new()
             .route(move |request| reads.clone().read(request))
             .route(move |request| witnesses.clone().witness(request))
             .route(move |request| index.clone().locate(request))
+            .route(move |request| drops.clone().count_drops(request))
             .route(move |request| blocks.clone().parts(request))
             .route(move |_: Progress| std::future::ready(self.newest().map(|stored| stored.slot)))
     }
@@ -119,6 +122,12 @@ impl Service {
         let stored = self.reaching(through).await?;
         stored.held(chain, |bits| Shard::of(chain, bits, &hash))?;
         self.on_disk(Lane::Bulk, move || stored.history.locate(chain, &hash).map(Ok)).await
+    }
+
+    async fn count_drops(self, CountDrops { chain, hash, through }: CountDrops) -> Reply<u8> {
+        let stored = self.reaching(through).await?;
+        stored.held(chain, |bits| Shard::of(chain, bits, &hash))?;
+        self.on_disk(Lane::Bulk, move || stored.history.count_drops(chain, &hash, through).map(Ok)).await
     }
 
     async fn parts(self, Parts { chain, slot, frame }: Parts) -> Reply<Vec<StoredPart>> {

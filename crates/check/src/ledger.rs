@@ -7,7 +7,7 @@ use crate::{
     replay::{ReplayedFrame, Staged},
     state::Origin,
 };
-use alloy_primitives::{B256, TxHash, map::HashMap, map::HashSet};
+use alloy_primitives::{B256, TxHash, map::HashMap};
 use flotilla_load::history::{LogsDigest, Receipt};
 use flotilla_protocol::{
     Branch, Chain, EntryKind, Key, Params, RecordHash, RecordHeader, Slot, Value, block_hash,
@@ -22,8 +22,8 @@ pub struct Ledger<'a> {
     pub slots: Vec<FinalRecord>,
     /// For each of the history's sends.
     pub fates: Vec<Option<Fate>>,
-    /// Revoked transactions that a final record says are no longer valid.
-    pub dropped: HashSet<TxHash>,
+    /// Revoked transactions that a final record says are no longer valid, with the receipts that each lost.
+    pub dropped: HashMap<TxHash, u16>,
     /// Every value, and the point from which it held, of each key that a client read.
     timelines: HashMap<(Chain, Key), Vec<(Point, Value)>>,
 }
@@ -49,7 +49,7 @@ pub struct Fate {
     pub success: bool,
     gas_used: u64,
     logs: u64,
-    pub revisions: u16,
+    revisions: u16,
 }
 
 impl<'a> Ledger<'a> {
@@ -58,7 +58,7 @@ impl<'a> Ledger<'a> {
             history,
             slots: vec![FinalRecord::new(&RecordHeader::genesis(params), Vec::new(), 0)],
             fates: vec![None; history.map_or(0, |history| history.sends.len())],
-            dropped: HashSet::default(),
+            dropped: HashMap::default(),
             timelines: HashMap::default(),
         }
     }
@@ -78,7 +78,10 @@ impl<'a> Ledger<'a> {
             for (rank, published) in (0..).zip(&frame.published.transactions) {
                 self.enter_fate(published, Fate::new(self.newest() + 1, point, rank, published), tally);
             }
-            self.dropped.extend(&frame.published.dropped);
+            for hash in &frame.published.dropped {
+                let lost = self.dropped.entry(*hash).or_default();
+                *lost = lost.saturating_add(1);
+            }
             point += 1;
             for (&chain, changes) in &frame.changes {
                 for change in changes {
@@ -101,6 +104,11 @@ impl<'a> Ledger<'a> {
             None if history.covers(slot) => report!(tally, NeverSent, "{hash} in slot {slot}"),
             None => {}
         }
+    }
+
+    /// How many revoked receipts the final records admit to.
+    pub fn revisions(&self, hash: &TxHash, fate: &Fate) -> u16 {
+        self.dropped.get(hash).map_or(fate.revisions, |lost| lost.saturating_add(fate.revisions))
     }
 
     pub fn newest(&self) -> Slot {

@@ -6,8 +6,8 @@ use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, Signature, U256};
 use flotilla_protocol::{
     Batch, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, ChainSet, Executed,
-    Frame, FrameHeader, Included, Log, Params, Part, RecordHeader, Redo, Reorg, Slot, Tip, Transaction,
-    TxContext,
+    Frame, FrameHeader, Included, Log, Params, Part, RecordHeader, Redo, RedoSource, Reorg, Slot, Tip,
+    Transaction, TxContext,
 };
 use std::sync::Arc;
 
@@ -63,6 +63,11 @@ pub struct Story {
     tip: Tip,
     /// By slot.
     records: Vec<Arc<RecordHeader>>,
+    /// The current branch's, with their slots.
+    frames: Vec<(Slot, RedoSource)>,
+    pub redo: Arc<Redo>,
+    /// What the next frame's header says.
+    pub redo_cursor: u64,
 }
 
 impl Story {
@@ -70,7 +75,14 @@ impl Story {
         let genesis = Arc::new(RecordHeader::genesis(&Params { chains: 2, ..Params::default() }));
         let open = genesis.child(0, 1);
         let ledger = Ledger::new(genesis.clone(), open.clone(), budget_bytes);
-        Self { ledger, tip: Tip::open(open, 2), records: vec![genesis] }
+        Self {
+            ledger,
+            tip: Tip::open(open, 2),
+            records: vec![genesis],
+            frames: Vec::new(),
+            redo: Arc::default(),
+            redo_cursor: 0,
+        }
     }
 
     pub fn execute(&mut self, transactions: Vec<Included>) -> Vec<PlacedPart> {
@@ -82,7 +94,10 @@ impl Story {
         let parts = batch.into_parts(position.index);
         let (infos, body): (_, Vec<_>) = parts.iter().map(Part::encode).unzip();
         let outlines = body.iter().map(|part| part.outline().unwrap()).collect();
-        let frame = Frame { header: FrameHeader { epoch: 1, position, redo_cursor: 0, parts: infos }, body };
+        let header = FrameHeader { epoch: 1, position, redo_cursor: self.redo_cursor, parts: infos };
+        let count = header.transactions().max(1);
+        self.frames.push((position.slot, RedoSource::Abandoned { frame: header.hash(), skip: 0, count }));
+        let frame = Frame { header, body };
         self.tip.extend(&frame.header).unwrap();
         self.ledger.extend(&frame, outlines).unwrap()
     }
@@ -96,9 +111,12 @@ impl Story {
 
     pub fn reorg(&mut self, fork: Slot) -> u64 {
         let dropped = self.records.split_off(fork as usize + 1).iter().map(|record| record.hash()).collect();
+        let abandoned = self.frames.extract_if(.., |(slot, _)| *slot > fork).map(|(_, source)| source);
+        let sources = abandoned.chain(self.redo.remaining(self.redo_cursor)).collect();
+        (self.redo, self.redo_cursor) = (Redo { sources, after_invalid_record: false }.into(), 0);
         let fork = self.records[fork as usize].clone();
         let open = fork.child(self.tip.env().branch + 1, 1);
         self.tip = Tip::open(open.clone(), 2);
-        self.ledger.reorg(&Reorg { fork, open, dropped, redo: Arc::new(Redo::default()) })
+        self.ledger.reorg(&Reorg { fork, open, dropped, redo: self.redo.clone() })
     }
 }

@@ -54,8 +54,12 @@ async fn apply_all(follower: Follower, mirror: &Mirror, sender: &Sender) -> Resu
             let parts = parts.map_err(|_| Error::FollowerPanicked)?.unwrap_or_else(|| outline(frame));
             sender.executed(&mirror.extend(frame, parts).map_err(|cause| Error::Frame { slot, cause })?);
         } else {
-            if let Event::CaughtUp { redo: Some(redo), .. } = &event {
-                mirror.inherit(revoked_by(redo, mirror.log()).await?, redo.transactions());
+            if let Event::CaughtUp { redo: Some(redo), redo_cursor, .. } = &event {
+                mirror.inherit(
+                    revoked_by(redo, *redo_cursor, mirror.log()).await?,
+                    redo.clone(),
+                    *redo_cursor,
+                );
             }
             mirror.observe(&event);
             sender.observe(&event);
@@ -66,19 +70,20 @@ async fn apply_all(follower: Follower, mirror: &Mirror, sender: &Sender) -> Resu
 }
 
 /// The gateway answers nothing until it has these, since it would call them unknown, or even refused.
-async fn revoked_by(redo: &Redo, log: &LogClient) -> Result<Inherited, Error> {
-    let frames = redo.sources.iter().filter_map(|source| match source {
-        RedoSource::Abandoned { frame, .. } => Some(*frame),
+async fn revoked_by(redo: &Redo, cursor: u64, log: &LogClient) -> Result<Inherited, Error> {
+    let frames = redo.remaining(cursor).filter_map(|source| match source {
+        RedoSource::Abandoned { frame, .. } => Some(frame),
         RedoSource::Competing(_) => None,
     });
     let read = async |hash| match abandoned_frame(log, hash).await {
-        Some(frame) => tokio::task::spawn_blocking(move || outline(&frame)).await,
-        None => Ok(Vec::new()),
+        Some(frame) => tokio::task::spawn_blocking(move || (hash, outline(&frame))).await,
+        None => Ok((hash, Vec::new())),
     };
     let mut frames = pin!(stream::iter(frames).map(read).buffer_unordered(ABANDONED_FRAMES_AHEAD));
     let mut inherited = Inherited::default();
-    while let Some(parts) = frames.next().await {
-        inherited.add(&parts.map_err(|_| Error::FollowerPanicked)?);
+    while let Some(read) = frames.next().await {
+        let (hash, parts) = read.map_err(|_| Error::FollowerPanicked)?;
+        inherited.add(hash, &parts);
     }
     Ok(inherited)
 }

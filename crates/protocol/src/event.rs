@@ -18,10 +18,11 @@ pub enum Event {
         open: SlotEnv,
     },
     /// The follower has seen everything that was committed when it started. `redo` is the current
-    /// branch's, if that is not finished.
+    /// branch's, if that is not finished, and `redo_cursor` is how far it has got.
     CaughtUp {
         lease: Lease,
         redo: Option<Arc<Redo>>,
+        redo_cursor: u64,
     },
     /// A builder took over, or the log fenced one.
     Epoch(Lease),

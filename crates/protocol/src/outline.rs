@@ -28,6 +28,7 @@ pub struct Outline {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EntryOutline {
+    pub rank: u32,
     pub context: TxContext,
     pub totals: Totals,
     /// `None` in a guest's entry.
@@ -62,13 +63,19 @@ impl EncodedPart {
         let mut entries = Vec::new();
         for _ in 0..count {
             let start = plain.len() - rest.len();
-            let (_rank, context, kind, Count(logs, _), _calls): EntryShape = take(&mut rest)?;
+            let (rank, context, kind, Count(logs, _), _calls): EntryShape = take(&mut rest)?;
             let (home, gas_used, revisions) = match kind {
                 KindShape::Home { gas_used, revisions, .. } => (1, gas_used, Some(revisions)),
                 KindShape::Guest => (0, 0, None),
             };
             let totals = Totals { listed: home.max(context.success.into()), home, logs, gas_used };
-            entries.push(EntryOutline { context, totals, revisions, bytes: start..plain.len() - rest.len() });
+            entries.push(EntryOutline {
+                rank,
+                context,
+                totals,
+                revisions,
+                bytes: start..plain.len() - rest.len(),
+            });
         }
         let dropped = take(&mut rest)?;
         if !rest.is_empty() {

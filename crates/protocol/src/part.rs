@@ -18,7 +18,8 @@ pub struct Part {
     pub changes: Changes,
     /// In strictly ascending [`Entry::order`].
     pub entries: Vec<Entry>,
-    /// Revoked transactions of this chain that turned out to be no longer valid.
+    /// Revoked transactions of this chain that turned out to be no longer valid, each listed once for every
+    /// receipt that it lost. If one executes after all, its entry counts only the receipts lost since.
     pub dropped: Vec<TxHash>,
 }
 

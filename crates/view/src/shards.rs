@@ -14,7 +14,7 @@ use flotilla_protocol::{
     cluster::Cluster,
     rpc::{
         Request,
-        shard::{Locate, Location, Parts, Progress, Read, ShardError, StoredPart, Witness},
+        shard::{CountDrops, Locate, Location, Parts, Progress, Read, ShardError, StoredPart, Witness},
     },
 };
 use futures::{
@@ -128,6 +128,12 @@ impl Shards {
     ) -> Result<Option<Location>, FetchError> {
         let shard = Shard::of(chain, self.replicas.bits(chain), &hash);
         Ok(self.ask(shard, &Locate { chain, hash, through }, SMALL, Vec::new()).await?.0)
+    }
+
+    /// How many times a chain's final blocks up to `through` list a transaction as dropped.
+    pub async fn count_drops(&self, chain: Chain, hash: TxHash, through: Slot) -> Result<u8, FetchError> {
+        let shard = Shard::of(chain, self.replicas.bits(chain), &hash);
+        Ok(self.ask(shard, &CountDrops { chain, hash, through }, SMALL, Vec::new()).await?.0)
     }
 
     /// The parts of one final block, or only the one from `frame`.

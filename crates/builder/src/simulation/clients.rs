@@ -73,7 +73,8 @@ impl Clients {
         }
     }
 
-    /// Transactions that take the nonces of some recent ones, and bytes that are no transaction.
+    /// Transactions that take the nonces of some recent ones, one that may be about to be revoked, and bytes that
+    /// are no transaction.
     pub fn competitor(&self, log: &Log, rng: &mut StdRng) -> Vec<Bytes> {
         let executed =
             |sent: &&Sent| sent.is_rivalled && log.first_receipts.contains_key(&sent.transaction.hash);
@@ -81,7 +82,9 @@ impl Clients {
         let rival = |sent: &&Sent| {
             testing::sign(sent.user, sent.transaction.nonce(), COUNTER, rng.random_range(2..1 << 30))
         };
-        recent.iter().rev().map(rival).map(|rival| rival.raw.clone()).chain([bytes!("00")]).collect()
+        let same = recent.last().map(|sent| sent.transaction.clone());
+        let rivals = recent.iter().rev().map(rival);
+        same.into_iter().chain(rivals).map(|first| first.raw.clone()).chain([bytes!("00")]).collect()
     }
 
     /// Hands over what the newest builder lacks, out of order, and sometimes a copy from a second gateway.

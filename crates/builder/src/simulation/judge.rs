@@ -7,8 +7,8 @@ use super::{
 };
 use alloy_primitives::{TxHash, keccak256};
 use flotilla_machine::{Env, Machine};
-use flotilla_protocol::{EntryKind, Event, Frame, RecordHeader, RedoSource, SlotEnv, Transaction};
-use std::collections::{HashSet, VecDeque};
+use flotilla_protocol::{Entry, EntryKind, Event, Frame, RecordHeader, RedoSource, SlotEnv, Transaction};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 pub fn check(log: &Log, clients: &Clients) {
     assert!(!log.is_redoing());
@@ -25,51 +25,60 @@ pub fn check(log: &Log, clients: &Clients) {
     }
 }
 
-/// Returns the last branch. On the way it checks that each revoked transaction is executed again or dropped,
-/// in its old order and ahead of new work, and that it counts its revisions.
+/// Returns the last branch. On the way it checks that each redo keeps the old order and comes ahead of new work,
+/// and in the end that the branch counts every revoked receipt once.
 fn follow(log: &Log) -> Vec<(SlotEnv, &Frame)> {
     let mut env = RecordHeader::genesis(&params()).child(0, 0);
     let mut branch = Vec::<(SlotEnv, &Frame)>::new();
-    let mut owed = VecDeque::<(TxHash, u16)>::new();
-    // One that is listed here may still execute, if it was sent again. Its entry then wins.
-    let mut dropped = HashSet::new();
-    let mut competing = HashSet::new();
+    let mut revoked = HashMap::<TxHash, u16>::new();
+    // By place in the redo, from the cursor on.
+    let (mut owed, mut cursor) = (VecDeque::<Option<TxHash>>::new(), 0);
+    let hashes = |frame: &Frame| open(frame).1.into_iter().map(|entry| entry.context.hash);
     for (_, event) in &log.events {
         match event {
             Event::Sealed { next, .. } => env = next.clone(),
             Event::Reorg(reorg) => {
-                env = reorg.open.clone();
-                let abandoned =
-                    branch.split_off(branch.partition_point(|(earlier, _)| earlier.slot < env.slot));
-                for entry in abandoned.iter().flat_map(|(_, frame)| open(frame).1).rev() {
-                    let EntryKind::Home { revisions, .. } = entry.kind else { unreachable!() };
-                    owed.push_front((entry.context.hash, revisions + 1));
-                }
-                for source in &reorg.redo.sources {
-                    if let RedoSource::Competing(raw) = source {
-                        competing.insert(keccak256(raw));
+                (env, cursor) = (reorg.open.clone(), 0);
+                let kept = branch.partition_point(|(earlier, _)| earlier.slot < env.slot);
+                for (_, frame) in branch.split_off(kept).into_iter().rev() {
+                    hashes(frame).for_each(|hash| *revoked.entry(hash).or_default() += 1);
+                    // A frame that only lists dropped transactions takes one place.
+                    if frame.header.transactions() == 0 && !frame.body.is_empty() {
+                        owed.push_front(None);
                     }
+                    hashes(frame).rev().for_each(|hash| owed.push_front(Some(hash)));
+                }
+                for source in
+                    reorg.redo.sources[..reorg.redo.transactions() as usize - owed.len()].iter().rev()
+                {
+                    let RedoSource::Competing(raw) = source else { panic!("{source:?} is not owed") };
+                    owed.push_front(Some(keccak256(raw)));
                 }
             }
             Event::Frame(frame) => {
-                let (parts, homes) = open(frame);
-                dropped.extend(parts.into_iter().flat_map(|part| part.dropped));
-                for entry in homes {
-                    let EntryKind::Home { revisions, .. } = entry.kind else { unreachable!() };
-                    if revisions > 0 || !competing.contains(&entry.context.hash) {
-                        let found = (entry.context.hash, revisions);
-                        while owed.pop_front_if(|next| *next != found && dropped.contains(&next.0)).is_some()
-                        {
-                        }
-                        assert_eq!(found, owed.pop_front().unwrap_or((found.0, 0)));
-                    }
+                if !owed.is_empty() {
+                    let mut passed = owed.drain(..(frame.header.redo_cursor - cursor) as usize);
+                    assert!(hashes(frame).all(|hash| passed.any(|next| next == Some(hash))), "out of order");
+                    cursor = frame.header.redo_cursor;
                 }
                 branch.push((env.clone(), frame));
             }
             _ => {}
         }
     }
-    assert!(owed.iter().all(|(hash, _)| dropped.contains(hash)));
+    let mut counted = HashMap::<TxHash, u16>::new();
+    for (parts, homes) in branch.iter().map(|(_, frame)| open(frame)) {
+        let in_entry = |entry: Entry| match entry.kind {
+            EntryKind::Home { revisions, .. } => (entry.context.hash, revisions),
+            EntryKind::Guest => unreachable!(),
+        };
+        let listed = parts.into_iter().flat_map(|part| part.dropped).map(|hash| (hash, 1));
+        for (hash, receipts) in listed.chain(homes.into_iter().map(in_entry)).filter(|(_, count)| *count > 0)
+        {
+            *counted.entry(hash).or_default() += receipts;
+        }
+    }
+    assert!(counted == revoked, "revoked receipts are miscounted");
     branch
 }
 

@@ -64,7 +64,6 @@ impl Process {
     fn subscribe(&mut self, log: &Log) {
         for event in log.ledger.replay(true).into_iter().map(|notice| log.event(notice)) {
             let is_last = matches!(event, Event::CaughtUp { .. });
-            self.replay.extend(is_last.then(|| Input::RedoCursor(log.redo_cursor())));
             let index = if is_last { log.ledger.index() } else { 0 };
             self.replay.push_back(Input::Log { index, event, digest: None });
         }

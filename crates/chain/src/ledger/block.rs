@@ -1,11 +1,16 @@
 //! What a node takes from one chain's block.
 
-use crate::history::{Batch, IndexKey};
+use crate::{
+    error::Result,
+    history::{Batch, IndexKey},
+};
+use alloy_primitives::TxHash;
 use flotilla_protocol::{
     Chain, EncodedPart, Shard, Slot, Totals,
     rpc::shard::{Location, StoredPart},
 };
 use flotilla_trie::Accesses;
+use std::collections::BTreeMap;
 
 /// The rows of history that wait for a slot to become final.
 #[derive(Default)]
@@ -13,12 +18,16 @@ pub struct Rows {
     /// By frame. Empty unless this node holds the shard that stores the block.
     parts: Vec<(u32, StoredPart)>,
     index: Vec<(IndexKey, Location)>,
+    /// The frame of each listing of a dropped transaction.
+    drops: BTreeMap<TxHash, Vec<u32>>,
 }
 
 impl Rows {
-    pub fn add_to(self, batch: &mut Batch, chain: Chain, slot: Slot) {
+    /// The earlier slots must be stored.
+    pub fn add_to(self, batch: &mut Batch, chain: Chain, slot: Slot) -> Result<()> {
         self.parts.iter().for_each(|(frame, part)| batch.part(chain, slot, *frame, part));
         self.index.into_iter().for_each(|(key, location)| batch.index(key, location));
+        self.drops.iter().try_for_each(|(hash, frames)| batch.drops(chain, hash, slot, frames))
     }
 }
 
@@ -36,11 +45,12 @@ pub fn read(shards: &[Shard], slot: Slot, block: &[EncodedPart]) -> (Accesses, R
                 continue;
             }
         };
-        let included = part.entries.iter().map(|entry| (&entry.context.hash, false));
-        for (hash, dropped) in included.chain(part.dropped.iter().map(|hash| (hash, true))) {
-            if shards.iter().any(|shard| shard.contains(hash)) {
-                rows.index.push((IndexKey::new(chain, hash, dropped), Location { slot, frame: part.frame }));
-            }
+        let is_ours = |hash: &&TxHash| shards.iter().any(|shard| shard.contains(hash));
+        for hash in part.entries.iter().map(|entry| &entry.context.hash).filter(is_ours) {
+            rows.index.push((IndexKey::new(chain, hash, 0), Location { slot, frame: part.frame }));
+        }
+        for hash in part.dropped.iter().filter(is_ours) {
+            rows.drops.entry(*hash).or_default().push(part.frame);
         }
         if stores_block {
             rows.parts.push((part.frame, StoredPart { before, part: encoded.clone() }));

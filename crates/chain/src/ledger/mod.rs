@@ -155,7 +155,7 @@ impl Ledger {
         let mut batch = self.history.batch();
         batch.head(&self.head);
         writes.into_iter().for_each(|(shard, writes)| batch.writes(shard, slot, &writes));
-        sealed.rows.into_iter().for_each(|(chain, rows)| rows.add_to(&mut batch, chain, slot));
+        sealed.rows.into_iter().try_for_each(|(chain, rows)| rows.add_to(&mut batch, chain, slot))?;
         self.witnesses.keep(slot)?;
         batch.commit()?;
         self.tend_checkpoints()

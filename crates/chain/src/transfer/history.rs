@@ -98,7 +98,7 @@ fn store_blocks(
     let (mut batch, mut touched) = (database.batch(), BTreeMap::new());
     for (shards, parts) in shards.chunk_by(|a, b| a.chain == b.chain).zip(blocks) {
         let (accesses, rows) = block::read(shards, slot, parts);
-        rows.add_to(&mut batch, shards[0].chain, slot);
+        rows.add_to(&mut batch, shards[0].chain, slot)?;
         touched.insert(shards[0].chain, accesses.into());
     }
     batch.commit().map(|()| touched)

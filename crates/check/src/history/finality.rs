@@ -59,12 +59,9 @@ fn check_notice(case: Case<'_>, notice: &Finality, clock: &Clock) {
 fn check_status(case: Case<'_>, send: usize, status: &StatusPoll, clock: &Clock) {
     let Case { history, ledger, tally } = case;
     let (hash, fate) = (history.sends[send].hash, ledger.fates[send]);
-    // An entry counts afresh once its transaction has been dropped, and a status counts on.
-    let counts_agree = |in_entry| {
-        status.revisions == in_entry || (status.revisions > in_entry && ledger.dropped.contains(&hash))
-    };
+    let counts_agree = |fate| status.revisions == ledger.revisions(&hash, &fate);
     match (status.state, fate) {
-        (TxState::Final, Some(fate)) if status.slot == Some(fate.slot) && counts_agree(fate.revisions) => {
+        (TxState::Final, Some(fate)) if status.slot == Some(fate.slot) && counts_agree(fate) => {
             check_not_early(case, fate.slot, status.asked.end, clock);
         }
         (TxState::Final, _) => report!(tally, FinalChanged, "{hash} had {status:?}, and ends as {fate:?}"),

@@ -25,7 +25,7 @@ pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks) {
         let Some(fate) = fate else { continue };
         check_fate(case, send, fate, clock);
         let was_revoked = || revoked.binary_search_by_key(&index, |received| received.send).is_ok();
-        if send.told_revoked && fate.revisions == 0 && !was_revoked() {
+        if send.told_revoked && ledger.revisions(&send.hash, fate) == 0 && !was_revoked() {
             report!(tally, ReceiptChanged, "{} was said to be revoked, and never was", send.hash);
         }
     }
@@ -77,10 +77,9 @@ fn check_revocation(Case { history, ledger, tally }: Case<'_>, receipts: &[&Rece
     let mut blocks: Vec<_> = receipts.iter().map(|received| received.receipt.block_hash).collect();
     blocks.sort_unstable();
     blocks.dedup();
-    // A transaction that was dropped and sent again starts counting afresh.
-    let dropped = send.told_dropped || ledger.dropped.contains(&hash);
-    match fate {
-        Some(Fate { revisions, .. }) if usize::from(revisions) < blocks.len() && !dropped => {
+    let dropped = send.told_dropped || ledger.dropped.contains_key(&hash);
+    match fate.map(|fate| ledger.revisions(&hash, &fate)) {
+        Some(revisions) if usize::from(revisions) < blocks.len() => {
             report!(
                 tally,
                 RevocationHidden,

@@ -5,6 +5,11 @@ use crate::{
     harness::{Cluster, Gateway, Restarted, exits, slot_of, until},
     trade,
 };
+use flotilla_load::{
+    dev_accounts,
+    keys::Signer,
+    traffic::{Signed, Unsigned},
+};
 use flotilla_protocol::Chain;
 use serde_json::{Value, json};
 
@@ -69,4 +74,53 @@ fn a_restarted_gateway_serves_long_final_slots_as_they_were() {
     until("the slot is old", || (cluster.status()["final_slot"].as_u64()? > slot + 40).then_some(()));
     let (_process, gateway) = restart_gateway(&cluster);
     assert_eq!(CHAINS.map(|chain| answers(&gateway, chain)), before);
+}
+
+/// Abandons the slot of `receipt` and all later ones.
+fn revoke(cluster: &Cluster, receipt: &Value, first: &[&Signed]) {
+    // One slot more than is needed, in case another is sealed meanwhile.
+    let status = cluster.status();
+    let [sealed, finalized] = ["sealed_slot", "final_slot"].map(|height| status[height].as_u64().unwrap());
+    let depth = (sealed + 2 - slot_of(receipt)).min(sealed - finalized);
+    let first = first.iter().flat_map(|signed| ["--first".into(), signed.raw.to_string()]);
+    exits(0, cluster.command(&["reorg", "--depth", &depth.to_string()]).args(first));
+}
+
+fn payment(from: usize, nonce: u64, to: usize, value: u128) -> Signed {
+    let signer = &mut Signer::new((from, nonce, value));
+    Unsigned::transfer(SWAP_ON, dev_accounts()[to].address, value).sign(dev_accounts()[from], nonce, signer)
+}
+
+#[test]
+fn a_restarted_gateway_counts_every_revoked_receipt() {
+    let cluster = Cluster::up(&["--slot-ms", "2000"]);
+    let gateway = cluster.gateway(0);
+    until("there are records to abandon", || (cluster.status()["sealed_slot"].as_u64()? >= 2).then_some(()));
+    let (competing, outbid) = (trade(0, 0, 1), trade(1, 0, 1));
+    let receipt = gateway.send(&competing);
+    gateway.send(&outbid);
+    revoke(&cluster, &receipt, &[&competing]);
+    gateway.reaches("executed", &outbid);
+    revoke(&cluster, &gateway.receipt(SWAP_ON, &competing), &[&trade(1, 0, 20)]);
+    gateway.reaches("dropped", &outbid);
+
+    // The rival spends all that the transaction needs. It is valid again once its sender has been paid.
+    let most = gateway.balance(SWAP_ON, dev_accounts()[2].address, "latest").to::<u128>() / 4 * 3;
+    let resent = payment(2, 1, 3, most);
+    let receipt = gateway.send(&payment(2, 0, 3, 1));
+    gateway.send(&resent);
+    revoke(&cluster, &receipt, &[&payment(2, 0, 3, most)]);
+    gateway.reaches("dropped", &resent);
+    gateway.send(&payment(3, 0, 2, most));
+    gateway.send(&resent);
+
+    let statuses = |gateway: &Gateway| {
+        [("final", &competing), ("dropped", &outbid), ("final", &resent)]
+            .map(|(state, signed)| gateway.reaches(state, signed)["revisions"].as_u64().unwrap())
+    };
+    let remembered = statuses(&gateway);
+    // The last reorg may have reached the first transaction too.
+    assert!(matches!(remembered, [2 | 3, 2, 1]), "{remembered:?}");
+    let (_process, restarted) = restart_gateway(&cluster);
+    assert_eq!(statuses(&restarted), remembered);
 }

@@ -3,20 +3,21 @@
 //! Parts stay compressed, as the log sent them, beside an index of about 70 bytes a transaction. Nothing
 //! here does I/O, and nothing is durable: a restarted gateway rebuilds it from the log.
 
-mod inherited;
+mod owed;
 mod slot;
 #[cfg(test)]
 mod tests;
 
-pub use inherited::Inherited;
+pub use owed::Inherited;
 pub use slot::{HeldSlot, Place};
 
 use crate::block::{Block, PlacedPart, SlotHeader, Stage};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
-    Chain, ChainRoots, EncodedPart, ExtendError, Frame, Outline, RecordHash, RecordHeader, Reorg, Slot,
-    SlotEnv, Tip,
+    Chain, ChainRoots, ChainSet, EncodedPart, ExtendError, Frame, Outline, RecordHash, RecordHeader, Redo,
+    Reorg, Slot, SlotEnv, Tip,
 };
+use owed::Owed;
 use std::{collections::VecDeque, sync::Arc};
 
 /// Final slots that stay whatever their size, so that chain nodes have time to store them.
@@ -37,10 +38,9 @@ pub struct Ledger {
     finalized: Slot,
     /// Oldest first.
     abandoned: VecDeque<Abandoned>,
-    /// What was abandoned before those, and the slot that was open when the gateway learned of it.
-    inherited: Option<(Inherited, Slot)>,
-    /// How many transactions the newest reorg left to redo, until that is finished.
-    redo: Option<u64>,
+    /// What was abandoned before those, for as long as anything is owed.
+    inherited: Inherited,
+    owed: Option<Owed>,
     /// What final slots may take, and what abandoned slots may.
     budget_bytes: usize,
 }
@@ -52,6 +52,15 @@ struct Abandoned {
     since: Slot,
     /// The newest final slot at that time.
     finalized: Slot,
+}
+
+/// The receipts that a transaction has lost, apart from those that its entry or a stored slot counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Losses {
+    pub receipts: u16,
+    pub home: Option<Chain>,
+    /// The chains on which it has a revoked entry that the redo has yet to reach.
+    pub revoked_on: ChainSet,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,29 +81,36 @@ impl Ledger {
             open: HeldSlot::new(&open, chains, 0),
             tip: Tip::open(open, chains),
             abandoned: VecDeque::new(),
-            inherited: None,
-            redo: None,
+            inherited: Inherited::default(),
+            owed: None,
             budget_bytes,
         }
     }
 
-    /// Takes up a redo of `transactions` that began before this ledger did and is not finished.
-    pub fn inherit(&mut self, inherited: Inherited, transactions: u64) {
-        self.inherited = Some((inherited, self.tip.env().slot));
-        self.redo = Some(transactions);
+    /// Takes up a redo that began before this ledger did and is not finished.
+    pub fn inherit(&mut self, inherited: Inherited, redo: Arc<Redo>, cursor: u64) {
+        self.inherited = inherited;
+        self.owe(redo, cursor);
+    }
+
+    fn owe(&mut self, redo: Arc<Redo>, cursor: u64) {
+        self.owed = Some(Owed { redo, cursor }).filter(|owed| !owed.is_paid());
+        if self.owed.is_none() {
+            self.inherited = Inherited::default();
+        }
     }
 
     /// Adds a committed frame, given its decoded parts, and places those in their blocks.
     pub fn extend(&mut self, frame: &Frame, parts: Vec<Outline>) -> Result<Vec<PlacedPart>, ExtendError> {
         let before = self.tip.record().blocks.clone();
         self.tip.extend(&frame.header)?;
-        self.redo.take_if(|count| frame.header.redo_cursor >= *count);
+        self.open.frames.push(self.tip.position().previous);
+        if let Some(owed) = self.owed.take() {
+            self.owe(owed.redo, frame.header.redo_cursor);
+        }
         let place = |(part, encoded): (Outline, &EncodedPart)| {
             let before = before[part.chain.index()].totals;
-            let revisions_of = |hash: &TxHash| {
-                revoked(&self.inherited, &self.abandoned, hash).map_or(1, |place| place.revisions)
-            };
-            self.open.add(&part, encoded, before, revisions_of);
+            self.open.add(&part, encoded, before);
             PlacedPart { block: self.open.block(part.chain), before, outline: part }
         };
         Ok(parts.into_iter().zip(&frame.body).map(place).collect())
@@ -130,14 +146,13 @@ impl Ledger {
         }
         // An abandoned slot stays at least until the redo of its transactions has had time to be final.
         let mut bytes: usize = self.abandoned.iter().map(|gone| gone.held.bytes()).sum();
-        loop {
+        while self.owed.is_none() {
             let crowded = bytes > self.budget_bytes || self.abandoned.len() as u64 > ABANDONED_SLOTS;
             let grace = if crowded { MIN_FINAL_SLOTS } else { ABANDONED_SLOTS };
             let Some(gone) = self.abandoned.pop_front_if(|gone| gone.since + grace < slot) else { break };
             bytes -= gone.held.bytes();
             evicted.push(gone.held);
         }
-        self.inherited.take_if(|(_, since)| self.redo.is_none() && *since + ABANDONED_SLOTS < slot);
         evicted
     }
 
@@ -149,7 +164,7 @@ impl Ledger {
         let mut dropped = self.sealed.split_off(kept);
         dropped.push_back((open, self.reopen(reorg.open.clone())));
         self.verified = self.verified.min(fork);
-        self.redo = Some(reorg.redo.transactions());
+        self.owe(reorg.redo.clone(), 0);
         let revoked = dropped.iter().map(|(header, _)| header.record.transactions()).sum();
         self.abandoned.extend(dropped.into_iter().map(|(header, held)| Abandoned {
             header,
@@ -216,59 +231,42 @@ impl Ledger {
 
     /// Where the current branch executed a transaction, if in a slot that is held.
     pub fn executed(&self, hash: &TxHash) -> Option<(Place, &HeldSlot)> {
-        self.places(hash).find(|(place, _)| !place.dropped)
+        self.newest_first().find_map(|held| Some((held.place(hash)?, held)))
     }
 
-    /// Where the current branch lists a transaction as dropped. It may have executed all the same, before
-    /// that as a competing transaction or afterwards by being sent again.
-    pub fn dropped(&self, hash: &TxHash) -> Option<Place> {
-        self.places(hash).map(|(place, _)| place).find(|place| place.dropped)
-    }
-
-    fn places(&self, hash: &TxHash) -> impl Iterator<Item = (Place, &HeldSlot)> {
-        let newest_first = [&self.open].into_iter().chain(self.sealed.iter().rev().map(|(_, held)| held));
-        let hash = *hash;
-        newest_first.filter_map(move |held| Some((held.place(&hash)?, held)))
+    fn newest_first(&self) -> impl Iterator<Item = &HeldSlot> {
+        [&self.open].into_iter().chain(self.sealed.iter().rev().map(|(_, held)| held))
     }
 
     /// The slot through which the chain nodes must be asked about a transaction that no held slot executed.
     /// `None` if they cannot have it, which saves asking about each one that a reorg has just revoked.
     pub fn search_through(&self, hash: &TxHash) -> Option<Slot> {
         let stored = self.stored_through();
-        let executed_later = |gone: &Abandoned| {
-            gone.finalized >= stored && gone.held.place(hash).is_some_and(|place| !place.dropped)
-        };
+        let executed_later = |gone: &Abandoned| gone.finalized >= stored && gone.held.place(hash).is_some();
         (stored > 0 && !self.abandoned.iter().any(executed_later)).then_some(stored)
     }
 
-    /// Whether a reorg revoked the transaction and the builder may still be about to execute it again.
+    /// The slot through which the chain nodes must be asked for dropped transactions. Only a reorg drops any.
+    pub fn drops_through(&self) -> Option<Slot> {
+        (self.base.record.env.branch > 0).then(|| self.stored_through())
+    }
+
+    /// Whether a reorg revoked the transaction and the builder is yet to execute it again.
     pub fn awaits_redo(&self, hash: &TxHash) -> bool {
-        self.redo.is_some()
-            && self.revoked(hash).is_some_and(|place| !place.dropped)
-            && self.dropped(hash).is_none()
+        self.owed.is_some() && !self.losses(hash).revoked_on.is_empty()
     }
 
-    /// How many of an executed transaction's receipts were revoked, given the count in its entry.
-    pub fn revisions(&self, hash: &TxHash, in_entry: u16) -> u16 {
-        self.revoked(hash).map_or(0, |place| place.revisions).max(in_entry)
+    pub fn losses(&self, hash: &TxHash) -> Losses {
+        let abandoned = self.abandoned.iter().flat_map(|gone| gone.held.mentions(hash));
+        let is_owed = |mention: &_| self.owed.as_ref().is_some_and(|owed| owed.includes(mention));
+        let owed = self.inherited.mentions(hash).chain(abandoned).filter(is_owed);
+        let listed = self.newest_first().flat_map(|held| held.drops(hash));
+        let owed = owed.map(|mention| (mention.home, mention.chains, mention.receipts));
+        let add = |sum: Losses, (home, chains, receipts)| Losses {
+            receipts: sum.receipts.saturating_add(receipts),
+            home: Some(home),
+            revoked_on: sum.revoked_on.union(chains),
+        };
+        listed.map(|home| (home, ChainSet::EMPTY, 1)).chain(owed).fold(Losses::default(), add)
     }
-
-    /// The transaction's newest outcome on an abandoned branch, with that revocation counted.
-    pub fn revoked(&self, hash: &TxHash) -> Option<Place> {
-        revoked(&self.inherited, &self.abandoned, hash)
-    }
-}
-
-/// An entry counts only the redos that led to it, and a competing or resent transaction starts again from zero.
-/// So the count is carried over from the earlier abandoned slots.
-fn revoked(
-    inherited: &Option<(Inherited, Slot)>,
-    abandoned: &VecDeque<Abandoned>,
-    hash: &TxHash,
-) -> Option<Place> {
-    let oldest = inherited.as_ref().and_then(|(inherited, _)| inherited.place(hash));
-    abandoned.iter().filter_map(|gone| gone.held.place(hash)).fold(oldest, |earlier, place| {
-        let before = earlier.map_or(0, |earlier| earlier.revisions).max(place.revisions);
-        Some(Place { revisions: before.saturating_add((!place.dropped).into()), ..place })
-    })
 }

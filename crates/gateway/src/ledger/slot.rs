@@ -1,15 +1,19 @@
 //! One slot's transactions in memory.
 
+use super::owed::Mention;
 use crate::block::BlockRef;
 use alloy_primitives::{TxHash, map::B256Map};
 use flotilla_protocol::{
-    Chain, ChainSet, EncodedPart, Outline, Slot, SlotEnv, Totals, rpc::shard::StoredPart,
+    Chain, ChainSet, EncodedPart, FrameHash, Outline, Slot, SlotEnv, Totals, rpc::shard::StoredPart,
 };
 
 pub struct HeldSlot {
     /// By chain index.
     blocks: Vec<HeldBlock>,
     index: B256Map<Place>,
+    /// The frame and the home chain of each listing of a dropped transaction.
+    dropped: B256Map<Vec<(u32, Chain)>>,
+    pub(super) frames: Vec<FrameHash>,
     part_bytes: usize,
 }
 
@@ -23,12 +27,11 @@ struct HeldBlock {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
     pub frame: u32,
+    pub rank: u32,
     pub home: Chain,
     /// The chains that have an entry for it.
     pub chains: ChainSet,
     pub revisions: u16,
-    /// The frame did not execute it, but lists it as revoked and no longer valid.
-    pub dropped: bool,
 }
 
 impl HeldSlot {
@@ -38,31 +41,21 @@ impl HeldSlot {
         Self {
             blocks: ChainSet::first(chains).iter().map(empty).collect(),
             index: B256Map::with_capacity_and_hasher(expected, Default::default()),
+            dropped: B256Map::default(),
+            frames: Vec::new(),
             part_bytes: 0,
         }
     }
 
-    /// `revisions_of` says how often a dropped transaction was revoked, which parts do not record.
-    pub(super) fn add(
-        &mut self,
-        part: &Outline,
-        encoded: &EncodedPart,
-        before: Totals,
-        revisions_of: impl Fn(&TxHash) -> u16,
-    ) {
+    pub(super) fn add(&mut self, part: &Outline, encoded: &EncodedPart, before: Totals) {
         let frame = part.frame;
         for hash in &part.dropped {
-            let (home, revisions) = (part.chain, revisions_of(hash));
-            let dropped = Place { frame, home, chains: ChainSet::only(home), revisions, dropped: true };
-            self.index.entry(*hash).or_insert(dropped);
+            self.dropped.entry(*hash).or_default().push((frame, part.chain));
         }
         for entry in &part.entries {
-            let home = entry.context.home;
-            let executed = Place { frame, home, chains: ChainSet::EMPTY, revisions: 0, dropped: false };
-            let place = self.index.entry(entry.context.hash).or_insert(executed);
-            if place.dropped {
-                *place = executed;
-            }
+            let (rank, home) = (entry.rank, entry.context.home);
+            let first = Place { frame, rank, home, chains: ChainSet::EMPTY, revisions: 0 };
+            let place = self.index.entry(entry.context.hash).or_insert(first);
             place.chains.insert(part.chain);
             place.revisions = entry.revisions.unwrap_or(place.revisions);
         }
@@ -80,6 +73,25 @@ impl HeldSlot {
 
     pub(super) fn place(&self, hash: &TxHash) -> Option<Place> {
         self.index.get(hash).copied()
+    }
+
+    /// The home chain, once for each time that the slot lists the transaction as dropped.
+    pub(super) fn drops(&self, hash: &TxHash) -> impl Iterator<Item = Chain> {
+        self.dropped.get(hash).into_iter().flatten().map(|(_, home)| *home)
+    }
+
+    /// What the slot says of a transaction, given that it has been abandoned.
+    pub(super) fn mentions(&self, hash: &TxHash) -> impl Iterator<Item = Mention> {
+        let hash_of = |frame: u32| self.frames[frame as usize];
+        let entry = self.place(hash).map(|Place { frame, rank, home, chains, revisions }| Mention {
+            frame: hash_of(frame),
+            place: rank,
+            home,
+            chains,
+            receipts: revisions.saturating_add(1),
+        });
+        let listings = self.dropped.get(hash).into_iter().flatten();
+        listings.map(move |&(frame, home)| Mention::dropped(hash_of(frame), home)).chain(entry)
     }
 
     pub fn slot(&self) -> Slot {

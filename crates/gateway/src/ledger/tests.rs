@@ -1,9 +1,9 @@
-use super::Inherited;
+use super::{Inherited, Losses};
 use crate::{
     block::Stage,
     fixtures::{FAR, HOME, Story, crossing, transaction},
 };
-use flotilla_protocol::{Batch, ChainSet, Included};
+use flotilla_protocol::{Batch, ChainSet, Included, RedoSource};
 
 #[test]
 fn indexes_run_on_across_frames_and_skip_failed_guests() {
@@ -41,7 +41,7 @@ fn a_reorg_revokes_sealed_and_open_slots_on_every_chain() {
     assert!(story.ledger.executed(&transaction(0).hash).is_some());
     for nonce in [1, 2] {
         assert!(story.ledger.executed(&transaction(nonce).hash).is_none());
-        assert_eq!(story.ledger.revoked(&transaction(nonce).hash).unwrap().revisions, 1);
+        assert_eq!(story.ledger.losses(&transaction(nonce).hash).receipts, 1);
     }
     let reopened = story.ledger.block(FAR, 2).unwrap();
     assert!(reopened.parts.is_empty() && reopened.header.stage == Stage::Open);
@@ -51,51 +51,70 @@ fn a_reorg_revokes_sealed_and_open_slots_on_every_chain() {
 }
 
 #[test]
-fn revisions_count_each_revoked_receipt_and_survive_a_drop() {
+fn losses_count_each_revoked_receipt_and_survive_a_drop() {
     let (mut story, hash) = (Story::new(0), transaction(0).hash);
     story.execute(vec![crossing(0, true)]);
     story.reorg(0);
+    story.redo_cursor = 1;
     story.execute(vec![Included { revisions: 1, ..crossing(0, false) }]);
     assert_eq!(story.ledger.executed(&hash).unwrap().0.revisions, 1);
+    assert_eq!(story.ledger.losses(&hash), Losses::default());
     story.reorg(0);
-    assert_eq!(story.ledger.revoked(&hash).unwrap().revisions, 2);
+    assert_eq!(story.ledger.losses(&hash).receipts, 2);
     assert!(story.ledger.awaits_redo(&hash));
 
-    story.publish(Batch { dropped: vec![(HOME, hash)], ..Batch::default() });
-    assert_eq!(story.ledger.dropped(&hash).unwrap().revisions, 2);
-    assert!(!story.ledger.awaits_redo(&hash));
+    story.redo_cursor = 1;
+    story.publish(Batch { dropped: vec![(HOME, hash); 2], ..Batch::default() });
+    let dropped = Losses { receipts: 2, home: Some(HOME), revoked_on: ChainSet::EMPTY };
+    assert_eq!(story.ledger.losses(&hash), dropped);
     // Abandoning the frame that dropped it revokes no receipt.
     story.reorg(0);
-    let place = story.ledger.revoked(&hash).unwrap();
-    assert_eq!((place.dropped, place.revisions), (true, 2));
+    assert_eq!(story.ledger.losses(&hash), dropped);
 }
 
 #[test]
-fn revisions_count_a_transaction_that_returns_as_a_competitor_or_a_resend() {
+fn a_transaction_that_was_dropped_and_sent_again_can_be_revoked_again() {
     let (mut story, hash) = (Story::new(0), transaction(0).hash);
-    for revoked in 0..3 {
-        story.execute(vec![crossing(0, true)]);
-        assert_eq!(story.ledger.revisions(&hash, 0), revoked);
-        story.seal();
-        story.publish(Batch { dropped: vec![(HOME, hash)], ..Batch::default() });
-        story.reorg(0);
-    }
+    story.publish(Batch { dropped: vec![(HOME, hash)], ..Batch::default() });
+    story.seal();
+    story.execute(vec![crossing(0, true)]);
+    story.reorg(1);
+    assert_eq!(story.ledger.losses(&hash).receipts, 2);
+    assert!(story.ledger.awaits_redo(&hash));
+}
+
+#[test]
+fn a_count_moves_from_the_redo_to_the_frame_that_passes_it() {
+    let mut story = Story::new(0);
+    let losses = |story: &Story| [0, 1].map(|nonce| story.ledger.losses(&transaction(nonce).hash).receipts);
+    story.execute(vec![crossing(0, true), crossing(1, true)]);
+    story.reorg(0);
+    // The second returns as a competing transaction, whose entry counts nothing.
+    story.execute(vec![crossing(1, true)]);
+    assert_eq!(losses(&story), [1, 1]);
+    story.redo_cursor = 1;
+    story.execute(vec![Included { revisions: 1, ..crossing(0, true) }]);
+    assert_eq!(losses(&story), [0, 1]);
+    story.reorg(0);
+    assert_eq!(losses(&story), [2, 2]);
 }
 
 #[test]
 fn a_ledger_that_begins_during_a_redo_knows_what_was_revoked() {
-    let (mut story, hash) = (Story::new(0), transaction(0).hash);
-    let abandoned = Story::new(0).execute(vec![Included { revisions: 1, ..crossing(0, true) }]);
+    let (mut earlier, mut story, hash) = (Story::new(0), Story::new(0), transaction(0).hash);
+    let abandoned = earlier.execute(vec![Included { revisions: 1, ..crossing(0, true) }]);
+    earlier.reorg(0);
+    let RedoSource::Abandoned { frame, .. } = earlier.redo.sources[0] else { unreachable!() };
     let mut inherited = Inherited::default();
-    inherited.add(&Vec::from_iter(abandoned.into_iter().map(|part| part.outline)));
-    story.ledger.inherit(inherited, 1);
+    inherited.add(frame, &Vec::from_iter(abandoned.into_iter().map(|part| part.outline)));
+    story.ledger.inherit(inherited, earlier.redo, 0);
 
-    let place = story.ledger.revoked(&hash).unwrap();
-    assert_eq!((place.home, place.chains, place.revisions), (HOME, ChainSet::first(2), 2));
-    assert!(story.ledger.awaits_redo(&hash));
-    story.execute(vec![crossing(0, true)]);
+    let revoked = Losses { receipts: 2, home: Some(HOME), revoked_on: ChainSet::first(2) };
+    assert_eq!(story.ledger.losses(&hash), revoked);
+    story.redo_cursor = 1;
+    story.execute(vec![Included { revisions: 2, ..crossing(0, true) }]);
     story.reorg(0);
-    assert_eq!(story.ledger.revoked(&hash).unwrap().revisions, 3);
+    assert_eq!(story.ledger.losses(&hash).receipts, 3);
 }
 
 #[test]

@@ -20,7 +20,7 @@ use crate::{
 };
 use flotilla_log::LogClient;
 use flotilla_protocol::{
-    Event, ExtendError, Frame, Lease, LogIndex, Outline, Params, RecordHeader, Reorg, Slot,
+    Event, ExtendError, Frame, Lease, LogIndex, Outline, Params, RecordHeader, Redo, Reorg, Slot,
 };
 use flotilla_view::SharedView;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
@@ -91,8 +91,8 @@ impl Mirror {
     }
 
     /// Comes before the `CaughtUp` that names the redo.
-    pub fn inherit(&self, inherited: Inherited, transactions: u64) {
-        self.head.write().ledger.inherit(inherited, transactions);
+    pub fn inherit(&self, inherited: Inherited, redo: Arc<Redo>, cursor: u64) {
+        self.head.write().ledger.inherit(inherited, redo, cursor);
     }
 
     /// Applies any event but a frame.

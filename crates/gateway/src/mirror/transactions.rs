@@ -21,6 +21,14 @@ pub enum Fate {
     Dropped { home: Chain, revisions: u16 },
 }
 
+/// A transaction in a slot of the current branch.
+#[derive(Clone, Copy)]
+struct Found {
+    home: Chain,
+    /// Its slot, chains and revisions, unless it is only listed as dropped.
+    entry: Option<(Slot, ChainSet, u16)>,
+}
+
 /// A transaction in the ledger, or else the slot through which to look elsewhere.
 enum Search {
     Held(Vec<(BlockRef, StoredPart)>),
@@ -50,7 +58,7 @@ impl Mirror {
         match self.search(&hash, |place| ChainSet::only(place.home))? {
             Search::Held(parts) => Ok(entries_in(&parts, &hash)?.pop()),
             Search::Stored { .. } => {
-                let likely = self.ledger()?.revoked(&hash).map(|place| place.home);
+                let likely = self.ledger()?.losses(&hash).home;
                 Ok(self.entries(likely, hash).await?.into_iter().find(Placed::is_home))
             }
         }
@@ -67,35 +75,58 @@ impl Mirror {
         }
     }
 
+    /// As of one position of the log, so that a receipt is counted once however fast its count moves on.
     pub async fn fate(&self, likely: Option<Chain>, hash: TxHash) -> Result<Option<Fate>, RpcError> {
-        let (through, revoked) = {
+        let (held, losses, finalized, through, drops_through) = {
             let ledger = self.ledger()?;
-            if let Some((Place { chains, revisions, .. }, held)) = ledger.executed(&hash) {
-                let is_final = held.slot() <= ledger.heights().finalized;
-                let revisions = ledger.revisions(&hash, revisions);
-                return Ok(Some(Fate::Executed { slot: held.slot(), is_final, chains, revisions }));
+            let held = ledger.executed(&hash).map(|(place, held)| Found {
+                home: place.home,
+                entry: Some((held.slot(), place.chains, place.revisions)),
+            });
+            let finalized = ledger.heights().finalized;
+            (held, ledger.losses(&hash), finalized, ledger.search_through(&hash), ledger.drops_through())
+        };
+        let found = match held {
+            None => self.stored(losses.home.or(likely), losses.home.is_some(), hash, through).await?,
+            held => held,
+        };
+        let Some(home) = found.map(|found| found.home).or(losses.home) else { return Ok(None) };
+        let stored_drops = match drops_through {
+            Some(through) => self.view.shards().count_drops(home, hash, through).await?,
+            None => 0,
+        };
+        let revisions = losses.receipts.saturating_add(stored_drops.into());
+        Ok(Some(match found.and_then(|found| found.entry) {
+            Some((slot, chains, in_entry)) => {
+                let revisions = revisions.saturating_add(in_entry);
+                Fate::Executed { slot, is_final: slot <= finalized, chains, revisions }
             }
-            (ledger.search_through(&hash), ledger.dropped(&hash).or_else(|| ledger.revoked(&hash)))
+            None if losses.revoked_on.is_empty() => Fate::Dropped { home, revisions },
+            None => Fate::Revoked { chains: losses.revoked_on, revisions },
+        }))
+    }
+
+    /// Looks on the `likely` chain first, and on no other if it `is_home`.
+    async fn stored(
+        &self,
+        likely: Option<Chain>,
+        is_home: bool,
+        hash: TxHash,
+        through: Option<Slot>,
+    ) -> Result<Option<Found>, RpcError> {
+        let located = match is_home {
+            true => self.locate(likely.into_iter().collect(), hash, through).await?,
+            false => self.locate_anywhere(likely, hash, through).await?,
         };
-        // The ledger remembers an abandoned slot for longer than the one that executed its transactions again.
-        let located = match revoked {
-            Some(place) => self.locate(ChainSet::only(place.home), hash, through).await?,
-            None => self.locate_anywhere(likely, hash, through).await?,
-        };
-        let Some((chain, location)) = located else {
-            return Ok(revoked.map(|Place { home, chains, revisions, dropped, .. }| match dropped {
-                true => Fate::Dropped { home, revisions },
-                false => Fate::Revoked { chains, revisions },
-            }));
+        let Some((chain, location)) = located.filter(|(_, location)| Some(location.slot) <= through) else {
+            return Ok(None);
         };
         let entries = self.stored_entries(chain, location, &hash).await?;
-        Ok(Some(match entries.iter().find_map(Placed::revisions) {
-            Some(revisions) => {
-                let chains = entries.iter().map(|entry| entry.block().chain).collect();
-                let revisions = self.ledger()?.revisions(&hash, revisions);
-                Fate::Executed { slot: location.slot, is_final: true, chains, revisions }
-            }
-            None => Fate::Dropped { home: chain, revisions: revoked.map_or(1, |place| place.revisions) },
+        let chains = entries.iter().map(|entry| entry.block().chain).collect();
+        let at_home = entries.iter().find_map(|entry| Some((entry.block().chain, entry.revisions()?)));
+        Ok(Some(Found {
+            home: at_home.map_or(chain, |(home, _)| home),
+            entry: at_home.map(|(_, revisions)| (location.slot, chains, revisions)),
         }))
     }
 

@@ -304,6 +304,7 @@ impl Ledger {
         notices.push(Notice::Other(Event::CaughtUp {
             lease: self.lease.clone(),
             redo: self.recovery.unfinished(),
+            redo_cursor: self.recovery.cursor(),
         }));
         notices
     }

@@ -59,7 +59,16 @@ pub struct Locate {
 }
 request!(Locate, "shard.locate", Result<Option<Location>, ShardError>);
 
-/// The newest part that has an entry for a transaction or, failing that, lists it as dropped.
+/// How many times a chain's final blocks up to `through` list a transaction as dropped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountDrops {
+    pub chain: Chain,
+    pub hash: TxHash,
+    pub through: Slot,
+}
+request!(CountDrops, "shard.count_drops", Result<u8, ShardError>);
+
+/// The part that has an entry for a transaction or, failing that, the first that lists it as dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {
     pub slot: Slot,
