@@ -1,0 +1,216 @@
+//! Drives a real builder with `workloads/tidewater.toml`, over real sockets and into a real log.
+//!
+//! `cargo run --release -p flotilla-builder --example pipeline -- --rate 100000`
+//!
+//! Gateways are stand-ins that send prepared batches on schedule, and chain nodes are one that answers from genesis
+//! after a delay. Nothing is verified, so no slot becomes final. A wait runs from a transaction's place in the schedule
+//! until a follower of the log has its frame. CPU time is by thread name, as Linux counts it.
+
+mod audit;
+mod market;
+
+use audit::Seen;
+use clap::Parser;
+use flotilla_load::Workload;
+use flotilla_log::{Follower, Select, server::Tuning, testing::TestLog};
+use flotilla_net::{
+    Node, Peer, Router,
+    testing::{TestCluster, specs},
+};
+use flotilla_protocol::{
+    Epoch, Event, RecordHeader, Shard,
+    cluster::Role,
+    rpc::{
+        builder::Submit,
+        shard::{Read, Values},
+    },
+};
+use futures::{StreamExt, stream};
+use market::{Genesis, Lane, Market};
+use metrics_exporter_prometheus::PrometheusBuilder;
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{
+    runtime::Runtime,
+    time::{sleep, sleep_until, timeout_at},
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Waits are counted after this, by when the engine has learned the common paths.
+const WARM_UP: Duration = Duration::from_secs(2);
+/// The run ends when the schedule has, and no frame has come for this long.
+const QUIET: Duration = Duration::from_millis(500);
+/// How often each gateway sends a batch.
+const BATCH_INTERVAL: Duration = Duration::from_millis(4);
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value_t = 40_000.0)]
+    rate: f64,
+    #[arg(long, default_value_t = 10.0)]
+    seconds: f64,
+    #[arg(long, default_value_t = 2_000_000)]
+    users: u32,
+    #[arg(long, default_value_t = 4)]
+    gateways: u32,
+    #[arg(long, default_value_t = 8)]
+    threads: usize,
+    #[arg(long, default_value_t = 4096)]
+    cache_mib: u64,
+    /// How long a cold read takes.
+    #[arg(long, default_value_t = 3)]
+    read_ms: u64,
+    /// Also run a standby. Its engine's threads and its counters are counted with the builder's.
+    #[arg(long)]
+    standby: bool,
+    /// Check one frame in this many against serial execution.
+    #[arg(long, default_value_t = 25)]
+    check_every: usize,
+    /// Omitted: a fresh one.
+    #[arg(long)]
+    seed: Option<u32>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+    let args = Args::parse();
+    let seed = args.seed.unwrap_or_else(rand::random);
+    let tidewater = Workload::parse(include_str!("../../../../workloads/tidewater.toml")).unwrap();
+    let mut workload = Workload { seed: seed.into(), users: args.users, ..tidewater };
+    workload.set_rate(args.rate);
+    workload.set_seconds(args.seconds);
+    let preparers = rayon::ThreadPoolBuilder::new().build().unwrap();
+    let Market { params, lanes, genesis } = preparers.install(|| Market::open(workload, args.gateways));
+    let genesis = Arc::new(genesis);
+    drop(preparers);
+
+    let recorder = PrometheusBuilder::new().set_quantiles(&[0.5, 0.99]).unwrap().install_recorder().unwrap();
+    let global = rayon::ThreadPoolBuilder::new().thread_name(|_| "builder-rayon".into());
+    global.num_threads(args.threads).build_global().unwrap();
+    let roles = [(Role::Chain, 1), (Role::Log, 3), (Role::Builder, 2), (Role::Gateway, 1)];
+    let mut nodes = roles.map(|(role, count)| specs(role, count)).concat();
+    nodes[0].shards = params.all_chains().iter().flat_map(|chain| Shard::all(chain, 0)).collect();
+    for node in nodes.iter_mut().filter(|node| node.role == Role::Builder) {
+        (node.threads, node.cache_mib) = (args.threads, args.cache_mib);
+    }
+    let cluster = TestCluster::new(params.clone(), nodes);
+    let log = runtime("log", 4).spawn(TestLog::start_in(cluster, Tuning::default())).await.unwrap();
+    let (others, delay) = (runtime("stand-ins", 4), Duration::from_millis(args.read_ms));
+    others.spawn(serve_reads(log.nodes.node("chain-0"), genesis.clone(), delay));
+    runtime("builder", 4).spawn(flotilla_builder::run(log.nodes.node("builder-0")));
+    let mut follower = log.client("gateway-0").follow(Select::Frames);
+    let epoch = first_epoch(&mut follower).await;
+    if args.standby {
+        runtime("standby", 4).spawn(flotilla_builder::run(log.nodes.node("builder-1")));
+    }
+
+    eprintln!("sending");
+    let (start, cpu_before) = (Instant::now(), cpu_times());
+    for (session, lane) in (0..).zip(&lanes) {
+        let builder = log.nodes.node("gateway-0").net.peer(log.nodes.cluster.node("builder-0").unwrap());
+        others.spawn(send(builder, epoch, session, lane.clone(), start));
+    }
+    let (mut frames, mut slot) = (Vec::<Seen>::new(), RecordHeader::genesis(&params).child(0, 0));
+    let mut until = start + Duration::from_secs_f64(args.seconds) + QUIET;
+    while let Ok((_, event)) = timeout_at(until.into(), follower.next()).await {
+        match event {
+            Event::Frame(frame) => {
+                frames.push((frame, slot.clone(), Instant::now()));
+                until = until.max(Instant::now() + QUIET);
+            }
+            Event::Sealed { next, .. } => slot = next.clone(),
+            _ => {}
+        }
+    }
+    let (cpu_after, metrics) = (cpu_times(), recorder.render());
+
+    let audit = audit::audit(&params, &genesis, &frames, args.check_every);
+    let wait = |(due, sent): &(Duration, flotilla_protocol::rpc::builder::Submission)| {
+        let receipt = audit.receipts.get(&alloy_primitives::keccak256(&sent.raw))?;
+        (*due >= WARM_UP).then(|| *receipt - (start + *due))
+    };
+    let mut waits: Vec<_> = lanes.iter().flatten().filter_map(wait).collect();
+    waits.sort_unstable();
+    let [median, p90, p99] = [50, 90, 99].map(|percent| waits[waits.len() * percent / 100]);
+    let (sent, executed) = (lanes.iter().map(Vec::len).sum::<usize>(), audit.receipts.len());
+    let rate = executed as f64 / (frames[frames.len() - 1].2 - start).as_secs_f64();
+
+    let mut lines: Vec<_> = metrics.lines().filter_map(|line| line.strip_prefix("flotilla_builder_")).collect();
+    lines.sort_unstable();
+    lines.into_iter().for_each(|line| println!("{line}"));
+    for (name, time) in cpu_after {
+        let used = time.saturating_sub(cpu_before.get(&name).copied().unwrap_or_default());
+        println!("{name:>16}: {:5.1} µs of CPU a transaction", used.as_secs_f64() * 1e6 / executed as f64);
+    }
+    let (reverted, replayed) = (audit.reverted, audit.replayed);
+    println!("seed {seed}: {executed} of {sent} executed, {reverted} reverted, {replayed} replayed and equal");
+    println!("{rate:.0} tx/s in {} frames; wait p50 {median:.1?}, p90 {p90:.1?}, p99 {p99:.1?}", frames.len());
+    // The nodes are still running, and need not be stopped in order.
+    drop(log);
+    std::process::exit(0);
+}
+
+async fn first_epoch(follower: &mut Follower) -> Epoch {
+    loop {
+        if let Event::Epoch(lease) | Event::CaughtUp { lease, .. } = follower.next().await.1
+            && lease.holder.is_some()
+        {
+            return lease.epoch;
+        }
+    }
+}
+
+async fn serve_reads(node: Node, genesis: Arc<Genesis>, delay: Duration) {
+    let read = move |request: Read| {
+        let genesis = genesis.clone();
+        async move {
+            let due = sleep(delay);
+            let values = request.keys.iter().map(|(chain, key)| genesis.value(*chain, key)).collect();
+            due.await;
+            Ok(Values { slot: 0, values })
+        }
+    };
+    node.serve(Router::new().route(read)).await.unwrap();
+}
+
+async fn send(builder: Peer, epoch: Epoch, session: u64, lane: Lane, start: Instant) {
+    let mut lane = lane.into_iter().peekable();
+    let batches = (0..).map_while(|sequence: u32| {
+        lane.peek()?;
+        let until = BATCH_INTERVAL * (sequence + 1) + Duration::from_millis(session);
+        let due = std::iter::from_fn(|| lane.next_if(|(due, _)| *due <= until));
+        let transactions = due.map(|(_, submission)| submission).collect();
+        Some((start + until, Submit { epoch, session, sequence: sequence.into(), transactions }))
+    });
+    let builder = &builder;
+    let submit = |(due, batch): (Instant, Submit)| async move {
+        sleep_until(due.into()).await;
+        while !matches!(builder.call(&batch, Duration::from_secs(5)).await, Ok(Ok(()))) {}
+    };
+    stream::iter(batches).for_each_concurrent(16, submit).await;
+}
+
+fn runtime(name: &str, threads: usize) -> &'static Runtime {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let keep_alive = Duration::from_secs(3600);
+    runtime.worker_threads(threads).thread_name(name).thread_keep_alive(keep_alive).enable_all();
+    Box::leak(runtime.build().unwrap().into())
+}
+
+/// Numbered threads count together.
+fn cpu_times() -> BTreeMap<String, Duration> {
+    let mut times = BTreeMap::<_, Duration>::new();
+    for thread in std::fs::read_dir("/proc/self/task").unwrap().flatten() {
+        let read = |file| std::fs::read_to_string(thread.path().join(file)).unwrap_or_default();
+        let nanoseconds = read("schedstat").split(' ').next().and_then(|text| text.parse().ok());
+        let name = read("comm").trim_end_matches(|letter: char| !letter.is_alphabetic()).into();
+        *times.entry(name).or_default() += Duration::from_nanos(nanoseconds.unwrap_or(0));
+    }
+    times
+}
