@@ -1,84 +1,138 @@
-//! The values that one key has had.
+//! The values that keys have had.
+//!
+//! A key's newest version is in its entry. A write moves the one before to the end of one journal that all keys share,
+//! so it allocates nothing, a rewind reads the journal backwards, and old versions leave from the front.
 
-use crate::layers::Stamp;
-use flotilla_protocol::Value;
-use std::{mem, ops::Range};
+use crate::{index::EntryId, layers::Stamp};
+use alloy_primitives::U256;
+use flotilla_protocol::{Account, Value};
+use std::{collections::VecDeque, mem};
 
 /// The stamp of a value that came from a shard, and so holds from the horizon until the first write.
 const BASE: Stamp = 0;
+/// A search for an old version passes this many frames at a step.
+const STRIDE: Stamp = 64;
+const CHUNK: usize = 1024;
 
-struct Version {
-    since: Stamp,
-    value: Value,
+/// Counts the journal's records. It wraps, which is safe because far fewer fit in memory.
+type Place = u32;
+
+/// A [`Value`] in 48 bytes instead of 80.
+#[derive(Default)]
+pub(crate) enum Stored {
+    /// The key was written without having been fetched, so this is what came before.
+    #[default]
+    Unknown,
+    Absent,
+    Word(U256),
+    Wallet(u64, U256),
+    Other(Box<Value>),
 }
 
-/// Versions in ascending order of stamp. The newest is inline, so reading the head chases no pointer.
-pub(crate) struct History {
-    newest: Version,
-    older: Vec<Version>,
+#[derive(Default)]
+pub(crate) struct Version {
+    pub value: Stored,
+    pub since: Stamp,
+    /// The version before this one, and the last one before its stride. They last while `since` is after the horizon.
+    previous: Place,
+    leap: Place,
 }
 
-/// Stamps of frames that a rewind abandoned. Versions that carry them are skipped until they are pruned.
-pub(crate) type Abandoned = [Range<Stamp>];
-
-impl Version {
-    fn is_live(&self, abandoned: &Abandoned) -> bool {
-        !abandoned.iter().any(|stamps| stamps.contains(&self.since))
-    }
+pub(crate) struct Replaced {
+    pub entry: EntryId,
+    pub version: Version,
 }
 
-impl History {
-    pub fn fetched(value: Value) -> Self {
-        Self::written(BASE, value)
-    }
+#[derive(Default)]
+pub(crate) struct Journal {
+    /// All but the last are full. Each has the stamp of its last write.
+    chunks: VecDeque<(Stamp, Vec<Replaced>)>,
+    first: Place,
+    end: Place,
+}
 
-    pub fn written(since: Stamp, value: Value) -> Self {
-        Self { newest: Version { since, value }, older: Vec::new() }
+impl Stored {
+    #[inline]
+    pub fn of(value: &Value) -> Self {
+        match *value {
+            Value::Absent => Self::Absent,
+            Value::Word(word) => Self::Word(word),
+            Value::Account(Account { nonce, balance, code_hash: None }) => Self::Wallet(nonce, balance),
+            _ => Self::Other(Box::new(value.clone())),
+        }
     }
 
     #[inline]
-    pub fn at(&self, stamp: Stamp, abandoned: &Abandoned) -> Option<&Value> {
-        if self.newest.since <= stamp && self.newest.is_live(abandoned) {
-            return Some(&self.newest.value);
-        }
-        let earlier = &self.older[..self.older.partition_point(|version| version.since <= stamp)];
-        earlier.iter().rfind(|version| version.is_live(abandoned)).map(|version| &version.value)
+    pub fn value(&self) -> Option<Value> {
+        Some(match *self {
+            Self::Unknown => return None,
+            Self::Absent => Value::Absent,
+            Self::Word(word) => Value::Word(word),
+            Self::Wallet(nonce, balance) => Value::Account(Account { nonce, balance, code_hash: None }),
+            Self::Other(ref value) => Value::clone(value),
+        })
     }
 
-    /// A busy key sheds the versions that no reader can see whenever it would otherwise need more room.
-    pub fn write(&mut self, since: Stamp, value: Value, horizon: Stamp, abandoned: &Abandoned) {
-        if self.older.capacity() == 0 {
-            // Most keys are written once, and `push` would make room for four.
-            self.older.reserve_exact(1);
-        } else if self.older.len() == self.older.capacity() {
-            let settled = &self.older[..self.older.partition_point(|version| version.since <= horizon)];
-            self.older.drain(..settled.iter().rposition(|version| version.is_live(abandoned)).unwrap_or(0));
-        }
-        self.older.push(mem::replace(&mut self.newest, Version { since, value }));
+    pub fn is_unknown(&self) -> bool {
+        matches!(self, Self::Unknown)
     }
 
-    /// Puts a shard's value under all versions. The caller has checked that no live one is older than it.
-    pub fn underlay(&mut self, value: Value) {
-        self.older.insert(0, Version { since: BASE, value });
+    pub fn heap_bytes(&self) -> usize {
+        let Self::Other(value) = self else { return 0 };
+        size_of::<Value>() + if let Value::Code(code) = &**value { code.len() } else { 0 }
+    }
+}
+
+impl Journal {
+    #[inline]
+    pub fn write(&mut self, entry: EntryId, newest: &mut Version, value: Stored, since: Stamp) {
+        let same_stride = newest.since != BASE && newest.since / STRIDE == since / STRIDE;
+        let leap = if same_stride { newest.leap } else { self.end };
+        let version = mem::replace(newest, Version { value, since, previous: self.end, leap });
+        if self.chunks.back().is_none_or(|(_, last)| last.len() == CHUNK) {
+            self.chunks.push_back((since, Vec::with_capacity(CHUNK)));
+        }
+        let (written, last) = self.chunks.back_mut().expect("there is room");
+        *written = since;
+        last.push(Replaced { entry, version });
+        self.end = self.end.wrapping_add(1);
     }
 
-    /// Drops abandoned versions, and a settled key's older ones. Returns false if none is left.
-    pub fn prune(&mut self, horizon: Stamp, abandoned: &Abandoned) -> bool {
-        if !abandoned.is_empty() {
-            self.older.retain(|version| version.is_live(abandoned));
-            if !self.newest.is_live(abandoned) {
-                let Some(previous) = self.older.pop() else { return false };
-                self.newest = previous;
-            }
-        }
-        if self.newest.since <= horizon {
-            self.older = Vec::new();
-        }
-        true
+    /// The version as of `stamp`, which must not be before the horizon.
+    #[inline]
+    pub fn at<'a>(&'a self, newest: &'a Version, stamp: Stamp) -> &'a Version {
+        self.find(newest, stamp).map_or(newest, |(chunk, offset)| &self.chunks[chunk].1[offset].version)
     }
 
-    /// The value, if it has not changed since the horizon. Shards can then serve it.
-    pub fn settled(&self, horizon: Stamp) -> Option<&Value> {
-        (self.newest.since <= horizon).then_some(&self.newest.value)
+    pub fn at_mut<'a>(&'a mut self, newest: &'a mut Version, stamp: Stamp) -> &'a mut Version {
+        self.find(newest, stamp).map_or(newest, |(chunk, offset)| &mut self.chunks[chunk].1[offset].version)
+    }
+
+    /// Takes back the last write, if `is_abandoned` says so of its entry.
+    pub fn pop_if(&mut self, is_abandoned: impl FnOnce(EntryId) -> bool) -> Option<Replaced> {
+        let replaced = self.chunks.back_mut()?.1.pop_if(|last| is_abandoned(last.entry))?;
+        self.chunks.pop_back_if(|(_, last)| last.is_empty());
+        self.end = self.end.wrapping_sub(1);
+        Some(replaced)
+    }
+
+    /// Frees about `most` of the versions that were replaced at or before the horizon.
+    pub fn trim(&mut self, horizon: Stamp, most: usize) {
+        for _ in 0..most.div_ceil(CHUNK) {
+            let Some((_, chunk)) = self.chunks.pop_front_if(|(written, _)| *written <= horizon) else { return };
+            self.first = self.first.wrapping_add(chunk.len() as Place);
+        }
+    }
+
+    #[inline]
+    fn find<'a>(&'a self, mut version: &'a Version, stamp: Stamp) -> Option<(usize, usize)> {
+        let mut found = None;
+        while version.since > stamp {
+            let place = if stamp / STRIDE < version.since / STRIDE { version.leap } else { version.previous };
+            let offset = place.wrapping_sub(self.first) as usize;
+            version = &self.chunks[offset / CHUNK].1[offset % CHUNK].version;
+            found = Some((offset / CHUNK, offset % CHUNK));
+        }
+        found
     }
 }

@@ -1,7 +1,7 @@
 //! Which slots and frames a view holds, and the stamps that order their writes.
 
 use flotilla_protocol::Slot;
-use std::{collections::VecDeque, ops::Range};
+use std::collections::VecDeque;
 
 /// Numbers a view's frames in the order applied. A stamp is never reused, even after a rewind.
 pub(crate) type Stamp = u64;
@@ -79,12 +79,11 @@ impl Layers {
         self.slots.push_back(vec![self.head().stamp]);
     }
 
-    /// Makes a held point the head, and returns the stamps that this abandons.
-    pub fn rewind(&mut self, to: Point) -> Range<Stamp> {
+    /// Makes a held point the head.
+    pub fn rewind(&mut self, to: Point) {
         let open = (to.slot - self.horizon - 1) as usize;
         self.slots.truncate(open + 1);
         self.slots[open].truncate(to.frames as usize + 1);
-        to.stamp + 1..self.newest_stamp + 1
     }
 
     /// Forgets the layers up to `slot`, which is sealed.

@@ -5,6 +5,7 @@
 //! - [`SharedView`] joins the two for many readers and one writer.
 
 mod history;
+mod index;
 mod layers;
 mod replicas;
 mod shards;
@@ -12,6 +13,7 @@ mod shared;
 mod table;
 mod view;
 
+pub use index::Census;
 pub use layers::{Gone, Point};
 pub use shards::{FetchError, Fetched, Shards, Unfetched};
 pub use shared::{LoadError, SharedView, Snapshot};

@@ -1,243 +1,255 @@
-//! A hash table of key histories that grows, prunes and evicts a little at a time.
+//! Every key in memory, with its versions.
 //!
-//! It is split into segments, so a rehash moves a few thousand entries at most. A clock hand passes over
-//! the segments in step with insertions. It prunes each history, and while the cache is over its budget
-//! evicts the settled keys that nobody has read since its last pass.
+//! Entries never move, and the [`Index`] finds them. Nearly all the cost of an update is waiting for memory, so updates
+//! go in batches that load their cache lines together. While the cache is over its budget, a clock hand passes over the
+//! entries in step with updates, and evicts the settled keys that nobody has read since its last pass.
 
 use crate::{
-    history::{Abandoned, History},
+    history::{Journal, Replaced, Stored, Version},
+    index::{BATCH, Census, EntryId, Hash, Index},
     layers::Stamp,
 };
 use flotilla_protocol::{Chain, Key, Value};
-use foldhash::quality::RandomState;
-use hashbrown::HashTable;
-use rayon::prelude::*;
 use std::{
-    hash::{BuildHasher, Hasher},
+    collections::VecDeque,
+    hint::black_box,
+    mem, ops,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-const SEGMENTS: usize = 1024;
-/// A batch of updates is split into this many lanes of neighbouring segments.
-const LANES: usize = 8;
-const LANE_SEGMENTS: usize = SEGMENTS / LANES;
-/// A smaller batch takes less time than waking other threads.
-const PARALLEL_UPDATES: usize = 1024;
-/// What each entry that is written or fetched pays, and what passing one costs. The hand hurries only when
-/// there may be something to evict, or abandoned versions to remove.
-const PAYMENT: usize = 4;
-const HURRIED_TOLL: usize = 2;
-const RELAXED_TOLL: usize = 16;
-/// What an entry costs, given that tables are about two thirds full.
-const ENTRY_BYTES: usize = size_of::<Entry>() * 3 / 2;
+/// Entries are allocated this many at a time.
+const PAGE: usize = 1024;
+/// How far the hand may move for each key that is written or fetched.
+const STEPS_PER_UPDATE: usize = 8;
+/// What an entry costs, with its share of the index.
+const ENTRY_BYTES: usize = size_of::<Entry>() + 16;
 
 pub(crate) type Update<'a> = (Chain, &'a Key, &'a Value);
 
+/// Two cache lines. It is vacant if its newest value is unknown.
+#[repr(C, align(64))]
 struct Entry {
-    chain: Chain,
     key: Key,
+    chain: Chain,
     used: AtomicBool,
-    history: History,
+    newest: Version,
 }
 
 #[derive(Default)]
-struct Segment {
-    entries: HashTable<Entry>,
-    /// This segment's share of [`Table::cached_bytes`].
-    cached_bytes: usize,
+struct Entries {
+    pages: Vec<Vec<Entry>>,
+    /// Vacant ones included.
+    allocated: usize,
+    vacant: Vec<EntryId>,
+}
+
+/// What the entries take. Pinned ones, written since the horizon, are counted apart, so they cannot squeeze the cache out.
+#[derive(Default)]
+struct Usage {
+    horizon: Stamp,
+    cached: usize,
+    /// By the stamp of the newest version, from the one after the horizon.
+    pinned: VecDeque<usize>,
 }
 
 pub(crate) struct Table {
-    /// Randomly seeded, because clients choose the keys.
-    hasher: RandomState,
-    segments: Box<[Segment]>,
-    len: usize,
-    /// What the evictable entries take. Pinned ones don't count, so they cannot squeeze the cache out.
-    cached_bytes: usize,
+    index: Index,
+    entries: Entries,
+    journal: Journal,
+    usage: Usage,
     budget_bytes: usize,
-    /// How many segments the hand has passed in all.
-    swept: u64,
-    /// What has been paid and not yet spent on tolls.
-    owed: isize,
+    hand: usize,
 }
 
 impl Table {
     pub fn new(budget_bytes: usize) -> Self {
-        let segments = (0..SEGMENTS).map(|_| Segment::default()).collect();
-        let hasher = RandomState::default();
-        Self { hasher, segments, len: 0, cached_bytes: 0, budget_bytes, swept: 0, owed: 0 }
+        let (entries, journal, usage) = Default::default();
+        Self { index: Index::new(), entries, journal, usage, budget_bytes, hand: 0 }
     }
 
     pub fn len(&self) -> usize {
-        self.len
+        self.entries.allocated - self.entries.vacant.len()
     }
 
     pub fn cached_bytes(&self) -> usize {
-        self.cached_bytes
+        self.usage.cached
     }
 
-    pub fn clear(&mut self) {
-        self.segments.fill_with(Segment::default);
-        (self.len, self.cached_bytes) = (0, 0);
+    pub fn census(&self) -> Census {
+        self.index.census()
+    }
+
+    pub fn clear(&mut self, horizon: Stamp) {
+        self.index.clear();
+        (self.entries, self.journal) = Default::default();
+        self.usage = Usage { horizon, ..Usage::default() };
     }
 
     #[inline]
-    pub fn get(&self, chain: Chain, key: &Key) -> Option<&History> {
-        let hash = hash(&self.hasher, chain, key);
-        let entry = self.segments[segment_of(hash)].entries.find(hash, |entry| entry.is(chain, key))?;
+    pub fn get(&self, chain: Chain, key: &Key, stamp: Stamp) -> &Stored {
+        let Some(id) = self.find(self.index.hash(chain, key), chain, key) else { return &Stored::Unknown };
+        let entry = &self.entries[id];
         // Storing only when needed keeps a hot key's cache line shared between the reading cores.
         if !entry.used.load(Relaxed) {
             entry.used.store(true, Relaxed);
         }
-        Some(&entry.history)
+        &self.journal.at(&entry.newest, stamp).value
     }
 
-    pub fn write(&mut self, writes: &[Update], stamp: Stamp, horizon: Stamp, abandoned: &Abandoned) {
-        self.update(writes, |_, entry, value| match entry {
-            Some(history) => {
-                history.write(stamp, value.clone(), horizon, abandoned);
-                None
-            }
-            None => Some(History::written(stamp, value.clone())),
-        });
+    pub fn write(&mut self, writes: &[Update], stamp: Stamp) {
+        self.journal.trim(self.usage.horizon, 2 * writes.len());
+        self.update(writes, |journal, id, newest, value| journal.write(id, newest, Stored::of(value), stamp));
     }
 
     /// Takes a shard's values as of `stamp`, except for keys whose history already reaches back that far.
-    pub fn fill(&mut self, values: &[Update], stamp: Stamp, abandoned: &Abandoned) {
-        self.update(values, |cached_bytes, entry, value| match entry {
-            Some(history) => {
-                if history.at(stamp, abandoned).is_none() {
-                    history.underlay(value.clone());
-                }
-                None
-            }
-            None => {
-                *cached_bytes += cost(value);
-                Some(History::fetched(value.clone()))
+    pub fn fill(&mut self, values: &[Update], stamp: Stamp) {
+        self.update(values, |journal, _, newest, value| {
+            let version = journal.at_mut(newest, stamp);
+            if version.value.is_unknown() {
+                version.value = Stored::of(value);
             }
         });
     }
 
-    /// Calls `change` with each key's history, or else stores the history that it returns.
-    ///
-    /// Nearly all of the cost is waiting for memory, so a large batch is shared out by segment.
-    fn update(
-        &mut self,
-        updates: &[Update],
-        change: impl Fn(&mut usize, Option<&mut History>, &Value) -> Option<History> + Sync,
-    ) {
-        let hasher = &self.hasher;
-        let mut lanes = [const { Vec::new() }; LANES];
-        for update @ (chain, key, value) in updates {
-            let hashed = hash(hasher, *chain, key);
-            lanes[segment_of(hashed) / LANE_SEGMENTS].push((hashed, update));
-            self.owed += (PAYMENT * cost(value) / ENTRY_BYTES) as isize;
+    /// Undoes every write after `stamp`.
+    pub fn rewind(&mut self, stamp: Stamp) {
+        while let Some(Replaced { entry: id, version }) =
+            self.journal.pop_if(|id| self.entries[id].newest.since > stamp)
+        {
+            let entry = &mut self.entries[id];
+            self.usage.remove(&mem::replace(&mut entry.newest, version));
+            self.usage.add(&entry.newest);
+            if entry.newest.value.is_unknown() {
+                self.index.remove(self.index.hash(entry.chain, &entry.key), id);
+                self.entries.vacant.push(id);
+            }
         }
-        let run = |(segments, lane): (&mut [Segment], Vec<(u64, &Update)>)| {
-            let (mut added, mut added_bytes) = (0, 0);
-            for (hashed, &(chain, key, value)) in lane {
-                let Segment { entries, cached_bytes } = &mut segments[segment_of(hashed) % LANE_SEGMENTS];
-                let mut found = entries.find_mut(hashed, |entry| entry.is(chain, key));
-                found.iter_mut().for_each(|entry| *entry.used.get_mut() = true);
-                let before = *cached_bytes;
-                if let Some(history) = change(cached_bytes, found.map(|entry| &mut entry.history), value) {
-                    let entry = Entry { chain, key: *key, used: true.into(), history };
-                    entries.insert_unique(hashed, entry, |entry| hash(hasher, entry.chain, &entry.key));
-                    added += 1;
-                }
-                added_bytes += *cached_bytes - before;
-            }
-            (added, added_bytes)
-        };
-        let sum = |a: (usize, usize), b: (usize, usize)| (a.0 + b.0, a.1 + b.1);
-        let (added, added_bytes) = if updates.len() < PARALLEL_UPDATES {
-            self.segments.chunks_mut(LANE_SEGMENTS).zip(lanes).map(run).fold((0, 0), sum)
-        } else {
-            self.segments.par_chunks_mut(LANE_SEGMENTS).zip(lanes).map(run).reduce(|| (0, 0), sum)
-        };
-        self.len += added;
-        self.cached_bytes += added_bytes;
     }
 
-    /// What [`Self::swept`] will be once the hand has passed every segment again.
-    pub fn next_lap(&self) -> u64 {
-        self.swept + SEGMENTS as u64
+    /// Unpins the keys that were last written at or before `horizon`.
+    pub fn advance_horizon(&mut self, horizon: Stamp) {
+        let Usage { horizon: old, cached, pinned } = &mut self.usage;
+        let passed = (horizon - mem::replace(old, horizon)) as usize;
+        *cached += pinned.drain(..passed.min(pinned.len())).sum::<usize>();
+        // Writes trim the journal as they go. This is for when there are none.
+        self.journal.trim(horizon, 16 * PAGE);
     }
 
-    pub fn swept(&self) -> u64 {
-        self.swept
-    }
-
-    /// Moves the hand as far as the insertions since the last call have paid for. It stops short of a
-    /// whole lap, so that a key which was just fetched is there to be read however small the budget is.
-    pub fn sweep(&mut self, horizon: Stamp, abandoned: &Abandoned) {
-        let may_be_full = (self.len * ENTRY_BYTES).max(self.cached_bytes) > self.budget_bytes;
-        let toll = if may_be_full || !abandoned.is_empty() { HURRIED_TOLL } else { RELAXED_TOLL };
-        for _ in 0..SEGMENTS / 16 {
-            if self.owed <= 0 {
-                return;
-            }
-            let evicting = self.cached_bytes > self.budget_bytes;
-            let segment = &mut self.segments[self.swept as usize % SEGMENTS];
-            self.swept += 1;
-            self.owed -= (toll * (segment.entries.len() + 1)) as isize;
-            self.len -= segment.entries.len();
-            self.cached_bytes -= segment.cached_bytes;
-            segment.sweep(horizon, abandoned, evicting);
-            self.len += segment.entries.len();
-            self.cached_bytes += segment.cached_bytes;
-        }
-        self.owed = self.owed.min(0);
-    }
-}
-
-impl Segment {
-    fn sweep(&mut self, horizon: Stamp, abandoned: &Abandoned, evicting: bool) {
-        self.cached_bytes = 0;
-        self.entries.retain(|entry| {
-            if !entry.history.prune(horizon, abandoned) {
-                return false;
-            }
-            let Some(value) = entry.history.settled(horizon) else { return true };
-            let keep = std::mem::take(entry.used.get_mut()) || !evicting;
-            self.cached_bytes += if keep { cost(value) } else { 0 };
-            keep
-        });
-    }
-}
-
-impl Entry {
     #[inline]
-    fn is(&self, chain: Chain, key: &Key) -> bool {
-        self.chain == chain && self.key == *key
+    fn find(&self, hash: Hash, chain: Chain, key: &Key) -> Option<EntryId> {
+        self.index.candidates(hash).find(|id| self.entries[*id].chain == chain && self.entries[*id].key == *key)
     }
-}
 
-fn cost(value: &Value) -> usize {
-    ENTRY_BYTES + if let Value::Code(code) = value { code.len() } else { 0 }
-}
+    /// Calls `change` with each key's newest version, which is unknown if the key is new.
+    fn update(&mut self, updates: &[Update], change: impl Fn(&mut Journal, EntryId, &mut Version, &Value)) {
+        self.evict(updates.len());
+        let (mut hashes, mut likely) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
+        for batch in updates.chunks(BATCH) {
+            hashes.extend(batch.iter().map(|(chain, key, _)| self.index.hash(*chain, key)));
+            self.index.prefetch(&hashes);
+            likely.extend(hashes.iter().filter_map(|hash| self.index.candidates(*hash).next()));
+            self.entries.prefetch(likely.drain(..));
 
-#[inline]
-fn hash(state: &RandomState, chain: Chain, key: &Key) -> u64 {
-    let mut hasher = state.build_hasher();
-    match key {
-        Key::Account(address) => hasher.write(address.as_slice()),
-        Key::Code(hash) => hasher.write(hash.as_slice()),
-        Key::Storage(address, slot) => {
-            hasher.write(address.as_slice());
-            slot.as_limbs().iter().for_each(|limb| hasher.write_u64(*limb));
+            for (&(chain, key, value), hash) in batch.iter().zip(hashes.drain(..)) {
+                let id = self.find(hash, chain, key).unwrap_or_else(|| {
+                    let id = self.entries.occupy(chain, key);
+                    self.index.insert(hash, id);
+                    id
+                });
+                let entry = &mut self.entries[id];
+                *entry.used.get_mut() = true;
+                self.usage.remove(&entry.newest);
+                change(&mut self.journal, id, &mut entry.newest, value);
+                self.usage.add(&entry.newest);
+            }
         }
     }
-    hasher.write_u8(chain.number());
-    hasher.finish()
+
+    /// The hand stops far short of a lap, so a key that was just fetched is there to be read however small the budget is.
+    fn evict(&mut self, updates: usize) {
+        let mut evicted = (Vec::new(), Vec::new());
+        for _ in 0..(STEPS_PER_UPDATE * updates).min(self.entries.allocated.div_ceil(16)) {
+            if self.usage.cached <= self.budget_bytes {
+                break;
+            }
+            self.hand = if self.hand < self.entries.allocated { self.hand + 1 } else { 1 };
+            let entry = &mut self.entries[self.hand as EntryId];
+            let is_settled = entry.newest.since <= self.usage.horizon && !entry.newest.value.is_unknown();
+            if is_settled && !mem::take(entry.used.get_mut()) {
+                self.usage.remove(&mem::take(&mut entry.newest));
+                evicted.extend([(self.index.hash(entry.chain, &entry.key), self.hand as EntryId)]);
+            }
+        }
+        for (hashes, ids) in evicted.0.chunks(BATCH).zip(evicted.1.chunks(BATCH)) {
+            self.index.prefetch(hashes);
+            hashes.iter().zip(ids).for_each(|(hash, id)| self.index.remove(*hash, *id));
+        }
+        self.entries.vacant.extend(evicted.1);
+    }
 }
 
-/// Uses bits that the segments' own tables don't. The curve gives the first segment twice the keys of the
-/// last: equal segments would all fill up, and rehash, at the same moment.
+impl Entries {
+    /// An entry for the key, with an unknown value.
+    fn occupy(&mut self, chain: Chain, key: &Key) -> EntryId {
+        let entry = Entry { key: *key, chain, used: true.into(), newest: Version::default() };
+        if let Some(id) = self.vacant.pop() {
+            self[id] = entry;
+            return id;
+        }
+        if self.allocated.is_multiple_of(PAGE) {
+            self.pages.push(Vec::with_capacity(PAGE));
+        }
+        self.pages[self.allocated / PAGE].push(entry);
+        self.allocated += 1;
+        EntryId::try_from(self.allocated).expect("so many entries would take 512 GiB")
+    }
+
+    fn prefetch(&self, ids: impl Iterator<Item = EntryId>) {
+        let both_lines = |id| u64::from(self[id].chain.number()) ^ self[id].newest.since;
+        black_box(ids.map(both_lines).fold(0, u64::wrapping_add));
+    }
+}
+
+impl ops::Index<EntryId> for Entries {
+    type Output = Entry;
+
+    #[inline]
+    fn index(&self, id: EntryId) -> &Entry {
+        let place = id as usize - 1;
+        &self.pages[place / PAGE][place % PAGE]
+    }
+}
+
+impl ops::IndexMut<EntryId> for Entries {
+    #[inline]
+    fn index_mut(&mut self, id: EntryId) -> &mut Entry {
+        let place = id as usize - 1;
+        &mut self.pages[place / PAGE][place % PAGE]
+    }
+}
+
+impl Usage {
+    #[inline]
+    fn add(&mut self, newest: &Version) {
+        *self.account_of(newest.since) += cost(&newest.value);
+    }
+
+    #[inline]
+    fn remove(&mut self, newest: &Version) {
+        *self.account_of(newest.since) -= cost(&newest.value);
+    }
+
+    #[inline]
+    fn account_of(&mut self, since: Stamp) -> &mut usize {
+        let Some(place) = since.checked_sub(self.horizon + 1) else { return &mut self.cached };
+        if self.pinned.len() <= place as usize {
+            self.pinned.resize(place as usize + 1, 0);
+        }
+        &mut self.pinned[place as usize]
+    }
+}
+
 #[inline]
-fn segment_of(hash: u64) -> usize {
-    const BITS: u32 = 24;
-    let uniform = (hash >> 32) & ((1 << BITS) - 1);
-    let curved = (2 * uniform + ((uniform * uniform) >> BITS)) / 3;
-    (curved as usize * SEGMENTS) >> BITS
+fn cost(value: &Stored) -> usize {
+    if value.is_unknown() { 0 } else { ENTRY_BYTES + value.heap_bytes() }
 }

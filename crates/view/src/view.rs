@@ -1,16 +1,15 @@
 //! The state in memory.
 //!
 //! A view holds every write since the end of one final slot, its *horizon*, and a cache of values as of
-//! the horizon. Each key has one entry with all its versions, so a read at any point is one lookup, and
-//! dropping layers touches no key.
+//! the horizon. Each key has one entry, so a read at the head is one lookup.
 
 use crate::{
-    ChainKey, Fetched,
+    Census, ChainKey, Fetched,
     layers::{Gone, Layers, Point, Stamp},
     table::Table,
 };
 use flotilla_protocol::{Chain, Changes, Event, Key, Slot, StateReader, Value};
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 /// The horizon stays this many slots behind what shards can serve. That leaves time for reads in flight,
 /// and lets a copy that lags a little answer too.
@@ -22,9 +21,6 @@ pub struct View {
     layers: Layers,
     head: Stamp,
     final_slot: Slot,
-    abandoned: Vec<Range<Stamp>>,
-    /// Once the table has swept this far, no version has an abandoned stamp.
-    abandoned_until: u64,
 }
 
 /// A view's state at one [`Point`].
@@ -44,8 +40,6 @@ impl View {
             layers: Layers::new(),
             head: 0,
             final_slot: 0,
-            abandoned: Vec::new(),
-            abandoned_until: 0,
         }
     }
 
@@ -87,6 +81,10 @@ impl View {
         self.table.cached_bytes()
     }
 
+    pub fn census(&self) -> Census {
+        self.table.census()
+    }
+
     /// Adds one frame to the open slot.
     pub fn apply<'a>(&mut self, frame: impl IntoIterator<Item = (Chain, &'a Changes)>) {
         self.head = self.layers.push_frame();
@@ -94,8 +92,7 @@ impl View {
         for (chain, changes) in frame {
             writes.extend(changes.writes.iter().map(|(key, value)| (chain, key, value)));
         }
-        self.table.write(&writes, self.head, self.layers.horizon_stamp(), &self.abandoned);
-        self.sweep();
+        self.table.write(&writes, self.head);
     }
 
     /// Follows any event but a frame, which its follower decodes and passes to [`Self::apply`].
@@ -127,19 +124,15 @@ impl View {
         self.final_slot = self.final_slot.max(slot);
     }
 
-    /// Drops everything after `to` in one step, reopening its slot. Refuses to touch a final slot.
+    /// Undoes everything after `to`, reopening its slot. Refuses to touch a final slot.
     pub fn rewind(&mut self, to: Point) -> Result<(), Gone> {
         self.layers.check(to)?;
         if to.slot() <= self.final_slot {
             return Err(Gone);
         }
-        let stamps = self.layers.rewind(to);
+        self.layers.rewind(to);
+        self.table.rewind(to.stamp);
         self.head = to.stamp;
-        if !stamps.is_empty() {
-            self.abandoned.retain(|earlier| earlier.start < stamps.start);
-            self.abandoned.push(stamps);
-            self.abandoned_until = self.table.next_lap();
-        }
         Ok(())
     }
 
@@ -154,16 +147,16 @@ impl View {
 
     /// Forgets everything, cached values too, and opens the slot after the final slot `base`.
     pub fn forget(&mut self, base: Slot) {
-        self.table.clear();
         self.layers.restart(base);
-        self.abandoned.clear();
         self.head = self.layers.head().stamp;
+        self.table.clear(self.head);
         self.final_slot = base;
     }
 
     /// Notes that every shard can serve `slot`, so that keys written long enough ago may be evicted.
     pub fn release(&mut self, slot: Slot) {
         self.layers.advance_horizon(slot.min(self.final_slot).saturating_sub(HORIZON_MARGIN));
+        self.table.advance_horizon(self.layers.horizon_stamp());
     }
 
     /// The final slots at which shards may read the keys that are missing at `point`.
@@ -174,44 +167,32 @@ impl View {
 
     /// Caches what shards answered. An answer counts only if its slot is final here and every later
     /// layer is still held. Otherwise a write could fall between the two, so the keys must be fetched again.
-    pub fn install(&mut self, fetched: Fetched) -> Result<(), Vec<ChainKey>> {
+    /// Either way it gives the keys back.
+    pub fn install(&mut self, fetched: Fetched) -> Result<Vec<ChainKey>, Vec<ChainKey>> {
         let Fetched { slot, keys, values } = fetched;
         let Some(end) = self.end_of(slot).filter(|_| slot <= self.final_slot) else { return Err(keys) };
-        self.sweep();
         let values: Vec<_> =
             keys.iter().zip(&values).map(|((chain, key), value)| (*chain, key, value)).collect();
-        self.table.fill(&values, end.stamp, &self.abandoned);
-        Ok(())
+        self.table.fill(&values, end.stamp);
+        Ok(keys)
     }
 
     /// Whether the key's value at the head is in memory. Like a read, this keeps it there for longer.
     pub fn contains(&self, chain: Chain, key: &Key) -> bool {
-        self.value(chain, key, self.head).is_some()
-    }
-
-    #[inline]
-    fn value(&self, chain: Chain, key: &Key, stamp: Stamp) -> Option<&Value> {
-        self.table.get(chain, key)?.at(stamp, &self.abandoned)
-    }
-
-    fn sweep(&mut self) {
-        self.table.sweep(self.layers.horizon_stamp(), &self.abandoned);
-        if self.table.swept() >= self.abandoned_until {
-            self.abandoned.clear();
-        }
+        !self.table.get(chain, key, self.head).is_unknown()
     }
 }
 
 impl StateReader for View {
     #[inline]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        self.value(chain, key, self.head).cloned()
+        self.table.get(chain, key, self.head).value()
     }
 }
 
 impl StateReader for At<'_> {
     #[inline]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        self.view.value(chain, key, self.stamp).cloned()
+        self.view.table.get(chain, key, self.stamp).value()
     }
 }

@@ -174,7 +174,7 @@ fn a_late_answer_cannot_undo_a_write_that_was_evicted_meanwhile() {
 }
 
 #[test]
-fn batches_large_enough_for_several_threads_lose_no_key() {
+fn large_batches_lose_no_key() {
     let mut view = View::new(64);
     let (keys, values) = (0..6_000).map(|number| (key(number), word(1))).unzip();
     write(&mut view, (4_000..8_000).map(|number| (number, 2)));
@@ -235,4 +235,49 @@ fn restarting_keeps_the_cache_only_if_no_slot_was_missed() {
     view.restart(5);
     assert_eq!(read(&view, 0), None);
     assert_eq!(view.window(view.head()), Ok(5..=5));
+}
+
+#[test]
+fn a_key_with_thousands_of_versions_reads_right_at_each_across_a_rewind_and_a_release() {
+    let mut view = View::new(1);
+    let mut points = Vec::new();
+    let extend = |view: &mut View, points: &mut Vec<(Point, u64)>, values: std::ops::Range<u64>| {
+        for value in values {
+            write(view, [(0, value)]);
+            (0..value % 3).for_each(|_| write(view, [(1, value)]));
+            points.push((view.head(), value));
+            if value % 500 == 0 {
+                view.seal();
+            }
+        }
+    };
+    extend(&mut view, &mut points, 1..3_000);
+    points.truncate(2_222);
+    view.rewind(points[2_221].0).unwrap();
+    view.finalize(3);
+    view.release(3);
+    extend(&mut view, &mut points, 5_001..7_000);
+
+    for (point, value) in points {
+        let found = view.at(point).map(|at| read(&at, 0));
+        assert_eq!(found, if value > 1_000 { Ok(Some(word(value))) } else { Err(Gone) });
+    }
+}
+
+#[test]
+fn a_census_follows_writes_evictions_and_a_restart() {
+    let mut view = View::new(0);
+    let census = view.census();
+    write(&mut view, (0..5_000).map(|number| (number, 1)));
+    assert_eq!(census.missing(&[key(4_999), key(5_000), key(0), key(5_000)]), [key(5_000)]);
+
+    seal_and_finalize(&mut view, 3);
+    view.release(3);
+    churn(&mut view, 0);
+    assert_eq!(census.missing(&[key(0)]), [key(0)]);
+
+    write(&mut view, [(0, 2)]);
+    view.forget(3);
+    write(&mut view, [(1, 2)]);
+    assert_eq!(census.missing(&[key(0), key(1)]), [key(0)]);
 }
