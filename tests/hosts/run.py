@@ -1,0 +1,100 @@
+#!/usr/bin/env python3
+"""Runs a workload on a dozen test hosts through power cuts, partitions and lost disks, and checks every promise."""
+
+import argparse
+import contextlib
+import random
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from cluster import LAYOUT, Cluster
+from faults import Faults
+from lab import Lab, run
+
+WORKLOAD = Path(__file__).parents[2] / "workloads/tidewater.toml"
+# Load before the first fault, between faults, and left over for the last fault and the calm after it.
+WARM_UP_S, CALM_S, TAIL_S = 10, 3, 25
+EVERY_KIND = [
+    "power_loss:builder",
+    "mute:log_leader",
+    "destroy:chain",
+    "deaf:builder",
+    "power_loss:all",
+    "destroy:log_leader",
+    "reorg",
+    "mute:builder",
+    "deaf:log_leader",
+    "partition:gateway",
+    "power_loss:builder+log_leader",
+]
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("flotilla", type=Path, help="the binary")
+    parser.add_argument("--rate", type=int, default=1000, help="transactions a second")
+    parser.add_argument("--seconds", type=int, default=130, help="length of the load")
+    parser.add_argument("--users", type=int, default=20_000, help="at most 2,000,000")
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 31), help="for traffic and faults")
+    parser.add_argument("--faults", nargs="*", default=EVERY_KIND, help="KIND:TARGET[+TARGET], reorg, or random")
+    parser.add_argument("--link", type=int, default=35, help="MB/s from one host to another")
+    parser.add_argument("--uniswap", type=Path, help="node_modules with Uniswap's bytecode")
+    parser.add_argument("--dir", type=Path, help="keep logs, the history and the reports in this new folder")
+    parser.add_argument("--without-fsync", action="store_true", help="plant a fault, which must fail the run")
+    return parser.parse_args()
+
+
+def disturb(faults: Faults, listed: list[str], until: float) -> None:
+    while listed and time.time() < until:
+        faults.inject(faults.draw() if listed[0] == "random" else listed.pop(0))
+        time.sleep(CALM_S)
+    if listed and listed != ["random"]:
+        raise TimeoutError(f"the load was too short for {listed}")
+
+
+def test(options: argparse.Namespace, lab: Lab, root: Path) -> int:
+    lab.prove_power_loss()
+    wrapper = ["eatmydata"] if options.without_fsync else []
+    cluster = Cluster(lab, options.flotilla.resolve(), root, options.link, wrapper)
+    uniswap = ["--uniswap", options.uniswap] if options.uniswap else []
+    cluster.plan(["--users", str(options.users), "--state-gb", "0.002", "--copies", "2", "--hot", "7=4", *uniswap])
+    for host in lab.hosts:
+        host.new_disk()
+    cluster.boot(lab.hosts)
+    cluster.settled(300)
+
+    start = int(time.time()) + 5
+    shape = {"scale": options.users / 2e6, "rate": options.rate, "seconds": options.seconds, "seed": options.seed}
+    flags = [f"--{flag}={value}" for flag, value in shape.items()]
+    faults = Faults(cluster, options.seed)
+    with subprocess.Popen(cluster.command("load", WORKLOAD, f"--start-at={start}", *flags)) as load:
+        try:
+            time.sleep(start + WARM_UP_S - time.time())
+            disturb(faults, list(options.faults), start + options.seconds - TAIL_S)
+        except BaseException:
+            load.kill()
+            raise
+
+    history = cluster.dir / "history"
+    if faults.notes:
+        (root / "faults.toml").write_text("".join(note.toml() for note in faults.notes))
+        run(cluster.flotilla, "mark", history, root / "faults.toml")
+    print(run(cluster.flotilla, "report", history, "--report", root / "report.json"), flush=True)
+    check = subprocess.run(cluster.command("check", "--report", root / "check.json"), check=False)
+    return load.returncode or check.returncode
+
+
+def main() -> int:
+    options = arguments()
+    print(f"seed {options.seed}", flush=True)
+    with contextlib.ExitStack() as stack:
+        root = options.dir or Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        root.mkdir(exist_ok=not options.dir)
+        return test(options, stack.enter_context(Lab(len(LAYOUT), root)), root)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
