@@ -1,7 +1,8 @@
 //! What the judge checks, and what it found.
 
+use crate::Scope;
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
 
 /// How many examples of each violation are kept.
@@ -9,11 +10,12 @@ const EXAMPLES: usize = 3;
 const EXAMPLE_CHARS: usize = 2_000;
 /// The promise that goes beyond slot order, and so is reported apart.
 const REAL_TIME_PROMISE: u8 = 15;
+pub(crate) const NO_HISTORY: &str = "what clients were told, because there is no history";
 
 macro_rules! violations {
     ($($promise:literal $variant:ident $name:literal: $meaning:literal,)*) => {
         /// A way in which a history can break one of the promises in `docs/promises.md`.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
         pub enum Violation {
             $(#[doc = $meaning] #[serde(rename = $name)] $variant,)*
         }
@@ -69,7 +71,7 @@ violations! {
     15 StaleRead "stale-read": "A read or a head went back to before something that a client had already seen.",
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Occurrences {
     pub count: u64,
     /// The first few.
@@ -77,13 +79,16 @@ pub struct Occurrences {
 }
 
 /// The result of a check.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Findings {
     /// How many of each kind of thing were compared, so that an empty check cannot pass for a clean one.
-    pub compared: BTreeMap<&'static str, u64>,
+    pub compared: BTreeMap<String, u64>,
     pub found: BTreeMap<Violation, Occurrences>,
     /// What could not be checked, and why.
     pub skipped: Vec<String>,
+    /// Whether another share of the replay is missing or ended early.
+    pub has_gaps: bool,
+    pub scope: Scope,
 }
 
 impl Findings {
@@ -133,12 +138,32 @@ impl Tally {
         }
     }
 
-    pub fn compared(&self, what: &'static str, count: usize) {
-        *self.0.lock().compared.entry(what).or_default() += count as u64;
+    pub fn compared(&self, what: &str, count: usize) {
+        *self.0.lock().compared.entry(what.into()).or_default() += count as u64;
     }
 
     pub fn skip(&self, what: String) {
-        self.0.lock().skipped.push(what);
+        let skipped = &mut self.0.lock().skipped;
+        if !skipped.contains(&what) {
+            skipped.push(what);
+        }
+    }
+
+    pub fn leave_gap(&self, what: String) {
+        self.0.lock().has_gaps = true;
+        self.skip(what);
+    }
+
+    pub fn add(&self, more: Findings) {
+        more.compared.iter().for_each(|(what, count)| self.compared(what, *count as usize));
+        more.skipped.into_iter().for_each(|what| self.skip(what));
+        let mut findings = self.0.lock();
+        for (violation, Occurrences { count, examples }) in more.found {
+            let seen = findings.found.entry(violation).or_default();
+            seen.count += count;
+            seen.examples.extend(examples);
+            seen.examples.truncate(EXAMPLES);
+        }
     }
 
     pub fn finish(self) -> Findings {

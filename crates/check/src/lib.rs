@@ -1,25 +1,26 @@
-//! The judge: checks what clients were told against a plain serial replay of the final records.
+//! The judge: checks what clients were told against a serial replay of the final records.
 //!
 //! It shares no scheduler, cache, trie or cross-chain code with the nodes. Its EVM is one stock revm for
 //! each chain, joined by a second implementation of the crossing rules. `docs/promises.md` lists the checks.
 
-mod compare;
 mod evm;
 mod findings;
 mod history;
 mod ledger;
 mod record;
 mod replay;
+mod share;
 mod source;
 mod state;
 
 pub use findings::{Findings, Occurrences, Violation};
-pub use source::{FinalSlot, Gateways, Source, SourceError};
+pub use share::{Scope, Share};
+pub use source::{FinalSlot, Gateways, RecordReader, Source, SourceError};
 pub use state::ColdFormula;
 
 use flotilla_load::history::HistoryError;
 use flotilla_protocol::{Params, Slot, genesis::GenesisState};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// What a check is given.
 pub struct Evidence<'a> {
@@ -33,6 +34,29 @@ pub struct Evidence<'a> {
     pub source: &'a dyn Source,
 }
 
+/// How a check goes about its work. The findings do not depend on it.
+pub struct Method<'a> {
+    /// The part of the replay that this process does. The one with the history adds the others' findings.
+    pub share: Share,
+    /// While this is true, the check keeps up with the cluster, waits out its failures, and leaves the history unread.
+    pub follows: &'a (dyn Fn() -> bool + Sync),
+    /// Where a check of a history keeps its digest of the writes, about 60 bytes a transaction.
+    pub scratch: PathBuf,
+    /// A slot is replayed in pieces of whole frames, each with at least this many transactions.
+    pub piece_transactions: usize,
+}
+
+impl Default for Method<'_> {
+    fn default() -> Self {
+        Self {
+            share: Share::WHOLE,
+            follows: &|| false,
+            scratch: std::env::temp_dir(),
+            piece_transactions: 2_000,
+        }
+    }
+}
+
 /// Why there is no verdict. A broken promise is a finding, not an error.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -42,23 +66,38 @@ pub enum Error {
     UnknownSend(u64),
     #[error("cannot fetch the final records: {0}")]
     Source(#[from] SourceError),
+    #[error("cannot keep the digest of the writes: {0}")]
+    Scratch(#[from] std::io::Error),
+    #[error("{}: {cause}", path.display())]
+    Share { path: PathBuf, cause: String },
 }
 
 /// Replays every final record from genesis, and judges the history by the result.
 ///
-/// It blocks for about as long as serial execution takes, and waits on rayon's global pool, so it must not be
-/// called from that pool. `progress` is given each slot that is done, and the last.
-pub fn check(evidence: &Evidence<'_>, progress: &mut dyn FnMut(Slot, Slot)) -> Result<Findings, Error> {
+/// It blocks, and uses every core. `progress` is given each slot that is done, and the newest final one.
+pub fn check(
+    evidence: &Evidence<'_>,
+    method: &Method<'_>,
+    progress: &mut dyn FnMut(Slot, Slot),
+) -> Result<Findings, Error> {
+    let pool =
+        rayon::ThreadPoolBuilder::new().stack_size(evm::STACK_BYTES).build().expect("threads can be started");
     let tally = findings::Tally::default();
-    let history = evidence.history.map(history::History::read).transpose()?;
-    let mut ledger = ledger::Ledger::new(evidence.params, history.as_ref());
-    let last = evidence
-        .source
-        .newest_final(history.as_ref().map_or(0, history::History::last_slot_with_a_receipt))?;
-    replay::replay(evidence, last, &mut ledger, &tally, progress)?;
-    match &history {
-        Some(history) => history::judge(history, &ledger, &tally),
-        None => tally.skip("what clients were told, because there is no history".into()),
+    let origins = pool.install(|| state::Origin::all(evidence));
+    let mut ledger =
+        evidence.history.map(|_| ledger::Ledger::new(evidence.params, &method.scratch)).transpose()?;
+    let replay = replay::Replay { evidence, method, pool: &pool, tally: &tally };
+    let scope = replay.run(&origins, ledger.as_mut(), progress)?;
+    match evidence.history.zip(ledger) {
+        Some((path, mut ledger)) => pool.install(|| {
+            share::join_others(method.share, path, &ledger, &tally)?;
+            ledger.fates.index(&tally);
+            let history = history::History::read(path, &ledger, &tally)?;
+            ledger.writes.trace(history.keys_read(), &origins)?;
+            history::judge(&history, &ledger, &tally);
+            Ok::<_, Error>(())
+        })?,
+        None => tally.skip(findings::NO_HISTORY.into()),
     }
-    Ok(tally.finish())
+    Ok(Findings { scope, ..tally.finish() })
 }

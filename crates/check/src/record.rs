@@ -1,10 +1,10 @@
-//! Unpacks a record into frames of transactions, checking all that needs no state.
+//! Unpacks a record into frames of transactions, checking its structure.
 
 use crate::findings::{Tally, report};
-use alloy_primitives::TxHash;
+use alloy_primitives::{Bytes, TxHash};
 use flotilla_protocol::{
     BlockSummary, Chain, EncodedPart, Entry, EntryKind, Key, Params, Part, PartInfo, Record, RecordHeader,
-    Transaction, Value,
+    Slot, Value, codec::DecodeError,
 };
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -21,10 +21,20 @@ pub struct PublishedFrame {
 
 /// One transaction, as its record has it.
 pub struct Published {
-    /// Decoded from the signed bytes, with the signer recovered here.
-    pub transaction: Transaction,
     /// In ascending order of chain.
     pub entries: Vec<Listed>,
+    home: usize,
+}
+
+impl Published {
+    /// The home chain's entry, with the signed bytes, the gas used and the count of revisions that it gives.
+    pub fn at_home(&self) -> (&Listed, &Bytes, u64, u16) {
+        let listed = &self.entries[self.home];
+        let EntryKind::Home { raw, gas_used, revisions, .. } = &listed.entry.kind else {
+            unreachable!("unpacking checks the home entry")
+        };
+        (listed, raw, *gas_used, *revisions)
+    }
 }
 
 pub struct Listed {
@@ -56,40 +66,81 @@ pub fn unpack(record: &Record, params: &Params, tally: &Tally) -> Vec<PublishedF
     let blocks = record.blocks.par_iter().filter(|(chain, _)| params.all_chains().contains(**chain));
     let blocks: Vec<_> = blocks.map(|(&chain, parts)| decode_block(header, chain, parts, tally)).collect();
 
-    let mut frames = BTreeMap::<u32, (Vec<Listed>, PublishedFrame)>::new();
+    let mut frames = BTreeMap::<u32, Vec<(u32, Part)>>::new();
     for block in blocks {
         let mut next_index = 0;
-        for Part { chain, frame: number, entries, changes, dropped } in block {
-            let (listed, frame) = frames.entry(number).or_default();
-            frame.writes.entry(chain).or_default().extend(changes.writes);
-            frame.dropped.extend(dropped);
-            for entry in entries {
-                let index = next_index;
-                next_index += u32::from(entry.is_listed());
-                listed.push(Listed { chain, index, entry });
+        for (part, listed) in block {
+            frames.entry(part.frame).or_default().push((next_index, part));
+            next_index += listed;
+        }
+    }
+    let frames: Vec<_> = frames.into_iter().collect();
+    frames.into_par_iter().map(|(number, parts)| assemble(slot, number, parts, tally)).collect()
+}
+
+/// A record's writes alone, as one frame. Whatever does not decode is left out, for a full unpacking to report.
+pub fn unpack_writes(record: &Record) -> PublishedFrame {
+    let of_chain = |(chain, parts): (&Chain, &Vec<EncodedPart>)| {
+        let changes = parts.par_iter().filter_map(|part| part.decode_changes().ok());
+        (*chain, changes.flat_map_iter(|(_, changes)| changes.writes).collect())
+    };
+    PublishedFrame { writes: record.blocks.par_iter().map(of_chain).collect(), ..PublishedFrame::default() }
+}
+
+/// Takes each part with the index of its first transaction in its block.
+fn assemble(slot: Slot, number: u32, parts: Vec<(u32, Part)>, tally: &Tally) -> PublishedFrame {
+    let mut frame = PublishedFrame { number, ..PublishedFrame::default() };
+    let mut grouped = BTreeMap::<_, Vec<Listed>>::new();
+    for (mut index, Part { chain, entries, changes, dropped, .. }) in parts {
+        frame.writes.insert(chain, changes.writes);
+        frame.dropped.extend(dropped);
+        for entry in entries {
+            let (group, is_listed) = (grouped.entry(entry.order()).or_default(), entry.is_listed());
+            group.reserve_exact(1);
+            group.push(Listed { chain, index, entry });
+            index += u32::from(is_listed);
+        }
+    }
+    for ((rank, home), entries) in grouped {
+        let at_home = entries.iter().position(|listed| listed.chain == home);
+        match at_home.filter(|at| entries[*at].entry.kind != EntryKind::Guest) {
+            Some(home) => frame.transactions.push(Published { entries, home }),
+            None => {
+                let (chain, hash) = (entries[0].chain, entries[0].entry.context.hash);
+                let place = format_args!("slot {slot}.{number}.{rank}");
+                report!(
+                    tally,
+                    BlocksDisagree,
+                    "{place}: chain {chain} has {hash}, and its home chain {home} does not"
+                );
             }
         }
     }
-    let frames = frames.into_par_iter().map(|(number, (listed, frame))| {
-        let mut grouped = BTreeMap::<_, Vec<Listed>>::new();
-        listed.into_iter().for_each(|listed| grouped.entry(listed.entry.order()).or_default().push(listed));
-        let transactions = grouped.into_par_iter().filter_map(|((rank, home), entries)| {
-            let transaction = recover(home, &entries, tally, &format_args!("slot {slot}.{number}.{rank}"))?;
-            Some(Published { transaction, entries })
-        });
-        PublishedFrame { number, transactions: transactions.collect(), ..frame }
-    });
-    frames.collect()
+    frame
 }
 
-fn decode_block(header: &RecordHeader, chain: Chain, encoded: &[EncodedPart], tally: &Tally) -> Vec<Part> {
+/// Gives each part with how many transactions it lists.
+fn decode_block(
+    header: &RecordHeader,
+    chain: Chain,
+    encoded: &[EncodedPart],
+    tally: &Tally,
+) -> Vec<(Part, u32)> {
     let slot = header.slot();
-    let (mut parts, mut summary) = (Vec::<Part>::new(), BlockSummary::default());
-    for bytes in encoded {
-        let follows = |part: &Part| parts.last().is_none_or(|last| last.frame < part.frame);
-        match bytes.decode() {
-            Ok(part) if part.chain == chain && part.frame < header.frames && follows(&part) => {
-                if !part.entries.is_sorted_by(|a, b| a.order() < b.order()) {
+    let decode = |bytes: &EncodedPart| {
+        let part = bytes.decode()?;
+        let is_sorted = part.entries.is_sorted_by(|a, b| a.order() < b.order());
+        let info = PartInfo { chain, hash: bytes.hash(), bytes: bytes.0.len() as u32, totals: part.totals() };
+        Ok::<_, DecodeError>((part, info, is_sorted))
+    };
+    let (mut parts, mut summary) = (Vec::<(Part, u32)>::new(), BlockSummary::default());
+    for decoded in encoded.par_iter().map(decode).collect::<Vec<_>>() {
+        let follows = |part: &Part| parts.last().is_none_or(|(last, _)| last.frame < part.frame);
+        match decoded {
+            Ok((part, info, is_sorted))
+                if part.chain == chain && part.frame < header.frames && follows(&part) =>
+            {
+                if !is_sorted {
                     report!(
                         tally,
                         BlocksDisagree,
@@ -97,9 +148,8 @@ fn decode_block(header: &RecordHeader, chain: Chain, encoded: &[EncodedPart], ta
                         part.frame
                     );
                 }
-                let (hash, bytes) = (bytes.hash(), bytes.0.len() as u32);
-                summary.add(&PartInfo { chain, hash, bytes, totals: part.totals() });
-                parts.push(part);
+                summary.add(&info);
+                parts.push((part, info.totals.listed as u32));
             }
             Ok(_) => report!(tally, BrokenRecord, "slot {slot}: chain {chain} has a misplaced part"),
             Err(error) => report!(tally, BrokenRecord, "slot {slot}: a part of chain {chain}: {error}"),
@@ -109,38 +159,4 @@ fn decode_block(header: &RecordHeader, chain: Chain, encoded: &[EncodedPart], ta
         report!(tally, BrokenRecord, "slot {slot}: the block of chain {chain} is not what the header names");
     }
     parts
-}
-
-/// The signed transaction behind the entries at one place in the order.
-fn recover(
-    home: Chain,
-    entries: &[Listed],
-    tally: &Tally,
-    place: &dyn std::fmt::Display,
-) -> Option<Transaction> {
-    let at_home = entries.iter().find(|listed| listed.chain == home).map(|listed| &listed.entry);
-    let Some(Entry { kind: EntryKind::Home { raw, .. }, context, .. }) = at_home else {
-        let Listed { chain, entry, .. } = &entries[0];
-        let hash = entry.context.hash;
-        report!(
-            tally,
-            BlocksDisagree,
-            "{place}: chain {chain} has {hash}, and its home chain {home} does not"
-        );
-        return None;
-    };
-    match Transaction::recover(raw.clone()) {
-        Ok(signed) if (signed.hash, signed.signer, signed.home) == (context.hash, context.signer, home) => {
-            return Some(signed);
-        }
-        Ok(Transaction { hash, signer, home, .. }) => {
-            report!(
-                tally,
-                InvalidTransaction,
-                "{place}: {hash} is {signer}'s for chain {home}, not {context:?}"
-            );
-        }
-        Err(refusal) => report!(tally, InvalidTransaction, "{place}: {refusal}"),
-    }
-    None
 }

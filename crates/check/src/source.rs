@@ -1,7 +1,7 @@
 //! Where the final records come from: the public JSON-RPC, as for any outsider.
 
 use alloy_primitives::{B256, Bytes, U64};
-use flotilla_protocol::{Record, Slot, codec};
+use flotilla_protocol::{Record, RecordHash, Slot, codec};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use std::{
@@ -37,11 +37,15 @@ pub trait Source: Sync {
     fn fetch(&self, slot: Slot) -> Result<FinalSlot, SourceError>;
 }
 
+/// Reads the record with this slot and hash from somewhere other than a gateway.
+pub type RecordReader = Box<dyn Fn(Slot, RecordHash) -> Result<Record, String> + Send + Sync>;
+
 /// Asks gateways in turn, moving on when one fails.
 pub struct Gateways {
     urls: Vec<String>,
     current: AtomicUsize,
     agent: ureq::Agent,
+    reader: Option<RecordReader>,
 }
 
 #[derive(Deserialize)]
@@ -53,6 +57,7 @@ struct Reply<T> {
 #[derive(Deserialize)]
 struct SlotReply {
     slot: U64,
+    hash: RecordHash,
     blocks: Vec<BlockReply>,
 }
 
@@ -64,9 +69,10 @@ struct BlockReply {
 }
 
 impl Gateways {
-    /// Takes base URLs, such as `http://127.0.0.1:8545`.
-    pub fn new(urls: &[String]) -> Self {
+    /// Takes base URLs, such as `http://127.0.0.1:8545`. With a `reader`, they are asked only for hashes and roots.
+    pub fn new(urls: &[String], reader: Option<RecordReader>) -> Self {
         Self {
+            reader,
             urls: urls.iter().map(|url| format!("{}/chain/1", url.trim_end_matches('/'))).collect(),
             current: AtomicUsize::new(0),
             agent: ureq::Agent::config_builder().timeout_global(Some(TIMEOUT)).proxy(None).build().into(),
@@ -77,12 +83,13 @@ impl Gateways {
         let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": [slot]}).to_string();
         let mut cause = "no gateway was named".to_owned();
         for _ in 0..ROUNDS * self.urls.len() {
-            let url = &self.urls[self.current.load(Ordering::Relaxed) % self.urls.len()];
+            let current = self.current.load(Ordering::Relaxed);
+            let url = &self.urls[current % self.urls.len()];
             match self.post(url, &request) {
                 Ok(result) => return Ok(result),
                 Err(error) => cause = format!("{url}: {error}"),
             }
-            self.current.fetch_add(1, Ordering::Relaxed);
+            self.current.fetch_max(current + 1, Ordering::Relaxed);
             thread::sleep(RETRY_PAUSE);
         }
         Err(SourceError { request: format!("{method}({slot})"), cause })
@@ -110,10 +117,13 @@ impl Source for Gateways {
 
     fn fetch(&self, slot: Slot) -> Result<FinalSlot, SourceError> {
         let number = format!("{slot:#x}");
-        let encoded: Bytes = self.call("flotilla_getRecord", &number)?;
-        let record = codec::decode(&encoded)
-            .map_err(|error| SourceError { request: format!("record {slot}"), cause: error.to_string() })?;
-        let blocks = self.call::<SlotReply>("flotilla_getSlot", &number)?.blocks;
+        let SlotReply { hash, blocks, .. } = self.call("flotilla_getSlot", &number)?;
+        let record = match &self.reader {
+            Some(read) => read(slot, hash),
+            None => codec::decode(&self.call::<Bytes>("flotilla_getRecord", &number)?)
+                .map_err(|error| error.to_string()),
+        };
+        let record = record.map_err(|cause| SourceError { request: format!("record {slot}"), cause })?;
         let roots = blocks.iter().map(|block| block.parent_state_root.zip(block.state_root)).collect();
         Ok(FinalSlot { record, roots })
     }

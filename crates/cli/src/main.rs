@@ -55,9 +55,12 @@ enum Command {
 }
 
 fn main() {
-    // Every slot frees what the next will need. Handing that back to the OS would mean faulting it in again.
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
-    let outcome = match Command::parse() {
+    let command = Command::parse();
+    if matches!(command, Command::Node(_)) {
+        // Every slot frees what the next will need. Handing that back to the OS would mean faulting it in again.
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+    }
+    let outcome = match command {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Up(args) => block_on(up::run(args)),
         Command::Plan(args) => plan::run(args),
@@ -66,7 +69,7 @@ fn main() {
         Command::Reorg(args) => block_on(reorg::run(args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::Verify(args) => verify::run(args),
-        Command::Check(args) => check::run(args),
+        Command::Check(args) => block_on(check::run(args)),
         Command::Load(args) => block_on(load::run(args)),
         Command::Mark(args) => mark::run(args),
         Command::Report(args) => report::run(args),

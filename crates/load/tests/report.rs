@@ -1,6 +1,6 @@
 //! Histories on disk, and the figures that made-up ones must give.
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::B256;
 use flotilla_load::{history::*, report::Report, run::Costs};
 use flotilla_protocol::{Chain, ChainSet};
 use std::path::Path;
@@ -9,19 +9,8 @@ const MS: Micros = 1_000;
 
 fn sent(id: SendId, class: Class, plan: Plan) -> Item {
     let (home, at) = (Chain::new(1).unwrap(), id * 10 * MS);
-    let (hash, signer, declared) = (B256::ZERO, Address::ZERO, ChainSet::only(home));
-    Item::Sent(Sent {
-        id,
-        hash,
-        signer,
-        home,
-        nonce: id,
-        declared,
-        class,
-        plan,
-        scheduled: at,
-        sent: at + MS,
-    })
+    let (hash, declared) = (B256::ZERO, ChainSet::only(home));
+    Item::Sent(Sent { id, hash, home, nonce: id, declared, class, plan, scheduled: at, sent: at + MS })
 }
 
 fn answer(id: SendId, at: Micros, outcome: Outcome) -> Item {
@@ -123,7 +112,7 @@ fn a_history_reads_back_and_damage_is_an_error() {
     let items: Vec<Item> = (0..20_000).map(|id| sent(id, Class::Cross, Plan::Fail)).collect();
     write(dir.path(), 3, &items);
     let path = file_of(dir.path(), 3);
-    let read = || Reader::open(&path)?.collect::<Result<Vec<_>, _>>();
+    let read = || Reader::open(&path)?.items();
     assert_eq!(read().unwrap(), items);
 
     let good = std::fs::read(&path).unwrap();

@@ -24,15 +24,27 @@ pub type ChainEvm = MainnetEvm<ChainContext>;
 pub struct Store {
     pub state: ChainState,
     pub slot: SlotEnv,
-    analysed: HashMap<B256, Bytecode>,
+    analysed: Analysed,
 }
 
-/// All chains must share `memory`, because a callee reads its input from its caller's.
-pub fn new_evm(state: ChainState, slot: SlotEnv, journal: SharedJournal, memory: LocalContext) -> ChainEvm {
+type Analysed = Rc<RefCell<HashMap<B256, Bytecode>>>;
+
+/// What the chains of one network share.
+#[derive(Clone, Default)]
+pub struct Common {
+    pub journal: SharedJournal,
+    /// A callee reads its input from its caller's memory.
+    memory: LocalContext,
+    analysed: Analysed,
+}
+
+pub fn new_evm(state: ChainState, slot: SlotEnv, block: BlockEnv, common: Common) -> ChainEvm {
+    let Common { journal, memory, analysed } = common;
     let cfg = CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(state.chain().id());
-    let store = Store { state, slot, analysed: HashMap::default() };
+    let store = Store { state, slot, analysed };
     let mut evm = Context::mainnet()
         .with_cfg(cfg)
+        .with_block(block)
         .with_db(store)
         .with_chain(journal)
         .with_local(memory)
@@ -98,21 +110,20 @@ impl Database for Store {
     type Error = Infallible;
 
     fn basic(&mut self, address: Address) -> Result<Option<AccountInfo>, Infallible> {
-        let Value::Account(account) = self.state.get(&Key::Account(address)) else { return Ok(None) };
+        let Value::Account(account) = *self.state.get(Key::Account(address)) else { return Ok(None) };
         let code = account.code_hash.map_or(Ok(Bytecode::default()), |hash| self.code_by_hash(hash))?;
         Ok(Some(AccountInfo::new(account.balance, account.nonce, account.evm_code_hash(), code)))
     }
 
     fn code_by_hash(&mut self, hash: B256) -> Result<Bytecode, Infallible> {
-        let analyse = || {
-            let code = self.state.get(&Key::Code(hash)).as_code();
-            Bytecode::new_raw_checked(code.clone()).unwrap_or_else(|_| Bytecode::new_legacy(code))
-        };
-        Ok(self.analysed.entry(hash).or_insert_with(analyse).clone())
+        let Value::Code(code) = self.state.get(Key::Code(hash)) else { return Ok(Bytecode::default()) };
+        let analyse =
+            || Bytecode::new_raw_checked(code.clone()).unwrap_or_else(|_| Bytecode::new_legacy(code.clone()));
+        Ok(self.analysed.borrow_mut().entry(hash).or_insert_with(analyse).clone())
     }
 
     fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {
-        Ok(self.state.get(&Key::Storage(address, slot)).as_word())
+        Ok(self.state.get(Key::Storage(address, slot)).as_word())
     }
 
     fn block_hash(&mut self, number: u64) -> Result<B256, Infallible> {

@@ -10,16 +10,16 @@ mod frames;
 mod journal;
 mod system;
 
-use crate::state::{ChainState, Origin};
+use crate::state::ChainState;
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, U256};
-use chain::{ChainContext, ChainEvm, CoinFlow, SharedJournal};
+use chain::{ChainContext, ChainEvm, CoinFlow, Common, SharedJournal};
 use flotilla_protocol::{
-    Chain, ChainSet, Executed, Log, Params, RecordHeader, SYSTEM_ADDRESS, SlotEnv, Transaction, TxContext,
+    Chain, ChainSet, Executed, Log, Params, SYSTEM_ADDRESS, SlotEnv, Transaction, TxContext,
 };
 use revm::{
     context::{
-        BlockEnv, JournalTr, LocalContext, TxEnv,
+        BlockEnv, JournalTr, TxEnv,
         result::{EVMError, ExecutionResult},
     },
     context_interface::either::Either,
@@ -55,37 +55,29 @@ pub struct Outcome {
 }
 
 impl Network {
-    /// Takes one origin for each chain, in order.
-    pub fn new(params: &Params, origins: &[Origin]) -> Self {
-        let (journal, memory) = (SharedJournal::default(), LocalContext::default());
-        let slot = RecordHeader::genesis(params).env;
-        let new_evm = |origin: &Origin| {
-            chain::new_evm(ChainState::new(origin.clone()), slot.clone(), journal.clone(), memory.clone())
+    /// Takes the state of each chain, in order.
+    pub fn new(params: &Params, slot: &SlotEnv, states: impl Iterator<Item = ChainState>) -> Self {
+        let block = BlockEnv {
+            number: U256::from(slot.slot),
+            timestamp: U256::from(slot.timestamp),
+            beneficiary: params.coinbase,
+            gas_limit: params.slot_gas_limit,
+            basefee: params.base_fee,
+            prevrandao: Some(slot.seed()),
+            ..BlockEnv::default()
         };
+        let common = Common::default();
         Self {
             params: params.clone(),
-            chains: origins.iter().map(new_evm).collect(),
-            journal,
+            chains: states
+                .map(|state| chain::new_evm(state, slot.clone(), block.clone(), common.clone()))
+                .collect(),
+            journal: common.journal,
             spare_frames: Vec::new(),
             signer: Address::ZERO,
             declared: ChainSet::EMPTY,
             origin_chain: Chain::new(1).expect("there is a chain 1"),
             undeclared: None,
-        }
-    }
-
-    pub fn open_slot(&mut self, slot: &SlotEnv) {
-        for evm in &mut self.chains {
-            evm.ctx.journaled_state.database.slot = slot.clone();
-            evm.ctx.block = BlockEnv {
-                number: U256::from(slot.slot),
-                timestamp: U256::from(slot.timestamp),
-                beneficiary: self.params.coinbase,
-                gas_limit: self.params.slot_gas_limit,
-                basefee: self.params.base_fee,
-                prevrandao: Some(slot.seed()),
-                ..BlockEnv::default()
-            };
         }
     }
 

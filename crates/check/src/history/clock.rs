@@ -1,10 +1,13 @@
 //! Relates the clients' time to the final order: how far had the network certainly got, and not yet got?
 
-use super::{Case, index::Received};
+use super::{Case, index};
 use crate::ledger::{Fate, Point};
 use flotilla_load::history::Micros;
 use flotilla_protocol::{Branch, Slot};
 use rayon::prelude::*;
+
+/// How many sends are reduced to their steps at a time. Few of them are steps.
+const CHUNK: usize = 1 << 16;
 
 /// The greatest value that had been seen before each moment.
 pub struct Floor<T>(Vec<(Micros, T)>);
@@ -12,9 +15,16 @@ pub struct Floor<T>(Vec<(Micros, T)>);
 impl<T: Copy + Ord + Send> Floor<T> {
     pub fn new(seen: impl IntoIterator<Item = (Micros, T)>) -> Self {
         let mut steps: Vec<_> = seen.into_iter().collect();
-        steps.par_sort_unstable();
+        steps.sort_unstable();
         steps.dedup_by(|later, kept| later.1 <= kept.1);
         Self(steps)
+    }
+
+    /// Over what `seen` makes of each final transaction.
+    fn of_finals(case: Case<'_>, seen: impl Fn(&index::Send, &Fate) -> Option<(Micros, T)> + Sync) -> Self {
+        let steps =
+            |sends: &[index::Send]| Self::new(sends.iter().filter_map(|send| seen(send, case.fate(send)?))).0;
+        Self::new(case.history.sends.par_chunks(CHUNK).flat_map_iter(steps).collect::<Vec<_>>())
     }
 
     pub fn before(&self, time: Micros) -> Option<T> {
@@ -32,7 +42,11 @@ pub struct Ceiling<T>(Floor<std::cmp::Reverse<T>>);
 
 impl<T: Copy + Ord + Send> Ceiling<T> {
     fn new(to_come: impl IntoIterator<Item = (Micros, T)>) -> Self {
-        Self(Floor::new(to_come.into_iter().map(|(at, value)| (!at, std::cmp::Reverse(value)))))
+        Self(Floor::new(to_come.into_iter().map(Self::mirrored)))
+    }
+
+    fn mirrored((at, value): (Micros, T)) -> (Micros, std::cmp::Reverse<T>) {
+        (!at, std::cmp::Reverse(value))
     }
 
     pub fn after(&self, time: Micros) -> Option<T> {
@@ -57,20 +71,18 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(case: Case<'_>) -> Self {
-        let Case { history, ledger, .. } = case;
-        let lasting = history.receipts.iter().filter_map(|received| {
-            case.lasting_fate(received).map(|fate| (received.at, (fate.before, fate.rank)))
-        });
-        let executed = history.sends.iter().zip(&ledger.fates);
-        let unsettled = executed.clone().filter(|(send, fate)| fate.is_none() && send.unrefused > 0);
-        let settled_until = unsettled.map(|(send, _)| send.sent).min().unwrap_or(Micros::MAX);
+        let history = case.history;
+        let unsettled = history.sends.par_iter().filter(|send| send.fate().is_none() && send.unrefused > 0);
+        let settled_until = unsettled.map(|send| send.sent).min().unwrap_or(Micros::MAX);
         let notices = history.finalities.iter().map(|notice| (notice.asked.end, notice.slot));
         let heads = history.heads.iter();
         Self {
-            receipted: Floor::new(lasting),
-            unsent: Ceiling::new(
-                executed.filter_map(|(send, fate)| Some((send.sent, fate.as_ref()?.before))),
-            ),
+            receipted: Floor::of_finals(case, |send, fate| {
+                Some((send.receipted()?, (fate.before, fate.rank)))
+            }),
+            unsent: Ceiling(Floor::of_finals(case, |send, fate| {
+                Some(Ceiling::mirrored((send.sent, fate.before)))
+            })),
             sealed: Floor::new(heads.clone().map(|head| (head.asked.end, (head.branch, head.sealed)))),
             open_at_most: Ceiling::new(heads.clone().map(|head| (head.asked.start, head.sealed + 1))),
             settled_until: if history.complete { settled_until } else { 0 },
@@ -79,18 +91,5 @@ impl Clock {
             ),
             final_at_most: Ceiling::new(heads.map(|head| (head.asked.start, head.finalized))),
         }
-    }
-}
-
-impl Case<'_> {
-    /// Whether the block that a receipt names is final.
-    pub fn is_in_final_block(&self, Received { send, receipt, .. }: &Received) -> bool {
-        self.ledger.block_hash(self.history.sends[*send].home, receipt.slot) == Some(receipt.block_hash)
-    }
-
-    /// The transaction's fate, if this receipt became final unchanged.
-    pub fn lasting_fate(&self, received: &Received) -> Option<Fate> {
-        let unchanged = |fate: &Fate| fate.receipt(received.receipt.block_hash) == received.receipt;
-        self.ledger.fates[received.send].filter(|fate| unchanged(fate) && self.is_in_final_block(received))
     }
 }

@@ -3,7 +3,7 @@
 use super::{Case, clock::Clock};
 use crate::findings::report;
 use flotilla_load::history::{Finality, Head, Micros, StatusPoll, TxState};
-use flotilla_protocol::{ChainSet, FINALITY_DEPTH, Slot};
+use flotilla_protocol::{FINALITY_DEPTH, Slot};
 
 pub fn check(case: Case<'_>, clock: &Clock) {
     let Case { history, tally, .. } = case;
@@ -41,8 +41,7 @@ fn check_head(Case { ledger, tally, .. }: Case<'_>, head: &Head) {
 fn check_notice(case: Case<'_>, notice: &Finality, clock: &Clock) {
     let (Case { ledger, tally, .. }, slot) = (case, notice.slot);
     let agrees = ledger.record(slot).is_some_and(|record| {
-        let chains = ChainSet::first(record.roots.len() as u8).iter();
-        let blocks = chains.zip(&record.roots).map(|(chain, root)| ledger.block_hash(chain, slot).zip(*root));
+        let blocks = record.blocks.iter().map(|(hash, root)| Some(*hash).zip(*root));
         record.hash == notice.record && (slot == 0 || blocks.eq(notice.blocks.iter().copied().map(Some)))
     });
     if !agrees {
@@ -58,8 +57,8 @@ fn check_notice(case: Case<'_>, notice: &Finality, clock: &Clock) {
 
 fn check_status(case: Case<'_>, send: usize, status: &StatusPoll, clock: &Clock) {
     let Case { history, ledger, tally } = case;
-    let (hash, fate) = (history.sends[send].hash, ledger.fates[send]);
-    let counts_agree = |fate| status.revisions == ledger.revisions(&hash, &fate);
+    let (hash, fate) = (history.sends[send].hash, case.fate(&history.sends[send]));
+    let counts_agree = |fate| status.revisions == ledger.revisions(&hash, fate);
     match (status.state, fate) {
         (TxState::Final, Some(fate)) if status.slot == Some(fate.slot) && counts_agree(fate) => {
             check_not_early(case, fate.slot, status.asked.end, clock);

@@ -1,14 +1,24 @@
 //! A history in memory: the files of all generators, merged and put on one clock.
+//!
+//! Each receipt is compared with its transaction's fate as it is read. Only those that differ are kept.
 
-use crate::Error;
+use crate::{
+    Error,
+    findings::{Tally, report},
+    ledger::{FateId, Ledger},
+};
 use alloy_primitives::{TxHash, map::HashMap};
 use flotilla_load::history::{
-    self, Answer, Asked, Class, FaultNote, Finality, Head, Item, Micros, Outcome, Plan, ProbeRead, Query,
-    Reader, Receipt, ReorgNotice, SendId, Sent, StateRead, StatusPoll,
+    self, Answer, Asked, Class, FaultNote, Finality, Head, Item, Micros, Outcome, Places, Plan, ProbeRead,
+    Query, Reader, Receipt, ReorgNotice, SendId, Sent, StateRead, StatusPoll,
 };
 use flotilla_protocol::{Chain, ChainSet, Key, Slot};
 use rayon::prelude::*;
 use std::path::Path;
+
+/// Stands for `None` in the fields that every send has, where an `Option` would cost gigabytes.
+const NO_PLACE: u32 = u32::MAX;
+const NEVER: Micros = Micros::MAX;
 
 /// One signed transaction. A generator may sign the same bytes twice, so it can stand for several [`Sent`].
 pub struct Send {
@@ -24,6 +34,19 @@ pub struct Send {
     /// The client learned that a receipt was revoked.
     pub told_revoked: bool,
     pub told_dropped: bool,
+    fate: FateId,
+    receipted: Micros,
+}
+
+impl Send {
+    pub fn fate(&self) -> Option<FateId> {
+        (self.fate != NO_PLACE).then_some(self.fate)
+    }
+
+    /// When a receipt first arrived that became final unchanged.
+    pub fn receipted(&self) -> Option<Micros> {
+        (self.receipted != NEVER).then_some(self.receipted)
+    }
 }
 
 pub struct Received {
@@ -36,8 +59,9 @@ pub struct Received {
 #[derive(Default)]
 pub struct History {
     pub sends: Vec<Send>,
-    /// Ordered by send, and then by time.
-    pub receipts: Vec<Received>,
+    /// The receipts that did not become final as given, ordered by send and then by time.
+    pub changed: Vec<Received>,
+    pub receipts: usize,
     pub heads: Vec<Head>,
     pub finalities: Vec<Finality>,
     pub reorgs: Vec<ReorgNotice>,
@@ -52,85 +76,97 @@ pub struct History {
     last_slot: Slot,
     /// How long load was offered.
     pub duration: Micros,
-    /// Sends by half of their hash, which is enough to tell them apart.
-    by_hash: HashMap<[u8; 16], u32>,
 }
 
-impl History {
-    pub fn read(path: &Path) -> Result<Self, Error> {
-        let files = history::files(path)?;
-        let mut this = Self { first_slot: Slot::MAX, ..Self::default() };
-        let (mut by_id, mut about_sends) = (HashMap::<SendId, u32>::default(), Vec::new());
-        let (mut generators, mut ended) = (0, 0);
-        for file in &files {
-            let reader = Reader::open(file)?;
-            let header = &reader.header;
-            generators = header.generators.max(generators);
-            this.first_slot = header.first_slot.min(this.first_slot);
-            this.duration = header.duration_us.max(this.duration);
-            let clock_error = if files.len() > 1 { header.clock_error_us } else { 0 };
-            for item in reader {
-                match widen(item?, clock_error) {
-                    Item::Sent(sent) => drop(by_id.insert(sent.id, this.add_send(&sent))),
-                    Item::Answer(answer) => {
-                        let send = *by_id.get(&answer.id).ok_or(Error::UnknownSend(answer.id))?;
-                        this.add_answer(send as usize, answer);
-                    }
-                    Item::Head(head) => this.heads.push(head),
-                    Item::Finality(finality) => this.finalities.push(finality),
-                    Item::Reorg(notice) => this.reorgs.push(notice),
-                    Item::Read(read) => this.reads.push(read),
-                    Item::Fault(fault) => this.faults.push(fault),
-                    Item::End { .. } => ended += 1,
-                    item @ (Item::Status(_) | Item::Probe(_)) => about_sends.push(item),
-                }
-            }
+/// A history that is being read.
+struct Loader<'a> {
+    history: History,
+    ledger: &'a Ledger,
+    /// The send of each final transaction, and of each other one.
+    by_fate: Vec<u32>,
+    by_hash: HashMap<TxHash, u32>,
+}
+
+impl Loader<'_> {
+    /// Returns whether the file reaches its end.
+    fn add_file(&mut self, reader: Reader, clock_error: Micros) -> Result<bool, Error> {
+        let (fates, mut places) = (&self.ledger.fates, Places::default());
+        let (mut about_sends, mut unknown, mut ended) = (Vec::new(), None, false);
+        let prepare = |item| {
+            let fate = if let Item::Sent(sent) = &item { fates.find(&sent.hash) } else { None };
+            Some((widen(item, clock_error), fate))
+        };
+        reader.stream(prepare, |(item, fate)| match item {
+            Item::Sent(sent) => places.insert(sent.id, self.add_send(&sent, fate)),
+            Item::Answer(answer) => match places.get(answer.id) {
+                Some(send) => self.add_answer(send, answer),
+                None => unknown = unknown.or(Some(answer.id)),
+            },
+            Item::Head(head) => self.history.heads.push(head),
+            Item::Finality(finality) => self.history.finalities.push(finality),
+            Item::Reorg(notice) => self.history.reorgs.push(notice),
+            Item::Read(read) => self.history.reads.push(read),
+            Item::Fault(fault) => self.history.faults.push(fault),
+            Item::End { .. } => ended = true,
+            item @ (Item::Status(_) | Item::Probe(_)) => about_sends.push(item),
+        })?;
+        if let Some(id) = unknown {
+            return Err(Error::UnknownSend(id));
         }
+        let send = |id: SendId| places.get(id).ok_or(Error::UnknownSend(id));
         for item in about_sends {
-            let send = |id| by_id.get(&id).map(|&send| send as usize).ok_or(Error::UnknownSend(id));
             match item {
-                Item::Status(status) => this.statuses.push((send(status.id)?, status)),
-                Item::Probe(probe) => this.probes.push((send(probe.id)?, probe)),
+                Item::Status(status) => self.history.statuses.push((send(status.id)?, status)),
+                Item::Probe(probe) => self.history.probes.push((send(probe.id)?, probe)),
                 _ => {}
             }
         }
-        this.complete = ended >= generators.max(1);
-        this.receipts.par_sort_unstable_by_key(|received| (received.send, received.at));
-        this.last_slot =
-            this.heads.iter().map(|head| head.sealed).fold(this.last_slot_with_a_receipt(), Slot::max);
-        Ok(this)
+        Ok(ended)
     }
 
-    fn add_send(&mut self, sent: &Sent) -> u32 {
-        let Sent { hash, home, declared, class, plan, sent, .. } = *sent;
-        let index = *self.by_hash.entry(half(&hash)).or_insert(self.sends.len() as u32);
-        match self.sends.get_mut(index as usize) {
-            Some(same) => {
-                (same.sent, same.unrefused) = (same.sent.min(sent), same.unrefused.saturating_add(1))
-            }
-            None => {
-                let (told_revoked, told_dropped) = (false, false);
-                let send = Send {
-                    hash,
-                    home,
-                    declared,
-                    class,
-                    plan,
-                    sent,
-                    unrefused: 1,
-                    told_revoked,
-                    told_dropped,
-                };
-                self.sends.push(send);
-            }
+    fn add_send(&mut self, sent: &Sent, fate: Option<FateId>) -> usize {
+        let (Sent { hash, home, declared, class, plan, sent, .. }, sends) = (*sent, &mut self.history.sends);
+        let place = match fate {
+            Some(fate) => &mut self.by_fate[fate as usize],
+            None => self.by_hash.entry(hash).or_insert(NO_PLACE),
+        };
+        if *place == NO_PLACE {
+            *place = sends.len() as u32;
+            let (unrefused, told_revoked, told_dropped) = (0, false, false);
+            let (fate, receipted) = (fate.unwrap_or(NO_PLACE), NEVER);
+            sends.push(Send {
+                hash,
+                home,
+                declared,
+                class,
+                plan,
+                sent,
+                unrefused,
+                told_revoked,
+                told_dropped,
+                fate,
+                receipted,
+            });
         }
-        index
+        let send = &mut sends[*place as usize];
+        (send.sent, send.unrefused) = (send.sent.min(sent), send.unrefused.saturating_add(1));
+        *place as usize
     }
 
     fn add_answer(&mut self, index: usize, Answer { at, outcome, .. }: Answer) {
-        let send = &mut self.sends[index];
+        let Self { history, ledger, .. } = self;
+        let send = &mut history.sends[index];
         match outcome {
-            Outcome::Receipt(receipt) => self.receipts.push(Received { send: index, at, receipt }),
+            Outcome::Receipt(receipt) => {
+                history.receipts += 1;
+                history.last_slot = history.last_slot.max(receipt.slot);
+                let lasting = send.fate().zip(ledger.block_hash(send.home, receipt.slot));
+                if lasting.is_some_and(|(fate, block)| ledger.fates[fate].receipt(block) == receipt) {
+                    send.receipted = send.receipted.min(at);
+                } else {
+                    history.changed.push(Received { send: index, at, receipt });
+                }
+            }
             Outcome::Unknown(cause) if cause != history::NOT_SENT => {}
             Outcome::Refused(_) | Outcome::Unknown(_) => send.unrefused = send.unrefused.saturating_sub(1),
             Outcome::Revoked => send.told_revoked = true,
@@ -138,8 +174,53 @@ impl History {
         }
     }
 
-    pub fn find(&self, hash: &TxHash) -> Option<usize> {
-        self.by_hash.get(&half(hash)).map(|&send| send as usize)
+    fn check_all_were_sent(&self, tally: &Tally) {
+        let (fates, was_sent) = (&self.ledger.fates, |id: FateId| self.by_fate[id as usize] != NO_PLACE);
+        for (_, fate) in (0..).zip(&fates.all).filter(|(id, _)| !was_sent(*id)) {
+            if self.history.covers(fate.slot) && !fates.find_half(&fate.hash).is_some_and(was_sent) {
+                report!(tally, NeverSent, "{}… in slot {}", fate.hash, fate.slot);
+            }
+        }
+    }
+}
+
+pub fn last_slot_with_a_receipt(path: &Path) -> Result<Slot, Error> {
+    let slot_of = |item| match item {
+        Item::Answer(Answer { outcome: Outcome::Receipt(receipt), .. }) => Some(receipt.slot),
+        _ => None,
+    };
+    let mut last = 0;
+    for file in history::files(path)? {
+        Reader::open(&file)?.stream(slot_of, |slot| last = last.max(slot))?;
+    }
+    Ok(last)
+}
+
+impl History {
+    /// Also reports the final transactions that nobody sent.
+    pub fn read(path: &Path, ledger: &Ledger, tally: &Tally) -> Result<Self, Error> {
+        let (files, finals) = (history::files(path)?, ledger.fates.all.len());
+        // Memory that is never touched costs nothing, and growing would need room for two copies.
+        let history =
+            Self { sends: Vec::with_capacity(finals + finals / 2), first_slot: Slot::MAX, ..Self::default() };
+        let mut loader =
+            Loader { history, ledger, by_fate: vec![NO_PLACE; finals], by_hash: HashMap::default() };
+        let (mut generators, mut ended) = (1, 0);
+        for file in &files {
+            let (reader, this) = (Reader::open(file)?, &mut loader.history);
+            let header = &reader.header;
+            generators = header.generators.max(generators);
+            this.first_slot = header.first_slot.min(this.first_slot);
+            this.duration = header.duration_us.max(this.duration);
+            let clock_error = if files.len() > 1 { header.clock_error_us } else { 0 };
+            ended += u16::from(loader.add_file(reader, clock_error)?);
+        }
+        let this = &mut loader.history;
+        this.complete = ended >= generators;
+        this.changed.par_sort_unstable_by_key(|received| (received.send, received.at));
+        this.last_slot = this.heads.iter().map(|head| head.sealed).fold(this.last_slot, Slot::max);
+        loader.check_all_were_sent(tally);
+        Ok(loader.history)
     }
 
     /// Whether the history should hold every send that ended up in this slot.
@@ -147,8 +228,10 @@ impl History {
         self.complete && (self.first_slot..=self.last_slot).contains(&slot)
     }
 
-    pub fn last_slot_with_a_receipt(&self) -> Slot {
-        self.receipts.iter().map(|received| received.receipt.slot).max().unwrap_or(0)
+    /// When each send got its first lasting receipt, and each one that changed.
+    pub fn arrivals(&self) -> impl Iterator<Item = (&Send, Micros)> {
+        let lasting = self.sends.iter().filter_map(|send| Some((send, send.receipted()?)));
+        lasting.chain(self.changed.iter().map(|received| (&self.sends[received.send], received.at)))
     }
 
     pub fn keys_read(&self) -> impl Iterator<Item = (Chain, Key)> {
@@ -161,10 +244,6 @@ pub fn key_of(query: Query) -> Key {
         Query::Balance(address) | Query::Nonce(address) => Key::Account(address),
         Query::Storage(address, slot) => Key::Storage(address, slot),
     }
-}
-
-fn half(hash: &TxHash) -> [u8; 16] {
-    *hash.first_chunk().expect("a hash has 32 bytes")
 }
 
 /// Moves starts earlier and ends later, so that an order seen between two clocks is a true one.

@@ -8,19 +8,29 @@ mod receipts;
 mod reorgs;
 mod service;
 
-pub use index::History;
+pub use index::{History, last_slot_with_a_receipt};
 
-use crate::{findings::Tally, ledger::Ledger};
+use crate::{
+    findings::Tally,
+    ledger::{Fate, Ledger},
+};
+use index::Send;
 
 /// What every check of a history looks at.
 #[derive(Clone, Copy)]
 struct Case<'a> {
     history: &'a History,
-    ledger: &'a Ledger<'a>,
+    ledger: &'a Ledger,
     tally: &'a Tally,
 }
 
-pub fn judge(history: &History, ledger: &Ledger<'_>, tally: &Tally) {
+impl<'a> Case<'a> {
+    fn fate(self, send: &Send) -> Option<&'a Fate> {
+        send.fate().map(|id| &self.ledger.fates[id])
+    }
+}
+
+pub fn judge(history: &History, ledger: &Ledger, tally: &Tally) {
     if !history.complete {
         tally.skip(
             "that every final transaction was sent, because a generator's history is missing or cut short"
@@ -30,9 +40,11 @@ pub fn judge(history: &History, ledger: &Ledger<'_>, tally: &Tally) {
     let case = Case { history, ledger, tally };
     let clock = clock::Clock::new(case);
     let forks = reorgs::Forks::new(case, &clock);
-    forks.check(case);
-    receipts::check(case, &clock, &forks);
-    finality::check(case, &clock);
-    reads::check(case, &clock, &forks);
-    service::check(case);
+    rayon::scope(|scope| {
+        scope.spawn(|_| forks.check(case));
+        scope.spawn(|_| receipts::check(case, &clock, &forks));
+        scope.spawn(|_| finality::check(case, &clock));
+        scope.spawn(|_| reads::check(case, &clock, &forks));
+        scope.spawn(|_| service::check(case));
+    });
 }

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     findings::report,
-    ledger::{Ledger, Point},
+    ledger::{Fate, Held, Ledger, Point},
 };
 use alloy_primitives::U256;
 use flotilla_load::history::{Asked, Level, ProbeRead, Query, StateRead};
@@ -21,8 +21,8 @@ use rayon::prelude::*;
 #[derive(Debug)]
 enum Read<'a> {
     State(&'a StateRead),
-    /// With the index of the probe's send.
-    Probe(usize, &'a ProbeRead),
+    /// With the fate of the probe that it looked for.
+    Probe(Option<&'a Fate>, &'a ProbeRead),
 }
 
 /// The points that a read could have seen.
@@ -50,7 +50,8 @@ pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks) {
         }
     }
 
-    let probes = history.probes.iter().map(|(send, probe)| Read::Probe(*send, probe));
+    let probes =
+        history.probes.iter().map(|(send, probe)| Read::Probe(case.fate(&history.sends[*send]), probe));
     let reads = history.reads.iter().map(Read::State).chain(probes);
     let reads: Vec<_> = reads.filter_map(|read| Some((read.window(ledger, clock, forks)?, read))).collect();
     let seen: Vec<_> = reads.par_iter().map(|(window, read)| read.first_match(ledger, window)).collect();
@@ -97,7 +98,7 @@ impl Read<'_> {
     }
 
     /// `None` if it may have seen a state that the final records do not hold.
-    fn window(&self, ledger: &Ledger<'_>, clock: &Clock, forks: &Forks) -> Option<Window> {
+    fn window(&self, ledger: &Ledger, clock: &Clock, forks: &Forks) -> Option<Window> {
         let (Asked { start, end, .. }, level) = self.request();
         let end_of = |slot| ledger.record(slot).map(|record| record.end);
         let receipted = clock.receipted.before(start).map_or(0, |(before, _)| before + 1);
@@ -131,27 +132,22 @@ impl Read<'_> {
         Some(Window { earliest, latest: latest.max(earliest) })
     }
 
-    fn first_match(&self, ledger: &Ledger<'_>, window: &Window) -> Option<Point> {
+    fn first_match(&self, ledger: &Ledger, window: &Window) -> Option<Point> {
         let ends_a_slot = |point| ledger.slots.binary_search_by_key(&point, |record| record.end).is_ok();
         let visible = |point| self.request().1 != Level::Finalized || ends_a_slot(point);
-        (window.earliest..=window.latest).find(|&point| visible(point) && self.matches(ledger, point))
-    }
-
-    fn matches(&self, ledger: &Ledger<'_>, point: Point) -> bool {
+        let mut points = (window.earliest..=window.latest).filter(|&point| visible(point));
         match *self {
             Self::State(read) => {
-                let held = ledger.value_at(read.chain, key_of(read.query), point);
-                read.value
-                    == match read.query {
-                        Query::Balance(_) => held.as_account().balance,
-                        Query::Nonce(_) => U256::from(held.as_account().nonce),
-                        Query::Storage(..) => held.as_word(),
-                    }
+                let held = ledger.writes.timeline(read.chain, key_of(read.query));
+                let has_amount = Held::has_amount(read.value);
+                points.find(|&point| match read.query {
+                    Query::Nonce(_) => U256::from(held(point).nonce) == read.value,
+                    Query::Balance(_) | Query::Storage(..) => has_amount(held(point)),
+                })
             }
-            Self::Probe(send, probe) => {
-                probe.marked.is_empty()
-                    != ledger.fates[send].is_some_and(|fate| fate.success && fate.before < point)
-            }
+            Self::Probe(fate, probe) => points.find(|&point| {
+                probe.marked.is_empty() != fate.is_some_and(|fate| fate.success && fate.before < point)
+            }),
         }
     }
 }

@@ -13,23 +13,21 @@ use rayon::prelude::*;
 
 pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks) {
     let Case { history, ledger, tally } = case;
-    let suspect: Vec<&Received> =
-        history.receipts.par_iter().filter(|received| case.lasting_fate(received).is_none()).collect();
     let revoked: Vec<&Received> =
-        suspect.into_iter().filter(|received| is_revoked(case, received, forks)).collect();
+        history.changed.iter().filter(|received| is_revoked(case, received, forks)).collect();
     check_positions(case, &revoked);
     for receipts in revoked.chunk_by(|a, b| a.send == b.send) {
         check_revocation(case, receipts);
     }
-    for (index, (send, fate)) in history.sends.iter().zip(&ledger.fates).enumerate() {
-        let Some(fate) = fate else { continue };
+    history.sends.par_iter().enumerate().for_each(|(index, send)| {
+        let Some(fate) = case.fate(send) else { return };
         check_fate(case, send, fate, clock);
         let was_revoked = || revoked.binary_search_by_key(&index, |received| received.send).is_ok();
         if send.told_revoked && ledger.revisions(&send.hash, fate) == 0 && !was_revoked() {
             report!(tally, ReceiptChanged, "{} was said to be revoked, and never was", send.hash);
         }
-    }
-    tally.compared("receipts", history.receipts.len());
+    });
+    tally.compared("receipts", history.receipts);
     tally.compared("revoked receipts", revoked.len());
     tally.compared("refusals", history.sends.iter().filter(|send| send.unrefused == 0).count());
 }
@@ -37,8 +35,8 @@ pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks) {
 /// Whether a reorg explains a receipt that is not final as given. Reports it if not.
 fn is_revoked(case: Case<'_>, received: &Received, forks: &Forks) -> bool {
     let Case { history, ledger, tally } = case;
-    let (Send { hash, sent, .. }, receipt) = (&history.sends[received.send], received.receipt);
-    let fate = ledger.fates[received.send];
+    let (send @ Send { hash, home, sent, .. }, receipt) = (&history.sends[received.send], received.receipt);
+    let fate = case.fate(send);
     if receipt.slot > ledger.newest() && fate.is_none() {
         report!(
             tally,
@@ -47,7 +45,7 @@ fn is_revoked(case: Case<'_>, received: &Received, forks: &Forks) -> bool {
             receipt.slot,
             ledger.newest()
         );
-    } else if case.is_in_final_block(received)
+    } else if ledger.block_hash(*home, receipt.slot) == Some(receipt.block_hash)
         || !forks.still_to_come(*sent).any(|fork| fork.slot < receipt.slot)
     {
         report!(tally, ReceiptChanged, "{hash} was given {receipt:?}, and ends as {fate:?}");
@@ -71,14 +69,15 @@ fn check_positions(Case { history, tally, .. }: Case<'_>, revoked: &[&Received])
 }
 
 /// Takes the revoked receipts of one transaction, in the order received.
-fn check_revocation(Case { history, ledger, tally }: Case<'_>, receipts: &[&Received]) {
-    let (send, fate) = (&history.sends[receipts[0].send], ledger.fates[receipts[0].send]);
-    let hash = send.hash;
+fn check_revocation(case: Case<'_>, receipts: &[&Received]) {
+    let Case { history, ledger, tally } = case;
+    let send = &history.sends[receipts[0].send];
+    let (hash, fate) = (send.hash, case.fate(send));
     let mut blocks: Vec<_> = receipts.iter().map(|received| received.receipt.block_hash).collect();
     blocks.sort_unstable();
     blocks.dedup();
     let dropped = send.told_dropped || ledger.dropped.contains_key(&hash);
-    match fate.map(|fate| ledger.revisions(&hash, &fate)) {
+    match fate.map(|fate| ledger.revisions(&hash, fate)) {
         Some(revisions) if usize::from(revisions) < blocks.len() => {
             report!(
                 tally,

@@ -6,6 +6,7 @@ use super::Case;
 use crate::findings::report;
 use flotilla_load::history::{Class, FaultNote, Micros};
 use flotilla_protocol::Chain;
+use rayon::prelude::*;
 use std::{collections::BTreeMap, ops::Range};
 
 const SECOND: Micros = 1_000_000;
@@ -33,11 +34,8 @@ struct Traffic {
 }
 
 pub fn check(case: Case<'_>) {
-    for fault in &case.history.faults {
-        if let Some(failed) = builder_failure(fault) {
-            check_takeover(case, fault, failed);
-        }
-    }
+    let failures = case.history.faults.par_iter().filter_map(|fault| Some((fault, builder_failure(fault)?)));
+    failures.for_each(|(fault, failed)| check_takeover(case, fault, failed));
     check_silence(case);
     check_fairness(case);
     check_recovery(case);
@@ -69,13 +67,9 @@ fn check_takeover(Case { history, tally, .. }: Case<'_>, fault: &FaultNote, fail
         return tally.skip(format!("the takeover after {name}, for want of traffic or of a standby"));
     }
     let mut first_receipt = BTreeMap::<Option<Chain>, Micros>::new();
-    for received in &history.receipts {
-        let send = &history.sends[received.send];
-        for scope in [None, Some(send.home)].into_iter().filter(|_| send.sent >= fault.applied) {
-            first_receipt
-                .entry(scope)
-                .and_modify(|first| *first = received.at.min(*first))
-                .or_insert(received.at);
+    for (send, at) in history.arrivals().filter(|(send, _)| send.sent >= fault.applied) {
+        for scope in [None, Some(send.home)] {
+            first_receipt.entry(scope).and_modify(|first| *first = at.min(*first)).or_insert(at);
         }
     }
     let judged = soon_after.iter().filter(|(scope, sends)| scope.is_none() || **sends >= TAKEOVER_SAMPLE);
@@ -91,9 +85,9 @@ fn check_takeover(Case { history, tally, .. }: Case<'_>, fault: &FaultNote, fail
 }
 
 fn check_fairness(case: Case<'_>) {
-    let Case { history, ledger, tally } = case;
+    let Case { history, tally, .. } = case;
     let mut windows = BTreeMap::<Micros, Traffic>::new();
-    for (send, fate) in history.sends.iter().zip(&ledger.fates) {
+    for send in &history.sends {
         let traffic = windows.entry(send.sent - send.sent % WINDOW).or_default();
         let served = match send.class {
             Class::Probe => continue,
@@ -101,7 +95,7 @@ fn check_fairness(case: Case<'_>) {
             Class::Cross => &mut traffic.cross,
             Class::Cold | Class::Other => &mut traffic.local,
         };
-        *served = served.plus(Served { offered: 1, executed: fate.is_some().into() });
+        *served = served.plus(Served { offered: 1, executed: send.fate().is_some().into() });
     }
     windows.retain(|&start, _| is_calm(case, start..start + WINDOW));
     for (&start, Traffic { hot, cross, local }) in &windows {
@@ -123,10 +117,11 @@ fn check_fairness(case: Case<'_>) {
 
 /// A fault may leave an outcome unknown for ever. Without one, each send must be refused or executed.
 fn check_silence(case: Case<'_>) {
-    let Case { history, ledger, tally } = case;
-    for (index, (send, fate)) in history.sends.iter().zip(&ledger.fates).enumerate() {
-        let had_receipt = || history.receipts.binary_search_by_key(&index, |received| received.send).is_ok();
-        let is_open = fate.is_none() && send.unrefused > 0 && send.class != Class::Probe && !had_receipt();
+    let Case { history, tally, .. } = case;
+    for (index, send) in history.sends.iter().enumerate() {
+        let had_receipt = || history.changed.binary_search_by_key(&index, |received| received.send).is_ok();
+        let is_open =
+            send.fate().is_none() && send.unrefused > 0 && send.class != Class::Probe && !had_receipt();
         if history.complete && is_open && is_calm(case, send.sent..send.sent + WINDOW) {
             report!(tally, SilentlyDropped, "{}, sent at {} ms", send.hash, send.sent / 1000);
         }
@@ -134,11 +129,11 @@ fn check_silence(case: Case<'_>) {
 }
 
 fn check_recovery(case: Case<'_>) {
-    let Case { history, ledger, tally } = case;
+    let Case { history, tally, .. } = case;
     let ending = history.duration.saturating_sub(TAKEOVER_LIMIT)..history.duration;
-    let fates = history.sends.iter().zip(&ledger.fates).filter(|(send, _)| ending.contains(&send.sent));
+    let sends = history.sends.iter().filter(|send| ending.contains(&send.sent));
     let (offered, executed) =
-        fates.fold((0, false), |(count, any), (_, fate)| (count + 1, any || fate.is_some()));
+        sends.fold((0, false), |(count, any), send| (count + 1, any || send.fate().is_some()));
     if offered > 0 && !executed && is_calm(case, ending) {
         report!(tally, NoRecovery, "none of the last {offered} sends was executed");
     }

@@ -1,13 +1,18 @@
-//! The judge's own copy of each chain's state: what has been written, over what genesis holds.
+//! The judge's own copy of each chain's state, in layers: genesis, the slots since, the earlier pieces of
+//! this slot, and the piece under way.
 
 mod root;
+mod settled;
 mod table;
 
 pub use root::RootTracker;
+pub use settled::{Settled, SlotWrites};
 pub use table::Table;
 
-use alloy_primitives::{Address, B256, U256, map::HashMap};
-use flotilla_protocol::{Account, Chain, Key, Value};
+use crate::Evidence;
+use alloy_primitives::map::HashMap;
+use flotilla_protocol::{Chain, Key, Value};
+use rayon::prelude::*;
 use std::sync::Arc;
 
 /// Gives the genesis value of any key that is too much to hold, and [`Value::Absent`] for every other.
@@ -22,6 +27,12 @@ pub struct Origin {
 }
 
 impl Origin {
+    pub fn all(Evidence { params, genesis, cold, .. }: &Evidence<'_>) -> Vec<Self> {
+        let chains: Vec<Chain> = params.all_chains().iter().collect();
+        let origin = |chain| Self { chain, table: Table::build(*genesis, chain).into(), cold: cold.clone() };
+        chains.into_par_iter().map(origin).collect()
+    }
+
     pub fn get(&self, key: &Key) -> Value {
         self.table
             .get(key)
@@ -30,63 +41,67 @@ impl Origin {
     }
 }
 
+/// One chain's state as one piece of a slot sees and changes it.
 pub struct ChainState {
-    origin: Origin,
-    // Typed maps take half the memory of one from `Key` to `Value`.
-    accounts: HashMap<Address, Account>,
-    words: HashMap<(Address, U256), U256>,
-    code: HashMap<B256, Value>,
+    settled: Arc<Settled>,
+    slot: Arc<SlotWrites>,
+    piece: usize,
+    /// The newest value of every key that the piece has used.
+    used: HashMap<Key, Value>,
     /// What each key held before its first write since [`Self::take_changes`].
     replaced: HashMap<Key, Value>,
 }
 
-/// A key's value at two points, which may be the same.
+/// A key's value before a frame, after its replay, and after its published writes. They may be the same.
 pub struct Change {
     pub key: Key,
     pub before: Value,
     pub after: Value,
+    pub claimed: Value,
 }
 
 impl ChainState {
-    pub fn new(origin: Origin) -> Self {
-        let (accounts, words, code, replaced) = Default::default();
-        Self { origin, accounts, words, code, replaced }
+    pub fn new(settled: Arc<Settled>, slot: Arc<SlotWrites>, piece: usize) -> Self {
+        Self { settled, slot, piece, used: HashMap::default(), replaced: HashMap::default() }
     }
 
     pub fn chain(&self) -> Chain {
-        self.origin.chain
+        self.settled.chain()
     }
 
-    pub fn get(&self, key: &Key) -> Value {
-        let written = match *key {
-            Key::Account(address) => self.accounts.get(&address).copied().map(Value::account),
-            Key::Storage(address, slot) => self.words.get(&(address, slot)).copied().map(Value::word),
-            Key::Code(hash) => self.code.get(&hash).cloned(),
-        };
-        written.unwrap_or_else(|| self.origin.get(key))
+    pub fn get(&mut self, key: Key) -> &Value {
+        self.held(key)
+    }
+
+    fn held(&mut self, key: Key) -> &mut Value {
+        let at_start =
+            || self.slot.before(self.piece, &key).cloned().unwrap_or_else(|| self.settled.get(&key));
+        self.used.entry(key).or_insert_with(at_start)
     }
 
     /// Returns what the key held.
     pub fn set(&mut self, key: Key, value: Value) -> Value {
-        let before = self.get(&key);
-        if before == value {
-            return before;
+        let held = self.held(key);
+        if *held == value {
+            return value;
         }
+        let before = std::mem::replace(held, value);
         self.replaced.entry(key).or_insert_with(|| before.clone());
-        match key {
-            Key::Account(address) => drop(self.accounts.insert(address, value.as_account())),
-            Key::Storage(address, slot) => drop(self.words.insert((address, slot), value.as_word())),
-            Key::Code(hash) => drop(self.code.insert(hash, value)),
-        }
         before
     }
 
-    /// The net effect of the writes since the last call, on the keys written and on `also`.
-    pub fn take_changes<'a>(&mut self, also: impl IntoIterator<Item = &'a Key>) -> Vec<Change> {
-        let mut replaced = std::mem::take(&mut self.replaced);
-        for key in also {
-            replaced.entry(*key).or_insert_with(|| self.get(key));
+    /// Every key that was written since the last call, or that `claimed` writes.
+    pub fn take_changes(&mut self, claimed: &[(Key, Value)]) -> Vec<Change> {
+        let claimed: HashMap<Key, &Value> = claimed.iter().map(|(key, value)| (*key, value)).collect();
+        let mut changes = Vec::with_capacity(claimed.len());
+        for (key, claimed) in claimed {
+            let after = self.get(key).clone();
+            let before = self.replaced.remove(&key).unwrap_or_else(|| after.clone());
+            changes.push(Change { key, before, after, claimed: claimed.clone() });
         }
-        replaced.into_iter().map(|(key, before)| Change { key, before, after: self.get(&key) }).collect()
+        for (key, before) in self.replaced.drain() {
+            changes.push(Change { key, claimed: before.clone(), before, after: self.used[&key].clone() });
+        }
+        changes
     }
 }

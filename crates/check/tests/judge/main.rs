@@ -6,12 +6,17 @@ mod network;
 mod programs;
 mod records;
 mod run;
+mod shares;
 
 use flotilla_check::{Findings, Violation};
 
 #[track_caller]
 fn assert_finds(findings: &Findings, expected: &[Violation]) {
     assert_eq!(findings.found.keys().copied().collect::<Vec<_>>(), expected, "{findings}");
+}
+
+fn counts(findings: &Findings) -> Vec<(Violation, u64)> {
+    findings.found.iter().map(|(violation, seen)| (*violation, seen.count)).collect()
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! Builds true records with the nodes' machine and trie, used as black boxes.
 
+use crate::counts;
 use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEnvelope};
 use alloy_eips::{
     Encodable2718,
     eip7702::{Authorization, SignedAuthorization},
 };
 use alloy_primitives::{Address, B256, Signature, U256};
-use flotilla_check::{Evidence, FinalSlot, Findings, Source, SourceError};
+use flotilla_check::{Evidence, FinalSlot, Findings, Method, Source, SourceError};
 use flotilla_machine::{Env, Machine, Overlay};
 pub use flotilla_machine::{IChains, proxy_of};
 use flotilla_protocol::{
@@ -164,8 +165,17 @@ impl Network {
         Evidence { history, params: &self.params, genesis: &self.genesis, cold: None, source: self }
     }
 
+    /// Replays each frame as a piece of its own, which must find just what a serial replay does.
     pub fn check(&self, history: Option<&Path>) -> Findings {
-        flotilla_check::check(&self.evidence(history), &mut |_, _| {}).unwrap()
+        let [in_pieces, serial] = [1, usize::MAX].map(|piece_transactions| {
+            self.check_by(history, &Method { piece_transactions, ..Method::default() })
+        });
+        assert_eq!((counts(&in_pieces), &in_pieces.compared), (counts(&serial), &serial.compared));
+        in_pieces
+    }
+
+    pub fn check_by(&self, history: Option<&Path>, method: &Method<'_>) -> Findings {
+        flotilla_check::check(&self.evidence(history), method, &mut |_, _| {}).unwrap()
     }
 
     fn open_after(parent: &RecordHeader) -> Record {

@@ -209,7 +209,7 @@ fn cold_state_by_formula_is_read_and_only_roots_are_skipped() {
     assert!(network.check(None).found.contains_key(&WrongWrite));
     let formula = move |chain, key: &Key| genesis.state(chain).remove(key).unwrap_or_default();
     let evidence = Evidence { cold: Some(Arc::new(formula)), ..network.evidence(None) };
-    let findings = flotilla_check::check(&evidence, &mut |_, _| {}).unwrap();
+    let findings = flotilla_check::check(&evidence, &Default::default(), &mut |_, _| {}).unwrap();
     assert_finds(&findings, &[]);
     assert!(findings.to_string().contains("Not checked: state roots"), "{findings}");
 }

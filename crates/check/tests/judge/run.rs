@@ -74,13 +74,11 @@ impl Run {
     }
 
     pub fn note_send(&mut self, transaction: &Transaction, class: Class) -> SendId {
-        let (id, sent, Transaction { hash, signer, home, .. }) =
-            (self.sends, self.tick(), transaction.clone());
+        let (id, sent, Transaction { hash, home, .. }) = (self.sends, self.tick(), transaction.clone());
         let (nonce, declared, plan) = (transaction.nonce(), ChainSet::first(2), Plan::Succeed);
         self.items.push(Item::Sent(Sent {
             id,
             hash,
-            signer,
             home,
             nonce,
             declared,
@@ -208,8 +206,13 @@ impl Run {
         self.head();
     }
 
-    /// Ends the load, lets everything become final, and judges the run.
-    pub fn judge(mut self) -> Findings {
+    pub fn judge(self) -> Findings {
+        let (network, history) = self.end();
+        network.check(Some(history.path()))
+    }
+
+    /// Ends the load, lets everything become final, and writes the history.
+    pub fn end(mut self) -> (Network, tempfile::TempDir) {
         let header = Header { generators: 1, first_slot: 1, duration_us: self.now + 1, ..Header::default() };
         self.head();
         self.seal(FINALITY_DEPTH + 1);
@@ -217,6 +220,6 @@ impl Run {
         self.items.push(Item::End { at: self.now });
         let dir = tempfile::tempdir().unwrap();
         Writer::create(dir.path(), &header).unwrap().write(&self.items).unwrap();
-        self.network.check(Some(dir.path()))
+        (self.network, dir)
     }
 }

@@ -96,8 +96,7 @@ pub async fn run(args: Args) -> Result<()> {
 pub async fn measure(dir: &ClusterDir, workload: Workload) -> Result<(Report, Findings)> {
     let (options, population) = load::target(dir)?;
     let mut report = load::send(workload, population, options).await?;
-    let dir = dir.clone();
-    let findings = tokio::task::spawn_blocking(move || check::judge(&dir)).await??;
+    let findings = check::judge(dir).await?;
     report.violations = Some(findings.violations());
     Ok((report, findings))
 }

@@ -1,15 +1,23 @@
 //! `flotilla check`: judges a client history, and the final records, against the promises.
 
-use crate::{cluster_dir::ClusterDir, files};
-use anyhow::{Result, ensure};
-use flotilla_check::{ColdFormula, Evidence, Findings, Gateways};
+use super::load::number_of;
+use crate::{cluster_dir::ClusterDir, files, operator::Operator};
+use anyhow::{Context, Result, ensure};
+use flotilla_check::{ColdFormula, Evidence, Findings, Gateways, Method, RecordReader, Share};
 use flotilla_load::population::PopulationState;
 use flotilla_protocol::{Chain, Key, Value, genesis::GenesisState};
 use indicatif::{ProgressBar, ProgressStyle};
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::runtime::Handle;
 
 /// About 8 GB of memory.
 const DEFAULT_MAX_COLD_KEYS: u64 = 100_000_000;
+/// How often progress is written where there is no terminal to draw it on.
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,6 +31,16 @@ pub struct Args {
     /// Fetch the records from this gateway instead of those in the config. May be repeated
     #[arg(long, value_name = "URL")]
     gateway: Vec<String>,
+    /// Read the records from the log nodes, and only hashes and roots from gateways. Large slots need this
+    #[arg(long)]
+    from_log: bool,
+    /// Keep up with the cluster until PATH exists, and only then finish and read the history
+    #[arg(long, value_name = "PATH")]
+    follow_until: Option<PathBuf>,
+    /// Do share I of N of the replay, counted from 0. The share that has the history adds the others'
+    /// reports, which must be beside it as share-I.json
+    #[arg(long, value_name = "I/N", value_parser = share, default_value = "0/1")]
+    share: Share,
     /// With more cold keys than this in genesis, look them up by formula and skip the state roots
     #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_COLD_KEYS)]
     max_cold_keys: u64,
@@ -31,40 +49,76 @@ pub struct Args {
     report: Option<PathBuf>,
 }
 
-pub fn run(args: Args) -> Result<()> {
-    let findings = args.judge()?;
+fn share(text: &str) -> Result<Share> {
+    let (number, of) = number_of(text)?;
+    Share::new(number, of).context("shares are numbered from 0")
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let report = args.report.clone();
+    let findings = args.judge().await?;
     println!("{findings}");
-    args.report.iter().try_for_each(|path| files::write_json(path, &findings))?;
+    report.iter().try_for_each(|path| files::write_json(path, &findings))?;
     ensure!(findings.violations() == 0, "a promise was broken");
+    ensure!(!findings.has_gaps, "part of the replay is missing");
     Ok(())
 }
 
-/// Judges the newest load on a cluster that is still running. It blocks, and shows its progress.
-pub fn judge(dir: &ClusterDir) -> Result<Findings> {
-    let (dir, max_cold_keys) = (dir.clone(), DEFAULT_MAX_COLD_KEYS);
-    Args { history: None, records_only: false, dir, gateway: Vec::new(), max_cold_keys, report: None }.judge()
+/// Judges the newest load on a cluster that is still running, and shows its progress.
+pub async fn judge(dir: &ClusterDir) -> Result<Findings> {
+    let args = Args {
+        history: None,
+        records_only: false,
+        dir: dir.clone(),
+        gateway: Vec::new(),
+        from_log: false,
+        follow_until: None,
+        share: Share::WHOLE,
+        max_cold_keys: DEFAULT_MAX_COLD_KEYS,
+        report: None,
+    };
+    args.judge().await
 }
 
 impl Args {
-    fn judge(&self) -> Result<Findings> {
+    async fn judge(self) -> Result<Findings> {
+        let reader = self.from_log.then(|| self.log_reader()).transpose()?;
+        tokio::task::spawn_blocking(move || self.check(reader)).await?
+    }
+
+    fn log_reader(&self) -> Result<RecordReader> {
+        let (operator, runtime) = (Operator::open(&self.dir)?, Handle::current());
+        let (log, chains) = (operator.log(), operator.cluster.params.all_chains());
+        Ok(Box::new(move |slot, hash| {
+            runtime.block_on(log.read_record(slot, hash, chains)).map_err(|error| error.to_string())
+        }))
+    }
+
+    fn check(&self, reader: Option<RecordReader>) -> Result<Findings> {
         let cluster = self.dir.cluster()?;
         let (genesis, cold) = self.genesis()?;
         let urls = if self.gateway.is_empty() { cluster.gateway_urls() } else { self.gateway.clone() };
         let history = self.history.clone().unwrap_or_else(|| self.dir.history());
         ensure!(
-            self.records_only || history.exists(),
+            self.records_only || self.follow_until.is_some() || history.exists(),
             "there is no history at {}; `flotilla load` records one, and --records-only needs none",
             history.display()
         );
-        let (history, source) = ((!self.records_only).then_some(&*history), &Gateways::new(&urls));
+        let (history, source) = ((!self.records_only).then_some(&*history), &Gateways::new(&urls, reader));
         let evidence = Evidence { history, params: &cluster.params, genesis: &*genesis, cold, source };
+        let follows = &|| self.follow_until.as_ref().is_some_and(|path| !path.exists());
+        let method = Method { share: self.share, follows, ..Method::default() };
 
         let style = ProgressStyle::with_template("{bar:30} {pos}/{len} slots replayed, {elapsed}")?;
-        let bar = ProgressBar::new(0).with_style(style);
+        let (bar, mut logged) = (ProgressBar::new(0).with_style(style), Instant::now());
         bar.enable_steady_tick(Duration::from_millis(500));
-        let findings = flotilla_check::check(&evidence, &mut |slot, last| {
+        let findings = flotilla_check::check(&evidence, &method, &mut |slot, last| {
             bar.set_length(last);
             bar.set_position(slot);
+            if bar.is_hidden() && logged.elapsed() >= LOG_INTERVAL {
+                logged = Instant::now();
+                eprintln!("{slot}/{last} slots replayed after {:.0?}", bar.elapsed());
+            }
         });
         bar.finish_and_clear();
         Ok(findings?)

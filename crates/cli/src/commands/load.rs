@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     threads: Option<u32>,
     /// Send only share I of N, counted from 0. Generator 0 injects the faults
-    #[arg(long, value_name = "I/N", value_parser = share, requires = "start_at")]
+    #[arg(long, value_name = "I/N", value_parser = number_of, requires = "start_at")]
     generator: Option<(u16, u16)>,
     /// When the first transaction is due. Give every generator the same
     #[arg(long, value_name = "UNIX_SECONDS")]
@@ -87,9 +87,9 @@ impl WorkloadArgs {
     }
 }
 
-fn share(text: &str) -> Result<(u16, u16)> {
-    let (generator, generators) = text.split_once('/').context("expected I/N, such as 0/4")?;
-    Ok((generator.parse()?, generators.parse()?))
+pub fn number_of(text: &str) -> Result<(u16, u16)> {
+    let (number, of) = text.split_once('/').context("expected I/N, such as 0/4")?;
+    Ok((number.parse()?, of.parse()?))
 }
 
 pub async fn run(args: Args) -> Result<()> {

@@ -100,10 +100,10 @@ mod tests {
         assert!(mark(&cut.replace("1003", "1001")).unwrap_err().contains("in that order"));
         mark(cut).unwrap();
 
-        let items: Vec<_> = Reader::open(&history::file_of(dir.path(), 0)).unwrap().collect();
+        let items = Reader::open(&history::file_of(dir.path(), 0)).unwrap().items().unwrap();
         assert!(matches!(
             items[..],
-            [Ok(Item::Fault(FaultNote { start: 2_500_000, applied: 3_000_000, reorgs: false, .. }))]
+            [Item::Fault(FaultNote { start: 2_500_000, applied: 3_000_000, reorgs: false, .. })]
         ));
     }
 }

@@ -6,18 +6,23 @@
 use super::{Header, Item};
 use flotilla_protocol::codec;
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
+    cell::RefCell,
     fs::{self, File},
     io::{self, BufRead, BufReader, Read, Write},
     path::{Path, PathBuf},
 };
+use zstd::bulk::{Compressor, Decompressor};
 
 const MAGIC: &[u8; 8] = b"FLOTHIST";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const EXTENSION: &str = "history";
 const MAX_BLOCK_BYTES: usize = 64 << 20;
 const MAX_BLOCK_ITEMS: usize = 8192;
+/// How much of a file is decoded at once, spread over the cores.
+const BATCH_BYTES: usize = 4 << 20;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {cause}", path.display())]
@@ -90,10 +95,16 @@ impl Writer {
     }
 }
 
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(1).expect("level 1 is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
 fn block<T: Serialize + ?Sized>(value: &T) -> io::Result<Vec<u8>> {
-    let mut compressor = zstd::bulk::Compressor::new(1)?;
-    compressor.include_checksum(true)?;
-    let frame = compressor.compress(&codec::encode(value))?;
+    let frame = COMPRESSOR.with_borrow_mut(|zstd| {
+        zstd.include_checksum(true)?;
+        zstd.compress(&codec::encode(value))
+    })?;
     Ok([(frame.len() as u32).to_le_bytes().as_slice(), &frame].concat())
 }
 
@@ -102,8 +113,6 @@ pub struct Reader {
     pub header: Header,
     path: PathBuf,
     file: BufReader<File>,
-    block: std::vec::IntoIter<Item>,
-    failed: bool,
 }
 
 impl Reader {
@@ -113,7 +122,7 @@ impl Reader {
             let mut start = [0; MAGIC.len() + 1];
             file.read_exact(&mut start)?;
             match start.strip_prefix(MAGIC) {
-                Some([VERSION]) => Ok((read_block(&mut file)?, file)),
+                Some([VERSION]) => Ok((decode_frame(&read_frame(&mut file)?)?, file)),
                 Some([version]) => Err(io::Error::other(format!(
                     "history version {version} is not supported; this release reads version {VERSION}"
                 ))),
@@ -121,28 +130,47 @@ impl Reader {
             }
         };
         let (header, file) = open().map_err(at(path))?;
-        Ok(Self { header, path: path.to_owned(), file, block: Vec::new().into_iter(), failed: false })
+        Ok(Self { header, path: path.to_owned(), file })
     }
 
-    fn next_item(&mut self) -> io::Result<Option<Item>> {
-        while self.block.len() == 0 && !self.failed && !self.file.fill_buf()?.is_empty() {
-            self.block = read_block::<Vec<Item>>(&mut self.file)?.into_iter();
+    /// Decodes the items and passes them through `prepare` on all cores, while `take` gets the results in order.
+    pub fn stream<T: Send>(
+        mut self,
+        prepare: impl Fn(Item) -> Option<T> + Sync,
+        mut take: impl FnMut(T) + Send,
+    ) -> Result<(), HistoryError> {
+        let mut ready: Vec<Vec<T>> = Vec::new();
+        loop {
+            let (next, ()) =
+                rayon::join(|| self.batch(&prepare), || ready.drain(..).flatten().for_each(&mut take));
+            ready = next.map_err(at(&self.path))?;
+            if ready.is_empty() {
+                return Ok(());
+            }
         }
-        Ok(self.block.next())
+    }
+
+    /// The whole file at once.
+    pub fn items(self) -> Result<Vec<Item>, HistoryError> {
+        let mut items = Vec::new();
+        self.stream(Some, |item| items.push(item))?;
+        Ok(items)
+    }
+
+    fn batch<T: Send>(&mut self, prepare: &(impl Fn(Item) -> Option<T> + Sync)) -> io::Result<Vec<Vec<T>>> {
+        let (mut frames, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH_BYTES && !self.file.fill_buf()?.is_empty() {
+            let frame = read_frame(&mut self.file)?;
+            bytes += size_of::<Vec<u8>>() + frame.len();
+            frames.push(frame);
+        }
+        let decode =
+            |frame: Vec<u8>| Ok(decode_frame::<Vec<Item>>(&frame)?.into_iter().filter_map(prepare).collect());
+        frames.into_par_iter().map(decode).collect()
     }
 }
 
-impl Iterator for Reader {
-    type Item = Result<Item, HistoryError>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        let next = self.next_item();
-        self.failed |= next.is_err();
-        next.map_err(at(&self.path)).transpose()
-    }
-}
-
-fn read_block<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
+fn read_frame(file: &mut impl Read) -> io::Result<Vec<u8>> {
     let mut length = [0; 4];
     file.read_exact(&mut length)?;
     let length = u32::from_le_bytes(length) as usize;
@@ -151,7 +179,14 @@ fn read_block<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
     }
     let mut frame = vec![0; length];
     file.read_exact(&mut frame)?;
-    let mut plain = Vec::new();
-    zstd::Decoder::with_buffer(frame.as_slice())?.take(MAX_BLOCK_BYTES as u64).read_to_end(&mut plain)?;
+    Ok(frame)
+}
+
+fn decode_frame<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
+    let size = match zstd::zstd_safe::get_frame_content_size(frame) {
+        Ok(Some(size)) if size <= MAX_BLOCK_BYTES as u64 => size as usize,
+        _ => return Err(io::Error::other("a block's size is missing or over the limit")),
+    };
+    let plain = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, size))?;
     codec::decode(&plain).map_err(io::Error::other)
 }

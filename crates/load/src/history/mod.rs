@@ -7,8 +7,10 @@
 //! Items are in no particular order, except that a [`Sent`] precedes every [`Answer`] to it.
 
 mod file;
+mod places;
 
 pub use file::{HistoryError, Reader, Writer, file_of, files};
+pub use places::Places;
 
 use alloy_primitives::{Address, B256, TxHash, U256};
 use flotilla_protocol::{Branch, Chain, ChainSet, RecordHash, Slot, codec};
@@ -59,7 +61,6 @@ pub struct Sent {
     pub id: SendId,
     /// Commits to the signed bytes.
     pub hash: TxHash,
-    pub signer: Address,
     pub home: Chain,
     pub nonce: u64,
     pub declared: ChainSet,

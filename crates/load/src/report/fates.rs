@@ -1,7 +1,7 @@
 //! Folds a history into what became of each send.
 
 use crate::history::{
-    self, Answer, Class, FaultNote, HistoryError, Item, Micros, Outcome, Plan, Reader, SendId,
+    self, Answer, Class, FaultNote, HistoryError, Item, Micros, Outcome, Places, Plan, Reader, SendId,
 };
 use alloy_primitives::{B256, map::HashMap};
 use flotilla_protocol::Slot;
@@ -79,44 +79,42 @@ impl Fates {
     fn add(&mut self, reader: Reader) -> Result<(), HistoryError> {
         (self.workload, self.duration) = (reader.header.workload.clone(), reader.header.duration_us);
         let first = self.sends.len();
-        let mut places = HashMap::<SendId, usize>::default();
+        let mut places = Places::default();
         let mut unresolved = HashMap::<SendId, usize>::default();
         let mut final_blocks = HashMap::<u64, Micros>::default();
-        for item in reader {
-            match item? {
-                Item::Sent(sent) if sent.class != Class::Probe => {
-                    places.insert(sent.id, self.sends.len());
-                    self.sends.push(Fate {
-                        class: sent.class,
-                        plan: sent.plan,
-                        scheduled: sent.scheduled,
-                        sent: sent.sent,
-                        receipt: NEVER,
-                        finalized: NEVER,
-                        refused: false,
-                        success: false,
-                        gas_used: 0,
-                        block: 0,
-                    });
-                }
-                Item::Answer(answer) => {
-                    if let Some(&place) = places.get(&answer.id) {
-                        self.answer(place, answer, &mut unresolved);
-                    }
-                }
-                Item::Finality(finality) => {
-                    for (hash, _) in &finality.blocks {
-                        let learned = final_blocks.entry(block_key(hash)).or_insert(NEVER);
-                        *learned = finality.asked.end.min(*learned);
-                    }
-                }
-                Item::Head(head) => {
-                    self.verifier_lag = self.verifier_lag.max(head.sealed.saturating_sub(head.verified))
-                }
-                Item::Fault(note) => self.faults.push(note),
-                _ => {}
+        reader.stream(Some, |item| match item {
+            Item::Sent(sent) if sent.class != Class::Probe => {
+                places.insert(sent.id, self.sends.len());
+                self.sends.push(Fate {
+                    class: sent.class,
+                    plan: sent.plan,
+                    scheduled: sent.scheduled,
+                    sent: sent.sent,
+                    receipt: NEVER,
+                    finalized: NEVER,
+                    refused: false,
+                    success: false,
+                    gas_used: 0,
+                    block: 0,
+                });
             }
-        }
+            Item::Answer(answer) => {
+                if let Some(place) = places.get(answer.id) {
+                    self.answer(place, answer, &mut unresolved);
+                }
+            }
+            Item::Finality(finality) => {
+                for (hash, _) in &finality.blocks {
+                    let learned = final_blocks.entry(block_key(hash)).or_insert(NEVER);
+                    *learned = finality.asked.end.min(*learned);
+                }
+            }
+            Item::Head(head) => {
+                self.verifier_lag = self.verifier_lag.max(head.sealed.saturating_sub(head.verified))
+            }
+            Item::Fault(note) => self.faults.push(note),
+            _ => {}
+        })?;
         for fate in &mut self.sends[first..] {
             fate.finalized =
                 final_blocks.get(&fate.block).map_or(NEVER, |learned| fate.receipt.max(*learned));

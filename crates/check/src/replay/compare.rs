@@ -1,45 +1,15 @@
-//! Compares one published frame with its replay.
+//! Compares what a frame publishes with its replay.
 
 use crate::{
-    evm::Outcome,
     findings::{Tally, report},
     record::{Listed, Published},
-    replay::ReplayedFrame,
     state::Change,
 };
-use alloy_primitives::{I256, U256, map::HashMap};
-use flotilla_protocol::{Chain, ChainSet, EntryKind, Executed, Key, Params, Slot, TxContext, Value};
+use alloy_primitives::U256;
+use flotilla_protocol::{Chain, ChainSet, EntryKind, Executed, TxContext};
 use std::fmt::Arguments;
 
-pub fn frame(params: &Params, slot: Slot, frame: &ReplayedFrame, tally: &Tally) {
-    let number = frame.published.number;
-    let mut burned = U256::ZERO;
-    for (published, outcome) in frame.published.transactions.iter().zip(&frame.outcomes) {
-        let (rank, hash) = (published.entries[0].entry.rank, published.transaction.hash);
-        let place = format_args!("slot {slot}.{number}.{rank}, {hash}");
-        match outcome {
-            Ok(Outcome { executed, destroyed }) => {
-                burned += U256::from(executed.gas_used) * U256::from(params.base_fee) + destroyed;
-                transaction(published, executed, place, tally);
-            }
-            Err(cause) => report!(tally, InvalidTransaction, "{place}: {cause}"),
-        }
-    }
-    tally.compared("transactions", frame.outcomes.len());
-
-    // Wrapping arithmetic: the sum is zero exactly if coin was only moved or burned.
-    let mut created = burned;
-    for (&chain, claimed) in frame.changes.keys().map(|chain| (chain, frame.published.writes.get(chain))) {
-        let place = format_args!("slot {slot}.{number}, chain {chain}");
-        created += writes(&frame.changes[&chain], claimed.map_or(&[], Vec::as_slice), place, tally);
-    }
-    if !created.is_zero() {
-        report!(tally, SupplyChanged, "slot {slot}.{number}: by {} wei", I256::from_raw(created));
-    }
-    tally.compared("writes", frame.published.writes.values().map(Vec::len).sum());
-}
-
-fn transaction(published: &Published, replayed: &Executed, place: Arguments<'_>, tally: &Tally) {
+pub fn transaction(published: &Published, replayed: &Executed, place: Arguments<'_>, tally: &Tally) {
     let listed_on: ChainSet = published.entries.iter().map(|listed| listed.chain).collect();
     let (declared, touched) = (replayed.context.declared, replayed.touched());
     if !listed_on.difference(declared).is_empty() {
@@ -94,11 +64,9 @@ fn first_difference<T: PartialEq>(
 }
 
 /// Returns what the claimed writes add to the chain's balances, wrapping.
-fn writes(replayed: &[Change], claimed: &[(Key, Value)], place: Arguments<'_>, tally: &Tally) -> U256 {
-    let claimed: HashMap<_, _> = claimed.iter().map(|(key, value)| (key, value)).collect();
+pub fn writes(changes: &[Change], place: Arguments<'_>, tally: &Tally) -> U256 {
     let mut added = U256::ZERO;
-    for Change { key, before, after } in replayed {
-        let claimed = claimed.get(key).copied().unwrap_or(before);
+    for Change { key, before, after, claimed } in changes {
         added += claimed.as_account().balance.wrapping_sub(before.as_account().balance);
         if claimed == after {
             continue;
