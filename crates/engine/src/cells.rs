@@ -9,8 +9,8 @@ use flotilla_machine::{Access, Tip};
 use flotilla_protocol::{Account, Chain, Changes, Key, MAX_CHAINS, StateReader, Value};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use rayon::prelude::*;
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     hash::{BuildHasher, Hasher},
     sync::LazyLock,
@@ -60,10 +60,16 @@ impl Cell {
 /// A cell's number, or `None` for a key that has no cell and so still has its value from before the call.
 pub type Slot = Option<u32>;
 
-#[derive(Default)]
 pub struct Cells {
     table: HashTable<u32>,
     cells: Vec<Cell>,
+    by_chain: Vec<Vec<u32>>,
+}
+
+impl Default for Cells {
+    fn default() -> Self {
+        Self { table: HashTable::new(), cells: Vec::new(), by_chain: vec![Vec::new(); MAX_CHAINS.into()] }
+    }
 }
 
 /// The cells over the state from before the call.
@@ -79,6 +85,7 @@ impl Cells {
     pub fn clear(&mut self) {
         self.table.clear();
         self.cells.clear();
+        self.by_chain.iter_mut().for_each(Vec::clear);
     }
 
     #[inline]
@@ -136,29 +143,48 @@ impl Cells {
         cell.written = Some(tip.credit(cell.now()));
     }
 
+    /// The chains that have cells, those with the most first.
+    pub fn chains(&self) -> Vec<Chain> {
+        let mut lists: Vec<_> = self.by_chain.iter().filter(|cells| !cells.is_empty()).collect();
+        lists.sort_unstable_by_key(|cells| Reverse(cells.len()));
+        lists.into_iter().map(|cells| self.cells[cells[0] as usize].place.chain).collect()
+    }
+
     /// Each chain's net writes and its other reads, sorted by key, as the machine's overlay gives them.
-    pub fn changes(&mut self) -> BTreeMap<Chain, Changes> {
-        self.by_chain().into_iter().map(changes_of).collect()
+    pub fn changes(&self) -> BTreeMap<Chain, Changes> {
+        self.chains().into_iter().map(|chain| (chain, self.changes_of(chain))).collect()
     }
 
-    /// The same, on the current pool's threads.
-    pub fn changes_in_parallel(&mut self) -> BTreeMap<Chain, Changes> {
-        self.by_chain().into_par_iter().with_min_len(4).map(changes_of).collect()
-    }
-
-    fn by_chain(&mut self) -> Vec<Vec<&Cell>> {
-        for at in 0..self.cells.len() {
-            let cell = &self.cells[at];
-            if cell.with_code
-                && let Some(hash) = cell.now().as_account().code_hash
-            {
-                self.open(&Place::new(cell.place.chain, Key::Code(hash)), &Value::Absent);
+    pub fn changes_of(&self, chain: Chain) -> Changes {
+        let cells = self.by_chain[chain.index()].iter().map(|cell| &self.cells[*cell as usize]);
+        let (mut reads, mut writes) = (Vec::with_capacity(cells.len()), Vec::with_capacity(cells.len()));
+        let mut codes_run = Vec::new();
+        for cell in cells {
+            let key = &cell.place.key;
+            let is_changed = |last: &Value| *last != cell.first || matches!(key, Key::Code(_));
+            let list = if cell.written.as_ref().is_some_and(is_changed) { &mut writes } else { &mut reads };
+            list.push((leading_bits(key), cell));
+            if cell.with_code {
+                codes_run.extend(cell.now().as_account().code_hash);
             }
         }
-        let mut by_chain = vec![Vec::new(); MAX_CHAINS.into()];
-        self.cells.iter().for_each(|cell| by_chain[cell.place.chain.index()].push(cell));
-        by_chain.retain(|cells| !cells.is_empty());
-        by_chain
+        codes_run.sort_unstable();
+        codes_run.dedup();
+        for list in [&mut reads, &mut writes] {
+            list.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.place.key.cmp(&b.1.place.key)));
+        }
+        let mut keys = Vec::with_capacity(reads.len() + codes_run.len());
+        keys.extend(reads.into_iter().map(|(_, cell)| cell.place.key));
+        // Code sorts last.
+        let first_code = keys.partition_point(|key| !matches!(key, Key::Code(_)));
+        keys.extend(
+            codes_run.into_iter().map(Key::Code).filter(|key| self.find(&Place::new(chain, *key)).is_none()),
+        );
+        keys[first_code..].sort_unstable();
+        Changes {
+            reads: keys,
+            writes: writes.into_iter().map(|(_, cell)| (cell.place.key, cell.now().clone())).collect(),
+        }
     }
 
     fn open_proxy(&mut self, cell: usize, code: U256) {
@@ -181,26 +207,10 @@ impl Cells {
     fn add(&mut self, place: &Place, first: &Value) -> u32 {
         let cell = self.cells.len() as u32;
         self.cells.push(Cell { place: *place, first: first.clone(), written: None, with_code: false });
+        self.by_chain[place.chain.index()].push(cell);
         self.table.insert_unique(place.hash, cell, |cell| self.cells[*cell as usize].place.hash);
         cell
     }
-}
-
-fn changes_of(cells: Vec<&Cell>) -> (Chain, Changes) {
-    let mut sorted: Vec<_> = cells.iter().map(|cell| (leading_bits(&cell.place.key), *cell)).collect();
-    sorted.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.place.key.cmp(&b.1.place.key)));
-    let written = cells.iter().filter(|cell| cell.written.is_some()).count();
-    let mut changes =
-        Changes { reads: Vec::with_capacity(cells.len() - written), writes: Vec::with_capacity(written) };
-    for (_, Cell { place: Place { key, .. }, first, written, .. }) in sorted {
-        match written {
-            Some(last) if last != first || matches!(key, Key::Code(_)) => {
-                changes.writes.push((*key, last.clone()))
-            }
-            _ => changes.reads.push(*key),
-        }
-    }
-    (cells[0].place.chain, changes)
 }
 
 /// Sorts as the key does, apart from ties, and several times faster.

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 /// None of these can change a result.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// Workers, the committer included. A few more threads trace and run long transactions.
+    /// Workers, the calling thread included. A few more threads trace and run long transactions.
     pub threads: NonZeroUsize,
     /// Without programs, workers guess with the machine and the committer reruns whatever is stale.
     pub use_programs: bool,

@@ -1,12 +1,20 @@
-//! How one call's work passes between the threads of the pool.
+//! How one call's work passes between threads.
+//!
+//! The calling thread is the committer. A helper is woken at most twice: to guess chunks, and to finish once all
+//! are committed. It builds the receipts of the chunks that it guessed, which are still in its cache.
 
 use super::{
-    commit::Committer,
+    aside::LONG_GAS,
+    commit::{Committer, Notes},
     guess::{Guess, Scratch, Setting},
 };
-use flotilla_protocol::{Batch, Included, StateReader, Transaction};
-use parking_lot::{Mutex, MutexGuard};
+use crate::{cells::Cells, roll::Roll};
+use alloy_consensus::Transaction as _;
+use flotilla_protocol::{Batch, Chain, Changes, Included, StateReader, Transaction};
+use parking_lot::Mutex;
+use rayon::ThreadPool;
 use std::{
+    collections::VecDeque,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
@@ -17,7 +25,7 @@ use std::{
 /// Transactions that a worker takes at a time.
 const CHUNK: usize = 16;
 /// Waking a thread for fewer chunks costs more than it saves.
-const CHUNKS_PER_JOB: usize = 3;
+const CHUNKS_PER_THREAD: usize = 3;
 /// The committer waits for each chunk, so a worker hurries once it has spent this long on one.
 const CHUNK_TIME: Duration = Duration::from_millis(2);
 
@@ -28,104 +36,149 @@ struct Chunk<'a> {
     included: OnceLock<Vec<Included>>,
 }
 
-pub struct Call<'c, 'a, S> {
-    setting: &'c Setting<'a, S>,
-    scratch: &'c [Mutex<Scratch>],
-    chunks: Vec<Chunk<'a>>,
-    /// The first chunk that no thread has taken to guess.
+/// What is left to do once every chunk is committed: sorting each chain's cells, the largest first.
+#[derive(Default)]
+struct Ending<'c> {
+    cells: Option<&'c Cells>,
+    chains: Vec<(Chain, OnceLock<Changes>)>,
     next: AtomicUsize,
 }
 
+pub struct Call<'c, 'a, S> {
+    setting: &'c Setting<'a, S>,
+    chunks: Vec<Chunk<'a>>,
+    /// How many the work is worth.
+    threads: usize,
+    /// The first chunk that no thread has taken to guess.
+    next: AtomicUsize,
+    committed: AtomicUsize,
+    ending: OnceLock<Ending<'c>>,
+}
+
+/// Lets go of the threads that wait for a value, if its maker panics.
+struct Release<'a, T: Default>(&'a OnceLock<T>);
+
+impl<T: Default> Drop for Release<'_, T> {
+    fn drop(&mut self) {
+        self.0.get_or_init(T::default);
+    }
+}
+
 impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
-    pub fn new(
-        setting: &'c Setting<'a, S>,
-        transactions: &'a [Arc<Transaction>],
-        scratch: &'c [Mutex<Scratch>],
-    ) -> Self {
+    pub fn new(setting: &'c Setting<'a, S>, transactions: &'a [Arc<Transaction>]) -> Self {
+        // Unless they are run aside, long transactions each end a chunk, and are each worth a thread.
+        let is_long =
+            |transaction: &Arc<Transaction>| !setting.isolate && transaction.envelope.gas_limit() > LONG_GAS;
         let chunk =
             |transactions| Chunk { transactions, guesses: OnceLock::new(), included: OnceLock::new() };
+        let stretches = transactions.split_inclusive(is_long);
+        let chunks: Vec<_> = stretches.flat_map(|stretch| stretch.chunks(CHUNK)).map(chunk).collect();
+        let long = chunks.iter().filter(|chunk| chunk.transactions.last().is_some_and(is_long)).count();
         Self {
             setting,
-            scratch,
-            chunks: transactions.chunks(CHUNK).map(chunk).collect(),
+            threads: long + (chunks.len() - long).div_ceil(CHUNKS_PER_THREAD),
+            chunks,
             next: AtomicUsize::new(0),
+            committed: AtomicUsize::new(0),
+            ending: OnceLock::new(),
         }
     }
 
-    /// Runs on a thread of the pool, which is the committer.
-    pub fn run(self, committer: &mut Committer<'_, 'a, S>) -> Batch {
-        let jobs = self.chunks.chunks(CHUNKS_PER_JOB);
-        let is_shared = jobs.len() > 1;
-        let call = &self;
-        let changes = rayon::in_place_scope(|scope| {
-            for _ in 1..self.scratch.len().min(jobs.len()) {
+    /// `scratch` has one item for the calling thread, and one for each thread of the pool.
+    pub fn run(
+        self,
+        pool: &ThreadPool,
+        scratch: &[Mutex<Scratch>],
+        mut committer: Committer<'c, 'a, S>,
+    ) -> (Batch, Roll, Notes) {
+        let (roll, notes) = pool.in_place_scope(|scope| {
+            let _release = Release(&self.ending);
+            for _ in 1..self.threads.min(scratch.len()) {
                 scope.spawn(|_| {
-                    let scratch = &mut call.own_scratch();
-                    while call.guess_next(scratch) {}
+                    let thread = rayon::current_thread_index().expect("helpers run in the pool");
+                    self.help(&mut scratch[1 + thread].lock());
                 });
             }
+            let (scratch, mut own) = (&mut *scratch[0].lock(), VecDeque::new());
             let mut indexes = 0..;
-            for job in jobs {
-                job.iter().for_each(|chunk| self.commit(chunk, &mut indexes, committer));
-                let finish = move || job.iter().for_each(|chunk| call.build_receipts(chunk));
-                if is_shared { scope.spawn(move |_| finish()) } else { finish() }
+            for (number, chunk) in self.chunks.iter().enumerate() {
+                while chunk.guesses.get().is_none() && self.guess_next(&mut own, scratch) {}
+                let mut guesses = chunk.guesses.wait().lock();
+                guesses.iter().for_each(Guess::prefetch);
+                for ((guess, transaction), index) in
+                    guesses.iter_mut().zip(chunk.transactions).zip(&mut indexes)
+                {
+                    committer.take_turn(index, transaction, guess, scratch);
+                }
+                drop(guesses);
+                self.committed.store(number + 1, Ordering::Release);
             }
-            if is_shared { committer.cells.changes_in_parallel() } else { committer.cells.changes() }
+            let Committer { cells, roll, notes, .. } = committer;
+            let chains = cells.chains().into_iter().map(|chain| (chain, OnceLock::new())).collect();
+            self.ending.get_or_init(|| Ending { cells: Some(cells), chains, next: AtomicUsize::new(0) });
+            self.finish(own, scratch);
+            (roll, notes)
         });
         let mut transactions = Vec::with_capacity(CHUNK * self.chunks.len());
-        self.chunks
-            .into_iter()
-            .filter_map(|chunk| chunk.included.into_inner())
-            .for_each(|included| transactions.extend(included));
-        Batch { transactions, changes, dropped: Vec::new() }
+        for included in self.chunks.into_iter().filter_map(|chunk| chunk.included.into_inner()) {
+            transactions.extend(included);
+        }
+        let chains = self.ending.into_inner().unwrap_or_default().chains.into_iter();
+        let changes = chains.filter_map(|(chain, changes)| Some((chain, changes.into_inner()?))).collect();
+        (Batch { transactions, changes, dropped: Vec::new() }, roll, notes)
     }
 
-    /// Guesses the next chunk, and says whether there was one.
-    fn guess_next(&self, scratch: &mut Scratch) -> bool {
-        let Some(chunk) = self.chunks.get(self.next.fetch_add(1, Ordering::Relaxed)) else { return false };
-        let started = Instant::now();
-        let deadlines = self.setting.deadlines;
+    fn help(&self, scratch: &mut Scratch) {
+        let mut own = VecDeque::new();
+        while self.guess_next(&mut own, scratch) {}
+        while let Some(number) = own.pop_front_if(|number| *number < self.committed.load(Ordering::Acquire)) {
+            self.build_receipts(&self.chunks[number], scratch);
+        }
+        self.finish(own, scratch);
+    }
+
+    /// Guesses the next chunk and adds it to `own`, and says whether there was one.
+    fn guess_next(&self, own: &mut VecDeque<usize>, scratch: &mut Scratch) -> bool {
+        let number = self.next.fetch_add(1, Ordering::Relaxed);
+        let Some(chunk) = self.chunks.get(number) else { return false };
+        let _release = Release(&chunk.guesses);
+        own.push_back(number);
+        let (started, deadlines) = (Instant::now(), self.setting.deadlines);
         let is_late = deadlines.stops_new_work();
+        if !is_late {
+            self.setting.prefetch(chunk.transactions);
+        }
         let guess = |transaction: &'a Arc<Transaction>| {
             if is_late || deadlines.stops_all_work() {
                 return Guess::None;
             }
-            self.setting.guess(transaction, started.elapsed() > CHUNK_TIME, scratch)
+            self.setting.guess(transaction, || started.elapsed() > CHUNK_TIME, scratch)
         };
-        chunk.guesses.get_or_init(|| Mutex::new(chunk.transactions.iter().map(guess).collect()));
+        let guesses = Mutex::new(chunk.transactions.iter().map(guess).collect());
+        chunk.guesses.get_or_init(|| guesses);
         true
     }
 
-    fn commit(
-        &self,
-        chunk: &Chunk<'a>,
-        indexes: impl Iterator<Item = usize>,
-        committer: &mut Committer<'_, 'a, S>,
-    ) {
-        let scratch = &mut self.own_scratch();
-        while chunk.guesses.get().is_none() && self.guess_next(scratch) {}
-        let mut guesses = chunk.guesses.wait().lock();
-        guesses.iter().for_each(Guess::prefetch);
-        for ((guess, transaction), index) in guesses.iter_mut().zip(chunk.transactions).zip(indexes) {
-            committer.take_turn(index, transaction, guess, scratch);
-        }
-    }
-
-    fn build_receipts(&self, chunk: &Chunk<'a>) {
-        let scratch = &mut self.own_scratch();
-        let guesses = std::mem::take(&mut *chunk.guesses.wait().lock());
-        let include = |(guess, transaction): (Guess, &Arc<Transaction>)| {
-            let executed = self.setting.executed(guess, scratch)?;
-            Some(Included { transaction: transaction.clone(), executed, revisions: 0 })
+    fn finish(&self, own: VecDeque<usize>, scratch: &mut Scratch) {
+        let Ending { cells: Some(cells), chains, next } = self.ending.wait() else { return };
+        let sort_next = || {
+            let (chain, changes) = chains.get(next.fetch_add(1, Ordering::Relaxed))?;
+            Some(changes.get_or_init(|| cells.changes_of(*chain)))
         };
-        chunk.included.get_or_init(|| {
-            let mut included = Vec::with_capacity(CHUNK);
-            included.extend(guesses.into_iter().zip(chunk.transactions).filter_map(include));
-            included
-        });
+        // The largest chains take longest, so they cannot wait for the receipts.
+        sort_next();
+        own.into_iter().for_each(|number| self.build_receipts(&self.chunks[number], scratch));
+        while sort_next().is_some() {}
     }
 
-    fn own_scratch(&self) -> MutexGuard<'c, Scratch> {
-        self.scratch[rayon::current_thread_index().expect("calls run in the pool")].lock()
+    fn build_receipts(&self, chunk: &Chunk<'a>, scratch: &mut Scratch) {
+        let mut guesses = std::mem::take(&mut *chunk.guesses.wait().lock());
+        let mut included = Vec::with_capacity(CHUNK);
+        for (guess, transaction) in guesses.iter_mut().zip(chunk.transactions) {
+            if let Some(executed) = self.setting.executed(guess, scratch) {
+                included.push(Included { transaction: transaction.clone(), executed, revisions: 0 });
+            }
+        }
+        chunk.included.get_or_init(|| included);
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     facts::Facts,
     library::{Fork, Library, PathId, Walk},
     plain::{self, AsIfNext},
-    program::{Found, Registers},
+    program::{Arena, Found, Registers},
     roll::Deadlines,
 };
 use alloy_consensus::Transaction as _;
@@ -15,7 +15,9 @@ use flotilla_machine::{Env, Machine, Outcome};
 use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction, Value};
 use std::{
     hint::black_box,
+    mem::take,
     panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
 };
 
 const MAX_SPARE_TRAILS: usize = 1024;
@@ -25,6 +27,7 @@ const MAX_SPARE_TRAILS: usize = 1024;
 pub struct Scratch {
     pub machine: Machine,
     pub regs: Registers,
+    arena: Arena,
     /// The buffers of finished runs. Freeing them on one thread and allocating on another costs far more.
     spare: Vec<Trail>,
 }
@@ -82,8 +85,24 @@ pub struct Setting<'a, S> {
 }
 
 impl<'a, S: StateReader> Setting<'a, S> {
+    /// Reads what each transaction will need first. None of it is in this core's cache, and in a tight loop the
+    /// reads overlap.
+    pub fn prefetch(&self, transactions: &[Arc<Transaction>]) {
+        let lines =
+            transactions.iter().flat_map(|transaction| transaction.envelope.input().iter().step_by(64));
+        black_box(lines.fold(0, |sum: u8, byte| sum ^ byte));
+        for transaction in transactions {
+            black_box(self.state.get(transaction.home, &Key::Account(transaction.signer)));
+        }
+    }
+
     /// A worker that is `hurried` leaves to the committer whatever needs the machine.
-    pub fn guess(&self, transaction: &'a Transaction, hurried: bool, scratch: &mut Scratch) -> Guess<'a> {
+    pub fn guess(
+        &self,
+        transaction: &'a Transaction,
+        hurried: impl Fn() -> bool,
+        scratch: &mut Scratch,
+    ) -> Guess<'a> {
         let fork = match self.by_program(self.state, transaction, None, scratch) {
             Ok(guess) => return guess,
             Err(fork) => fork,
@@ -91,7 +110,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
         if self.is_long(transaction) {
             return Guess::Long(fork);
         }
-        if self.isolate && (hurried || self.futile.contains(&target(transaction))) {
+        if self.isolate && (hurried() || self.futile.contains(&target(transaction))) {
             return Guess::None;
         }
         match plain::execute(&mut scratch.machine, self.env, &AsIfNext(self.state, transaction), transaction)
@@ -114,7 +133,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
         hint: Option<PathId>,
         scratch: &mut Scratch,
     ) -> Result<Guess<'a>, Option<Fork>> {
-        let Scratch { machine, regs, spare } = scratch;
+        let Scratch { machine, regs, spare, .. } = scratch;
         let facts =
             self.use_programs.then(|| Facts::new(machine, self.env, transaction)).flatten().ok_or(None)?;
         let mut trail = spare.pop().unwrap_or_default();
@@ -132,18 +151,20 @@ impl<'a, S: StateReader> Setting<'a, S> {
     }
 
     /// The receipt of a transaction that the committer has included.
-    pub fn executed(&self, guess: Guess, scratch: &mut Scratch) -> Option<Executed> {
+    pub fn executed(&self, guess: &mut Guess, scratch: &mut Scratch) -> Option<Executed> {
         match guess {
             Guess::Program(run) => {
                 let path = self.library.path(run.path);
                 path.slice.restore(&path.program, &run.trail.carried, &mut scratch.regs);
                 if scratch.spare.len() < MAX_SPARE_TRAILS {
-                    scratch.spare.push(run.trail);
+                    scratch.spare.push(take(&mut run.trail));
                 }
-                Some(path.program.effects.executed(&run.facts, &scratch.regs))
+                Some(path.program.effects.executed(&run.facts, &scratch.regs, &mut scratch.arena))
             }
-            Guess::Plain(outcome, _) => Some(outcome.executed),
-            Guess::None | Guess::Missing(_) | Guess::Long(_) => None,
+            _ => match take(guess) {
+                Guess::Plain(outcome, _) => Some(outcome.executed),
+                _ => None,
+            },
         }
     }
 }

@@ -4,7 +4,7 @@ use crate::{
     cells::Cells,
     facts::Facts,
     library::Fork,
-    program::{Program, Registers, Slice},
+    program::{Arena, Program, Registers, Slice},
     scout::Sketch,
     trace::trace,
 };
@@ -96,7 +96,7 @@ impl Learner {
             &mut vec![None; found.len()],
         );
         theirs.commit_plain(&lesson.access);
-        program.effects.executed(facts, &self.regs) == lesson.included.executed
+        program.effects.executed(facts, &self.regs, &mut Arena::default()) == lesson.included.executed
             && facts.tip(lesson.included.executed.gas_used) == lesson.access.tip
             && ours.changes() == theirs.changes()
     }

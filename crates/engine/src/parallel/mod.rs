@@ -1,7 +1,7 @@
 //! Parallel execution with one committer.
 //!
 //! Workers take chunks of the offer and [guess](guess) each transaction's result on the state from before the
-//! call. Close behind them, the [committer](commit) puts the guesses right in order. Workers that are free build the
+//! call. Close behind them, the [committer](commit) puts the guesses right in order. The workers then build the
 //! receipts. Between calls, the library takes in what the [learner] has traced.
 
 mod aside;
@@ -36,7 +36,7 @@ const MAX_LESSONS: usize = 64;
 pub struct Parallel {
     options: Options,
     pool: ThreadPool,
-    /// One for each of the pool's threads.
+    /// One for the calling thread, and one for each helper.
     scratch: Vec<Mutex<Scratch>>,
     pub library: Library,
     /// What the library's programs take to be constant.
@@ -54,9 +54,9 @@ type Constants = (ChainSet, Address, [u64; 3]);
 
 impl Parallel {
     pub fn start(options: Options) -> io::Result<Self> {
-        let pool = ThreadPoolBuilder::new()
-            .num_threads(options.threads.get())
-            .thread_name(|at| format!("engine-{at}"));
+        let helpers = options.threads.get() - 1;
+        let pool =
+            ThreadPoolBuilder::new().num_threads(helpers.max(1)).thread_name(|at| format!("engine-{at}"));
         Ok(Self {
             options,
             pool: pool.build().map_err(io::Error::other)?,
@@ -122,12 +122,9 @@ impl Parallel {
             isolate,
         };
         let (notes, buffers) = (Notes::default(), Buffers::default());
-        let call = Call::new(&setting, transactions, scratch);
-        let mut committer =
-            Committer { setting: &setting, cells, shares, aside, stats, roll, notes, buffers };
-        let batch = pool.install(|| call.run(&mut committer));
+        let committer = Committer { setting: &setting, cells, shares, aside, stats, roll, notes, buffers };
+        let (batch, roll, notes) = Call::new(&setting, transactions).run(pool, scratch, committer);
 
-        let Committer { roll, notes, .. } = committer;
         self.futile.next_call(notes.futile);
         notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));
         for (fork, position, access) in notes.unlearned {

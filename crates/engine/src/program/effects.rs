@@ -1,6 +1,6 @@
 //! A path's receipt, journal and writes, with registers in place of whatever varies.
 
-use super::{Field, Reg, Registers, Template};
+use super::{Arena, Field, Reg, Registers, Template};
 use crate::facts::Facts;
 use flotilla_protocol::{
     Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, Executed, Log, StorageAccess,
@@ -110,24 +110,25 @@ impl Effects {
         facts.gas_used(self.ending.spent(regs), self.ending.refund(regs))
     }
 
-    pub fn executed(&self, facts: &Facts, regs: &Registers) -> Executed {
-        let log = |log: &LogShape| Log {
+    pub fn executed(&self, facts: &Facts, regs: &Registers, arena: &mut Arena) -> Executed {
+        let output = self.ending.output.to_bytes(regs, facts.calldata, arena);
+        let mut log = |log: &LogShape| Log {
             address: regs.address(log.address),
             topics: log.topics.iter().map(|topic| regs[*topic].into()).collect(),
-            data: log.data.to_bytes(regs, facts.calldata),
+            data: log.data.to_bytes(regs, facts.calldata, arena),
         };
         Executed {
             context: TxContext { success: self.ending.outcome == CallOutcome::Success, ..facts.context },
             gas_used: self.gas_used(facts, regs),
-            output: self.ending.output.to_bytes(regs, facts.calldata),
+            output,
             logs: self.logs.iter().map(|shape| (chain(regs, shape.chain), log(shape))).collect(),
-            journal: self.journal.iter().map(|shape| shape.call(regs, facts.calldata)).collect(),
+            journal: self.journal.iter().map(|shape| shape.call(regs, facts.calldata, arena)).collect(),
         }
     }
 }
 
 impl CallShape {
-    fn call(&self, regs: &Registers, calldata: &[u8]) -> Call {
+    fn call(&self, regs: &Registers, calldata: &[u8], arena: &mut Arena) -> Call {
         let Self { request, input, ending, entered, exited, undone, reads, writes } = self;
         Call {
             from_chain: chain(regs, request.from_chain),
@@ -140,13 +141,13 @@ impl CallShape {
                 gas: regs[request.gas].wrapping_to(),
                 depth: request.depth,
                 origin_chain: chain(regs, request.origin_chain),
-                input: input.to_bytes(regs, calldata),
+                input: input.to_bytes(regs, calldata, arena),
             },
             response: CallResponse {
                 outcome: ending.outcome,
                 gas_used: ending.spent(regs),
                 gas_refunded: ending.refund(regs),
-                output: ending.output.to_bytes(regs, calldata),
+                output: ending.output.to_bytes(regs, calldata, arena),
             },
             entered: *entered,
             exited: *exited,

@@ -1,7 +1,9 @@
 //! Byte strings of a fixed length whose contents come from registers and the transaction's data.
 
 use super::{Reg, Registers};
-use alloy_primitives::Bytes;
+use alloy_primitives::{Bytes, bytes::BytesMut};
+
+const BLOCK_BYTES: usize = 4 << 10;
 
 /// Where one byte comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -97,22 +99,45 @@ impl Template {
     pub fn fill(&self, out: &mut Vec<u8>, regs: &Registers, calldata: &[u8]) {
         out.clear();
         out.extend_from_slice(&self.base);
+        self.patch(out, regs, calldata);
+    }
+
+    pub fn to_bytes(&self, regs: &Registers, calldata: &[u8], Arena(block): &mut Arena) -> Bytes {
+        if self.base.is_empty() {
+            return Bytes::new();
+        }
+        if block.capacity() < self.base.len() {
+            *block = BytesMut::with_capacity(self.base.len().max(BLOCK_BYTES));
+        }
+        block.extend_from_slice(&self.base);
+        self.patch(block, regs, calldata);
+        block.split().freeze().into()
+    }
+
+    #[inline]
+    fn patch(&self, out: &mut [u8], regs: &Registers, calldata: &[u8]) {
         for patch in &self.patches {
             let len = usize::from(patch.len);
             let target = &mut out[patch.offset as usize..][..len];
             match patch.first {
                 Byte::Const(_) => {}
-                Byte::Calldata(offset) => target.copy_from_slice(&calldata[offset.into()..][..len]),
-                Byte::Of(reg, place) => {
-                    target.copy_from_slice(&regs[reg].to_be_bytes::<32>()[place.into()..][..len])
-                }
+                Byte::Calldata(offset) => copy(target, &calldata[offset.into()..][..len]),
+                Byte::Of(reg, place) => copy(target, &regs[reg].to_be_bytes::<32>()[place.into()..][..len]),
             }
         }
     }
+}
 
-    pub fn to_bytes(&self, regs: &Registers, calldata: &[u8]) -> Bytes {
-        let mut out = Vec::with_capacity(self.base.len());
-        self.fill(&mut out, regs, calldata);
-        out.into()
+/// Copies words and addresses without a call.
+#[inline(always)]
+fn copy(target: &mut [u8], source: &[u8]) {
+    match source.len() {
+        32 => target[..32].copy_from_slice(&source[..32]),
+        20 => target[..20].copy_from_slice(&source[..20]),
+        _ => target.copy_from_slice(source),
     }
 }
+
+/// Cuts the byte strings of many receipts from one allocation, which lives as long as any of them.
+#[derive(Default)]
+pub struct Arena(BytesMut);
