@@ -3,11 +3,12 @@
 //! Only [`Lister`] and [`Linker`] must see frames in order, and they do little. The costly step between them,
 //! [`Draft::encode`], runs for several frames at once.
 
-use crate::faults::Faults;
+use crate::{faults::Faults, stage::Stage};
 use flotilla_protocol::{
     Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Key, PartInfo, Position, SlotEnv, Tip,
 };
 use foldhash::HashSet;
+use std::time::Instant;
 
 /// Numbers a slot's frames, and lists each key that is read only once in the slot.
 pub struct Lister {
@@ -49,9 +50,12 @@ impl Lister {
 
 impl Draft {
     pub fn encode(self, faults: &Faults) -> Body {
+        let started = Instant::now();
         let mut parts = self.batch.into_parts(self.frame);
         faults.corrupt(&mut parts);
-        parts.into_iter().map(|part| part.encode()).collect()
+        let body = parts.into_iter().map(|part| part.encode()).collect();
+        Stage::Encoding.record(started.elapsed());
+        body
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 /// How long a key is asked for, before the transactions that need it are refused.
 const GIVE_UP: Duration = Duration::from_secs(3);
 /// With this many keys outstanding the shards are the bottleneck, and new misses are refused.
-const MAX_KEYS: usize = 1 << 18;
+pub const MAX_KEYS: usize = 1 << 18;
 
 struct Wanted {
     since: Instant,
@@ -42,6 +42,13 @@ impl ColdKeys {
             Wanted { since: now, waiters: SmallVec::new() }
         });
         wanted.waiters.extend(waiter);
+    }
+
+    /// Notes keys that are already on their way, so that they are not asked for twice.
+    pub fn requested(&mut self, keys: Vec<ChainKey>, now: Instant) {
+        for key in keys {
+            self.wanted.entry(key).or_insert_with(|| Wanted { since: now, waiters: SmallVec::new() });
+        }
     }
 
     /// Fetches the keys that the view lacks, leaving half the room for keys that somebody waits for.

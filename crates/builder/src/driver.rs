@@ -2,6 +2,7 @@
 
 use crate::{
     effect::Effect,
+    fetch::Fetcher,
     intake::Intake,
     pending::Pending,
     run::{Run, Runner},
@@ -9,8 +10,7 @@ use crate::{
 };
 use flotilla_net::Ready;
 use flotilla_protocol::Slot;
-use flotilla_view::{ChainKey, Shards};
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use std::{
     ops::RangeInclusive,
     sync::Arc,
@@ -18,7 +18,7 @@ use std::{
 };
 use tokio::{
     sync::{mpsc, watch},
-    time::{sleep, timeout_at},
+    time::timeout_at,
 };
 
 /// The loop comes round at least this often, to expire waits and to show that it is alive.
@@ -28,20 +28,20 @@ const INPUT_TIME: Duration = Duration::from_millis(5);
 /// How many committed frames' transactions are freed together.
 const GARBAGE_FRAMES: usize = 16;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-const REFETCH_PAUSE: Duration = Duration::from_millis(25);
 
 pub struct Driver {
     pub sequencer: Sequencer,
     pub runner: Runner,
     pub run: Option<Run>,
-    pub shards: Shards,
+    pub fetcher: Fetcher,
     pub intake: Arc<Intake>,
     pub ready: Ready,
     pub standing: watch::Sender<Standing>,
+    pub window: watch::Sender<RangeInclusive<Slot>>,
     /// From the follower. The thread ends when this closes.
     pub events: mpsc::Receiver<Input>,
     pub submissions: mpsc::Receiver<Input>,
-    pub answers: (mpsc::Sender<Input>, mpsc::Receiver<Input>),
+    pub answers: mpsc::Receiver<Input>,
     pub garbage: Vec<Vec<Pending>>,
 }
 
@@ -95,7 +95,7 @@ impl Driver {
         tokio::select! {
             biased;
             Some(news) = news => Input::Run(news),
-            Some(answer) = self.answers.1.recv() => answer,
+            Some(answer) = self.answers.recv() => answer,
             Some(event) = self.events.recv() => event,
             Some(chunk) = redo, if wants_redo => Input::Run(RunNews::Redo(chunk)),
             Some(batch) = self.submissions.recv(), if wants_transactions => batch,
@@ -112,6 +112,7 @@ impl Driver {
         let standing = self.sequencer.standing(Instant::now());
         self.ready.set(standing.lease.is_some());
         self.standing.send_replace(standing);
+        self.window.send_replace(self.sequencer.window());
         for effect in self.sequencer.take_effects() {
             match effect {
                 Effect::Serve(epoch) => {
@@ -120,14 +121,7 @@ impl Driver {
                 }
                 Effect::StartRun(start) => self.run = Some(self.runner.start(*start)),
                 Effect::Publish(job) => _ = self.run.as_ref().map(|run| run.jobs.send(job)),
-                Effect::Fetch { window, keys } => {
-                    self.runner.runtime.spawn(fetch(
-                        self.shards.clone(),
-                        window,
-                        keys,
-                        self.answers.0.clone(),
-                    ));
-                }
+                Effect::Fetch { window, keys } => self.fetcher.fetch(window, keys),
                 Effect::Refuse { epoch, through, refusals } => {
                     let intake = self.intake.clone();
                     self.runner.runtime.spawn_blocking(move || intake.refuse(epoch, through, refusals));
@@ -142,26 +136,4 @@ impl Driver {
             }
         }
     }
-}
-
-async fn fetch(
-    shards: Shards,
-    window: RangeInclusive<Slot>,
-    keys: Vec<ChainKey>,
-    answers: mpsc::Sender<Input>,
-) {
-    metrics::counter!("flotilla_builder_cold_keys_total").increment(keys.len() as u64);
-    let deliver = async |answer: Result<_, flotilla_view::Unfetched>| {
-        let input = match answer {
-            Ok(fetched) => Input::Fetched(fetched),
-            Err(unfetched) => {
-                tracing::debug!(error = %unfetched.error, "cannot read cold keys");
-                metrics::counter!("flotilla_builder_failed_reads_total").increment(1);
-                sleep(REFETCH_PAUSE).await;
-                Input::FetchFailed(unfetched.keys)
-            }
-        };
-        _ = answers.send(input).await;
-    };
-    shards.read(window, keys).for_each_concurrent(None, deliver).await;
 }

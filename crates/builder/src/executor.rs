@@ -1,7 +1,10 @@
 //! The engines, and the choice between them.
 
-use crate::faults::{self, Faults};
-use flotilla_engine::{Engine, Limits, Options, Order, Outcome, Stats};
+use crate::{
+    faults::{self, Faults},
+    stage::Stage,
+};
+use flotilla_engine::{Engine, Limits, Options, Order, Outcome, Scout, Stats};
 use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
 
 use std::{
@@ -38,6 +41,10 @@ impl Executor {
             serial: Engine::serial(params.clone()),
             faults: Arc::default(),
         }
+    }
+
+    pub fn scout(&self) -> Scout {
+        self.fast.scout()
     }
 
     pub fn report(&self) {
@@ -85,6 +92,7 @@ impl Executor {
         let started = Instant::now();
         let engine = if serial { &mut self.serial } else { &mut self.fast };
         let outcome = engine.execute(state, env, transactions, limits);
+        Stage::Execution.record(started.elapsed());
         metrics::counter!("flotilla_builder_engine_microseconds_total")
             .increment(started.elapsed().as_micros() as u64);
         metrics::counter!("flotilla_builder_transactions_total")

@@ -1,9 +1,9 @@
 //! The builder, which is also the standby.
 //!
 //! ```text
-//! gateways ─► intake ──────┐                  ┌─► assembler ─► appender ─► log
-//! log ──────► follow ──────┼─► sequencer ─────┼─► refusals ─► gateways
-//! shards ───► cold keys ───┘   (one thread)   └─► reads ─► shards
+//! gateways ─► intake ─► prefetch ─┐                  ┌─► assembler ─► appender ─► log
+//! log ──────► follow ─────────────┼─► sequencer ─────┼─► refusals ─► gateways
+//! shards ───► fetch ──────────────┘   (one thread)   └─► fetch ─► shards
 //! ```
 //!
 //! The `sequencer` decides everything and does no I/O. It keeps the `head` (the committed tip and the view),
@@ -19,6 +19,7 @@ mod effect;
 mod executor;
 mod failover;
 mod faults;
+mod fetch;
 mod follow;
 mod head;
 mod intake;
@@ -26,11 +27,13 @@ mod offload;
 mod outbox;
 mod pending;
 mod pool;
+mod prefetch;
 mod redo;
 mod run;
 mod sequencer;
 #[cfg(test)]
 mod simulation;
+mod stage;
 mod term;
 #[cfg(test)]
 mod testing;
@@ -45,8 +48,10 @@ use crate::{
     executor::Executor,
     failover::Failover,
     faults::Faults,
+    fetch::Fetcher,
     follow::Following,
     intake::{Intake, Trials},
+    prefetch::Prefetcher,
     run::Runner,
     sequencer::{Input, Sequencer},
     trial::Court,
@@ -93,21 +98,24 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
 
     let faults = Arc::<Faults>::default();
     let executor = Executor::new(&cluster.params, spec.threads, faults.clone())?;
+    let scout = executor.scout();
     let sequencer =
         Sequencer::new(spec.name.clone(), cluster.params.clone(), spec.cache_mib, executor, Instant::now());
 
     let (standing_sender, standing) = watch::channel(sequencer.standing(Instant::now()));
-    let ((follower, events), (gateways, submissions)) = (mpsc::channel(QUEUE), mpsc::channel(QUEUE));
-    let answers = mpsc::channel(QUEUE);
-    let stored = answers.0.clone();
+    let (window_sender, window) = watch::channel(sequencer.window());
+    let [(follower, events), (gateways, arrivals), (stored, answers)] = [QUEUE; 3].map(mpsc::channel);
+    let (submitter, submissions) = mpsc::channel(prefetch::ROUNDS);
+    let fetcher = Fetcher::new(shards.clone(), stored.clone());
+    Prefetcher { scout, census: sequencer.census(), fetcher: fetcher.clone(), window }
+        .start(arrivals, submitter.clone())?;
     let mut tasks = JoinSet::new();
     let trials = command.map(|command| {
         let (court, suspects) = mpsc::channel(QUEUE);
         let (params, docket) = (cluster.params.clone(), Arc::default());
         let trials = Trials { docket: Arc::clone(&docket), court };
         tasks.spawn(
-            Court { command, params, faults: faults.clone(), docket, sequencer: gateways.clone() }
-                .run(suspects),
+            Court { command, params, faults: faults.clone(), docket, sequencer: submitter }.run(suspects),
         );
         trials
     });
@@ -125,10 +133,11 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
         sequencer,
         runner: Runner { runtime: Handle::current(), log, faults, standing },
         run: None,
-        shards: shards.clone(),
+        fetcher,
         intake,
         ready: node.ready.clone(),
         standing: standing_sender,
+        window: window_sender,
         events,
         submissions,
         answers,

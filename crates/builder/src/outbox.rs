@@ -3,7 +3,7 @@
 //! A refusal is an outcome like a receipt: it rests on the frames before it, so it waits for them too.
 //! `flotilla_protocol::rpc::builder` gives the rule.
 
-use crate::pending::Pending;
+use crate::{pending::Pending, stage::Stage};
 use alloy_primitives::B256;
 use flotilla_protocol::Refusal;
 use std::{
@@ -56,9 +56,10 @@ impl Outbox {
     }
 
     /// If what the log committed is the oldest unconfirmed step, returns that step's transactions.
-    pub fn confirm(&mut self, id: B256) -> Option<Vec<Pending>> {
+    pub fn confirm(&mut self, id: B256, now: Instant) -> Option<Vec<Pending>> {
         let step = self.steps.pop_front_if(|step| step.id.get() == Some(&id))?;
         self.confirmed += 1;
+        Stage::Commit.record(now - step.issued);
         Some(step.included)
     }
 

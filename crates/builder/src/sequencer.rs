@@ -9,9 +9,11 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Epoch, Event, Lease, LogIndex, Params, Refusal, Slot, SlotEnv, StateReader, codec};
-use flotilla_view::{ChainKey, Fetched};
-
-use std::time::{Duration, Instant};
+use flotilla_view::{Census, ChainKey, Fetched};
+use std::{
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
 use tokio::sync::oneshot;
 
 /// Enough for a few seconds of Tidewater's peak, which is what a reorg queues up.
@@ -44,6 +46,8 @@ pub enum Input {
         keys: Vec<ChainKey>,
         reply: oneshot::Sender<Evidence>,
     },
+    /// Predicted keys that are slow to come. An answer or a failure follows for each.
+    Requested(Vec<ChainKey>),
     Fetched(Fetched),
     FetchFailed(Vec<ChainKey>),
     /// Every shard can serve this final slot.
@@ -102,6 +106,15 @@ impl Sequencer {
         }
     }
 
+    /// The final slots at which shards may read what the view lacks.
+    pub fn window(&self) -> RangeInclusive<Slot> {
+        self.head.view.window(self.head.view.head()).expect("the head is held")
+    }
+
+    pub fn census(&self) -> Census {
+        self.head.view.census()
+    }
+
     pub fn wants_transactions(&self) -> bool {
         self.term.as_ref().is_none_or(Term::wants_transactions)
     }
@@ -136,8 +149,7 @@ impl Sequencer {
     pub fn fetch(&mut self, now: Instant) {
         let pause = if self.term.is_some() { FETCH_PAUSE } else { STANDBY_FETCH_PAUSE };
         if let Some(keys) = self.head.cold.take_batch(now, pause) {
-            let window = self.head.view.window(self.head.view.head()).expect("the head is held");
-            self.effects.push(Effect::Fetch { window, keys });
+            self.effects.push(Effect::Fetch { window: self.window(), keys });
         }
     }
 
@@ -164,7 +176,7 @@ impl Sequencer {
             }
             Input::Submitted { epoch, transactions } => {
                 if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch) {
-                    transactions.into_iter().for_each(|pending| term.submit(head, pending, now));
+                    transactions.into_iter().for_each(|pending| term.submit(head, pending));
                 }
             }
             Input::SetAside { epoch, transactions, refusal } => {
@@ -178,6 +190,7 @@ impl Sequencer {
                 head.cold.warm(&head.view, keys, now);
                 _ = reply.send(Evidence { env: head.tip.env().clone(), values });
             }
+            Input::Requested(keys) => head.cold.requested(keys, now),
             Input::Fetched(fetched) => self.install(fetched, now),
             Input::FetchFailed(keys) => self.retry(keys, now),
             Input::Stored(slot) => head.view.release(slot),
@@ -228,13 +241,13 @@ impl Sequencer {
                 transactions = reorg.redo.transactions(),
                 "redoing a reorg"
             );
-            term.reorged(&mut self.head, now, &mut self.effects);
+            term.reorged(&self.head, now, &mut self.effects);
         }
     }
 
     /// Follows a frame or a seal. The view has it already if this run issued it, and otherwise needs `apply`.
     fn extend(&mut self, event: &Event, id: B256, apply: impl FnOnce(&mut Head), now: Instant) {
-        if !self.term.as_mut().is_some_and(|term| term.confirm(id, &mut self.effects)) {
+        if !self.term.as_mut().is_some_and(|term| term.confirm(id, now, &mut self.effects)) {
             self.step_down();
             apply(&mut self.head);
         }
@@ -262,10 +275,10 @@ impl Sequencer {
     }
 
     fn install(&mut self, fetched: Fetched, now: Instant) {
-        let keys = fetched.keys.clone();
-        if self.head.view.install(fetched).is_err() {
-            return self.retry(keys, now);
-        }
+        let keys = match self.head.view.install(fetched) {
+            Ok(keys) => keys,
+            Err(keys) => return self.retry(keys, now),
+        };
         for waiter in keys.iter().flat_map(|key| self.head.cold.arrived(key)) {
             self.term.iter_mut().for_each(|term| term.key_arrived(waiter));
         }

@@ -119,7 +119,9 @@ impl Journal {
     /// Frees about `most` of the versions that were replaced at or before the horizon.
     pub fn trim(&mut self, horizon: Stamp, most: usize) {
         for _ in 0..most.div_ceil(CHUNK) {
-            let Some((_, chunk)) = self.chunks.pop_front_if(|(written, _)| *written <= horizon) else { return };
+            let Some((_, chunk)) = self.chunks.pop_front_if(|(written, _)| *written <= horizon) else {
+                return;
+            };
             self.first = self.first.wrapping_add(chunk.len() as Place);
         }
     }

@@ -85,7 +85,12 @@ impl Index {
         *len += 1;
         if *len * 3 > words.0.len() * 2 {
             let larger = Words::new(2 * words.0.len());
-            words.0.iter().map(|word| word.load(Relaxed)).filter(|word| *word != 0).for_each(|word| larger.add(word));
+            words
+                .0
+                .iter()
+                .map(|word| word.load(Relaxed))
+                .filter(|word| *word != 0)
+                .for_each(|word| larger.add(word));
             self.replace(at, larger);
         }
         self.segments[at].0.add(word_of(hash, entry));

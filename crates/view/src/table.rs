@@ -137,7 +137,9 @@ impl Table {
 
     #[inline]
     fn find(&self, hash: Hash, chain: Chain, key: &Key) -> Option<EntryId> {
-        self.index.candidates(hash).find(|id| self.entries[*id].chain == chain && self.entries[*id].key == *key)
+        self.index
+            .candidates(hash)
+            .find(|id| self.entries[*id].chain == chain && self.entries[*id].key == *key)
     }
 
     /// Calls `change` with each key's newest version, which is unknown if the key is new.

@@ -35,12 +35,7 @@ impl View {
     /// log's limit on unfinal slots bounds those.
     pub fn new(cache_mib: u64) -> Self {
         let table = Table::new((cache_mib as usize).saturating_mul(1 << 20));
-        Self {
-            table,
-            layers: Layers::new(),
-            head: 0,
-            final_slot: 0,
-        }
+        Self { table, layers: Layers::new(), head: 0, final_slot: 0 }
     }
 
     /// The oldest slot whose end can be read.

@@ -3,7 +3,9 @@
 use crate::market::Genesis;
 use alloy_primitives::TxHash;
 use flotilla_engine::{Engine, Limits};
-use flotilla_protocol::{Chain, EntryKind, Frame, Key, Params, Part, SlotEnv, StateReader, Transaction, Value};
+use flotilla_protocol::{
+    Chain, EntryKind, Frame, Key, Params, Part, SlotEnv, StateReader, Transaction, Value,
+};
 use foldhash::HashMap;
 use std::{sync::Arc, time::Instant};
 

@@ -141,7 +141,8 @@ async fn main() {
     let (sent, executed) = (lanes.iter().map(Vec::len).sum::<usize>(), audit.receipts.len());
     let rate = executed as f64 / (frames[frames.len() - 1].2 - start).as_secs_f64();
 
-    let mut lines: Vec<_> = metrics.lines().filter_map(|line| line.strip_prefix("flotilla_builder_")).collect();
+    let mut lines: Vec<_> =
+        metrics.lines().filter_map(|line| line.strip_prefix("flotilla_builder_")).collect();
     lines.sort_unstable();
     lines.into_iter().for_each(|line| println!("{line}"));
     for (name, time) in cpu_after {
@@ -149,8 +150,13 @@ async fn main() {
         println!("{name:>16}: {:5.1} µs of CPU a transaction", used.as_secs_f64() * 1e6 / executed as f64);
     }
     let (reverted, replayed) = (audit.reverted, audit.replayed);
-    println!("seed {seed}: {executed} of {sent} executed, {reverted} reverted, {replayed} replayed and equal");
-    println!("{rate:.0} tx/s in {} frames; wait p50 {median:.1?}, p90 {p90:.1?}, p99 {p99:.1?}", frames.len());
+    println!(
+        "seed {seed}: {executed} of {sent} executed, {reverted} reverted, {replayed} replayed and equal"
+    );
+    println!(
+        "{rate:.0} tx/s in {} frames; wait p50 {median:.1?}, p90 {p90:.1?}, p99 {p99:.1?}",
+        frames.len()
+    );
     // The nodes are still running, and need not be stopped in order.
     drop(log);
     std::process::exit(0);

@@ -111,18 +111,15 @@ impl Pool {
     }
 
     /// Adds a transaction, or merges it with its copy. Gives it back if another has its nonce.
-    /// Returns the sender's ticket if it had nothing waiting.
-    pub fn insert(&mut self, pending: Pending) -> Result<Option<Ticket>, Pending> {
+    pub fn insert(&mut self, pending: Pending) -> Result<(), Pending> {
         let (sender, bytes) = (pending.sender(), pending.bytes());
-        let mut first = None;
         match self.queues.get_mut(&sender) {
             None => {
                 let ticket = self.seat(sender, [pending].into(), Wait::Turn);
                 self.fresh.push_back(ticket);
-                first = Some(ticket);
             }
             Some(queue) => match queue.search(pending.nonce) {
-                Ok(place) => return queue.transactions[place].merge(pending).map(|()| None),
+                Ok(place) => return queue.transactions[place].merge(pending),
                 Err(place) => {
                     queue.transactions.insert(place, pending);
                     if queue.wait == Wait::Turn {
@@ -136,13 +133,7 @@ impl Pool {
         }
         self.len += 1;
         self.bytes += bytes;
-        Ok(first)
-    }
-
-    /// Takes a sender out of line until [`Self::answer`] has been called `answers` times with the new ticket.
-    pub fn hold(&mut self, ticket: Ticket, answers: usize) -> Option<Ticket> {
-        let transactions = self.unseat(ticket)?;
-        Some(self.seat(ticket.sender, transactions, Wait::Keys(answers)))
+        Ok(())
     }
 
     /// Notes that one of the things that a sender waits for has come.

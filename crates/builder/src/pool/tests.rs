@@ -8,7 +8,7 @@ const MS: Duration = Duration::from_millis(1);
 
 fn fill(transactions: impl IntoIterator<Item = (u8, u64)>, now: Instant) -> Pool {
     let mut pool = Pool::default();
-    transactions.into_iter().for_each(|(user, nonce)| _ = pool.insert(pending(user, nonce, 0, now)).unwrap());
+    transactions.into_iter().for_each(|(user, nonce)| pool.insert(pending(user, nonce, 0, now)).unwrap());
     pool
 }
 

@@ -8,6 +8,7 @@ use crate::{
     head::Head,
     pending::Pending,
     pool::FRAME_TRANSACTIONS,
+    stage::Stage,
 };
 use flotilla_engine::{Limits, Order};
 use flotilla_protocol::{Batch, SlotEnv};
@@ -21,6 +22,8 @@ const FRAME_GAP: Duration = Duration::from_millis(8);
 const RETRY_GAP: Duration = Duration::from_millis(1);
 /// How far the builder runs ahead of the log.
 const MAX_UNCONFIRMED: usize = 64;
+/// One included transaction in this many has its wait recorded.
+const SAMPLE_EVERY: usize = 61;
 
 impl Term {
     /// When [`Self::step`] next has work that no new input brings, apart from expiring waits.
@@ -124,6 +127,9 @@ impl Term {
         self.admission.record(finished, self.pool.runnable());
         metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
 
+        for pending in settled.included.iter().step_by(SAMPLE_EVERY) {
+            Stage::BeforeExecution.record(now - pending.arrived);
+        }
         if !settled.included.is_empty() {
             self.issue(head, outcome.batch, settled.included, now, effects);
         }

@@ -14,10 +14,8 @@ use crate::{
     pool::{Pool, Ticket},
     redo::{Chunk, RedoQueue},
 };
-use alloy_consensus::Transaction as _;
 use alloy_primitives::B256;
 use flotilla_protocol::{Epoch, Refusal, SlotEnv};
-use smallvec::SmallVec;
 use std::time::{Duration, Instant};
 
 /// With this many refusals waiting for the log, no more transactions are read from gateways.
@@ -98,7 +96,7 @@ impl Term {
         self.run.redo.as_ref().is_some_and(RedoQueue::wants_more)
     }
 
-    pub fn submit(&mut self, head: &mut Head, pending: Pending, now: Instant) {
+    pub fn submit(&mut self, head: &Head, pending: Pending) {
         let checked = if pending::exceeds(&pending.transaction, head.params.slot_gas_limit) {
             Err(Refusal::Invalid("exceeds block gas limit".into()))
         } else {
@@ -106,25 +104,14 @@ impl Term {
             self.admission.check(&pending, &self.pool, closed)
         };
         match checked {
-            Ok(()) => self.admit(head, pending, now),
+            Ok(()) => self.admit(pending),
             Err(refusal) => self.outbox.refuse(pending, refusal),
         }
     }
 
-    fn admit(&mut self, head: &mut Head, pending: Pending, now: Instant) {
-        let missing = pending::declared_keys(&pending.transaction);
-        let missing: SmallVec<[_; 2]> =
-            missing.filter(|(chain, key)| !head.view.contains(*chain, key)).collect();
-        // A call runs at once even so, to find its other cold keys in time for the same round trip.
-        let is_payment = pending.transaction.envelope.input().is_empty();
-        match self.pool.insert(pending) {
-            Err(pending) => self.outbox.refuse(pending, Refusal::NonceTaken),
-            Ok(_) if missing.is_empty() || head.cold.is_full() => {}
-            Ok(first) => {
-                let waiter =
-                    first.filter(|_| is_payment).and_then(|first| self.pool.hold(first, missing.len()));
-                missing.into_iter().for_each(|key| head.cold.want(key, waiter, now));
-            }
+    fn admit(&mut self, pending: Pending) {
+        if let Err(pending) = self.pool.insert(pending) {
+            self.outbox.refuse(pending, Refusal::NonceTaken);
         }
     }
 
@@ -160,22 +147,22 @@ impl Term {
     }
 
     /// Whether a committed frame or seal is the next one that this run issued.
-    pub fn confirm(&mut self, id: B256, effects: &mut Vec<Effect>) -> bool {
-        self.outbox.confirm(id).map(|included| effects.push(Effect::Free(included))).is_some()
+    pub fn confirm(&mut self, id: B256, now: Instant, effects: &mut Vec<Effect>) -> bool {
+        self.outbox.confirm(id, now).map(|included| effects.push(Effect::Free(included))).is_some()
     }
 
     /// Starts a new run at the fork. The log takes nothing more of the old branch, so every outcome that
     /// it had not confirmed is decided again, after the redo.
-    pub fn reorged(&mut self, head: &mut Head, now: Instant, effects: &mut Vec<Effect>) {
+    pub fn reorged(&mut self, head: &Head, now: Instant, effects: &mut Vec<Effect>) {
         self.run = Run::start(self.epoch, head, now, effects);
         self.log_has_room = true;
         let (executed, refused) = self.outbox.abandon();
-        executed.into_iter().for_each(|pending| self.admit(head, pending, now));
+        executed.into_iter().for_each(|pending| self.admit(pending));
         for (pending, refusal) in refused {
             if pending.is_set_aside {
                 self.outbox.refuse(pending, refusal)
             } else {
-                self.submit(head, pending, now)
+                self.submit(head, pending)
             }
         }
     }

@@ -1,0 +1,34 @@
+//! The parts of a receipt's wait that pass in the builder, as `flotilla_builder_stage_seconds`.
+
+use std::time::Duration;
+
+/// `BeforeExecution`, `Execution` and `Commit` follow one another. The others are within them.
+#[derive(Clone, Copy)]
+pub enum Stage {
+    /// From a transaction's arrival until the call that includes it starts. Sampled.
+    BeforeExecution,
+    /// A round of arrivals, from predicting their keys until those have come.
+    Prefetch,
+    /// One request to a chain node.
+    ColdRead,
+    /// One call to the engine.
+    Execution,
+    /// From a frame's execution until the builder sees it committed.
+    Commit,
+    /// One frame.
+    Encoding,
+}
+
+impl Stage {
+    pub fn record(self, time: Duration) {
+        let stage = match self {
+            Self::BeforeExecution => "before_execution",
+            Self::Prefetch => "prefetch",
+            Self::ColdRead => "cold_read",
+            Self::Execution => "execution",
+            Self::Commit => "commit",
+            Self::Encoding => "encoding",
+        };
+        metrics::histogram!("flotilla_builder_stage_seconds", "stage" => stage).record(time);
+    }
+}
