@@ -1,7 +1,7 @@
 //! What the sequencer asks of the world.
 
 use crate::{outbox::StepId, pending::Pending};
-use flotilla_protocol::{Batch, Epoch, LogIndex, Redo, Refusal, Slot, Tip};
+use flotilla_protocol::{Batch, Epoch, LogIndex, Redo, Refusal, Slot, Tip, rpc::builder::Allowances};
 use flotilla_view::ChainKey;
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -20,6 +20,8 @@ pub enum Effect {
         through: LogIndex,
         refusals: Vec<(Pending, Refusal)>,
     },
+    /// Tell gateways how much they may take in.
+    Allow(Allowances),
     /// These are committed. Freeing them is work that the execution thread can do without.
     Free(Vec<Pending>),
 }

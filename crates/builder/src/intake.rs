@@ -1,4 +1,4 @@
-//! The gateways' end of the builder: batches in, in order and once each, and refusals out.
+//! The gateways' end of the builder: batches in, in order and once each, and refusals and allowances out.
 
 use crate::{
     pending::{Pending, Session},
@@ -8,7 +8,7 @@ use crate::{
 use alloy_primitives::{TxHash, keccak256};
 use flotilla_protocol::{
     Epoch, LogIndex, Refusal, Transaction,
-    rpc::builder::{NotBuilding, Refusals, Refused, Submission, Submit},
+    rpc::builder::{Allowances, AskAllowances, NotBuilding, Refusals, Refused, Submission, Submit},
 };
 use foldhash::HashMap;
 use futures::future::OptionFuture;
@@ -26,7 +26,7 @@ use tokio::{
 
 /// A gateway may learn of an epoch before its holder does. Its request waits this long.
 const EPOCH_WAIT: Duration = Duration::from_millis(200);
-/// How long a request waits for its turn, or for refusals.
+/// How long a request waits for its turn, for refusals or for allowances.
 const LONG_POLL: Duration = Duration::from_secs(1);
 /// A batch up to this size is decoded where it arrives, which is quicker than handing it to a thread.
 const INLINE_DECODE: usize = 128;
@@ -53,6 +53,8 @@ pub struct Trials {
 struct Desk {
     epoch: Epoch,
     lines: Mutex<HashMap<Session, (Arc<Line>, Instant)>>,
+    /// With their edition.
+    allowances: watch::Sender<(u64, Allowances)>,
 }
 
 #[derive(Default)]
@@ -75,7 +77,8 @@ impl Intake {
     }
 
     pub fn serve(&self, epoch: Option<Epoch>) {
-        self.desk.send_replace(epoch.map(|epoch| Arc::new(Desk { epoch, lines: Mutex::default() })));
+        let desk = |epoch| Desk { epoch, lines: Mutex::default(), allowances: watch::Sender::default() };
+        self.desk.send_replace(epoch.map(desk).map(Arc::new));
     }
 
     pub async fn submit(&self, request: Submit) -> Result<(), NotBuilding> {
@@ -151,11 +154,31 @@ impl Intake {
         by_session.into_iter().for_each(|(session, refusals)| desk.line(session).post(through, refusals));
     }
 
+    pub async fn allowances(&self, request: AskAllowances) -> Result<(u64, Allowances), NotBuilding> {
+        let mut allowances = self.desk(request.epoch).await?.allowances.subscribe();
+        if !request.pressed.is_empty() {
+            // If this is lost, the gateway's next request says the same.
+            _ = self.sequencer.try_send(Input::Pressed(request.pressed));
+        }
+        _ = timeout(LONG_POLL, allowances.wait_for(|(edition, _)| *edition > request.seen)).await;
+        Ok(allowances.borrow().clone())
+    }
+
+    pub fn allow(&self, allowances: Allowances) {
+        if let Some(desk) = &*self.desk.borrow() {
+            desk.allowances.send_modify(|given| *given = (given.0 + 1, allowances));
+        }
+    }
+
     async fn line(&self, epoch: Epoch, session: Session) -> Result<Arc<Line>, NotBuilding> {
+        Ok(self.desk(epoch).await?.line(session))
+    }
+
+    async fn desk(&self, epoch: Epoch) -> Result<Arc<Desk>, NotBuilding> {
         let mut desk = self.desk.subscribe();
         let open = desk.wait_for(|desk| desk.as_ref().is_some_and(|desk| desk.epoch >= epoch));
         let desk = timeout(EPOCH_WAIT, open).await.ok().and_then(|desk| desk.ok()?.clone());
-        Ok(desk.filter(|desk| desk.epoch == epoch).ok_or(NotBuilding)?.line(session))
+        desk.filter(|desk| desk.epoch == epoch).ok_or(NotBuilding)
     }
 }
 
@@ -186,11 +209,11 @@ impl Line {
 fn decode(submissions: Vec<Submission>, session: Session) -> (Vec<Pending>, Vec<(TxHash, Refusal)>) {
     let arrived = Instant::now();
     let (mut decoded, mut malformed) = (Vec::with_capacity(submissions.len()), Vec::new());
-    for Submission { raw, signer, earlier_builders } in submissions {
+    for Submission { raw, signer, earlier_builders, lane } in submissions {
         match Transaction::with_signer(raw.clone(), signer) {
             Ok(transaction) => {
                 let mut pending = Pending::new(Arc::new(transaction), session, arrived);
-                pending.was_resent = earlier_builders > 0;
+                (pending.was_resent, pending.lane) = (earlier_builders > 0, lane);
                 decoded.push(pending);
             }
             Err(refusal) => malformed.push((keccak256(raw), refusal)),

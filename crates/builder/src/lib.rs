@@ -60,7 +60,7 @@ use flotilla_log::LogClient;
 use flotilla_net::{Node, Router, ServeError};
 use flotilla_protocol::{
     cluster::Role,
-    rpc::builder::{Misbehave, Refusals, Submit},
+    rpc::builder::{AskAllowances, Misbehave, Refusals, Submit},
 };
 use flotilla_view::Shards;
 use futures::StreamExt;
@@ -175,7 +175,12 @@ const STACK_BYTES: usize = 64 << 20;
 
 fn router(intake: &Arc<Intake>, faults: &Arc<Faults>, fault_injection: bool) -> Router {
     let (submissions, refusals, faults) = (intake.clone(), intake.clone(), faults.clone());
+    let allowances = intake.clone();
     Router::new()
+        .route_role(Role::Gateway, move |_, request: AskAllowances| {
+            let intake = allowances.clone();
+            async move { intake.allowances(request).await }
+        })
         .route_role(Role::Gateway, move |_, request: Submit| {
             let intake = submissions.clone();
             async move { intake.submit(request).await }

@@ -2,7 +2,7 @@
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
-use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, Transaction};
+use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, Transaction, rpc::builder::Lane};
 use flotilla_view::ChainKey;
 use smallvec::SmallVec;
 use std::{sync::Arc, time::Instant};
@@ -23,7 +23,9 @@ pub struct Pending {
     /// Copied from the transaction, so that the pool need not touch that.
     sender: Sender,
     pub nonce: u64,
+    pub gas_limit: u32,
     size: u32,
+    pub lane: Lane,
     /// Who must be told of a refusal.
     pub sessions: SmallVec<[Session; 2]>,
     pub arrived: Instant,
@@ -39,7 +41,9 @@ impl Pending {
         Self {
             sender: (transaction.home, transaction.signer),
             nonce: transaction.nonce(),
+            gas_limit: transaction.envelope.gas_limit() as u32,
             size: transaction.raw.len() as u32,
+            lane: Lane::default(),
             transaction,
             sessions: smallvec::smallvec![session],
             arrived,

@@ -8,7 +8,9 @@ use crate::{
     term::Term, trial::Evidence,
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{Epoch, Event, Lease, LogIndex, Params, Refusal, Slot, SlotEnv, StateReader, codec};
+use flotilla_protocol::{
+    Epoch, Event, Lease, LogIndex, Params, Refusal, Slot, SlotEnv, StateReader, codec, rpc::builder::LineId,
+};
 use flotilla_view::{Census, ChainKey, Fetched};
 use std::{
     ops::RangeInclusive,
@@ -35,6 +37,8 @@ pub enum Input {
         epoch: Epoch,
         transactions: Vec<Pending>,
     },
+    /// A gateway has refused transactions for these lines.
+    Pressed(Vec<LineId>),
     /// Refused by a trial.
     SetAside {
         epoch: Epoch,
@@ -177,6 +181,11 @@ impl Sequencer {
             Input::Submitted { epoch, transactions } => {
                 if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch) {
                     transactions.into_iter().for_each(|pending| term.submit(head, pending));
+                }
+            }
+            Input::Pressed(lines) => {
+                if let Some(term) = &mut self.term {
+                    term.pressed(lines);
                 }
             }
             Input::SetAside { epoch, transactions, refusal } => {

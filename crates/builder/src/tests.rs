@@ -103,6 +103,7 @@ impl Rig {
     async fn submit(&self, session: u64, sequence: u64, transactions: &[Arc<Transaction>]) {
         let (builder, epoch) = self.builder();
         let submission = |tx: &Arc<Transaction>| Submission {
+            lane: Default::default(),
             raw: tx.raw.clone(),
             signer: tx.signer,
             earlier_builders: 0,

@@ -17,7 +17,14 @@ pub const SIGNER: Address = Address::repeat_byte(0xa1);
 pub const TARGET: Address = Address::repeat_byte(0xb2);
 
 pub fn transaction(nonce: u64) -> Transaction {
-    let unsigned = TxEip1559 { chain_id: HOME.id(), nonce, to: TARGET.into(), ..Default::default() };
+    unsigned(TxEip1559 { chain_id: HOME.id(), nonce, to: TARGET.into(), ..Default::default() })
+}
+
+pub fn call(home: Chain, to: Address, input: Vec<u8>) -> Transaction {
+    unsigned(TxEip1559 { chain_id: home.id(), to: to.into(), input: input.into(), ..Default::default() })
+}
+
+fn unsigned(unsigned: TxEip1559) -> Transaction {
     let envelope = TxEnvelope::from(unsigned.into_signed(Signature::new(U256::ONE, U256::ONE, false)));
     Transaction::with_signer(envelope.encoded_2718().into(), SIGNER).unwrap()
 }

@@ -24,11 +24,12 @@ pub const SUBSCRIPTIONS: usize = 8_192;
 /// Transactions that were taken in and have no outcome yet.
 pub const PENDING_TRANSACTIONS: usize = 1 << 18;
 pub const PENDING_BYTES: usize = 256 << 20;
-/// Those of them that are waiting for their signature to be checked.
+/// Those of them that wait in one line for their signature to be checked.
 pub const INTAKE_TRANSACTIONS: usize = 16_384;
-/// How long they may wait, once their queue has not emptied for [`INTAKE_BURST`].
-pub const INTAKE_WAIT: Duration = Duration::from_millis(30);
-pub const INTAKE_BURST: Duration = Duration::from_secs(1);
+/// A line here that has grown for this long is overloaded, and its excess is refused.
+pub const OVERLOAD_GRACE: Duration = Duration::from_millis(700);
+/// A builder's allowance that is not renewed lapses, so a takeover makes transactions wait and refuses none.
+pub const ALLOWANCE_LIFETIME: Duration = Duration::from_millis(250);
 pub const PENDING_LIFETIME: Duration = Duration::from_secs(300);
 /// One that has gone to no builder after this long is refused.
 pub const UNFORWARDED_LIFETIME: Duration = Duration::from_secs(10);

@@ -38,7 +38,8 @@ impl Market {
         let traffic = Traffic::new(workload, population).unwrap();
         let lane = |index| {
             let generated = traffic.lane(index, lanes).map(|one| (one.scheduled, one.signed.transaction()));
-            let submission = |raw, signer| Submission { raw, signer, earlier_builders: 0 };
+            let submission =
+                |raw, signer| Submission { raw, signer, earlier_builders: 0, lane: Default::default() };
             generated.map(|(due, it)| (Duration::from_micros(due), submission(it.raw, it.signer))).collect()
         };
         Self { params, lanes: (0..lanes).into_par_iter().map(lane).collect(), genesis }

@@ -1,9 +1,11 @@
 //! Transactions that wait to be executed. No I/O.
 //!
-//! Each sender has a queue in nonce order. Senders take turns in order of arrival, and one whose first
-//! transaction has to wait (for keys, an earlier nonce or a throttled contract) steps out of line.
+//! Each sender has a queue in nonce order, and stands in the [line](flotilla_lanes) of its first transaction.
+//! Within a line senders take turns in order of arrival. One that has to wait for keys or an earlier nonce steps out.
 //! Every change of state gives the sender a new [`Ticket`], so stale places in line are simply skipped.
 
+#[cfg(test)]
+mod load_tests;
 mod offer;
 #[cfg(test)]
 mod tests;
@@ -11,12 +13,12 @@ mod tests;
 pub use offer::{FRAME_BYTES, FRAME_TRANSACTIONS};
 
 use crate::pending::{Pending, Sender};
-use alloy_primitives::Address;
-use flotilla_protocol::{Chain, Refusal};
+use flotilla_lanes::Lines;
+use flotilla_protocol::rpc::builder::LineId;
 use foldhash::HashMap;
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap, VecDeque},
+    collections::{BinaryHeap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -24,9 +26,8 @@ use std::{
 pub const SENDER_LIMIT: usize = 16_384;
 /// How long a nonce that came early waits for the ones before it.
 pub const EARLY_NONCE_WAIT: Duration = Duration::from_secs(5);
-/// How long a sender waits for a throttled contract. A refusal is due within 100 ms, the way here and back included.
-const THROTTLE_WAIT: Duration = Duration::from_millis(60);
-const THROTTLE_RETRY_AFTER: Duration = Duration::from_millis(250);
+/// How long a line may grow before gateways are told to refuse its excess.
+const OVERLOAD_GRACE: Duration = Duration::from_millis(400);
 
 /// A sender's place in one line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,11 +38,10 @@ pub struct Ticket {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Wait {
-    Turn,
+    Turn(LineId),
     /// For this many keys.
     Keys(usize),
     Nonce,
-    Contract,
 }
 
 struct Queue {
@@ -51,24 +51,40 @@ struct Queue {
     wait: Wait,
 }
 
+/// The senders in one line.
 #[derive(Default)]
-pub struct Pool {
-    queues: HashMap<Sender, Queue>,
-    /// Senders that have had a turn and were kept waiting. They go before `fresh` ones.
+pub struct Senders {
+    /// Those that have had a turn and were kept waiting. They go before `fresh` ones.
     resumed: VecDeque<Ticket>,
     fresh: VecDeque<Ticket>,
-    /// Senders that had more than one turn could take. They share a part of each frame.
+    /// Those that had more than one turn could take. They share a part of each frame.
     continuing: VecDeque<Ticket>,
-    /// With the time since which each has been throttled.
-    throttled: BTreeMap<(Chain, Address), VecDeque<(Ticket, Instant)>>,
-    /// When to stop waiting for a missing nonce.
-    deadlines: BinaryHeap<Reverse<(Instant, Ticket)>>,
     /// Turns since the last one of a `continuing` sender.
     passed: usize,
+}
+
+pub struct Pool {
+    queues: HashMap<Sender, Queue>,
+    /// They count the transactions that wait only for their turn.
+    pub lines: Lines<Senders>,
+    /// When to stop waiting for a missing nonce.
+    deadlines: BinaryHeap<Reverse<(Instant, Ticket)>>,
     tickets: u64,
     len: usize,
-    runnable: usize,
     bytes: usize,
+}
+
+impl Default for Pool {
+    fn default() -> Self {
+        Self {
+            queues: HashMap::default(),
+            lines: Lines::new(OVERLOAD_GRACE),
+            deadlines: BinaryHeap::new(),
+            tickets: 0,
+            len: 0,
+            bytes: 0,
+        }
+    }
 }
 
 /// How a transaction stands to its sender's waiting ones.
@@ -90,11 +106,11 @@ impl Pool {
 
     /// How many transactions wait only for their turn.
     pub fn runnable(&self) -> usize {
-        self.runnable
+        self.lines.waiting()
     }
 
     pub fn has_work(&self) -> bool {
-        self.runnable > 0 || !self.throttled.is_empty()
+        self.runnable() > 0
     }
 
     pub fn bytes(&self) -> usize {
@@ -113,17 +129,18 @@ impl Pool {
     /// Adds a transaction, or merges it with its copy. Gives it back if another has its nonce.
     pub fn insert(&mut self, pending: Pending) -> Result<(), Pending> {
         let (sender, bytes) = (pending.sender(), pending.bytes());
+        self.lines.arrive(pending.lane, pending.gas_limit.into());
         match self.queues.get_mut(&sender) {
             None => {
-                let ticket = self.seat(sender, [pending].into(), Wait::Turn);
-                self.fresh.push_back(ticket);
+                let (ticket, line) = self.line_up(sender, [pending].into());
+                line.fresh.push_back(ticket);
             }
             Some(queue) => match queue.search(pending.nonce) {
                 Ok(place) => return queue.transactions[place].merge(pending),
                 Err(place) => {
                     queue.transactions.insert(place, pending);
-                    if queue.wait == Wait::Turn {
-                        self.runnable += 1;
+                    if let Wait::Turn(line) = queue.wait {
+                        self.lines.join(line, 1);
                     } else if place == 0 {
                         let ticket = Ticket { number: queue.ticket, sender };
                         self.resume(ticket);
@@ -153,36 +170,32 @@ impl Pool {
         transactions
     }
 
-    /// Ends the waits that have gone on too long.
-    pub fn expire(&mut self, now: Instant) -> Vec<(Pending, Refusal)> {
+    /// Keeps the lines' time, and ends the waits for nonces that have gone on too long.
+    pub fn expire(&mut self, now: Instant) {
+        self.lines.tick(now);
         // One more turn decides, because a redo or an authorization may have closed the gap meanwhile.
         while let Some(&Reverse((_, ticket))) = self.deadlines.peek().filter(|first| first.0.0 <= now) {
             self.deadlines.pop();
             self.resume(ticket);
         }
-        let mut overdue = Vec::new();
-        self.throttled.retain(|_, line| {
-            let expired = line.iter().take_while(|(_, since)| now >= *since + THROTTLE_WAIT).count();
-            overdue.extend(line.drain(..expired).map(|(ticket, _)| ticket));
-            !line.is_empty()
-        });
-        let overloaded = crate::admission::overloaded(THROTTLE_RETRY_AFTER);
-        let evicted = overdue.into_iter().flat_map(|ticket| self.evict(ticket));
-        evicted.map(|pending| (pending, overloaded.clone())).collect()
     }
 
     fn resume(&mut self, ticket: Ticket) {
         if let Some(transactions) = self.unseat(ticket) {
-            let ticket = self.seat(ticket.sender, transactions, Wait::Turn);
-            self.resumed.push_back(ticket);
+            let (ticket, line) = self.line_up(ticket.sender, transactions);
+            line.resumed.push_back(ticket);
         }
+    }
+
+    /// Seats a sender that waits only for its turn. The caller gives it a place in the line that is returned.
+    fn line_up(&mut self, sender: Sender, transactions: VecDeque<Pending>) -> (Ticket, &mut Senders) {
+        let line = self.lines.line_of(transactions[0].lane);
+        self.lines.join(line, transactions.len());
+        (self.seat(sender, transactions, Wait::Turn(line)), self.lines.queue(line))
     }
 
     fn seat(&mut self, sender: Sender, transactions: VecDeque<Pending>, wait: Wait) -> Ticket {
         self.tickets += 1;
-        if wait == Wait::Turn {
-            self.runnable += transactions.len();
-        }
         self.queues.insert(sender, Queue { transactions, ticket: self.tickets, wait });
         Ticket { number: self.tickets, sender }
     }
@@ -192,8 +205,8 @@ impl Pool {
             return None;
         };
         let queue = (entry.get().ticket == ticket.number).then(|| entry.remove())?;
-        if queue.wait == Wait::Turn {
-            self.runnable -= queue.transactions.len();
+        if let Wait::Turn(line) = queue.wait {
+            self.lines.leave(line, queue.transactions.len());
         }
         Some(queue.transactions)
     }

@@ -1,12 +1,12 @@
 //! Choosing one frame's transactions, and taking back those that the engine left out.
 
-use super::{EARLY_NONCE_WAIT, Pool, Ticket, Wait};
+use super::{EARLY_NONCE_WAIT, Pool, Senders, Ticket, Wait};
 use crate::{
-    admission::overloaded,
+    admission::{RETRY_AFTER, overloaded},
     pending::{Pending, Sender},
 };
 use flotilla_engine::LeftOut;
-use flotilla_protocol::{Refusal, Transaction};
+use flotilla_protocol::{Refusal, Transaction, rpc::builder::LineId};
 use flotilla_view::ChainKey;
 use std::{
     cmp::Reverse,
@@ -18,8 +18,6 @@ use std::{
 /// The most transactions, and signed bytes, that are offered for one frame.
 pub const FRAME_TRANSACTIONS: usize = 1024;
 pub const FRAME_BYTES: usize = 256 << 10;
-/// The most senders from one throttled contract's line, and from all such lines together.
-const THROTTLED_TURNS: usize = 256;
 /// A sender's turn is this long at least. It is longer when few others wait.
 const SHORTEST_TURN: usize = 64;
 /// A sender with a long queue gets a turn after this many of the others'.
@@ -41,7 +39,7 @@ struct Turn {
     queue: VecDeque<Pending>,
     /// How many of `queue` are on offer.
     offered: usize,
-    throttled_since: Option<Instant>,
+    line: LineId,
 }
 
 #[derive(Default)]
@@ -58,59 +56,59 @@ impl Offer {
     pub fn is_full(&self) -> bool {
         self.transactions.len() >= FRAME_TRANSACTIONS || self.bytes >= FRAME_BYTES
     }
+}
 
-    fn add(
-        &mut self,
-        sender: Sender,
-        queue: VecDeque<Pending>,
-        most: usize,
-        throttled_since: Option<Instant>,
-    ) {
-        let mut offered = 0;
-        for pending in queue.iter().take(most) {
-            let follows = pending.nonce - queue[0].nonce == offered as u64;
-            if !follows || (offered > 0 && self.is_full()) {
-                break;
-            }
-            self.bytes += pending.transaction.raw.len();
-            self.transactions.push(pending.transaction.clone());
-            offered += 1;
-        }
-        self.turns.push(Turn { sender, queue, offered, throttled_since });
+impl Senders {
+    fn len(&self) -> usize {
+        self.resumed.len() + self.fresh.len() + self.continuing.len()
+    }
+
+    fn next(&mut self) -> Option<Ticket> {
+        // Long queues neither wait out the whole line for each turn, nor crowd it out.
+        let owed = self.continuing.pop_front_if(|_| self.passed >= CONTINUING_EVERY);
+        self.passed = if owed.is_some() { 0 } else { self.passed.saturating_add(1) };
+        let next = owed.or_else(|| self.resumed.pop_front()).or_else(|| self.fresh.pop_front());
+        next.or_else(|| self.continuing.pop_front())
     }
 }
 
 impl Pool {
-    /// The next transactions in line. Those for throttled contracts lead, being the oldest.
+    /// The next transactions, line after line. If the engine runs out of time, the last lines bear that.
     pub fn offer(&mut self) -> Offer {
         let mut offer = Offer::default();
-        let share = THROTTLED_TURNS.div_ceil(self.throttled.len().max(1));
-        let mut oldest = Vec::new();
-        self.throttled.retain(|_, line| {
-            oldest.extend(line.drain(..share.min(line.len())));
-            !line.is_empty()
-        });
-        for (ticket, since) in oldest {
-            if let Some(queue) = self.unseat(ticket) {
-                offer.add(ticket.sender, queue, SHORTEST_TURN, Some(since));
-            }
-        }
-
-        let senders = self.resumed.len() + self.fresh.len() + self.continuing.len();
+        let order = self.lines.order();
+        let senders: usize = order.iter().map(|(line, _)| self.lines.queue(*line).len()).sum();
         let turn = (FRAME_TRANSACTIONS / senders.max(1)).max(SHORTEST_TURN);
-        // However large the throttled transactions are, others get a share.
-        offer.bytes = offer.bytes.min(FRAME_BYTES / 2);
-        while !offer.is_full() {
-            // Long queues neither wait out the whole line for each turn, nor crowd it out.
-            let owed = self.continuing.pop_front_if(|_| self.passed >= CONTINUING_EVERY);
-            self.passed = if owed.is_some() { 0 } else { self.passed.saturating_add(1) };
-            let next = owed.or_else(|| self.resumed.pop_front()).or_else(|| self.fresh.pop_front());
-            let Some(ticket) = next.or_else(|| self.continuing.pop_front()) else { break };
-            if let Some(queue) = self.unseat(ticket) {
-                offer.add(ticket.sender, queue, turn, None);
+        for (line, quota) in order {
+            let mut offered = 0;
+            while offered < quota
+                && !offer.is_full()
+                && let Some(ticket) = self.lines.queue(line).next()
+            {
+                offered += self.give_turn(ticket, line, turn.min(quota - offered), &mut offer);
             }
+            self.lines.turn(line).offered = offered;
         }
         offer
+    }
+
+    /// Returns how many of the sender's transactions it added.
+    fn give_turn(&mut self, ticket: Ticket, line: LineId, most: usize, offer: &mut Offer) -> usize {
+        let Some(queue) = self.unseat(ticket) else { return 0 };
+        let mut offered = 0;
+        for pending in queue.iter().take(most) {
+            let follows = pending.nonce - queue[0].nonce == offered as u64;
+            // A storm gets no ride in another line behind its senders' other transactions.
+            let is_stowaway = || line != LineId::Own(pending.lane) && self.lines.is_storm(pending.lane);
+            if !follows || (offered > 0 && (offer.is_full() || is_stowaway())) {
+                break;
+            }
+            offer.bytes += pending.transaction.raw.len();
+            offer.transactions.push(pending.transaction.clone());
+            offered += 1;
+        }
+        offer.turns.push(Turn { sender: ticket.sender, queue, offered, line });
+        offered
     }
 
     /// Takes an offer back, given the engine's verdicts in ascending order.
@@ -148,6 +146,13 @@ impl Pool {
                 }
             }
             start += turn.offered;
+            let tally = self.lines.turn(turn.line);
+            tally.finished += turn.offered - kept;
+            if matches!(obstacle, Some(LeftOut::Throttled { .. }))
+                && turn.line == LineId::Own(turn.queue[0].lane)
+            {
+                tally.throttled += kept;
+            }
             if !turn.queue.is_empty() {
                 unfinished.push((turn, obstacle));
             }
@@ -156,15 +161,16 @@ impl Pool {
         for (turn, obstacle) in unfinished.into_iter().rev() {
             self.put_back(turn, obstacle, now, &mut settled);
         }
+        self.lines.end_turn();
         settled
     }
 
     fn put_back(&mut self, turn: Turn, obstacle: Option<LeftOut>, now: Instant, settled: &mut Settled) {
-        let Turn { sender, mut queue, throttled_since, .. } = turn;
+        let Turn { sender, mut queue, .. } = turn;
         match obstacle {
             None => {
-                let ticket = self.seat(sender, queue, Wait::Turn);
-                self.continuing.push_back(ticket);
+                let (ticket, line) = self.line_up(sender, queue);
+                line.continuing.push_back(ticket);
             }
             Some(LeftOut::Missing(keys)) if !keys.is_empty() => {
                 queue[0].fetch_rounds = queue[0].fetch_rounds.saturating_add(1);
@@ -177,18 +183,17 @@ impl Pool {
                     settled.missing.push((ticket, keys));
                 }
             }
-            Some(LeftOut::Throttled { chain, contract }) => {
-                let ticket = self.seat(sender, queue, Wait::Contract);
-                let line = self.throttled.entry((chain, contract)).or_default();
-                let since = throttled_since.unwrap_or(now);
-                line.insert(line.partition_point(|(_, other)| *other < since), (ticket, since));
+            // With no line left for it, it could wait only in the way of others.
+            Some(LeftOut::Throttled { .. }) if !self.lines.separate(queue[0].lane) => {
+                queue.iter().for_each(|pending| self.forget(pending));
+                settled.refused.extend(queue.into_iter().map(|pending| (pending, overloaded(RETRY_AFTER))));
             }
             Some(LeftOut::Refused(Refusal::NonceTooHigh { expected, .. })) => {
                 self.await_nonce(sender, queue, expected, now, settled);
             }
             Some(_) => {
-                let ticket = self.seat(sender, queue, Wait::Turn);
-                self.resumed.push_front(ticket);
+                let (ticket, line) = self.line_up(sender, queue);
+                line.resumed.push_front(ticket);
             }
         }
     }

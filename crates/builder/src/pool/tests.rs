@@ -1,7 +1,8 @@
 use super::*;
 use crate::{admission::Admission, testing::pending};
+use alloy_primitives::Address;
 use flotilla_engine::LeftOut;
-use flotilla_protocol::{Key, Transaction};
+use flotilla_protocol::{Chain, Key, Refusal, Transaction, rpc::builder::Lane};
 use std::sync::Arc;
 
 const MS: Duration = Duration::from_millis(1);
@@ -104,36 +105,22 @@ fn others_pass_a_sender_that_waits_for_keys() {
 }
 
 #[test]
-fn only_a_throttled_contracts_excess_is_refused() {
-    let start = Instant::now();
-    let mut pool = fill([(1, 0), (2, 0)], start);
-    let throttled = LeftOut::Throttled { chain: Chain::new(1).unwrap(), contract: Address::ZERO };
-    turn(&mut pool, start, |_| Some(throttled.clone()));
-
-    pool.insert(pending(3, 0, 0, start)).unwrap();
-    let last = crate::testing::address(2);
-    let settled =
-        turn(&mut pool, start + THROTTLE_WAIT / 2, |tx| (tx.signer == last).then(|| throttled.clone()));
-    expect(&settled.included, &[(1, 0), (3, 0)]);
-
-    let (refused, refusals): (Vec<_>, Vec<_>) = pool.expire(start + THROTTLE_WAIT).into_iter().unzip();
-    expect(&refused, &[(2, 0)]);
-    assert!(matches!(refusals[0], Refusal::Overloaded { .. }));
-    assert!(!pool.has_work());
-}
-
-#[test]
-fn being_offered_again_does_not_put_off_a_throttled_refusal() {
-    let start = Instant::now();
-    let mut pool = fill([(1, 0), (1, 1)], start);
-    let throttled = LeftOut::Throttled { chain: Chain::new(1).unwrap(), contract: Address::ZERO };
-    let mut refused = Vec::new();
-    // Frames are 8 ms apart, and a quarter of the 100 ms is left for the gateway and the log.
-    for now in (0..75).step_by(8).map(|ms| start + Duration::from_millis(ms)) {
-        refused.extend(pool.expire(now).into_iter().map(|(pending, _)| pending));
-        turn(&mut pool, now, |_| Some(throttled.clone()));
+fn a_throttled_lane_goes_last_and_its_senders_keep_their_order() {
+    let now = Instant::now();
+    let stormy = |user, nonce| {
+        let mut pending = pending(user, nonce, 0, now);
+        pending.lane = Lane(7);
+        pending
+    };
+    let mut pool = Pool::default();
+    for pending in [stormy(1, 0), pending(1, 1, 0, now), stormy(2, 0)] {
+        pool.insert(pending).unwrap();
     }
-    expect(&refused, &[(1, 0), (1, 1)]);
+    let throttled = LeftOut::Throttled { chain: Chain::new(1).unwrap(), contract: Address::ZERO };
+    assert!(turn(&mut pool, now, |_| Some(throttled.clone())).refused.is_empty());
+
+    pool.insert(pending(3, 0, 0, now)).unwrap();
+    expect(&turn(&mut pool, now, |_| None).included, &[(3, 0), (1, 0), (1, 1), (2, 0)]);
 }
 
 #[test]

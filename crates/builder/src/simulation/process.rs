@@ -171,7 +171,7 @@ impl Process {
                         .into_iter()
                         .for_each(|(pending, refusal)| clients.refused(log, through, &pending, refusal));
                 }
-                Effect::Free(_) => {}
+                Effect::Allow(_) | Effect::Free(_) => {}
             }
         }
     }

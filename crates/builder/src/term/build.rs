@@ -20,6 +20,8 @@ const FRAME_TIME: Duration = Duration::from_millis(10);
 const FRAME_GAP: Duration = Duration::from_millis(8);
 /// The pause after an attempt that made no frame.
 const RETRY_GAP: Duration = Duration::from_millis(1);
+/// The least time between two allowances.
+const ALLOWANCE_GAP: Duration = Duration::from_millis(5);
 /// How far the builder runs ahead of the log.
 const MAX_UNCONFIRMED: usize = 64;
 /// One included transaction in this many has its wait recorded.
@@ -39,7 +41,7 @@ impl Term {
     }
 
     fn has_full_frame(&self) -> bool {
-        self.run.redo.is_some() || self.pool.runnable() >= FRAME_TRANSACTIONS
+        self.run.redo.is_some() || self.pool.lines.ready() >= FRAME_TRANSACTIONS
     }
 
     /// Issues at most one frame or seal.
@@ -51,14 +53,13 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         self.admission.tick(now);
-        for (pending, refusal) in self.pool.expire(now) {
-            self.shed(pending, refusal);
-        }
+        self.pool.expire(now);
         if self.can_seal(head) && self.run.seal_at <= now {
             self.seal(head, now, effects);
         } else if self.due(head, now).is_some_and(|due| due <= now) {
             self.build(head, executor, now, effects);
         }
+        self.allow(now, effects);
         if head.redo.is_none() {
             let refusals = self.outbox.release();
             if !refusals.is_empty() {
@@ -71,7 +72,20 @@ impl Term {
         metrics::gauge!("flotilla_builder_pool_transactions").set(self.pool.len() as f64);
         metrics::gauge!("flotilla_builder_pool_runnable").set(self.pool.runnable() as f64);
         metrics::gauge!("flotilla_builder_unconfirmed_frames").set(self.outbox.steps() as f64);
-        metrics::gauge!("flotilla_builder_shedding").set(u8::from(self.admission.is_shedding()));
+        metrics::gauge!("flotilla_builder_own_lines").set(self.pool.lines.own_lines() as f64);
+        metrics::gauge!("flotilla_builder_metered_lines").set(self.pool.lines.metered_lines() as f64);
+    }
+
+    /// Renews the gateways' allowances while any line is metered, and lifts them afterwards.
+    fn allow(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        if self.allowed_at.is_none_or(|at| now >= at + ALLOWANCE_GAP) {
+            let allowances = self.pool.lines.allowances();
+            let is_metering = !allowances.is_empty();
+            if is_metering || self.allowed_at.is_some() {
+                effects.push(Effect::Allow(allowances));
+            }
+            self.allowed_at = is_metering.then_some(now);
+        }
     }
 
     /// Seals don't pile up while the log is stalled: each waits for the one before it.
@@ -122,9 +136,7 @@ impl Term {
         let outcome =
             executor.execute(&head.view, env, &offer.transactions, self.limits(head, Order::Free), false);
         let settled = self.pool.settle(offer, outcome.left_out, now);
-        let finished = settled.included.len() + settled.refused.len();
-        let dealt_with = finished + settled.missing.len();
-        self.admission.record(finished, self.pool.runnable());
+        let dealt_with = settled.included.len() + settled.refused.len() + settled.missing.len();
         metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
 
         for pending in settled.included.iter().step_by(SAMPLE_EVERY) {

@@ -15,7 +15,7 @@ use crate::{
     redo::{Chunk, RedoQueue},
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{Epoch, Refusal, SlotEnv};
+use flotilla_protocol::{Epoch, Refusal, SlotEnv, rpc::builder::LineId};
 use std::time::{Duration, Instant};
 
 /// With this many refusals waiting for the log, no more transactions are read from gateways.
@@ -27,6 +27,8 @@ pub struct Term {
     pub epoch: Epoch,
     pool: Pool,
     admission: Admission,
+    /// When gateways were last given allowances, while any are in force.
+    allowed_at: Option<Instant>,
     outbox: Outbox,
     run: Run,
     /// False while the log's disks are nearly full.
@@ -77,6 +79,7 @@ impl Term {
             epoch,
             pool: Pool::default(),
             admission: Admission::new(pool_bytes, now),
+            allowed_at: None,
             outbox: Outbox::default(),
             run: Run::start(epoch, head, now, effects),
             log_has_room: true,
@@ -113,6 +116,11 @@ impl Term {
         if let Err(pending) = self.pool.insert(pending) {
             self.outbox.refuse(pending, Refusal::NonceTaken);
         }
+    }
+
+    /// Gateways have refused transactions for these lines.
+    pub fn pressed(&mut self, lines: Vec<LineId>) {
+        lines.into_iter().for_each(|line| self.pool.lines.press(line));
     }
 
     pub fn key_arrived(&mut self, waiter: Ticket) {

@@ -1,4 +1,4 @@
-//! The conversation with the builder: batches go one way and refusals come back.
+//! The conversation with the builder: batches go one way and refusals and allowances come back.
 //!
 //! It lasts for one route. The follower starts a new one only after applying every frame of the old builder,
 //! so what is still pending then is exactly what that builder did not publish.
@@ -7,10 +7,10 @@ use super::{Outcome, Route, Sender, pending::Generation};
 use alloy_primitives::TxHash;
 use flotilla_net::Peer;
 use flotilla_protocol::{
-    Chain, Refusal,
+    Chain, Epoch, Refusal,
     rpc::{
         Request,
-        builder::{NotBuilding, Refusals, Submit},
+        builder::{AskAllowances, NotBuilding, Refusals, Submit},
     },
 };
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -18,7 +18,7 @@ use std::{
     convert::Infallible,
     future::pending,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 const BATCH_BYTES: usize = 256 << 10;
@@ -73,6 +73,18 @@ impl Sender {
         tokio::select! {
             never = submit => never,
             never = self.collect_refusals(&peer, Refusals { epoch, session, seen: 0 }, generation) => never,
+            never = self.follow_allowances(&peer, epoch) => never,
+        }
+    }
+
+    async fn follow_allowances(&self, peer: &Peer, epoch: Epoch) -> Infallible {
+        let mut seen = 0;
+        loop {
+            let pressed = self.pending.lock().allowance.take_pressed();
+            let (edition, allowances) = insist(peer, &AskAllowances { epoch, seen, pressed }).await;
+            if std::mem::replace(&mut seen, edition) < edition {
+                self.pending.lock().allowance.renew(allowances, Instant::now());
+            }
         }
     }
 

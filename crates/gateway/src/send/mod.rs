@@ -2,9 +2,15 @@
 //!
 //! [`Sender::send`] admits it to the [`pending`] set, `recover` finds its signer, `forward` hands it to
 //! the builder, and the log's follower resolves it when a committed frame holds it.
+//!
+//! Load is refused only on admission, which costs a few microseconds. Each transaction gets a [`label`], by which it
+//! waits in [fair queues](flotilla_lanes) here and at the builder, and comes under the builder's [`allowance`].
 
+mod allowance;
 mod forward;
-mod intake;
+mod label;
+#[cfg(test)]
+mod label_tests;
 mod pending;
 #[cfg(test)]
 mod pending_tests;
@@ -16,6 +22,7 @@ use crate::{block::PlacedPart, limits, mirror::Mirror, rpc::RpcError};
 use alloy_primitives::{Address, Bytes, TxHash};
 use flotilla_net::Node;
 use flotilla_protocol::{Chain, EntryOutline, Event, Lease, Transaction};
+use label::Marks;
 use parking_lot::Mutex;
 use pending::{Generation, Pending};
 use std::{
@@ -94,7 +101,7 @@ impl Sender {
 
     /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
     pub fn send(&self, transaction: Transaction) -> Result<Sent, RpcError> {
-        let hash = transaction.hash;
+        let (hash, marks) = (transaction.hash, Marks::of(&transaction));
         let mut pending = self.pending.lock();
         // A pending transaction may execute, so a repeat of it joins it and is never turned away.
         if let Some(outcome) = pending.watch(&hash) {
@@ -106,7 +113,7 @@ impl Sender {
         if self.is_lagging.load(Relaxed) {
             return Err(RpcError::OVERLOADED);
         }
-        let outcome = pending.admit(transaction, Instant::now()).ok_or(RpcError::OVERLOADED)?;
+        let outcome = pending.admit(transaction, &marks, Instant::now()).ok_or(RpcError::OVERLOADED)?;
         drop(pending);
         self.admitted.notify_one();
         Ok(Sent { outcome, is_repeat: false })

@@ -8,15 +8,23 @@
 //! A refusal is definite only if the transaction was never forwarded, or went to one builder and that one
 //! rejected it. Any other rejection is reported as [`Outcome::Unknown`].
 
-use super::intake::Intake;
+use super::{
+    allowance::Allowance,
+    label::{Labeller, Marks},
+};
 use crate::{block::Placed, limits};
+use alloy_consensus::Transaction as _;
 use alloy_primitives::{
     Address, Bytes, TxHash,
     map::{B256Map, Entry},
 };
-use flotilla_protocol::{Chain, Refusal, Transaction, rpc::builder::Submission};
+use flotilla_lanes::FairQueue;
+use flotilla_protocol::{
+    Chain, Refusal, Transaction,
+    rpc::builder::{Lane, Submission},
+};
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::BTreeSet,
     time::{Duration, Instant},
 };
 use tokio::sync::oneshot;
@@ -42,12 +50,14 @@ pub struct Nonce {
     pub nonce: u64,
 }
 
-#[derive(Default)]
 pub struct Pending {
     waiting: B256Map<Waiting>,
     bytes: usize,
-    intake: Intake,
-    outbox: VecDeque<TxHash>,
+    labeller: Labeller,
+    pub allowance: Allowance,
+    /// Those whose signatures are yet to be checked.
+    intake: FairQueue<Transaction>,
+    outbox: FairQueue<TxHash>,
     /// When a sweep found the outbox in use, if it has not emptied since.
     backed_up_since: Option<Instant>,
     /// The nonces of transactions whose senders were told a hash, and so count on them.
@@ -61,6 +71,8 @@ struct Waiting {
     raw: Bytes,
     /// Its signer is zero while the stage is `Recovering`.
     nonce: Nonce,
+    lane: Lane,
+    gas_limit: u64,
     stage: Stage,
     since: Instant,
     builders: u8,
@@ -82,6 +94,23 @@ enum Stage {
     Deferred,
 }
 
+impl Default for Pending {
+    fn default() -> Self {
+        Self {
+            waiting: B256Map::default(),
+            bytes: 0,
+            labeller: Labeller::default(),
+            allowance: Allowance::default(),
+            intake: FairQueue::new(limits::OVERLOAD_GRACE),
+            outbox: FairQueue::new(limits::OVERLOAD_GRACE),
+            backed_up_since: None,
+            acknowledged: BTreeSet::new(),
+            generation: 0,
+            longest_wait: Duration::ZERO,
+        }
+    }
+}
+
 impl Pending {
     pub fn len(&self) -> usize {
         self.waiting.len()
@@ -101,11 +130,19 @@ impl Pending {
     }
 
     /// Takes in a transaction that is not here yet and whose signer is not yet known, if there is room.
-    pub fn admit(&mut self, transaction: Transaction, now: Instant) -> Option<oneshot::Receiver<Outcome>> {
+    pub fn admit(
+        &mut self,
+        transaction: Transaction,
+        marks: &Marks,
+        now: Instant,
+    ) -> Option<oneshot::Receiver<Outcome>> {
+        let (lane, gas_limit) = (self.labeller.label(marks), transaction.envelope.gas_limit());
         if self.waiting.len() >= limits::PENDING_TRANSACTIONS
-            || !self.intake.has_room(now)
+            || !self.intake.admits(lane, limits::INTAKE_TRANSACTIONS, now)
+            || !self.outbox.admits(lane, limits::PENDING_TRANSACTIONS / 2, now)
             || self.backed_up_since.is_some_and(|since| now - since > limits::OUTBOX_STALL)
             || self.bytes + transaction.raw.len() > limits::PENDING_BYTES
+            || !self.allowance.spend(lane, now)
         {
             return None;
         }
@@ -113,6 +150,8 @@ impl Pending {
         let waiting = Waiting {
             raw: transaction.raw.clone(),
             nonce: Nonce { home: transaction.home, signer: Address::ZERO, nonce: transaction.nonce() },
+            lane,
+            gas_limit,
             stage: Stage::Recovering,
             since: now,
             builders: 0,
@@ -123,12 +162,17 @@ impl Pending {
         };
         self.bytes += waiting.raw.len();
         self.waiting.insert(transaction.hash, waiting);
-        self.intake.push(transaction, now);
+        self.intake.push(lane, gas_limit, transaction);
         Some(receiver)
     }
 
     pub fn take_unrecovered(&mut self, most: usize) -> Vec<Transaction> {
-        self.intake.take(most)
+        let mut taken = Vec::new();
+        self.intake.serve(|transaction| {
+            taken.push(transaction);
+            taken.len() < most
+        });
+        taken
     }
 
     /// Queues a transaction for the builder, or refuses it if it has no signer.
@@ -139,7 +183,7 @@ impl Pending {
         match signer {
             Some(signer) => {
                 (waiting.nonce.signer, waiting.stage) = (signer, Stage::Queued);
-                self.outbox.push_back(hash);
+                self.outbox.push(waiting.lane, waiting.gas_limit, hash);
             }
             None => self.resolve(&hash, || Outcome::Refused(Refusal::InvalidSender)),
         }
@@ -148,12 +192,12 @@ impl Pending {
     /// The next transactions for the builder of `generation`. From now on they count as forwarded.
     pub fn take_batch(&mut self, generation: Generation, most_bytes: usize) -> Vec<Submission> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        while generation == self.generation
-            && bytes < most_bytes
-            && let Some(hash) = self.outbox.pop_front()
-        {
+        if generation != self.generation {
+            return batch;
+        }
+        self.outbox.serve(|hash| {
             let Some(waiting) = self.waiting.get_mut(&hash).filter(|it| it.stage == Stage::Queued) else {
-                continue;
+                return true;
             };
             if waiting.forwarded_in.replace(generation) != Some(generation) {
                 waiting.builders = waiting.builders.saturating_add(1);
@@ -161,8 +205,14 @@ impl Pending {
             waiting.stage = Stage::Forwarded;
             bytes += waiting.raw.len();
             let (raw, signer) = (waiting.raw.clone(), waiting.nonce.signer);
-            batch.push(Submission { raw, signer, earlier_builders: waiting.builders - 1 });
-        }
+            batch.push(Submission {
+                raw,
+                signer,
+                earlier_builders: waiting.builders - 1,
+                lane: waiting.lane,
+            });
+            bytes < most_bytes
+        });
         self.backed_up_since.take_if(|_| self.outbox.is_empty());
         batch
     }
@@ -170,7 +220,8 @@ impl Pending {
     /// Starts over with another builder. Every frame of the last one must have been applied.
     pub fn reroute(&mut self) -> Generation {
         self.generation += 1;
-        self.outbox.clear();
+        self.outbox = FairQueue::new(limits::OVERLOAD_GRACE);
+        self.allowance = Allowance::default();
         self.requeue(|stage| stage != Stage::Recovering);
         self.generation
     }
@@ -179,10 +230,10 @@ impl Pending {
         let mut queued = Vec::new();
         for (hash, waiting) in self.waiting.iter_mut().filter(|(_, waiting)| chosen(waiting.stage)) {
             waiting.stage = Stage::Queued;
-            queued.push((waiting.since, *hash));
+            queued.push((waiting.since, waiting.lane, waiting.gas_limit, *hash));
         }
-        queued.sort_unstable_by_key(|(since, _)| *since);
-        self.outbox.extend(queued.into_iter().map(|(_, hash)| hash));
+        queued.sort_unstable_by_key(|(since, ..)| *since);
+        queued.into_iter().for_each(|(_, lane, gas_limit, hash)| self.outbox.push(lane, gas_limit, hash));
     }
 
     pub fn executed(&mut self, transaction: Placed, now: Instant) {

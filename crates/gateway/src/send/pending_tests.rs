@@ -1,10 +1,13 @@
-use super::pending::{Outcome, Pending};
+use super::{
+    label::Marks,
+    pending::{Outcome, Pending},
+};
 use crate::{
     fixtures::{HOME, SIGNER, Story, crossing, transaction},
     limits,
 };
 use alloy_primitives::TxHash;
-use flotilla_protocol::Refusal;
+use flotilla_protocol::{Refusal, rpc::builder::LineId};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot::Receiver;
 
@@ -15,8 +18,12 @@ fn hash(nonce: u64) -> TxHash {
     transaction(nonce).hash
 }
 
+fn admit(pending: &mut Pending, nonce: u64, now: Instant) -> Option<Receiver<Outcome>> {
+    pending.admit(transaction(nonce), &Marks::of(&transaction(nonce)), now)
+}
+
 fn queue(pending: &mut Pending, nonce: u64, now: Instant) -> Receiver<Outcome> {
-    let outcome = pending.admit(transaction(nonce), now).unwrap();
+    let outcome = admit(pending, nonce, now).unwrap();
     assert_eq!(pending.take_unrecovered(1).len(), 1);
     pending.recovered(hash(nonce), Some(SIGNER));
     outcome
@@ -74,13 +81,13 @@ fn while_no_builder_takes_anything_new_sends_and_then_waiting_ones_are_refused()
     let (mut pending, start) = (Pending::default(), Instant::now());
     let mut outcome = queue(&mut pending, 0, start);
     pending.sweep(start);
-    assert!(pending.admit(transaction(1), start + 2 * limits::OUTBOX_STALL).is_none());
+    assert!(admit(&mut pending, 1, start + 2 * limits::OUTBOX_STALL).is_none());
 
     let late = start + 2 * limits::UNFORWARDED_LIFETIME;
     pending.sweep(late);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
     assert!(pending.take_batch(0, 1).is_empty());
-    assert!(pending.admit(transaction(1), late).is_some());
+    assert!(admit(&mut pending, 1, late).is_some());
 }
 
 #[test]
@@ -143,27 +150,43 @@ fn expiry_is_not_a_refusal() {
 fn admission_stops_at_the_bound_and_resumes_below_it() {
     let (mut pending, bound) = (Pending::default(), limits::INTAKE_TRANSACTIONS as u64);
     let now = Instant::now();
-    let admitted = (0..bound + 5).filter_map(|nonce| pending.admit(transaction(nonce), now));
+    let admitted = (0..bound + 5).filter_map(|nonce| admit(&mut pending, nonce, now));
     assert_eq!(admitted.count() as u64, bound);
     pending.take_unrecovered(1);
-    assert!(pending.admit(transaction(bound), now).is_some());
+    assert!(admit(&mut pending, bound, now).is_some());
 }
 
 #[test]
-fn a_burst_may_wait_but_a_standing_queue_may_not() {
-    let (mut pending, start) = (Pending::default(), Instant::now());
-    let late = start + limits::INTAKE_BURST + limits::INTAKE_WAIT;
-    assert!(pending.admit(transaction(0), start).is_some());
-    assert!(pending.admit(transaction(1), start + limits::INTAKE_BURST).is_some());
-    assert!(pending.admit(transaction(2), late).is_none());
-    pending.take_unrecovered(1);
-    assert!(pending.admit(transaction(2), late).is_some());
+fn a_burst_may_wait_but_a_growing_queue_may_not() {
+    let refused = |burst: u64, each_turn: u64| {
+        let (mut pending, start, mut nonces) = (Pending::default(), Instant::now(), 0..);
+        let turn = |turn: u64| {
+            let (now, count) =
+                (start + Duration::from_millis(10 * turn), if turn == 0 { burst } else { each_turn });
+            let sent = nonces.by_ref().take(count as usize);
+            let refused = sent.filter(|nonce| admit(&mut pending, *nonce, now).is_none()).count();
+            pending.take_unrecovered(20);
+            refused
+        };
+        (0..200).map(turn).sum::<usize>()
+    };
+    assert_eq!(refused(10_000, 19), 0);
+    assert!(refused(0, 60) > 5_000);
+}
+
+#[test]
+fn a_builders_allowance_is_kept_to_until_it_lapses() {
+    let (mut pending, now) = (Pending::default(), Instant::now());
+    pending.allowance.renew(vec![(LineId::Common, 2)], now);
+    assert_eq!([0, 1, 2].map(|nonce| admit(&mut pending, nonce, now).is_some()), [true, true, false]);
+    assert_eq!(pending.allowance.take_pressed(), [LineId::Common]);
+    assert!(admit(&mut pending, 2, now + limits::ALLOWANCE_LIFETIME).is_some());
 }
 
 #[test]
 fn a_bad_signature_is_refused_and_never_forwarded() {
     let mut pending = Pending::default();
-    let mut outcome = pending.admit(transaction(0), Instant::now()).unwrap();
+    let mut outcome = admit(&mut pending, 0, Instant::now()).unwrap();
     pending.recovered(hash(0), None);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::InvalidSender))));
     assert!(pending.take_batch(0, 1).is_empty());

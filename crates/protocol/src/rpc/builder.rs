@@ -38,7 +38,36 @@ pub struct Submission {
     /// How many earlier builders may have received this transaction, and did not publish it. It may be
     /// what stopped them, so the builder tries it out first. That is slow: count only real attempts.
     pub earlier_builders: u8,
+    pub lane: Lane,
 }
+
+/// Stands for the contract that a transaction mainly calls. Gateways work it out from the signed bytes. It decides
+/// only where the transaction waits, and what is refused together with it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Lane(pub u32);
+
+/// A line in which transactions wait: one lane's own, or the one that all other lanes share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LineId {
+    Common,
+    Own(Lane),
+}
+
+/// How many new transactions a gateway may take in for each line until the builder's next word, in ascending order
+/// of line. A lane that is not listed comes under [`LineId::Common`], and is unlimited if that is not listed either.
+pub type Allowances = Vec<(LineId, u32)>;
+
+/// Waits up to a second for allowances newer than edition `seen`. Returns them with their edition.
+///
+/// The builder itself refuses nothing for want of time: a gateway can do that sooner, and at less cost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskAllowances {
+    pub epoch: Epoch,
+    pub seen: u64,
+    /// The lines for which this gateway has refused something since it last asked.
+    pub pressed: Vec<LineId>,
+}
+request!(AskAllowances, "builder.allowances", Result<(u64, Allowances), NotBuilding>);
 
 /// Waits up to a second for the session's refusals after the first `seen`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
