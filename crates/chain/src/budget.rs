@@ -1,31 +1,57 @@
-//! How a node's `cache_mib` is spent.
+//! How a node's shards are cut into tablets, and how its `cache_mib` is spent.
 //!
 //! The leaves themselves are cached by the operating system, which gives that memory back when it is needed.
 
+use crate::state::Size;
+use flotilla_protocol::{MAX_SHARD_BITS, Shard};
+
+/// A node has up to this many tablets, unless it has more shards.
+const TABLETS: usize = 128;
 /// A bucket's two hashes in the tree, and its offset in the table.
 const BYTES_PER_BUCKET: u64 = 72;
 /// Fewer leaves than this in a bucket would save little hashing.
 const BUCKET_LEAVES: u64 = 4;
-/// Leaves a small shard room to grow until its table is next written.
-const MIN_LEVELS: u32 = 10;
+/// Leaves a small tablet room to grow until its table is next written.
+const MIN_LEVELS: u32 = 9;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     bytes: u64,
-    shards: u64,
+    /// A tablet has this many more bits than its shard, if a shard could have so many.
+    tablet_bits: u8,
+    /// The size of all the node's state.
+    state_bytes: u64,
 }
 
 impl Budget {
     pub fn new(cache_mib: u64, shards: usize) -> Self {
-        Self { bytes: cache_mib.max(1).saturating_mul(1 << 20), shards: shards.max(1) as u64 }
+        let tablet_bits = (TABLETS / shards.max(1)).max(1).ilog2() as u8;
+        Self { bytes: cache_mib.max(1).saturating_mul(1 << 20), tablet_bits, state_bytes: 0 }
     }
 
-    /// A shard of this many leaves gets `2^levels` buckets. All the trees take at most a third of the
-    /// budget, which leaves room for the second tree that a checkpoint makes.
-    pub fn levels(&self, leaves: u64) -> u8 {
-        let wanted = leaves.div_ceil(BUCKET_LEAVES).next_power_of_two().ilog2();
-        let affordable = (self.bytes / 3 / self.shards / BYTES_PER_BUCKET).max(1).ilog2();
-        wanted.min(affordable).max(MIN_LEVELS) as u8
+    /// The budget of a node that has this much state.
+    pub fn holding(self, state_bytes: u64) -> Self {
+        Self { state_bytes, ..self }
+    }
+
+    /// The equal parts in which a shard is stored, in order. Each is named as a shard of a finer division.
+    pub fn tablets_of(&self, shard: Shard) -> impl ExactSizeIterator<Item = Shard> + use<> {
+        let bits = (shard.bits + self.tablet_bits).min(MAX_SHARD_BITS);
+        let (first, count) = (u16::from(shard.index) << (bits - shard.bits), 1 << (bits - shard.bits));
+        (first..first + count).map(move |index| Shard { bits, index: index as u8, ..shard })
+    }
+
+    /// A tablet gets `2^levels` buckets. The trees share at most 5/8 of the budget, by the size of their tablets.
+    pub fn levels(&self, tablet: Size) -> u8 {
+        let wanted = tablet.leaves.div_ceil(BUCKET_LEAVES).next_power_of_two().ilog2();
+        let share = tablet.bytes as f64 / self.state_bytes.max(tablet.bytes).max(1) as f64;
+        let affordable = ((self.bytes / 8 * 5 / BYTES_PER_BUCKET) as f64 * share) as u64;
+        wanted.min(affordable.max(1).ilog2()).max(MIN_LEVELS) as u8
+    }
+
+    /// Whether the state is too large for the page cache, which is taken to be twice the budget.
+    pub fn is_cold(&self) -> bool {
+        self.state_bytes / 2 > self.bytes
     }
 
     /// For writes that have left the read window and are not yet in a table.

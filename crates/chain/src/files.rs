@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! store/history/     final blocks, their writes and the transaction index
-//! store/tables/      one table for each shard
+//! store/tables/      one table for each tablet
 //! store/witnesses/   one file for each recent slot
 //! incoming/          a store that is being built, and becomes `store` by one rename
 //! ```
@@ -19,7 +19,7 @@ use std::{
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The version of everything in a store.
-pub const STORE_VERSION: u8 = 2;
+pub const STORE_VERSION: u8 = 3;
 
 /// The footer's offset and checksum, and the version.
 const TRAILER_BYTES: usize = 17;
@@ -65,8 +65,8 @@ impl StoreDir {
         self.0.join("witnesses")
     }
 
-    pub fn table(&self, shard: Shard) -> PathBuf {
-        self.0.join(format!("tables/{}-{}.table", shard.chain, shard.index))
+    pub fn table(&self, tablet: Shard) -> PathBuf {
+        self.0.join(format!("tables/{}-{}.table", tablet.chain, tablet.index))
     }
 }
 

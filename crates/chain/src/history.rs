@@ -3,7 +3,7 @@
 //! | Keyspace | Key | Value |
 //! |---|---|---|
 //! | `head` | `head` | the store's version, then [`Head`] |
-//! | `writes` | chain, shard index, slot | [`SlotWrites`], until a table holds them |
+//! | `writes` | chain, tablet index, slot | [`SlotWrites`], until a table holds them |
 //! | `parts` | slot, chain, frame | [`StoredPart`] |
 //! | `index` | chain, the first 16 bytes of a transaction's hash, and 0 for its entry or n for its nth listing as dropped | [`Location`] |
 
@@ -36,17 +36,18 @@ const JOURNAL_BYTES: u64 = 64 << 20;
 pub struct Head {
     pub slot: Slot,
     pub record: RecordHash,
+    /// By tablet.
     pub roots: BTreeMap<Shard, B256>,
 }
 
-/// What one slot wrote to one shard.
+/// What one slot wrote to one tablet.
 #[derive(Serialize, Deserialize)]
 pub struct SlotWrites {
     pub leaves: Bytes,
     pub hashes: Hashes,
 }
 
-/// What one slot did to a shard's tree. With these a restart need not read the table's leaves.
+/// What one slot did to a tablet's tree. With these a restart need not read the table's leaves.
 #[derive(Serialize, Deserialize)]
 pub struct Hashes {
     pub before: B256,
@@ -143,7 +144,7 @@ impl History {
         }
     }
 
-    /// A shard's writes in each of these slots that has any, in order.
+    /// A tablet's writes in each of these slots that has any, in order.
     pub fn writes(
         &self,
         shard: Shard,
@@ -207,7 +208,7 @@ impl Batch<'_> {
         self.rows.insert(&self.history.writes, writes_key(shard, slot), codec::encode(writes));
     }
 
-    /// Removes a shard's writes up to `slot`, once a table holds them.
+    /// Removes a tablet's writes up to `slot`, once a table holds them.
     pub fn forget_writes(&mut self, shard: Shard, slot: Slot) -> Result<()> {
         for row in self.history.writes.range(writes_key(shard, 0)..=writes_key(shard, slot)) {
             self.rows.remove(&self.history.writes, row.key()?);

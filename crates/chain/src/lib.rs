@@ -4,6 +4,8 @@
 //! a layer in memory. A reorg drops layers. When a slot is final, and the roots that verifiers found for it
 //! are the node's own, its writes, blocks and index go to disk in one synced batch.
 //!
+//! A shard is stored as several *tablets*: equal ranges of its paths, each with its own table and tree.
+//!
 //! | It serves | For |
 //! |---|---|
 //! | state | the newest final slot and the [`READ_WINDOW`] before it |
@@ -121,6 +123,11 @@ impl Settings {
             budget: Budget::new(spec.cache_mib, shards.len()),
             shards,
         }
+    }
+
+    /// In ascending order.
+    fn tablets(&self) -> Vec<Shard> {
+        self.shards.iter().flat_map(|&shard| self.budget.tablets_of(shard)).collect()
     }
 
     fn pool(&self) -> Result<rayon::ThreadPool> {

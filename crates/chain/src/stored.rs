@@ -15,6 +15,9 @@ pub struct Stored {
     pub slot: Slot,
     pub oldest_readable: Slot,
     pub(crate) oldest_witnessed: Slot,
+    /// In ascending order.
+    pub(crate) shards: Vec<Shard>,
+    /// By tablet.
     pub(crate) states: BTreeMap<Shard, State>,
     pub(crate) history: History,
     pub(crate) witness_dir: PathBuf,
@@ -45,7 +48,7 @@ impl Stored {
 
     fn read_into(&self, mut buffer: ReadBuffer, slot: Slot, keys: &[(Chain, Key)]) -> Answer<Vec<Value>> {
         let place = |(path, (chain, _)): (B256, &(Chain, Key))| {
-            Ok((&self.states[&self.held(*chain, |bits| Shard::of(*chain, bits, &path))?], path))
+            self.state_of(*chain, &path).map(|state| (state, path)).ok_or(ShardError::NotHeld)
         };
         let places: Vec<_> = match paths(keys.iter().map(|(_, key)| *key)).zip(keys).map(place).collect() {
             Ok(places) => places,
@@ -57,10 +60,24 @@ impl Stored {
         places.iter().map(|(state, path)| state.get(path, slot, &mut buffer)).collect::<Result<_>>().map(Ok)
     }
 
+    fn state_of(&self, chain: Chain, path: &B256) -> Option<&State> {
+        let (first, _) = self.states.range(Shard { chain, bits: 0, index: 0 }..).next()?;
+        self.states.get(&Shard::of(chain, first.bits, path))
+    }
+
     /// The shard that `pick` chooses, given that `chain` has `2^bits`, if this node holds it.
     pub(crate) fn held(&self, chain: Chain, pick: impl FnOnce(u8) -> Shard) -> Result<Shard, ShardError> {
-        let first = self.states.range(Shard { chain, bits: 0, index: 0 }..).next();
-        let shard = first.map(|(first, _)| pick(first.bits));
-        shard.filter(|shard| self.states.contains_key(shard)).ok_or(ShardError::NotHeld)
+        let shard = self.shards.iter().find(|shard| shard.chain == chain).map(|any| pick(any.bits));
+        shard.filter(|shard| self.shards.contains(shard)).ok_or(ShardError::NotHeld)
+    }
+
+    /// The states of a shard's tablets, in order.
+    pub(crate) fn tablets(&self, shard: Shard) -> Result<impl Iterator<Item = &State>, ShardError> {
+        self.held(shard.chain, |_| shard)?;
+        let within = move |tablet: &Shard| {
+            tablet.chain == shard.chain
+                && u16::from(tablet.index) >> (tablet.bits - shard.bits) == u16::from(shard.index)
+        };
+        Ok(self.states.iter().filter(move |(tablet, _)| within(tablet)).map(|(_, state)| state))
     }
 }

@@ -235,7 +235,7 @@ fn a_slot_is_stored_only_after_its_verified_roots_match() {
 #[test]
 fn a_corrupt_bucket_fails_the_read() {
     let mut rig = Rig::new(Filled(100), 100);
-    rig.flip_table_byte(|_| 1000);
+    rig.flip_table_byte(|_| 10);
     let keys: Vec<_> = (0..100).map(|number| (CHAINS[1].0, key(number))).collect();
     assert!(matches!(rig.ledger().stored().read(0, &keys), Err(Error::Corrupt(_))));
 }

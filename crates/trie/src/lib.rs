@@ -12,13 +12,15 @@
 //! A value of under 64 bytes is padded with zeros to 63, and then its length. A longer one gains one zero.
 //!
 //! A shard is a subtree, so shard roots [`combine`] into a root that does not depend on how many there are.
-//! The holder of a shard keeps a [`Tree`], which turns a block's [`Accesses`] into a witness. From that
-//! alone, [`verify`] recovers the values that the block saw and the roots before and after it.
+//! The holder of a shard keeps it as one or more [`Tree`]s, which turn a block's [`Accesses`] into a
+//! [witness](witness()). From that alone, [`verify`](verify())
+//! recovers the values that the block saw and the roots before and after it.
 
 mod access;
 mod hashing;
 mod memory;
 mod node;
+mod section;
 mod tree;
 mod verify;
 mod witness;
@@ -27,6 +29,7 @@ pub use access::{Access, Accesses};
 pub use hashing::{BucketHasher, paths};
 pub use memory::MemoryState;
 pub use node::{EMPTY_ROOT, Leaf, combine, prefix};
+pub use section::{Section, witness};
 pub use tree::{Buckets, Tree};
 pub use verify::{Transition, verify};
 pub use witness::{WITNESS_VERSION, WitnessError};

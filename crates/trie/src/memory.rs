@@ -1,6 +1,6 @@
 //! One chain's whole state in memory, for tests and tools.
 
-use crate::{Accesses, BucketHasher, Buckets, Leaf, Tree, prefix};
+use crate::{Accesses, BucketHasher, Buckets, Leaf, Tree, prefix, witness};
 use alloy_primitives::B256;
 use flotilla_protocol::{Key, Shard, Value, codec};
 use std::{collections::BTreeMap, convert::Infallible};
@@ -29,8 +29,8 @@ impl MemoryState {
     /// One shard's witness for a block that is not applied yet.
     pub fn witness(&self, shard: Shard, accesses: &Accesses) -> Vec<u8> {
         let mut bucket = OneBucket(self.under(shard.bits, shard.index).collect());
-        let Ok(witness) = self.tree(shard.bits, shard.index).apply(accesses.of(shard), &mut bucket);
-        witness
+        let Ok(section) = self.tree(shard.bits, shard.index).apply(accesses.of(shard), &mut bucket);
+        witness(shard.bits, &[section], accesses.of(shard))
     }
 
     /// Makes a block's writes.

@@ -2,7 +2,7 @@
 //! fetched and hashed again whenever they are touched.
 
 use crate::{
-    Access, BucketHasher,
+    Access, BucketHasher, Section,
     access::leaves_after,
     hashing::{Node, Placed, Plan, join_pairs},
     node::{Kind, Leaf, split},
@@ -18,7 +18,7 @@ pub trait Buckets {
     fn leaves(&mut self, bucket: usize) -> Result<Vec<Leaf<'_>>, Self::Error>;
 }
 
-/// The hashes of a shard's subtree, down to its buckets. They take 64 bytes a bucket.
+/// The hashes of one subtree of a chain, down to its buckets. They take 64 bytes a bucket.
 ///
 /// After an error from its [`Buckets`] a tree is half updated, and must be discarded.
 #[derive(Clone, Debug)]
@@ -53,13 +53,23 @@ impl Tree {
         self.shard_bits + self.buckets().ilog2() as u8
     }
 
-    /// Applies a block's accesses to this shard, and returns its witness. `state` is as before the block.
-    pub fn apply<B: Buckets>(&mut self, accesses: &[Access], state: &mut B) -> Result<Vec<u8>, B::Error> {
-        let mut update = Update { witness: Some(Writer::default()), ..Update::default() };
+    /// Applies the accesses of a block that fall in this tree. `state` is as before the block.
+    pub fn apply<B: Buckets>(&mut self, accesses: &[Access], state: &mut B) -> Result<Section, B::Error> {
+        let (root, mut lone_leaf) = (self.root(), None);
+        if Kind::of(&root) == Kind::Leaf {
+            lone_leaf = state
+                .leaves(self.bucket_of_lone_leaf(1))?
+                .first()
+                .map(|leaf| (*leaf.path, leaf.value.into()));
+        }
+        if accesses.is_empty() {
+            return Ok(Section { root, nodes: Writer::default(), lone_leaf });
+        }
+        let mut update = Update { witness: Some(Writer::with_room_for(accesses.len())), ..Update::default() };
         update.upper(self, state, 1, accesses)?;
         update.flush(self);
         self.rehash_above(update.written);
-        Ok(update.witness.unwrap_or_default().finish())
+        Ok(Section { root, nodes: update.witness.unwrap_or_default(), lone_leaf })
     }
 
     /// Makes the tree match `state`, from which it differs only in `stale`, an ascending list of buckets.
@@ -141,7 +151,7 @@ impl Update {
         let Some(witness) = &mut self.witness else {
             return self.descend(tree, state, node, depth, accesses);
         };
-        if accesses.is_empty() && (node > 1 || kind != Kind::Leaf) {
+        if accesses.is_empty() {
             witness.sibling(&tree.nodes[node]);
             return Ok(());
         }

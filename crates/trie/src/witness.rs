@@ -25,6 +25,8 @@ use flotilla_protocol::codec::DecodeError;
 /// The first byte of a witness.
 pub const WITNESS_VERSION: u8 = 2;
 
+const USUAL_BYTES_PER_KEY: usize = 384;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WitnessError {
     #[error("witness version {0} is not supported; this release reads version {WITNESS_VERSION}")]
@@ -62,6 +64,28 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
+    pub fn with_room_for(keys: usize) -> Self {
+        Self { data: Vec::with_capacity(keys * USUAL_BYTES_PER_KEY), ..Self::default() }
+    }
+
+    /// Adds the nodes of another writer, which has no blanks left.
+    pub fn append(&mut self, other: &Self) {
+        let used = self.count % 4 * 2;
+        for &tags in &other.tags {
+            let [low, high] = (u16::from(tags) << used).to_le_bytes();
+            match self.tags.last_mut().filter(|_| used > 0) {
+                Some(last) => {
+                    *last |= low;
+                    self.tags.push(high);
+                }
+                None => self.tags.push(low),
+            }
+        }
+        self.count += other.count;
+        self.tags.truncate(self.count.div_ceil(4));
+        self.data.extend_from_slice(&other.data);
+    }
+
     pub fn tag(&mut self, tag: Tag) {
         if self.count.is_multiple_of(4) {
             self.tags.push(0);

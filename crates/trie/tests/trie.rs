@@ -82,18 +82,23 @@ fn keys_of_each_kind_and_values_of_each_length_give_nomts_root() {
 
 proptest! {
     #[test]
-    fn trees_and_witnesses_give_nomts_roots(blocks in blocks(), bits in 0..4u8, levels in 0..7u8) {
+    fn trees_and_witnesses_give_nomts_roots(blocks in blocks(), bits in 0..4u8, split in 0..4u8, levels in 0..7u8) {
         let mut state = MemoryState::default();
-        let mut trees = vec![Tree::new(bits, vec![EMPTY_ROOT; 1 << levels]); 1 << bits];
+        let mut trees = vec![Tree::new(bits + split, vec![EMPTY_ROOT; 1 << levels]); 1 << (bits + split)];
         for block in &blocks {
             let (mut before, mut after) = (vec![], vec![]);
-            for (shard, tree) in Shard::all(CHAIN, bits).zip(&mut trees) {
-                let Ok(witness) = tree.apply(block.of(shard), &mut Bucketed { state: &state, shard, levels });
+            let mut parts = Shard::all(CHAIN, bits + split);
+            for (shard, trees) in Shard::all(CHAIN, bits).zip(trees.chunks_mut(1 << split)) {
+                let apply = |(tree, shard): (&mut Tree, Shard)| {
+                    tree.apply(block.of(shard), &mut Bucketed { state: &state, shard, levels })
+                };
+                let Ok(sections) = trees.iter_mut().zip(&mut parts).map(apply).collect::<Result<Vec<_>, _>>();
+                let witness = witness(bits, &sections, block.of(shard));
                 prop_assert_eq!(&witness, &state.witness(shard, block));
                 let transition = verify(shard, &witness, block)?;
                 let old: Vec<_> = block.of(shard).iter().map(|at| (at.key, state.get(&at.key))).collect();
                 prop_assert_eq!(transition.old, old);
-                prop_assert_eq!(transition.after, tree.root());
+                prop_assert_eq!(transition.after, combine(&Vec::from_iter(trees.iter().map(Tree::root))));
                 before.push(transition.before);
                 after.push(transition.after);
             }

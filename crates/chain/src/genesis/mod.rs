@@ -1,7 +1,7 @@
 //! Builds a store at slot 0, in memory that does not grow with the state.
 //!
 //! Keys come in any order. They are dealt by path into partitions, which spill to files. Each partition is
-//! then sorted alone and added to the shard's table.
+//! then sorted alone and added to its tablet's table.
 
 mod progress;
 mod sorter;
@@ -11,23 +11,26 @@ use crate::{
     error::Result,
     files::StoreDir,
     history::{Head, History},
+    state::Size,
 };
-use alloy_primitives::B256;
 use flotilla_protocol::{RecordHash, Shard, genesis::GenesisState};
 use progress::Progress;
 use rayon::prelude::*;
 use sorter::Sorter;
+use std::collections::BTreeMap;
 
 /// Gives the node a store that holds `genesis`, whose record is `record`. A crash leaves it with none.
 pub fn build(settings: &Settings, genesis: &dyn GenesisState, record: RecordHash) -> Result<()> {
     let dir = StoreDir::incoming(&settings.data_dir)?;
-    let chains: Vec<_> = settings.shards.chunk_by(|a, b| a.chain == b.chain).collect();
-    let progress = Progress::new(chains.iter().map(|shards| 2 * genesis.chunks(shards[0].chain)).sum());
-    let build_chain = |shards: &[Shard]| -> Result<Vec<(Shard, B256)>> {
-        let chain = shards[0].chain;
+    let tablets = settings.tablets();
+    let chains: Vec<_> = tablets.chunk_by(|a, b| a.chain == b.chain).collect();
+    let all_chunks: usize = chains.iter().map(|tablets| genesis.chunks(tablets[0].chain)).sum();
+    let progress = Progress::new(2 * all_chunks);
+    let deal = |tablets: &[Shard]| {
+        let chain = tablets[0].chain;
         let (chunks, filler) = (genesis.chunks(chain), genesis.filler(chain));
         let listed = filler.as_ref().map_or(chunks, |filler| filler.first_chunk);
-        let sorter = Sorter::new(&dir, shards, filler);
+        let sorter = Sorter::new(&dir, tablets, filler);
         (0..chunks).into_par_iter().try_for_each(|chunk| {
             progress.advance(1.0, 0);
             match chunk.checked_sub(listed) {
@@ -35,14 +38,18 @@ pub fn build(settings: &Settings, genesis: &dyn GenesisState, record: RecordHash
                 None => sorter.deal(|sink| genesis.produce(chain, chunk, sink)),
             }
         })?;
-        let report = |share: f64, keys| progress.advance(share * chunks as f64 / shards.len() as f64, keys);
-        let write = |&shard: &Shard| Ok((shard, sorter.write_table(shard, settings.budget, report)?));
-        shards.par_iter().map(write).collect()
+        Ok((chain, sorter))
     };
-    let roots: Vec<_> =
-        settings.pool()?.install(|| chains.into_par_iter().map(build_chain).collect::<Result<_>>())?;
+    let pool = settings.pool()?;
+    let sorters: BTreeMap<_, _> = pool.install(|| chains.into_par_iter().map(deal).collect::<Result<_>>())?;
 
-    let head = Head { slot: 0, record, roots: roots.into_iter().flatten().collect() };
+    let total: Size = tablets.iter().map(|&tablet| sorters[&tablet.chain].size(tablet)).sum();
+    let budget = settings.budget.holding(total.bytes);
+    let report = |keys| progress.advance(all_chunks as f64 * keys as f64 / total.leaves.max(1) as f64, keys);
+    let write = |&tablet: &Shard| Ok((tablet, sorters[&tablet.chain].write_table(tablet, budget, report)?));
+    let roots = pool.install(|| tablets.par_iter().with_max_len(1).map(write).collect::<Result<_>>())?;
+
+    let head = Head { slot: 0, record, roots };
     History::open(&dir, settings.budget)?.complete(&head)?;
     dir.adopt()?;
     progress.finish();

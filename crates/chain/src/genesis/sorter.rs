@@ -1,10 +1,10 @@
-//! Sorts one chain's genesis by path, keeping only what falls in some of its shards.
+//! Sorts one chain's genesis by path, keeping only what falls in some of its tablets.
 
 use crate::{
     budget::Budget,
     error::{At, Error, Result},
     files::StoreDir,
-    state::{Grid, TableWriter, leaves},
+    state::{Grid, Size, TableWriter, leaves},
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Key, Shard, Value, codec, genesis::Filler};
@@ -16,7 +16,7 @@ use std::{
     path::PathBuf,
 };
 
-const PARTITION_LEVELS: u8 = 8;
+const PARTITION_LEVELS: u8 = 4;
 const PARTITIONS: usize = 1 << PARTITION_LEVELS;
 const SPILL_BYTES: usize = 64 << 10;
 const USUAL_LEAF_BYTES: u64 = 70;
@@ -25,10 +25,10 @@ const BATCH: usize = 256;
 
 pub struct Sorter<'a> {
     dir: &'a StoreDir,
-    /// All the chain's shards have this many.
-    shard_bits: u8,
+    /// All the chain's tablets have this many.
+    tablet_bits: u8,
     filler: Option<Filler>,
-    /// By the index of their shard. Empty for a shard that is not wanted.
+    /// By the index of their tablet. Empty for a tablet that is not wanted.
     partitions: Vec<Vec<Mutex<Partition>>>,
 }
 
@@ -38,19 +38,27 @@ struct Partition {
     tickets: Spool,
 }
 
-/// Stands for a key of the filler until it is sorted: the 32 bits of its path after the shard's, and its slot.
+impl Partition {
+    fn keys(&self) -> u64 {
+        self.leaves.count + self.tickets.count
+    }
+}
+
+/// Stands for a key of the filler until it is sorted: the 32 bits of its path after the tablet's, and its slot.
 type Ticket = u64;
 
 impl<'a> Sorter<'a> {
-    pub fn new(dir: &'a StoreDir, shards: &[Shard], filler: Option<Filler>) -> Self {
-        let mut partitions = Vec::from_iter(Shard::all(shards[0].chain, shards[0].bits).map(|_| Vec::new()));
-        for &shard in shards {
-            let spool = |kind, number| Spool::new(dir.table(shard).with_extension(format!("{kind}{number}")));
+    pub fn new(dir: &'a StoreDir, tablets: &[Shard], filler: Option<Filler>) -> Self {
+        let mut partitions =
+            Vec::from_iter(Shard::all(tablets[0].chain, tablets[0].bits).map(|_| Vec::new()));
+        for &tablet in tablets {
+            let spool =
+                |kind, number| Spool::new(dir.table(tablet).with_extension(format!("{kind}{number}")));
             let partition =
                 |number| Partition { leaves: spool("leaves", number), tickets: spool("tickets", number) };
-            partitions[usize::from(shard.index)].extend((0..PARTITIONS).map(partition).map(Mutex::new));
+            partitions[usize::from(tablet.index)].extend((0..PARTITIONS).map(partition).map(Mutex::new));
         }
-        Self { dir, shard_bits: shards[0].bits, filler, partitions }
+        Self { dir, tablet_bits: tablets[0].bits, filler, partitions }
     }
 
     /// Takes the keys that `produce` gives to its sink.
@@ -69,7 +77,7 @@ impl<'a> Sorter<'a> {
 
     fn deal_batch(&self, batch: &[(Key, Value)]) -> Result<()> {
         for (path, (_, value)) in paths(batch.iter().map(|(key, _)| *key)).zip(batch) {
-            if let Some(partition) = self.partition_of(prefix(&path, self.shard_bits + 32)) {
+            if let Some(partition) = self.partition_of(prefix(&path, self.tablet_bits + 32)) {
                 let leaf = Leaf { path: &path, value: &codec::encode(value) };
                 partition.lock().leaves.add(|bytes| leaves::put(bytes, leaf))?;
             }
@@ -87,7 +95,7 @@ impl<'a> Sorter<'a> {
             // Whether a key is wanted cannot be predicted, so this does not branch on it.
             let mut count = 0;
             for (path, slot) in paths(slots.clone().map(|slot| filler.key(slot))).zip(slots) {
-                let lead = prefix(&path, self.shard_bits + 32);
+                let lead = prefix(&path, self.tablet_bits + 32);
                 kept[count] = (lead, slot);
                 count += usize::from(!self.partitions[(lead >> 32) as usize].is_empty());
             }
@@ -100,33 +108,38 @@ impl<'a> Sorter<'a> {
         Ok(())
     }
 
-    /// `lead` is a path's shard index and the 32 bits after it.
+    /// `lead` is a path's tablet index and the 32 bits after it.
     fn partition_of(&self, lead: u64) -> Option<&Mutex<Partition>> {
         self.partitions[(lead >> 32) as usize].get((lead as u32 >> (32 - PARTITION_LEVELS)) as usize)
     }
 
-    /// Returns the shard's root. `report` hears of each share of the work done, and its number of keys.
-    pub fn write_table(&self, shard: Shard, budget: Budget, report: impl Fn(f64, u64)) -> Result<B256> {
-        let partitions = &self.partitions[usize::from(shard.index)];
-        let size = |partition: &Partition| partition.leaves.count + partition.tickets.count;
-        let total = partitions.iter().map(|partition| size(&partition.lock())).sum();
-        let grid = Grid { shard, levels: budget.levels(total) };
-        let slices =
-            Grid { shard, levels: grid.slices(total * USUAL_LEAF_BYTES).levels.max(PARTITION_LEVELS) };
-        let mut writer = TableWriter::create(self.dir.table(shard), grid, slices, 0)?;
+    /// How much has been dealt to a tablet.
+    pub fn size(&self, tablet: Shard) -> Size {
+        let leaves =
+            self.partitions[usize::from(tablet.index)].iter().map(|partition| partition.lock().keys()).sum();
+        Size { leaves, bytes: leaves * USUAL_LEAF_BYTES }
+    }
+
+    /// Returns the tablet's root. `report` hears of the keys as they are written.
+    pub fn write_table(&self, tablet: Shard, budget: Budget, report: impl Fn(u64)) -> Result<B256> {
+        let partitions = &self.partitions[usize::from(tablet.index)];
+        let mut writer = TableWriter::create(self.dir.table(tablet), tablet, self.size(tablet), 0, budget)?;
+        writer.refine(PARTITION_LEVELS);
+        let slices = writer.slices();
         for (number, partition) in partitions.iter().enumerate() {
             let partition = &mut *partition.lock();
             let (listed, tickets) = (partition.leaves.take()?, partition.tickets.take()?);
             let mut listed = leaves::decode(&listed).ok_or_else(|| Error::corrupt(&partition.leaves.path))?;
             let mut tickets =
                 Vec::from_iter(tickets.as_chunks().0.iter().copied().map(Ticket::from_le_bytes));
-            if (listed.len() + tickets.len()) as u64 != size(partition) {
+            if (listed.len() + tickets.len()) as u64 != partition.keys() {
                 return Err(Error::corrupt(&partition.leaves.path));
             }
             listed.sort_unstable_by_key(|leaf| leaves::order(leaf.path));
             tickets.sort_unstable();
             let (mut listed, mut tickets) = (&listed[..], &tickets[..]);
-            for slice in slices.covering(Grid { shard, levels: PARTITION_LEVELS }, number..number + 1) {
+            for slice in slices.covering(Grid { shard: tablet, levels: PARTITION_LEVELS }, number..number + 1)
+            {
                 let (these, redeemed);
                 (these, listed) =
                     listed.split_at(listed.partition_point(|leaf| slices.bucket_of(leaf.path) == slice));
@@ -135,7 +148,7 @@ impl<'a> Sorter<'a> {
                 );
                 self.write_slice(&mut writer, these, redeemed)?;
             }
-            report(1.0 / PARTITIONS as f64, size(partition));
+            report(partition.keys());
         }
         Ok(writer.finish(|_| Ok(()))?.1.root())
     }
@@ -152,7 +165,7 @@ impl<'a> Sorter<'a> {
         let leaf = |(path, ends): (_, &[usize])| Leaf { path, value: &values[ends[0]..ends[1]] };
         let mut all = Vec::from_iter(paths.iter().zip(ends.windows(2)).map(leaf));
         // Only keys whose tickets tie are out of order. The last sort then has two runs to merge.
-        let lead = |leaf: &Leaf| prefix(leaf.path, self.shard_bits + 32);
+        let lead = |leaf: &Leaf| prefix(leaf.path, self.tablet_bits + 32);
         for tied in all.chunk_by_mut(|a, b| lead(a) == lead(b)) {
             tied.sort_unstable_by_key(|leaf| leaves::order(leaf.path));
         }

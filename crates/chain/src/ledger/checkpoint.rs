@@ -1,17 +1,22 @@
-//! Checkpoints: writing a shard a new table in the background, which frees the memory of its older writes
+//! Checkpoints: writing a tablet a new table in the background, which frees the memory of its older writes
 //! and shortens its restart. This is all the compaction that state needs.
+//!
+//! The tablets with the most writes go first, a few at a time. So the work is spread evenly, and the disk
+//! holds little of the state twice.
 
-use super::held::Held;
+use super::tablet::Tablet;
 use crate::{
     Settings,
     error::{Error, Result},
     files::StoreDir,
     os,
-    state::{Grid, ReadBuffer, Table, TableWriter},
+    state::{ReadBuffer, State, Table, TableWriter},
 };
+use alloy_primitives::B256;
 use flotilla_protocol::Slot;
 use flotilla_trie::Tree;
 use std::{
+    cmp::Reverse,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -21,64 +26,57 @@ use std::{
 };
 
 /// Fewer writes than this are not worth a new table while there is memory for them.
-const MIN_WRITES_BYTES: u64 = 4 << 20;
+const MIN_WRITES_BYTES: u64 = 1 << 20;
+/// A checkpoint takes at most one tablet in this many.
+const BATCH_SHARE: usize = 16;
 
-/// The memory taken by a shard's writes that no read needs any more apart from the rest of its state.
-pub fn settled_bytes(held: &Held, oldest_readable: Slot) -> u64 {
-    held.logged.iter().take_while(|logged| logged.slot <= oldest_readable).map(|logged| logged.bytes).sum()
+/// The tablets that most need new tables, given each one's [settled bytes](Tablet::settled_bytes).
+pub fn due(tablets: &[Tablet], settled: &[u64], budget: u64) -> Vec<usize> {
+    let mut order = Vec::from_iter((0..tablets.len()).filter(|&index| settled[index] > 0));
+    order.sort_by_key(|&index| Reverse(settled[index]));
+    let mut excess = settled.iter().sum::<u64>().saturating_sub(budget / 2);
+    order.retain(|&index| {
+        let outgrown = settled[index] > tablets[index].state.table.bytes().max(MIN_WRITES_BYTES);
+        let short_of_memory = excess > 0;
+        excess = excess.saturating_sub(settled[index]);
+        short_of_memory || outgrown
+    });
+    order.truncate(tablets.len().div_ceil(BATCH_SHARE));
+    order
 }
 
-/// Which shard most needs a new table, if any does, given each one's [`settled_bytes`].
-pub fn due(shards: &[Held], settled: &[u64], budget: u64) -> Option<usize> {
-    let short_of_memory = settled.iter().sum::<u64>() > budget / 2;
-    let outgrown = |index: usize| settled[index] > shards[index].state.table.bytes().max(MIN_WRITES_BYTES);
-    (0..shards.len()).filter(|&index| short_of_memory || outgrown(index)).max_by_key(|&index| settled[index])
-}
+/// Each new table, with its tablet's place among the node's.
+type Written = Vec<(usize, Table, Tree)>;
 
-/// A table being written. Dropping this stops the work and waits for its thread.
+/// Tables being written. Dropping this stops the work and waits for its thread.
 pub struct Checkpoint {
-    /// The shard's place among the node's.
-    pub index: usize,
     stop: Arc<AtomicBool>,
-    thread: Option<JoinHandle<Result<(Table, Tree)>>>,
+    thread: Option<JoinHandle<Result<Written>>>,
 }
 
 impl Checkpoint {
-    /// Starts on the state at `slot`, which must be stored. `None` if the table already has that.
-    pub fn start(settings: &Settings, index: usize, held: &Held, slot: Slot) -> Option<Self> {
-        let verified = held.logged.iter().rfind(|logged| logged.slot <= slot)?.root;
-        let (shard, state, budget) = (held.shard, held.state.clone(), settings.budget);
-        let (path, stop) = (StoreDir::of(&settings.data_dir).table(shard), Arc::new(AtomicBool::new(false)));
+    /// Starts on some tablets' state at `slot`, which must be stored. `None` if their tables have that.
+    pub fn start(settings: &Settings, tablets: &[Tablet], chosen: &[usize], slot: Slot) -> Option<Self> {
+        let job =
+            |&index: &usize| Some((index, tablets[index].state.clone(), tablets[index].logged_root(slot)?));
+        let jobs = Some(Vec::from_iter(chosen.iter().filter_map(job))).filter(|jobs| !jobs.is_empty())?;
+        let (settings, stop) = (settings.clone(), Arc::new(AtomicBool::new(false)));
         let stopped = stop.clone();
-        let write = move || {
+        let thread = std::thread::spawn(move || {
             os::step_back(os::Priority::Upkeep);
-            let (started, size) = (Instant::now(), state.size());
-            let grid = Grid { shard, levels: budget.levels(size.leaves) };
-            let (slices, mut buffer) = (grid.slices(size.bytes), ReadBuffer::default());
-            let mut writer = TableWriter::create(path, grid, slices, slot)?;
-            for number in 0..slices.buckets() {
-                if stopped.load(Ordering::Relaxed) {
-                    return Err(Error::Stopping);
-                }
-                writer.push(&state.slice(slices, number, slot, &mut buffer)?)?;
-            }
-            let check = |ours| {
-                if ours == verified { Ok(()) } else { Err(Error::Diverged { shard, slot, ours, verified }) }
+            let write = |(index, state, root)| {
+                write_table(&settings, &state, slot, root, &stopped).map(|(table, tree)| (index, table, tree))
             };
-            let (table, tree) = writer.finish(check)?;
-            let seconds = started.elapsed().as_secs_f64();
-            tracing::info!(%shard, slot, keys = table.leaves, bytes = table.bytes(), seconds, "wrote a table");
-            metrics::counter!("flotilla_chain_table_bytes_written_total").increment(table.bytes());
-            Ok((table, tree))
-        };
-        Some(Self { index, stop, thread: Some(std::thread::spawn(write)) })
+            jobs.into_iter().map(write).collect()
+        });
+        Some(Self { stop, thread: Some(thread) })
     }
 
     pub fn is_finished(&self) -> bool {
         self.thread.as_ref().is_none_or(JoinHandle::is_finished)
     }
 
-    pub fn wait(mut self) -> Result<(Table, Tree)> {
+    pub fn wait(mut self) -> Result<Written> {
         self.thread.take().and_then(|thread| thread.join().ok()).ok_or(Error::Panicked)?
     }
 }
@@ -88,4 +86,31 @@ impl Drop for Checkpoint {
         self.stop.store(true, Ordering::Relaxed);
         self.thread.take().map(JoinHandle::join);
     }
+}
+
+/// Hashes every leaf again, so the old table is replaced only if it and the writes give the `verified` root.
+fn write_table(
+    settings: &Settings,
+    state: &State,
+    slot: Slot,
+    verified: B256,
+    stop: &AtomicBool,
+) -> Result<(Table, Tree)> {
+    let (started, shard) = (Instant::now(), state.table.grid.shard);
+    let path = StoreDir::of(&settings.data_dir).table(shard);
+    let mut writer = TableWriter::create(path, shard, state.size(), slot, settings.budget)?;
+    let (slices, mut buffer) = (writer.slices(), ReadBuffer::default());
+    for number in 0..slices.buckets() {
+        if stop.load(Ordering::Relaxed) {
+            return Err(Error::Stopping);
+        }
+        writer.push(&state.slice(slices, number, slot, &mut buffer)?)?;
+    }
+    let check =
+        |ours| if ours == verified { Ok(()) } else { Err(Error::Diverged { shard, slot, ours, verified }) };
+    let (table, tree) = writer.finish(check)?;
+    let seconds = started.elapsed().as_secs_f64();
+    tracing::debug!(%shard, slot, keys = table.leaves, bytes = table.bytes(), seconds, "wrote a table");
+    metrics::counter!("flotilla_chain_table_bytes_written_total").increment(table.bytes());
+    Ok((table, tree))
 }

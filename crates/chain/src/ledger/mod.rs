@@ -2,11 +2,12 @@
 
 pub(crate) mod block;
 mod checkpoint;
-mod held;
+mod tablet;
 
 use crate::{
     READ_WINDOW, Settings,
-    error::{Error, Result},
+    budget::Budget,
+    error::{At, Error, Result},
     files::StoreDir,
     history::{Head, History},
     state::State,
@@ -16,11 +17,15 @@ use crate::{
 use alloy_primitives::B256;
 use checkpoint::Checkpoint;
 use flotilla_protocol::{Chain, ChainRoots, Record, RecordHash, Shard, Slot};
-use held::Held;
+use flotilla_trie::{combine, witness};
 use rayon::{ThreadPool, prelude::*};
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fs,
+};
+use tablet::Tablet;
 
-/// A record that is applied and not yet final. Each shard has a layer for it.
+/// A record that is applied and not yet final. Each tablet has a layer for it.
 struct Sealed {
     record: RecordHash,
     rows: Vec<(Chain, block::Rows)>,
@@ -37,21 +42,26 @@ pub struct Ledger {
     head: Head,
     /// The slots after `head`, in order.
     sealed: VecDeque<Sealed>,
-    shards: Vec<Held>,
+    /// In ascending order.
+    tablets: Vec<Tablet>,
 }
 
 impl Ledger {
     /// Opens the node's store at its newest final slot.
-    pub fn open(settings: Settings) -> Result<Self> {
+    pub fn open(mut settings: Settings) -> Result<Self> {
         let dir = StoreDir::of(&settings.data_dir);
         let history = History::open(&dir, settings.budget)?;
         let head = history.head()?;
-        if !head.roots.keys().eq(&settings.shards) {
+        let tablets = settings.tablets();
+        if !head.roots.keys().eq(&tablets) {
             return Err(Error::OtherShards);
         }
+        let file_bytes =
+            |&tablet: &Shard| fs::metadata(dir.table(tablet)).map(|file| file.len()).at(&dir.table(tablet));
+        settings.budget = settings.budget.holding(tablets.iter().map(file_bytes).sum::<Result<_>>()?);
         let pool = settings.pool()?;
-        let open = |&shard: &Shard| Held::open(&dir, &history, &head, shard);
-        let shards = pool.install(|| settings.shards.par_iter().map(open).collect::<Result<_>>())?;
+        let open = |&shard: &Shard| Tablet::open(&settings, &history, &head, shard);
+        let tablets = pool.install(|| tablets.par_iter().map(open).collect::<Result<_>>())?;
         let witnesses = Witnesses::open(dir.witnesses(), head.slot)?;
         Ok(Self {
             checkpoint: None,
@@ -61,7 +71,7 @@ impl Ledger {
             witnesses,
             head,
             sealed: VecDeque::new(),
-            shards,
+            tablets,
         })
     }
 
@@ -78,12 +88,13 @@ impl Ledger {
     /// What can be served now.
     pub fn stored(&self) -> Stored {
         let states: BTreeMap<Shard, State> =
-            self.shards.iter().map(|held| (held.shard, held.state.clone())).collect();
+            self.tablets.iter().map(|tablet| (tablet.shard, tablet.state.clone())).collect();
         let tables = states.values().map(|state| state.table.slot);
         Stored {
             slot: self.head.slot,
             oldest_readable: tables.fold(self.head.slot.saturating_sub(READ_WINDOW), Slot::max),
             oldest_witnessed: self.witnesses.oldest().unwrap_or(self.head.slot + 1),
+            shards: self.settings.shards.clone(),
             states,
             history: self.history.clone(),
             witness_dir: StoreDir::of(&self.settings.data_dir).witnesses(),
@@ -100,15 +111,27 @@ impl Ledger {
             return Ok(());
         }
         self.rewind(slot - 1)?;
-        let apply_block = |shards: &mut [Held]| {
-            let chain = shards[0].shard.chain;
-            let parts = record.blocks.get(&chain).ok_or(Error::OutOfOrder(slot))?;
+        let all_shards = &self.settings.shards;
+        let apply_block = |tablets: &mut [Tablet]| {
+            let chain = tablets[0].shard.chain;
+            let shards = Vec::from_iter(all_shards.iter().copied().filter(|shard| shard.chain == chain));
             let (accesses, rows) =
-                block::read(&Vec::from_iter(shards.iter().map(|held| held.shard)), slot, parts);
-            let witnesses = shards.par_iter_mut().map(|held| Ok((held.shard, held.apply(slot, &accesses)?)));
-            Ok(((chain, rows), witnesses.collect::<Result<Vec<_>>>()?))
+                block::read(&shards, slot, record.blocks.get(&chain).ok_or(Error::OutOfOrder(slot))?);
+            let sections: Vec<_> =
+                tablets.par_iter_mut().map(|tablet| tablet.apply(slot, &accesses)).collect::<Result<_>>()?;
+            let prove = |(&shard, sections): (&Shard, _)| {
+                let (keys, witness) =
+                    (accesses.of(shard).len(), witness(shard.bits, sections, accesses.of(shard)));
+                metrics::counter!("flotilla_chain_keys_total").increment(keys as u64);
+                metrics::counter!("flotilla_chain_witness_bytes_total").increment(witness.len() as u64);
+                (shard, witness)
+            };
+            Ok((
+                (chain, rows),
+                Vec::from_iter(shards.iter().zip(sections.chunks(sections.len() / shards.len())).map(prove)),
+            ))
         };
-        let chains = self.shards.par_chunk_by_mut(|a, b| a.shard.chain == b.shard.chain);
+        let chains = self.tablets.par_chunk_by_mut(|a, b| a.shard.chain == b.shard.chain);
         let (rows, witnesses): (_, Vec<_>) =
             self.pool.install(|| chains.map(apply_block).collect::<Result<_>>())?;
         self.witnesses.write(slot, hash, &Vec::from_iter(witnesses.into_iter().flatten()))?;
@@ -125,13 +148,23 @@ impl Ledger {
         for (slot, _) in (fork + 1..).zip(self.sealed.split_off(keep)) {
             self.witnesses.remove(slot)?;
         }
-        self.pool.install(|| self.shards.par_iter_mut().try_for_each(|held| held.rewind(keep)))
+        self.pool.install(|| self.tablets.par_iter_mut().try_for_each(|tablet| tablet.rewind(keep)))
     }
 
     /// Each shard's root after a record that is applied and not yet final.
     pub fn roots(&self, slot: Slot) -> Result<BTreeMap<Shard, B256>> {
+        let tablets = self.tablet_roots(slot)?;
+        Ok(self
+            .settings
+            .shards
+            .iter()
+            .map(|&shard| (shard, shard_root(shard, self.settings.budget, &tablets)))
+            .collect())
+    }
+
+    fn tablet_roots(&self, slot: Slot) -> Result<BTreeMap<Shard, B256>> {
         let layer = self.layer_of(slot).ok_or(Error::OutOfOrder(slot))?;
-        Ok(self.shards.iter().map(|held| (held.shard, held.root(layer))).collect())
+        Ok(self.tablets.iter().map(|tablet| (tablet.shard, tablet.root(layer))).collect())
     }
 
     /// Checks this node's roots against the verified ones, which are by chain index.
@@ -146,11 +179,11 @@ impl Ledger {
     /// Stores the oldest applied record, which must have been checked.
     pub fn finalize(&mut self) -> Result<()> {
         let slot = self.head.slot + 1;
-        let roots = self.roots(slot)?;
+        let roots = self.tablet_roots(slot)?;
         let sealed = self.sealed.pop_front_if(|sealed| sealed.verified).ok_or(Error::OutOfOrder(slot))?;
         self.head = Head { slot, record: sealed.record, roots };
-        let finalize = |held: &mut Held| Some((held.shard, held.finalize(slot)?));
-        let writes: Vec<_> = self.pool.install(|| self.shards.par_iter_mut().filter_map(finalize).collect());
+        let finalize = |tablet: &mut Tablet| Some((tablet.shard, tablet.finalize(slot)?));
+        let writes: Vec<_> = self.pool.install(|| self.tablets.par_iter_mut().filter_map(finalize).collect());
 
         let mut batch = self.history.batch();
         batch.head(&self.head);
@@ -161,33 +194,38 @@ impl Ledger {
         self.tend_checkpoints()
     }
 
-    /// Takes a finished table and starts the next. Waits for one only while memory is over its budget.
+    /// Takes finished tables and starts the next. Waits for them only while memory is over its budget.
     fn tend_checkpoints(&mut self) -> Result<()> {
         let (oldest, budget) =
             (self.head.slot.saturating_sub(READ_WINDOW), self.settings.budget.settled_writes());
         loop {
-            let settled: Vec<_> =
-                self.shards.iter().map(|held| checkpoint::settled_bytes(held, oldest)).collect();
+            let settled = Vec::from_iter(self.tablets.iter().map(|tablet| tablet.settled_bytes(oldest)));
             if self.checkpoint.is_none() {
-                let start = |index| Checkpoint::start(&self.settings, index, &self.shards[index], oldest);
-                self.checkpoint = checkpoint::due(&self.shards, &settled, budget).and_then(start);
+                let state_bytes = self.tablets.iter().map(|tablet| tablet.state.size().bytes).sum();
+                self.settings.budget = self.settings.budget.holding(state_bytes);
+                let due = checkpoint::due(&self.tablets, &settled, budget);
+                self.checkpoint = Checkpoint::start(&self.settings, &self.tablets, &due, oldest);
             }
             let over_budget = settled.iter().sum::<u64>() > budget;
             let Some(done) = self.checkpoint.take_if(|running| over_budget || running.is_finished()) else {
                 return Ok(());
             };
-            let held = &mut self.shards[done.index];
-            let (table, tree) = done.wait()?;
             let mut batch = self.history.batch();
-            batch.forget_writes(held.shard, table.slot)?;
+            for (index, table, tree) in done.wait()? {
+                batch.forget_writes(table.grid.shard, table.slot)?;
+                self.tablets[index].rebase(table, tree)?;
+            }
             batch.commit()?;
-            held.rebase(table, tree)?;
         }
     }
 
     fn layer_of(&self, slot: Slot) -> Option<usize> {
         Some(slot.checked_sub(self.head.slot + 1)? as usize).filter(|&layer| layer < self.sealed.len())
     }
+}
+
+pub(crate) fn shard_root(shard: Shard, budget: Budget, tablet_roots: &BTreeMap<Shard, B256>) -> B256 {
+    combine(&Vec::from_iter(budget.tablets_of(shard).map(|tablet| tablet_roots[&tablet])))
 }
 
 /// Compares a shard's root with the one in a slot's verified roots.

@@ -1,4 +1,4 @@
-//! One shard's leaves at every recent slot: a table on disk, under runs of later writes in memory.
+//! One tablet's leaves at every recent slot: a table on disk, under runs of later writes in memory.
 //!
 //! Neither ever changes, so a [`State`] is a cheap snapshot, and its readers wait for nobody.
 
@@ -14,12 +14,9 @@ use alloy_primitives::B256;
 use flotilla_protocol::{Shard, Slot, Value, codec};
 use flotilla_trie::{Buckets, Leaf, prefix};
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, sync::Arc};
+use std::{iter::Sum, ops::Range, sync::Arc};
 
-/// A slice has up to twice this much, which fits in a processor's cache.
-const SLICE_BYTES: u64 = 256 << 10;
-
-/// A shard's paths, cut into `2^levels` equal buckets.
+/// The paths of a shard or a tablet, cut into `2^levels` equal buckets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grid {
     pub shard: Shard,
@@ -40,14 +37,17 @@ impl Grid {
         prefix(path, self.bits()) as usize & (self.buckets() - 1)
     }
 
-    /// The buckets that overlap some buckets of another grid.
+    /// The buckets that overlap some buckets of a grid over any part of the same chain.
     pub fn covering(&self, other: Self, buckets: Range<usize>) -> Range<usize> {
-        (buckets.start << self.levels) >> other.levels..(buckets.end << self.levels).div_ceil(other.buckets())
+        let place = |bucket: usize| (other.first() + bucket as u128) << self.bits();
+        let (start, end) = (place(buckets.start) >> other.bits(), (place(buckets.end) - 1) >> other.bits());
+        let own = |bucket: u128| (bucket.saturating_sub(self.first()) as usize).min(self.buckets());
+        own(start)..own(end + 1)
     }
 
-    /// A grid no finer than this, which cuts so many bytes into slices that are handled whole.
-    pub fn slices(&self, bytes: u64) -> Self {
-        Self { levels: self.levels.min((bytes / SLICE_BYTES).max(1).ilog2() as u8), ..*self }
+    /// The number of the first bucket among all those of its size in the chain.
+    fn first(&self) -> u128 {
+        u128::from(self.shard.index) << self.levels
     }
 
     /// The buckets that these runs write to, in order.
@@ -60,10 +60,16 @@ impl Grid {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Size {
     pub leaves: u64,
     pub bytes: u64,
+}
+
+impl Sum for Size {
+    fn sum<I: Iterator<Item = Self>>(sizes: I) -> Self {
+        sizes.fold(Self::default(), |a, b| Self { leaves: a.leaves + b.leaves, bytes: a.bytes + b.bytes })
+    }
 }
 
 #[derive(Clone)]
@@ -141,7 +147,7 @@ impl State {
         Ok(leaves)
     }
 
-    /// The leaves after `slot` in one bucket of any grid over the shard, in order.
+    /// The leaves after `slot` in one bucket of a grid over any part of the chain, in order.
     pub fn slice<'a>(
         &'a self,
         slices: Grid,
@@ -149,8 +155,12 @@ impl State {
         slot: Slot,
         buffer: &'a mut ReadBuffer,
     ) -> Result<Vec<Leaf<'a>>> {
-        let mut leaves = self.leaves(self.table.grid.covering(slices, number..number + 1), slot, buffer)?;
-        if slices.levels > self.table.grid.levels {
+        let buckets = self.table.grid.covering(slices, number..number + 1);
+        if buckets.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut leaves = self.leaves(buckets, slot, buffer)?;
+        if slices.bits() > self.table.grid.bits() {
             leaves.retain(|leaf| slices.bucket_of(leaf.path) == number);
         }
         Ok(leaves)

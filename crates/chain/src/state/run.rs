@@ -1,4 +1,4 @@
-//! Runs: one shard's writes in one or more consecutive slots, sorted and unchanging, in memory.
+//! Runs: one tablet's writes in one or more consecutive slots, sorted and unchanging, in memory.
 
 use super::{Grid, leaves::order};
 use alloy_primitives::B256;
@@ -99,10 +99,11 @@ impl Run {
         newest_first.find(|write| write.slot <= slot && write.leaf.path == path).map(|write| write.leaf.value)
     }
 
-    /// The writes that fall in some buckets of another grid.
+    /// The writes that fall in some buckets of another grid over the tablet.
     pub fn within(&self, grid: Grid, buckets: Range<usize>) -> impl Iterator<Item = Write<'_>> {
-        self.cells(self.grid.covering(grid, buckets.clone()))
-            .filter(move |write| buckets.contains(&grid.bucket_of(write.leaf.path)))
+        let first = (buckets.start << self.grid.levels) >> grid.levels;
+        let last = ((buckets.end << self.grid.levels) - 1) >> grid.levels;
+        self.cells(first..last + 1).filter(move |write| buckets.contains(&grid.bucket_of(write.leaf.path)))
     }
 
     fn cells(&self, cells: Range<usize>) -> impl DoubleEndedIterator<Item = Write<'_>> {

@@ -1,16 +1,17 @@
-//! Tables: all of one shard's leaves at one final slot, in a file that never changes.
+//! Tables: all of one tablet's leaves at one final slot, in a file that never changes.
 //!
 //! The file is the buckets in order, then a [`Footer`]. A bucket is its [leaves](super::leaves) and four bytes
 //! of their XXH3, seeded with its number; an empty one takes no room. The offsets stay in memory, so
 //! any key costs one read.
 
-use super::{Grid, leaves};
+use super::{Grid, Size, leaves};
 use crate::{
+    budget::Budget,
     error::{At, Error, Result},
     files, os,
 };
 use alloy_primitives::B256;
-use flotilla_protocol::Slot;
+use flotilla_protocol::{Shard, Slot};
 use flotilla_trie::{BucketHasher, Leaf, Tree};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -25,8 +26,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const WRITE_BYTES: usize = 256 << 10;
 const FLUSH_BYTES: u64 = 4 << 20;
 const SYNC_BYTES: u64 = 64 << 20;
-/// A smaller table is likely to be in the page cache, where a hint would cost almost as much as the read.
-const LARGE_BYTES: u64 = 256 << 20;
+/// A slice has up to twice this much, which fits in a processor's cache.
+const SLICE_BYTES: u64 = 256 << 10;
 
 #[derive(Serialize, Deserialize)]
 struct Footer {
@@ -43,6 +44,8 @@ pub struct Table {
     pub slot: Slot,
     pub leaves: u64,
     offsets: Vec<u64>,
+    /// Whether it is unlikely to be in the page cache. If it is there, a hint costs almost as much as a read.
+    cold: bool,
     file: File,
     path: PathBuf,
 }
@@ -71,25 +74,28 @@ fn checksum(bucket: usize, leaves: &[u8]) -> [u8; 4] {
 
 impl Table {
     /// The table and its tree. This reads only the footer.
-    pub fn open(path: &Path) -> Result<(Self, Tree)> {
+    pub fn open(path: &Path, budget: Budget) -> Result<(Self, Tree)> {
         let file = File::open(path).at(path)?;
         let footer = files::read_footer(&file, path)?;
-        Ok(Self::new(footer, file, path.into()))
+        Ok(Self::new(footer, file, path.into(), budget))
     }
 
-    fn new(footer: Footer, file: File, path: PathBuf) -> (Self, Tree) {
+    fn new(footer: Footer, file: File, path: PathBuf, budget: Budget) -> (Self, Tree) {
         let Footer { grid, slot, leaves, offsets, bucket_roots } = footer;
-        os::reads_are_random(&file);
-        (Self { grid, slot, leaves, offsets, file, path }, Tree::new(grid.shard.bits, bucket_roots))
+        let cold = budget.is_cold();
+        if cold {
+            os::reads_are_random(&file);
+        }
+        (Self { grid, slot, leaves, offsets, cold, file, path }, Tree::new(grid.shard.bits, bucket_roots))
     }
 
     pub fn bytes(&self) -> u64 {
         self.offsets[self.grid.buckets()]
     }
 
-    /// Starts reading these buckets of a large table, so that the disk works on many at once.
+    /// Starts reading these buckets of a cold table, so that the disk works on many at once.
     pub fn prefetch(&self, buckets: impl IntoIterator<Item = usize>) {
-        if self.bytes() >= LARGE_BYTES {
+        if self.cold {
             buckets
                 .into_iter()
                 .for_each(|bucket| os::will_read(&self.file, self.offsets[bucket]..self.offsets[bucket + 1]));
@@ -121,6 +127,7 @@ impl Table {
 pub struct TableWriter {
     footer: Footer,
     slices: Grid,
+    budget: Budget,
     file: File,
     path: PathBuf,
     hasher: BucketHasher,
@@ -129,9 +136,11 @@ pub struct TableWriter {
 }
 
 impl TableWriter {
-    /// No slice may be smaller than a bucket.
-    pub fn create(path: PathBuf, grid: Grid, slices: Grid, slot: Slot) -> Result<Self> {
-        assert!(slices.levels <= grid.levels, "a slice is made of whole buckets");
+    /// For a tablet of about this size.
+    pub fn create(path: PathBuf, tablet: Shard, size: Size, slot: Slot, budget: Budget) -> Result<Self> {
+        let grid = Grid { shard: tablet, levels: budget.levels(size) };
+        let slices =
+            Grid { levels: grid.levels.min((size.bytes / SLICE_BYTES).max(1).ilog2() as u8), ..grid };
         let draft = draft_of(&path);
         let file =
             File::options().read(true).write(true).create(true).truncate(true).open(&draft).at(&draft)?;
@@ -141,12 +150,23 @@ impl TableWriter {
         Ok(Self {
             footer,
             slices,
+            budget,
             file,
             path,
             hasher: BucketHasher::default(),
             unwritten: Vec::new(),
             written: 0,
         })
+    }
+
+    /// The slices to push, in order.
+    pub fn slices(&self) -> Grid {
+        self.slices
+    }
+
+    /// Makes the slices no coarser than `levels`, before the first is pushed.
+    pub fn refine(&mut self, levels: u8) {
+        self.slices.levels = levels.clamp(self.slices.levels, self.footer.grid.levels);
     }
 
     /// Adds all the leaves of the next slice, in order of path.
@@ -183,24 +203,24 @@ impl TableWriter {
     pub fn finish(mut self, check: impl FnOnce(B256) -> Result<()>) -> Result<(Table, Tree)> {
         assert_eq!(self.footer.offsets.len(), self.footer.grid.buckets() + 1, "a table has all its slices");
         self.write().at(&self.path)?;
-        let Self { mut footer, mut file, path, hasher, written, .. } = self;
+        let Self { mut footer, mut file, path, hasher, written, budget, .. } = self;
         footer.bucket_roots = hasher.finish();
         files::write_footer(&mut file, written, &footer).at(&path)?;
         file.sync_all().at(&path)?;
-        let (table, tree) = Table::new(footer, file, path);
+        let (table, tree) = Table::new(footer, file, path, budget);
         check(tree.root())?;
         files::replace(&draft_of(&table.path), &table.path)?;
         Ok((table, tree))
     }
 
-    /// A large table goes to the disk as it is written. So it neither fills the page cache, nor holds up
+    /// A cold table goes to the disk as it is written. So it neither fills the page cache, nor holds up
     /// other writers' syncs at the end.
     fn write(&mut self) -> std::io::Result<()> {
         self.file.write_all(&self.unwritten)?;
         let before = self.written;
         self.written += self.unwritten.len() as u64;
         self.unwritten.clear();
-        if before / FLUSH_BYTES < self.written / FLUSH_BYTES && self.written >= LARGE_BYTES {
+        if before / FLUSH_BYTES < self.written / FLUSH_BYTES && self.budget.is_cold() {
             os::write_back(&self.file);
         }
         if before / SYNC_BYTES < self.written / SYNC_BYTES {

@@ -181,7 +181,7 @@ async fn witness(
     expected: &Expected,
 ) -> Result<Result<Vec<u8>, Slot>, String> {
     let (mut kept_from, mut failure) = (Slot::MAX, None);
-    for peer in copies.in_turn(request.slot as usize) {
+    for (_, peer) in copies.in_turn() {
         let cause = match peer.call(request, CALL_TIMEOUT).await {
             Ok(Ok(witness)) => {
                 let (expected, shard) = (expected.clone(), request.shard);

@@ -2,15 +2,15 @@
 
 use super::{
     Slice,
-    sources::{CALL_TIMEOUT, Copies, Failure, Sources, call},
+    sources::{Copies, Failure, Sources},
 };
 use crate::{
     budget::Budget,
     error::{Error, Result},
     files::StoreDir,
     in_thread,
-    ledger::check_root,
-    state::{Grid, TableWriter, leaves},
+    ledger::{check_root, shard_root},
+    state::{Grid, Size, TableWriter, leaves},
 };
 use alloy_primitives::B256;
 use bytes::Bytes;
@@ -18,81 +18,81 @@ use flotilla_protocol::{ChainRoots, Shard, Slot};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 use tokio::sync::mpsc;
 
-const SHARDS_AT_ONCE: usize = 4;
-/// For each shard. Enough to fill every connection to two other nodes, and few enough that their other
-/// traffic does not queue for long.
-const SLICES_AT_ONCE: usize = 8;
+/// Together these fill every connection to two other nodes, and keep their other traffic from queueing long.
+const TABLETS_AT_ONCE: usize = 3;
+const SLICES_AT_ONCE: usize = 4;
 
-/// Returns each shard's root, which is the one in `roots`.
+/// Returns each tablet's root, if they combine into the shards' `roots`.
 pub async fn copy(
     sources: &Sources,
     dir: &StoreDir,
     budget: Budget,
-    roots: &Arc<[ChainRoots]>,
+    roots: &[ChainRoots],
 ) -> Result<BTreeMap<Shard, B256>, Failure> {
-    let one = async |shard: Shard| {
-        let copies = &sources.shards[&shard];
-        let grid = Grid { shard, levels: budget.levels(copies.size.leaves) };
-        let (slices, slot) = (grid.slices(copies.size.bytes), sources.slot);
-        let (path, roots) = (dir.table(shard), roots.clone());
-        let (fetched, mut queue) = mpsc::channel::<Bytes>(SLICES_AT_ONCE);
-        let write = move || {
-            let mut writer = TableWriter::create(path, grid, slices, slot)?;
-            for _ in 0..slices.buckets() {
-                let slice = queue.blocking_recv().ok_or(Error::Stopping)?;
-                writer.push(&leaves::decode(&slice).ok_or(Error::BadLeaves(shard))?)?;
-                metrics::counter!("flotilla_chain_copied_bytes_total").increment(slice.len() as u64);
-            }
-            let (table, tree) = writer.finish(|root| check_root(shard, slot, root, &roots))?;
-            tracing::info!(%shard, keys = table.leaves, bytes = table.bytes(), "copied a shard");
-            Ok((shard, tree.root()))
-        };
-        let (fetched, written) = tokio::join!(fetch(copies, slices, slot, fetched), in_thread(write));
-        fetched?;
-        written.map_err(|error| match error {
-            Error::Diverged { .. } | Error::BadLeaves(_) => copies.failure(error),
-            local => local.into(),
-        })
+    let budget = budget.holding(sources.shards.values().map(|copies| copies.size.bytes).sum());
+    let tablets = |&shard: &Shard| budget.tablets_of(shard).map(move |tablet| (shard, tablet));
+    // Neighbours in this order are of different shards, which may have different sources.
+    let mut all = Vec::from_iter(sources.shards.keys().flat_map(tablets));
+    all.sort_by_key(|(shard, tablet)| usize::from(tablet.index) % budget.tablets_of(*shard).len());
+    // A failure starts no more tablets, but lets the writers of the others end.
+    let failed = &AtomicBool::new(false);
+    let one = async |(shard, tablet): (Shard, Shard)| {
+        let root = copy_tablet(sources, dir, budget, shard, tablet).await;
+        root.map(|root| (tablet, root)).inspect_err(|_| failed.store(true, Relaxed))
     };
-    let shards = Vec::from_iter(sources.shards.keys().copied());
-    let copied: Vec<_> = stream::iter(shards).map(one).buffer_unordered(SHARDS_AT_ONCE).collect().await;
-    copied.into_iter().collect()
+    let started = stream::iter(all).take_while(|_| std::future::ready(!failed.load(Relaxed)));
+    let copied: Vec<_> = started.map(one).buffer_unordered(TABLETS_AT_ONCE).collect().await;
+    let copied = copied.into_iter().collect::<Result<_, _>>()?;
+    for (&shard, copies) in &sources.shards {
+        let root = shard_root(shard, budget, &copied);
+        check_root(shard, sources.slot, root, roots).map_err(|wrong| copies.failure(wrong))?;
+        tracing::info!(%shard, bytes = copies.size.bytes, "copied a shard");
+    }
+    Ok(copied)
+}
+
+async fn copy_tablet(
+    sources: &Sources,
+    dir: &StoreDir,
+    budget: Budget,
+    shard: Shard,
+    tablet: Shard,
+) -> Result<B256, Failure> {
+    let (copies, slot, path, share) =
+        (&sources.shards[&shard], sources.slot, dir.table(tablet), tablet.bits - shard.bits);
+    let size = Size { leaves: copies.size.leaves >> share, bytes: copies.size.bytes >> share };
+    let mut writer = TableWriter::create(path, tablet, size, slot, budget)?;
+    let slices = writer.slices();
+    let (fetched, mut queue) = mpsc::channel::<Bytes>(SLICES_AT_ONCE);
+    let write = move || {
+        for _ in 0..slices.buckets() {
+            let slice = queue.blocking_recv().ok_or(Error::Stopping)?;
+            writer.push(&leaves::decode(&slice).ok_or(Error::BadLeaves(shard))?)?;
+            metrics::counter!("flotilla_chain_copied_bytes_total").increment(slice.len() as u64);
+        }
+        Ok(writer.finish(|_| Ok(()))?.1.root())
+    };
+    let (fetched, written) = tokio::join!(fetch(copies, shard, slices, slot, fetched), in_thread(write));
+    fetched?;
+    written.map_err(
+        |error| if matches!(error, Error::BadLeaves(_)) { copies.failure(error) } else { error.into() },
+    )
 }
 
 async fn fetch(
     copies: &Copies,
+    shard: Shard,
     slices: Grid,
     slot: Slot,
     fetched: mpsc::Sender<Bytes>,
 ) -> Result<(), Failure> {
-    // Copies take turns until one fails. From then on the last to have answered is asked first.
-    const ANY: usize = usize::MAX;
-    let favourite = &AtomicUsize::new(ANY);
-    let ask = move |number| async move {
-        let first = Some(favourite.load(Relaxed)).filter(|turn| *turn != ANY).unwrap_or(number);
-        let mut cause = String::new();
-        for (turn, peer) in (first..).zip(copies.in_turn(first)) {
-            match call(peer, &Slice { slices, number, slot }, CALL_TIMEOUT).await {
-                Ok(slice) if turn == first => return Ok(slice),
-                Ok(slice) => {
-                    favourite.store(turn, Relaxed);
-                    return Ok(slice);
-                }
-                Err(failed) => cause = failed,
-            }
-        }
-        Err(cause)
-    };
-    let mut answers = stream::iter(0..slices.buckets())
-        .map(|number| copies.persist(move || ask(number)))
-        .buffered(SLICES_AT_ONCE);
+    let request = move |number| Slice { shard, slices, number, slot };
+    let ask = |number| copies.persist(move || copies.ask_any(request(number)));
+    let mut answers = stream::iter(0..slices.buckets()).map(ask).buffered(SLICES_AT_ONCE);
     while let Some(slice) = answers.try_next().await? {
         if fetched.send(slice).await.is_err() {
             break;

@@ -38,9 +38,11 @@ struct Pin {
 }
 request!(Pin, "chain.pin", Reply<Vec<Size>>);
 
-/// Asks for the leaves in one bucket of a grid, at a pinned slot. Every copy gives the same answer.
+/// Asks for the leaves in one bucket of a grid over part of a shard, at a pinned slot. Every copy gives the
+/// same answer, however it has cut the shard into tablets.
 #[derive(Serialize, Deserialize)]
 struct Slice {
+    shard: Shard,
     slices: Grid,
     number: usize,
     slot: Slot,

@@ -3,12 +3,12 @@
 use super::{PIN_LAPSE, Pin, Slice};
 use crate::{
     service::{Lane, Reply, Service},
-    state::{ReadBuffer, Size, leaves},
+    state::{ReadBuffer, Size, State, leaves},
     stored::Stored,
 };
 use bytes::Bytes;
 use flotilla_net::Router;
-use flotilla_protocol::{Slot, rpc::shard::ShardError};
+use flotilla_protocol::{Shard, Slot, rpc::shard::ShardError};
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 /// A pin holds on to old tables and runs, so there are few and they lapse.
 const MAX_PINS: usize = 8;
-const MAX_SLICE_LEVELS: u8 = 31;
+const MAX_SLICE_BITS: u8 = 40;
 const MAX_SLICE_BYTES: u64 = 16 << 20;
 
 /// Each pinned slot's snapshot, and when it was last pinned.
@@ -36,7 +36,7 @@ fn pin(service: &Service, pins: &Arc<Pins>, Pin { slot, shards }: Pin) -> Reply<
     let mut held = pins.lock();
     let stored = held.get(&slot).map_or_else(|| service.newest(), |(stored, _)| Ok(stored.clone()))?;
     stored.choose(slot..=slot)?;
-    let size = |shard| stored.states.get(shard).map(|state| state.size()).ok_or(ShardError::NotHeld);
+    let size = |shard: &Shard| Ok(stored.tablets(*shard)?.map(State::size).sum());
     let sizes = shards.iter().map(size).collect::<Reply<_>>()?;
     if !held.contains_key(&slot) {
         if held.len() >= MAX_PINS {
@@ -60,17 +60,30 @@ async fn lapse(pins: Weak<Pins>, slot: Slot) {
     }
 }
 
-async fn slice(service: Service, pins: Arc<Pins>, Slice { slices, number, slot }: Slice) -> Reply<Bytes> {
+async fn slice(
+    service: Service,
+    pins: Arc<Pins>,
+    Slice { shard, slices, number, slot }: Slice,
+) -> Reply<Bytes> {
     let stored = pins.lock().get(&slot).map(|(stored, _)| stored.clone());
     let stored = stored.ok_or(ShardError::Failed("the slot is not pinned".into()))?;
-    let state = stored.states.get(&slices.shard).ok_or(ShardError::NotHeld)?.clone();
-    if slices.levels > MAX_SLICE_LEVELS
-        || number >= slices.buckets()
-        || state.size().bytes >> slices.levels > MAX_SLICE_BYTES
-    {
+    if slices.shard.bits.saturating_add(slices.levels) > MAX_SLICE_BITS || number >= slices.buckets() {
         return Err(ShardError::TooLarge);
     }
-    let read =
-        move || Ok(Ok(leaves::encode(state.slice(slices, number, slot, &mut ReadBuffer::default())?).into()));
+    let overlaps = |state: &&State| !state.table.grid.covering(slices, number..number + 1).is_empty();
+    let states = Vec::from_iter(stored.tablets(shard)?.filter(overlaps).cloned());
+    let bytes =
+        |state: &State| state.size().bytes >> slices.bits().saturating_sub(state.table.grid.shard.bits);
+    if states.iter().map(bytes).sum::<u64>() > MAX_SLICE_BYTES {
+        return Err(ShardError::TooLarge);
+    }
+    let read = move || {
+        let (mut bytes, mut buffer) = (Vec::new(), ReadBuffer::default());
+        for state in &states {
+            let slice = state.slice(slices, number, slot, &mut buffer)?;
+            slice.into_iter().for_each(|leaf| leaves::put(&mut bytes, leaf));
+        }
+        Ok(Ok(bytes.into()))
+    };
     service.on_disk(Lane::Copy, read).await
 }

@@ -9,7 +9,13 @@ use flotilla_protocol::{
     rpc::{Request, shard::Progress},
 };
 use futures::future::join_all;
-use std::{cmp::Reverse, collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::time::sleep;
 
 pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -35,9 +41,13 @@ impl From<Error> for Failure {
 }
 
 /// The nodes that can send one shard.
+#[derive(Default)]
 pub struct Copies {
     pub size: Size,
     peers: Vec<Peer>,
+    /// For each peer.
+    failures: Vec<AtomicUsize>,
+    turn: AtomicUsize,
 }
 
 impl Copies {
@@ -48,9 +58,25 @@ impl Copies {
         }
     }
 
-    /// Each in turn, starting at the one that `turn` picks.
-    pub fn in_turn(&self, turn: usize) -> impl Iterator<Item = &Peer> {
-        self.peers.iter().cycle().skip(turn % self.peers.len()).take(self.peers.len())
+    /// The copies take turns to come first, among those that have failed least.
+    pub fn in_turn(&self) -> Vec<(usize, &Peer)> {
+        let mut order = Vec::from_iter(self.peers.iter().enumerate());
+        order.rotate_left(self.turn.fetch_add(1, Relaxed) % self.peers.len());
+        order.sort_by_key(|(place, _)| self.failures[*place].load(Relaxed));
+        order
+    }
+
+    /// The first good answer.
+    pub async fn ask_any<T, R: Request<Response = Reply<T>>>(&self, request: R) -> Result<T, String> {
+        let mut cause = String::new();
+        for (place, peer) in self.in_turn() {
+            match call(peer, &request, CALL_TIMEOUT).await {
+                Ok(answer) => return Ok(answer),
+                Err(failed) => cause = failed,
+            }
+            self.failures[place].fetch_add(1, Relaxed);
+        }
+        Err(cause)
     }
 
     /// Repeats `ask` a few times until it succeeds.
@@ -108,12 +134,9 @@ impl Sources {
         let mut sources = Self { slot, shards: BTreeMap::new(), pins: Vec::new() };
         for (sizes, peer, pin) in join_all(reached.iter().map(pin)).await.into_iter().flatten() {
             for (&shard, size) in pin.shards.iter().zip(sizes) {
-                sources
-                    .shards
-                    .entry(shard)
-                    .or_insert(Copies { size, peers: Vec::new() })
-                    .peers
-                    .push(peer.clone());
+                let copies = sources.shards.entry(shard).or_insert(Copies { size, ..Copies::default() });
+                copies.peers.push(peer.clone());
+                copies.failures.push(AtomicUsize::new(0));
             }
             sources.pins.push((peer, pin));
         }

@@ -1,7 +1,7 @@
-//! One shard that a node holds: its final state, the layers of later slots, and the tree over all of them.
+//! One tablet: its final state, the layers of later slots, and the tree over all of them.
 
 use crate::{
-    READ_WINDOW,
+    READ_WINDOW, Settings,
     error::{Error, Result},
     files::StoreDir,
     history::{Hashes, Head, History, SlotWrites},
@@ -9,47 +9,50 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Shard, Slot};
-use flotilla_trie::{Accesses, Leaf, Tree};
+use flotilla_trie::{Accesses, Leaf, Section, Tree};
 use std::{collections::VecDeque, sync::Arc};
 
 /// A slot that is sealed and not yet final.
 struct Layer {
     writes: Arc<Run>,
     hashes: Hashes,
+    /// The earlier roots of the buckets in `hashes`.
+    undo: Vec<(usize, B256)>,
 }
 
 /// A final slot whose writes are not yet in the table.
-pub struct Logged {
-    pub slot: Slot,
-    pub root: B256,
-    pub bytes: u64,
+struct Logged {
+    slot: Slot,
+    root: B256,
+    bytes: u64,
 }
 
-pub struct Held {
+pub struct Tablet {
+    /// Its paths, as a shard of a finer division.
     pub shard: Shard,
     /// Final slots only.
     pub state: State,
     /// Oldest first.
-    pub logged: Vec<Logged>,
+    logged: Vec<Logged>,
     /// Oldest first.
     layers: VecDeque<Layer>,
     /// As of the newest layer.
     tree: Tree,
 }
 
-impl Held {
+impl Tablet {
     /// Loads the table, replays the writes since, and checks that the root is the one stored.
-    pub fn open(dir: &StoreDir, history: &History, head: &Head, shard: Shard) -> Result<Self> {
+    pub fn open(settings: &Settings, history: &History, head: &Head, shard: Shard) -> Result<Self> {
         let corrupt = || Error::Corrupt(format!("the state of {shard}"));
-        let (table, tree) = Table::open(&dir.table(shard))?;
+        let (table, tree) = Table::open(&StoreDir::of(&settings.data_dir).table(shard), settings.budget)?;
         if table.grid.shard != shard || table.slot > head.slot {
             return Err(corrupt());
         }
-        let mut held =
+        let mut tablet =
             Self { shard, state: State::new(table), logged: vec![], layers: VecDeque::new(), tree };
-        let (grid, mut root) = (held.state.table.grid, held.tree.root());
+        let (grid, mut root) = (tablet.state.table.grid, tablet.tree.root());
         let (mut bucket_roots, mut on_other_grids) = (Vec::new(), Vec::new());
-        for row in history.writes(shard, held.state.table.slot + 1..=Slot::MAX) {
+        for row in history.writes(shard, tablet.state.table.slot + 1..=Slot::MAX) {
             let (slot, SlotWrites { leaves, hashes }) = row?;
             let leaves = leaves::decode(&leaves).filter(|_| hashes.before == root).ok_or_else(corrupt)?;
             let writes = Arc::new(Run::of_slot(shard, slot, leaves));
@@ -59,28 +62,42 @@ impl Held {
             } else {
                 on_other_grids.push(writes.clone());
             }
-            held.settle(slot, writes, root, head.slot);
+            tablet.settle(slot, writes, root, head.slot);
         }
-        held.tree.set_bucket_roots(bucket_roots);
-        held.refresh(&on_other_grids)?;
-        if head.roots.get(&shard) == Some(&held.tree.root()) { Ok(held) } else { Err(corrupt()) }
+        tablet.tree.set_bucket_roots(bucket_roots);
+        tablet.refresh(&on_other_grids)?;
+        if head.roots.get(&shard) == Some(&tablet.tree.root()) { Ok(tablet) } else { Err(corrupt()) }
     }
 
-    /// Adds a layer for the next slot, and returns its witness.
-    pub fn apply(&mut self, slot: Slot, accesses: &Accesses) -> Result<Vec<u8>> {
+    /// Adds a layer for the next slot.
+    pub fn apply(&mut self, slot: Slot, accesses: &Accesses) -> Result<Section> {
         let (accesses, state, before) = (accesses.of(self.shard), self.layered(), self.tree.root());
         let grid = state.table.grid;
         state.table.prefetch(accesses.iter().map(|access| grid.bucket_of(&access.path)));
-        let witness = self.tree.apply(accesses, &mut state.newest())?;
         let writes =
             accesses.iter().filter_map(|at| Some(Leaf { path: &at.path, value: at.write.as_ref()? }));
         let writes = Run::of_slot(self.shard, slot, writes).into();
-        let buckets = grid.written_by([&writes]).into_iter().map(|at| self.tree.bucket_root(at)).collect();
-        self.layers
-            .push_back(Layer { writes, hashes: Hashes { before, after: self.tree.root(), grid, buckets } });
-        metrics::counter!("flotilla_chain_keys_total").increment(accesses.len() as u64);
-        metrics::counter!("flotilla_chain_witness_bytes_total").increment(witness.len() as u64);
-        Ok(witness)
+        let undo =
+            Vec::from_iter(grid.written_by([&writes]).into_iter().map(|at| (at, self.tree.bucket_root(at))));
+        let section = self.tree.apply(accesses, &mut state.newest())?;
+        let buckets = undo.iter().map(|(at, _)| self.tree.bucket_root(*at)).collect();
+        let hashes = Hashes { before, after: self.tree.root(), grid, buckets };
+        self.layers.push_back(Layer { writes, hashes, undo });
+        Ok(section)
+    }
+
+    /// The root after a stored slot, if the tablet was written between its table's slot and that one.
+    pub fn logged_root(&self, slot: Slot) -> Option<B256> {
+        self.logged.iter().rfind(|logged| logged.slot <= slot).map(|logged| logged.root)
+    }
+
+    /// The size of the writes that no read needs any more apart from the rest of the state.
+    pub fn settled_bytes(&self, oldest_readable: Slot) -> u64 {
+        self.logged
+            .iter()
+            .take_while(|logged| logged.slot <= oldest_readable)
+            .map(|logged| logged.bytes)
+            .sum()
     }
 
     /// The root after one of the layers, counted from the oldest.
@@ -90,13 +107,17 @@ impl Held {
 
     /// Drops all but the oldest layers.
     pub fn rewind(&mut self, keep: usize) -> Result<()> {
-        let dropped: Vec<_> = self.layers.drain(keep..).map(|layer| layer.writes).collect();
-        self.refresh(&dropped)
+        let dropped = self.layers.split_off(keep);
+        if dropped.iter().all(|layer| layer.hashes.grid == self.state.table.grid) {
+            self.tree.set_bucket_roots(dropped.into_iter().rev().flat_map(|layer| layer.undo));
+            return Ok(());
+        }
+        self.refresh(&Vec::from_iter(dropped.into_iter().map(|layer| layer.writes)))
     }
 
     /// Moves the oldest layer into the final state. Returns what must be stored, if it wrote anything.
     pub fn finalize(&mut self, slot: Slot) -> Option<SlotWrites> {
-        let Layer { writes, hashes } = self.layers.pop_front().filter(|layer| layer.writes.len() > 0)?;
+        let Layer { writes, hashes, .. } = self.layers.pop_front().filter(|layer| layer.writes.len() > 0)?;
         let leaves = leaves::encode(writes.writes().map(|write| write.leaf)).into();
         self.settle(slot, writes, hashes.after, slot);
         Some(SlotWrites { leaves, hashes })
