@@ -4,7 +4,7 @@
 
 use flotilla_load::{Population, Traffic, Workload, population::Uniswap, traffic::Generated};
 use flotilla_machine::{Env, Machine, MemoryState, Overlay};
-use flotilla_protocol::{Batch, Included, Params, Part, RecordHeader, codec, genesis::GenesisState};
+use flotilla_protocol::{Batch, EncodedPart, Included, Params, Part, RecordHeader, genesis::GenesisState};
 use std::{collections::HashSet, error::Error, path::Path, time::Instant};
 
 const USERS: u32 = 200_000;
@@ -26,27 +26,66 @@ fn main() -> Result<(), Box<dyn Error>> {
     let env = Env::new(&params, &RecordHeader::genesis(&params).child(0, 1_800_000_000));
     let mut traffic = Traffic::new(workload, population)?.lane(0, 1);
 
-    println!("tx/frame  plain B/tx  record B/tx  encode us/tx  decode us/tx");
-    for size in [100, 400, 2_000] {
+    println!("tx/frame  bytes  encode  decode  outline  changes (a transaction; times in us)");
+    for size in [100, 400, 1_000] {
         let mut slot = Vec::new();
         for frame in 0..TRANSACTIONS / size {
             slot.extend(execute(&env, &mut state, traffic.by_ref().take(size))?.into_parts(frame as u32));
         }
         list_reads_once(&mut slot);
-        let started = Instant::now();
         let encoded: Vec<_> = slot.iter().map(|part| part.encode().1).collect();
-        let encoding = started.elapsed();
         let decoded = encoded.iter().map(|part| part.decode()).collect::<Result<Vec<_>, _>>()?;
-        let decoding = started.elapsed() - encoding;
         assert!(decoded == slot, "parts did not survive encoding");
-
-        let plain = slot.iter().map(|part| codec::encode(part).len()).sum::<usize>() / TRANSACTIONS;
-        let bytes = encoded.iter().map(|part| part.0.len()).sum::<usize>() / TRANSACTIONS;
-        let [encoding, decoding] =
-            [encoding, decoding].map(|time| time.as_secs_f64() * 1e6 / TRANSACTIONS as f64);
-        println!("{size:8}  {plain:10}  {bytes:11}  {encoding:12.2}  {decoding:12.2}");
+        println!(
+            "{size:8}  {:5}  {:6.2}  {:6.2}  {:7.2}  {:7.2}",
+            encoded.iter().map(|part| part.0.len()).sum::<usize>() / TRANSACTIONS,
+            micros(&slot, Part::encode),
+            micros(&encoded, EncodedPart::decode),
+            micros(&encoded, EncodedPart::outline),
+            micros(&encoded, EncodedPart::decode_changes),
+        );
+        by_field(&slot);
     }
     Ok(())
+}
+
+/// For each transaction, in the fastest of a few passes.
+fn micros<T, R>(parts: &[T], work: impl Fn(&T) -> R) -> f64 {
+    let pass = |_| {
+        let started = Instant::now();
+        parts.iter().for_each(|part| drop(std::hint::black_box(work(part))));
+        started.elapsed().as_secs_f64() * 1e6 / TRANSACTIONS as f64
+    };
+    (0..5).map(pass).fold(f64::MAX, f64::min)
+}
+
+/// Removes one field after another, and prints the bytes that each removal saves.
+fn by_field(slot: &[Part]) {
+    type Removal = fn(&mut Part);
+    let fields: [(&str, Removal); 8] = [
+        ("reads", |part| part.changes.reads.clear()),
+        ("call effects", |part| {
+            let calls = part.entries.iter_mut().flat_map(|entry| &mut entry.calls);
+            calls.for_each(|call| call.effects = Default::default());
+        }),
+        ("writes", |part| part.changes.writes.clear()),
+        ("logs", |part| part.entries.iter_mut().for_each(|entry| entry.logs.clear())),
+        ("calls at home", |part| {
+            let home = part.entries.iter_mut().filter(|entry| entry.totals().home > 0);
+            home.for_each(|entry| entry.calls.clear());
+        }),
+        ("calls away", |part| part.entries.iter_mut().for_each(|entry| entry.calls.clear())),
+        ("guest entries", |part| part.entries.retain(|entry| entry.totals().home > 0)),
+        ("home entries", |part| part.entries.clear()),
+    ];
+    let size = |slot: &[Part]| slot.iter().map(|part| part.encode().1.0.len()).sum::<usize>();
+    let mut slot = slot.to_vec();
+    let saved = fields.map(|(field, remove)| {
+        let before = size(&slot);
+        slot.iter_mut().for_each(remove);
+        format!("{field} {}", (before - size(&slot)) / TRANSACTIONS)
+    });
+    println!("          {}", saved.join(", "));
 }
 
 fn execute(

@@ -1,4 +1,4 @@
-//! The one binary encoding: a version byte, then postcard.
+//! The binary encoding of everything but a [`Part`](crate::Part): a version byte, then postcard.
 
 use alloy_primitives::B256;
 use serde::{Serialize, de::DeserializeOwned};
@@ -10,6 +10,8 @@ pub const FORMAT_VERSION: u8 = 1;
 pub enum DecodeError {
     #[error("format version {0} is not supported; this release reads version {FORMAT_VERSION}")]
     Version(u8),
+    #[error("a part is in version {0} of its format; this release reads version {v}", v = crate::PART_VERSION)]
+    PartVersion(u8),
     #[error("malformed data: {0}")]
     Malformed(String),
     #[error("{0} bytes follow the end of the data")]

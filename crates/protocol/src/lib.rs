@@ -16,6 +16,7 @@ mod executed;
 mod frame;
 mod journal;
 mod outline;
+mod packing;
 mod params;
 mod part;
 mod record;

@@ -1,12 +1,17 @@
 //! One chain's part of one frame: all that is needed to serve, store or replay that chain.
 
-use crate::{Call, Chain, ChainSet, Changes, codec, codec::DecodeError};
+use crate::{
+    Call, Chain, ChainSet, Changes, codec,
+    codec::DecodeError,
+    packing::{Table, compress, decompress, pack},
+};
 use alloy_primitives::{Address, B256, Bytes, TxHash};
 use serde::{Deserialize, Serialize};
-use std::{cell::RefCell, ops::AddAssign};
-use zstd::bulk::{Compressor, Decompressor};
+use std::ops::AddAssign;
 
-/// The most that a part may hold once decompressed.
+/// The first byte of an [`EncodedPart`].
+pub const PART_VERSION: u8 = 2;
+/// The most that a part may hold once unpacked, counting its bytes and 32 for each item of a list.
 pub const MAX_PART_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,7 +19,6 @@ pub struct Part {
     pub chain: Chain,
     /// The frame's number within its slot.
     pub frame: u32,
-    /// Comes before the entries, so that [`EncodedPart::decode_changes`] can stop here.
     pub changes: Changes,
     /// In strictly ascending [`Entry::order`].
     pub entries: Vec<Entry>,
@@ -120,10 +124,7 @@ impl Part {
 
     /// The part's bytes, and what a frame's header says of them.
     pub fn encode(&self) -> (PartInfo, EncodedPart) {
-        let compressed = COMPRESSOR
-            .with_borrow_mut(|zstd| zstd.compress(&codec::encode(self)))
-            .expect("compressing in memory cannot fail");
-        let encoded = EncodedPart([&[codec::FORMAT_VERSION], &compressed[..]].concat().into());
+        let encoded = EncodedPart(compress(&pack(self)).into());
         let bytes = encoded.0.len() as u32;
         (PartInfo { chain: self.chain, hash: encoded.hash(), bytes, totals: self.totals() }, encoded)
     }
@@ -138,7 +139,7 @@ pub struct PartInfo {
     pub totals: Totals,
 }
 
-/// A [`Part`] as it is hashed, sent and stored: a version byte, then its encoding as one zstd frame.
+/// A [`Part`] as it is hashed, sent and stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodedPart(pub bytes::Bytes);
 
@@ -148,29 +149,23 @@ impl EncodedPart {
     }
 
     pub fn decode(&self) -> Result<Part, DecodeError> {
-        codec::decode(&self.decompress()?)
+        let packed = decompress(&self.0)?;
+        let (table, rest) = Table::read(&packed)?;
+        let (mut reader, mut scratch) = (table.reader(rest), Vec::new());
+        let part = Part {
+            chain: table.chain,
+            frame: table.frame,
+            changes: reader.changes()?,
+            entries: reader.list(|reader| Ok(reader.entry(&mut scratch)?.0))?,
+            dropped: reader.dropped()?,
+        };
+        reader.finish().map(|()| part)
     }
 
     /// Only what a follower of the state needs. The rest of the part is not checked.
     pub fn decode_changes(&self) -> Result<(Chain, Changes), DecodeError> {
-        let (chain, _frame, changes): (_, u32, _) =
-            postcard::from_bytes(codec::strip_version(&self.decompress()?)?)
-                .map_err(DecodeError::malformed)?;
-        Ok((chain, changes))
+        let packed = decompress(&self.0)?;
+        let (table, rest) = Table::read(&packed)?;
+        Ok((table.chain, table.reader(rest).changes()?))
     }
-
-    pub(crate) fn decompress(&self) -> Result<Vec<u8>, DecodeError> {
-        let compressed = codec::strip_version(&self.0)?;
-        let size = match zstd::zstd_safe::get_frame_content_size(compressed) {
-            Ok(Some(size)) if size <= MAX_PART_BYTES as u64 => size as usize,
-            _ => return Err(DecodeError::malformed("a part's size is missing or over the limit")),
-        };
-        DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, size)).map_err(DecodeError::malformed)
-    }
-}
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(1).expect("level 1 is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }

@@ -1,8 +1,8 @@
 //! Stored formats do not drift, and their decoders survive anything.
 
-use alloy_primitives::{Address, B256, Bytes, U256, b256};
+use alloy_primitives::{Address, B256, Bytes, U256, b256, keccak256};
 use flotilla_protocol::{codec::DecodeError, *};
-use proptest::{prelude::*, sample::Index};
+use proptest::{collection::vec, prelude::*, sample::Index};
 
 const HOME: Chain = Chain::new(7).unwrap();
 const FAR: Chain = Chain::new(12).unwrap();
@@ -52,6 +52,38 @@ fn part() -> Part {
     Part { chain: HOME, frame: 0, entries: vec![entry], changes, dropped: vec![hash] }
 }
 
+/// Has what [`part`] lacks: signed bytes that are RLP and give the hash, and a balance that a log explains.
+fn token_transfer() -> Part {
+    let (mut part, holder) = (part(), Address::repeat_byte(7).into_word());
+    let call = [&B256::with_last_byte(36)[..], &[0xa9, 0x05, 0x9c, 0xbb], &holder[..], &[0; 28]].concat();
+    let raw = signed_bytes(&[vec![], vec![0], vec![0x80], vec![9; 20], call, vec![8; 32]]);
+    let entry = &mut part.entries[0];
+    entry.context.hash = keccak256(&raw);
+    entry.kind = EntryKind::Home { raw, gas_used: 50_000, output: Bytes::new(), revisions: 0 };
+    entry.logs[0].topics = vec![keccak256("Transfer(address,address,uint256)"), B256::ZERO, holder];
+    let slot = keccak256([holder, B256::with_last_byte(3)].concat());
+    part.changes.writes[0] = (Key::Storage(entry.logs[0].address, slot.into()), Value::word(U256::ONE));
+    part
+}
+
+fn signed_bytes(fields: &[Vec<u8>]) -> Bytes {
+    let mut raw = vec![2];
+    alloy_rlp::encode_list::<_, [u8]>(fields, &mut raw);
+    raw.into()
+}
+
+/// Mostly zeros and lengths, as ABI encodings are.
+fn abi_like() -> impl Strategy<Value = Vec<u8>> {
+    let piece = prop_oneof![
+        vec(any::<u8>(), 0..6),
+        Just(vec![0; 28]),
+        (0..4u8).prop_map(|words| B256::with_last_byte(4 + 32 * words).to_vec()),
+        any::<[u8; 32]>().prop_map(Vec::from),
+        Just(vec![0; 32]),
+    ];
+    vec(piece, 0..8).prop_map(|pieces| pieces.concat())
+}
+
 fn first_slot() -> Tip {
     Tip::open(RecordHeader::genesis(&Params::default()).child(0, 1_800_000_000), 64)
 }
@@ -72,7 +104,7 @@ fn version_1_is_unchanged() {
     let all = (part(), frame.hash(), record.hash(), tip.env().block_hash(HOME), Links::of([&part()]), paths);
     assert_eq!(
         codec::digest("formats", &all),
-        b256!("0x559aeb5c4f3694582461872b23ed746abe016a85bc73db919ac2524fef5bbcb2")
+        b256!("0xbff62f237df783556453c75786b87ce13cdce92c458bc69c39c441dbb25a5cad")
     );
 }
 
@@ -81,6 +113,35 @@ fn a_part_survives_encoding() {
     let (info, encoded) = part().encode();
     assert_eq!(encoded.decode().unwrap(), part());
     assert_eq!((info.hash, info.bytes as usize), (encoded.hash(), encoded.0.len()));
+}
+
+/// If this fails, stored parts no longer open: raise `PART_VERSION` and migrate.
+#[test]
+fn parts_of_version_2_are_unchanged() {
+    let packed = [part(), token_transfer()].map(|part| zstd::decode_all(&part.encode().1.0[1..]).unwrap());
+    assert_eq!(
+        codec::digest("parts", &packed),
+        b256!("0xe9bce07f37cc89212925cb102fef642126335cd9e04d522685b4fb009f45fd9c")
+    );
+    assert_eq!(EncodedPart(vec![1, 0].into()).decode(), Err(DecodeError::PartVersion(1)));
+}
+
+#[test]
+fn hashes_that_can_be_derived_are_not_stored() {
+    let part = token_transfer();
+    let encoded = part.encode().1;
+    assert_eq!(encoded.decode().unwrap(), part);
+    let Key::Storage(_, slot) = part.changes.writes[0].0 else { panic!("a balance") };
+    for hash in [part.entries[0].context.hash, slot.into()] {
+        assert!(!encoded.0.windows(32).any(|stored| stored == hash));
+    }
+}
+
+#[test]
+fn a_part_of_many_distinct_words_survives_encoding() {
+    let mut part = part();
+    part.dropped = (0..20_000u32).map(|n| keccak256((n % 15_000).to_be_bytes())).collect();
+    assert_eq!(part.encode().1.decode().unwrap(), part);
 }
 
 #[test]
@@ -151,16 +212,27 @@ proptest! {
     }
 
     #[test]
+    fn any_bytes_survive_encoding(fields in vec(abi_like(), 1..5), cut: Option<Index>, gas_refunded: i64) {
+        let mut part = part();
+        let mut raw = signed_bytes(&fields);
+        let length = cut.map_or(usize::MAX, |cut| cut.index(raw.len()));
+        raw.truncate(length);
+        part.entries[0].kind = EntryKind::Home { raw, gas_used: u64::MAX, output: fields.concat().into(), revisions: 0 };
+        part.entries[0].calls[0].response.gas_refunded = gas_refunded;
+        prop_assert_eq!(part.encode().1.decode().unwrap(), part);
+    }
+
+    #[test]
     fn an_outline_agrees_with_a_full_decode(damage: Vec<(Index, u8)>, keep in 0..3usize) {
         let mut whole = part();
         let guest = |success| {
             let context = TxContext { success, ..whole.entries[0].context };
             Entry { kind: EntryKind::Guest, context, ..whole.entries[0].clone() }
         };
-        whole.entries.extend([guest(true), guest(false)]);
-        let mut plain = codec::encode(&whole);
+        whole.entries.extend([guest(true), guest(false), token_transfer().entries.remove(0)]);
+        let mut plain = zstd::decode_all(&whole.encode().1.0[1..])?;
         damage.iter().take(keep).for_each(|(at, byte)| *at.get_mut(&mut plain) = *byte);
-        let encoded = EncodedPart([vec![codec::FORMAT_VERSION], zstd::bulk::compress(&plain, 1)?].concat().into());
+        let encoded = EncodedPart([vec![PART_VERSION], zstd::bulk::compress(&plain, 1)?].concat().into());
 
         prop_assert_eq!(encoded.outline().is_ok(), encoded.decode().is_ok());
         if let (Ok(outline), Ok(part)) = (encoded.outline(), encoded.decode()) {
@@ -183,4 +255,5 @@ proptest! {
 #[test]
 fn a_parts_changes_decode_alone() {
     assert_eq!(part().encode().1.decode_changes(), Ok((part().chain, part().changes)));
+    assert_eq!(part().encode().1.outline_with_reads().unwrap().changes, part().changes);
 }

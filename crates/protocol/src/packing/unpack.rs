@@ -1,0 +1,130 @@
+//! Reads a part's fields, as [`super::pack`] orders them.
+
+use super::{
+    flag,
+    reader::{OUT_OF_RANGE, Read, Reader},
+};
+use crate::{
+    Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Entry,
+    EntryKind, Key, Log, StorageAccess, TxContext, Value,
+};
+use alloy_primitives::{Bytes, TxHash, keccak256};
+
+impl Reader<'_, '_> {
+    pub fn changes(&mut self) -> Read<Changes> {
+        Ok(Changes { reads: self.reads()?, writes: self.writes()? })
+    }
+
+    pub fn reads(&mut self) -> Read<Vec<Key>> {
+        self.list(|reader| Ok(reader.key()?.0))
+    }
+
+    pub fn writes(&mut self) -> Read<Vec<(Key, Value)>> {
+        self.list(|reader| {
+            let (key, value_kind) = reader.key()?;
+            let value = match value_kind {
+                0 => Value::Absent,
+                1 => Value::Word(reader.number()?),
+                2 => Value::Code(reader.bytes()?),
+                3 | 4 => Value::Account(Account {
+                    nonce: reader.integer()?,
+                    balance: reader.number()?,
+                    code_hash: if value_kind == 4 { Some(*reader.word()?) } else { None },
+                }),
+                _ => return Err(OUT_OF_RANGE),
+            };
+            Ok((key, value))
+        })
+    }
+
+    #[inline]
+    fn key(&mut self) -> Read<(Key, u8)> {
+        let kinds = self.byte()?;
+        let key = match kinds & 3 {
+            0 => Key::Account(self.address()?),
+            1 => Key::Storage(self.address()?, self.number()?),
+            2 => Key::Code(*self.word()?),
+            _ => return Err(OUT_OF_RANGE),
+        };
+        Ok((key, kinds >> 2))
+    }
+
+    pub fn dropped(&mut self) -> Read<Vec<TxHash>> {
+        self.list(|reader| reader.word().copied())
+    }
+
+    /// Also returns its number of logs. `scratch` saves an allocation when the entry is not kept.
+    pub fn entry(&mut self, scratch: &mut Vec<u8>) -> Read<(Entry, usize)> {
+        let (flags, rank) = (self.byte()?, self.integer()?);
+        let has = |flag| flags & flag != 0;
+        let (mut kind, mut hash) = (EntryKind::Guest, None);
+        if has(flag::HOME) {
+            let raw = if has(flag::RLP) {
+                scratch.clear();
+                self.rlp(scratch)?;
+                hash = has(flag::HASHES).then(|| keccak256(&scratch));
+                if self.keep { std::mem::take(scratch).into() } else { Bytes::new() }
+            } else {
+                self.bytes()?
+            };
+            kind = EntryKind::Home {
+                raw,
+                gas_used: self.integer()?,
+                output: self.bytes()?,
+                revisions: self.integer()?,
+            };
+        }
+        let hash = hash.map_or_else(|| self.take(32).map(TxHash::from_slice), Ok)?;
+        let signer = self.address()?;
+        let home = if has(flag::FOREIGN) { self.chain()? } else { self.table.chain };
+        let declared = match has(flag::DECLARES) {
+            true => (0..self.byte()?).map(|_| self.chain()).collect::<Read<_>>()?,
+            false => ChainSet::only(home),
+        };
+        let gas_price = self.number()?.try_into().map_err(|_| OUT_OF_RANGE)?;
+        let context = TxContext { hash, signer, home, declared, gas_price, success: has(flag::SUCCESS) };
+        let (log_count, logs) = self.counted_list(|reader| {
+            let address = reader.address()?;
+            Ok(Log { address, topics: reader.list(|reader| reader.word().copied())?, data: reader.bytes()? })
+        })?;
+        Ok((Entry { rank, context, kind, logs, calls: self.list(Self::call)? }, log_count))
+    }
+
+    fn call(&mut self) -> Read<Call> {
+        const KINDS: [CallKind; 3] = [CallKind::Leg, CallKind::Call, CallKind::Static];
+        const OUTCOMES: [CallOutcome; 3] =
+            [CallOutcome::Success, CallOutcome::Failure, CallOutcome::Undeclared];
+        let flags = usize::from(self.byte()?);
+        let (from_chain, to_chain, origin_chain) = (self.chain()?, self.chain()?, self.chain()?);
+        Ok(Call {
+            from_chain,
+            to_chain,
+            request: CallRequest {
+                kind: *KINDS.get(flags & 3).ok_or(OUT_OF_RANGE)?,
+                origin_chain,
+                caller: self.address()?,
+                to: self.address()?,
+                value: self.number()?,
+                gas: self.integer()?,
+                depth: self.integer()?,
+                input: self.bytes()?,
+            },
+            response: CallResponse {
+                outcome: *OUTCOMES.get(flags >> 2 & 3).ok_or(OUT_OF_RANGE)?,
+                gas_used: self.integer()?,
+                gas_refunded: self
+                    .integer()
+                    .map(|zigzag: u64| (zigzag >> 1) as i64 ^ -(zigzag as i64 & 1))?,
+                output: self.bytes()?,
+            },
+            entered: self.integer()?,
+            exited: self.integer()?,
+            undone: if flags & 16 != 0 { Some(self.integer()?) } else { None },
+            effects: CallEffects { reads: self.list(Self::access)?, writes: self.list(Self::access)? },
+        })
+    }
+
+    fn access(&mut self) -> Read<StorageAccess> {
+        Ok(StorageAccess { address: self.address()?, slot: self.number()?, value: self.number()? })
+    }
+}
