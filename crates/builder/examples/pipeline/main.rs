@@ -121,6 +121,7 @@ async fn main() {
     while let Ok((_, event)) = timeout_at(until.into(), follower.next()).await {
         match event {
             Event::Frame(frame) => {
+                recorder.run_upkeep();
                 frames.push((frame, slot.clone(), Instant::now()));
                 until = until.max(Instant::now() + QUIET);
             }
