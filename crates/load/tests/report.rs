@@ -107,6 +107,24 @@ fn recovery_counts_from_the_fault_to_prompt_receipts_and_new_outcomes() {
 }
 
 #[test]
+fn windows_and_the_slowest_requests_show_when_a_run_was_slow() {
+    let asked = Asked { gateway: 0, start: 12_000 * MS, end: 12_000 * MS };
+    let behind = Item::Head(Head { asked, branch: 0, sealed: 7, verified: 4, finalized: 1 });
+    let report = report(&[finality(1, 21_000 * MS), behind], |id, at| match id {
+        300 => vec![answer(id, at + 90 * MS, receipt(1, true))],
+        1500..1550 => vec![answer(id, 15_600 * MS, receipt(1, true))],
+        1999 => vec![answer(id, at + MS, Outcome::Refused("overloaded".into()))],
+        _ => vec![answer(id, at + 5 * MS, receipt(1, true))],
+    });
+    let windows =
+        report.windows.iter().map(|w| (w.start_s, w.final_tps, w.refused, w.p99_ms, w.verifier_lag_slots));
+    assert_eq!(windows.collect::<Vec<_>>(), [(0, 100.0, 0, 5.0, 0), (10, 99.9, 1, 510.0, 3)]);
+    let slowest =
+        report.slowest.iter().take(3).map(|slow| (slow.wait_ms, slow.scheduled_s.floor(), slow.send_lag_ms));
+    assert_eq!(slowest.collect::<Vec<_>>(), [(600.0, 15.0, 1.0), (90.0, 3.0, 1.0), (5.0, 0.0, 1.0)]);
+}
+
+#[test]
 fn a_history_reads_back_and_damage_is_an_error() {
     let dir = tempfile::tempdir().unwrap();
     let items: Vec<Item> = (0..20_000).map(|id| sent(id, Class::Cross, Plan::Fail)).collect();

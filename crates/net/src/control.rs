@@ -15,6 +15,8 @@ pub struct Health {
     pub ready: bool,
     /// User and system time of the whole process.
     pub cpu_time: Duration,
+    /// Resident memory of the whole process.
+    pub memory_bytes: u64,
     pub pid: u32,
 }
 
@@ -32,7 +34,8 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     router
         .route_operator(move |Probe| {
             let cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-            ready(Health { ready: readiness.get(), cpu_time, pid: std::process::id() })
+            let memory_bytes = memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64);
+            ready(Health { ready: readiness.get(), cpu_time, memory_bytes, pid: std::process::id() })
         })
         .route_operator(move |Isolate { duration }| {
             if allowed {

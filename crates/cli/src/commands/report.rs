@@ -23,7 +23,7 @@ pub fn costs_file(history_file: &Path) -> PathBuf {
     history_file.with_extension("costs.json")
 }
 
-/// Every generator measures the whole cluster, so only their own CPU adds up.
+/// Generator 0 measures the cluster, so only the generators' own CPU adds up.
 fn read_costs(history: &Path) -> Result<Costs> {
     let paths = history::files(history)?.into_iter().map(|file| costs_file(&file));
     let each: Vec<Costs> =

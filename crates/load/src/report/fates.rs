@@ -1,10 +1,13 @@
 //! Folds a history into what became of each send.
 
+use super::WINDOW;
 use crate::history::{
-    self, Answer, Class, FaultNote, HistoryError, Item, Micros, Outcome, Places, Plan, Reader, SendId,
+    self, Answer, Class, FaultNote, GatewayId, HistoryError, Item, Micros, Outcome, Places, Plan, Reader,
+    SendId,
 };
 use alloy_primitives::{B256, map::HashMap};
-use flotilla_protocol::Slot;
+use flotilla_protocol::{Chain, Slot};
+use rayon::prelude::*;
 use std::{collections::BTreeMap, path::Path};
 
 /// Stands for a moment that never came.
@@ -14,10 +17,14 @@ pub const NEVER: Micros = Micros::MAX;
 pub struct Fate {
     pub class: Class,
     pub plan: Plan,
+    pub home: Chain,
     pub scheduled: Micros,
     pub sent: Micros,
     /// When the first receipt arrived.
     pub receipt: Micros,
+    /// Which gateway gave it, and for which slot.
+    pub gateway: GatewayId,
+    pub slot: u32,
     /// When the client learned that its newest receipt is final.
     pub finalized: Micros,
     pub refused: bool,
@@ -55,7 +62,8 @@ pub struct Fates {
     pub sends: Vec<Fate>,
     pub revocations: Vec<Revocation>,
     pub faults: Vec<FaultNote>,
-    pub verifier_lag: Slot,
+    /// The most that verification was behind in each window.
+    pub verifier_lag: BTreeMap<Micros, Slot>,
     /// How often each cause of refusal came up.
     pub refusals: BTreeMap<String, u64>,
 }
@@ -71,7 +79,7 @@ impl Fates {
         for file in history::files(path)? {
             fates.add(Reader::open(&file)?)?;
         }
-        fates.sends.sort_unstable_by_key(|fate| fate.scheduled);
+        fates.sends.par_sort_unstable_by_key(|fate| fate.scheduled);
         fates.faults.sort_by_key(|fault| fault.start);
         Ok(fates)
     }
@@ -88,6 +96,9 @@ impl Fates {
                 self.sends.push(Fate {
                     class: sent.class,
                     plan: sent.plan,
+                    home: sent.home,
+                    gateway: 0,
+                    slot: 0,
                     scheduled: sent.scheduled,
                     sent: sent.sent,
                     receipt: NEVER,
@@ -110,22 +121,23 @@ impl Fates {
                 }
             }
             Item::Head(head) => {
-                self.verifier_lag = self.verifier_lag.max(head.sealed.saturating_sub(head.verified))
+                let most = self.verifier_lag.entry(head.asked.end / WINDOW * WINDOW).or_default();
+                *most = head.sealed.saturating_sub(head.verified).max(*most);
             }
             Item::Fault(note) => self.faults.push(note),
             _ => {}
         })?;
-        for fate in &mut self.sends[first..] {
+        self.sends[first..].par_iter_mut().for_each(|fate| {
             fate.finalized =
                 final_blocks.get(&fate.block).map_or(NEVER, |learned| fate.receipt.max(*learned));
-        }
+        });
         Ok(())
     }
 
     fn answer(
         &mut self,
         place: usize,
-        Answer { id, at, outcome, .. }: Answer,
+        Answer { id, at, gateway, outcome }: Answer,
         unresolved: &mut HashMap<SendId, usize>,
     ) {
         let fate = &mut self.sends[place];
@@ -136,7 +148,9 @@ impl Fates {
         }
         match outcome {
             Outcome::Receipt(receipt) => {
-                fate.receipt = fate.receipt.min(at);
+                if at < fate.receipt {
+                    (fate.receipt, fate.gateway, fate.slot) = (at, gateway, receipt.slot as u32);
+                }
                 fate.block = block_key(&receipt.block_hash);
                 (fate.success, fate.gas_used) = (receipt.success, receipt.gas_used as u32);
             }

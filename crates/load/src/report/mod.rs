@@ -5,20 +5,23 @@
 mod chart;
 mod fates;
 mod recovery;
+mod series;
 mod summary;
 
 pub use recovery::FaultReport;
+pub use series::{Second, SlowRequest, Window};
 
 use crate::{
     history::{Class, HistoryError, Micros, Plan},
     run::Costs,
 };
 use fates::{Fate, Fates, NEVER, since};
+use rayon::prelude::*;
 use serde::Serialize;
 use std::{collections::BTreeMap, path::Path};
 
 const SECOND: Micros = 1_000_000;
-const WINDOW: Micros = 10 * SECOND;
+pub(crate) const WINDOW: Micros = 10 * SECOND;
 const CLASSES: [Class; 4] = [Class::Hot, Class::Cross, Class::Cold, Class::Other];
 
 /// The conditions under which a rate counts as held.
@@ -67,6 +70,8 @@ pub struct Report {
     pub cpu_us_per_tx: BTreeMap<String, f64>,
     /// `None` until the history has been checked.
     pub violations: Option<u64>,
+    pub slowest: Vec<SlowRequest>,
+    pub windows: Vec<Window>,
     pub series: Vec<Second>,
 }
 
@@ -86,43 +91,45 @@ pub struct ClassReport {
     pub refused: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Second {
-    /// Of the sends that were scheduled in this second.
-    pub sent: u64,
-    pub refused: u64,
-    pub p50_ms: f64,
-    pub p99_ms: f64,
-    /// First receipts that arrived in this second.
-    pub receipts: u64,
-}
-
 fn millis(time: Micros) -> f64 {
     if time == NEVER { f64::INFINITY } else { time as f64 / 1e3 }
 }
 
 impl Percentiles {
     /// Exact, by nearest rank. All are zero if there are no times.
-    fn of(times: impl Iterator<Item = Micros>) -> Self {
+    fn of(times: impl ParallelIterator<Item = Micros>) -> Self {
         let mut times: Vec<Micros> = times.collect();
-        let mut at = |per_mille: usize| match (times.len() * per_mille).div_ceil(1000).checked_sub(1) {
-            Some(rank) => millis(*times.select_nth_unstable(rank).1),
+        let (count, mut below) = (times.len(), 0);
+        // Each selection leaves the larger times behind it, so the next looks only at those.
+        let mut at = |per_mille: usize| match (count * per_mille).div_ceil(1000).checked_sub(1) {
+            Some(rank) => {
+                let from = std::mem::replace(&mut below, rank);
+                millis(*times[from..].select_nth_unstable(rank - from).1)
+            }
             None => 0.0,
         };
         Self { p50: at(500), p99: at(990), p999: at(999), max: at(1000) }
     }
 
-    fn of_waits<'a>(fates: impl IntoIterator<Item = &'a Fate>) -> Self {
-        Self::of(fates.into_iter().map(Fate::wait))
+    fn of_waits<'a>(fates: impl IntoParallelIterator<Item = &'a Fate>) -> Self {
+        Self::of(fates.into_par_iter().map(Fate::wait))
+    }
+
+    fn of_finality(fates: &[Fate]) -> Self {
+        Self::of(fates.par_iter().map(|fate| since(fate.scheduled, fate.finalized)))
+    }
+
+    fn of_send_lag(fates: &[Fate]) -> Self {
+        Self::of(fates.par_iter().map(|fate| since(fate.scheduled, fate.sent)))
     }
 }
 
-fn count<'a>(fates: impl IntoIterator<Item = &'a Fate>, holds: impl Fn(&Fate) -> bool) -> u64 {
-    fates.into_iter().filter(|fate| holds(fate)).count() as u64
+fn count<'a>(fates: impl IntoParallelIterator<Item = &'a Fate>, holds: impl Fn(&Fate) -> bool + Sync) -> u64 {
+    fates.into_par_iter().filter(|fate| holds(fate)).count() as u64
 }
 
-fn of_class(fates: &[Fate], class: Class) -> impl Iterator<Item = &Fate> {
-    fates.iter().filter(move |fate| fate.class == class)
+fn of_class(fates: &[Fate], class: Class) -> impl ParallelIterator<Item = &Fate> {
+    fates.par_iter().filter(move |fate| fate.class == class)
 }
 
 impl Report {
@@ -132,15 +139,12 @@ impl Report {
         let sends = &fates.sends[..];
         let seconds = fates.duration as f64 / 1e6;
         let done = |fate: &Fate| fate.receipt.max(fate.finalized.saturating_sub(FINAL_LIMIT));
-        let finals = || sends.iter().filter(|fate| fate.is_final());
-        let took = finals().map(done).fold(fates.duration, Micros::max) as f64 / 1e6;
+        let finals = || sends.par_iter().filter(|fate| fate.is_final());
+        let took = finals().map(done).reduce(|| fates.duration, Micros::max) as f64 / 1e6;
 
         let warm_up = (fates.duration / 4).min(MAX_WARM_UP) / WINDOW * WINDOW;
-        let windows = |from: Micros| {
-            (from..fates.duration).step_by(WINDOW as usize).map(|start| fates.between(start, start + WINDOW))
-        };
-        let steady = windows(warm_up)
-            .flat_map(|window| CLASSES.map(|class| Percentiles::of_waits(of_class(window, class)).p99));
+        let windows = series::windows(&fates, costs);
+        let steady = windows.iter().skip((warm_up / WINDOW) as usize).map(|window| window.worst_class_p99_ms);
         let class_report = |class| ClassReport {
             sent: of_class(sends, class).count() as u64,
             final_tps: count(of_class(sends, class), Fate::is_final) as f64 / took,
@@ -154,7 +158,7 @@ impl Report {
             seconds,
             offered_tps: sends.len() as f64 / seconds,
             final_tps: finals().count() as f64 / took,
-            gas_per_s: finals().map(|fate| f64::from(fate.gas_used)).fold(0.0, |sum, gas| sum + gas) / took,
+            gas_per_s: finals().map(|fate| u64::from(fate.gas_used)).sum::<u64>() as f64 / took,
             sent: sends.len() as u64,
             succeeded: count(finals(), |fate| fate.success),
             reverted: count(finals(), |fate| !fate.success),
@@ -165,21 +169,21 @@ impl Report {
             revoked: fates.revocations.len() as u64,
             refusals: fates.refusals.clone(),
             receipt_ms: Percentiles::of_waits(sends),
-            worst_window_p99_ms: windows(0)
-                .map(|window| Percentiles::of_waits(window).p99)
-                .fold(0.0, f64::max),
+            worst_window_p99_ms: windows.iter().map(|window| window.p99_ms).fold(0.0, f64::max),
             worst_steady_p99_ms: steady.fold(0.0, f64::max),
             warm_up_s: warm_up / SECOND,
             classes: CLASSES.into_iter().map(|class| (class, class_report(class))).collect(),
-            final_ms: Percentiles::of(sends.iter().map(|fate| since(fate.scheduled, fate.finalized))),
-            send_lag_ms: Percentiles::of(sends.iter().map(|fate| since(fate.scheduled, fate.sent))),
-            verifier_lag_slots_max: fates.verifier_lag,
+            final_ms: Percentiles::of_finality(sends),
+            send_lag_ms: Percentiles::of_send_lag(sends),
+            verifier_lag_slots_max: fates.verifier_lag.values().copied().max().unwrap_or(0),
             faults: recovery::reports(&fates),
             record_bytes_per_tx: per_tx(costs.record_bytes as f64),
             witness_bytes_per_tx: costs.witness_bytes_per_tx,
             cpu_us_per_tx: cpu.collect(),
             violations: None,
-            series: series(&fates),
+            slowest: series::slowest(&fates),
+            windows,
+            series: series::seconds(&fates),
         })
     }
 
@@ -212,23 +216,4 @@ impl Report {
             .map(|(_, condition)| condition.to_owned())
             .collect()
     }
-}
-
-fn series(fates: &Fates) -> Vec<Second> {
-    let receipts = || fates.sends.iter().map(|fate| fate.receipt).filter(|at| *at != NEVER);
-    let second = |start: Micros| {
-        let sends = fates.between(start, start + SECOND);
-        let waits = Percentiles::of_waits(sends);
-        Second {
-            sent: sends.len() as u64,
-            refused: count(sends, |fate| fate.refused),
-            p50_ms: waits.p50,
-            p99_ms: waits.p99,
-            receipts: 0,
-        }
-    };
-    let end = receipts().fold(fates.duration, |end, at| end.max(at + 1));
-    let mut series: Vec<Second> = (0..end).step_by(SECOND as usize).map(second).collect();
-    receipts().for_each(|at| series[(at / SECOND) as usize].receipts += 1);
-    series
 }

@@ -6,6 +6,7 @@ use super::{
     millis,
 };
 use crate::history::{FaultNote, Micros};
+use rayon::prelude::*;
 use serde::Serialize;
 
 const STEP: Micros = 20_000;
@@ -34,7 +35,7 @@ pub fn reports(fates: &Fates) -> Vec<FaultReport> {
     let report = |(index, fault): (usize, &FaultNote)| {
         let revoked: Vec<_> =
             fates.revocations.iter().filter(|revocation| cause(revocation) == Some(index)).collect();
-        let later = fates.sends.iter().filter(|fate| fate.sent >= fault.applied);
+        let later = fates.sends.par_iter().filter(|fate| fate.sent >= fault.applied);
         let first_receipt = later.map(|fate| fate.receipt).min().unwrap_or(NEVER);
         // A wrong builder does its harm only when the verifiers' reorg comes.
         let harmed = revoked.iter().map(|revocation| revocation.at).min().unwrap_or(fault.applied);

@@ -1,16 +1,21 @@
 //! The report for a reader. The headline comes last.
 
-use super::{Percentiles, Report};
+use super::{Percentiles, Report, SlowRequest, Window};
 use std::fmt::{self, Display, Formatter};
+
+/// A run of at least this many windows gets a table, in which neighbours are merged to at most `TABLE_ROWS`.
+const TABLE_FROM: usize = 6;
+const TABLE_ROWS: usize = 15;
+const SLOWEST_SHOWN: usize = 3;
 
 struct Millis(f64);
 
 impl Display for Millis {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self.0 {
-            ms if ms.is_infinite() => f.write_str("never"),
-            ms if ms >= 1e3 => write!(f, "{:.2} s", ms / 1e3),
-            ms => write!(f, "{ms:.1} ms"),
+            ms if ms.is_infinite() => f.pad("never"),
+            ms if ms >= 1e3 => f.pad(&format!("{:.2} s", ms / 1e3)),
+            ms => f.pad(&format!("{ms:.1} ms")),
         }
     }
 }
@@ -24,6 +29,7 @@ impl Display for Percentiles {
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.write_windows(f)?;
         self.write_faults(f)?;
         self.write_costs(f)?;
         for (class, report) in self.classes.iter().filter(|(_, report)| report.sent > 0) {
@@ -52,6 +58,7 @@ impl Display for Report {
         }
         writeln!(f, "send lag    {}", self.send_lag_ms)?;
         writeln!(f, "receipt     {}", self.receipt_ms)?;
+        self.write_slowest(f)?;
         let (worst, steady) = (Millis(self.worst_window_p99_ms), Millis(self.worst_steady_p99_ms));
         writeln!(
             f,
@@ -85,6 +92,36 @@ impl Display for Report {
 }
 
 impl Report {
+    /// Each row has the mean rate of its windows, their refusals, and the worst of everything else.
+    fn write_windows(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if self.windows.len() < TABLE_FROM {
+            return Ok(());
+        }
+        writeln!(f, "    from  final tx/s   refused       p50       p99  lag  largest nodes, MiB")?;
+        for row in self.windows.chunks(self.windows.len().div_ceil(TABLE_ROWS)) {
+            let worst = |of: fn(&Window) -> f64| row.iter().map(of).fold(0.0, f64::max);
+            let rate = row.iter().map(|window| window.final_tps).sum::<f64>() / row.len() as f64;
+            let refused: u64 = row.iter().map(|window| window.refused).sum();
+            let (p50, p99) = (Millis(worst(|window| window.p50_ms)), Millis(worst(|window| window.p99_ms)));
+            let lag = worst(|window| window.verifier_lag_slots as f64);
+            write!(f, "{:>6} s{rate:>12.0}{refused:>10}{p50:>10}{p99:>10}{lag:>5} ", row[0].start_s)?;
+            for role in row[0].memory_mib.keys() {
+                let most = row.iter().filter_map(|window| window.memory_mib.get(role)).max();
+                write!(f, " {role} {}", most.unwrap_or(&0))?;
+            }
+            writeln!(f)?;
+        }
+        writeln!(f)
+    }
+
+    fn write_slowest(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let describe = |SlowRequest { wait_ms, scheduled_s, chain, gateway, .. }: &SlowRequest| {
+            format!("{} at {scheduled_s:.2} s (chain {chain}, gateway {gateway})", Millis(*wait_ms))
+        };
+        let slowest: Vec<_> = self.slowest.iter().take(SLOWEST_SHOWN).map(describe).collect();
+        if slowest.is_empty() { Ok(()) } else { writeln!(f, "slowest     {}", slowest.join(", ")) }
+    }
+
     fn write_faults(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.faults.iter().zip(Self::fault_marks()).try_for_each(|(fault, mark)| {
             let what = format!("{} {}", fault.kind, fault.target);

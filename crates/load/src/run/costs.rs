@@ -1,7 +1,7 @@
-//! What a run cost the cluster: CPU by role, and bytes of records and witnesses.
+//! What a run cost the cluster: CPU and memory by role, and bytes of records and witnesses.
 
 use super::{Shared, blocking};
-use crate::faults::Operator;
+use crate::{faults::Operator, report::WINDOW};
 use flotilla_net::control::Probe;
 use flotilla_protocol::cluster::{NodeSpec, Role};
 use futures::future::join_all;
@@ -17,6 +17,8 @@ const VERIFIED_TRANSACTIONS: &str = "flotilla_verifier_transactions_total";
 pub struct Costs {
     /// CPU seconds of all nodes of each role, and of this generator as `load`.
     pub cpu: BTreeMap<String, f64>,
+    /// The most resident bytes that any one node of each role had, in each window of the report.
+    pub memory: Vec<BTreeMap<String, u64>>,
     /// In the records that became final, whichever generator sent them.
     pub transactions: u64,
     pub record_bytes: u64,
@@ -42,6 +44,8 @@ pub async fn measure(operator: Option<&Operator>, shared: &Shared) -> Costs {
     tokio::time::sleep_until(shared.instant(0).into()).await;
     let own_cpu = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     let own_start = own_cpu();
+    // One generator asks the nodes for all.
+    let operator = operator.filter(|_| shared.header.generator == 0);
     let nodes =
         operator.iter().flat_map(|operator| operator.cluster.nodes.iter().map(move |node| (*operator, node)));
     let measured =
@@ -53,7 +57,12 @@ pub async fn measure(operator: Option<&Operator>, shared: &Shared) -> Costs {
     let mut costs = Costs::default();
     costs.cpu.insert("load".into(), (own_cpu() - own_start).as_secs_f64());
     let (mut witness_bytes, mut verified) = (0.0, 0.0);
-    for (role, [cpu, bytes, transactions]) in measured {
+    for (role, Usage { cpu, bytes, transactions, memory }) in measured {
+        for (window, resident) in memory {
+            costs.memory.resize(costs.memory.len().max(window + 1), BTreeMap::new());
+            let most = costs.memory[window].entry(role.to_string()).or_default();
+            *most = resident.max(*most);
+        }
         *costs.cpu.entry(role.to_string()).or_default() += cpu.total;
         witness_bytes += bytes.total;
         verified += transactions.total;
@@ -66,26 +75,38 @@ pub async fn measure(operator: Option<&Operator>, shared: &Shared) -> Costs {
     costs
 }
 
-/// A node's CPU seconds, witness bytes and verified transactions.
-async fn follow(operator: &Operator, node: &NodeSpec, shared: &Shared) -> [Growth; 3] {
-    let [mut cpu, mut bytes, mut transactions] = [Growth::default(); 3];
+/// What one node used.
+#[derive(Default)]
+struct Usage {
+    cpu: Growth,
+    /// A verifier's witness bytes, and the transactions that they were for.
+    bytes: Growth,
+    transactions: Growth,
+    /// Its most resident bytes in each window.
+    memory: BTreeMap<usize, u64>,
+}
+
+async fn follow(operator: &Operator, node: &NodeSpec, shared: &Shared) -> Usage {
+    let mut usage = Usage::default();
     let peer = operator.net.peer(node);
     let agent: ureq::Agent =
         ureq::Agent::config_builder().proxy(None).timeout_global(Some(INTERVAL)).build().into();
     while !shared.is_stopped() {
         if let Ok(health) = peer.call(&Probe, INTERVAL).await {
-            cpu.observe(health.cpu_time.as_secs_f64());
+            usage.cpu.observe(health.cpu_time.as_secs_f64());
+            let most = usage.memory.entry((shared.now() / WINDOW) as usize).or_default();
+            *most = health.memory_bytes.max(*most);
         }
         if node.role == Role::Verifier {
             let request = agent.get(format!("http://{}:{}/metrics", node.host, node.metrics_port));
             if let Ok(metrics) = blocking(|| request.call()?.body_mut().read_to_string()).await {
-                bytes.observe(counter(&metrics, WITNESS_BYTES));
-                transactions.observe(counter(&metrics, VERIFIED_TRANSACTIONS));
+                usage.bytes.observe(counter(&metrics, WITNESS_BYTES));
+                usage.transactions.observe(counter(&metrics, VERIFIED_TRANSACTIONS));
             }
         }
         tokio::time::sleep(INTERVAL).await;
     }
-    [cpu, bytes, transactions]
+    usage
 }
 
 /// The sum of a counter's series in Prometheus's text format.

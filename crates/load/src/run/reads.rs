@@ -27,9 +27,10 @@ pub fn sample(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
     let random = Xoshiro256PlusPlus::seed_from_u64(shared.header.origin_unix_us ^ u64::from(gateway));
     let mut reader = Reader { observer: Observer::new(shared, gateway), random, head: None };
     while shared.pause(INTERVAL) {
-        shared.history.write(&reader.round())?;
+        let items = reader.round();
+        reader.observer.record(items)?;
     }
-    Ok(())
+    reader.observer.flush()
 }
 
 impl Reader<'_> {

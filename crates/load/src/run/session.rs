@@ -8,7 +8,7 @@ use super::{
     gateways::Gateways,
     link::LinkEvent,
     receipts::{Seeker, Sought, Tracked, Unsettled},
-    wire::{Answered, ReorgEvent, Reply, ReplyError, TxStatus, WireReceipt, refusal_or_doubt},
+    wire::{Answered, Receipted, ReorgEvent, Reply, ReplyError, TxStatus, WireReceipt, refusal_or_doubt},
 };
 use crate::{
     history::{Answer, GatewayId, Item, Micros, Outcome, ReorgNotice, SendId, TxState},
@@ -142,13 +142,23 @@ impl Session {
                 self.gateways.set_link(gateway, None);
                 self.leave(now, gateway, "the connection was lost");
             }
-            LinkEvent::Reply(at, text) => match serde_json::from_str(&text) {
-                Ok(reply) => self.reply(at, gateway, reply),
-                Err(error) => tracing::warn!(gateway, %error, "a gateway's reply does not parse"),
+            LinkEvent::Reply(at, text) => match serde_json::from_str::<Receipted>(&text) {
+                Ok(Receipted { id: request, result }) if request & 3 == SEND => {
+                    self.gateways.heard(gateway, at);
+                    if let Some(send) = self.in_flight.remove(&(request >> 2)) {
+                        self.shared.progress.receipts.fetch_add(1, Relaxed);
+                        self.received(at, gateway, send.tracked, &result);
+                    }
+                }
+                _ => match serde_json::from_str(&text) {
+                    Ok(reply) => self.reply(at, gateway, reply),
+                    Err(error) => tracing::warn!(gateway, %error, "a gateway's reply does not parse"),
+                },
             },
         }
     }
 
+    /// Any reply but the receipt for a send.
     fn reply(&mut self, at: Micros, gateway: GatewayId, reply: Reply<'_>) {
         if let Some(notification) = reply.params {
             return self.reorged(at, gateway, notification.result);
@@ -160,15 +170,9 @@ impl Session {
         let id = request >> 2;
         match (request & 3, reply.error) {
             (SEND, Some(error)) => self.failed(at, gateway, id, error),
-            (SEND, None) => match parse::<WireReceipt>(reply.result) {
-                Some(receipt) => {
-                    if let Some(send) = self.in_flight.remove(&id) {
-                        self.shared.progress.receipts.fetch_add(1, Relaxed);
-                        self.received(at, gateway, send.tracked, &receipt);
-                    }
-                }
-                None => self.failed(at, gateway, id, ReplyError { code: 0, message: "not a receipt".into() }),
-            },
+            (SEND, None) => {
+                self.failed(at, gateway, id, ReplyError { code: 0, message: "not a receipt".into() })
+            }
             (OWN, _) => {}
             (kind, _) => self.sought(at, gateway, id, kind, reply.result),
         }

@@ -9,6 +9,8 @@ use serde_json::{Value, json};
 use std::time::Duration;
 
 const INTERVAL: Duration = Duration::from_millis(50);
+/// Small blocks are slow to read back, and hardly compress.
+const ITEMS_PER_BLOCK: usize = 128;
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Asks one gateway, and notes when.
@@ -16,11 +18,22 @@ pub struct Observer<'a> {
     pub shared: &'a Shared,
     gateway: GatewayId,
     http: Http,
+    unwritten: Vec<Item>,
 }
 
 impl<'a> Observer<'a> {
     pub fn new(shared: &'a Shared, gateway: GatewayId) -> Self {
-        Self { shared, gateway, http: Http::new(&shared.header.gateways[usize::from(gateway)], TIMEOUT) }
+        let http = Http::new(&shared.header.gateways[usize::from(gateway)], TIMEOUT);
+        Self { shared, gateway, http, unwritten: Vec::new() }
+    }
+
+    pub fn record(&mut self, items: Vec<Item>) -> Result<(), HistoryError> {
+        self.unwritten.extend(items);
+        if self.unwritten.len() < ITEMS_PER_BLOCK { Ok(()) } else { self.flush() }
+    }
+
+    pub fn flush(&mut self) -> Result<(), HistoryError> {
+        self.shared.history.write(&std::mem::take(&mut self.unwritten))
     }
 
     /// A failure is no answer, and so promises nothing.
@@ -56,7 +69,7 @@ impl<'a> Observer<'a> {
 }
 
 pub fn watch(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
-    let observer = Observer::new(shared, gateway);
+    let mut observer = Observer::new(shared, gateway);
     // A reorg can take the run's transactions back to slots that were sealed before it began.
     let mut next = shared.header.first_slot.saturating_sub(flotilla_protocol::FINALITY_DEPTH).max(1);
     while shared.pause(INTERVAL) {
@@ -65,7 +78,7 @@ pub fn watch(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
             (next..=head.finalized).map_while(|slot| observer.finality(slot)).map(Item::Finality);
         let items: Vec<Item> = [Item::Head(head)].into_iter().chain(finalities).collect();
         next += items.len() as u64 - 1;
-        shared.history.write(&items)?;
+        observer.record(items)?;
     }
-    Ok(())
+    observer.flush()
 }

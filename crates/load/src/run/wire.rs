@@ -6,6 +6,13 @@ use flotilla_protocol::{Branch, RecordHash, Slot};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+/// The usual reply, which is worth parsing in one pass.
+#[derive(Deserialize)]
+pub struct Receipted {
+    pub id: u64,
+    pub result: WireReceipt,
+}
+
 /// A response or, with `params`, a notification.
 #[derive(Deserialize)]
 pub struct Reply<'a> {

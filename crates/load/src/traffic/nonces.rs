@@ -4,9 +4,12 @@ use super::Account;
 use alloy_primitives::map::HashMap;
 use std::collections::BTreeSet;
 
+/// One map of a million accounts would stop its lane for tens of milliseconds each time that it grew.
+const USERS_PER_MAP: u32 = 1 << 13;
+
 #[derive(Default)]
 pub struct Nonces {
-    next: HashMap<Account, u64>,
+    next: HashMap<u32, HashMap<Account, u64>>,
     released: BTreeSet<(Account, u64)>,
 }
 
@@ -15,7 +18,7 @@ impl Nonces {
         if let Some(nonce) = self.take_released(account, u64::MAX) {
             return nonce;
         }
-        let next = self.next.entry(account).or_default();
+        let next = self.next_of(account);
         *next += 1;
         *next - 1
     }
@@ -26,8 +29,12 @@ impl Nonces {
 
     pub fn skip_to(&mut self, account: Account, next: u64) {
         while self.take_released(account, next).is_some() {}
-        let held = self.next.entry(account).or_default();
+        let held = self.next_of(account);
         *held = next.max(*held);
+    }
+
+    fn next_of(&mut self, account: Account) -> &mut u64 {
+        self.next.entry(account.0 / USERS_PER_MAP).or_default().entry(account).or_default()
     }
 
     fn take_released(&mut self, account: Account, below: u64) -> Option<u64> {
