@@ -3,6 +3,8 @@
 //! A part that does not decode is passed over. It makes its record invalid, so verifiers will drop that
 //! record, and every builder its view.
 
+use crate::pending::Sender;
+use alloy_primitives::Bytes;
 use flotilla_protocol::{
     Chain, Changes, EncodedPart, EntryKind, Frame, Part, Transaction, codec::DecodeError,
 };
@@ -27,6 +29,19 @@ impl Digest {
 
 pub fn parts(frame: &Frame) -> Vec<Part> {
     decode_each(frame, EncodedPart::decode)
+}
+
+/// Of a competing transaction, which no frame has.
+pub fn sender(raw: Bytes) -> Option<Sender> {
+    Transaction::recover(raw).ok().map(|transaction| (transaction.home, transaction.signer))
+}
+
+pub fn senders(frame: &Frame) -> Vec<Sender> {
+    let entries = decode_each(frame, EncodedPart::outline).into_iter().flat_map(|part| part.entries);
+    entries
+        .filter(|entry| entry.totals.home > 0)
+        .map(|entry| (entry.context.home, entry.context.signer))
+        .collect()
 }
 
 fn sample(frame: &Frame) -> Vec<Arc<Transaction>> {

@@ -1,9 +1,9 @@
 //! What the sequencer asks of the world.
 
-use crate::{outbox::StepId, pending::Pending};
-use flotilla_protocol::{Batch, Epoch, LogIndex, Redo, Refusal, Slot, Tip, rpc::builder::Allowances};
+use crate::{outbox::StepId, pending::Pending, redo::RedoStart};
+use flotilla_protocol::{Batch, Epoch, LogIndex, Refusal, Slot, Tip, rpc::builder::Allowances};
 use flotilla_view::ChainKey;
-use std::{ops::RangeInclusive, sync::Arc};
+use std::ops::RangeInclusive;
 
 pub enum Effect {
     /// Take transactions for this epoch, or for none.
@@ -30,8 +30,7 @@ pub enum Effect {
 pub struct RunStart {
     pub epoch: Epoch,
     pub tip: Tip,
-    pub redo: Option<Arc<Redo>>,
-    pub redo_cursor: u64,
+    pub redo: Option<RedoStart>,
 }
 
 pub enum Job {

@@ -1,6 +1,6 @@
 //! What a builder knows whether or not it is building: the committed tip, and a warm view. No I/O.
 
-use crate::cold::ColdKeys;
+use crate::{cold::ColdKeys, redo::RUN_AHEAD};
 use flotilla_protocol::{
     Chain, Changes, Event, FrameHeader, LogIndex, Params, RecordHeader, Redo, SlotEnv, Tip,
 };
@@ -22,13 +22,28 @@ pub struct Head {
     pub redo: Option<Arc<Redo>>,
     /// As committed.
     pub redo_cursor: u64,
+    /// How many transactions at the redo's end no builder can have executed yet. A further reorg keeps that end.
+    pub redo_untouched: u64,
+    /// When new transactions began to wait for a redo.
+    pub redo_since: Instant,
 }
 
 impl Head {
     pub fn new(params: Params, cache_mib: u64, now: Instant) -> Self {
         let tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
         let (view, cold) = (View::new(cache_mib), ColdKeys::default());
-        Self { params, view, cold, tip, opened: now, index: 0, redo: None, redo_cursor: 0 }
+        Self {
+            params,
+            view,
+            cold,
+            tip,
+            opened: now,
+            index: 0,
+            redo: None,
+            redo_cursor: 0,
+            redo_untouched: 0,
+            redo_since: now,
+        }
     }
 
     /// Takes the view back to the committed tip.
@@ -47,6 +62,7 @@ impl Head {
 
     /// Moves everything but the view past a committed event.
     pub fn advance(&mut self, event: &Event, now: Instant) {
+        let was_redoing = self.redo.is_some();
         match event {
             Event::Start { open, .. } => self.branch(open, None, now),
             Event::Reorg(reorg) => self.branch(&reorg.open, Some(&reorg.redo), now),
@@ -58,6 +74,17 @@ impl Head {
             Event::Epoch(_) | Event::Heartbeat | Event::Verified { .. } | Event::Final { .. } => return,
         }
         self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
+        if !was_redoing {
+            self.redo_since = now;
+        }
+        if !was_redoing || matches!(event, Event::Frame(_)) {
+            self.redo_untouched = self.redo_left().saturating_sub(RUN_AHEAD);
+        }
+    }
+
+    /// As committed.
+    pub fn redo_left(&self) -> u64 {
+        self.redo.as_ref().map_or(0, |redo| redo.transactions() - self.redo_cursor)
     }
 
     fn extend(&mut self, header: &FrameHeader) {

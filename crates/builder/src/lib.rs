@@ -52,6 +52,7 @@ use crate::{
     follow::Following,
     intake::{Intake, Trials},
     prefetch::Prefetcher,
+    redo::Loader,
     run::Runner,
     sequencer::{Input, Sequencer},
     trial::Court,
@@ -110,15 +111,16 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
     Prefetcher { scout, census: sequencer.census(), fetcher: fetcher.clone(), window }
         .start(arrivals, submitter.clone())?;
     let mut tasks = JoinSet::new();
-    let trials = command.map(|command| {
-        let (court, suspects) = mpsc::channel(QUEUE);
-        let (params, docket) = (cluster.params.clone(), Arc::default());
-        let trials = Trials { docket: Arc::clone(&docket), court };
-        tasks.spawn(
-            Court { command, params, faults: faults.clone(), docket, sequencer: submitter }.run(suspects),
-        );
-        trials
+    let court = command.map(|command| {
+        let (params, faults, inquiries) = (cluster.params.clone(), faults.clone(), stored.clone());
+        Court { command, params, faults, docket: Arc::default(), sequencer: submitter, inquiries }
     });
+    let trials = court.clone().map(|court| {
+        let (docket, (summons, suspects)) = (court.docket.clone(), mpsc::channel(QUEUE));
+        tasks.spawn(court.run(suspects));
+        Trials { docket, court: summons }
+    });
+    let loader = Loader { log: log.clone(), census: sequencer.census(), court };
     let intake = Arc::new(Intake::new(gateways, trials));
     let builders = cluster.with_role(Role::Builder).map(|builder| builder.name.clone()).collect();
     let following = Following {
@@ -131,7 +133,7 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
     let router = log.serve_bodies(router(&intake, &faults, cluster.fault_injection));
     let stopped = spawn_execution_thread(Driver {
         sequencer,
-        runner: Runner { runtime: Handle::current(), log, faults, standing },
+        runner: Runner { runtime: Handle::current(), log, loader, faults, standing },
         run: None,
         fetcher,
         intake,

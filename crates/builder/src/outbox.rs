@@ -69,9 +69,12 @@ impl Outbox {
         self.refusals.drain(..ready).map(|(_, pending, refusal)| (pending, refusal)).collect()
     }
 
-    /// Gives up on all that is unconfirmed. Returns the executed transactions, and the refused ones.
-    pub fn abandon(&mut self) -> (Vec<Pending>, Vec<(Pending, Refusal)>) {
-        let executed = self.steps.drain(..).flat_map(|step| step.included).collect();
-        (executed, self.refusals.drain(..).map(|(_, pending, refusal)| (pending, refusal)).collect())
+    /// Gives up on the unconfirmed steps, and returns their transactions.
+    pub fn abandon(&mut self) -> Vec<Pending> {
+        self.steps.drain(..).flat_map(|step| step.included).collect()
+    }
+
+    pub fn withdraw_refusals(&mut self) -> Vec<(Pending, Refusal)> {
+        self.refusals.drain(..).map(|(_, pending, refusal)| (pending, refusal)).collect()
     }
 }

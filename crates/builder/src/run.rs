@@ -2,20 +2,18 @@
 
 use crate::{
     assembler::{Linker, Lister},
-    digest,
     effect::{Job, RunStart},
     failover::{self, HEARTBEAT_INTERVAL},
     faults::Faults,
     offload::offload,
-    redo::Chunk,
+    redo::{Chunk, Loader},
     sequencer::{RunNews, Standing, seal_id},
 };
 use flotilla_log::{AppendError, Appender, LogClient};
-use flotilla_protocol::{Redo, RedoSource};
 use futures::{FutureExt, StreamExt, future::ready, stream};
 use std::{
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Instant, SystemTime},
 };
 use tokio::{
     runtime::Handle,
@@ -24,18 +22,17 @@ use tokio::{
     time::sleep,
 };
 
-/// How many abandoned frames are fetched and decoded at once.
-const LOADING: usize = 16;
+/// How many abandoned frames wait, decoded, for the sequencer to want them.
+const LOADED: usize = 16;
 /// How many frames are encoded at once.
 const ENCODING: usize = 6;
-const RELOAD_PAUSE: Duration = Duration::from_millis(100);
 
 /// What every run needs.
 #[derive(Clone)]
 pub struct Runner {
     pub runtime: Handle,
     pub log: LogClient,
-
+    pub loader: Loader,
     pub faults: Arc<Faults>,
     pub standing: watch::Receiver<Standing>,
 }
@@ -52,13 +49,15 @@ pub struct Run {
 impl Runner {
     pub fn start(&self, start: RunStart) -> Run {
         let _runtime = self.runtime.enter();
-        let RunStart { epoch, tip, redo, redo_cursor } = start;
+        let RunStart { epoch, tip, redo } = start;
         let (jobs, queued) = mpsc::unbounded_channel();
-        let ((reporter, news), (loader, chunks)) = (mpsc::channel(4), mpsc::channel(LOADING));
+        let ((reporter, news), (loader, chunks)) = (mpsc::channel(4), mpsc::channel(LOADED));
         let (appender, linker) = (self.log.appender(epoch), Linker { epoch, tip });
         let mut tasks = JoinSet::new();
         if let Some(redo) = redo {
-            tasks.spawn(self.clone().load(redo, redo_cursor, loader));
+            let (survey, reporter) = (self.loader.clone().survey(redo.clone()), reporter.clone());
+            tasks.spawn(async move { _ = reporter.send(RunNews::Surveyed(survey.await)).await });
+            tasks.spawn(self.loader.clone().load(redo, loader));
         }
         let runner = self.clone();
         tasks.spawn(async move {
@@ -132,29 +131,5 @@ impl Runner {
             }
             sleep(HEARTBEAT_INTERVAL).await;
         }
-    }
-
-    async fn load(self, redo: Arc<Redo>, cursor: u64, chunks: mpsc::Sender<Chunk>) {
-        let sources: Vec<_> = redo.remaining(cursor).collect();
-        let load = |source| self.load_source(source, redo.after_invalid_record);
-        let mut loaded = stream::iter(sources).map(load).buffered(LOADING);
-        while let Some(chunk) = loaded.next().await {
-            _ = chunks.send(chunk).await;
-        }
-    }
-
-    async fn load_source(&self, source: RedoSource, recover_signers: bool) -> Chunk {
-        let (hash, places) = match source {
-            RedoSource::Competing(raw) => return offload(|| Chunk::competing(raw)).await,
-            RedoSource::Abandoned { frame, skip, count } => (frame, skip as usize..(skip + count) as usize),
-        };
-        let frame = loop {
-            match self.log.read_frame(hash).await {
-                Ok(frame) => break frame,
-                Err(error) => tracing::warn!(%error, frame = %hash, "cannot read an abandoned frame"),
-            }
-            sleep(RELOAD_PAUSE).await;
-        };
-        offload(move || Chunk::abandoned(digest::parts(&frame), places, recover_signers)).await
     }
 }

@@ -4,8 +4,14 @@
 //! [`Term`]. Losing the epoch drops the term and the uncommitted layers, and keeps the view warm.
 
 use crate::{
-    digest::Digest, effect::Effect, executor::Executor, head::Head, pending::Pending, redo::Chunk,
-    term::Term, trial::Evidence,
+    digest::Digest,
+    effect::Effect,
+    executor::Executor,
+    head::Head,
+    pending::Pending,
+    redo::{Chunk, Claims},
+    term::Term,
+    trial::Evidence,
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{
@@ -64,6 +70,7 @@ pub enum RunNews {
     SlotOpened(SlotEnv),
     LogHasRoom(bool),
     Redo(Chunk),
+    Surveyed(Claims),
     /// This run cannot go on, so the builder gives the epoch up. A new one fences whatever is in flight.
     Failed,
 }
@@ -208,6 +215,7 @@ impl Sequencer {
                 (Some(term), RunNews::SlotOpened(env)) => term.slot_opened(env),
                 (Some(term), RunNews::LogHasRoom(has_room)) => term.log_has_room = has_room,
                 (Some(term), RunNews::Redo(chunk)) => term.redo_loaded(head, chunk, now),
+                (Some(term), RunNews::Surveyed(claims)) => term.redo_surveyed(claims),
                 (Some(_), RunNews::Failed) => self.step_down(),
             },
         }

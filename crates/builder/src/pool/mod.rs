@@ -4,13 +4,14 @@
 //! Within a line senders take turns in order of arrival. One that has to wait for keys or an earlier nonce steps out.
 //! Every change of state gives the sender a new [`Ticket`], so stale places in line are simply skipped.
 
+mod claims;
 #[cfg(test)]
 mod load_tests;
 mod offer;
 #[cfg(test)]
 mod tests;
 
-pub use offer::{FRAME_BYTES, FRAME_TRANSACTIONS};
+pub use offer::FRAME_TRANSACTIONS;
 
 use crate::pending::{Pending, Sender};
 use flotilla_lanes::Lines;
@@ -42,6 +43,7 @@ enum Wait {
     /// For this many keys.
     Keys(usize),
     Nonce,
+    Redo,
 }
 
 struct Queue {
@@ -69,6 +71,7 @@ pub struct Pool {
     pub lines: Lines<Senders>,
     /// When to stop waiting for a missing nonce.
     deadlines: BinaryHeap<Reverse<(Instant, Ticket)>>,
+    claimed: claims::Claimed,
     tickets: u64,
     len: usize,
     bytes: usize,
@@ -80,6 +83,7 @@ impl Default for Pool {
             queues: HashMap::default(),
             lines: Lines::new(OVERLOAD_GRACE),
             deadlines: BinaryHeap::new(),
+            claimed: Default::default(),
             tickets: 0,
             len: 0,
             bytes: 0,

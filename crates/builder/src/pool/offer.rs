@@ -17,7 +17,7 @@ use std::{
 
 /// The most transactions, and signed bytes, that are offered for one frame.
 pub const FRAME_TRANSACTIONS: usize = 1024;
-pub const FRAME_BYTES: usize = 256 << 10;
+const FRAME_BYTES: usize = 256 << 10;
 /// A sender's turn is this long at least. It is longer when few others wait.
 const SHORTEST_TURN: usize = 64;
 /// A sender with a long queue gets a turn after this many of the others'.
@@ -94,7 +94,7 @@ impl Pool {
 
     /// Returns how many of the sender's transactions it added.
     fn give_turn(&mut self, ticket: Ticket, line: LineId, most: usize, offer: &mut Offer) -> usize {
-        let Some(queue) = self.unseat(ticket) else { return 0 };
+        let Some(queue) = self.take_turn(ticket) else { return 0 };
         let mut offered = 0;
         for pending in queue.iter().take(most) {
             let follows = pending.nonce - queue[0].nonce == offered as u64;

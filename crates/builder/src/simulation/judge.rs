@@ -25,12 +25,13 @@ pub fn check(log: &Log, clients: &Clients) {
     }
 }
 
-/// Returns the last branch. On the way it checks that each redo keeps the old order and comes ahead of new work,
-/// and in the end that the branch counts every revoked receipt once.
+/// Returns the last branch. On the way it checks that each redo keeps the old order and that no
+/// sender passes itself, and in the end that the branch counts every revoked receipt once.
 fn follow(log: &Log) -> Vec<(SlotEnv, &Frame)> {
     let mut env = RecordHeader::genesis(&params()).child(0, 0);
     let mut branch = Vec::<(SlotEnv, &Frame)>::new();
     let mut revoked = HashMap::<TxHash, u16>::new();
+    let mut senders = HashMap::new();
     // By place in the redo, from the cursor on.
     let (mut owed, mut cursor) = (VecDeque::<Option<TxHash>>::new(), 0);
     let hashes = |frame: &Frame| open(frame).1.into_iter().map(|entry| entry.context.hash);
@@ -56,11 +57,16 @@ fn follow(log: &Log) -> Vec<(SlotEnv, &Frame)> {
                 }
             }
             Event::Frame(frame) => {
-                if !owed.is_empty() {
+                if frame.header.redo_cursor == cursor {
+                    let waiting: HashSet<_> =
+                        owed.iter().filter_map(|hash| senders.get(hash.as_ref()?)).collect();
+                    assert!(open(frame).1.iter().all(|entry| !waiting.contains(&entry.context.signer)));
+                } else {
                     let mut passed = owed.drain(..(frame.header.redo_cursor - cursor) as usize);
                     assert!(hashes(frame).all(|hash| passed.any(|next| next == Some(hash))), "out of order");
                     cursor = frame.header.redo_cursor;
                 }
+                senders.extend(open(frame).1.iter().map(|entry| (entry.context.hash, entry.context.signer)));
                 branch.push((env.clone(), frame));
             }
             _ => {}

@@ -135,7 +135,7 @@ impl Log {
     }
 
     fn apply(&mut self, author: &str, command: Command) -> Outcome {
-        let mut effects = Effects::default();
+        let (mut effects, passing) = (Effects::default(), self.is_redoing().then(|| self.redo_cursor()));
         let outcome = self.ledger.apply(Proposal { author: author.into(), command }, &mut effects);
         for (index, notice) in effects.notices {
             let event = self.event(notice);
@@ -143,6 +143,8 @@ impl Log {
                 Event::Reorg(reorg) => self.redo_total = reorg.redo.transactions(),
                 Event::Frame(frame) => {
                     let (parts, homes) = open(frame);
+                    self.coverage.frames_passing_a_redo +=
+                        u32::from(passing == Some(frame.header.redo_cursor));
                     self.coverage.dropped += parts.iter().map(|part| part.dropped.len() as u32).sum::<u32>();
                     homes
                         .iter()

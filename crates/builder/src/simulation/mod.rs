@@ -27,6 +27,7 @@ const BUILDERS: [&str; 2] = ["builder-0", "builder-1"];
 struct Coverage {
     takeovers_during_redo: u32,
     reorgs_during_redo: u32,
+    frames_passing_a_redo: u32,
     appends_after_reorg: u32,
     appends_after_fence: u32,
     dropped: u32,
@@ -83,6 +84,7 @@ fn every_transaction_gets_one_right_outcome() {
     let counts = [
         ("takeovers during a redo", met(|run| run.takeovers_during_redo)),
         ("reorgs during a redo", met(|run| run.reorgs_during_redo)),
+        ("new frames that passed a redo", met(|run| run.frames_passing_a_redo)),
         ("appends in flight at a reorg", met(|run| run.appends_after_reorg)),
         ("appends by a deposed builder", met(|run| run.appends_after_fence)),
         ("dropped transactions", met(|run| run.dropped)),

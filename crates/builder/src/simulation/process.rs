@@ -13,7 +13,7 @@ use crate::{
     executor::Executor,
     failover::Failover,
     faults::Faults,
-    redo::Chunk,
+    redo::{Chunk, Claims, RedoStart},
     sequencer::{Input, RunNews, Sequencer, seal_id},
 };
 use flotilla_log::ledger::Item;
@@ -41,6 +41,7 @@ struct Run {
     news: VecDeque<RunNews>,
     redo: VecDeque<RedoSource>,
     recover_signers: bool,
+    unsurveyed: Option<RedoStart>,
 }
 
 impl Process {
@@ -104,6 +105,7 @@ impl Process {
             0..6 => self.replay.pop_front().or_else(|| self.next_live_event(log, now)),
             6..9 => self.answer_a_fetch(log, rng),
             9..11 => self.load_redo(log),
+            11 if rng.random_ratio(1, 4) => self.survey_redo(log),
             _ => Some(Input::Stored(log.finals.len() as Slot - 1)),
         }
     }
@@ -147,13 +149,30 @@ impl Process {
         Some(Input::Run(RunNews::Redo(chunk)))
     }
 
+    fn survey_redo(&mut self, log: &Log) -> Option<Input> {
+        let RedoStart { redo, cursor, .. } = self.run.as_mut()?.unsurveyed.take()?;
+        let (mut claims, mut end) = (Claims::default(), cursor);
+        for source in redo.remaining(cursor) {
+            end += source.transactions();
+            let senders = match source {
+                RedoSource::Competing(raw) => Vec::from_iter(digest::sender(raw)),
+                RedoSource::Abandoned { frame, .. } => digest::senders(&log.bodies[&frame]),
+            };
+            claims.extend(senders.into_iter().map(|sender| (sender, end)));
+        }
+        Some(Input::Run(RunNews::Surveyed(claims)))
+    }
+
     fn perform(&mut self, log: &mut Log, clients: &mut Clients) {
         for effect in self.sequencer.take_effects() {
             match effect {
                 Effect::Serve(_) => self.run = None,
                 Effect::StartRun(start) => {
-                    let RunStart { epoch, tip, redo, redo_cursor } = *start;
-                    let redo = redo.unwrap_or_default();
+                    let RunStart { epoch, tip, redo: unsurveyed } = *start;
+                    let (redo, redo_cursor) = unsurveyed
+                        .as_ref()
+                        .map(|start| (start.redo.clone(), start.cursor))
+                        .unwrap_or_default();
                     log.wires.push(Wire { author: self.name, epoch, items: VecDeque::new() });
                     self.run = Some(Run {
                         lister: Lister::new(&tip),
@@ -162,6 +181,7 @@ impl Process {
                         news: VecDeque::new(),
                         redo: redo.remaining(redo_cursor).collect(),
                         recover_signers: redo.after_invalid_record,
+                        unsurveyed,
                     });
                 }
                 Effect::Publish(job) => self.run.as_mut().unwrap().publish(job, log),

@@ -1,6 +1,6 @@
 //! When to execute a frame and when to seal.
 
-use super::{SHARDS_RETRY, Term};
+use super::{SHARDS_RETRY, Term, redo::Redoing};
 use crate::{
     admission::overloaded,
     effect::{Effect, Job},
@@ -19,7 +19,7 @@ const FRAME_TIME: Duration = Duration::from_millis(10);
 /// A frame costs every node much however small it is, so only full ones come closer together than this.
 const FRAME_GAP: Duration = Duration::from_millis(8);
 /// The pause after an attempt that made no frame.
-const RETRY_GAP: Duration = Duration::from_millis(1);
+pub const RETRY_GAP: Duration = Duration::from_millis(1);
 /// The least time between two allowances.
 const ALLOWANCE_GAP: Duration = Duration::from_millis(5);
 /// How far the builder runs ahead of the log.
@@ -30,18 +30,26 @@ const SAMPLE_EVERY: usize = 61;
 impl Term {
     /// When [`Self::step`] next has work that no new input brings, apart from expiring waits.
     pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {
-        let frame_at = self
-            .can_build(head)
-            .then(|| if self.has_full_frame() && !self.run.stalled { now } else { self.run.frame_at });
-        frame_at.into_iter().chain(self.can_seal(head).then_some(self.run.seal_at)).min()
+        let frames = self.redo_due(head, now).into_iter().chain(self.new_due(head, now));
+        frames.chain(self.can_seal(head).then_some(self.run.seal_at)).min()
+    }
+
+    fn redo_due(&self, head: &Head, now: Instant) -> Option<Instant> {
+        self.run.redo.as_ref()?.due(head, now).filter(|_| self.can_build(head))
+    }
+
+    fn new_due(&self, head: &Head, now: Instant) -> Option<Instant> {
+        let may_pass = self.run.redo.as_ref().is_none_or(Redoing::lets_others_pass);
+        (may_pass && self.pool.has_work() && self.can_build(head))
+            .then(|| if self.has_full_frame() && !self.run.stalled { now } else { self.run.frame_at })
     }
 
     pub fn resting_until(&self) -> Option<Instant> {
-        (!self.has_full_frame()).then_some(self.run.frame_at.min(self.run.seal_at))
+        (self.run.redo.is_none() && !self.has_full_frame()).then_some(self.run.frame_at.min(self.run.seal_at))
     }
 
     fn has_full_frame(&self) -> bool {
-        self.run.redo.is_some() || self.pool.lines.ready() >= FRAME_TRANSACTIONS
+        self.pool.lines.ready() >= FRAME_TRANSACTIONS
     }
 
     /// Issues at most one frame or seal.
@@ -56,7 +64,7 @@ impl Term {
         self.pool.expire(now);
         if self.can_seal(head) && self.run.seal_at <= now {
             self.seal(head, now, effects);
-        } else if self.due(head, now).is_some_and(|due| due <= now) {
+        } else {
             self.build(head, executor, now, effects);
         }
         self.allow(now, effects);
@@ -94,11 +102,7 @@ impl Term {
     }
 
     fn can_build(&self, head: &Head) -> bool {
-        let has_work = match &self.run.redo {
-            Some(redo) => redo.has_items() && !redo.blocked_on.iter().any(|key| head.cold.is_wanted(key)),
-            None => self.pool.has_work(),
-        };
-        has_work && self.run.env.is_some() && self.outbox.steps() < MAX_UNCONFIRMED && !self.is_closed(head)
+        self.run.env.is_some() && self.outbox.steps() < MAX_UNCONFIRMED && !self.is_closed(head)
     }
 
     fn seal(&mut self, head: &mut Head, now: Instant, effects: &mut Vec<Effect>) {
@@ -111,15 +115,17 @@ impl Term {
     }
 
     fn build(&mut self, head: &mut Head, executor: &mut Executor, now: Instant, effects: &mut Vec<Effect>) {
-        let Some(env) = self.run.env.clone() else { return };
-        let unconfirmed = self.outbox.steps();
-        let dealt_with = if self.run.redo.is_some() {
-            self.build_redo(head, executor, &env, now, effects)
+        let [has_redo, has_new] =
+            [self.redo_due(head, now), self.new_due(head, now)].map(|due| due.is_some_and(|due| due <= now));
+        let Some(env) = self.run.env.clone().filter(|_| has_redo || has_new) else { return };
+        if has_redo && (!has_new || self.run.redo.as_ref().is_some_and(Redoing::is_overdue)) {
+            self.build_redo(head, executor, &env, now, effects);
         } else {
-            self.build_new(head, executor, &env, now, effects)
-        };
-        self.run.stalled = dealt_with == 0;
-        self.run.frame_at = now + if self.outbox.steps() > unconfirmed { FRAME_GAP } else { RETRY_GAP };
+            let unconfirmed = self.outbox.steps();
+            self.run.stalled = self.build_new(head, executor, &env, now, effects) == 0;
+            self.run.frame_at = now + if self.outbox.steps() > unconfirmed { FRAME_GAP } else { RETRY_GAP };
+            self.run.redo.iter_mut().for_each(|redo| redo.passed += 1);
+        }
         head.cold.hurry();
     }
 
@@ -133,8 +139,8 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) -> usize {
         let offer = self.pool.offer();
-        let outcome =
-            executor.execute(&head.view, env, &offer.transactions, self.limits(head, Order::Free), false);
+        let limits = self.limits(head, FRAME_TIME, Order::Free);
+        let outcome = executor.execute(&head.view, env, &offer.transactions, limits, false);
         let settled = self.pool.settle(offer, outcome.left_out, now);
         let dealt_with = settled.included.len() + settled.refused.len() + settled.missing.len();
         metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
@@ -162,37 +168,11 @@ impl Term {
         dealt_with
     }
 
-    /// Returns how far it moved the cursor.
-    fn build_redo(
-        &mut self,
-        head: &mut Head,
-        executor: &mut Executor,
-        env: &SlotEnv,
-        now: Instant,
-        effects: &mut Vec<Effect>,
-    ) -> usize {
-        let limits = self.limits(head, Order::Strict);
-        let Some(redo) = &mut self.run.redo else { return 0 };
-        let offer = redo.offer();
-        let outcome = executor.execute(&head.view, env, &offer, limits, redo.serial);
-        let (batch, missing) = redo.settle(offer.len(), outcome);
-        missing.into_iter().for_each(|key| head.cold.want(key, None, now));
-
-        let moved = redo.cursor() - self.run.redo_cursor;
-        self.run.redo_cursor = redo.cursor();
-        self.run.redo.take_if(|redo| redo.is_finished());
-        if moved > 0 || !batch.dropped.is_empty() {
-            metrics::counter!("flotilla_builder_redone_total").increment(moved);
-            self.issue(head, batch, Vec::new(), now, effects);
-        }
-        moved as usize
+    pub(super) fn limits(&self, head: &Head, time: Duration, order: Order) -> Limits {
+        Limits { gas: head.params.slot_gas_limit.saturating_sub(self.run.gas_used), time, order }
     }
 
-    fn limits(&self, head: &Head, order: Order) -> Limits {
-        Limits { gas: head.params.slot_gas_limit.saturating_sub(self.run.gas_used), time: FRAME_TIME, order }
-    }
-
-    fn issue(
+    pub(super) fn issue(
         &mut self,
         head: &mut Head,
         batch: Batch,

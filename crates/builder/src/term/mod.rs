@@ -4,6 +4,7 @@
 //! starts a new run of frames from the fork.
 
 mod build;
+mod redo;
 
 use crate::{
     admission::{Admission, overloaded},
@@ -12,10 +13,11 @@ use crate::{
     outbox::Outbox,
     pending::{self, Pending},
     pool::{Pool, Ticket},
-    redo::{Chunk, RedoQueue},
+    redo::{Claims, PATIENCE, RedoStart},
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Epoch, Refusal, SlotEnv, rpc::builder::LineId};
+use redo::Redoing;
 use std::time::{Duration, Instant};
 
 /// With this many refusals waiting for the log, no more transactions are read from gateways.
@@ -31,6 +33,9 @@ pub struct Term {
     allowed_at: Option<Instant>,
     outbox: Outbox,
     run: Run,
+    /// If it took over during a redo: how many transactions at the end of that, or of any that replaces it, need
+    /// no trial.
+    trusted: Option<u64>,
     /// False while the log's disks are nearly full.
     pub log_has_room: bool,
 }
@@ -39,7 +44,7 @@ struct Run {
     /// `None` between a seal and the publisher's word on which slot that opened.
     env: Option<SlotEnv>,
     gas_used: u64,
-    redo: Option<RedoQueue>,
+    redo: Option<Redoing>,
     redo_cursor: u64,
     seal_at: Instant,
     /// When the next frame is due, unless a full one is ready sooner.
@@ -49,18 +54,29 @@ struct Run {
 }
 
 impl Run {
-    fn start(epoch: Epoch, head: &Head, now: Instant, effects: &mut Vec<Effect>) -> Self {
-        let (redo, redo_cursor) = (head.redo.clone(), head.redo_cursor);
+    fn start(
+        epoch: Epoch,
+        head: &Head,
+        trusted: Option<u64>,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) -> Self {
+        let redo = head.redo.clone().map(|redo| RedoStart {
+            suspects: trusted.map_or(0, |trusted| head.redo_left().saturating_sub(trusted)),
+            patience: (head.redo_since + PATIENCE).saturating_duration_since(now),
+            cursor: head.redo_cursor,
+            redo,
+        });
         let run = Self {
             env: Some(head.tip.env().clone()),
             gas_used: head.tip.gas_used(),
-            redo: redo.as_ref().map(|redo| RedoQueue::new(redo, redo_cursor)),
-            redo_cursor,
+            redo: redo.as_ref().map(Redoing::new),
+            redo_cursor: head.redo_cursor,
             seal_at: head.opened + Duration::from_millis(head.params.slot_ms),
             frame_at: now,
             stalled: false,
         };
-        let start = RunStart { epoch, tip: head.tip.clone(), redo, redo_cursor };
+        let start = RunStart { epoch, tip: head.tip.clone(), redo };
         effects.push(Effect::StartRun(start.into()));
         run
     }
@@ -75,13 +91,15 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) -> Self {
         effects.push(Effect::Serve(Some(epoch)));
+        let trusted = head.redo.is_some().then_some(head.redo_untouched);
         Self {
             epoch,
             pool: Pool::default(),
             admission: Admission::new(pool_bytes, now),
             allowed_at: None,
             outbox: Outbox::default(),
-            run: Run::start(epoch, head, now, effects),
+            run: Run::start(epoch, head, trusted, now, effects),
+            trusted,
             log_has_room: true,
         }
     }
@@ -93,10 +111,6 @@ impl Term {
 
     pub fn wants_transactions(&self) -> bool {
         self.outbox.refusals() < MAX_HELD_REFUSALS
-    }
-
-    pub fn wants_redo(&self) -> bool {
-        self.run.redo.as_ref().is_some_and(RedoQueue::wants_more)
     }
 
     pub fn submit(&mut self, head: &Head, pending: Pending) {
@@ -143,13 +157,6 @@ impl Term {
         self.outbox.refuse(pending, refusal);
     }
 
-    pub fn redo_loaded(&mut self, head: &mut Head, mut chunk: Chunk, now: Instant) {
-        head.cold.warm(&head.view, std::mem::take(&mut chunk.keys), now);
-        if let Some(redo) = &mut self.run.redo {
-            redo.extend(chunk, head.params.slot_gas_limit);
-        }
-    }
-
     pub fn slot_opened(&mut self, env: SlotEnv) {
         self.run.env = Some(env);
     }
@@ -160,13 +167,17 @@ impl Term {
     }
 
     /// Starts a new run at the fork. The log takes nothing more of the old branch, so every outcome that
-    /// it had not confirmed is decided again, after the redo.
+    /// it had not confirmed is decided again.
     pub fn reorged(&mut self, head: &Head, now: Instant, effects: &mut Vec<Effect>) {
-        self.run = Run::start(self.epoch, head, now, effects);
+        self.run = Run::start(self.epoch, head, self.trusted, now, effects);
+        self.pool.claim(Claims::default(), 0);
         self.log_has_room = true;
-        let (executed, refused) = self.outbox.abandon();
-        executed.into_iter().for_each(|pending| self.admit(pending));
-        for (pending, refusal) in refused {
+        self.outbox.abandon().into_iter().for_each(|pending| self.admit(pending));
+        self.reconsider_refusals(head);
+    }
+
+    fn reconsider_refusals(&mut self, head: &Head) {
+        for (pending, refusal) in self.outbox.withdraw_refusals() {
             if pending.is_set_aside {
                 self.outbox.refuse(pending, refusal)
             } else {

@@ -2,7 +2,7 @@
 
 use crate::{executor::Executor, faults::Faults};
 use alloy_primitives::{Address, Bytes};
-use flotilla_engine::{LeftOut, Limits};
+use flotilla_engine::{LeftOut, Limits, Order};
 use flotilla_protocol::{
     Account, Chain, Key, Params, Refusal, SlotEnv, StateReader, Transaction, Value, codec,
     rpc::builder::Misbehave,
@@ -26,15 +26,20 @@ pub(super) struct Round {
     pub crash_on: Option<Address>,
     /// To be added to what the child knows already.
     pub values: Vec<(ChainKey, Value)>,
-    /// With their signers.
-    pub transactions: Vec<(Bytes, Address)>,
+    pub transactions: Signed,
+    /// They are a redo's, so their order and their nonces stand.
+    pub is_strict: bool,
 }
+
+/// Transactions with their signers.
+pub(super) type Signed = Vec<(Bytes, Address)>;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Survived {
     /// The places of the transactions that have not run to their end yet, ascending.
     pub unfinished: Vec<usize>,
     pub missing: Vec<ChainKey>,
+    pub writes: Vec<(ChainKey, Value)>,
 }
 
 pub(super) fn message(value: &impl Serialize) -> Vec<u8> {
@@ -79,27 +84,24 @@ fn play(executor: &mut Executor, state: &mut State, round: Round) -> io::Result<
         |(raw, signer)| Transaction::with_signer(raw, signer).map(Arc::new).map_err(io::Error::other);
     let transactions = round.transactions.into_iter().map(decode).collect::<io::Result<Vec<_>>>()?;
     // A wrong nonce must not excuse a suspect from its trial, so each sender's first is made right.
-    for transaction in transactions.iter().rev() {
+    for transaction in transactions.iter().rev().filter(|_| !round.is_strict) {
         if let Some(value) = state.0.get_mut(&(transaction.home, Key::Account(transaction.signer))) {
             *value = Value::account(Account { nonce: transaction.nonce(), ..value.as_account() });
         }
     }
 
-    let outcome = executor.execute(
-        state,
-        &round.env,
-        &transactions,
-        Limits { time: ROUND_TIME, ..Limits::NONE },
-        false,
-    );
-    for (chain, changes) in outcome.batch.changes {
-        state.0.extend(changes.writes.into_iter().map(|(key, value)| ((chain, key), value)));
-    }
+    let order = if round.is_strict { Order::Strict } else { Order::Free };
+    let limits = Limits { time: ROUND_TIME, order, ..Limits::NONE };
+    let outcome = executor.execute(state, &round.env, &transactions, limits, false);
     let mut survived = Survived::default();
+    for (chain, changes) in outcome.batch.changes {
+        survived.writes.extend(changes.writes.into_iter().map(|(key, value)| ((chain, key), value)));
+    }
+    state.0.extend(survived.writes.iter().cloned());
     for (place, verdict) in outcome.left_out {
         let wrong_nonce =
             matches!(verdict, LeftOut::Refused(Refusal::NonceTooHigh { .. } | Refusal::NonceTooLow { .. }));
-        if verdict.will_return() || wrong_nonce {
+        if verdict.will_return() || (wrong_nonce && !round.is_strict) {
             survived.unfinished.push(place);
         }
         if let LeftOut::Missing(keys) = verdict {

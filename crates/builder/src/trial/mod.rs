@@ -3,36 +3,33 @@
 //! A builder cannot tell why its predecessor fell silent. So the few transactions that the predecessor was
 //! given and did not publish are first executed in a child process, on a copy of the values that they need.
 //! New transactions go straight to the pool meanwhile. If the child dies or hangs, the suspects are halved
-//! until one is left, and that one is refused.
+//! until one is left, and that one is refused. The part of a redo that the predecessor may have reached is tried
+//! in the same way, and its culprit is dropped.
 
 mod child;
+mod sitting;
 
 pub use child::serve_trials;
+pub use sitting::{Hearing, Ruling, Sitting};
 
 use crate::{admission::overloaded, faults::Faults, pending::Pending, sequencer::Input};
 use alloy_primitives::TxHash;
-use child::{Round, Survived};
-use flotilla_protocol::{Epoch, Params, Refusal, SlotEnv, Value, codec};
+use flotilla_engine::Order;
+use flotilla_protocol::{Epoch, Params, Refusal, SlotEnv, Transaction, Value};
 use flotilla_view::ChainKey;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use parking_lot::Mutex;
-use std::{ffi::OsString, io, path::PathBuf, process::Stdio, sync::Arc, time::Duration};
+use sitting::Suspect;
+use std::{ffi::OsString, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    process::{Child, Command},
     sync::{mpsc, oneshot},
-    time::{Instant, sleep, timeout},
+    time::timeout,
 };
 
-/// A child that takes this long over one round has hung.
-const HUNG: Duration = Duration::from_secs(5);
-/// Suspects whose keys cannot be had in this time are refused, to be sent again.
-const GIVE_UP: Duration = Duration::from_secs(10);
 /// The child is ended once it has been idle for this long.
 const IDLE: Duration = Duration::from_secs(2);
 /// How many suspects are tried together. Each round waits for the execution thread, so groups are large.
-const GROUP: usize = 8192;
-const KEY_WAIT: Duration = Duration::from_millis(3);
+pub const GROUP: usize = 8192;
 /// The most convicted transactions that are remembered.
 const MAX_CONVICTED: usize = 4096;
 
@@ -66,30 +63,32 @@ impl Docket {
     }
 }
 
+#[derive(Clone)]
 pub struct Court {
     pub command: TrialCommand,
     pub params: Params,
     pub faults: Arc<Faults>,
     pub docket: Arc<Mutex<Docket>>,
     pub sequencer: mpsc::Sender<Input>,
+    /// Unlike `sequencer`, this is read however many transactions are waiting.
+    pub inquiries: mpsc::Sender<Input>,
 }
 
-/// A child process, and all the values that it has been given.
-#[derive(Default)]
-struct Sitting {
-    child: Option<Child>,
-    values: HashMap<ChainKey, Value>,
+impl Suspect for Pending {
+    fn transaction(&self) -> &Transaction {
+        &self.transaction
+    }
 }
 
 impl Court {
     pub async fn run(self, mut suspects: mpsc::Receiver<(Epoch, Vec<Pending>)>) {
-        let mut sitting = Sitting::default();
+        let mut sitting = Sitting::new(self.clone(), Order::Free);
         let mut batches = Vec::new();
         loop {
             match timeout(IDLE, suspects.recv_many(&mut batches, usize::MAX)).await {
                 Ok(0) => return,
                 Ok(_) => {}
-                Err(_) => sitting = Sitting::default(),
+                Err(_) => sitting = Sitting::new(self.clone(), Order::Free),
             }
             // The sequencer drops what was meant for an earlier epoch, so that needs no trial.
             let epoch = batches.iter().map(|(epoch, _)| *epoch).max().unwrap_or_default();
@@ -110,79 +109,24 @@ impl Court {
     }
 
     async fn judge(&self, sitting: &mut Sitting, epoch: Epoch, suspects: Vec<Pending>) {
-        // A lone suspect must stop two children, since one may have died of something else.
-        let mut groups = vec![(suspects, 0)];
-        while let Some((mut group, deaths)) = groups.pop() {
-            let Err(error) = self.try_out(sitting, epoch, &mut group).await else { continue };
-            if sitting.child.take().is_none() {
-                tracing::error!(%error, "cannot start a process for trials, so suspects are refused");
-                self.discharge(epoch, group, Some(overloaded(IDLE))).await;
-            } else if group.len() > 1 {
-                groups.push((group.split_off(group.len() / 2), 0));
-                groups.push((group, 0));
-            } else if deaths == 0 {
-                groups.push((group, 1));
-            } else {
-                group.iter().for_each(|culprit| self.convict(culprit.transaction.hash));
-                self.discharge(epoch, group, Some(Refusal::Poisonous)).await;
-            }
+        let declared =
+            suspects.iter().flat_map(|pending| crate::pending::declared_keys(&pending.transaction));
+        let hints = declared.collect();
+        let mut hearing = Hearing::new(suspects, hints);
+        while let Some((transactions, ruling)) = sitting.rule(&mut hearing).await {
+            let refusal = match ruling {
+                Ruling::Innocent => None,
+                Ruling::Guilty => Some(Refusal::Poisonous),
+                Ruling::Untried => Some(overloaded(IDLE)),
+            };
+            self.discharge(epoch, transactions, refusal).await;
         }
-    }
-
-    /// Discharges suspects as they finish. If the child fails, those that it was running stay in `group`.
-    async fn try_out(&self, sitting: &mut Sitting, epoch: Epoch, group: &mut Vec<Pending>) -> io::Result<()> {
-        let deadline = Instant::now() + GIVE_UP;
-        let declared = group.iter().flat_map(|pending| crate::pending::declared_keys(&pending.transaction));
-        let mut wanted: HashSet<_> = declared.collect();
-        while !group.is_empty() {
-            wanted.retain(|key| !sitting.values.contains_key(key));
-            let evidence = self.evidence(wanted.iter().copied().collect()).await;
-            let Some(Evidence { env, mut values }) = evidence.filter(|_| Instant::now() < deadline) else {
-                self.discharge(epoch, std::mem::take(group), Some(overloaded(IDLE))).await;
-                break;
-            };
-            if values.is_empty() && !wanted.is_empty() {
-                sleep(KEY_WAIT).await;
-            }
-            sitting.values.extend(values.iter().cloned());
-            let child = match &mut sitting.child {
-                Some(child) => child,
-                none => {
-                    values = sitting.values.clone().into_iter().collect();
-                    none.insert(self.spawn()?)
-                }
-            };
-            let transactions =
-                group.iter().map(|pending| (pending.transaction.raw.clone(), pending.transaction.signer));
-            let (params, crash_on) = (self.params.clone(), self.faults.crash_address());
-            let round = Round { params, env, crash_on, values, transactions: transactions.collect() };
-            let Survived { unfinished, missing } = timeout(HUNG, exchange(child, &round)).await??;
-
-            wanted = missing.into_iter().collect();
-            let mut places = 0..;
-            let has_finished = |_: &mut Pending| {
-                places.next().is_some_and(|place| unfinished.binary_search(&place).is_err())
-            };
-            let innocent = group.extract_if(.., has_finished).collect();
-            self.discharge(epoch, innocent, None).await;
-        }
-        Ok(())
     }
 
     async fn evidence(&self, keys: Vec<ChainKey>) -> Option<Evidence> {
         let (reply, evidence) = oneshot::channel();
-        self.sequencer.send(Input::Inquiry { keys, reply }).await.ok()?;
+        self.inquiries.send(Input::Inquiry { keys, reply }).await.ok()?;
         evidence.await.ok()
-    }
-
-    fn spawn(&self) -> io::Result<Child> {
-        let mut command = Command::new(&self.command.program);
-        command
-            .args(&self.command.args)
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .kill_on_drop(true)
-            .spawn()
     }
 
     fn convict(&self, hash: TxHash) {
@@ -209,13 +153,4 @@ impl Court {
         };
         _ = self.sequencer.send(input).await;
     }
-}
-
-async fn exchange(child: &mut Child, round: &Round) -> io::Result<Survived> {
-    let (input, output) = child.stdin.as_mut().zip(child.stdout.as_mut()).expect("both were piped");
-    input.write_all(&child::message(round)).await?;
-    let mut encoded = Vec::new();
-    let length = output.read_u32_le().await?;
-    output.take(length.into()).read_to_end(&mut encoded).await?;
-    codec::decode(&encoded).map_err(io::Error::other)
 }

@@ -1,0 +1,47 @@
+//! Keeping a sender's new transactions behind its revoked ones.
+
+use super::{Pool, Ticket, Wait};
+use crate::{pending::Pending, redo::Claims};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+};
+
+/// The senders that wait for a redo.
+#[derive(Default)]
+pub(super) struct Claimed {
+    claims: Claims,
+    cursor: u64,
+    /// With the cursor that each waits for.
+    parked: BinaryHeap<Reverse<(u64, Ticket)>>,
+}
+
+impl Pool {
+    /// Replaces the claims. Senders that waited for the old ones get back in line.
+    pub fn claim(&mut self, claims: Claims, cursor: u64) {
+        self.redo_reached(u64::MAX);
+        self.claimed = Claimed { claims, cursor, parked: BinaryHeap::new() };
+    }
+
+    pub fn redo_reached(&mut self, cursor: u64) {
+        self.claimed.cursor = cursor;
+        while let Some(&Reverse((_, ticket))) = self.claimed.parked.peek().filter(|first| first.0.0 <= cursor)
+        {
+            self.claimed.parked.pop();
+            self.resume(ticket);
+        }
+    }
+
+    /// The transactions of a sender whose turn has come, unless it must wait for the redo.
+    pub(super) fn take_turn(&mut self, ticket: Ticket) -> Option<VecDeque<Pending>> {
+        let transactions = self.unseat(ticket)?;
+        match self.claimed.claims.get(&ticket.sender) {
+            Some(&until) if until > self.claimed.cursor => {
+                let ticket = self.seat(ticket.sender, transactions, Wait::Redo);
+                self.claimed.parked.push(Reverse((until, ticket)));
+                None
+            }
+            _ => Some(transactions),
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! A redo's transactions, as they come out of its sources. No I/O.
+
+use alloy_primitives::{Bytes, TxHash};
+use flotilla_protocol::{Chain, EntryKind, Part, Transaction};
+use flotilla_view::ChainKey;
+use std::{ops::Range, sync::Arc};
+
+#[derive(Debug, Default)]
+pub(super) struct Item {
+    /// `None` if the bytes are not a valid transaction.
+    pub transaction: Option<Arc<Transaction>>,
+    /// What to report if it is no longer valid. A competing transaction never had a receipt.
+    revoked: Option<(Chain, TxHash)>,
+    pub revisions: u16,
+    /// What its abandoned frame listed as dropped, if it has that frame's first place. The new branch says so
+    /// again, once, in the frame whose cursor passes this item.
+    pub listed: Vec<(Chain, TxHash)>,
+}
+
+impl Item {
+    /// A dropped transaction is listed once for each receipt that it has lost.
+    pub fn drop_into(self, dropped: &mut Vec<(Chain, TxHash)>) {
+        dropped.extend(self.listed);
+        dropped.extend(self.revoked.into_iter().cycle().take(self.revisions.into()));
+    }
+}
+
+/// The transactions of one source of a redo.
+#[derive(Debug, Default)]
+pub struct Chunk {
+    pub(super) items: Vec<Item>,
+    /// What they touched last time.
+    pub keys: Vec<ChainKey>,
+}
+
+impl Chunk {
+    pub fn competing(raw: Bytes) -> Self {
+        let transaction = Transaction::recover(raw).ok().map(Arc::new);
+        Self { items: vec![Item { transaction, ..Item::default() }], ..Self::default() }
+    }
+
+    /// Some of an abandoned frame's transactions, by their places in its order. There is an item for each
+    /// place even if the frame has too few, since the cursor counts what the log counted.
+    pub fn abandoned(parts: Vec<Part>, places: Range<usize>, recover_signers: bool) -> Self {
+        let mut chunk = Self::default();
+        let (mut homes, mut listed) = (Vec::new(), Vec::new());
+        for Part { chain, entries, changes, dropped, .. } in parts {
+            chunk.keys.extend(changes.keys().map(|key| (chain, *key)));
+            listed.extend(dropped.into_iter().map(|hash| (chain, hash)));
+            homes.extend(entries.into_iter().filter_map(|entry| {
+                let order = entry.order();
+                let EntryKind::Home { raw, revisions, .. } = entry.kind else { return None };
+                Some((order, entry.context, raw, revisions))
+            }));
+        }
+        homes.sort_unstable_by_key(|(order, ..)| *order);
+        let item = |place: usize| {
+            let Some((_, context, raw, revisions)) = homes.get(place) else {
+                return Item::default();
+            };
+            let transaction = if recover_signers {
+                Transaction::recover(raw.clone())
+            } else {
+                Transaction::with_signer(raw.clone(), context.signer)
+            };
+            let revoked = Some((context.home, context.hash));
+            Item {
+                transaction: transaction.ok().map(Arc::new),
+                revoked,
+                revisions: revisions.saturating_add(1),
+                listed: Vec::new(),
+            }
+        };
+        chunk.items = places.clone().map(item).collect();
+        if places.contains(&0) {
+            chunk.items[0].listed = listed;
+        }
+        chunk
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    pub(super) fn append(&mut self, mut next: Self) {
+        self.items.append(&mut next.items);
+        self.keys.append(&mut next.keys);
+    }
+
+    pub(super) fn transactions(&self) -> impl Iterator<Item = Arc<Transaction>> {
+        self.items.iter().filter_map(|item| item.transaction.clone())
+    }
+
+    /// Has a transaction dropped without being executed.
+    pub(super) fn strike(&mut self, hash: &TxHash) {
+        self.items.iter_mut().for_each(|item| _ = item.transaction.take_if(|it| it.hash == *hash));
+    }
+}

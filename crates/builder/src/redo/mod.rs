@@ -1,0 +1,144 @@
+//! Executing a reorg's transactions again, in their old order. Only `load` does I/O.
+//!
+//! The only durable progress is the cursor in each frame's header. So a builder that takes over, or that
+//! loses frames to a second reorg, simply starts a new queue from the committed cursor.
+//!
+//! New transactions wait for the redo, but not for long. Once the redo's senders are known, the others'
+//! transactions get frames of their own between the redo's. So nobody can take the nonce of a revoked
+//! transaction, and a long redo does not stop the network.
+
+mod chunk;
+mod load;
+
+pub use chunk::Chunk;
+pub use load::Loader;
+
+use crate::pending::Sender;
+use alloy_primitives::TxHash;
+use chunk::Item;
+use flotilla_engine::{LeftOut, Outcome};
+use flotilla_protocol::{Batch, Chain, Redo, Transaction};
+use flotilla_view::ChainKey;
+use foldhash::HashMap;
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+/// The most transactions, and signed bytes, that are offered for one frame. A large frame costs every node
+/// less for each transaction, and nobody is waiting for any one of these.
+const FRAME_TRANSACTIONS: usize = 4096;
+const FRAME_BYTES: usize = 1 << 20;
+/// How far beyond the committed cursor a builder executes, and so how many its successor must suspect.
+pub const RUN_AHEAD: u64 = 8 * FRAME_TRANSACTIONS as u64;
+/// How many transactions are loaded ahead, so that their keys arrive before they are needed.
+const LOOKAHEAD: usize = 6 * FRAME_TRANSACTIONS;
+/// How long after a reorg all new transactions wait for its redo.
+pub const PATIENCE: Duration = Duration::from_millis(500);
+
+/// For each of a redo's senders, a cursor by which all its transactions are dealt with.
+pub type Claims = HashMap<Sender, u64>;
+
+#[derive(Clone)]
+pub struct RedoStart {
+    pub redo: Arc<Redo>,
+    pub cursor: u64,
+    /// How many transactions, from the cursor on, may be what stopped the previous builder.
+    pub suspects: u64,
+    /// How much longer all new transactions wait.
+    pub patience: Duration,
+}
+
+/// What is left of a redo.
+pub struct RedoQueue {
+    /// How many transactions are dealt with, in committed frames or not.
+    cursor: u64,
+    total: u64,
+    pub serial: bool,
+    items: VecDeque<Item>,
+    dropped: Vec<(Chain, TxHash)>,
+    /// Keys that the first item is waiting for.
+    pub blocked_on: Vec<ChainKey>,
+}
+
+impl RedoQueue {
+    pub fn new(redo: &Redo, cursor: u64) -> Self {
+        Self {
+            cursor,
+            total: redo.transactions(),
+            serial: redo.after_invalid_record,
+            items: VecDeque::new(),
+            dropped: Vec::new(),
+            blocked_on: Vec::new(),
+        }
+    }
+
+    pub fn cursor(&self) -> u64 {
+        self.cursor
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.cursor >= self.total
+    }
+
+    /// Whether a frame can be offered, given the committed cursor.
+    pub fn is_ready(&self, committed: u64) -> bool {
+        !self.items.is_empty() && self.cursor + FRAME_TRANSACTIONS as u64 <= committed + RUN_AHEAD
+    }
+
+    pub fn wants_more(&self) -> bool {
+        self.items.len() < LOOKAHEAD
+    }
+
+    /// `gas_limit` is a slot's. A transaction that asks for more would block the redo for ever.
+    pub fn extend(&mut self, chunk: Chunk, gas_limit: u64) {
+        self.items.extend(chunk.items.into_iter().map(|mut item| {
+            item.transaction.take_if(|transaction| crate::pending::exceeds(transaction, gas_limit));
+            item
+        }));
+    }
+
+    /// The next transactions, to be executed in strict order.
+    pub fn offer(&mut self) -> Vec<Arc<Transaction>> {
+        let mut room = FRAME_TRANSACTIONS;
+        while let Some(invalid) = self.items.pop_front_if(|item| room > 0 && item.transaction.is_none()) {
+            invalid.drop_into(&mut self.dropped);
+            (self.cursor, room) = (self.cursor + 1, room - 1);
+        }
+        let mut bytes = 0;
+        let valid = self.items.iter().map_while(|item| item.transaction.clone()).take(room);
+        let fits = |transaction: &Arc<Transaction>| {
+            bytes += transaction.raw.len();
+            bytes <= FRAME_BYTES
+        };
+        valid.take_while(fits).collect()
+    }
+
+    /// Moves the cursor past what the engine dealt with. Returns the frame, and the keys to fetch.
+    pub fn settle(&mut self, offered: usize, outcome: Outcome) -> (Batch, Vec<ChainKey>) {
+        let Outcome { mut batch, left_out } = outcome;
+        let waiting = left_out.iter().find(|(_, verdict)| verdict.will_return());
+        let dealt_with = waiting.map_or(offered, |(place, _)| *place);
+        self.blocked_on = match waiting {
+            Some((_, LeftOut::Missing(keys))) => keys.clone(),
+            _ => Vec::new(),
+        };
+
+        let mut invalid = left_out.iter().map(|(place, _)| *place).peekable();
+        let mut included = batch.transactions.iter_mut();
+        for (place, item) in self.items.drain(..dealt_with).enumerate() {
+            if invalid.next_if_eq(&place).is_some() {
+                item.drop_into(&mut self.dropped);
+            } else {
+                self.dropped.extend(item.listed);
+                included.next().expect("it was not left out").revisions = item.revisions;
+            }
+        }
+        assert!(included.next().is_none(), "in strict order nothing passes a transaction that waits");
+        self.cursor += dealt_with as u64;
+        batch.dropped = std::mem::take(&mut self.dropped);
+
+        let missing = left_out.into_iter().flat_map(|(_, verdict)| match verdict {
+            LeftOut::Missing(keys) => keys,
+            _ => Vec::new(),
+        });
+        (batch, missing.collect())
+    }
+}

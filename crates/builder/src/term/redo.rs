@@ -1,0 +1,103 @@
+//! A term's part in a redo: its frames, and when new transactions may pass it.
+
+use super::{Term, build::RETRY_GAP};
+use crate::{
+    effect::Effect,
+    executor::Executor,
+    head::Head,
+    redo::{Chunk, Claims, RedoQueue, RedoStart},
+};
+use flotilla_engine::Order;
+use flotilla_protocol::SlotEnv;
+use std::time::{Duration, Instant};
+
+/// How long one of a redo's frames may execute.
+const FRAME_TIME: Duration = Duration::from_millis(25);
+/// How many frames of new transactions may come between two of the redo's. That is about half the time.
+const PASSING_FRAMES: u32 = 3;
+
+pub struct Redoing {
+    queue: RedoQueue,
+    /// The pool knows whose transactions must wait, so the others may pass.
+    is_surveyed: bool,
+    /// Frames of new transactions since the last attempt at one of the redo's.
+    pub passed: u32,
+    /// When to try again, after an attempt that got nowhere.
+    retry_at: Option<Instant>,
+}
+
+impl Redoing {
+    pub fn new(start: &RedoStart) -> Self {
+        Self {
+            queue: RedoQueue::new(&start.redo, start.cursor),
+            is_surveyed: false,
+            passed: 0,
+            retry_at: None,
+        }
+    }
+
+    pub fn lets_others_pass(&self) -> bool {
+        self.is_surveyed
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.passed >= PASSING_FRAMES
+    }
+
+    pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {
+        let is_blocked = self.queue.blocked_on.iter().any(|key| head.cold.is_wanted(key));
+        (self.queue.is_ready(head.redo_cursor) && !is_blocked).then(|| self.retry_at.unwrap_or(now))
+    }
+}
+
+impl Term {
+    pub fn wants_redo(&self) -> bool {
+        self.run.redo.as_ref().is_some_and(|redo| redo.queue.wants_more())
+    }
+
+    pub fn redo_loaded(&mut self, head: &mut Head, mut chunk: Chunk, now: Instant) {
+        head.cold.warm(&head.view, std::mem::take(&mut chunk.keys), now);
+        if let Some(redo) = &mut self.run.redo {
+            redo.queue.extend(chunk, head.params.slot_gas_limit);
+        }
+    }
+
+    pub fn redo_surveyed(&mut self, claims: Claims) {
+        if let Some(redo) = &mut self.run.redo {
+            redo.is_surveyed = true;
+            self.pool.claim(claims, self.run.redo_cursor);
+        }
+    }
+
+    pub(super) fn build_redo(
+        &mut self,
+        head: &mut Head,
+        executor: &mut Executor,
+        env: &SlotEnv,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) {
+        let limits = self.limits(head, FRAME_TIME, Order::Strict);
+        let Some(Redoing { queue, passed, retry_at, .. }) = &mut self.run.redo else { return };
+        let offer = queue.offer();
+        let outcome = executor.execute(&head.view, env, &offer, limits, queue.serial);
+        let (batch, missing) = queue.settle(offer.len(), outcome);
+        missing.into_iter().for_each(|key| head.cold.want(key, None, now));
+
+        let (moved, is_finished) = (queue.cursor() - self.run.redo_cursor, queue.is_finished());
+        (*passed, *retry_at) = (0, (moved == 0).then(|| now + RETRY_GAP));
+        self.run.redo_cursor = queue.cursor();
+        if moved > 0 {
+            metrics::counter!("flotilla_builder_redone_total").increment(moved);
+            self.issue(head, batch, Vec::new(), now, effects);
+            self.pool.redo_reached(self.run.redo_cursor);
+        }
+        if is_finished {
+            tracing::info!(transactions = self.run.redo_cursor, "redone");
+            (self.run.redo, self.trusted) = (None, None);
+            self.pool.claim(Claims::default(), 0);
+            // One that passed the redo may have lacked only what the redo has now paid it.
+            self.reconsider_refusals(head);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! One child process, and the search for whatever stops it.
+
+use super::{
+    Court, Evidence,
+    child::{self, Round, Survived},
+};
+use flotilla_engine::Order;
+use flotilla_protocol::{Transaction, Value, codec};
+use flotilla_view::ChainKey;
+use foldhash::{HashMap, HashSet};
+use std::{io, process::Stdio, sync::Arc, time::Duration};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    process::{Child, Command},
+    time::{Instant, sleep, timeout},
+};
+
+/// A child that takes this long over one round has hung.
+const HUNG: Duration = Duration::from_secs(5);
+/// How long suspects that need not keep their order wait for their keys.
+const GIVE_UP: Duration = Duration::from_secs(10);
+const KEY_WAIT: Duration = Duration::from_millis(3);
+
+pub trait Suspect {
+    fn transaction(&self) -> &Transaction;
+}
+
+impl Suspect for Arc<Transaction> {
+    fn transaction(&self) -> &Transaction {
+        self
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ruling {
+    Innocent,
+    Guilty,
+    /// No child could be started, or their keys could not be had.
+    Untried,
+}
+
+pub struct Sitting {
+    court: Court,
+    order: Order,
+    child: Option<Child>,
+    /// The child's state, so that another child can go on from where it stopped.
+    values: HashMap<ChainKey, Value>,
+}
+
+/// Suspects that await a ruling.
+pub struct Hearing<S> {
+    /// The next group is last. With each, how many children it has stopped.
+    groups: Vec<(Vec<S>, u8)>,
+    wanted: HashSet<ChainKey>,
+    deadline: Instant,
+}
+
+impl<S> Hearing<S> {
+    /// `hints` are keys that they will probably need.
+    pub fn new(suspects: Vec<S>, hints: HashSet<ChainKey>) -> Self {
+        Self { groups: vec![(suspects, 0)], wanted: hints, deadline: Instant::now() + GIVE_UP }
+    }
+}
+
+impl Sitting {
+    pub fn new(court: Court, order: Order) -> Self {
+        Self { court, order, child: None, values: HashMap::default() }
+    }
+
+    /// Plays rounds until there is a ruling on some of the suspects. `None` when none is left.
+    pub async fn rule<S: Suspect>(&mut self, hearing: &mut Hearing<S>) -> Option<(Vec<S>, Ruling)> {
+        loop {
+            let (mut group, deaths) = hearing.groups.pop()?;
+            if self.order == Order::Free && Instant::now() >= hearing.deadline {
+                return Some((group, Ruling::Untried));
+            }
+            let raw = |suspect: &S| (suspect.transaction().raw.clone(), suspect.transaction().signer);
+            let transactions = group.iter().map(raw).collect();
+            hearing.wanted.retain(|key| !self.values.contains_key(key));
+            let Some(evidence) = self.court.evidence(hearing.wanted.iter().copied().collect()).await else {
+                return Some((group, Ruling::Untried));
+            };
+            if evidence.values.is_empty() && !hearing.wanted.is_empty() {
+                sleep(KEY_WAIT).await;
+            }
+            let error = match self.play(evidence, transactions).await {
+                Ok(Survived { unfinished, missing, writes }) => {
+                    self.values.extend(writes);
+                    hearing.wanted = missing.into_iter().collect();
+                    let mut places = 0..;
+                    let is_unfinished = |_: &mut S| {
+                        places.next().is_some_and(|place| unfinished.binary_search(&place).is_ok())
+                    };
+                    let rest: Vec<_> = group.extract_if(.., is_unfinished).collect();
+                    hearing.groups.extend((!rest.is_empty()).then_some((rest, deaths)));
+                    return Some((group, Ruling::Innocent));
+                }
+                Err(error) => error,
+            };
+            hearing.deadline = Instant::now() + GIVE_UP;
+            if self.child.take().is_none() {
+                tracing::error!(%error, "cannot start a process for trials");
+                return Some((group, Ruling::Untried));
+            } else if group.len() > 1 {
+                hearing.groups.push((group.split_off(group.len() / 2), 0));
+                hearing.groups.push((group, 0));
+            } else if deaths == 0 {
+                // A lone suspect must stop two children, since one may have died of something else.
+                hearing.groups.push((group, 1));
+            } else {
+                group.iter().for_each(|culprit| self.court.convict(culprit.transaction().hash));
+                return Some((group, Ruling::Guilty));
+            }
+        }
+    }
+
+    async fn play(&mut self, evidence: Evidence, transactions: child::Signed) -> io::Result<Survived> {
+        let Evidence { env, mut values } = evidence;
+        self.values.extend(values.iter().cloned());
+        let child = match &mut self.child {
+            Some(child) => child,
+            none => {
+                values = self.values.clone().into_iter().collect();
+                let mut command = Command::new(&self.court.command.program);
+                command.args(&self.court.command.args).stdin(Stdio::piped()).stdout(Stdio::piped());
+                none.insert(command.kill_on_drop(true).spawn()?)
+            }
+        };
+        let (params, crash_on) = (self.court.params.clone(), self.court.faults.crash_address());
+        let round =
+            Round { params, env, crash_on, values, transactions, is_strict: self.order == Order::Strict };
+        timeout(HUNG, exchange(child, round)).await?
+    }
+}
+
+async fn exchange(child: &mut Child, round: Round) -> io::Result<Survived> {
+    let (input, output) = child.stdin.as_mut().zip(child.stdout.as_mut()).expect("both were piped");
+    input.write_all(&crate::offload::offload(move || child::message(&round)).await).await?;
+    let mut encoded = Vec::new();
+    let length = output.read_u32_le().await?;
+    output.take(length.into()).read_to_end(&mut encoded).await?;
+    codec::decode(&encoded).map_err(io::Error::other)
+}
