@@ -31,8 +31,7 @@ fields, and `FORMAT_VERSION` did not. Data from before `b284ea8` is therefore no
   directories before it is adopted.
 - **Directories.** The log and the chain nodes sync them. **Mismatch:** the config, genesis and key files were synced, and
   their directories were not. Fixed.
-- **revm.** I read the machine's `Host`, admission and fees, and found nothing. The evidence is the state tests and the judge's
-  stock revm, not this reading.
+- **revm.** See the next section.
 - **JSON-RPC 2.0. Mismatch:** a wrong `jsonrpc` version and a boolean id were accepted, and some broken JSON got -32600 and
   not -32700. Fixed. A request with no version is still served, on purpose.
 - **EIP-7966. Mismatch:** an invalid timeout must mean the default. A malformed one was an error, and one over the maximum was
@@ -40,6 +39,28 @@ fields, and `FORMAT_VERSION` did not. Data from before `b284ea8` is therefore no
 - **Copies between chain nodes** were checked only by state root. Each copied block is now checked against its record's header,
   for one header read a slot. The transaction index, and each part's frame number and running totals, are still taken on trust.
   A shard's index comes from blocks that other shards hold, so checking it would mean fetching them all.
+
+## What the machine and the tracer assume of revm
+
+Read beside the source of revm-handler and revm-context 43.0.3, revm-interpreter 43.0.2 and revm-bytecode 43.0.0. No mismatch
+was found that a transaction can reach.
+
+| Subject | In revm | What we rely on |
+|---|---|---|
+| Admission | `validation.rs`, `pre_execution.rs` | The same checks, in another order, so a transaction with two faults may be refused for the other one. A creation's nonce is raised by its frame. |
+| Fees and refunds | `post_execution.rs` | The EIP-7702 refund is added even after a revert, then the total is capped at a fifth, then the floor applies. A failed frame passes up no refund. |
+| EIP-7702 | `apply_auth_list`, `create_init_frame`, `load_account_delegated` | An authority is warmed before its code and nonce are checked. The first frame warms a delegate for free. A precompile is chosen by the called address, so a delegation to one runs nothing. revm tells an empty account from an absent one; our state has no empty accounts. |
+| Calls | `frame.rs`, `contract.rs` | Too deep and out of funds return the gas; an overflowing payment burns it. Return data is copied after success and revert only, and a halt has none. An empty range starts at `usize::MAX`, which `with_input` and `SharedMemory::set` both accept. |
+| Creation | `make_create_frame`, `return_create`, `create_account_checkpoint` | Depth, funds, nonce, warming, collision, in that order. The nonce and the warmth outlive a failure. At the largest nonce revm reports success with no address and we report a halt that keeps its gas; the caller sees the same. |
+| SELFDESTRUCT | `JournalInner::selfdestruct` | Only an account created in the transaction goes. One that names itself keeps its balance unless it goes. The heir's balance wraps. |
+| Precompiles | `precompile_provider.rs` | We call the same conversion. A fatal error aborts revm's transaction and is a halt here. |
+| Warm sets | `load_accounts`, `host.rs` | Precompiles, the coinbase and the access list stay warm through a revert. A frame that cannot pay for a cold key does not read it. |
+| Memory | `shared_memory.rs` | A child's memory starts at the end of the shared buffer, is zeroed as it grows, and has no limit but gas. |
+| The tracer's gas | `host.rs`, `call_helpers.rs`, `gas_params.rs` | SSTORE needs more than the stipend before its own cost, and adds the whole cold cost where SLOAD adds the difference. The 63/64 rule applies after the transfer, cold and new-account costs, and the stipend after that. |
+| Code | `analysis.rs` | Code is padded so that it ends in STOP. The tracer gives up on a PUSH that runs past the end. |
+
+Two differences need more than 2^128 wei: revm multiplies a fee in 128 bits where we use 256, and a coinbase whose balance
+would overflow saturates here.
 
 ## Structure
 

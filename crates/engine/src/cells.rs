@@ -9,12 +9,7 @@ use flotilla_machine::{Access, Tip};
 use flotilla_protocol::{Account, Chain, Changes, Key, MAX_CHAINS, StateReader, Value};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use std::{
-    cmp::Reverse,
-    collections::BTreeMap,
-    hash::{BuildHasher, Hasher},
-    sync::LazyLock,
-};
+use std::{cmp::Reverse, collections::BTreeMap, hash::BuildHasher, sync::LazyLock};
 
 static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
 
@@ -29,17 +24,7 @@ pub struct Place {
 impl Place {
     #[inline]
     pub fn new(chain: Chain, key: Key) -> Self {
-        let mut hasher = HASHER.build_hasher();
-        hasher.write_u8(chain.number());
-        match &key {
-            Key::Account(address) => hasher.write(address.as_slice()),
-            Key::Code(hash) => hasher.write(hash.as_slice()),
-            Key::Storage(address, slot) => {
-                hasher.write(address.as_slice());
-                slot.as_limbs().iter().for_each(|limb| hasher.write_u64(*limb));
-            }
-        }
-        Self { hash: hasher.finish(), chain, key }
+        Self { hash: HASHER.hash_one((chain, &key)), chain, key }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Analysed bytecode, by hash. This is all that a machine remembers between transactions.
+//! Analysed bytecode, by hash.
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use foldhash::HashMap;

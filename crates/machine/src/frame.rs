@@ -1,6 +1,6 @@
 //! Call and create frames, which are the same on every chain.
 
-use crate::{host::World, proxy, replay::Script, trace::Tracer};
+use crate::{host::World, instructions, proxy, replay::Script, trace::Tracer};
 use alloy_primitives::{Address, Bytes, U256};
 use flotilla_protocol::{SYSTEM_ADDRESS, genesis::SYSTEM_CODE};
 use revm::{
@@ -9,7 +9,6 @@ use revm::{
     interpreter::{
         CallInput, CallInputs, CallScheme, CreateInputs, CreateScheme, FrameInput, Gas, InputsImpl,
         InstructionResult, Interpreter, InterpreterAction, InterpreterResult, SharedMemory, Stack,
-        instruction_table,
         interpreter::{EthInterpreter, ExtBytecode, ReturnDataImpl, RuntimeFlags},
         interpreter_types::StackTr as _,
     },
@@ -301,8 +300,7 @@ impl Run<'_> {
             extend: (),
         };
         let exit = loop {
-            let instructions = const { &instruction_table::<EthInterpreter, World>() };
-            match interpreter.run_plain(instructions, &self.world.rules.static_gas, &mut self.world) {
+            match instructions::run(&mut interpreter, &mut self.world) {
                 InterpreterAction::Return(result) => break result.into(),
                 InterpreterAction::NewFrame(input) => {
                     if let Err(abort) = self.run_child(&mut interpreter, input, message.depth + 1) {

@@ -1,7 +1,7 @@
 //! The world as revm's interpreter sees it: whichever chain the current frame is on.
 
 use crate::{
-    Env,
+    Env, Hashes,
     code::CodeCache,
     machine::Rules,
     proxy_of,
@@ -28,6 +28,7 @@ pub(crate) struct World<'a> {
     pub source: Source<'a>,
     pub state: &'a mut State,
     pub codes: &'a mut CodeCache,
+    pub hashes: &'a mut Hashes,
     pub context: TxContext,
     /// Zero in an unsigned call that offers no fee.
     pub base_fee: u64,

@@ -1,7 +1,7 @@
 //! The machine, and its plain use: executing a signed transaction.
 
 use crate::{
-    Access, Env, Status,
+    Access, Env, Hashes, Status,
     code::CodeCache,
     frame::Run,
     host::World,
@@ -11,7 +11,7 @@ use crate::{
 use flotilla_protocol::{Chain, Executed, Key, Refusal, StateReader, Transaction, TxContext};
 use revm::{
     context_interface::cfg::GasParams,
-    interpreter::{GasTable, Stack, instructions::gas_table_spec},
+    interpreter::Stack,
     precompile::{PrecompileSpecId, Precompiles},
     primitives::hardfork::SpecId,
 };
@@ -21,12 +21,13 @@ use std::{cell::Cell, rc::Rc};
 const SPARE_MEMORY_BYTES: usize = 1 << 20;
 const SPARE_STACKS: usize = 32;
 
-/// Executes transactions. Keep one for each thread: it holds buffers and analysed bytecode, and nothing that
+/// Executes transactions. Keep one for each thread: it holds buffers, hashes and analysed bytecode, and nothing that
 /// can affect a result.
 pub struct Machine {
     rules: Rules,
     state: State,
     codes: CodeCache,
+    hashes: Hashes,
     memory: Vec<u8>,
     stacks: Vec<Stack>,
 }
@@ -35,7 +36,6 @@ pub struct Machine {
 pub(crate) struct Rules {
     pub spec: SpecId,
     pub gas: GasParams,
-    pub static_gas: GasTable,
     pub precompiles: &'static Precompiles,
 }
 
@@ -79,14 +79,10 @@ impl Machine {
         assert!((SpecId::CANCUN..=SpecId::OSAKA).contains(&spec), "the machine does not implement {spec}");
         let precompiles = Precompiles::new(PrecompileSpecId::from_spec_id(spec));
         Self {
-            rules: Rules {
-                spec,
-                gas: GasParams::new_spec(spec),
-                static_gas: gas_table_spec(spec),
-                precompiles,
-            },
+            rules: Rules { spec, gas: GasParams::new_spec(spec), precompiles },
             state: State::default(),
             codes: CodeCache::new(spec.is_enabled_in(SpecId::PRAGUE)),
+            hashes: Hashes::default(),
             memory: Vec::new(),
             stacks: Vec::new(),
         }
@@ -143,6 +139,7 @@ impl Machine {
             source: Source::new(reader),
             state: &mut self.state,
             codes: &mut self.codes,
+            hashes: &mut self.hashes,
             context,
             base_fee,
             chain: context.home,

@@ -3,13 +3,32 @@
 use crate::{Chain, codec};
 use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256};
 use serde::{Deserialize, Serialize};
+use std::hash::{Hash, Hasher};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
     Account(Address),
     Storage(Address, #[serde(with = "codec::word")] U256),
     /// Bytecode, under its Keccak hash.
     Code(B256),
+}
+
+/// Fast hashers take whole integers several times faster than the slices that a derived hash gives them.
+impl Hash for Key {
+    #[inline]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let (kind, address, word) = match self {
+            Self::Account(address) => (0, address, None),
+            Self::Storage(address, slot) => (1, address, Some(*slot)),
+            Self::Code(hash) => (2, &Address::ZERO, Some(U256::from_le_bytes(hash.0))),
+        };
+        let [a, b, c, d, rest @ ..] = address.into_array();
+        hasher.write_u64(u64::from_le_bytes([a, b, c, d, kind, 0, 0, 0]));
+        hasher.write_u128(u128::from_le_bytes(rest));
+        if let Some(word) = word {
+            word.into_limbs().into_iter().for_each(|limb| hasher.write_u64(limb));
+        }
+    }
 }
 
 impl Key {

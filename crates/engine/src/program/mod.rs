@@ -6,7 +6,6 @@
 //! sender, and the same code wherever it is deployed.
 
 mod effects;
-mod hashes;
 mod op;
 mod run;
 mod slice;

@@ -1,8 +1,9 @@
 //! Runs a whole program.
 
-use super::{Access, Code, Field, Halves, Op, Program, Reg, Shape, hashes::Hashes};
+use super::{Access, Code, Field, Halves, Op, Program, Reg, Shape};
 use crate::{cells::Place, facts::Facts};
 use alloy_primitives::{Address, U256};
+use flotilla_machine::Hashes;
 use flotilla_protocol::{Chain, Key, StateReader, Value};
 use std::ops::{Index, IndexMut};
 

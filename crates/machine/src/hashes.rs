@@ -1,4 +1,4 @@
-//! Remembers recent hashes. A hot pool's address and slots are hashed by every swap, and by every program tried.
+//! Remembers recent hashes. A swap hashes the same few slots and addresses again and again, as does the next swap.
 
 use alloy_primitives::{U256, keccak256};
 use foldhash::fast::RandomState;
@@ -15,6 +15,7 @@ struct Entry {
     hash: U256,
 }
 
+/// Compares whole preimages, so it always gives the true hash.
 pub struct Hashes {
     entries: Vec<Entry>,
     places: RandomState,
