@@ -63,7 +63,7 @@ impl Budget {
         self.bytes / 16
     }
 
-    /// For each of the history database's three large write buffers.
+    /// For each of the history database's two large write buffers.
     pub fn history_buffer(&self) -> u64 {
         (self.bytes / 32).clamp(1 << 20, 64 << 20)
     }

@@ -1,8 +1,9 @@
 //! The data directory, and what its files have in common.
 //!
 //! ```text
-//! store/history/     final blocks, their writes and the transaction index
+//! store/history/     the newest final slot, recent writes and the transaction index
 //! store/tables/      one table for each tablet
+//! store/blocks/      one file for each recent slot
 //! store/witnesses/   one file for each recent slot
 //! incoming/          a store that is being built, and becomes `store` by one rename
 //! ```
@@ -19,7 +20,7 @@ use std::{
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The version of everything in a store.
-pub const STORE_VERSION: u8 = 3;
+pub const STORE_VERSION: u8 = 4;
 
 /// The footer's offset and checksum, and the version.
 const TRAILER_BYTES: usize = 17;
@@ -40,7 +41,7 @@ impl StoreDir {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             removed => removed.at(&dir.0)?,
         }
-        for path in [dir.0.join("tables"), dir.witnesses()] {
+        for path in [dir.0.join("tables"), dir.blocks(), dir.witnesses()] {
             fs::create_dir_all(&path).at(&path)?;
         }
         Ok(dir)
@@ -59,6 +60,10 @@ impl StoreDir {
 
     pub fn history(&self) -> PathBuf {
         self.0.join("history")
+    }
+
+    pub fn blocks(&self) -> PathBuf {
+        self.0.join("blocks")
     }
 
     pub fn witnesses(&self) -> PathBuf {

@@ -4,7 +4,6 @@
 //! |---|---|---|
 //! | `head` | `head` | the store's version, then [`Head`] |
 //! | `writes` | chain, tablet index, slot | [`SlotWrites`], until a table holds them |
-//! | `parts` | slot, chain, frame | [`StoredPart`] |
 //! | `index` | chain, the first 16 bytes of a transaction's hash, and 0 for its entry or n for its nth listing as dropped | [`Location`] |
 
 use crate::{
@@ -20,10 +19,7 @@ use fjall::{
     PersistMode,
     config::{CompressionPolicy, PartitioningPolicy, PinningPolicy},
 };
-use flotilla_protocol::{
-    Chain, RecordHash, Shard, Slot, codec,
-    rpc::shard::{Location, StoredPart},
-};
+use flotilla_protocol::{Chain, RecordHash, Shard, Slot, codec, rpc::shard::Location};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
@@ -74,10 +70,6 @@ fn writes_key(shard: Shard, slot: Slot) -> Vec<u8> {
     [&[shard.chain.number(), shard.index][..], &slot.to_be_bytes()].concat()
 }
 
-fn part_key(slot: Slot, chain: Chain, frame: u32) -> Vec<u8> {
-    [&slot.to_be_bytes()[..], &[chain.number()], &frame.to_be_bytes()].concat()
-}
-
 fn corrupt() -> Error {
     Error::Corrupt("a row of the history database".into())
 }
@@ -91,7 +83,6 @@ pub struct History {
     database: Database,
     head: Keyspace,
     writes: Keyspace,
-    parts: Keyspace,
     index: Keyspace,
 }
 
@@ -104,7 +95,7 @@ impl History {
             // With more, one of them spins whenever another is compacting.
             .worker_threads(1)
             .open()?;
-        // Parts are compressed already and the rest is hashes. Filters and indexes are paged through the
+        // Rows are mostly hashes, which do not compress. Filters and indexes are paged through the
         // cache, so that memory does not grow with history.
         let rows = || {
             KeyspaceCreateOptions::default()
@@ -119,7 +110,6 @@ impl History {
         Ok(Self {
             head: database.keyspace("head", rows)?,
             writes: database.keyspace("writes", || rows().with_kv_separation(Some(apart)))?,
-            parts: database.keyspace("parts", rows)?,
             index: database.keyspace("index", rows)?,
             database,
         })
@@ -154,22 +144,6 @@ impl History {
             let (key, value) = row.into_inner()?;
             Ok((Slot::from_be_bytes(*key.last_chunk().ok_or_else(corrupt)?), decode(&value)?))
         })
-    }
-
-    /// The parts of a block that came from these frames, each with its frame.
-    pub fn parts(
-        &self,
-        chain: Chain,
-        slot: Slot,
-        frames: RangeInclusive<u32>,
-    ) -> Result<Vec<(u32, StoredPart)>> {
-        let rows =
-            self.parts.range(part_key(slot, chain, *frames.start())..=part_key(slot, chain, *frames.end()));
-        let part = |row: fjall::Guard| {
-            let (key, value) = row.into_inner()?;
-            Ok((u32::from_be_bytes(*key.last_chunk().ok_or_else(corrupt)?), decode(&value)?))
-        };
-        rows.map(part).collect()
     }
 
     pub fn locate(&self, chain: Chain, hash: &TxHash) -> Result<Option<Location>> {
@@ -214,10 +188,6 @@ impl Batch<'_> {
             self.rows.remove(&self.history.writes, row.key()?);
         }
         Ok(())
-    }
-
-    pub fn part(&mut self, chain: Chain, slot: Slot, frame: u32, part: &StoredPart) {
-        self.rows.insert(&self.history.parts, part_key(slot, chain, frame), codec::encode(part));
     }
 
     pub fn index(&mut self, key: IndexKey, location: Location) {

@@ -2,7 +2,7 @@
 //!
 //! A node holds some shards of some chains. For each sealed record it builds their witnesses and new roots in
 //! a layer in memory. A reorg drops layers. When a slot is final, and the roots that verifiers found for it
-//! are the node's own, its writes, blocks and index go to disk in one synced batch.
+//! are the node's own, its files are synced, and then its writes and index go to disk in one batch.
 //!
 //! A shard is stored as several *tablets*: equal ranges of its paths, each with its own table and tree.
 //!
@@ -10,7 +10,8 @@
 //! |---|---|
 //! | state | the newest final slot and the [`READ_WINDOW`] before it |
 //! | witnesses | every sealed record, and [`MIN_WITNESS_SLOTS`] to [`MAX_WITNESS_SLOTS`] final ones |
-//! | blocks and the transaction index | every final slot |
+//! | blocks | every final slot: recent ones from its disk, and older ones from the log |
+//! | the transaction index | every final slot |
 //!
 //! A node that starts with no store builds genesis if nothing is final yet. Otherwise it copies its shards
 //! from other nodes, and failing that builds genesis and replays the log. After a copy its read window starts at
@@ -18,6 +19,7 @@
 
 pub mod genesis;
 
+mod blocks;
 mod budget;
 mod error;
 mod files;
@@ -25,11 +27,13 @@ mod follow;
 mod history;
 mod ledger;
 mod os;
+mod recall;
 mod service;
 mod state;
 mod stored;
 mod transfer;
 mod turn;
+mod window;
 mod witnesses;
 
 pub use error::Error;
@@ -52,16 +56,18 @@ pub const READ_WINDOW: u64 = 32;
 /// The most keys in one read.
 pub const MAX_READ_KEYS: usize = 16 << 10;
 
+const DEFAULT_BLOCKS_MIB: u64 = 2048;
+
 /// Runs a chain node. Returns only on a fatal error.
 pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
     let (publisher, published) = watch::channel(None);
     let (failures, mut failed) = mpsc::channel(1);
-    let service = Service::new(published, failures, node.spec.threads)?;
+    let log = LogClient::new(&node.net, node.cluster.clone());
+    let service = Service::new(published, failures, log.clone(), node.spec.threads)?;
     let router = transfer::add_routes(service.clone().router(), service);
     let work = async {
         let settings = Settings::new(&node.spec, node.data_dir.clone());
         let chains = settings.shards.iter().map(|shard| shard.chain).collect();
-        let log = LogClient::new(&node.net, node.cluster.clone());
         if !StoreDir::of(&node.data_dir).exists()? {
             create_store(&node, &log, &settings, genesis).await?;
         }
@@ -109,6 +115,7 @@ pub struct Settings {
     /// In ascending order.
     shards: Vec<Shard>,
     threads: usize,
+    block_bytes: u64,
     budget: Budget,
 }
 
@@ -120,6 +127,7 @@ impl Settings {
         Self {
             data_dir,
             threads: spec.threads.max(1),
+            block_bytes: spec.blocks_mib.unwrap_or(DEFAULT_BLOCKS_MIB).saturating_mul(1 << 20),
             budget: Budget::new(spec.cache_mib, shards.len()),
             shards,
         }

@@ -3,14 +3,16 @@
 //! Handlers work on the newest [`Stored`] and take no lock that slot processing or a checkpoint holds.
 
 use crate::{
-    MAX_READ_KEYS,
+    MAX_READ_KEYS, blocks,
     error::Error,
     os::Priority,
     pool,
+    recall::Recall,
     stored::{Answer, Stored},
     witnesses,
 };
 use bytes::Bytes;
+use flotilla_log::LogClient;
 use flotilla_net::Router;
 use flotilla_protocol::{
     Shard, Slot,
@@ -53,16 +55,22 @@ pub struct Service {
     published: Published,
     lanes: [Arc<Semaphore>; 3],
     copiers: Arc<rayon::ThreadPool>,
+    recall: Arc<Recall>,
     failures: mpsc::Sender<Error>,
 }
 
 impl Service {
     /// A failure of the store goes to `failures`, to stop the node.
-    pub fn new(published: Published, failures: mpsc::Sender<Error>, cores: usize) -> Result<Self, Error> {
+    pub fn new(
+        published: Published,
+        failures: mpsc::Sender<Error>,
+        log: LogClient,
+        cores: usize,
+    ) -> Result<Self, Error> {
         // One more, for the time that they wait for the disk.
         let copiers = Arc::new(pool("copies", cores + 1, Priority::Upkeep)?);
         let lanes = [READ_THREADS, BULK_THREADS, 2 * (cores + 1)].map(|jobs| Arc::new(Semaphore::new(jobs)));
-        Ok(Self { published, lanes, copiers, failures })
+        Ok(Self { published, lanes, copiers, recall: Recall::new(log).into(), failures })
     }
 
     pub fn router(self) -> Router {
@@ -102,7 +110,7 @@ impl Service {
         loop {
             let stored = self.published.borrow_and_update().clone().ok_or(ShardError::Behind)?;
             stored.held(shard.chain, |_| shard)?;
-            let dir = stored.witness_dir.clone();
+            let dir = stored.dir.clone();
             let refusal =
                 match self.on_disk(Lane::Bulk, move || witnesses::read(&dir, shard, slot).map(Ok)).await? {
                     Some((applied, witness)) if applied == record => return Ok(witness),
@@ -132,11 +140,12 @@ impl Service {
 
     async fn parts(self, Parts { chain, slot, frame }: Parts) -> Reply<Vec<StoredPart>> {
         let stored = self.reaching(slot).await?;
-        stored.held(chain, |bits| Shard::of_block(chain, bits, slot))?;
-        let frames = frame.map_or(0..=u32::MAX, |frame| frame..=frame);
-        let parts =
-            self.on_disk(Lane::Bulk, move || stored.history.parts(chain, slot, frames).map(Ok)).await?;
-        Ok(parts.into_iter().map(|(_, part)| part).collect())
+        let shard = stored.held(chain, |bits| Shard::of_block(chain, bits, slot))?;
+        match self.on_disk(Lane::Bulk, move || blocks::read(&stored.dir, chain, slot, frame).map(Ok)).await? {
+            Some(parts) => Ok(parts),
+            None if slot == 0 => Ok(Vec::new()),
+            None => self.recall.parts(shard, slot, frame).await,
+        }
     }
 
     pub fn newest(&self) -> Reply<Arc<Stored>> {

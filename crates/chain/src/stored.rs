@@ -2,13 +2,14 @@
 
 use crate::{
     error::Result,
+    files::StoreDir,
     history::History,
     state::{ReadBuffer, State},
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Chain, Key, Shard, Slot, Value, rpc::shard::ShardError};
 use flotilla_trie::paths;
-use std::{collections::BTreeMap, ops::RangeInclusive, path::PathBuf};
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 pub struct Stored {
     /// The newest final slot.
@@ -20,7 +21,7 @@ pub struct Stored {
     /// By tablet.
     pub(crate) states: BTreeMap<Shard, State>,
     pub(crate) history: History,
-    pub(crate) witness_dir: PathBuf,
+    pub(crate) dir: StoreDir,
 }
 
 /// The answer to a request, unless the store failed.

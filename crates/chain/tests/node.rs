@@ -36,9 +36,14 @@ struct Rig {
 
 impl Rig {
     async fn new() -> Self {
+        Self::with_blocks_mib(None).await
+    }
+
+    async fn with_blocks_mib(blocks_mib: Option<u64>) -> Self {
         let holder = |name, shards: &[Shard]| NodeSpec {
             shards: shards.into(),
             cache_mib: 1,
+            blocks_mib,
             ..spec(name, Role::Chain)
         };
         let shards = all_shards();
@@ -415,16 +420,29 @@ async fn a_wiped_node_rejects_a_copy_with_the_wrong_root() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_wiped_node_rejects_a_copy_that_lacks_part_of_a_block() {
+async fn a_wiped_node_rejects_a_wrong_block() {
     let mut rig = Rig::started(&["left", "right"], 6).await;
-    rig.stop("right").await;
-    {
-        let database = fjall::Database::builder(rig.store("right").join("history")).open().unwrap();
-        let parts = database.keyspace("parts", Default::default).unwrap();
-        parts.remove(parts.last_key_value().unwrap().key().unwrap()).unwrap();
-    }
-    rig.start("right", GENESIS).await;
+    // Another slot's block, under good checksums.
+    let file = |slot: Slot| rig.store("right").join(format!("blocks/{slot}"));
+    fs::copy(file(1), file(2)).unwrap();
 
     rig.start("whole", GENESIS).await;
+    rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serves_from_the_log_the_blocks_that_it_has_no_room_for() {
+    let mut rig = Rig::with_blocks_mib(Some(0)).await;
+    rig.start("whole", GENESIS).await;
+    rig.advance(12).await;
+    rig.expect_everything().await;
+    let files = fs::read_dir(rig.store("whole").join("blocks")).unwrap().count() as u64;
+    assert_eq!(files, 1 + FINALITY_DEPTH);
+
+    rig.start("left", Filled(0)).await;
+    rig.start("right", Filled(0)).await;
+    rig.stop("whole").await;
+    fs::remove_dir_all(rig.store("whole")).unwrap();
+    rig.start("whole", Filled(0)).await;
     rig.expect_everything().await;
 }

@@ -22,6 +22,7 @@ pub fn spec(name: &str, role: Role) -> NodeSpec {
         shards: Vec::new(),
         threads: 2,
         cache_mib: 64,
+        blocks_mib: None,
     }
 }
 

@@ -44,6 +44,9 @@ pub struct NodeSpec {
     pub threads: usize,
     /// How much memory its caches may take.
     pub cache_mib: u64,
+    /// How much disk a chain node gives to recent blocks. It fetches older ones from the log when asked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub blocks_mib: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! What a node takes from one chain's block.
 
 use crate::{
+    blocks::Block,
     error::Result,
     history::{Batch, IndexKey},
 };
@@ -12,11 +13,16 @@ use flotilla_protocol::{
 use flotilla_trie::Accesses;
 use std::collections::BTreeMap;
 
-/// The rows of history that wait for a slot to become final.
+pub struct Taken {
+    pub accesses: Accesses,
+    /// If the node holds the shard that stores the block.
+    pub stored: Option<Block>,
+    pub rows: Rows,
+}
+
+/// The rows of the index that wait for a slot to become final.
 #[derive(Default)]
 pub struct Rows {
-    /// By frame. Empty unless this node holds the shard that stores the block.
-    parts: Vec<(u32, StoredPart)>,
     index: Vec<(IndexKey, Location)>,
     /// The frame of each listing of a dropped transaction.
     drops: BTreeMap<TxHash, Vec<u32>>,
@@ -25,7 +31,6 @@ pub struct Rows {
 impl Rows {
     /// The earlier slots must be stored.
     pub fn add_to(self, batch: &mut Batch, chain: Chain, slot: Slot) -> Result<()> {
-        self.parts.iter().for_each(|(frame, part)| batch.part(chain, slot, *frame, part));
         self.index.into_iter().for_each(|(key, location)| batch.index(key, location));
         self.drops.iter().try_for_each(|(hash, frames)| batch.drops(chain, hash, slot, frames))
     }
@@ -33,9 +38,9 @@ impl Rows {
 
 /// Reads a block for some shards of its chain. It skips a part that does not decode: verifiers will reject
 /// the record, and until then the node has only to stay up.
-pub fn read(shards: &[Shard], slot: Slot, block: &[EncodedPart]) -> (Accesses, Rows) {
+pub fn read(shards: &[Shard], slot: Slot, block: &[EncodedPart]) -> Taken {
     let chain = shards[0].chain;
-    let stores_block = shards.contains(&Shard::of_block(chain, shards[0].bits, slot));
+    let mut stored = shards.contains(&Shard::of_block(chain, shards[0].bits, slot)).then(Block::new);
     let (mut rows, mut changes, mut before) = (Rows::default(), Vec::new(), Totals::default());
     for encoded in block {
         let part = match encoded.decode() {
@@ -52,8 +57,8 @@ pub fn read(shards: &[Shard], slot: Slot, block: &[EncodedPart]) -> (Accesses, R
         for hash in part.dropped.iter().filter(is_ours) {
             rows.drops.entry(*hash).or_default().push(part.frame);
         }
-        if stores_block {
-            rows.parts.push((part.frame, StoredPart { before, part: encoded.clone() }));
+        if let Some(stored) = &mut stored {
+            stored.push((part.frame, StoredPart { before, part: encoded.clone() }));
             before += part.totals();
         }
         changes.push(part.changes);
@@ -62,5 +67,5 @@ pub fn read(shards: &[Shard], slot: Slot, block: &[EncodedPart]) -> (Accesses, R
     rows.index.reverse();
     rows.index.sort_by_key(|(key, _)| *key);
     rows.index.dedup_by_key(|(key, _)| *key);
-    (Accesses::new(&changes), rows)
+    Taken { accesses: Accesses::new(&changes), stored, rows }
 }

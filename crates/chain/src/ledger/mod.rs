@@ -6,13 +6,15 @@ mod tablet;
 
 use crate::{
     READ_WINDOW, Settings,
+    blocks::{self, Block},
     budget::Budget,
     error::{At, Error, Result},
     files::StoreDir,
     history::{Head, History},
     state::State,
     stored::Stored,
-    witnesses::Witnesses,
+    window::Window,
+    witnesses,
 };
 use alloy_primitives::B256;
 use checkpoint::Checkpoint;
@@ -38,7 +40,8 @@ pub struct Ledger {
     settings: Settings,
     pool: ThreadPool,
     history: History,
-    witnesses: Witnesses,
+    witnesses: Window,
+    blocks: Window,
     head: Head,
     /// The slots after `head`, in order.
     sealed: VecDeque<Sealed>,
@@ -62,13 +65,15 @@ impl Ledger {
         let pool = settings.pool()?;
         let open = |&shard: &Shard| Tablet::open(&settings, &history, &head, shard);
         let tablets = pool.install(|| tablets.par_iter().map(open).collect::<Result<_>>())?;
-        let witnesses = Witnesses::open(dir.witnesses(), head.slot)?;
+        let witnesses = witnesses::open(&dir, head.slot)?;
+        let blocks = blocks::open(&dir, settings.block_bytes, head.slot)?;
         Ok(Self {
             checkpoint: None,
             settings,
             pool,
             history,
             witnesses,
+            blocks,
             head,
             sealed: VecDeque::new(),
             tablets,
@@ -97,11 +102,11 @@ impl Ledger {
             shards: self.settings.shards.clone(),
             states,
             history: self.history.clone(),
-            witness_dir: StoreDir::of(&self.settings.data_dir).witnesses(),
+            dir: StoreDir::of(&self.settings.data_dir),
         }
     }
 
-    /// Applies a sealed record and writes its witnesses, in place of any other at or after its slot.
+    /// Applies a sealed record and writes its witnesses and blocks, in place of any other at or after its slot.
     pub fn apply(&mut self, record: &Record) -> Result<()> {
         let (slot, hash) = (record.header.slot(), record.header.hash());
         if slot.checked_sub(1).and_then(|parent| self.record_at(parent)) != Some(record.header.env.parent) {
@@ -111,30 +116,19 @@ impl Ledger {
             return Ok(());
         }
         self.rewind(slot - 1)?;
-        let all_shards = &self.settings.shards;
-        let apply_block = |tablets: &mut [Tablet]| {
-            let chain = tablets[0].shard.chain;
-            let shards = Vec::from_iter(all_shards.iter().copied().filter(|shard| shard.chain == chain));
-            let (accesses, rows) =
-                block::read(&shards, slot, record.blocks.get(&chain).ok_or(Error::OutOfOrder(slot))?);
-            let sections: Vec<_> =
-                tablets.par_iter_mut().map(|tablet| tablet.apply(slot, &accesses)).collect::<Result<_>>()?;
-            let prove = |(&shard, sections): (&Shard, _)| {
-                let (keys, witness) =
-                    (accesses.of(shard).len(), witness(shard.bits, sections, accesses.of(shard)));
-                metrics::counter!("flotilla_chain_keys_total").increment(keys as u64);
-                metrics::counter!("flotilla_chain_witness_bytes_total").increment(witness.len() as u64);
-                (shard, witness)
-            };
-            Ok((
-                (chain, rows),
-                Vec::from_iter(shards.iter().zip(sections.chunks(sections.len() / shards.len())).map(prove)),
-            ))
-        };
+        let settings = &self.settings;
         let chains = self.tablets.par_chunk_by_mut(|a, b| a.shard.chain == b.shard.chain);
-        let (rows, witnesses): (_, Vec<_>) =
-            self.pool.install(|| chains.map(apply_block).collect::<Result<_>>())?;
-        self.witnesses.write(slot, hash, &Vec::from_iter(witnesses.into_iter().flatten()))?;
+        let applied: Vec<_> = self.pool.install(|| {
+            chains.map(|tablets| apply_block(settings, tablets, record)).collect::<Result<_>>()
+        })?;
+        let (mut rows, mut stored, mut proofs) = (Vec::new(), Vec::new(), Vec::new());
+        for block in applied {
+            rows.push((block.chain, block.rows));
+            stored.extend(block.stored.map(|parts| (block.chain, parts)));
+            proofs.extend(block.witnesses);
+        }
+        witnesses::write(&self.witnesses, slot, hash, &proofs)?;
+        blocks::write(&self.blocks, slot, &stored)?;
         self.sealed.push_back(Sealed { record: hash, rows, verified: false });
         Ok(())
     }
@@ -147,6 +141,7 @@ impl Ledger {
         }
         for (slot, _) in (fork + 1..).zip(self.sealed.split_off(keep)) {
             self.witnesses.remove(slot)?;
+            self.blocks.remove(slot)?;
         }
         self.pool.install(|| self.tablets.par_iter_mut().try_for_each(|tablet| tablet.rewind(keep)))
     }
@@ -190,6 +185,7 @@ impl Ledger {
         writes.into_iter().for_each(|(shard, writes)| batch.writes(shard, slot, &writes));
         sealed.rows.into_iter().try_for_each(|(chain, rows)| rows.add_to(&mut batch, chain, slot))?;
         self.witnesses.keep(slot)?;
+        self.blocks.keep(slot)?;
         batch.commit()?;
         self.tend_checkpoints()
     }
@@ -222,6 +218,32 @@ impl Ledger {
     fn layer_of(&self, slot: Slot) -> Option<usize> {
         Some(slot.checked_sub(self.head.slot + 1)? as usize).filter(|&layer| layer < self.sealed.len())
     }
+}
+
+/// What is left to store of a block that has been applied.
+struct Applied {
+    chain: Chain,
+    witnesses: Vec<(Shard, Vec<u8>)>,
+    stored: Option<Block>,
+    rows: block::Rows,
+}
+
+/// Applies one chain's block to all the node's tablets of that chain.
+fn apply_block(settings: &Settings, tablets: &mut [Tablet], record: &Record) -> Result<Applied> {
+    let (chain, slot) = (tablets[0].shard.chain, record.header.slot());
+    let shards = Vec::from_iter(settings.shards.iter().copied().filter(|shard| shard.chain == chain));
+    let parts = record.blocks.get(&chain).ok_or(Error::OutOfOrder(slot))?;
+    let block::Taken { accesses, stored, rows } = block::read(&shards, slot, parts);
+    let sections: Vec<_> =
+        tablets.par_iter_mut().map(|tablet| tablet.apply(slot, &accesses)).collect::<Result<_>>()?;
+    let prove = |(&shard, sections): (&Shard, _)| {
+        let witness = witness(shard.bits, sections, accesses.of(shard));
+        metrics::counter!("flotilla_chain_keys_total").increment(accesses.of(shard).len() as u64);
+        metrics::counter!("flotilla_chain_witness_bytes_total").increment(witness.len() as u64);
+        (shard, witness)
+    };
+    let witnesses = shards.iter().zip(sections.chunks(sections.len() / shards.len())).map(prove).collect();
+    Ok(Applied { chain, witnesses, stored, rows })
 }
 
 pub(crate) fn shard_root(shard: Shard, budget: Budget, tablet_roots: &BTreeMap<Shard, B256>) -> B256 {

@@ -71,7 +71,7 @@ async fn attempt(
     // Every writer must have ended before another attempt clears the directory, so neither is cut short.
     let (roots, history) = tokio::join!(
         leaves::copy(sources, &dir, budget, &roots),
-        history::copy(node, log, sources, &dir, &database),
+        history::copy(node, log, settings, sources, &dir, &database),
     );
     history?;
     let head = Head { slot, record: header.hash(), roots: roots? };

@@ -4,12 +4,13 @@
 
 use super::sources::{CALL_TIMEOUT, Copies, Failure, RETRY_PAUSE, Sources, call};
 use crate::{
-    MAX_WITNESS_SLOTS,
+    MAX_WITNESS_SLOTS, Settings, blocks,
     files::StoreDir,
     history::History,
     in_thread,
     ledger::{block, check_root},
-    witnesses::Witnesses,
+    window::Window,
+    witnesses,
 };
 use flotilla_log::LogClient;
 use flotilla_net::Node;
@@ -44,20 +45,25 @@ pub async fn final_record(log: &LogClient, slot: Slot) -> Result<(Arc<RecordHead
 pub async fn copy(
     node: &Node,
     log: &LogClient,
+    settings: &Settings,
     sources: &Sources,
     dir: &StoreDir,
     database: &History,
 ) -> Result<(), Failure> {
-    let shards = Vec::from_iter(sources.shards.keys().copied());
-    let blocks = Blocks { node, log, shards: &shards, failed: Mutex::default() };
-    let mut slots = stream::iter(1..=sources.slot).map(|slot| blocks.of(slot)).buffered(SLOTS_AT_ONCE);
-    let mut witnesses = Witnesses::open(dir.witnesses(), 0)?;
+    let shards = &settings.shards;
+    let fetcher = Blocks { node, log, shards, failed: Mutex::default() };
+    let mut slots = stream::iter(1..=sources.slot).map(|slot| fetcher.of(slot)).buffered(SLOTS_AT_ONCE);
+    let (mut kept_blocks, mut kept_witnesses) =
+        (blocks::open(dir, settings.block_bytes, 0)?, witnesses::open(dir, 0)?);
     let mut first_witnessed = (sources.slot + 1).saturating_sub(MAX_WITNESS_SLOTS as u64);
     let mut parent_roots = None;
     while let Some((header, roots, parts)) = slots.try_next().await? {
         let (slot, record) = (header.slot(), header.hash());
         let (database, held) = (database.clone(), shards.clone());
-        let accesses = in_thread(move || store_blocks(&database, &held, slot, &parts)).await?;
+        let store =
+            move || Ok((store_blocks(&database, &mut kept_blocks, &held, slot, &parts)?, kept_blocks));
+        let accesses;
+        (accesses, kept_blocks) = in_thread(store).await?;
         let before = parent_roots.replace(roots.clone());
         if slot < first_witnessed {
             continue;
@@ -78,29 +84,35 @@ pub async fn copy(
             fetched.iter().filter_map(|witness| witness.as_ref().err()).fold(slot, |a, b| a.max(*b));
         let store = move || {
             match fetched.into_iter().collect::<Result<Vec<_>, _>>() {
-                Ok(all) => witnesses.write(slot, record, &all).and_then(|()| witnesses.keep(slot))?,
+                Ok(all) => witnesses::write(&kept_witnesses, slot, record, &all)
+                    .and_then(|()| kept_witnesses.keep(slot))?,
                 // The window has no gaps.
-                Err(_) => witnesses.clear()?,
+                Err(_) => kept_witnesses.clear()?,
             }
-            Ok(witnesses)
+            Ok(kept_witnesses)
         };
-        witnesses = in_thread(store).await?;
+        kept_witnesses = in_thread(store).await?;
     }
     Ok(())
 }
 
 fn store_blocks(
     database: &History,
+    window: &mut Window,
     shards: &[Shard],
     slot: Slot,
-    blocks: &[Vec<EncodedPart>],
+    parts: &[Vec<EncodedPart>],
 ) -> crate::error::Result<BTreeMap<Chain, Arc<Accesses>>> {
-    let (mut batch, mut touched) = (database.batch(), BTreeMap::new());
-    for (shards, parts) in shards.chunk_by(|a, b| a.chain == b.chain).zip(blocks) {
-        let (accesses, rows) = block::read(shards, slot, parts);
-        rows.add_to(&mut batch, shards[0].chain, slot)?;
-        touched.insert(shards[0].chain, accesses.into());
+    let (mut batch, mut touched, mut all_stored) = (database.batch(), BTreeMap::new(), Vec::new());
+    for (shards, parts) in shards.chunk_by(|a, b| a.chain == b.chain).zip(parts) {
+        let (chain, block::Taken { accesses, stored, rows }) =
+            (shards[0].chain, block::read(shards, slot, parts));
+        rows.add_to(&mut batch, chain, slot)?;
+        all_stored.extend(stored.map(|block| (chain, block)));
+        touched.insert(chain, accesses.into());
     }
+    blocks::write(window, slot, &all_stored)?;
+    window.keep(slot)?;
     batch.commit().map(|()| touched)
 }
 

@@ -63,6 +63,7 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
             shards: Vec::new(),
             threads: cores.clamp(1, 8),
             cache_mib: (machine.memory_gib * 1024 / CACHE_SHARE / sharers as u64).max(64),
+            blocks_mib: None,
         });
     }
 }

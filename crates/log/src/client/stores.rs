@@ -104,6 +104,7 @@ impl Stores {
             shards: Vec::new(),
             threads: 0,
             cache_mib: 0,
+            blocks_mib: None,
         };
         Arc::new(Store {
             id,

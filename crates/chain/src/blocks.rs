@@ -1,0 +1,50 @@
+//! Blocks on disk: a [`Window`] whose file for a slot holds the blocks that the node's shards store.
+//!
+//! A block is its parts and then a list of them. The footer says where each chain's list is, so reading one
+//! part takes little else. Blocks that have left the window are [fetched from the log](crate::recall).
+
+use crate::{
+    error::{Error, Result},
+    files::StoreDir,
+    window::{Draft, Extent, Limits, SlotFile, Window},
+};
+use flotilla_protocol::{Chain, EncodedPart, Slot, Totals, codec, rpc::shard::StoredPart};
+use std::{collections::BTreeMap, io};
+
+/// Bounds the number of files while the network is idle.
+const MAX_BLOCK_SLOTS: usize = 1 << 16;
+
+/// A block's parts, each with its frame.
+pub type Block = Vec<(u32, StoredPart)>;
+
+/// Each part's frame, the totals before it, and its place.
+type List = Vec<(u32, Totals, Extent)>;
+type Footer = BTreeMap<Chain, Extent>;
+
+pub fn open(dir: &StoreDir, bytes: u64, final_slot: Slot) -> Result<Window> {
+    Window::open(dir.blocks(), Limits { slots: 1..=MAX_BLOCK_SLOTS, bytes }, final_slot)
+}
+
+pub fn write(window: &Window, slot: Slot, blocks: &[(Chain, Block)]) -> Result<()> {
+    let add = |file: &mut Draft, block: &Block| {
+        let list = block.iter().map(|(frame, stored)| Ok((*frame, stored.before, file.add(&stored.part.0)?)));
+        let list: List = list.collect::<io::Result<_>>()?;
+        file.add(&codec::encode(&list))
+    };
+    window.write(slot, |file| {
+        blocks.iter().map(|(chain, block)| Ok((*chain, add(file, block)?))).collect::<io::Result<Footer>>()
+    })
+}
+
+/// A final block's parts, or only the one from `frame`. `None` if the slot has no file.
+pub fn read(dir: &StoreDir, chain: Chain, slot: Slot, frame: Option<u32>) -> Result<Option<Vec<StoredPart>>> {
+    let Some(file) = SlotFile::open(&dir.blocks(), slot)? else { return Ok(None) };
+    let corrupt = || Error::corrupt(&file.path);
+    let list = file.read(file.footer::<Footer>()?.get(&chain).ok_or_else(corrupt)?)?;
+    let list: List = codec::decode(&list).map_err(|_| corrupt())?;
+    let wanted = list.iter().filter(|(from, ..)| frame.is_none_or(|frame| frame == *from));
+    let part = |(_, before, extent): &(_, Totals, _)| {
+        Ok(StoredPart { before: *before, part: EncodedPart(file.read(extent)?) })
+    };
+    wanted.map(part).collect::<Result<_>>().map(Some)
+}

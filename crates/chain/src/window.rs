@@ -1,0 +1,155 @@
+//! Windows: directories with one file for each recent slot. A file is some checksummed pieces and a footer.
+//!
+//! A file is written when its record is sealed, and synced before its slot is stored as final. A start
+//! removes the files of later slots, so none that a crash tore is ever read.
+
+use crate::{
+    error::{At, Error, Result},
+    files,
+};
+use bytes::Bytes;
+use flotilla_protocol::Slot;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, BufWriter, ErrorKind, Write},
+    ops::RangeInclusive,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+const WRITE_BYTES: usize = 256 << 10;
+
+/// Where a piece is in its file.
+#[derive(Serialize, Deserialize)]
+pub struct Extent {
+    offset: u64,
+    bytes: usize,
+    checksum: u64,
+}
+
+fn path_of(dir: &Path, slot: Slot) -> PathBuf {
+    dir.join(slot.to_string())
+}
+
+pub struct SlotFile {
+    file: File,
+    pub path: PathBuf,
+}
+
+impl SlotFile {
+    pub fn open(dir: &Path, slot: Slot) -> Result<Option<Self>> {
+        let path = path_of(dir, slot);
+        match File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            file => Ok(Some(Self { file: file.at(&path)?, path })),
+        }
+    }
+
+    pub fn footer<T: DeserializeOwned>(&self) -> Result<T> {
+        files::read_footer(&self.file, &self.path)
+    }
+
+    pub fn read(&self, extent: &Extent) -> Result<Bytes> {
+        let mut piece = vec![0; extent.bytes];
+        self.file.read_exact_at(&mut piece, extent.offset).at(&self.path)?;
+        if xxh3_64(&piece) == extent.checksum { Ok(piece.into()) } else { Err(Error::corrupt(&self.path)) }
+    }
+}
+
+/// A file being written.
+pub struct Draft {
+    file: BufWriter<File>,
+    offset: u64,
+}
+
+impl Draft {
+    pub fn add(&mut self, piece: &[u8]) -> io::Result<Extent> {
+        let extent = Extent { offset: self.offset, bytes: piece.len(), checksum: xxh3_64(piece) };
+        self.offset += piece.len() as u64;
+        self.file.write_all(piece).map(|()| extent)
+    }
+}
+
+/// A window keeps as many final slots as fit in `bytes`, within `slots`.
+pub struct Limits {
+    pub slots: RangeInclusive<usize>,
+    pub bytes: u64,
+}
+
+/// A directory's one writer.
+pub struct Window {
+    dir: PathBuf,
+    limits: Limits,
+    /// The size of each final slot's file.
+    kept: BTreeMap<Slot, u64>,
+    bytes: u64,
+}
+
+impl Window {
+    pub fn open(dir: PathBuf, limits: Limits, final_slot: Slot) -> Result<Self> {
+        let mut kept = BTreeMap::new();
+        for entry in fs::read_dir(&dir).at(&dir)? {
+            let entry = entry.at(&dir)?;
+            match entry.file_name().to_str().and_then(|name| name.parse().ok()) {
+                Some(slot) if slot <= final_slot => _ = kept.insert(slot, entry.metadata().at(&dir)?.len()),
+                _ => fs::remove_file(entry.path()).at(&dir)?,
+            }
+        }
+        Ok(Self { dir, limits, bytes: kept.values().sum(), kept })
+    }
+
+    /// The oldest final slot that is kept.
+    pub fn oldest(&self) -> Option<Slot> {
+        self.kept.keys().next().copied()
+    }
+
+    /// Replaces the file of a slot that is not final. `fill` adds its pieces, and returns its footer.
+    pub fn write<T: Serialize>(
+        &self,
+        slot: Slot,
+        fill: impl FnOnce(&mut Draft) -> io::Result<T>,
+    ) -> Result<()> {
+        let path = self.dir.join("draft");
+        let write = || {
+            let mut draft =
+                Draft { file: BufWriter::with_capacity(WRITE_BYTES, File::create(&path)?), offset: 0 };
+            let footer = fill(&mut draft)?;
+            files::write_footer(&mut draft.file, draft.offset, &footer)?;
+            draft.file.flush()?;
+            fs::rename(&path, path_of(&self.dir, slot))
+        };
+        write().at(&path)
+    }
+
+    /// Removes the file of a slot that is not final.
+    pub fn remove(&self, slot: Slot) -> Result<()> {
+        fs::remove_file(path_of(&self.dir, slot)).at(&self.dir)
+    }
+
+    /// Removes every final slot's file.
+    pub fn clear(&mut self) -> Result<()> {
+        self.bytes = 0;
+        std::mem::take(&mut self.kept).into_keys().try_for_each(|slot| self.remove(slot))
+    }
+
+    /// Makes a slot's file durable, and removes those that leave the window.
+    pub fn keep(&mut self, slot: Slot) -> Result<()> {
+        let path = path_of(&self.dir, slot);
+        files::sync(&path)?;
+        files::sync(&self.dir)?;
+        let size = fs::metadata(&path).at(&path)?.len();
+        self.kept.insert(slot, size);
+        self.bytes += size;
+        let Limits { slots, bytes } = &self.limits;
+        while self.kept.len() > *if self.bytes > *bytes { slots.start() } else { slots.end() }
+            && let Some((oldest, size)) = self.kept.pop_first()
+        {
+            self.remove(oldest)?;
+            self.bytes -= size;
+        }
+        Ok(())
+    }
+}
