@@ -27,7 +27,8 @@ pub struct Fate {
     pub slot: u32,
     /// When the client learned that its newest receipt is final.
     pub finalized: Micros,
-    pub refused: bool,
+    /// When it was definitely refused.
+    pub refusal: Micros,
     /// Of the newest receipt.
     pub success: bool,
     pub gas_used: u32,
@@ -37,6 +38,10 @@ pub struct Fate {
 impl Fate {
     pub fn wait(&self) -> Micros {
         since(self.scheduled, self.receipt)
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.refusal != NEVER
     }
 
     pub fn is_final(&self) -> bool {
@@ -103,7 +108,7 @@ impl Fates {
                     sent: sent.sent,
                     receipt: NEVER,
                     finalized: NEVER,
-                    refused: false,
+                    refusal: NEVER,
                     success: false,
                     gas_used: 0,
                     block: 0,
@@ -155,7 +160,7 @@ impl Fates {
                 (fate.success, fate.gas_used) = (receipt.success, receipt.gas_used as u32);
             }
             Outcome::Refused(cause) => {
-                fate.refused = true;
+                fate.refusal = at;
                 *self.refusals.entry(cause.split(':').next().unwrap_or_default().to_owned()).or_default() +=
                     1;
             }

@@ -9,7 +9,7 @@ mod series;
 mod summary;
 
 pub use recovery::FaultReport;
-pub use series::{Second, SlowRequest, Window};
+pub use series::{ClassWindow, Second, SlowRequest, Window};
 
 use crate::{
     history::{Class, HistoryError, Micros, Plan},
@@ -52,6 +52,8 @@ pub struct Report {
     /// Receipts that were revoked. A transaction counts once for each.
     pub revoked: u64,
     pub refusals: BTreeMap<String, u64>,
+    /// Among those that were refused.
+    pub refusal_ms: Percentiles,
     pub receipt_ms: Percentiles,
     /// The worst p99 of any 10 s window.
     pub worst_window_p99_ms: f64,
@@ -115,6 +117,11 @@ impl Percentiles {
         Self::of(fates.into_par_iter().map(Fate::wait))
     }
 
+    fn of_refusals<'a>(fates: impl IntoParallelIterator<Item = &'a Fate>) -> Self {
+        let refused = fates.into_par_iter().filter(|fate| fate.is_refused());
+        Self::of(refused.map(|fate| since(fate.scheduled, fate.refusal)))
+    }
+
     fn of_finality(fates: &[Fate]) -> Self {
         Self::of(fates.par_iter().map(|fate| since(fate.scheduled, fate.finalized)))
     }
@@ -149,7 +156,7 @@ impl Report {
             sent: of_class(sends, class).count() as u64,
             final_tps: count(of_class(sends, class), Fate::is_final) as f64 / took,
             p99_ms: Percentiles::of_waits(of_class(sends, class)).p99,
-            refused: count(of_class(sends, class), |fate| fate.refused),
+            refused: count(of_class(sends, class), Fate::is_refused),
         };
         let per_tx = |total: f64| (costs.transactions > 0).then(|| total / costs.transactions as f64);
         let cpu = costs.cpu.iter().filter_map(|(role, seconds)| Some((role.clone(), per_tx(seconds * 1e6)?)));
@@ -163,11 +170,12 @@ impl Report {
             succeeded: count(finals(), |fate| fate.success),
             reverted: count(finals(), |fate| !fate.success),
             unplanned_reverts: count(finals(), |fate| !fate.success && fate.plan == Plan::Succeed),
-            refused: count(sends, |fate| fate.refused),
-            unanswered: count(sends, |fate| !fate.refused && fate.receipt == NEVER),
+            refused: count(sends, Fate::is_refused),
+            unanswered: count(sends, |fate| !fate.is_refused() && fate.receipt == NEVER),
             unfinal: count(sends, |fate| fate.receipt != NEVER && !fate.is_final()),
             revoked: fates.revocations.len() as u64,
             refusals: fates.refusals.clone(),
+            refusal_ms: Percentiles::of_refusals(sends),
             receipt_ms: Percentiles::of_waits(sends),
             worst_window_p99_ms: windows.iter().map(|window| window.p99_ms).fold(0.0, f64::max),
             worst_steady_p99_ms: steady.fold(0.0, f64::max),

@@ -42,6 +42,35 @@ pub struct Window {
     pub verifier_lag_slots: Slot,
     /// Of the largest node of each role.
     pub memory_mib: BTreeMap<String, u64>,
+    /// Those that sent anything.
+    pub classes: BTreeMap<Class, ClassWindow>,
+}
+
+/// One class in one window, with the served and the refused timed apart. Storms and overload are judged by it.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ClassWindow {
+    pub sent: u64,
+    pub served: u64,
+    pub refused: u64,
+    /// Of all of them, so it is infinite if over 1% got no receipt.
+    pub p99_ms: f64,
+    pub served_p99_ms: f64,
+    pub refusal_p99_ms: f64,
+}
+
+impl ClassWindow {
+    fn new(window: &[Fate], class: Class) -> Self {
+        let sends = || of_class(window, class);
+        let served = || sends().filter(|fate| fate.receipt != NEVER);
+        Self {
+            sent: sends().count() as u64,
+            served: served().count() as u64,
+            refused: count(sends(), Fate::is_refused),
+            p99_ms: Percentiles::of_waits(sends()).p99,
+            served_p99_ms: Percentiles::of_waits(served()).p99,
+            refusal_p99_ms: Percentiles::of_refusals(sends()).p99,
+        }
+    }
 }
 
 /// The longest wait for a receipt among one second's sends.
@@ -68,7 +97,7 @@ pub fn seconds(fates: &Fates) -> Vec<Second> {
         let waits = Percentiles::of_waits(sends);
         Second {
             sent: sends.len() as u64,
-            refused: count(sends, |fate| fate.refused),
+            refused: count(sends, Fate::is_refused),
             p50_ms: waits.p50,
             p99_ms: waits.p99,
             receipts: 0,
@@ -85,20 +114,21 @@ pub fn windows(fates: &Fates, costs: &Costs) -> Vec<Window> {
         let sends = fates.between(start, start + WINDOW);
         let (waits, seconds) =
             (Percentiles::of_waits(sends), WINDOW.min(fates.duration - start) as f64 / 1e6);
-        let by_class = CLASSES.map(|class| Percentiles::of_waits(of_class(sends, class)).p99);
+        let by_class = CLASSES.map(|class| (class, ClassWindow::new(sends, class)));
         let memory = costs.memory.get((start / WINDOW) as usize).into_iter().flatten();
         Window {
             start_s: start / SECOND,
             offered_tps: sends.len() as f64 / seconds,
             final_tps: count(sends, Fate::is_final) as f64 / seconds,
-            refused: count(sends, |fate| fate.refused),
+            refused: count(sends, Fate::is_refused),
             p50_ms: waits.p50,
             p99_ms: waits.p99,
-            worst_class_p99_ms: by_class.into_iter().fold(0.0, f64::max),
+            worst_class_p99_ms: by_class.iter().map(|(_, figures)| figures.p99_ms).fold(0.0, f64::max),
             final_p99_ms: Percentiles::of_finality(sends).p99,
             send_lag_p99_ms: Percentiles::of_send_lag(sends).p99,
             verifier_lag_slots: fates.verifier_lag.get(&start).copied().unwrap_or(0),
             memory_mib: memory.map(|(role, bytes)| (role.clone(), bytes >> 20)).collect(),
+            classes: by_class.into_iter().filter(|(_, figures)| figures.sent > 0).collect(),
         }
     };
     starts(fates.duration, WINDOW).map(window).collect()

@@ -31,6 +31,7 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.write_windows(f)?;
         self.write_faults(f)?;
+        self.write_overload(f)?;
         self.write_costs(f)?;
         for (class, report) in self.classes.iter().filter(|(_, report)| report.sent > 0) {
             let (class, p99) = (format!("{class:?}").to_lowercase(), Millis(report.p99_ms));
@@ -55,6 +56,9 @@ impl Display for Report {
                 "not served  {unanswered} unanswered, {unfinal} not final, {refused} refused [{}]",
                 causes.join(", ")
             )?;
+        }
+        if *refused > 0 {
+            writeln!(f, "refusal     {}", self.refusal_ms)?;
         }
         writeln!(f, "send lag    {}", self.send_lag_ms)?;
         writeln!(f, "receipt     {}", self.receipt_ms)?;
@@ -129,6 +133,24 @@ impl Report {
             write!(f, "fault {mark}     {} at {:.1} s: ", what.trim_end(), fault.at_s)?;
             writeln!(f, "first receipt {gap}, recovered {recovered}, {} revoked", fault.revoked)
         })
+    }
+
+    /// Only for a run that was overloaded by its own traffic, where the figures for the whole run say little.
+    fn write_overload(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let is_overloaded = self.faults.is_empty() && self.refused * 100 > self.sent;
+        for window in self.windows.iter().filter(|_| is_overloaded) {
+            for (class, figures) in &window.classes {
+                let label = format!("{:>3} s {class:?}", window.start_s).to_lowercase();
+                let (share, p99) =
+                    (100.0 * figures.served as f64 / figures.sent as f64, Millis(figures.served_p99_ms));
+                write!(f, "{label:<12}{} served ({share:.1}%), p99 {p99}", figures.served)?;
+                match figures.refused {
+                    0 => writeln!(f)?,
+                    refused => writeln!(f, "; {refused} refused, p99 {}", Millis(figures.refusal_p99_ms))?,
+                }
+            }
+        }
+        Ok(())
     }
 
     fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
