@@ -78,7 +78,9 @@ impl<Q> Line<Q> {
 
     /// Says whether the line is still in use.
     pub fn end_window(&mut self, elapsed: Duration, grace: Duration, is_draining: bool) -> bool {
-        let short = if self.quota < SHORT_THROTTLED { SHORT_THROTTLED } else { SHORT };
+        // There is less doubt about a line that the engine holds back, and its backlog takes far longer to drain.
+        let (short, grace) =
+            if self.quota < SHORT_THROTTLED { (SHORT_THROTTLED, grace / 2) } else { (SHORT, grace) };
         self.meter.end_window(elapsed, grace, short, is_draining);
         std::mem::take(&mut self.is_needed) || self.waiting > 0 || self.meter.is_on()
     }

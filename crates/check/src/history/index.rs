@@ -2,6 +2,7 @@
 //!
 //! Each receipt is compared with its transaction's fate as it is read. Only those that differ are kept.
 
+use super::service::SECOND;
 use crate::{
     Error,
     findings::{Tally, report},
@@ -14,7 +15,7 @@ use flotilla_load::history::{
 };
 use flotilla_protocol::{Chain, ChainSet, Key, Slot};
 use rayon::prelude::*;
-use std::path::Path;
+use std::{collections::BTreeMap, path::Path};
 
 /// Stands for `None` in the fields that every send has, where an `Option` would cost gigabytes.
 const NO_PLACE: u32 = u32::MAX;
@@ -62,6 +63,8 @@ pub struct History {
     /// The receipts that did not become final as given, ordered by send and then by time.
     pub changed: Vec<Received>,
     pub receipts: usize,
+    /// How long each refusal for overload took, by the second in which it was sent.
+    pub overload_refusals: BTreeMap<Micros, Vec<u32>>,
     pub heads: Vec<Head>,
     pub finalities: Vec<Finality>,
     pub reorgs: Vec<ReorgNotice>,
@@ -85,6 +88,9 @@ struct Loader<'a> {
     /// The send of each final transaction, and of each other one.
     by_fate: Vec<u32>,
     by_hash: HashMap<TxHash, u32>,
+    /// When each [`Sent`] left that is not the first with its bytes.
+    repeats: HashMap<SendId, Micros>,
+    tally: &'a Tally,
 }
 
 impl Loader<'_> {
@@ -125,7 +131,8 @@ impl Loader<'_> {
     }
 
     fn add_send(&mut self, sent: &Sent, fate: Option<FateId>) -> usize {
-        let (Sent { hash, home, declared, class, plan, sent, .. }, sends) = (*sent, &mut self.history.sends);
+        let (Sent { id, hash, home, declared, class, plan, sent, .. }, sends) =
+            (*sent, &mut self.history.sends);
         let place = match fate {
             Some(fate) => &mut self.by_fate[fate as usize],
             None => self.by_hash.entry(hash).or_insert(NO_PLACE),
@@ -147,15 +154,28 @@ impl Loader<'_> {
                 fate,
                 receipted,
             });
+        } else {
+            self.repeats.insert(id, sent);
         }
         let send = &mut sends[*place as usize];
         (send.sent, send.unrefused) = (send.sent.min(sent), send.unrefused.saturating_add(1));
         *place as usize
     }
 
-    fn add_answer(&mut self, index: usize, Answer { at, outcome, .. }: Answer) {
-        let Self { history, ledger, .. } = self;
+    fn add_answer(&mut self, index: usize, Answer { id, at, outcome, .. }: Answer) {
+        let Self { history, ledger, repeats, tally, .. } = self;
         let send = &mut history.sends[index];
+        if let Outcome::Refused(cause) = &outcome
+            && let Some(advice) = cause.strip_prefix("overloaded")
+        {
+            let sent = repeats.remove(&id).unwrap_or(send.sent);
+            let time = at.saturating_sub(sent).try_into().unwrap_or(u32::MAX);
+            history.overload_refusals.entry(sent - sent % SECOND).or_default().push(time);
+            let retry_ms = advice.strip_prefix(": retry in ").and_then(|rest| rest.strip_suffix(" ms"));
+            if retry_ms.is_none_or(|ms| ms.parse::<u32>().is_err()) {
+                report!(tally, NoRetryTime, "{}: {cause}", send.hash);
+            }
+        }
         match outcome {
             Outcome::Receipt(receipt) => {
                 history.receipts += 1;
@@ -174,11 +194,11 @@ impl Loader<'_> {
         }
     }
 
-    fn check_all_were_sent(&self, tally: &Tally) {
+    fn check_all_were_sent(&self) {
         let (fates, was_sent) = (&self.ledger.fates, |id: FateId| self.by_fate[id as usize] != NO_PLACE);
         for (_, fate) in (0..).zip(&fates.all).filter(|(id, _)| !was_sent(*id)) {
             if self.history.covers(fate.slot) && !fates.find_half(&fate.hash).is_some_and(was_sent) {
-                report!(tally, NeverSent, "{}… in slot {}", fate.hash, fate.slot);
+                report!(self.tally, NeverSent, "{}… in slot {}", fate.hash, fate.slot);
             }
         }
     }
@@ -203,8 +223,14 @@ impl History {
         // Memory that is never touched costs nothing, and growing would need room for two copies.
         let history =
             Self { sends: Vec::with_capacity(finals + finals / 2), first_slot: Slot::MAX, ..Self::default() };
-        let mut loader =
-            Loader { history, ledger, by_fate: vec![NO_PLACE; finals], by_hash: HashMap::default() };
+        let mut loader = Loader {
+            history,
+            ledger,
+            by_fate: vec![NO_PLACE; finals],
+            by_hash: HashMap::default(),
+            repeats: HashMap::default(),
+            tally,
+        };
         let (mut generators, mut ended) = (1, 0);
         for file in &files {
             let (reader, this) = (Reader::open(file)?, &mut loader.history);
@@ -219,7 +245,7 @@ impl History {
         this.complete = ended >= generators;
         this.changed.par_sort_unstable_by_key(|received| (received.send, received.at));
         this.last_slot = this.heads.iter().map(|head| head.sealed).fold(this.last_slot, Slot::max);
-        loader.check_all_were_sent(tally);
+        loader.check_all_were_sent();
         Ok(loader.history)
     }
 

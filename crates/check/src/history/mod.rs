@@ -3,6 +3,7 @@
 mod clock;
 mod finality;
 mod index;
+mod overload;
 mod reads;
 mod receipts;
 mod reorgs;
@@ -46,5 +47,6 @@ pub fn judge(history: &History, ledger: &Ledger, tally: &Tally) {
         scope.spawn(|_| finality::check(case, &clock));
         scope.spawn(|_| reads::check(case, &clock, &forks));
         scope.spawn(|_| service::check(case));
+        scope.spawn(|_| overload::check(case));
     });
 }

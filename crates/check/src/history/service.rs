@@ -1,4 +1,4 @@
-//! Whether service held up: takeovers, overload, hot pools and backlog. Promises 8, 10, 12 and 13.
+//! Whether service held up: takeovers, silence and backlog. Promises 8, 10 and 13.
 //!
 //! Rates and waits are the report's business. These checks flag only what no choice of machine excuses.
 
@@ -9,35 +9,18 @@ use flotilla_protocol::Chain;
 use rayon::prelude::*;
 use std::{collections::BTreeMap, ops::Range};
 
-const SECOND: Micros = 1_000_000;
+pub const SECOND: Micros = 1_000_000;
 const TAKEOVER_LIMIT: Micros = 2 * SECOND;
 /// A single chain's takeover is judged if it was sent this many transactions in the second after the fault.
 const TAKEOVER_SAMPLE: u64 = 10;
-const WINDOW: Micros = 10 * SECOND;
-/// A class's share served is judged only in windows with this many of its sends.
-const WINDOW_SAMPLE: u64 = 100;
+pub const WINDOW: Micros = 10 * SECOND;
 /// How many slots further finality must fall behind, in the second half of a run, to be a backlog.
 const BACKLOG_SLOTS: u64 = 4;
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Served {
-    offered: u64,
-    executed: u64,
-}
-
-/// The sends of one window, by class.
-#[derive(Default)]
-struct Traffic {
-    hot: Served,
-    cross: Served,
-    local: Served,
-}
 
 pub fn check(case: Case<'_>) {
     let failures = case.history.faults.par_iter().filter_map(|fault| Some((fault, builder_failure(fault)?)));
     failures.for_each(|(fault, failed)| check_takeover(case, fault, failed));
     check_silence(case);
-    check_fairness(case);
     check_recovery(case);
     check_backlog(case);
 }
@@ -84,37 +67,6 @@ fn check_takeover(Case { history, tally, .. }: Case<'_>, fault: &FaultNote, fail
     tally.compared("takeovers", 1);
 }
 
-fn check_fairness(case: Case<'_>) {
-    let Case { history, tally, .. } = case;
-    let mut windows = BTreeMap::<Micros, Traffic>::new();
-    for send in &history.sends {
-        let traffic = windows.entry(send.sent - send.sent % WINDOW).or_default();
-        let served = match send.class {
-            Class::Probe => continue,
-            Class::Hot => &mut traffic.hot,
-            Class::Cross => &mut traffic.cross,
-            Class::Cold | Class::Other => &mut traffic.local,
-        };
-        *served = served.plus(Served { offered: 1, executed: send.fate().is_some().into() });
-    }
-    windows.retain(|&start, _| is_calm(case, start..start + WINDOW));
-    for (&start, Traffic { hot, cross, local }) in &windows {
-        let second = start / SECOND;
-        if cross.share().zip(local.share()).is_some_and(|(cross, local)| cross < local / 2.0) {
-            report!(tally, CrossChainShed, "from {second} s: cross-chain {cross:?}, single-chain {local:?}");
-        }
-        // Overload in general is allowed. This is the same traffic that was served when the pool was quieter.
-        let unrelated = cross.plus(*local);
-        let served_before = windows.range(..start).any(|(_, earlier)| {
-            let served = earlier.cross.plus(earlier.local).executed;
-            earlier.hot.offered * 2 < hot.offered && served as f64 >= 0.95 * unrelated.offered as f64
-        });
-        if served_before && unrelated.share().is_some_and(|share| share < 0.95) {
-            report!(tally, Starved, "from {second} s: unrelated {unrelated:?}, hot {hot:?}");
-        }
-    }
-}
-
 /// A fault may leave an outcome unknown for ever. Without one, each send must be refused or executed.
 fn check_silence(case: Case<'_>) {
     let Case { history, tally, .. } = case;
@@ -155,7 +107,7 @@ fn check_backlog(case: Case<'_>) {
 }
 
 /// Whether no fault was in force during this span or the window before it.
-fn is_calm(case: Case<'_>, span: Range<Micros>) -> bool {
+pub fn is_calm(case: Case<'_>, span: Range<Micros>) -> bool {
     let span = span.start.saturating_sub(WINDOW)..span.end;
     !case.history.faults.iter().any(|fault| overlaps(fault, &span))
 }
@@ -163,14 +115,4 @@ fn is_calm(case: Case<'_>, span: Range<Micros>) -> bool {
 fn overlaps(fault: &FaultNote, span: &Range<Micros>) -> bool {
     let lasts = if fault.reorgs { fault.applied } else { Micros::MAX };
     fault.start < span.end && fault.undone.unwrap_or(lasts) >= span.start
-}
-
-impl Served {
-    fn plus(self, other: Self) -> Self {
-        Self { offered: self.offered + other.offered, executed: self.executed + other.executed }
-    }
-
-    fn share(self) -> Option<f64> {
-        (self.offered >= WINDOW_SAMPLE).then(|| self.executed as f64 / self.offered as f64)
-    }
 }

@@ -198,7 +198,7 @@ fn a_revoked_transaction_that_vanishes_or_hides_its_past() {
 
 #[test]
 fn a_refusal_that_executes_unless_it_was_sent_again_or_only_timed_out() {
-    let refused = Outcome::Refused("overloaded".into());
+    let refused = Outcome::Refused(crate::run::OVERLOADED.into());
     let timed_out = Outcome::Unknown("timeout".into());
     for (outcome, again, expected) in
         [(&refused, false, &[RefusedExecuted][..]), (&refused, true, &[]), (&timed_out, false, &[])]
@@ -276,33 +276,6 @@ fn a_takeover_after_poison_is_timed_from_the_builders_stop() {
 #[test]
 fn two_receipts_for_one_position_of_an_abandoned_block() {
     assert_finds(&with_receipt(2, |receipt| receipt.index = 0), &[ConflictingAnswers]);
-}
-
-/// Ten-second windows, each with so many of each class served and refused.
-fn traffic(windows: &[&[(Class, usize, usize)]]) -> Findings {
-    let mut run = Run::new();
-    for (number, classes) in (0..).zip(windows) {
-        run.now = run.now.max(number * 10 * SECOND);
-        for &(class, served, refused) in *classes {
-            (0..refused).for_each(|_| run.refuse(class));
-            (0..served).for_each(|_| drop(run.transact(0, class)));
-        }
-    }
-    run.judge()
-}
-
-#[test]
-fn overload_that_sheds_one_class_or_never_ends() {
-    assert_finds(&traffic(&[&[(Cross, 40, 60), (Other, 50, 50)]]), &[]);
-    assert_finds(&traffic(&[&[(Cross, 40, 60), (Other, 100, 0)]]), &[CrossChainShed]);
-    assert_finds(&traffic(&[&[(Other, 5, 0)], &[(Other, 0, 5)]]), &[NoRecovery]);
-}
-
-#[test]
-fn a_hot_pool_that_takes_unrelated_traffic_down() {
-    let calm: &[_] = &[(Hot, 10, 0), (Other, 100, 0)];
-    assert_finds(&traffic(&[calm, &[(Hot, 50, 50), (Other, 100, 0)]]), &[]);
-    assert_finds(&traffic(&[calm, &[(Hot, 70, 30), (Other, 70, 30)]]), &[Starved]);
 }
 
 #[test]

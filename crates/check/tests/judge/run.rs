@@ -17,6 +17,7 @@ use revm::bytecode::opcode::*;
 
 pub const SECOND: Micros = 1_000_000;
 /// Adds one to its slot 0, and logs and returns the new count.
+pub const OVERLOADED: &str = "overloaded: retry in 200 ms";
 pub const COUNTER: Address = Address::repeat_byte(0xcc);
 
 pub fn with_counter() -> Genesis {
@@ -125,7 +126,7 @@ impl Run {
     pub fn refuse(&mut self, class: Class) {
         let fields = TxEip1559 { value: U256::from(self.sends), ..self.network.blank(Signer(5), chain(1)) };
         let id = self.note_send(&Signer(5).sign(fields), class);
-        self.answer(id, Outcome::Refused("overloaded".into()));
+        self.answer(id, Outcome::Refused(OVERLOADED.into()));
     }
 
     /// Reads chain 2's count, and is told `count`.
