@@ -14,10 +14,12 @@ pub use transactions::Fate;
 
 use crate::{
     block::{PlacedPart, SlotHeader},
+    cache::{SizedCache, sized_cache},
     ledger::{Inherited, Ledger},
     limits,
     rpc::RpcError,
 };
+use alloy_primitives::B256;
 use flotilla_log::LogClient;
 use flotilla_protocol::{
     Event, ExtendError, Frame, Lease, LogIndex, Outline, Params, RecordHeader, Redo, Reorg, Slot,
@@ -30,6 +32,7 @@ use tokio::sync::{broadcast, watch};
 
 /// Headers of final slots, at about 20 KB each.
 const CACHED_HEADERS: usize = 512;
+const CACHED_PART_BYTES: u64 = 128 << 20;
 const UNREAD_REORGS: usize = 64;
 
 pub struct Mirror {
@@ -45,6 +48,8 @@ pub struct Mirror {
     sealed: watch::Sender<()>,
     reorgs: broadcast::Sender<Upheaval>,
     headers: Cache<Slot, SlotHeader>,
+    /// By block hash and frame.
+    parts: SizedCache<(B256, u32), Arc<PlacedPart>>,
 }
 
 struct Head {
@@ -78,6 +83,7 @@ impl Mirror {
             sealed: watch::Sender::new(()),
             reorgs: broadcast::Sender::new(UNREAD_REORGS),
             headers: Cache::new(CACHED_HEADERS),
+            parts: sized_cache(CACHED_PART_BYTES),
         }
     }
 

@@ -13,6 +13,12 @@ use flotilla_protocol::{
 };
 use futures::future::try_join_all;
 
+/// About how many times its stored size a decoded part takes.
+const UNPACKED: usize = 5;
+
+/// A part, with its block and the number of its frame.
+type InFrame = (BlockRef, u32, StoredPart);
+
 /// What the current branch has made of a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
@@ -31,7 +37,7 @@ struct Found {
 
 /// A transaction in the ledger, or else the slot through which to look elsewhere.
 enum Search {
-    Held(Vec<(BlockRef, StoredPart)>),
+    Held(Vec<InFrame>),
     Stored { through: Option<Slot> },
 }
 
@@ -44,7 +50,7 @@ impl Mirror {
     /// The transaction as one chain's block lists it.
     pub async fn transaction(&self, chain: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
         let found = match self.search(&hash, |_| ChainSet::only(chain))? {
-            Search::Held(parts) => entries_in(&parts, &hash)?.pop(),
+            Search::Held(parts) => self.entries_in(&parts, &hash)?.pop(),
             Search::Stored { through } => match self.locate(ChainSet::only(chain), hash, through).await? {
                 Some((_, location)) => self.stored_entry(chain, location, &hash).await?,
                 None => None,
@@ -56,7 +62,7 @@ impl Mirror {
     /// The transaction on its home chain, whichever that is.
     pub async fn transaction_at_home(&self, hash: TxHash) -> Result<Option<Placed>, RpcError> {
         match self.search(&hash, |place| ChainSet::only(place.home))? {
-            Search::Held(parts) => Ok(entries_in(&parts, &hash)?.pop()),
+            Search::Held(parts) => Ok(self.entries_in(&parts, &hash)?.pop()),
             Search::Stored { .. } => {
                 let likely = self.ledger()?.losses(&hash).home;
                 Ok(self.entries(likely, hash).await?.into_iter().find(Placed::is_home))
@@ -67,7 +73,7 @@ impl Mirror {
     /// The transaction's entry on every chain that it touched, or none. `likely` is asked first.
     pub async fn entries(&self, likely: Option<Chain>, hash: TxHash) -> Result<Vec<Placed>, RpcError> {
         match self.search(&hash, |place| place.chains)? {
-            Search::Held(parts) => entries_in(&parts, &hash),
+            Search::Held(parts) => self.entries_in(&parts, &hash),
             Search::Stored { through } => match self.locate_anywhere(likely, hash, through).await? {
                 Some((chain, location)) => self.stored_entries(chain, location, &hash).await,
                 None => Ok(Vec::new()),
@@ -135,7 +141,7 @@ impl Mirror {
         let Some((place, held)) = ledger.executed(hash) else {
             return Ok(Search::Stored { through: ledger.search_through(hash) });
         };
-        let part = |chain| Some((held.block(chain), held.part(chain, place.frame)?.clone()));
+        let part = |chain| Some((held.block(chain), place.frame, held.part(chain, place.frame)?.clone()));
         Ok(Search::Held(place.chains.intersection(chains(place)).iter().filter_map(part).collect()))
     }
 
@@ -175,8 +181,8 @@ impl Mirror {
     ) -> Result<Option<Placed>, RpcError> {
         let parts = async { Ok(self.view.shards().parts(chain, at.slot, Some(at.frame)).await?) };
         let (header, parts) = tokio::try_join!(self.final_header(at.slot), parts)?;
-        let parts: Vec<_> = parts.into_iter().map(|part| (header.block(chain), part)).collect();
-        Ok(entries_in(&parts, hash)?.pop())
+        let parts: Vec<_> = parts.into_iter().map(|part| (header.block(chain), at.frame, part)).collect();
+        Ok(self.entries_in(&parts, hash)?.pop())
     }
 
     /// Follows the journal outwards from one chain, since an entry names only the chains next to it.
@@ -199,11 +205,16 @@ impl Mirror {
         }
         Ok(entries)
     }
-}
 
-fn entries_in(parts: &[(BlockRef, StoredPart)], hash: &TxHash) -> Result<Vec<Placed>, RpcError> {
-    let find = |(block, stored): &(_, _)| {
-        PlacedPart::decode(*block, stored).and_then(|part| part.find(hash)).transpose()
-    };
-    Ok(parts.iter().filter_map(find).collect::<Result<_, _>>()?)
+    /// Clients ask for neighbouring transactions together, above all after a reorg, so parts stay decoded a while.
+    fn entries_in(&self, parts: &[InFrame], hash: &TxHash) -> Result<Vec<Placed>, RpcError> {
+        let find = |(block, frame, stored): &InFrame| {
+            let decode = || {
+                PlacedPart::decode(*block, stored).map(|part| (part.into(), UNPACKED * stored.part.0.len()))
+            };
+            let part = self.parts.get_or_insert_with(&(block.hash, *frame), decode);
+            part.and_then(|(part, _)| part.find(hash)).transpose()
+        };
+        Ok(parts.iter().filter_map(find).collect::<Result<_, _>>()?)
+    }
 }

@@ -28,6 +28,9 @@ type Blocks = BTreeMap<Chain, Vec<EncodedPart>>;
 impl LogClient {
     /// A frame that is not final yet, or was abandoned by a reorg whose redo is not.
     pub async fn read_frame(&self, hash: FrameHash) -> Result<Arc<Frame>, LogError> {
+        if let Some(body) = self.0.unfinal.lock().get(&hash) {
+            return Ok(body.frame);
+        }
         Ok(self.fetch_body(&self.locate(hash).await?.ok_or(LogError::NotFound)?).await?.frame)
     }
 
