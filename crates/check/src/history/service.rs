@@ -28,9 +28,10 @@ pub fn check(case: Case<'_>) {
 /// When the fault stopped the builder. One that is made to misbehave is fenced at a time that nobody noted.
 fn builder_failure(fault: &FaultNote) -> Option<Micros> {
     match fault.kind.as_str() {
-        _ if fault.target != "builder" || fault.reorgs => None,
+        _ if fault.target != "builder" => None,
         // Poison is noted as applied when the builder is seen to stop, and has nothing to undo if it never does.
         "poison" => fault.undone.map(|_| fault.applied),
+        _ if fault.reorgs => None,
         _ => Some(fault.start),
     }
 }

@@ -205,7 +205,15 @@ impl<'a> Injector<'a> {
                     hold(&mut note).await;
                     process()?.restart(Kill).await
                 };
-                tokio::try_join!(rival::send_poison(self.shared, turn, address), mend)?;
+                let deliver = async {
+                    let Some(depth) = fault.depth else {
+                        return rival::send_poison(self.shared, turn, address).await;
+                    };
+                    let poison = rival::competing_poison(self.shared, turn, address).await?;
+                    self.await_unfinal(depth).await;
+                    Ok(self.log.reorg(depth, vec![poison]).await.map(drop)?)
+                };
+                tokio::try_join!(deliver, mend)?;
             }
             Reorg | Random | RollingRestart => unreachable!("these have no victim"),
         }
@@ -223,7 +231,8 @@ impl<'a> Injector<'a> {
             start,
             applied: start,
             undone: None,
-            reorgs: matches!(fault.kind, FaultKind::Reorg | FaultKind::WrongWrite | FaultKind::HalfCall),
+            reorgs: fault.depth.is_some()
+                || matches!(fault.kind, FaultKind::WrongWrite | FaultKind::HalfCall),
         };
         match fault.depth {
             Some(depth) => self.announce(format_args!("reorg, {depth} slots deep")),

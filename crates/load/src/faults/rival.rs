@@ -34,10 +34,19 @@ pub fn poisoned_address(shared: &Shared, turn: u64) -> Address {
     Secret::derive("poison", (shared.header.origin_unix_us, turn)).wallet().address
 }
 
+pub async fn competing_poison(shared: &Arc<Shared>, turn: u64, to: Address) -> Result<Bytes, FaultError> {
+    let shared = shared.clone();
+    blocking(move || Ok(sign_poison(&shared, turn, to)?.2.raw)).await
+}
+
+fn sign_poison(shared: &Shared, turn: u64, to: Address) -> Result<(Http, SendId, Signed), FaultError> {
+    sign(shared, turn, Unsigned::transfer(busiest_pool(shared).chain, to, 1))
+}
+
 pub async fn send_poison(shared: &Arc<Shared>, turn: u64, to: Address) -> Result<(), FaultError> {
     let shared = shared.clone();
     blocking(move || {
-        let (http, id, signed) = sign(&shared, turn, Unsigned::transfer(busiest_pool(&shared).chain, to, 1))?;
+        let (http, id, signed) = sign_poison(&shared, turn, to)?;
         let outcome =
             match http.call::<Value>(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw])) {
                 Err(RpcFailure::Answered(error)) if refusal_or_doubt(&error) != Answered::Doubt => {

@@ -13,7 +13,7 @@ pub struct Fault {
     pub target: Option<Target>,
     /// How long until it is undone. Omitted: not until the load has ended.
     pub seconds: Option<f64>,
-    /// How many sealed records a reorg drops.
+    /// How many sealed records a reorg drops. Poison that has a depth comes as the competing transaction of such a reorg.
     pub depth: Option<u64>,
 }
 

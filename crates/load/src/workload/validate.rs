@@ -113,9 +113,9 @@ impl Workload {
             _ => {}
         }
         match (fault.depth, fault.kind) {
-            (Some(depth), FaultKind::Reorg) => within("depth", depth, 0..=FINALITY_DEPTH),
+            (Some(depth), FaultKind::Reorg | FaultKind::Poison) => within("depth", depth, 0..=FINALITY_DEPTH),
             (None, FaultKind::Reorg) => Err(Mistake::new("depth", "a reorg needs one")),
-            (Some(_), _) => Err(Mistake::new("depth", "only a reorg has one")),
+            (Some(_), _) => Err(Mistake::new("depth", "only a reorg or poison has one")),
             (None, _) => Ok(()),
         }
     }
