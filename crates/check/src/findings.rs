@@ -10,7 +10,6 @@ const EXAMPLES: usize = 3;
 const EXAMPLE_CHARS: usize = 2_000;
 /// The promise that goes beyond slot order, and so is reported apart.
 const REAL_TIME_PROMISE: u8 = 15;
-pub(crate) const NO_HISTORY: &str = "what clients were told, because there is no history";
 
 macro_rules! violations {
     ($($promise:literal $variant:ident $name:literal: $meaning:literal,)*) => {

@@ -10,6 +10,7 @@ mod ledger;
 mod record;
 mod replay;
 mod share;
+mod signers;
 mod source;
 mod state;
 
@@ -20,6 +21,7 @@ pub use state::ColdFormula;
 
 use flotilla_load::history::HistoryError;
 use flotilla_protocol::{Params, Slot, genesis::GenesisState};
+use signers::Signer;
 use std::path::{Path, PathBuf};
 
 /// What a check is given.
@@ -86,18 +88,22 @@ pub fn check(
     let origins = pool.install(|| state::Origin::all(evidence));
     let mut ledger =
         evidence.history.map(|_| ledger::Ledger::new(evidence.params, &method.scratch)).transpose()?;
-    let replay = replay::Replay { evidence, method, pool: &pool, tally: &tally };
+    let is_alone = evidence.history.is_none() && method.share == Share::WHOLE;
+    let signer = if is_alone { Signer::Recovered } else { Signer::AsPublished };
+    let replay = replay::Replay { evidence, method, pool: &pool, tally: &tally, signer };
     let scope = replay.run(&origins, ledger.as_mut(), progress)?;
     match evidence.history.zip(ledger) {
         Some((path, mut ledger)) => pool.install(|| {
             share::join_others(method.share, path, &ledger, &tally)?;
             ledger.fates.index(&tally);
             let history = history::History::read(path, &ledger, &tally)?;
+            signers::recover(evidence, &ledger, &history.unvouched, &tally)?;
             ledger.writes.trace(history.keys_read(), &origins)?;
             history::judge(&history, &ledger, &tally);
             Ok::<_, Error>(())
         })?,
-        None => tally.skip(findings::NO_HISTORY.into()),
+        None if is_alone => tally.skip("what clients were told, because there is no history".into()),
+        None => tally.skip(share::LEFT_TO_ANOTHER.into()),
     }
     Ok(Findings { scope, ..tally.finish() })
 }

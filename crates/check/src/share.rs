@@ -6,7 +6,7 @@
 
 use crate::{
     Error, Findings,
-    findings::{NO_HISTORY, Tally, report},
+    findings::{Tally, report},
     ledger::Ledger,
 };
 use flotilla_protocol::{Chain, RecordHash, Slot};
@@ -15,6 +15,9 @@ use std::{
     fmt, fs,
     path::{Path, PathBuf},
 };
+
+pub(crate) const LEFT_TO_ANOTHER: &str =
+    "signers, and what clients were told, which are left to the share with the history";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
@@ -88,7 +91,7 @@ pub(crate) fn join_others(own: Share, history: &Path, ledger: &Ledger, tally: &T
                 last_slot + 1
             ));
         }
-        findings.skipped.retain(|what| what != NO_HISTORY);
+        findings.skipped.retain(|what| what != LEFT_TO_ANOTHER);
         tally.add(findings);
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! Histories on disk, and the figures that made-up ones must give.
 
-use alloy_primitives::B256;
+use alloy_primitives::{Address, B256};
 use flotilla_load::{history::*, report::Report, run::Costs};
 use flotilla_protocol::{Chain, ChainSet};
 use std::path::Path;
@@ -10,7 +10,18 @@ const MS: Micros = 1_000;
 fn sent(id: SendId, class: Class, plan: Plan) -> Item {
     let (home, at) = (Chain::new(1).unwrap(), id * 10 * MS);
     let (hash, declared) = (B256::ZERO, ChainSet::only(home));
-    Item::Sent(Sent { id, hash, home, nonce: id, declared, class, plan, scheduled: at, sent: at + MS })
+    Item::Sent(Sent {
+        id,
+        hash,
+        signer: Address::ZERO.into(),
+        home,
+        nonce: id,
+        declared,
+        class,
+        plan,
+        scheduled: at,
+        sent: at + MS,
+    })
 }
 
 fn answer(id: SendId, at: Micros, outcome: Outcome) -> Item {

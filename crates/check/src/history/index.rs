@@ -65,6 +65,8 @@ pub struct History {
     pub receipts: usize,
     /// How long each refusal for overload took, by the second in which it was sent.
     pub overload_refusals: BTreeMap<Micros, Vec<u32>>,
+    /// The final transactions that no send shows to have the signer that their record names, in ascending order.
+    pub unvouched: Vec<FateId>,
     pub heads: Vec<Head>,
     pub finalities: Vec<Finality>,
     pub reorgs: Vec<ReorgNotice>,
@@ -131,10 +133,15 @@ impl Loader<'_> {
     }
 
     fn add_send(&mut self, sent: &Sent, fate: Option<FateId>) -> usize {
-        let (Sent { id, hash, home, declared, class, plan, sent, .. }, sends) =
+        let (Sent { id, hash, signer, home, declared, class, plan, sent, .. }, sends) =
             (*sent, &mut self.history.sends);
         let place = match fate {
-            Some(fate) => &mut self.by_fate[fate as usize],
+            Some(fate) => {
+                if self.ledger.fates[fate].signer != signer {
+                    self.history.unvouched.push(fate);
+                }
+                &mut self.by_fate[fate as usize]
+            }
             None => self.by_hash.entry(hash).or_insert(NO_PLACE),
         };
         if *place == NO_PLACE {
@@ -194,9 +201,10 @@ impl Loader<'_> {
         }
     }
 
-    fn check_all_were_sent(&self) {
+    fn check_all_were_sent(&mut self) {
         let (fates, was_sent) = (&self.ledger.fates, |id: FateId| self.by_fate[id as usize] != NO_PLACE);
-        for (_, fate) in (0..).zip(&fates.all).filter(|(id, _)| !was_sent(*id)) {
+        for (id, fate) in (0..).zip(&fates.all).filter(|(id, _)| !was_sent(*id)) {
+            self.history.unvouched.push(id);
             if self.history.covers(fate.slot) && !fates.find_half(&fate.hash).is_some_and(was_sent) {
                 report!(self.tally, NeverSent, "{}… in slot {}", fate.hash, fate.slot);
             }
@@ -246,6 +254,7 @@ impl History {
         this.changed.par_sort_unstable_by_key(|received| (received.send, received.at));
         this.last_slot = this.heads.iter().map(|head| head.sealed).fold(this.last_slot, Slot::max);
         loader.check_all_were_sent();
+        loader.history.unvouched.par_sort_unstable();
         Ok(loader.history)
     }
 

@@ -1,4 +1,4 @@
-//! Every final transaction, in 64 bytes each, found by its hash.
+//! Every final transaction, in about 72 bytes each, found by its hash.
 
 use super::Point;
 use crate::{
@@ -6,7 +6,7 @@ use crate::{
     record::{Published, PublishedFrame},
 };
 use alloy_primitives::{B256, FixedBytes, TxHash};
-use flotilla_load::history::{LogsDigest, Receipt};
+use flotilla_load::history::{LogsDigest, Receipt, SignerDigest};
 use flotilla_protocol::Slot;
 use rayon::prelude::*;
 use std::ops::Index;
@@ -22,6 +22,8 @@ pub type FateId = u32;
 pub struct Fate {
     /// The first half of its hash, which is enough to tell it from every other.
     pub hash: FixedBytes<16>,
+    /// As the record has it.
+    pub signer: SignerDigest,
     pub slot: Slot,
     /// The last point without it.
     pub before: Point,
@@ -110,6 +112,7 @@ impl Fate {
         listed.entry.logs.iter().for_each(|log| logs.add(&log.address, &log.topics, &log.data));
         Self {
             hash: half(&listed.entry.context.hash),
+            signer: listed.entry.context.signer.into(),
             slot,
             before,
             rank,

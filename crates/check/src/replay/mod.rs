@@ -10,6 +10,7 @@ use crate::{
     findings::{Tally, report},
     ledger::Ledger,
     record::{self, PublishedFrame},
+    signers::Signer,
     state::{Origin, RootTracker, Settled, SlotWrites},
 };
 use alloy_primitives::B256;
@@ -28,6 +29,7 @@ pub struct Replay<'a> {
     pub method: &'a Method<'a>,
     pub pool: &'a ThreadPool,
     pub tally: &'a Tally,
+    pub signer: Signer,
 }
 
 /// A final slot on its way through the pipeline.

@@ -8,11 +8,12 @@ use super::{Replay, compare};
 use crate::{
     evm::{Network, Outcome},
     findings::{Tally, report},
-    record::{Published, PublishedFrame},
+    record::PublishedFrame,
+    signers,
     state::{ChainState, Settled, SlotWrites},
 };
 use alloy_primitives::{I256, U256};
-use flotilla_protocol::{Chain, Key, SlotEnv, Transaction, Value};
+use flotilla_protocol::{Chain, Key, SlotEnv, Value};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -79,7 +80,9 @@ impl Replay<'_> {
         for published in &frame.transactions {
             let entry = &published.at_home().0.entry;
             let place = format_args!("slot {slot}.{number}.{}, {}", entry.rank, entry.context.hash);
-            match recover(published).and_then(|transaction| network.execute(&transaction)) {
+            match signers::decode(published, self.signer)
+                .and_then(|transaction| network.execute(&transaction))
+            {
                 Ok(Outcome { executed, destroyed }) => {
                     created += U256::from(executed.gas_used) * base_fee + destroyed;
                     compare::transaction(published, &executed, place, tally);
@@ -121,15 +124,4 @@ fn cut(frames: &[PublishedFrame], transactions: usize) -> Vec<&[PublishedFrame]>
         is_full
     };
     frames.split_inclusive(ends_piece).collect()
-}
-
-/// Decodes the signed bytes and recovers the signer, which must be what the record says.
-fn recover(published: &Published) -> Result<Transaction, String> {
-    let (listed, raw, ..) = published.at_home();
-    let signed = Transaction::recover(raw.clone()).map_err(|refusal| refusal.to_string())?;
-    let (Transaction { hash, signer, home, .. }, context) = (&signed, &listed.entry.context);
-    if (hash, signer, home) != (&context.hash, &context.signer, &listed.chain) {
-        return Err(format!("{hash} is {signer}'s for chain {home}, not {context:?}"));
-    }
-    Ok(signed)
 }

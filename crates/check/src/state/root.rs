@@ -11,7 +11,9 @@ use nomt_core::{
     trie::{InternalData, LeafData, Node, NodeKind, TERMINATOR},
 };
 use rayon::prelude::*;
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
+
+const JOINS_PER_JOB: usize = 1024;
 
 pub struct RootTracker {
     genesis: Arc<Table>,
@@ -34,12 +36,16 @@ impl RootTracker {
         self.nodes[1].into()
     }
 
-    /// Applies writes in order.
+    /// Takes each key at most once.
     pub fn apply<'a>(&mut self, writes: impl IntoIterator<Item = (&'a Key, &'a Value)>) {
-        let mut stale = Vec::new();
-        for (key, value) in writes {
+        let hash = |(key, value): (&Key, &Value)| {
             let path = key.path();
-            let node = value.leaf_bytes().map_or(TERMINATOR, |bytes| leaf(&path, &bytes));
+            (path, value.leaf_bytes().map_or(TERMINATOR, |bytes| leaf(&path, &bytes)))
+        };
+        let mut leaves: Vec<_> = Vec::from_iter(writes).into_par_iter().map(hash).collect();
+        leaves.par_sort_unstable_by_key(|(path, _)| self.genesis.bucket_of(path));
+        let mut stale = Vec::new();
+        for (path, node) in leaves {
             let bucket = self.genesis.bucket_of(&path);
             let written = &mut self.written[bucket];
             written.retain(|(other, _)| *other != path);
@@ -47,29 +53,39 @@ impl RootTracker {
             written.push((path, node));
             stale.push(bucket);
         }
-        stale.sort_unstable();
         stale.dedup();
         self.rehash(stale);
     }
 
     /// Rehashes some buckets, given in ascending order, and everything above them.
     fn rehash(&mut self, buckets: Vec<usize>) {
-        let hashes: Vec<Node> = buckets.par_iter().map(|&bucket| self.hash_bucket(bucket)).collect();
+        let mut hashes: Vec<Node> = buckets.par_iter().map(|&bucket| self.hash_bucket(bucket)).collect();
         let mut level: Vec<usize> = buckets.iter().map(|bucket| self.written.len() + bucket).collect();
-        level.iter().zip(hashes).for_each(|(&at, hash)| self.nodes[at] = hash);
-        for _ in 0..self.genesis.bits() {
+        loop {
+            level.iter().zip(hashes).for_each(|(&at, hash)| self.nodes[at] = hash);
             level.iter_mut().for_each(|at| *at /= 2);
             level.dedup();
-            level.iter().for_each(|&at| self.nodes[at] = join(self.nodes[2 * at], self.nodes[2 * at + 1]));
+            if level.first().is_none_or(|at| *at == 0) {
+                return;
+            }
+            // Reading all halves before hashing any lets their cache misses overlap.
+            let halves: Vec<_> =
+                level.iter().map(|at| (self.nodes[2 * at], self.nodes[2 * at + 1])).collect();
+            hashes = halves
+                .into_par_iter()
+                .with_min_len(JOINS_PER_JOB)
+                .map(|(left, right)| join(left, right))
+                .collect();
         }
     }
 
     fn hash_bucket(&self, bucket: usize) -> Node {
-        let mut leaves: BTreeMap<B256, Node> = self.written[bucket].iter().copied().collect();
-        for (path, bytes) in self.genesis.bucket(bucket) {
-            leaves.entry(*path).or_insert_with(|| leaf(path, bytes));
-        }
-        let leaves: Vec<_> = leaves.into_iter().filter(|(_, node)| *node != TERMINATOR).collect();
+        let written = &self.written[bucket];
+        let unwritten =
+            self.genesis.bucket(bucket).filter(|(path, _)| written.iter().all(|(other, _)| other != *path));
+        let mut leaves: Vec<_> = unwritten.map(|(path, bytes)| (*path, leaf(path, bytes))).collect();
+        leaves.extend(written.iter().filter(|(_, node)| *node != TERMINATOR));
+        leaves.sort_unstable_by_key(|(path, _)| *path);
         subtree(&leaves, self.genesis.bits() as usize)
     }
 }

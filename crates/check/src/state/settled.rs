@@ -44,7 +44,7 @@ impl Settled {
     }
 }
 
-/// One slot's writes, each with the piece that made it.
+/// The last value that each piece of one slot gave each key.
 #[derive(Default)]
 pub struct SlotWrites {
     /// Each key's newest version.
@@ -61,8 +61,15 @@ struct Version {
 impl SlotWrites {
     /// Takes the writes in order.
     pub fn add(&mut self, piece: usize, key: Key, value: Value) {
-        let earlier = self.newest.insert(key, self.versions.len() as u32);
-        self.versions.push(Version { piece: piece as u32, earlier, value });
+        let (piece, next) = (piece as u32, self.versions.len() as u32);
+        let newest = self.newest.entry(key).or_insert(next);
+        match self.versions.get_mut(*newest as usize) {
+            Some(version) if version.piece == piece => version.value = value,
+            version => {
+                let earlier = version.map(|_| std::mem::replace(newest, next));
+                self.versions.push(Version { piece, earlier, value });
+            }
+        }
     }
 
     /// The last value that the pieces before this one gave the key.

@@ -39,10 +39,15 @@ impl Table {
             all_rows.extend(rows.into_iter().map(|row| Row { start: row.start + all_values.len(), ..row }));
             all_values.extend(values);
         });
-        let (mut rows, mut values): (Vec<Row>, Vec<u8>) = whole.into_inner();
+        let (mut rows, scattered): (Vec<Row>, Vec<u8>) = whole.into_inner();
         rows.shrink_to_fit();
-        values.shrink_to_fit();
         rows.par_sort_unstable_by_key(|row| row.path);
+        // In the rows' order, a bucket's values cost one cache miss instead of one each.
+        let mut values = Vec::with_capacity(scattered.len());
+        for row in &mut rows {
+            let from = std::mem::replace(&mut row.start, values.len());
+            values.extend_from_slice(&scattered[from..][..row.len]);
+        }
 
         // A chain that starts nearly empty may grow, so it gets more buckets than it needs yet.
         let bits = (rows.len() / BUCKET_KEYS).max(1 << 10).ilog2();

@@ -308,6 +308,23 @@ fn a_transaction_applied_twice_or_never_sent() {
 }
 
 #[test]
+fn a_transaction_run_as_another_account_whether_or_not_a_client_sent_it() {
+    for (was_sent, expected) in [(true, &[InvalidTransaction][..]), (false, &[NeverSent, InvalidTransaction])]
+    {
+        let findings = then(|run| {
+            // Neither account has sent anything, so the nonce suits both and the replay agrees with the record.
+            let signed = crate::run::count_on(&run.network, crate::network::Signer(4), &[1, 2]);
+            if was_sent {
+                run.note_send(&signed, Cross);
+            }
+            let signer = crate::network::Signer(5).address();
+            run.execute(&flotilla_protocol::Transaction { signer, ..signed });
+        });
+        assert_finds(&findings, expected);
+    }
+}
+
+#[test]
 fn time_that_runs_backwards_is_counted_apart() {
     let overtaken = then(|run| {
         let (id, first) = run.send(0, Cross);

@@ -75,11 +75,13 @@ impl Run {
     }
 
     pub fn note_send(&mut self, transaction: &Transaction, class: Class) -> SendId {
-        let (id, sent, Transaction { hash, home, .. }) = (self.sends, self.tick(), transaction.clone());
+        let (id, sent, Transaction { hash, signer, home, .. }) =
+            (self.sends, self.tick(), transaction.clone());
         let (nonce, declared, plan) = (transaction.nonce(), ChainSet::first(2), Plan::Succeed);
         self.items.push(Item::Sent(Sent {
             id,
             hash,
+            signer: signer.into(),
             home,
             nonce,
             declared,

@@ -17,7 +17,7 @@ use std::{
 use zstd::bulk::{Compressor, Decompressor};
 
 const MAGIC: &[u8; 8] = b"FLOTHIST";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const EXTENSION: &str = "history";
 const MAX_BLOCK_BYTES: usize = 64 << 20;
 const MAX_BLOCK_ITEMS: usize = 8192;

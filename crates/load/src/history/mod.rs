@@ -61,6 +61,7 @@ pub struct Sent {
     pub id: SendId,
     /// Commits to the signed bytes.
     pub hash: TxHash,
+    pub signer: SignerDigest,
     pub home: Chain,
     pub nonce: u64,
     pub declared: ChainSet,
@@ -69,6 +70,16 @@ pub struct Sent {
     pub scheduled: Micros,
     /// Taken before the first byte left.
     pub sent: Micros,
+}
+
+/// The first eight bytes of the address whose key signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignerDigest([u8; 8]);
+
+impl From<Address> for SignerDigest {
+    fn from(address: Address) -> Self {
+        Self(*address.first_chunk().expect("an address has 20 bytes"))
+    }
 }
 
 /// The first that fits.

@@ -41,8 +41,19 @@ pub struct Signed {
 impl Signed {
     /// The history's item for it.
     pub fn sent(&self, id: SendId, class: Class, plan: Plan, scheduled: Micros, sent: Micros) -> Item {
-        let Self { hash, home, nonce, declared, .. } = *self;
-        Item::Sent(Sent { id, hash, home, nonce, declared, class, plan, scheduled, sent })
+        let Self { hash, signer, home, nonce, declared, .. } = *self;
+        Item::Sent(Sent {
+            id,
+            hash,
+            signer: signer.into(),
+            home,
+            nonce,
+            declared,
+            class,
+            plan,
+            scheduled,
+            sent,
+        })
     }
 
     /// Decodes it, taking the signer on trust.
