@@ -49,40 +49,24 @@ pub struct Origin {
     /// Let the operator cut nodes off and make builders misbehave
     #[arg(long)]
     pub fault_injection: bool,
+    /// The population itself, from a command that has worked it out. It takes the place of the flags that name one.
+    #[arg(skip)]
+    pub given: Option<Population>,
+}
+
+/// An [`Origin`] with its population worked out.
+pub struct Blueprint<'a> {
+    pub chains: u8,
+    population: Option<Population>,
+    origin: &'a Origin,
 }
 
 impl Origin {
-    pub fn chains(&self) -> Result<u8> {
-        Ok(self.population()?.map_or(self.chains.unwrap_or(MAX_CHAINS), |population| population.chains))
-    }
-
-    /// Writes a new cluster's config, keys and genesis.
-    pub fn create(&self, dir: &ClusterDir, nodes: Vec<NodeSpec>, archive: Option<String>) -> Result<()> {
-        let defaults = Params::default();
-        let params = Params {
-            chains: self.chains()?,
-            slot_ms: self.slot_ms.unwrap_or(defaults.slot_ms),
-            timestamp: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs(),
-            ..defaults
-        };
-        let fault_injection = self.fault_injection;
-        let cluster = Cluster { version: CONFIG_VERSION, params, archive, fault_injection, nodes };
-        cluster.validate()?;
-
+    pub fn blueprint(&self) -> Result<Blueprint<'_>> {
         let population = self.population()?;
-        let mut genesis = match &population {
-            Some(population) => {
-                let uniswap = self.uniswap.as_deref().map(Uniswap::read).transpose()?;
-                let funded = dev_accounts().into_iter().filter(|_| self.dev_accounts);
-                population
-                    .genesis(uniswap.as_ref(), &funded.map(|wallet| wallet.address).collect::<Vec<_>>())?
-            }
-            None => Genesis::default(),
-        };
-        for argument in &self.alloc {
-            alloc::add(&mut genesis, argument, cluster.params.chains)?;
-        }
-        dir.create(&cluster, &genesis, population.as_ref())
+        let chains =
+            population.as_ref().map_or(self.chains.unwrap_or(MAX_CHAINS), |population| population.chains);
+        Ok(Blueprint { chains, population, origin: self })
     }
 
     /// Refuses flags that ask for another network than the one that exists.
@@ -105,9 +89,10 @@ impl Origin {
 
     fn population(&self) -> Result<Option<Population>> {
         let wanted = self.users.is_some() || self.state_gb.is_some() || self.uniswap.is_some();
-        let mut population = match (&self.population, &self.workload) {
-            (Some(path), _) => files::read_json(path)?,
-            (_, Some(path)) => Population::of(&Workload::read(path)?, false),
+        let mut population = match (&self.given, &self.population, &self.workload) {
+            (Some(given), ..) => given.clone(),
+            (_, Some(path), _) => files::read_json(path)?,
+            (.., Some(path)) => Population::of(&Workload::read(path)?, false),
             _ if wanted || self.dev_accounts => {
                 Population::standard(self.chains.unwrap_or(MAX_CHAINS), self.users.unwrap_or(0))
             }
@@ -120,6 +105,37 @@ impl Origin {
         }
         population.validate()?;
         Ok(Some(population))
+    }
+}
+
+impl Blueprint<'_> {
+    /// Writes a new cluster's config, keys and genesis.
+    pub fn create(&self, dir: &ClusterDir, nodes: Vec<NodeSpec>, archive: Option<String>) -> Result<()> {
+        let Self { chains, population, origin } = self;
+        let defaults = Params::default();
+        let params = Params {
+            chains: *chains,
+            slot_ms: origin.slot_ms.unwrap_or(defaults.slot_ms),
+            timestamp: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs(),
+            ..defaults
+        };
+        let fault_injection = origin.fault_injection;
+        let cluster = Cluster { version: CONFIG_VERSION, params, archive, fault_injection, nodes };
+        cluster.validate()?;
+
+        let mut genesis = match population {
+            Some(population) => {
+                let uniswap = origin.uniswap.as_deref().map(Uniswap::read).transpose()?;
+                let funded = dev_accounts().into_iter().filter(|_| origin.dev_accounts);
+                population
+                    .genesis(uniswap.as_ref(), &funded.map(|wallet| wallet.address).collect::<Vec<_>>())?
+            }
+            None => Genesis::default(),
+        };
+        for argument in &origin.alloc {
+            alloc::add(&mut genesis, argument, cluster.params.chains)?;
+        }
+        dir.create(&cluster, &genesis, population.as_ref())
     }
 }
 

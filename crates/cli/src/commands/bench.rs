@@ -5,7 +5,7 @@ use super::{
     load::{self, WorkloadArgs},
     report, up,
 };
-use crate::{cluster_dir::ClusterDir, files, local, origin::Origin};
+use crate::{cluster_dir::ClusterDir, local, origin::Origin};
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_check::Findings;
 use flotilla_load::{Population, Workload, report::Report};
@@ -46,10 +46,9 @@ pub async fn run(args: Args) -> Result<()> {
     let scratch = tempfile::Builder::new().prefix("flotilla-bench-").tempdir()?;
     let dir = ClusterDir::new(args.dir.as_deref().unwrap_or(scratch.path()))?;
     ensure!(!dir.holds_cluster(), "{} already holds a cluster; give another --dir", dir.path().display());
-    let population_file = scratch.path().join("wanted-population.json");
-    files::write_json(&population_file, &population)?;
+    let users = population.users;
     let origin = Origin {
-        population: Some(population_file),
+        given: Some(population),
         uniswap: args.uniswap,
         slot_ms: args.slot_ms,
         state_gb: args.state_gb,
@@ -64,10 +63,9 @@ pub async fn run(args: Args) -> Result<()> {
     let bench = async {
         local.ready().await?;
         eprintln!(
-            "{} nodes are ready after {:.1?}, with {} users",
+            "{} nodes are ready after {:.1?}, with {users} users",
             cluster.nodes.len(),
-            started.elapsed(),
-            population.users
+            started.elapsed()
         );
         tokio::select! {
             measured = measure(&dir, workload) => measured,

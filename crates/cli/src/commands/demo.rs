@@ -1,7 +1,7 @@
 //! `flotilla demo`: the main job from start to finish, on a small cluster that it then removes.
 
 use super::{bench, export, report, up};
-use crate::{cluster_dir::ClusterDir, files, local, operator::Operator, origin::Origin};
+use crate::{cluster_dir::ClusterDir, local, operator::Operator, origin::Origin};
 use alloy_primitives::{Address, TxHash, U64, U256};
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_load::{
@@ -33,9 +33,7 @@ pub async fn run(Args { port }: Args) -> Result<()> {
     let scratch = tempfile::Builder::new().prefix("flotilla-demo-").tempdir()?;
     let dir = ClusterDir::new(scratch.path())?;
     let workload = Workload::parse(WORKLOAD)?;
-    let population = scratch.path().join("wanted-population.json");
-    files::write_json(&population, &Population::of(&workload, false))?;
-    let origin = Origin { population: Some(population), ..Origin::default() };
+    let origin = Origin { given: Some(Population::of(&workload, false)), ..Origin::default() };
     let port = Some(port.map_or_else(local::free_ports, Ok)?);
 
     println!("1. Starting {} chains, with every node in its own process", workload.chains);

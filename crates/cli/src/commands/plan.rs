@@ -48,8 +48,9 @@ pub fn run(Args { machines, dir, port, archive, add, sharding, origin }: Args) -
     } else {
         let copies = sharding.copies.unwrap_or(3);
         layout::choose_roles(&mut machines, copies);
-        let nodes = layout::lay_out(&machines, origin.chains()?, &sharding, copies, port)?;
-        origin.create(&dir, nodes, archive)?;
+        let blueprint = origin.blueprint()?;
+        let nodes = layout::lay_out(&machines, blueprint.chains, &sharding, copies, port)?;
+        blueprint.create(&dir, nodes, archive)?;
     }
     print_plan(&dir.cluster()?);
     Ok(())

@@ -69,9 +69,10 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
     let resumes = dir.holds_cluster();
     if !resumes {
         let origin = Origin { dev_accounts: true, ..origin.clone() };
-        let nodes = size.lay_out(origin.chains()?, port.unwrap_or(DEFAULT_PORT))?;
+        let blueprint = origin.blueprint()?;
+        let nodes = size.lay_out(blueprint.chains, port.unwrap_or(DEFAULT_PORT))?;
         let archive = Some(crate::origin::file_url(&dir.path().join("archive"))?);
-        origin.create(&dir, nodes, archive)?;
+        blueprint.create(&dir, nodes, archive)?;
     }
     let mut cluster = dir.cluster()?;
     origin.check_matches(&dir, &cluster)?;
