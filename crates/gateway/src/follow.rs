@@ -5,11 +5,11 @@
 //! a position cannot overtake a receipt.
 
 use crate::{Error, ledger::Inherited, mirror::Mirror, send::Sender};
-use flotilla_log::{Follower, LogClient, LogError, Select};
+use flotilla_log::{LogClient, LogError};
 use flotilla_protocol::{
     EncodedPart, Event, Frame, FrameHash, LogIndex, Outline, PartInfo, Redo, RedoSource,
 };
-use futures::{FutureExt, StreamExt, future::ready, stream};
+use futures::{FutureExt, StreamExt, future::ready, stream, stream::BoxStream};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::{runtime::Handle, sync::oneshot};
 
@@ -19,14 +19,16 @@ const EVENTS_AHEAD: usize = 8;
 const ABANDONED_FRAMES_AHEAD: usize = 16;
 const REREAD_PAUSE: Duration = Duration::from_millis(100);
 
+pub type Events = BoxStream<'static, (LogIndex, Event)>;
+
 /// Dropping the future stops the thread.
-pub async fn follow(mirror: Arc<Mirror>, sender: Arc<Sender>) -> Result<(), Error> {
-    let (follower, runtime) = (mirror.log().follow(Select::Frames), Handle::current());
+pub async fn follow(events: Events, mirror: Arc<Mirror>, sender: Arc<Sender>) -> Result<(), Error> {
+    let runtime = Handle::current();
     let (mut failure, failed) = oneshot::channel();
     let run = move || {
         let error = runtime.block_on(async {
             tokio::select! {
-                result = apply_all(follower, &mirror, &sender) => result.err(),
+                result = apply_all(events, &mirror, &sender) => result.err(),
                 () = failure.closed() => None,
             }
         });
@@ -36,8 +38,7 @@ pub async fn follow(mirror: Arc<Mirror>, sender: Arc<Sender>) -> Result<(), Erro
     Err(failed.await.unwrap_or(Error::FollowerPanicked))
 }
 
-async fn apply_all(follower: Follower, mirror: &Mirror, sender: &Sender) -> Result<(), Error> {
-    let events = stream::unfold(follower, async |mut follower| Some((follower.next().await, follower)));
+async fn apply_all(events: Events, mirror: &Mirror, sender: &Sender) -> Result<(), Error> {
     let read = |(index, event): (LogIndex, Event)| {
         let parts = match event.clone() {
             Event::Frame(frame) if frame.header.body_bytes() >= LARGE_FRAME_BYTES => {

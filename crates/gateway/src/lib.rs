@@ -21,10 +21,13 @@ mod rpc;
 mod send;
 mod workers;
 
-use flotilla_log::LogClient;
+pub use follow::Events;
+
+use flotilla_log::{LogClient, Select};
 use flotilla_net::{Node, Router, ServeError, listen_ip};
 use flotilla_protocol::{ExtendError, Slot};
 use flotilla_view::{Shards, SharedView};
+use futures::{StreamExt, stream};
 use std::{io, net::SocketAddr, sync::Arc};
 
 #[derive(Debug, thiserror::Error)]
@@ -45,6 +48,13 @@ pub enum Error {
 
 /// Runs a gateway. Returns only on a fatal error.
 pub async fn run(node: Node) -> Result<(), Error> {
+    let follower = LogClient::new(&node.net, node.cluster.clone()).follow(Select::Frames);
+    let events = stream::unfold(follower, async |mut follower| Some((follower.next().await, follower)));
+    run_on(node, events.boxed()).await
+}
+
+/// Like [`run`], given what a [`Select::Frames`] follower of the log sees.
+pub async fn run_on(node: Node, events: Events) -> Result<(), Error> {
     let port = node.spec.rpc_port.ok_or_else(|| Error::NoPort(node.spec.name.clone()))?;
     let address = SocketAddr::new(listen_ip(&node.spec.host), port);
 
@@ -60,7 +70,7 @@ pub async fn run(node: Node) -> Result<(), Error> {
     tokio::select! {
         result = node.serve(Router::new()) => Ok(result?),
         result = rpc::serve(address, api) => result.map_err(|cause| Error::Listen { address, cause }),
-        result = follow::follow(mirror, sender.clone()) => result,
+        result = follow::follow(events, mirror, sender.clone()) => result,
         never = sender.run() => match never {},
     }
 }
