@@ -50,7 +50,6 @@ struct Executed {
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
-    rayon::ThreadPoolBuilder::new().num_threads(THREADS).thread_name(|_| "rayon".into()).build_global()?;
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [workload, modules, sizes @ ..] = &arguments[..] else {
         return Err("usage: WORKLOAD NODE_MODULES [TX_A_SLOT] [TX_A_FRAME]".into());
@@ -68,7 +67,7 @@ async fn main() -> Result<()> {
         let base = Arc::new(RecordHeader::genesis(&params));
         let mut tip = Tip::open(base.child(0, 1), params.chains);
         feed.send(Event::Start { base, open: tip.env().clone() }).await?;
-        feed.send(Event::CaughtUp { lease: Lease::default(), redo: None }).await?;
+        feed.send(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 }).await?;
         let mut last = (Instant::now(), cpu_by_thread()?);
         for slot in 1..=SLOTS {
             for event in events_of_slot(&mut tip, &frames)? {
@@ -80,7 +79,8 @@ async fn main() -> Result<()> {
                 last = now;
             }
         }
-        tokio::task::block_in_place(|| check(port, sample))
+        Ok(tokio::task::spawn_blocking(move || check(port, sample).map_err(|error| error.to_string()))
+            .await??)
     };
     tokio::select! {
         stopped = gateway => Ok(stopped?),

@@ -3,13 +3,15 @@
 //! Parts stay compressed, as the log sent them, beside an index of about 70 bytes a transaction. Nothing
 //! here does I/O, and nothing is durable: a restarted gateway rebuilds it from the log.
 
+mod index;
 mod owed;
 mod slot;
 #[cfg(test)]
 mod tests;
 
+pub use index::Place;
 pub use owed::Inherited;
-pub use slot::{HeldSlot, Place};
+pub use slot::HeldSlot;
 
 use crate::block::{Block, PlacedPart, SlotHeader, Stage};
 use alloy_primitives::TxHash;
@@ -108,6 +110,7 @@ impl Ledger {
         if let Some(owed) = self.owed.take() {
             self.owe(owed.redo, frame.header.redo_cursor);
         }
+        self.open.index.add_frame(&parts);
         let place = |(part, encoded): (Outline, &EncodedPart)| {
             let before = before[part.chain.index()].totals;
             self.open.add(&part, encoded, before);

@@ -1,6 +1,9 @@
 //! One slot's transactions in memory.
 
-use super::owed::Mention;
+use super::{
+    index::{Index, Place},
+    owed::Mention,
+};
 use crate::block::BlockRef;
 use alloy_primitives::{TxHash, map::B256Map};
 use flotilla_protocol::{
@@ -10,7 +13,7 @@ use flotilla_protocol::{
 pub struct HeldSlot {
     /// By chain index.
     blocks: Vec<HeldBlock>,
-    index: B256Map<Place>,
+    pub(super) index: Index,
     /// The frame and the home chain of each listing of a dropped transaction.
     dropped: B256Map<Vec<(u32, Chain)>>,
     pub(super) frames: Vec<FrameHash>,
@@ -23,24 +26,13 @@ struct HeldBlock {
     parts: Vec<(u32, StoredPart)>,
 }
 
-/// Where in its slot a transaction is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
-    pub frame: u32,
-    pub rank: u32,
-    pub home: Chain,
-    /// The chains that have an entry for it.
-    pub chains: ChainSet,
-    pub revisions: u16,
-}
-
 impl HeldSlot {
-    /// Growing the index would stall receipts, so it starts with room for `expected` transactions.
+    /// The index starts with room for `expected` transactions.
     pub(super) fn new(env: &SlotEnv, chains: u8, expected: usize) -> Self {
         let empty = |chain| HeldBlock { block: BlockRef::new(env, chain), parts: Vec::new() };
         Self {
             blocks: ChainSet::first(chains).iter().map(empty).collect(),
-            index: B256Map::with_capacity_and_hasher(expected, Default::default()),
+            index: Index::new(expected),
             dropped: B256Map::default(),
             frames: Vec::new(),
             part_bytes: 0,
@@ -52,19 +44,12 @@ impl HeldSlot {
         for hash in &part.dropped {
             self.dropped.entry(*hash).or_default().push((frame, part.chain));
         }
-        for entry in &part.entries {
-            let (rank, home) = (entry.rank, entry.context.home);
-            let first = Place { frame, rank, home, chains: ChainSet::EMPTY, revisions: 0 };
-            let place = self.index.entry(entry.context.hash).or_insert(first);
-            place.chains.insert(part.chain);
-            place.revisions = entry.revisions.unwrap_or(place.revisions);
-        }
         self.part_bytes += encoded.0.len();
         self.blocks[part.chain.index()].parts.push((frame, StoredPart { before, part: encoded.clone() }));
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.part_bytes + self.index.capacity() * size_of::<(TxHash, Place)>()
+        self.part_bytes + self.index.bytes()
     }
 
     pub(super) fn transactions(&self) -> usize {
@@ -72,7 +57,7 @@ impl HeldSlot {
     }
 
     pub(super) fn place(&self, hash: &TxHash) -> Option<Place> {
-        self.index.get(hash).copied()
+        self.index.place(hash)
     }
 
     /// The home chain, once for each time that the slot lists the transaction as dropped.

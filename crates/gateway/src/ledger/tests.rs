@@ -128,6 +128,18 @@ fn an_entry_outranks_a_later_drop() {
 }
 
 #[test]
+fn an_index_that_outgrows_its_table_keeps_every_place() {
+    let mut story = Story::new(0);
+    for frame in 0..100 {
+        story.execute((0..10).map(|nth| crossing(10 * frame + nth, true)).collect());
+    }
+    for nonce in 0..1000 {
+        let (place, _) = story.ledger.executed(&transaction(nonce).hash).unwrap();
+        assert_eq!((u64::from(place.frame), place.chains), (nonce / 10, ChainSet::first(2)));
+    }
+}
+
+#[test]
 fn only_final_slots_are_evicted_and_the_budget_decides_how_many() {
     for (budget, stored_through) in [(0, 18), (1 << 20, 4)] {
         let mut story = Story::new(budget);

@@ -40,6 +40,7 @@ pub struct Mirror {
     log: LogClient,
     view: SharedView,
     /// The view changes slot only while this is locked for writing, so the two agree on which is open.
+    /// Whoever needs both locks takes the view's first, so that receipts never wait for that one.
     head: RwLock<Head>,
     slot_bytes: usize,
     /// The last event applied. `None` until the gateway has caught up.
@@ -91,9 +92,14 @@ impl Mirror {
         &self.log
     }
 
+    /// Adds a frame to the ledger.
     pub fn extend(&self, frame: &Frame, parts: Vec<Outline>) -> Result<Vec<PlacedPart>, ExtendError> {
-        self.view.write().apply(parts.iter().map(|part| (part.chain, &part.changes)));
         self.head.write().ledger.extend(frame, parts)
+    }
+
+    /// Adds to the view a frame that the ledger has.
+    pub fn write(&self, parts: &[PlacedPart]) {
+        self.view.write().apply(parts.iter().map(|part| (part.outline.chain, &part.outline.changes)));
     }
 
     /// Comes before the `CaughtUp` that names the redo.
@@ -104,8 +110,9 @@ impl Mirror {
     /// Applies any event but a frame.
     pub fn observe(&self, event: &Event) {
         let mut evicted = Vec::new();
+        let mut view = self.view.write();
         let mut head = self.head.write();
-        self.view.write().observe(event);
+        view.observe(event);
         match event {
             Event::Start { base, open } => {
                 head.ledger = Ledger::new(base.clone(), open.clone(), self.slot_bytes);
@@ -126,7 +133,7 @@ impl Mirror {
             }
             Event::Heartbeat | Event::Frame(_) => {}
         }
-        drop(head);
+        drop((head, view));
         drop(evicted);
         if matches!(event, Event::CaughtUp { .. } | Event::Sealed { .. } | Event::Reorg(_)) {
             self.sealed.send_replace(());

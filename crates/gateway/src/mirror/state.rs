@@ -41,13 +41,13 @@ impl Mirror {
 
     /// The state after what there is of a slot, by default the open one.
     pub fn state_after(&self, slot: Option<Slot>) -> Result<State, RpcError> {
-        let ledger = self.ledger()?;
-        let open = ledger.open_env().slot;
+        let view = self.view.read();
+        let open = self.ledger()?.open_env().slot;
         let slot = slot.unwrap_or(open);
         if slot > open {
             return Err(RpcError::UnknownBlock);
         }
-        let point = if slot == open { Some(self.view.read().head()) } else { self.view.read().end_of(slot) };
+        let point = if slot == open { Some(view.head()) } else { view.end_of(slot) };
         Ok(State {
             slot,
             view: self.view.clone(),

@@ -1,20 +1,24 @@
-//! Applies the log's events, in order, on a thread of its own.
+//! Applies the log's events, in order, in three stages that overlap.
 //!
-//! For each event the state and the ledger change first, then waiting sends hear of it, and only then is the
-//! new position published. So a client that has a receipt can read its effects, and a refusal that waits for
-//! a position cannot overtake a receipt.
+//! 1. [`parts`] are read on any threads, ahead of their turn.
+//! 2. The follower's thread adds a frame to the ledger, and gives waiting sends their receipts.
+//! 3. The [`state`] thread applies its writes, and only then publishes the new position.
+//!
+//! Reads wait for the log's committed position, so a client that has a receipt can read its effects. A refusal
+//! waits for a position too, so it cannot overtake a receipt.
+
+mod parts;
+mod state;
 
 use crate::{Error, ledger::Inherited, mirror::Mirror, send::Sender};
 use flotilla_log::{LogClient, LogError};
-use flotilla_protocol::{
-    EncodedPart, Event, Frame, FrameHash, LogIndex, Outline, PartInfo, Redo, RedoSource,
-};
-use futures::{FutureExt, StreamExt, future::ready, stream, stream::BoxStream};
+use flotilla_protocol::{Event, Frame, FrameHash, LogIndex, Redo, RedoSource};
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream, stream::BoxStream};
+use parts::outline;
+use state::StateThread;
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::{runtime::Handle, sync::oneshot};
 
-/// A frame of this size is worth the wake-ups of reading it on another thread, ahead of its turn.
-const LARGE_FRAME_BYTES: u64 = 128 << 10;
 const EVENTS_AHEAD: usize = 8;
 const ABANDONED_FRAMES_AHEAD: usize = 16;
 const REREAD_PAUSE: Duration = Duration::from_millis(100);
@@ -38,22 +42,19 @@ pub async fn follow(events: Events, mirror: Arc<Mirror>, sender: Arc<Sender>) ->
     Err(failed.await.unwrap_or(Error::FollowerPanicked))
 }
 
-async fn apply_all(events: Events, mirror: &Mirror, sender: &Sender) -> Result<(), Error> {
+async fn apply_all(events: Events, mirror: &Arc<Mirror>, sender: &Arc<Sender>) -> Result<(), Error> {
+    let state = StateThread::start(mirror.clone(), sender.clone())?;
     let read = |(index, event): (LogIndex, Event)| {
-        let parts = match event.clone() {
-            Event::Frame(frame) if frame.header.body_bytes() >= LARGE_FRAME_BYTES => {
-                tokio::task::spawn_blocking(move || Some(outline(&frame))).left_future()
-            }
-            _ => ready(Ok(None)).right_future(),
-        };
-        parts.map(move |parts| (index, event, parts))
+        let parts = if let Event::Frame(frame) = &event { Some(outline(frame.clone())) } else { None };
+        OptionFuture::from(parts).map(move |parts| (index, event, parts))
     };
     let mut events = pin!(events.map(read).buffered(EVENTS_AHEAD));
     while let Some((index, event, parts)) = events.next().await {
-        if let Event::Frame(frame) = &event {
+        if let (Event::Frame(frame), Some(parts)) = (&event, parts) {
             let slot = frame.header.position.slot;
-            let parts = parts.map_err(|_| Error::FollowerPanicked)?.unwrap_or_else(|| outline(frame));
-            sender.executed(&mirror.extend(frame, parts).map_err(|cause| Error::Frame { slot, cause })?);
+            let parts = mirror.extend(frame, parts?).map_err(|cause| Error::Frame { slot, cause })?;
+            sender.executed(&parts);
+            state.write(index, parts)?;
         } else {
             if let Event::CaughtUp { redo: Some(redo), redo_cursor, .. } = &event {
                 mirror.inherit(
@@ -62,10 +63,8 @@ async fn apply_all(events: Events, mirror: &Mirror, sender: &Sender) -> Result<(
                     *redo_cursor,
                 );
             }
-            mirror.observe(&event);
-            sender.observe(&event);
+            state.observe(index, event).await?;
         }
-        mirror.reached(index);
     }
     Ok(())
 }
@@ -77,14 +76,13 @@ async fn revoked_by(redo: &Redo, cursor: u64, log: &LogClient) -> Result<Inherit
         RedoSource::Competing(_) => None,
     });
     let read = async |hash| match abandoned_frame(log, hash).await {
-        Some(frame) => tokio::task::spawn_blocking(move || (hash, outline(&frame))).await,
-        None => Ok((hash, Vec::new())),
+        Some(frame) => (hash, outline(frame).await),
+        None => (hash, Ok(Vec::new())),
     };
     let mut frames = pin!(stream::iter(frames).map(read).buffer_unordered(ABANDONED_FRAMES_AHEAD));
     let mut inherited = Inherited::default();
-    while let Some(read) = frames.next().await {
-        let (hash, parts) = read.map_err(|_| Error::FollowerPanicked)?;
-        inherited.add(hash, &parts);
+    while let Some((hash, parts)) = frames.next().await {
+        inherited.add(hash, &parts?);
     }
     Ok(inherited)
 }
@@ -99,18 +97,4 @@ async fn abandoned_frame(log: &LogClient, hash: FrameHash) -> Option<Arc<Frame>>
         }
         tokio::time::sleep(REREAD_PAUSE).await;
     }
-}
-
-/// The log checks a part's hash but not its contents. A part that a faulty builder garbled counts as empty
-/// until the verifiers have its record dropped.
-fn outline(frame: &Frame) -> Vec<Outline> {
-    let position = frame.header.position;
-    let outline = |(info, encoded): (&PartInfo, &EncodedPart)| {
-        let fits = |part: &Outline| part.chain == info.chain && part.frame == position.index;
-        encoded.outline().ok().filter(fits).unwrap_or_else(|| {
-            tracing::error!(slot = position.slot, frame = position.index, chain = %info.chain, "garbled part");
-            Outline::empty(info.chain, position.index)
-        })
-    };
-    frame.header.parts.iter().zip(&frame.body).map(outline).collect()
 }

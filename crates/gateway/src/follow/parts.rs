@@ -1,0 +1,51 @@
+//! Reads a frame's parts, which is most of the work of following and needs no order.
+
+use crate::Error;
+use flotilla_protocol::{EncodedPart, Frame, Outline, PartInfo};
+use futures::future::try_join_all;
+use std::{ops::Range, sync::Arc};
+
+/// A smaller frame takes less time to read than to hand to another thread.
+const SMALL_FRAME_BYTES: u64 = 32 << 10;
+/// A frame is shared out among threads in runs of about this size, which take a millisecond each.
+const RUN_BYTES: u32 = 128 << 10;
+
+/// Starts on a large frame at once, without being polled.
+pub fn outline(frame: Arc<Frame>) -> impl Future<Output = Result<Vec<Outline>, Error>> {
+    let start = |run| {
+        let frame = frame.clone();
+        tokio::task::spawn_blocking(move || outline_run(&frame, run))
+    };
+    let is_small = frame.header.body_bytes() < SMALL_FRAME_BYTES;
+    let started = (!is_small).then(|| try_join_all(runs(&frame.header.parts).map(start)));
+    async move {
+        let Some(started) = started else { return Ok(outline_run(&frame, 0..frame.body.len())) };
+        Ok(started.await.map_err(|_| Error::FollowerPanicked)?.into_iter().flatten().collect())
+    }
+}
+
+fn runs(parts: &[PartInfo]) -> impl Iterator<Item = Range<usize>> {
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let (start, mut bytes) = (end, 0u32);
+        while bytes < RUN_BYTES && end < parts.len() {
+            bytes = bytes.saturating_add(parts[end].bytes);
+            end += 1;
+        }
+        (start < end).then_some(start..end)
+    })
+}
+
+/// The log checks a part's hash but not its contents. A part that a faulty builder garbled counts as empty
+/// until the verifiers have its record dropped.
+fn outline_run(frame: &Frame, run: Range<usize>) -> Vec<Outline> {
+    let position = frame.header.position;
+    let outline = |(info, encoded): (&PartInfo, &EncodedPart)| {
+        let fits = |part: &Outline| part.chain == info.chain && part.frame == position.index;
+        encoded.outline().ok().filter(fits).unwrap_or_else(|| {
+            tracing::error!(slot = position.slot, frame = position.index, chain = %info.chain, "garbled part");
+            Outline::empty(info.chain, position.index)
+        })
+    };
+    frame.header.parts.iter().zip(&frame.body).take(run.end).skip(run.start).map(outline).collect()
+}
