@@ -55,15 +55,24 @@ impl Transaction {
     }
 }
 
-/// The address that signed `hash`. Malleable (high `s`) signatures are rejected, as in EIP-2.
+/// A point's two coordinates, big-endian.
+pub type PublicKey = [u8; 64];
+
+/// The address that signed `hash`.
 pub fn recover_signer(signature: &Signature, hash: B256) -> Option<Address> {
+    recover_key(signature, hash).map(|key| Address::from_raw_public_key(&key))
+}
+
+/// The key that signed `hash`. Malleable (high `s`) signatures are rejected, as in EIP-2.
+pub fn recover_key(signature: &Signature, hash: B256) -> Option<PublicKey> {
     if signature.normalize_s().is_some() {
         return None;
     }
     let parity = if signature.v() { RecoveryId::One } else { RecoveryId::Zero };
     let signature = RecoverableSignature::from_compact(&signature.as_bytes()[..64], parity).ok()?;
     let key = signature.recover_ecdsa(secp256k1::Message::from_digest(hash.0)).ok()?;
-    Some(Address::from_raw_public_key(&key.serialize_uncompressed()[1..]))
+    let [_tag, coordinates @ ..] = key.serialize_uncompressed();
+    Some(coordinates)
 }
 
 /// Why a transaction was not executed. Clients match on the messages, so they keep geth's wording.

@@ -5,7 +5,8 @@
 //! chain alone, answering calls to others from the journal, and [`replay_record`] replays all chains in
 //! the combined machine. Both use plain serial execution and recover every signature. None of this does I/O.
 //!
-//! [`run`] is the verifier node, and [`Export`] is a record that can be verified offline.
+//! [`run`] is the verifier node, and [`Export`] is a record that can be verified offline. The node checks
+//! the signatures of senders that it has met before in batches.
 
 mod assignment;
 mod block;
@@ -15,6 +16,7 @@ mod fetch;
 mod invalid;
 mod node;
 mod record_replay;
+mod signers;
 mod witnessed;
 
 pub use block::Block;

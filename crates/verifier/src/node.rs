@@ -1,7 +1,11 @@
 //! The verifier node: asks the log what is unverified, takes its share, and posts what it finds.
 
 use crate::{
-    FetchError, Invalid, Sources, Witnessed, assignment, fetch::compute, replay_chain, replay_record,
+    FetchError, Invalid, Sources, Witnessed, assignment,
+    chain_replay::replay_chain_on_trust,
+    fetch::compute,
+    replay_record,
+    signers::{Signers, check_claims},
 };
 use flotilla_log::{Unverified, Work};
 use flotilla_net::{Node, Router, ServeError};
@@ -44,6 +48,7 @@ enum Task {
 
 async fn take_work(node: &Node) -> ! {
     let sources = Sources::new(&node.net, node.cluster.clone());
+    let signers = Arc::new(Signers::new((node.spec.cache_mib as usize) << 19));
     // Stuck shares move on every round. It is long enough that a healthy verifier is rarely overtaken.
     let round = Duration::from_millis(node.cluster.params.slot_ms * 3 / 2).max(Duration::from_secs(2));
     let mut jobs = HashMap::<RecordHash, Job>::new();
@@ -78,7 +83,7 @@ async fn take_work(node: &Node) -> ! {
                 (!chains.is_empty()).then_some(Task::Chains(chains))
             };
             if let Some(task) = task {
-                job.start(task, sources.clone(), record.clone());
+                job.start(task, sources.clone(), signers.clone(), record.clone());
             }
         }
         last = Some(work);
@@ -95,13 +100,13 @@ impl Job {
         }
     }
 
-    fn start(&mut self, task: Task, sources: Sources, record: Unverified) {
+    fn start(&mut self, task: Task, sources: Sources, signers: Arc<Signers>, record: Unverified) {
         match task {
             Task::Chains(chains) => self.taken = self.taken.union(chains),
             Task::Whole => self.replaying_whole = true,
         }
         self.tasks.spawn(async move {
-            let outcome = judge(&sources, &record, task).await;
+            let outcome = judge(&sources, &signers, &record, task).await;
             if let Err(error) = &outcome {
                 tracing::warn!(slot = record.header.slot(), ?task, %error, "cannot verify yet");
                 tokio::time::sleep(RETRY_DELAY).await;
@@ -123,10 +128,15 @@ impl Job {
 }
 
 /// Does one task and tells the log the result.
-async fn judge(sources: &Sources, unverified: &Unverified, task: Task) -> Result<(), FetchError> {
+async fn judge(
+    sources: &Sources,
+    signers: &Arc<Signers>,
+    unverified: &Unverified,
+    task: Task,
+) -> Result<(), FetchError> {
     let started = Instant::now();
     let verified = match task {
-        Task::Chains(chains) => verify_chains(sources, unverified, chains).await,
+        Task::Chains(chains) => verify_chains(sources, signers, unverified, chains).await,
         Task::Whole => verify_whole(sources, unverified).await,
     };
     metrics::histogram!("flotilla_verifier_task_seconds").record(started.elapsed());
@@ -140,6 +150,7 @@ async fn judge(sources: &Sources, unverified: &Unverified, task: Task) -> Result
 /// Posts the verdicts that it can reach, even if other chains have no witness yet.
 async fn verify_chains(
     sources: &Sources,
+    signers: &Arc<Signers>,
     unverified: &Unverified,
     chains: ChainSet,
 ) -> Result<(), FetchError> {
@@ -150,9 +161,10 @@ async fn verify_chains(
         let (record, params, hash) = (record.clone(), sources.cluster.params.clone(), unverified.hash);
         async move {
             let witnessed = witnessed(sources, unverified, record.clone(), chain).await?;
+            let signers = signers.clone();
             let replayed = compute(move || {
-                replay_chain(&params, &record.header, &witnessed)?;
-                Ok::<_, Invalid>(verdict(&record.header, hash, witnessed))
+                let claims = replay_chain_on_trust(&params, &record.header, &witnessed, Some(&signers))?;
+                Ok::<_, Invalid>((verdict(&record.header, hash, witnessed), claims))
             });
             Ok(replayed.await?)
         }
@@ -160,14 +172,18 @@ async fn verify_chains(
     let results: Vec<Result<_, FetchError>> =
         stream::iter(busiest_first).map(verify).buffer_unordered(BLOCKS_AT_ONCE).collect().await;
 
-    let (mut verdicts, mut failure) = (Vec::new(), None);
+    let (mut verdicts, mut claims, mut failure) = (Vec::new(), Vec::new(), None);
     for result in results {
         match result {
-            Ok(verdict) => verdicts.push(verdict),
+            Ok((verdict, unchecked)) => {
+                verdicts.push(verdict);
+                claims.extend(unchecked);
+            }
             Err(invalid @ FetchError::Invalid(_)) => return Err(invalid),
             Err(error) => failure = Some(error),
         }
     }
+    compute(move || check_claims(&claims)).await?;
     if !verdicts.is_empty() {
         sources.log.post_verdicts(verdicts).await?;
     }

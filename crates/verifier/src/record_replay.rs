@@ -6,7 +6,7 @@ use crate::{
     witnessed::FrameStart,
 };
 use flotilla_machine::{Env, Machine, Overlay};
-use flotilla_protocol::{Chain, Entry, EntryKind, Included, Params, Part, RecordHeader};
+use flotilla_protocol::{Chain, Entry, EntryKind, Included, Params, Part, RecordHeader, Transaction};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, slice};
 
@@ -39,7 +39,8 @@ fn replay_frame(
     let mut state = Overlay::new(start);
     for entry in order {
         let (home, hash) = (entry.context.home, entry.context.hash);
-        let transaction = signed_transaction(entry).map_err(|fault| fault.on(home))?;
+        let transaction =
+            signed_transaction(entry, |raw, _| Transaction::recover(raw)).map_err(|fault| fault.on(home))?;
         let (Some(transaction), &EntryKind::Home { revisions, .. }) = (transaction, &entry.kind) else {
             continue;
         };
