@@ -96,7 +96,7 @@ impl Machine {
     /// The same checks. Gives the intrinsic gas and the floor that EIP-7623 puts under the gas used.
     pub fn initial_gas(&self, env: &Env, transaction: &Transaction) -> Result<(u64, u64), Refusal> {
         let gas = Tx::signed(env, transaction).validate(env, &self.rules)?;
-        Ok((gas.initial_total_gas(), gas.floor_gas()))
+        Ok((gas.intrinsic, gas.floor))
     }
 
     pub fn execute(

@@ -34,12 +34,12 @@ impl Run<'_> {
         let existing =
             authorizations.filter(|authorization| self.authorize(authorization) == Some(true)).count();
 
-        let exit = self.first_frame(tx, tx.gas_limit - initial.initial_total_gas());
+        let exit = self.first_frame(tx, tx.gas_limit - initial.intrinsic);
 
         let gas_spent = tx.gas_limit - exit.gas_left;
         let refund = exit.refund + existing as i64 * costs.tx_eip7702_auth_refund_regular() as i64;
         let refund = (refund.max(0) as u64).min(gas_spent / costs.max_refund_quotient());
-        let gas_used = (gas_spent - refund).max(initial.floor_gas());
+        let gas_used = (gas_spent - refund).max(initial.floor);
         let tip = self.settle_fees(tx, sender, gas_used);
 
         let state = &mut *self.world.state;

@@ -5,10 +5,7 @@ use alloy_consensus::Transaction as _;
 use alloy_eips::{eip2930::AccessListItem, eip7702::SignedAuthorization};
 use alloy_primitives::{Address, Bytes, TxHash, TxKind, U256};
 use flotilla_protocol::{Chain, ChainSet, Key, Refusal, SYSTEM_ADDRESS, TX_GAS_CAP, Transaction, TxContext};
-use revm::{
-    interpreter::InitialAndFloorGas,
-    primitives::{eip3860::MAX_INITCODE_SIZE, hardfork::SpecId},
-};
+use revm::primitives::{eip3860::MAX_INITCODE_SIZE, hardfork::SpecId};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Tx<'a> {
@@ -28,6 +25,12 @@ pub(crate) struct Tx<'a> {
     pub authorizations: Option<&'a [SignedAuthorization]>,
     /// Declared whatever the other fields say.
     pub also_declared: ChainSet,
+}
+
+pub(crate) struct InitialGas {
+    pub intrinsic: u64,
+    /// What EIP-7623 puts under the gas used.
+    pub floor: u64,
 }
 
 /// The chains that a transaction may touch.
@@ -89,7 +92,7 @@ impl<'a> Tx<'a> {
         (U256::from(self.gas_limit) * U256::from(self.max_fee)).checked_add(self.value)
     }
 
-    pub fn validate(&self, env: &Env, rules: &Rules) -> Result<InitialAndFloorGas, Refusal> {
+    pub fn validate(&self, env: &Env, rules: &Rules) -> Result<InitialGas, Refusal> {
         let invalid = |reason: &str| Err(Refusal::Invalid(reason.into()));
         if !env.chains.contains(self.home) {
             return Err(Refusal::WrongChain(self.home.id()));
@@ -118,18 +121,33 @@ impl<'a> Tx<'a> {
         if self.authorizations.is_some() && self.to.is_create() {
             return invalid("EIP-7702 transaction cannot be used to create contract");
         }
-        let gas = rules.gas.initial_tx_gas(
-            self.input,
+        // revm would count the data's zeros twice, and slowly, so it is given none.
+        let costs = &rules.gas;
+        let base = costs.initial_tx_gas(
+            &[],
             self.to.is_create(),
             self.access_list.len() as u64,
             self.access_list.iter().map(|item| item.storage_keys.len() as u64).sum(),
             self.authorizations.map_or(0, <[_]>::len) as u64,
             None,
         );
-        let want = gas.initial_total_gas().max(gas.floor_gas());
+        let zeros = count_zeros(self.input);
+        let tokens = zeros + (self.input.len() as u64 - zeros) * costs.tx_token_non_zero_byte_multiplier();
+        let init_code = if self.to.is_create() { costs.tx_initcode_cost(self.input.len()) } else { 0 };
+        let gas = InitialGas {
+            intrinsic: base.initial_total_gas() + tokens * costs.tx_token_cost() + init_code,
+            floor: base.floor_gas() + tokens * costs.tx_floor_cost_per_token(),
+        };
+        let want = gas.intrinsic.max(gas.floor);
         if self.gas_limit < want {
             return Err(Refusal::IntrinsicGas { have: self.gas_limit, want });
         }
         Ok(gas)
     }
+}
+
+/// Counts in bytes, which fill a vector register.
+fn count_zeros(bytes: &[u8]) -> u64 {
+    let count = |bytes: &[u8]| u64::from(bytes.iter().map(|byte| u8::from(*byte == 0)).sum::<u8>());
+    bytes.chunks(128).map(count).sum()
 }

@@ -114,6 +114,9 @@ impl Value {
 pub trait StateReader {
     /// `None` means that the value is not in memory. It never stands for zero.
     fn get(&self, chain: Chain, key: &Key) -> Option<Value>;
+
+    /// Says that these keys are about to be read, so that a large table can wait for all their memory at once.
+    fn prefetch(&self, _keys: &[(Chain, Key)]) {}
 }
 
 /// What a run of transactions did to one chain's state.

@@ -96,6 +96,19 @@ impl Table {
         &self.journal.at(&entry.newest, stamp).value
     }
 
+    pub fn prefetch(&self, keys: &[(Chain, Key)]) {
+        const FEW: usize = 16;
+        for keys in keys.chunks(FEW) {
+            let (hashes, likely) = (&mut [0; FEW][..keys.len()], &mut [0; FEW][..keys.len()]);
+            hashes.iter_mut().zip(keys).for_each(|(hash, (chain, key))| *hash = self.index.hash(*chain, key));
+            self.index.prefetch(hashes);
+            for (id, hash) in likely.iter_mut().zip(hashes) {
+                *id = self.index.candidates(*hash).next().unwrap_or_default();
+            }
+            self.entries.prefetch(likely.iter().copied().filter(|id| *id != 0));
+        }
+    }
+
     pub fn write(&mut self, writes: &[Update], stamp: Stamp) {
         self.journal.trim(self.usage.horizon, 2 * writes.len());
         self.update(writes, |journal, id, newest, value| journal.write(id, newest, Stored::of(value), stamp));

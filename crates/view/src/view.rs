@@ -183,6 +183,10 @@ impl StateReader for View {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
         self.table.get(chain, key, self.head).value()
     }
+
+    fn prefetch(&self, keys: &[ChainKey]) {
+        self.table.prefetch(keys);
+    }
 }
 
 impl StateReader for At<'_> {

@@ -24,8 +24,10 @@ use std::{
 
 /// Transactions that a worker takes at a time.
 const CHUNK: usize = 16;
-/// Waking a thread for fewer chunks costs more than it saves.
-const CHUNKS_PER_THREAD: usize = 3;
+/// Waking a thread for less than this much guessing costs the other roles more than it gains the call.
+const WORK_PER_THREAD: Duration = Duration::from_micros(1200);
+/// What a chunk takes when programs cover it.
+const USUAL_CHUNK_TIME: Duration = Duration::from_micros(150);
 /// The committer waits for each chunk, so a worker hurries once it has spent this long on one.
 const CHUNK_TIME: Duration = Duration::from_millis(2);
 
@@ -47,7 +49,7 @@ struct Ending<'c> {
 pub struct Call<'c, 'a, S> {
     setting: &'c Setting<'a, S>,
     chunks: Vec<Chunk<'a>>,
-    /// How many the work is worth.
+    /// How many the work seems worth at the start.
     threads: usize,
     /// The first chunk that no thread has taken to guess.
     next: AtomicUsize,
@@ -76,7 +78,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         let long = chunks.iter().filter(|chunk| chunk.transactions.last().is_some_and(is_long)).count();
         Self {
             setting,
-            threads: long + (chunks.len() - long).div_ceil(CHUNKS_PER_THREAD),
+            threads: long + threads_for(chunks.len() - long, USUAL_CHUNK_TIME),
             chunks,
             next: AtomicUsize::new(0),
             committed: AtomicUsize::new(0),
@@ -93,16 +95,26 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     ) -> (Batch, Roll, Notes) {
         let (roll, notes) = pool.in_place_scope(|scope| {
             let _release = Release(&self.ending);
-            for _ in 1..self.threads.min(scratch.len()) {
-                scope.spawn(|_| {
-                    let thread = rayon::current_thread_index().expect("helpers run in the pool");
-                    self.help(&mut scratch[1 + thread].lock());
-                });
-            }
+            let mut threads = 1;
+            let mut recruit = |wanted: usize| {
+                while threads < wanted.min(scratch.len()) {
+                    threads += 1;
+                    scope.spawn(|_| {
+                        let thread = rayon::current_thread_index().expect("helpers run in the pool");
+                        self.help(&mut scratch[1 + thread].lock());
+                    });
+                }
+            };
+            recruit(self.threads);
             let (scratch, mut own) = (&mut *scratch[0].lock(), VecDeque::new());
             let mut indexes = 0..;
             for (number, chunk) in self.chunks.iter().enumerate() {
-                while chunk.guesses.get().is_none() && self.guess_next(&mut own, scratch) {}
+                while chunk.guesses.get().is_none()
+                    && let Some(took) = self.guess_next(&mut own, scratch)
+                {
+                    let unclaimed = self.chunks.len().saturating_sub(self.next.load(Ordering::Relaxed));
+                    recruit(threads_for(unclaimed, took));
+                }
                 let mut guesses = chunk.guesses.wait().lock();
                 guesses.iter().for_each(Guess::prefetch);
                 for ((guess, transaction), index) in
@@ -130,17 +142,17 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
 
     fn help(&self, scratch: &mut Scratch) {
         let mut own = VecDeque::new();
-        while self.guess_next(&mut own, scratch) {}
+        while self.guess_next(&mut own, scratch).is_some() {}
         while let Some(number) = own.pop_front_if(|number| *number < self.committed.load(Ordering::Acquire)) {
             self.build_receipts(&self.chunks[number], scratch);
         }
         self.finish(own, scratch);
     }
 
-    /// Guesses the next chunk and adds it to `own`, and says whether there was one.
-    fn guess_next(&self, own: &mut VecDeque<usize>, scratch: &mut Scratch) -> bool {
+    /// Guesses the next chunk and adds it to `own`, and says how long that took.
+    fn guess_next(&self, own: &mut VecDeque<usize>, scratch: &mut Scratch) -> Option<Duration> {
         let number = self.next.fetch_add(1, Ordering::Relaxed);
-        let Some(chunk) = self.chunks.get(number) else { return false };
+        let chunk = self.chunks.get(number)?;
         let _release = Release(&chunk.guesses);
         own.push_back(number);
         let (started, deadlines) = (Instant::now(), self.setting.deadlines);
@@ -156,7 +168,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         };
         let guesses = Mutex::new(chunk.transactions.iter().map(guess).collect());
         chunk.guesses.get_or_init(|| guesses);
-        true
+        Some(started.elapsed())
     }
 
     fn finish(&self, own: VecDeque<usize>, scratch: &mut Scratch) {
@@ -181,4 +193,8 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         }
         chunk.included.get_or_init(|| included);
     }
+}
+
+fn threads_for(chunks: usize, each: Duration) -> usize {
+    (chunks * each.as_micros() as usize).div_ceil(WORK_PER_THREAD.as_micros() as usize).min(chunks)
 }

@@ -91,9 +91,11 @@ impl<'a, S: StateReader> Setting<'a, S> {
         let lines =
             transactions.iter().flat_map(|transaction| transaction.envelope.input().iter().step_by(64));
         black_box(lines.fold(0, |sum: u8, byte| sum ^ byte));
-        for transaction in transactions {
-            black_box(self.state.get(transaction.home, &Key::Account(transaction.signer)));
-        }
+        let accounts = transactions.iter().flat_map(|transaction| {
+            let (home, to) = target(transaction);
+            [transaction.signer, to].map(|address| (home, Key::Account(address)))
+        });
+        self.state.prefetch(&Vec::from_iter(accounts));
     }
 
     /// A worker that is `hurried` leaves to the committer whatever needs the machine.

@@ -77,7 +77,7 @@ impl Learner {
         let slice = Slice::new(&program, None, None);
         tracing::debug!(ops = program.ops.len(), hashes = program.hashes(), slice = slice.len(), fork = ?lesson.fork, "learned");
         tracing::trace!("the program is:\n{program}");
-        let sketch = Sketch::new(&program);
+        let sketch = Sketch::new(&program, &self.regs);
         Ok((program, slice, sketch))
     }
 

@@ -27,10 +27,19 @@ pub struct Program {
     /// The first registers.
     pub constants: Vec<U256>,
     pub ops: Vec<Op>,
+    pub prelude: Prelude,
     /// What each [`Code::Keccak`] hashes.
     pub hashed: Vec<Template>,
     pub accesses: Vec<Access>,
     pub effects: Effects,
+}
+
+/// The keys that follow from the transaction alone. They are worked out first, to be prefetched together.
+#[derive(Clone, Default)]
+pub struct Prelude {
+    /// How many operations that takes. None reads the state, or exits.
+    pub ops: usize,
+    pub accesses: Vec<Access>,
 }
 
 /// The bytes of a transaction's data that the path depends on, such as offsets, lengths and selectors.
@@ -68,6 +77,27 @@ impl Program {
         op.operands().iter().copied().chain(hashed.into_iter().flatten()).chain(key.into_iter().flatten())
     }
 
+    /// For each register, whether `is_source` accepts its operation or one that goes into it.
+    pub fn tainted(&self, is_source: impl Fn(&Op) -> bool) -> Vec<bool> {
+        let mut tainted = vec![false; self.registers()];
+        for op in &self.ops {
+            tainted[usize::from(op.out)] =
+                is_source(op) || self.inputs_of(op).any(|reg| tainted[usize::from(reg)]);
+        }
+        tainted
+    }
+
+    /// For each register, whether `is_goal` accepts its operation or one that it goes into.
+    pub fn needed(&self, is_goal: impl Fn(&Op) -> bool) -> Vec<bool> {
+        let mut needed = vec![false; self.registers()];
+        for op in self.ops.iter().rev() {
+            if needed[usize::from(op.out)] || is_goal(op) {
+                self.inputs_of(op).chain([op.out]).for_each(|reg| needed[usize::from(reg)] = true);
+            }
+        }
+        needed
+    }
+
     pub fn hashes(&self) -> usize {
         self.ops.iter().filter(|op| op.code == Code::Keccak).count()
     }
@@ -82,7 +112,7 @@ impl Program {
     }
 
     pub fn registers(&self) -> usize {
-        self.ops.last().map_or(0, |op| usize::from(op.out) + 1)
+        self.ops.iter().map(|op| usize::from(op.out) + 1).max().unwrap_or(0)
     }
 }
 

@@ -12,6 +12,8 @@ pub struct Registers {
     words: Box<[U256; 1 << Reg::BITS]>,
     preimage: Vec<u8>,
     hashes: Hashes,
+    /// Those of a prelude.
+    keys: Vec<(Chain, Key)>,
     /// What [`Program::explore`] has read.
     values: Vec<Option<Value>>,
 }
@@ -19,7 +21,7 @@ pub struct Registers {
 impl Default for Registers {
     fn default() -> Self {
         let words = vec![U256::ZERO; 1 << Reg::BITS].try_into().expect("the lengths are the same");
-        Self { words, preimage: Vec::new(), hashes: Hashes::default(), values: Vec::new() }
+        Self { words, preimage: Vec::new(), hashes: Hashes::default(), keys: Vec::new(), values: Vec::new() }
     }
 }
 
@@ -122,7 +124,16 @@ impl Program {
         self.shape.check(facts).map_err(Stop::Exit)?;
         regs.load_constants(self);
         found.clear();
-        for op in &self.ops {
+        let (prelude, rest) = self.ops.split_at(self.prelude.ops);
+        if !self.prelude.accesses.is_empty() {
+            prelude.iter().try_for_each(|op| self.step(op, facts, regs)).map_err(Stop::Exit)?;
+            let mut keys = std::mem::take(&mut regs.keys);
+            keys.extend(self.prelude.accesses.iter().filter_map(|access| access.key(regs)));
+            state.prefetch(&keys);
+            keys.clear();
+            regs.keys = keys;
+        }
+        for op in rest {
             match op.code {
                 Code::Open => {
                     let exit = |found| Stop::Exit(Exit { guard: op.out, found });
@@ -167,7 +178,9 @@ impl Program {
                 Code::Observe(field) => match &regs.values[index] {
                     Some(value) => regs[op.out] = field.of(value),
                     None => {
-                        unknown.resize(self.registers(), false);
+                        if unknown.is_empty() {
+                            unknown.resize(self.registers(), false);
+                        }
                         unknown[usize::from(op.out)] = true;
                     }
                 },

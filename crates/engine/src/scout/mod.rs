@@ -52,8 +52,8 @@ impl Scout {
         Self { atlas, wanted, machine: Machine::new(), regs: Registers::default() }
     }
 
-    /// Appends the keys that the transaction will probably read, apart from code, the coinbase and signposts that
-    /// are in use. A key may come twice.
+    /// Appends the keys that the transaction will probably read, apart from code, the coinbase and some
+    /// signposts. A key may come twice.
     ///
     /// Returns whether a program covers the transaction. If none does, the keys are those that it names.
     pub fn keys(&mut self, transaction: &Transaction, keys: &mut Vec<(Chain, Key)>) -> bool {

@@ -1,14 +1,30 @@
-//! The part of a program that finds its keys and chooses its path, as far as signposts alone can tell.
+//! The part of a program that finds its keys and chooses its path, without the state.
+//!
+//! Keys come only from the transaction and from signposts. A path may also depend on other values: which token a
+//! swap pays out shows in an amount that is worked out from the reserves. For those, the traced transaction's
+//! values stand in, unless that would foretell a revert.
 
 use crate::{
     facts::Facts,
     library::PathId,
     program::{Code, Exit, Field, Op, Program, Reg, Registers},
 };
+use alloy_primitives::U256;
 use flotilla_protocol::{CallOutcome, Chain, Key, Value};
 
+/// Stand-ins are not worth more operations than this.
+const MAX_OPS: usize = 256;
+
 pub struct Sketch {
+    /// Has the operations that the keys and the forks need.
     program: Program,
+    all_ops: Vec<Op>,
+    /// For each register, whether it depends on a stand-in.
+    is_blind: Vec<bool>,
+    all_stand_ins: Vec<(Reg, U256)>,
+    stand_ins: Vec<(Reg, U256)>,
+    /// The guards at which to look for another path.
+    forks: Vec<Reg>,
     /// For each access, whether it is a signpost.
     signposts: Vec<bool>,
     /// Where to go instead, if this path ends in a revert that only the state can foretell.
@@ -16,40 +32,63 @@ pub struct Sketch {
 }
 
 impl Sketch {
-    pub fn new(program: &Program) -> Self {
-        let steering = needed(program, program.ops.iter(), |op| op.code == Code::Open);
-        let is_signpost = |op: &Op| match op.code {
-            Code::Observe(Field::CodeHash) => program.accesses[usize::from(op.imm)].with_code,
-            Code::Observe(Field::Word) => {
-                steering[usize::from(op.out)]
-                    && program.effects.writes.iter().all(|write| write.access != op.imm)
-            }
+    /// `regs` has the results of the transaction that was traced.
+    pub fn new(program: &Program, regs: &Registers) -> Self {
+        let steering = program.needed(|op| op.code == Code::Open);
+        let is_written = |access| program.effects.writes.iter().any(|write| write.access == access);
+        let needs_stand_in = |op: &Op| match op.code {
+            Code::Observe(Field::CodeHash) => !program.accesses[usize::from(op.imm)].with_code,
+            Code::Observe(Field::Word) => !steering[usize::from(op.out)] || is_written(op.imm),
+            Code::Observe(_) => true,
             _ => false,
         };
-        let mut signposts = vec![false; program.accesses.len()];
-        let mut unknown = vec![false; program.registers()];
-        for op in &program.ops {
-            unknown[usize::from(op.out)] = match op.code {
-                Code::Observe(_) if is_signpost(op) => {
-                    signposts[usize::from(op.imm)] = true;
-                    false
-                }
-                Code::Observe(_) => true,
-                _ => program.inputs_of(op).any(|reg| unknown[usize::from(reg)]),
-            };
-        }
-        let known = program.ops.iter().filter(|op| !unknown[usize::from(op.out)]);
-        let kept = needed(program, known, |op| op.code.can_exit());
-        let ops = program.ops.iter().filter(|op| kept[usize::from(op.out)]).copied().collect();
-        Self { program: Program { ops, ..program.clone() }, signposts, hope: None }
+        let is_blind = program.tainted(needs_stand_in);
+        let (observed, mut all_ops): (Vec<Op>, Vec<Op>) =
+            program.ops.iter().partition(|op| needs_stand_in(op));
+        all_ops.retain(|op| op.code != Code::Open || !is_blind[usize::from(op.out)]);
+        let mut sketch = Self {
+            program: program.clone(),
+            all_ops,
+            is_blind,
+            all_stand_ins: observed.iter().map(|op| (op.out, regs[op.out])).collect(),
+            stand_ins: Vec::new(),
+            forks: Vec::new(),
+            signposts: Vec::new(),
+            hope: None,
+        };
+        sketch.trim();
+        sketch
     }
 
     /// Notes that the path `id` branches off at `guard`.
     pub fn branch(&mut self, guard: Reg, id: PathId, branch: &Self) {
-        let is_blind = guard != 0 && self.program.ops.iter().all(|op| op.out != guard);
-        let goes_further = branch.program.accesses.len() > self.program.accesses.len();
-        if is_blind && goes_further && self.program.effects.ending.outcome != CallOutcome::Success {
+        let is_blind = self.is_blind[usize::from(guard)];
+        if is_blind && !self.succeeds() && branch.program.accesses.len() > self.program.accesses.len() {
             self.hope.get_or_insert(id);
+        } else if (!is_blind || branch.succeeds()) && !self.forks.contains(&guard) {
+            self.forks.push(guard);
+            self.trim();
+            if is_blind && self.program.ops.len() > MAX_OPS {
+                self.forks.pop();
+                self.trim();
+            }
+        }
+    }
+
+    fn succeeds(&self) -> bool {
+        self.program.effects.ending.outcome == CallOutcome::Success
+    }
+
+    fn trim(&mut self) {
+        let Self { program, all_ops, all_stand_ins, stand_ins, forks, signposts, .. } = self;
+        program.ops.clone_from(all_ops);
+        let needed = program.needed(|op| op.code == Code::Open || forks.contains(&op.out));
+        let is_needed = |reg: Reg| needed.get(usize::from(reg)) == Some(&true);
+        program.ops.retain(|op| is_needed(op.out));
+        *stand_ins = all_stand_ins.iter().filter(|(reg, _)| is_needed(*reg)).copied().collect();
+        *signposts = vec![false; program.accesses.len()];
+        for op in program.ops.iter().filter(|op| matches!(op.code, Code::Observe(_))) {
+            signposts[usize::from(op.imm)] = true;
         }
     }
 
@@ -63,6 +102,7 @@ impl Sketch {
         route: impl Fn(Exit) -> Option<PathId>,
         keys: &mut Vec<(Chain, Key)>,
     ) -> Option<Option<PathId>> {
+        self.stand_ins.iter().for_each(|(reg, value)| regs[*reg] = *value);
         let read = |access: usize, place| {
             let value = if self.signposts[access] { signpost(place) } else { None };
             if value.is_none() {
@@ -75,19 +115,4 @@ impl Sketch {
             Err(exit) => route(exit).map(Some),
         }
     }
-}
-
-/// For each register, whether it is a goal among `ops` or goes into one.
-fn needed<'a>(
-    program: &Program,
-    ops: impl DoubleEndedIterator<Item = &'a Op>,
-    is_goal: impl Fn(&Op) -> bool,
-) -> Vec<bool> {
-    let mut needed = vec![false; program.registers()];
-    for op in ops.rev() {
-        if needed[usize::from(op.out)] || is_goal(op) {
-            program.inputs_of(op).chain([op.out]).for_each(|reg| needed[usize::from(reg)] = true);
-        }
-    }
-    needed
 }

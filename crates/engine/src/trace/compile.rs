@@ -1,7 +1,7 @@
 //! Keeps the nodes that a guard or an effect needs, and numbers them densely with the constants first.
 
 use super::Tracer;
-use crate::program::{Code, Effects, Program, Reg, Shape};
+use crate::program::{Code, Effects, Op, Prelude, Program, Reg, Shape};
 use alloy_primitives::map::HashSet;
 
 impl Tracer<'_> {
@@ -16,6 +16,7 @@ impl Tracer<'_> {
             shape: Shape { mask, expected, listing: self.facts.listing() },
             constants: Vec::new(),
             ops: nodes.iter().filter_map(|node| node.op).collect(),
+            prelude: Prelude::default(),
             hashed: self.graph.hashed,
             accesses: self.accessed.into_iter().map(|accessed| accessed.access).collect(),
             effects,
@@ -38,7 +39,22 @@ impl Tracer<'_> {
         let order = constants.into_iter().chain(program.ops.iter().map(|op| op.out.into()));
         order.zip(0..).for_each(|(old, new)| renamed[old] = new);
         rename(&mut program, &mut |reg| *reg = renamed[usize::from(*reg)]);
+        hoist_keys(&mut program);
         program
+    }
+}
+
+/// Makes the prelude. It leaves out the signer and the target, which are known without a program.
+fn hoist_keys(program: &mut Program) {
+    let stateful = program.tainted(|op| matches!(op.code, Code::Observe(_) | Code::Listed));
+    let is_early = |op: &Op| op.code == Code::Open && op.imm > 1 && !stateful[usize::from(op.out)];
+    let opens = program.ops.iter().filter(|op| is_early(op));
+    let accesses: Vec<_> = opens.map(|op| program.accesses[usize::from(op.imm)]).collect();
+    if accesses.len() > 1 {
+        let needed = program.needed(is_early);
+        let is_later = |op: &Op| op.code == Code::Open || !needed[usize::from(op.out)];
+        program.ops.sort_by_key(is_later);
+        program.prelude = Prelude { ops: program.ops.partition_point(|op| !is_later(op)), accesses };
     }
 }
 

@@ -148,5 +148,5 @@ fn a_scout_foresees_the_keys_of_tidewaters_traffic() {
     println!(
         "of the keys read for the first time, {foreseen} were foreseen and {misses} not; {needless} were needless"
     );
-    assert!(misses * 20 < foreseen && needless * 20 < foreseen);
+    assert!(misses * 50 < foreseen && needless * 50 < foreseen);
 }
