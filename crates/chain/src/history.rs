@@ -54,7 +54,7 @@ pub struct Hashes {
 }
 
 /// Part of a hash is enough: nobody can find another transaction with the same 128 bits as a given one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct IndexKey([u8; 18]);
 
 impl IndexKey {
@@ -63,6 +63,11 @@ impl IndexKey {
         key[1..17].copy_from_slice(&hash[..16]);
         key[17] = listing;
         Self(key)
+    }
+
+    /// Orders one chain's keys by their hashes, without a call to `memcmp`.
+    pub fn order(&self) -> u128 {
+        u128::from_be_bytes(*self.0[1..].first_chunk().expect("a key has 16 bytes of its hash"))
     }
 }
 

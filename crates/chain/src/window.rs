@@ -5,7 +5,7 @@
 
 use crate::{
     error::{At, Error, Result},
-    files,
+    files, os,
 };
 use bytes::Bytes;
 use flotilla_protocol::Slot;
@@ -138,9 +138,12 @@ impl Window {
     /// Makes a slot's file durable, and removes those that leave the window.
     pub fn keep(&mut self, slot: Slot) -> Result<()> {
         let path = path_of(&self.dir, slot);
-        files::sync(&path)?;
+        let file = File::open(&path).at(&path)?;
+        file.sync_all().at(&path)?;
         files::sync(&self.dir)?;
-        let size = fs::metadata(&path).at(&path)?.len();
+        // It is seldom read from now on, and the state has a better use for the page cache.
+        os::write_back(&file);
+        let size = file.metadata().at(&path)?.len();
         self.kept.insert(slot, size);
         self.bytes += size;
         let Limits { slots, bytes } = &self.limits;

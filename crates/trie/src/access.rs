@@ -3,6 +3,7 @@
 use crate::{
     Leaf,
     hashing::{Placed, Plan, paths},
+    prefix,
 };
 use alloy_primitives::{B256, map::HashMap};
 use flotilla_protocol::{Changes, Key, Shard, Value};
@@ -22,22 +23,29 @@ pub struct Accesses(Vec<Access>);
 impl Accesses {
     /// From the changes of the block's parts, in frame order.
     pub fn new<'a>(block: impl IntoIterator<Item = &'a Changes>) -> Self {
-        let mut last_writes = HashMap::<&Key, Option<&Value>>::default();
+        let block = Vec::from_iter(block);
+        let listed = block.iter().map(|changes| changes.reads.len() + changes.writes.len()).sum();
+        let mut last_writes =
+            HashMap::<&Key, Option<&Value>>::with_capacity_and_hasher(listed, Default::default());
         for changes in block {
             for key in &changes.reads {
                 last_writes.entry(key).or_default();
             }
             last_writes.extend(changes.writes.iter().map(|(key, value)| (key, Some(value))));
         }
-        let access = |((key, write), path): ((&&Key, &Option<&Value>), B256)| Access {
-            path,
-            key: **key,
-            write: write.map(|value| value.leaf_bytes().unwrap_or_default()),
+        let last_writes = Vec::from_iter(last_writes);
+        let paths = Vec::from_iter(paths(last_writes.iter().map(|(key, _)| **key)));
+        let mut order = Vec::from_iter(paths.iter().map(|path| prefix(path, 63)).zip(0..));
+        order.sort_unstable_by(|a: &(u64, usize), b| a.0.cmp(&b.0).then_with(|| paths[a.1].cmp(&paths[b.1])));
+        let access = |(_, place): (u64, usize)| {
+            let (key, write) = last_writes[place];
+            Access {
+                path: paths[place],
+                key: *key,
+                write: write.map(|value| value.leaf_bytes().unwrap_or_default()),
+            }
         };
-        let paths = paths(last_writes.keys().map(|key| **key));
-        let mut accesses: Vec<_> = last_writes.iter().zip(paths).map(access).collect();
-        accesses.sort_by_cached_key(|access| (crate::prefix(&access.path, 63), access.path));
-        Self(accesses)
+        Self(order.into_iter().map(access).collect())
     }
 
     pub fn all(&self) -> &[Access] {

@@ -36,20 +36,23 @@ pub fn paths(keys: impl IntoIterator<Item = Key>) -> impl Iterator<Item = B256> 
     hash_blocks(&Vec::from_iter(keys.into_iter().map(|key| key.padded()))).into_iter().map(B256::new)
 }
 
-/// A short value as one block: its bytes, zeros, and its length.
-fn padded(value: &[u8]) -> Option<[u8; 64]> {
-    let mut block = [0; 64];
-    block[..63].get_mut(..value.len())?.copy_from_slice(value);
-    block[63] = value.len() as u8;
-    Some(block)
+/// A value of up to this length is hashed as one block.
+const SHORT_VALUE: usize = 63;
+
+/// Puts a short value and its length into a block of zeros.
+fn pad(value: &[u8], block: &mut [u8; 64]) {
+    block[..value.len()].copy_from_slice(value);
+    block[SHORT_VALUE] = value.len() as u8;
 }
 
 /// What a leaf commits to. A long value gains a byte, so that it cannot be taken for a padded one.
 pub(crate) fn value_hash(value: &[u8]) -> B256 {
-    match padded(value) {
-        Some(block) => hash_bytes(&block),
-        None => B256::new(blake3::Hasher::new().update(value).update(&[0]).finalize().into()),
+    if value.len() > SHORT_VALUE {
+        return B256::new(blake3::Hasher::new().update(value).update(&[0]).finalize().into());
     }
+    let mut block = [0; 64];
+    pad(value, &mut block);
+    hash_bytes(&block)
 }
 
 fn block(left: &B256, right: &B256) -> [u8; 64] {
@@ -121,9 +124,11 @@ impl Plan {
     }
 
     pub fn leaf(&mut self, Leaf { path, value }: Leaf) -> Placed {
-        let Some(padded) = padded(value) else { return self.hashed_leaf(path, &value_hash(value)) };
+        if value.len() > SHORT_VALUE {
+            return self.hashed_leaf(path, &value_hash(value));
+        }
         self.unhashed.push(self.leaves.len() as u32);
-        self.value_blocks.push(padded);
+        pad(value, self.value_blocks.push_mut([0; 64]));
         self.hashed_leaf(path, &B256::ZERO)
     }
 

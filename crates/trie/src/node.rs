@@ -43,6 +43,7 @@ impl Kind {
 }
 
 /// The first `bits` bits of a path, which are at most 63.
+#[inline]
 pub fn prefix(path: &B256, bits: u8) -> u64 {
     let head = u64::from_be_bytes(*path.first_chunk().expect("a path has 32 bytes"));
     head >> 1 >> (63 - bits)

@@ -21,7 +21,7 @@ pub struct Section {
 /// # Panics
 /// If the number of sections is not a power of two.
 pub fn witness(shard_bits: u8, sections: &[Section], accesses: &[Access]) -> Vec<u8> {
-    let mut writer = Writer::default();
+    let mut writer = Writer::with_capacity(sections.iter().map(|section| section.nodes.bytes() + 128).sum());
     write(&mut writer, shard_bits.into(), sections, accesses, true);
     writer.finish()
 }

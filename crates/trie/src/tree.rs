@@ -18,6 +18,8 @@ pub trait Buckets {
     fn leaves(&mut self, bucket: usize) -> Result<Vec<Leaf<'_>>, Self::Error>;
 }
 
+const USUAL_BYTES_PER_KEY: usize = 384;
+
 /// The hashes of one subtree of a chain, down to its buckets. They take 64 bytes a bucket.
 ///
 /// After an error from its [`Buckets`] a tree is half updated, and must be discarded.
@@ -65,7 +67,10 @@ impl Tree {
         if accesses.is_empty() {
             return Ok(Section { root, nodes: Writer::default(), lone_leaf });
         }
-        let mut update = Update { witness: Some(Writer::with_room_for(accesses.len())), ..Update::default() };
+        let mut update = Update {
+            witness: Some(Writer::with_capacity(accesses.len() * USUAL_BYTES_PER_KEY)),
+            ..Update::default()
+        };
         update.upper(self, state, 1, accesses)?;
         update.flush(self);
         self.rehash_above(update.written);

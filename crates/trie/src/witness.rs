@@ -25,8 +25,6 @@ use flotilla_protocol::codec::DecodeError;
 /// The first byte of a witness.
 pub const WITNESS_VERSION: u8 = 2;
 
-const USUAL_BYTES_PER_KEY: usize = 384;
-
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WitnessError {
     #[error("witness version {0} is not supported; this release reads version {WITNESS_VERSION}")]
@@ -64,8 +62,8 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub fn with_room_for(keys: usize) -> Self {
-        Self { data: Vec::with_capacity(keys * USUAL_BYTES_PER_KEY), ..Self::default() }
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { data: Vec::with_capacity(bytes), ..Self::default() }
     }
 
     /// Adds the nodes of another writer, which has no blanks left.
@@ -135,10 +133,15 @@ impl Writer {
         }
     }
 
-    pub fn finish(self) -> Vec<u8> {
+    pub fn bytes(&self) -> usize {
+        self.tags.len() + self.data.len()
+    }
+
+    pub fn finish(mut self) -> Vec<u8> {
         let mut head = vec![WITNESS_VERSION];
         put_varint(&mut head, self.tags.len());
-        [head, self.tags, self.data].concat()
+        self.data.splice(..0, head.into_iter().chain(self.tags));
+        self.data
     }
 }
 

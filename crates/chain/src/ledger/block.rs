@@ -43,7 +43,7 @@ pub fn read(shards: &[Shard], slot: Slot, block: &[EncodedPart]) -> Taken {
     let mut stored = shards.contains(&Shard::of_block(chain, shards[0].bits, slot)).then(Block::new);
     let (mut rows, mut changes, mut before) = (Rows::default(), Vec::new(), Totals::default());
     for encoded in block {
-        let part = match encoded.decode() {
+        let part = match encoded.outline_with_reads() {
             Ok(part) => part,
             Err(error) => {
                 tracing::warn!(%chain, slot, %error, "skipping a part that does not decode");
@@ -59,13 +59,13 @@ pub fn read(shards: &[Shard], slot: Slot, block: &[EncodedPart]) -> Taken {
         }
         if let Some(stored) = &mut stored {
             stored.push((part.frame, StoredPart { before, part: encoded.clone() }));
-            before += part.totals();
+            part.entries.iter().for_each(|entry| before += entry.totals);
         }
         changes.push(part.changes);
     }
     // Rows in order are cheaper to insert. Of two with one key, the later stays.
     rows.index.reverse();
-    rows.index.sort_by_key(|(key, _)| *key);
+    rows.index.sort_by_key(|(key, _)| key.order());
     rows.index.dedup_by_key(|(key, _)| *key);
     Taken { accesses: Accesses::new(&changes), stored, rows }
 }

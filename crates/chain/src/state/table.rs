@@ -23,6 +23,8 @@ use std::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// Room for the writes that a caller adds to the leaves read.
+const SPARE_LEAVES: usize = 8;
 const WRITE_BYTES: usize = 256 << 10;
 const FLUSH_BYTES: u64 = 4 << 20;
 const SYNC_BYTES: u64 = 64 << 20;
@@ -109,7 +111,7 @@ impl Table {
         buffer.resize((self.offsets[buckets.end] - start) as usize, 0);
         let read = if *cached_only { os::read_cached } else { File::read_exact_at };
         read(&self.file, buffer, start).at(&self.path)?;
-        let mut leaves = Vec::with_capacity(buffer.len() / 32);
+        let mut leaves = Vec::with_capacity(buffer.len() / 32 + SPARE_LEAVES);
         let mut rest = &buffer[..];
         for bucket in buckets {
             let stored;
