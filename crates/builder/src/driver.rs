@@ -4,7 +4,6 @@ use crate::{
     effect::Effect,
     fetch::Fetcher,
     intake::Intake,
-    pending::Pending,
     run::{Run, Runner},
     sequencer::{Input, RunNews, Sequencer, Standing},
 };
@@ -25,8 +24,8 @@ use tokio::{
 const TICK: Duration = Duration::from_millis(20);
 /// How long it takes inputs before it gives execution a turn.
 const INPUT_TIME: Duration = Duration::from_millis(5);
-/// How many committed frames' transactions are freed together.
-const GARBAGE_FRAMES: usize = 16;
+/// How many lists of transactions are freed together. Each frame leaves two.
+const GARBAGE_LISTS: usize = 8;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Driver {
@@ -42,7 +41,7 @@ pub struct Driver {
     pub events: mpsc::Receiver<Input>,
     pub submissions: mpsc::Receiver<Input>,
     pub answers: mpsc::Receiver<Input>,
-    pub garbage: Vec<Vec<Pending>>,
+    pub garbage: Vec<Box<dyn Send>>,
 }
 
 impl Driver {
@@ -129,7 +128,7 @@ impl Driver {
                 Effect::Allow(allowances) => self.intake.allow(allowances),
                 Effect::Free(transactions) => {
                     self.garbage.push(transactions);
-                    if self.garbage.len() >= GARBAGE_FRAMES {
+                    if self.garbage.len() >= GARBAGE_LISTS {
                         let garbage = std::mem::take(&mut self.garbage);
                         self.runner.runtime.spawn_blocking(|| drop(garbage));
                     }

@@ -22,8 +22,8 @@ pub enum Effect {
     },
     /// Tell gateways how much they may take in.
     Allow(Allowances),
-    /// These are committed. Freeing them is work that the execution thread can do without.
-    Free(Vec<Pending>),
+    /// Freeing this is work that the execution thread can do without.
+    Free(Box<dyn Send>),
 }
 
 /// A run is an unbroken sequence of frames and seals. A takeover starts one, and so does a reorg.

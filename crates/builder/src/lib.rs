@@ -74,6 +74,7 @@ use tokio::{
 
 /// The length of each of the execution thread's queues, in events, batches or answers.
 const QUEUE: usize = 256;
+const THREADS_FOR_VIEW_HELPERS: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -100,8 +101,11 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
     let faults = Arc::<Faults>::default();
     let executor = Executor::new(&cluster.params, spec.threads, faults.clone())?;
     let scout = executor.scout();
-    let sequencer =
+    let mut sequencer =
         Sequencer::new(spec.name.clone(), cluster.params.clone(), spec.cache_mib, executor, Instant::now());
+    if spec.threads >= THREADS_FOR_VIEW_HELPERS {
+        sequencer.start_helpers()?;
+    }
 
     let (standing_sender, standing) = watch::channel(sequencer.standing(Instant::now()));
     let (window_sender, window) = watch::channel(sequencer.window());

@@ -24,7 +24,8 @@ pub struct Pending {
     sender: Sender,
     pub nonce: u64,
     pub gas_limit: u32,
-    size: u32,
+    /// Of the signed bytes.
+    pub size: u32,
     pub lane: Lane,
     /// Who must be told of a refusal.
     pub sessions: SmallVec<[Session; 2]>,

@@ -122,6 +122,10 @@ impl Sequencer {
         self.head.view.window(self.head.view.head()).expect("the head is held")
     }
 
+    pub fn start_helpers(&mut self) -> std::io::Result<()> {
+        self.head.view.start_helpers()
+    }
+
     pub fn census(&self) -> Census {
         self.head.view.census()
     }

@@ -9,6 +9,7 @@ use flotilla_protocol::{Chain, Key};
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 use std::{
+    array::from_fn,
     hash::{BuildHasher, Hasher},
     hint::black_box,
     sync::{
@@ -17,8 +18,10 @@ use std::{
     },
 };
 
-/// Segments grow one at a time, so no pause is long.
-const SEGMENTS: usize = 256;
+/// A table has this many stripes, each with an index.
+pub(crate) const STRIPES: usize = 4;
+/// In each index. Segments grow one at a time, so no pause is long.
+const SEGMENTS: usize = 64;
 const SMALLEST_SEGMENT: usize = 8;
 /// How many keys' cache lines are loaded together.
 pub(crate) const BATCH: usize = 64;
@@ -30,10 +33,11 @@ pub(crate) type Hash = u64;
 
 /// A power of two of words, with at least one free.
 #[derive(Clone)]
-struct Words(Arc<[AtomicU64]>);
+pub(crate) struct Words(Arc<[AtomicU64]>);
 
 pub(crate) struct Index {
     segments: Box<[(Words, usize); SEGMENTS]>,
+    stripe: usize,
     census: Census,
 }
 
@@ -42,18 +46,13 @@ pub(crate) struct Index {
 pub struct Census {
     /// Randomly seeded, because clients choose the keys.
     hasher: RandomState,
-    segments: Arc<Mutex<Vec<Words>>>,
+    segments: Arc<Mutex<[[Words; SEGMENTS]; STRIPES]>>,
 }
 
 impl Index {
-    pub fn new() -> Self {
-        let words: Vec<_> = (0..SEGMENTS).map(|_| Words::new(SMALLEST_SEGMENT)).collect();
-        let segments = Box::new(std::array::from_fn(|at| (words[at].clone(), 0)));
-        Self { segments, census: Census { hasher: RandomState::default(), segments: Arc::new(words.into()) } }
-    }
-
-    pub fn census(&self) -> Census {
-        self.census.clone()
+    pub fn new(census: &Census, stripe: usize) -> Self {
+        let segments = Box::new(census.segments.lock()[stripe].clone().map(|words| (words, 0)));
+        Self { segments, stripe, census: census.clone() }
     }
 
     pub fn clear(&mut self) {
@@ -71,12 +70,12 @@ impl Index {
     /// The entries that may be this hash's. Nearly always the first is.
     #[inline]
     pub fn candidates(&self, hash: Hash) -> impl Iterator<Item = EntryId> {
-        self.segments[segment_of(hash)].0.candidates(hash)
+        self.segment(hash).candidates(hash)
     }
 
-    /// Brings these hashes' words into the cache, all at once.
-    pub fn prefetch(&self, hashes: &[Hash]) {
-        prefetch(hashes, |at| &self.segments[at].0);
+    #[inline]
+    pub fn segment(&self, hash: Hash) -> &Words {
+        &self.segments[segment_of(hash)].0
     }
 
     pub fn insert(&mut self, hash: Hash, entry: EntryId) {
@@ -103,21 +102,30 @@ impl Index {
     }
 
     fn replace(&mut self, at: usize, words: Words) {
-        self.census.segments.lock()[at] = words.clone();
+        self.census.segments.lock()[self.stripe][at] = words.clone();
         self.segments[at].0 = words;
     }
 }
 
 impl Census {
+    pub(crate) fn new() -> Self {
+        let segments = from_fn(|_| from_fn(|_| Words::new(SMALLEST_SEGMENT)));
+        Self { hasher: RandomState::default(), segments: Arc::new(Mutex::new(segments)) }
+    }
+
     /// The keys that the view seems to lack, once each.
     pub fn missing(&self, keys: &[ChainKey]) -> Vec<ChainKey> {
         let segments = self.segments.lock().clone();
-        let hashes: Vec<_> = keys.iter().map(|(chain, key)| self.hash(*chain, key)).collect();
+        let locate = |(chain, key): &ChainKey| {
+            let hash = self.hash(*chain, key);
+            (&segments[stripe_of(key)][segment_of(hash)], hash)
+        };
+        let places: Vec<_> = keys.iter().map(locate).collect();
         let (mut missing, mut seen) = (Vec::new(), foldhash::HashSet::default());
-        for (keys, hashes) in keys.chunks(BATCH).zip(hashes.chunks(BATCH)) {
-            prefetch(hashes, |at| &segments[at]);
-            for (key, &hash) in keys.iter().zip(hashes) {
-                if segments[segment_of(hash)].candidates(hash).next().is_none() && seen.insert(hash) {
+        for (keys, places) in keys.chunks(BATCH).zip(places.chunks(BATCH)) {
+            prefetch(places.iter().copied());
+            for (key, &(words, hash)) in keys.iter().zip(places) {
+                if words.candidates(hash).next().is_none() && seen.insert(hash) {
                     missing.push(*key);
                 }
             }
@@ -126,7 +134,7 @@ impl Census {
     }
 
     #[inline]
-    fn hash(&self, chain: Chain, key: &Key) -> Hash {
+    pub(crate) fn hash(&self, chain: Chain, key: &Key) -> Hash {
         let mut hasher = self.hasher.build_hasher();
         match key {
             Key::Account(address) => hasher.write(address.as_slice()),
@@ -183,12 +191,20 @@ impl Words {
 }
 
 /// No load here depends on another, so the processor waits for them together.
-fn prefetch<'a>(hashes: &[Hash], segment: impl Fn(usize) -> &'a Words) {
-    let first_word = |hash: &Hash| {
-        let words = segment(segment_of(*hash));
-        words.at(home(*hash)).load(Relaxed)
+#[inline]
+pub(crate) fn prefetch<'a>(places: impl Iterator<Item = (&'a Words, Hash)>) {
+    black_box(places.map(|(words, hash)| words.at(home(hash)).load(Relaxed)).fold(0, u64::wrapping_add));
+}
+
+/// Cheaper than a hash, because each stripe asks it of every update. Keys chosen to share a stripe only share a thread.
+#[inline]
+pub(crate) fn stripe_of(key: &Key) -> usize {
+    let last = match key {
+        Key::Account(address) => address[19],
+        Key::Storage(address, slot) => address[19] ^ slot.byte(0),
+        Key::Code(hash) => hash[31],
     };
-    black_box(hashes.iter().map(first_word).fold(0, u64::wrapping_add));
+    usize::from(last) % STRIPES
 }
 
 /// Where the search for a hash, or for a word, starts.

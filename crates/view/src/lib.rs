@@ -10,6 +10,7 @@ mod layers;
 mod replicas;
 mod shards;
 mod shared;
+mod stripe;
 mod table;
 mod view;
 

@@ -1,270 +1,82 @@
-//! Every key in memory, with its versions.
-//!
-//! Entries never move, and the [`Index`] finds them. Nearly all the cost of an update is waiting for memory, so updates
-//! go in batches that load their cache lines together. While the cache is over its budget, a clock hand passes over the
-//! entries in step with updates, and evicts the settled keys that nobody has read since its last pass.
+//! Every key in memory, in stripes that a large frame's writes update side by side.
 
 use crate::{
-    history::{Journal, Replaced, Stored, Version},
-    index::{BATCH, Census, EntryId, Hash, Index},
+    history::Stored,
+    index::{Census, Index, STRIPES, stripe_of},
     layers::Stamp,
+    stripe::{Stripe, Update},
 };
-use flotilla_protocol::{Chain, Key, Value};
-use std::{
-    collections::VecDeque,
-    hint::black_box,
-    mem, ops,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-};
+use flotilla_protocol::{Chain, Changes, Key};
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use std::io;
 
-/// Entries are allocated this many at a time.
-const PAGE: usize = 1024;
-/// How far the hand may move for each key that is written or fetched.
-const STEPS_PER_UPDATE: usize = 8;
-/// What an entry costs, with its share of the index.
-const ENTRY_BYTES: usize = size_of::<Entry>() + 16;
-
-pub(crate) type Update<'a> = (Chain, &'a Key, &'a Value);
-
-/// Two cache lines. It is vacant if its newest value is unknown.
-#[repr(C, align(64))]
-struct Entry {
-    key: Key,
-    chain: Chain,
-    used: AtomicBool,
-    newest: Version,
-}
-
-#[derive(Default)]
-struct Entries {
-    pages: Vec<Vec<Entry>>,
-    /// Vacant ones included.
-    allocated: usize,
-    vacant: Vec<EntryId>,
-}
-
-/// What the entries take. Pinned ones, written since the horizon, are counted apart, so they cannot squeeze the cache out.
-#[derive(Default)]
-struct Usage {
-    horizon: Stamp,
-    cached: usize,
-    /// By the stamp of the newest version, from the one after the horizon.
-    pinned: VecDeque<usize>,
-}
+/// Fewer take less time than waking other threads.
+const PARALLEL_WRITES: usize = 3_000;
 
 pub(crate) struct Table {
-    index: Index,
-    entries: Entries,
-    journal: Journal,
-    usage: Usage,
-    budget_bytes: usize,
-    hand: usize,
+    pub stripes: Box<[Stripe; STRIPES]>,
+    pub census: Census,
+    helpers: Option<ThreadPool>,
 }
 
 impl Table {
     pub fn new(budget_bytes: usize) -> Self {
-        let (entries, journal, usage) = Default::default();
-        Self { index: Index::new(), entries, journal, usage, budget_bytes, hand: 0 }
+        let census = Census::new();
+        let stripes = std::array::from_fn(|at| Stripe::new(Index::new(&census, at), budget_bytes / STRIPES));
+        Self { stripes: Box::new(stripes), census, helpers: None }
     }
 
-    pub fn len(&self) -> usize {
-        self.entries.allocated - self.entries.vacant.len()
-    }
-
-    pub fn cached_bytes(&self) -> usize {
-        self.usage.cached
-    }
-
-    pub fn census(&self) -> Census {
-        self.index.census()
-    }
-
-    pub fn clear(&mut self, horizon: Stamp) {
-        self.index.clear();
-        (self.entries, self.journal) = Default::default();
-        self.usage = Usage { horizon, ..Usage::default() };
+    pub fn start_helpers(&mut self) -> io::Result<()> {
+        let helpers =
+            ThreadPoolBuilder::new().num_threads(STRIPES - 1).thread_name(|at| format!("view-{at}"));
+        self.helpers = Some(helpers.build().map_err(io::Error::other)?);
+        Ok(())
     }
 
     #[inline]
     pub fn get(&self, chain: Chain, key: &Key, stamp: Stamp) -> &Stored {
-        let Some(id) = self.find(self.index.hash(chain, key), chain, key) else { return &Stored::Unknown };
-        let entry = &self.entries[id];
-        // Storing only when needed keeps a hot key's cache line shared between the reading cores.
-        if !entry.used.load(Relaxed) {
-            entry.used.store(true, Relaxed);
-        }
-        &self.journal.at(&entry.newest, stamp).value
+        self.stripes[stripe_of(key)].get(chain, key, stamp)
     }
 
+    /// Brings the keys' entries into the cache, all at once.
     pub fn prefetch(&self, keys: &[(Chain, Key)]) {
         const FEW: usize = 16;
         for keys in keys.chunks(FEW) {
-            let (hashes, likely) = (&mut [0; FEW][..keys.len()], &mut [0; FEW][..keys.len()]);
-            hashes.iter_mut().zip(keys).for_each(|(hash, (chain, key))| *hash = self.index.hash(*chain, key));
-            self.index.prefetch(hashes);
-            for (id, hash) in likely.iter_mut().zip(hashes) {
-                *id = self.index.candidates(*hash).next().unwrap_or_default();
+            let places = &mut [(&self.stripes[0], 0); FEW][..keys.len()];
+            for (place, (chain, key)) in places.iter_mut().zip(keys) {
+                *place = (&self.stripes[stripe_of(key)], self.census.hash(*chain, key));
             }
-            self.entries.prefetch(likely.iter().copied().filter(|id| *id != 0));
+            Stripe::prefetch(places.iter().copied());
         }
     }
 
-    pub fn write(&mut self, writes: &[Update], stamp: Stamp) {
-        self.journal.trim(self.usage.horizon, 2 * writes.len());
-        self.update(writes, |journal, id, newest, value| journal.write(id, newest, Stored::of(value), stamp));
-    }
-
-    /// Takes a shard's values as of `stamp`, except for keys whose history already reaches back that far.
-    pub fn fill(&mut self, values: &[Update], stamp: Stamp) {
-        self.update(values, |journal, _, newest, value| {
-            let version = journal.at_mut(newest, stamp);
-            if version.value.is_unknown() {
-                version.value = Stored::of(value);
-            }
+    pub fn write(&mut self, frame: &[(Chain, &Changes)], stamp: Stamp) {
+        let count = frame.iter().map(|(_, changes)| changes.writes.len()).sum();
+        let writes = frame
+            .iter()
+            .flat_map(|(chain, changes)| changes.writes.iter().map(|(key, value)| (*chain, key, value)));
+        let Some(helpers) = self.helpers.as_ref().filter(|_| count >= PARALLEL_WRITES) else {
+            return self.deal(writes, count).for_each(|(stripe, writes)| stripe.write(&writes, stamp));
+        };
+        let write = |(at, stripe): (usize, &mut Stripe)| {
+            let own: Vec<_> = writes.clone().filter(|(_, key, _)| stripe_of(key) == at).collect();
+            stripe.write(&own, stamp);
+        };
+        let mut stripes = self.stripes.iter_mut().enumerate();
+        helpers.in_place_scope(|scope| {
+            stripes.by_ref().take(STRIPES - 1).for_each(|stripe| scope.spawn(|_| write(stripe)));
+            stripes.for_each(write);
         });
     }
 
-    /// Undoes every write after `stamp`.
-    pub fn rewind(&mut self, stamp: Stamp) {
-        while let Some(Replaced { entry: id, version }) =
-            self.journal.pop_if(|id| self.entries[id].newest.since > stamp)
-        {
-            let entry = &mut self.entries[id];
-            self.usage.remove(&mem::replace(&mut entry.newest, version));
-            self.usage.add(&entry.newest);
-            if entry.newest.value.is_unknown() {
-                self.index.remove(self.index.hash(entry.chain, &entry.key), id);
-                self.entries.vacant.push(id);
-            }
-        }
+    /// Each stripe, with its share of `count` updates.
+    pub fn deal<'a>(
+        &mut self,
+        updates: impl Iterator<Item = Update<'a>>,
+        count: usize,
+    ) -> impl Iterator<Item = (&mut Stripe, Vec<Update<'a>>)> {
+        let mut shares: [_; STRIPES] = std::array::from_fn(|_| Vec::with_capacity(2 * count / STRIPES));
+        updates.for_each(|update| shares[stripe_of(update.1)].push(update));
+        self.stripes.iter_mut().zip(shares)
     }
-
-    /// Unpins the keys that were last written at or before `horizon`.
-    pub fn advance_horizon(&mut self, horizon: Stamp) {
-        let Usage { horizon: old, cached, pinned } = &mut self.usage;
-        let passed = (horizon - mem::replace(old, horizon)) as usize;
-        *cached += pinned.drain(..passed.min(pinned.len())).sum::<usize>();
-        // Writes trim the journal as they go. This is for when there are none.
-        self.journal.trim(horizon, 16 * PAGE);
-    }
-
-    #[inline]
-    fn find(&self, hash: Hash, chain: Chain, key: &Key) -> Option<EntryId> {
-        self.index
-            .candidates(hash)
-            .find(|id| self.entries[*id].chain == chain && self.entries[*id].key == *key)
-    }
-
-    /// Calls `change` with each key's newest version, which is unknown if the key is new.
-    fn update(&mut self, updates: &[Update], change: impl Fn(&mut Journal, EntryId, &mut Version, &Value)) {
-        self.evict(updates.len());
-        let (mut hashes, mut likely) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
-        for batch in updates.chunks(BATCH) {
-            hashes.extend(batch.iter().map(|(chain, key, _)| self.index.hash(*chain, key)));
-            self.index.prefetch(&hashes);
-            likely.extend(hashes.iter().filter_map(|hash| self.index.candidates(*hash).next()));
-            self.entries.prefetch(likely.drain(..));
-
-            for (&(chain, key, value), hash) in batch.iter().zip(hashes.drain(..)) {
-                let id = self.find(hash, chain, key).unwrap_or_else(|| {
-                    let id = self.entries.occupy(chain, key);
-                    self.index.insert(hash, id);
-                    id
-                });
-                let entry = &mut self.entries[id];
-                *entry.used.get_mut() = true;
-                self.usage.remove(&entry.newest);
-                change(&mut self.journal, id, &mut entry.newest, value);
-                self.usage.add(&entry.newest);
-            }
-        }
-    }
-
-    /// The hand stops far short of a lap, so a key that was just fetched is there to be read however small the budget is.
-    fn evict(&mut self, updates: usize) {
-        let mut evicted = (Vec::new(), Vec::new());
-        for _ in 0..(STEPS_PER_UPDATE * updates).min(self.entries.allocated.div_ceil(16)) {
-            if self.usage.cached <= self.budget_bytes {
-                break;
-            }
-            self.hand = if self.hand < self.entries.allocated { self.hand + 1 } else { 1 };
-            let entry = &mut self.entries[self.hand as EntryId];
-            let is_settled = entry.newest.since <= self.usage.horizon && !entry.newest.value.is_unknown();
-            if is_settled && !mem::take(entry.used.get_mut()) {
-                self.usage.remove(&mem::take(&mut entry.newest));
-                evicted.extend([(self.index.hash(entry.chain, &entry.key), self.hand as EntryId)]);
-            }
-        }
-        for (hashes, ids) in evicted.0.chunks(BATCH).zip(evicted.1.chunks(BATCH)) {
-            self.index.prefetch(hashes);
-            hashes.iter().zip(ids).for_each(|(hash, id)| self.index.remove(*hash, *id));
-        }
-        self.entries.vacant.extend(evicted.1);
-    }
-}
-
-impl Entries {
-    /// An entry for the key, with an unknown value.
-    fn occupy(&mut self, chain: Chain, key: &Key) -> EntryId {
-        let entry = Entry { key: *key, chain, used: true.into(), newest: Version::default() };
-        if let Some(id) = self.vacant.pop() {
-            self[id] = entry;
-            return id;
-        }
-        if self.allocated.is_multiple_of(PAGE) {
-            self.pages.push(Vec::with_capacity(PAGE));
-        }
-        self.pages[self.allocated / PAGE].push(entry);
-        self.allocated += 1;
-        EntryId::try_from(self.allocated).expect("so many entries would take 512 GiB")
-    }
-
-    fn prefetch(&self, ids: impl Iterator<Item = EntryId>) {
-        let both_lines = |id| u64::from(self[id].chain.number()) ^ self[id].newest.since;
-        black_box(ids.map(both_lines).fold(0, u64::wrapping_add));
-    }
-}
-
-impl ops::Index<EntryId> for Entries {
-    type Output = Entry;
-
-    #[inline]
-    fn index(&self, id: EntryId) -> &Entry {
-        let place = id as usize - 1;
-        &self.pages[place / PAGE][place % PAGE]
-    }
-}
-
-impl ops::IndexMut<EntryId> for Entries {
-    #[inline]
-    fn index_mut(&mut self, id: EntryId) -> &mut Entry {
-        let place = id as usize - 1;
-        &mut self.pages[place / PAGE][place % PAGE]
-    }
-}
-
-impl Usage {
-    #[inline]
-    fn add(&mut self, newest: &Version) {
-        *self.account_of(newest.since) += cost(&newest.value);
-    }
-
-    #[inline]
-    fn remove(&mut self, newest: &Version) {
-        *self.account_of(newest.since) -= cost(&newest.value);
-    }
-
-    #[inline]
-    fn account_of(&mut self, since: Stamp) -> &mut usize {
-        let Some(place) = since.checked_sub(self.horizon + 1) else { return &mut self.cached };
-        if self.pinned.len() <= place as usize {
-            self.pinned.resize(place as usize + 1, 0);
-        }
-        &mut self.pinned[place as usize]
-    }
-}
-
-#[inline]
-fn cost(value: &Stored) -> usize {
-    if value.is_unknown() { 0 } else { ENTRY_BYTES + value.heap_bytes() }
 }

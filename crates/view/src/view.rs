@@ -6,10 +6,11 @@
 use crate::{
     Census, ChainKey, Fetched,
     layers::{Gone, Layers, Point, Stamp},
+    stripe::Stripe,
     table::Table,
 };
 use flotilla_protocol::{Chain, Changes, Event, Key, Slot, StateReader, Value};
-use std::ops::RangeInclusive;
+use std::{io, ops::RangeInclusive};
 
 /// The horizon stays this many slots behind what shards can serve. That leaves time for reads in flight,
 /// and lets a copy that lags a little answer too.
@@ -36,6 +37,11 @@ impl View {
     pub fn new(cache_mib: u64) -> Self {
         let table = Table::new((cache_mib as usize).saturating_mul(1 << 20));
         Self { table, layers: Layers::new(), head: 0, final_slot: 0 }
+    }
+
+    /// Starts threads that help to apply large frames. That takes less time, and a little more CPU.
+    pub fn start_helpers(&mut self) -> io::Result<()> {
+        self.table.start_helpers()
     }
 
     /// The oldest slot whose end can be read.
@@ -68,26 +74,22 @@ impl View {
 
     /// How many keys are in memory, pinned ones included.
     pub fn keys(&self) -> usize {
-        self.table.len()
+        self.table.stripes.iter().map(Stripe::len).sum()
     }
 
     /// Roughly what the evictable keys take.
     pub fn cached_bytes(&self) -> usize {
-        self.table.cached_bytes()
+        self.table.stripes.iter().map(Stripe::cached_bytes).sum()
     }
 
     pub fn census(&self) -> Census {
-        self.table.census()
+        self.table.census.clone()
     }
 
     /// Adds one frame to the open slot.
     pub fn apply<'a>(&mut self, frame: impl IntoIterator<Item = (Chain, &'a Changes)>) {
         self.head = self.layers.push_frame();
-        let mut writes = Vec::new();
-        for (chain, changes) in frame {
-            writes.extend(changes.writes.iter().map(|(key, value)| (chain, key, value)));
-        }
-        self.table.write(&writes, self.head);
+        self.table.write(&Vec::from_iter(frame), self.head);
     }
 
     /// Follows any event but a frame, which its follower decodes and passes to [`Self::apply`].
@@ -126,7 +128,7 @@ impl View {
             return Err(Gone);
         }
         self.layers.rewind(to);
-        self.table.rewind(to.stamp);
+        self.table.stripes.iter_mut().for_each(|stripe| stripe.rewind(to.stamp));
         self.head = to.stamp;
         Ok(())
     }
@@ -144,14 +146,14 @@ impl View {
     pub fn forget(&mut self, base: Slot) {
         self.layers.restart(base);
         self.head = self.layers.head().stamp;
-        self.table.clear(self.head);
+        self.table.stripes.iter_mut().for_each(|stripe| stripe.clear(self.head));
         self.final_slot = base;
     }
 
     /// Notes that every shard can serve `slot`, so that keys written long enough ago may be evicted.
     pub fn release(&mut self, slot: Slot) {
         self.layers.advance_horizon(slot.min(self.final_slot).saturating_sub(HORIZON_MARGIN));
-        self.table.advance_horizon(self.layers.horizon_stamp());
+        self.table.stripes.iter_mut().for_each(|stripe| stripe.advance_horizon(self.layers.horizon_stamp()));
     }
 
     /// The final slots at which shards may read the keys that are missing at `point`.
@@ -166,9 +168,8 @@ impl View {
     pub fn install(&mut self, fetched: Fetched) -> Result<Vec<ChainKey>, Vec<ChainKey>> {
         let Fetched { slot, keys, values } = fetched;
         let Some(end) = self.end_of(slot).filter(|_| slot <= self.final_slot) else { return Err(keys) };
-        let values: Vec<_> =
-            keys.iter().zip(&values).map(|((chain, key), value)| (*chain, key, value)).collect();
-        self.table.fill(&values, end.stamp);
+        let updates = keys.iter().zip(&values).map(|((chain, key), value)| (*chain, key, value));
+        self.table.deal(updates, keys.len()).for_each(|(stripe, values)| stripe.fill(&values, end.stamp));
         Ok(keys)
     }
 

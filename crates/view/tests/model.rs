@@ -174,8 +174,9 @@ fn a_late_answer_cannot_undo_a_write_that_was_evicted_meanwhile() {
 }
 
 #[test]
-fn large_batches_lose_no_key() {
+fn batches_large_enough_for_several_threads_lose_no_key() {
     let mut view = View::new(64);
+    view.start_helpers().unwrap();
     let (keys, values) = (0..6_000).map(|number| (key(number), word(1))).unzip();
     write(&mut view, (4_000..8_000).map(|number| (number, 2)));
     view.install(Fetched { slot: 0, keys, values }).unwrap();

@@ -11,13 +11,14 @@ use flotilla_view::ChainKey;
 use std::{
     cmp::Reverse,
     collections::VecDeque,
+    hint::black_box,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 /// The most transactions, and signed bytes, that are offered for one frame.
-pub const FRAME_TRANSACTIONS: usize = 1024;
-const FRAME_BYTES: usize = 256 << 10;
+pub const FRAME_TRANSACTIONS: usize = 2048;
+const FRAME_BYTES: usize = 640 << 10;
 /// A sender's turn is this long at least. It is longer when few others wait.
 const SHORTEST_TURN: usize = 64;
 /// A sender with a long queue gets a turn after this many of the others'.
@@ -31,6 +32,7 @@ const MAX_FETCH_ROUNDS: u8 = 64;
 pub struct Offer {
     pub transactions: Vec<Arc<Transaction>>,
     turns: Vec<Turn>,
+    len: usize,
     bytes: usize,
 }
 
@@ -54,7 +56,15 @@ pub struct Settled {
 
 impl Offer {
     pub fn is_full(&self) -> bool {
-        self.transactions.len() >= FRAME_TRANSACTIONS || self.bytes >= FRAME_BYTES
+        self.len >= FRAME_TRANSACTIONS || self.bytes >= FRAME_BYTES
+    }
+
+    fn list(&mut self) {
+        let offered = || self.turns.iter().flat_map(|turn| turn.queue.iter().take(turn.offered));
+        // Each count is in another core's cache. Reads wait for them together, and increments would take turns.
+        black_box(offered().map(|pending| Arc::strong_count(&pending.transaction)).sum::<usize>());
+        self.transactions.reserve(self.len);
+        self.transactions.extend(offered().map(|pending| pending.transaction.clone()));
     }
 }
 
@@ -75,9 +85,10 @@ impl Senders {
 impl Pool {
     /// The next transactions, line after line. If the engine runs out of time, the last lines bear that.
     pub fn offer(&mut self) -> Offer {
-        let mut offer = Offer::default();
         let order = self.lines.order();
         let senders: usize = order.iter().map(|(line, _)| self.lines.queue(*line).len()).sum();
+        let mut offer =
+            Offer { turns: Vec::with_capacity(senders.min(FRAME_TRANSACTIONS)), ..Offer::default() };
         let turn = (FRAME_TRANSACTIONS / senders.max(1)).max(SHORTEST_TURN);
         for (line, quota) in order {
             let mut offered = 0;
@@ -89,6 +100,7 @@ impl Pool {
             }
             self.lines.turn(line).offered = offered;
         }
+        offer.list();
         offer
     }
 
@@ -103,8 +115,8 @@ impl Pool {
             if !follows || (offered > 0 && (offer.is_full() || is_stowaway())) {
                 break;
             }
-            offer.bytes += pending.transaction.raw.len();
-            offer.transactions.push(pending.transaction.clone());
+            offer.bytes += pending.size as usize;
+            offer.len += 1;
             offered += 1;
         }
         offer.turns.push(Turn { sender: ticket.sender, queue, offered, line });
@@ -114,7 +126,7 @@ impl Pool {
     /// Takes an offer back, given the engine's verdicts in ascending order.
     pub fn settle(&mut self, offer: Offer, left_out: Vec<(usize, LeftOut)>, now: Instant) -> Settled {
         let mut settled = Settled::default();
-        settled.included.reserve(offer.transactions.len() - left_out.len());
+        settled.included.reserve(offer.len - left_out.len());
         let mut verdicts = left_out.into_iter().peekable();
         let mut start = 0;
         let mut unfinished = Vec::new();

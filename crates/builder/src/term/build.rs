@@ -138,9 +138,10 @@ impl Term {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) -> usize {
-        let offer = self.pool.offer();
+        let mut offer = self.pool.offer();
         let limits = self.limits(head, FRAME_TIME, Order::Free);
         let outcome = executor.execute(&head.view, env, &offer.transactions, limits, false);
+        effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));
         let settled = self.pool.settle(offer, outcome.left_out, now);
         let dealt_with = settled.included.len() + settled.refused.len() + settled.missing.len();
         metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);

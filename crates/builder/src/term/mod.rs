@@ -11,7 +11,7 @@ use crate::{
     effect::{Effect, RunStart},
     head::Head,
     outbox::Outbox,
-    pending::{self, Pending},
+    pending::Pending,
     pool::{Pool, Ticket},
     redo::{Claims, PATIENCE, RedoStart},
 };
@@ -114,7 +114,7 @@ impl Term {
     }
 
     pub fn submit(&mut self, head: &Head, pending: Pending) {
-        let checked = if pending::exceeds(&pending.transaction, head.params.slot_gas_limit) {
+        let checked = if u64::from(pending.gas_limit) > head.params.slot_gas_limit {
             Err(Refusal::Invalid("exceeds block gas limit".into()))
         } else {
             let closed = self.is_closed(head);
@@ -163,7 +163,7 @@ impl Term {
 
     /// Whether a committed frame or seal is the next one that this run issued.
     pub fn confirm(&mut self, id: B256, now: Instant, effects: &mut Vec<Effect>) -> bool {
-        self.outbox.confirm(id, now).map(|included| effects.push(Effect::Free(included))).is_some()
+        self.outbox.confirm(id, now).map(|included| effects.push(Effect::Free(Box::new(included)))).is_some()
     }
 
     /// Starts a new run at the fork. The log takes nothing more of the old branch, so every outcome that
