@@ -8,7 +8,11 @@ use flotilla_protocol::{
     Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Key, PartInfo, Position, SlotEnv, Tip,
 };
 use foldhash::HashSet;
+use rayon::prelude::*;
 use std::time::Instant;
+
+/// A frame with this many transactions would take one thread several milliseconds, which every receipt waits for.
+const PARALLEL_ENCODING: usize = 600;
 
 /// Numbers a slot's frames, and lists each key that is read only once in the slot.
 pub struct Lister {
@@ -50,10 +54,14 @@ impl Lister {
 
 impl Draft {
     pub fn encode(self, faults: &Faults) -> Body {
-        let started = Instant::now();
+        let (started, is_large) = (Instant::now(), self.batch.transactions.len() >= PARALLEL_ENCODING);
         let mut parts = self.batch.into_parts(self.frame);
         faults.corrupt(&mut parts);
-        let body = parts.into_iter().map(|part| part.encode()).collect();
+        let body = if is_large {
+            parts.into_par_iter().map(|part| part.encode()).collect()
+        } else {
+            parts.into_iter().map(|part| part.encode()).collect()
+        };
         Stage::Encoding.record(started.elapsed());
         body
     }
