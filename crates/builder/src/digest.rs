@@ -4,7 +4,6 @@
 //! record, and every builder its view.
 
 use crate::pending::Sender;
-use alloy_primitives::Bytes;
 use flotilla_protocol::{
     Chain, Changes, EncodedPart, EntryKind, Frame, Part, Transaction, codec::DecodeError,
 };
@@ -29,11 +28,6 @@ impl Digest {
 
 pub fn parts(frame: &Frame) -> Vec<Part> {
     decode_each(frame, EncodedPart::decode)
-}
-
-/// Of a competing transaction, which no frame has.
-pub fn sender(raw: Bytes) -> Option<Sender> {
-    Transaction::recover(raw).ok().map(|transaction| (transaction.home, transaction.signer))
 }
 
 pub fn senders(frame: &Frame) -> Vec<Sender> {

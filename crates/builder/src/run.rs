@@ -22,7 +22,7 @@ use tokio::{
     time::sleep,
 };
 
-/// How many abandoned frames wait, decoded, for the sequencer to want them.
+/// How many chunks of a redo wait for the sequencer to want them.
 const LOADED: usize = 16;
 /// How many frames are encoded at once.
 const ENCODING: usize = 6;

@@ -1,9 +1,46 @@
 //! A redo's transactions, as they come out of its sources. No I/O.
 
+use crate::{digest, pending::Sender};
 use alloy_primitives::{Bytes, TxHash};
-use flotilla_protocol::{Chain, EntryKind, Part, Transaction};
+use flotilla_protocol::{Chain, EntryKind, Frame, Part, Transaction};
 use flotilla_view::ChainKey;
 use std::{ops::Range, sync::Arc};
+
+/// One of a redo's sources, at hand.
+pub struct Source {
+    /// The cursor before its first transaction.
+    pub start: u64,
+    pub content: Content,
+}
+
+pub enum Content {
+    Competing(Bytes),
+    /// With the places that are left to redo.
+    Abandoned(Arc<Frame>, Range<u64>),
+}
+
+impl Source {
+    pub fn into_chunk(self, recover_signers: bool) -> Chunk {
+        match self.content {
+            Content::Competing(raw) => Chunk::competing(raw),
+            Content::Abandoned(frame, Range { start, end }) => {
+                Chunk::abandoned(digest::parts(&frame), start as usize..end as usize, recover_signers)
+            }
+        }
+    }
+
+    /// Its senders, each with the cursor at its end.
+    pub fn claims(&self) -> Vec<(Sender, u64)> {
+        let (senders, count) = match &self.content {
+            Content::Competing(raw) => {
+                let transaction = Transaction::recover(raw.clone());
+                (Vec::from_iter(transaction.map(|transaction| (transaction.home, transaction.signer))), 1)
+            }
+            Content::Abandoned(frame, places) => (digest::senders(frame), places.end - places.start),
+        };
+        senders.into_iter().map(|sender| (sender, self.start + count)).collect()
+    }
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Item {
@@ -25,7 +62,7 @@ impl Item {
     }
 }
 
-/// The transactions of one source of a redo.
+/// Consecutive transactions of a redo.
 #[derive(Debug, Default)]
 pub struct Chunk {
     pub(super) items: Vec<Item>,
@@ -34,14 +71,14 @@ pub struct Chunk {
 }
 
 impl Chunk {
-    pub fn competing(raw: Bytes) -> Self {
+    fn competing(raw: Bytes) -> Self {
         let transaction = Transaction::recover(raw).ok().map(Arc::new);
         Self { items: vec![Item { transaction, ..Item::default() }], ..Self::default() }
     }
 
     /// Some of an abandoned frame's transactions, by their places in its order. There is an item for each
     /// place even if the frame has too few, since the cursor counts what the log counted.
-    pub fn abandoned(parts: Vec<Part>, places: Range<usize>, recover_signers: bool) -> Self {
+    fn abandoned(parts: Vec<Part>, places: Range<usize>, recover_signers: bool) -> Self {
         let mut chunk = Self::default();
         let (mut homes, mut listed) = (Vec::new(), Vec::new());
         for Part { chain, entries, changes, dropped, .. } in parts {

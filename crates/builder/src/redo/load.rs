@@ -1,22 +1,22 @@
 //! Reads a redo's abandoned frames back from the log.
 
-use super::{Chunk, Claims, RedoStart};
+use super::{Chunk, Claims, Content, RedoStart, Source};
 use crate::{
-    digest,
     offload::offload,
-    pending::Sender,
     trial::{self, Court, Hearing, Ruling, Sitting},
 };
 use flotilla_engine::Order;
 use flotilla_log::LogClient;
 use flotilla_protocol::{Frame, FrameHash, RedoSource};
 use flotilla_view::Census;
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, future::join_all, stream};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, time::sleep};
 
-/// How many abandoned frames are fetched and decoded at once.
-const LOADING: usize = 8;
+/// Frames are decoded and handed over in groups of about this many transactions, however small each is.
+const GROUP: u64 = 1024;
+/// How many groups are fetched and decoded at once.
+const LOADING: usize = 6;
 const RELOAD_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -29,14 +29,18 @@ pub struct Loader {
 impl Loader {
     /// Sends the transactions from the cursor on, the suspect ones after their trial.
     pub async fn load(self, start: RedoStart, chunks: mpsc::Sender<Chunk>) {
-        let sources: Vec<_> = start.redo.remaining(start.cursor).collect();
-        let mut place = 0;
-        let load = |source: RedoSource| {
-            let is_suspect = place < start.suspects;
-            place += source.transactions();
-            self.chunk(source, start.redo.after_invalid_record, is_suspect)
-        };
-        let mut loaded = pin!(stream::iter(sources).map(load).buffered(LOADING));
+        let (census, recover_signers) = (self.census.clone(), start.redo.after_invalid_record);
+        let trusted_from = start.cursor + start.suspects;
+        let mut loaded = pin!(self.read(&start, move |sources| {
+            let is_suspect = sources[0].start < trusted_from;
+            let mut chunk = Chunk::default();
+            sources.into_iter().for_each(|source| chunk.append(source.into_chunk(recover_signers)));
+            // Only a trial needs to be told of the keys that the view has.
+            if !is_suspect {
+                chunk.keys = census.missing(&chunk.keys);
+            }
+            chunk
+        }));
         if let Some(court) = self.court.clone() {
             try_out(court, start.suspects, &mut loaded, &chunks).await;
         }
@@ -48,44 +52,34 @@ impl Loader {
     /// Finds every sender that the redo has yet to reach.
     pub async fn survey(self, start: RedoStart) -> Claims {
         sleep(start.patience).await;
-        let sources: Vec<_> = start.redo.remaining(start.cursor).collect();
-        let survey = |source: RedoSource| async { (source.transactions(), self.senders(source).await) };
-        let mut surveyed = pin!(stream::iter(sources).map(survey).buffered(LOADING));
-        let (mut claims, mut end) = (Claims::default(), start.cursor);
-        while let Some((transactions, senders)) = surveyed.next().await {
-            end += transactions;
-            claims.extend(senders.into_iter().map(|sender| (sender, end)));
-        }
-        claims
+        let claims = |sources: Vec<Source>| Vec::from_iter(sources.iter().flat_map(Source::claims));
+        self.read(&start, claims).flat_map(stream::iter).collect().await
     }
 
-    /// Only a trial needs to be told of the keys that the view has.
-    async fn chunk(&self, source: RedoSource, recover_signers: bool, is_suspect: bool) -> Chunk {
-        match source {
-            RedoSource::Competing(raw) => offload(|| Chunk::competing(raw)).await,
+    /// Decodes groups of sources on other threads, and gives the results in order.
+    fn read<T: Send + 'static>(
+        &self,
+        start: &RedoStart,
+        decode: impl Fn(Vec<Source>) -> T + Clone + Send + 'static,
+    ) -> impl Stream<Item = T> {
+        let sources = Vec::from_iter(start.sources());
+        let groups = sources.chunk_by(|(earlier, _), (later, _)| earlier / GROUP == later / GROUP);
+        let read = move |group: Vec<(u64, RedoSource)>| {
+            let (sources, decode) =
+                (group.into_iter().map(|(start, source)| self.source(start, source)), decode.clone());
+            join_all(sources).then(|sources| offload(move || decode(sources)))
+        };
+        stream::iter(Vec::from_iter(groups.map(<[_]>::to_vec))).map(read).buffered(LOADING)
+    }
+
+    async fn source(&self, start: u64, source: RedoSource) -> Source {
+        let content = match source {
+            RedoSource::Competing(raw) => Content::Competing(raw),
             RedoSource::Abandoned { frame, skip, count } => {
-                let (frame, places) = (self.frame(frame).await, skip as usize..(skip + count) as usize);
-                let census = self.census.clone();
-                let decode = move || {
-                    let mut chunk = Chunk::abandoned(digest::parts(&frame), places, recover_signers);
-                    if !is_suspect {
-                        chunk.keys = census.missing(&chunk.keys);
-                    }
-                    chunk
-                };
-                offload(decode).await
+                Content::Abandoned(self.frame(frame).await, skip..skip + count)
             }
-        }
-    }
-
-    async fn senders(&self, source: RedoSource) -> Vec<Sender> {
-        match source {
-            RedoSource::Competing(raw) => Vec::from_iter(offload(|| digest::sender(raw)).await),
-            RedoSource::Abandoned { frame, .. } => {
-                let frame = self.frame(frame).await;
-                offload(move || digest::senders(&frame)).await
-            }
-        }
+        };
+        Source { start, content }
     }
 
     async fn frame(&self, hash: FrameHash) -> Arc<Frame> {

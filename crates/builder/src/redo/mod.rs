@@ -10,14 +10,14 @@
 mod chunk;
 mod load;
 
-pub use chunk::Chunk;
+pub use chunk::{Chunk, Content, Source};
 pub use load::Loader;
 
 use crate::pending::Sender;
 use alloy_primitives::TxHash;
 use chunk::Item;
 use flotilla_engine::{LeftOut, Outcome};
-use flotilla_protocol::{Batch, Chain, Redo, Transaction};
+use flotilla_protocol::{Batch, Chain, Redo, RedoSource, Transaction};
 use flotilla_view::ChainKey;
 use foldhash::HashMap;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -44,6 +44,17 @@ pub struct RedoStart {
     pub suspects: u64,
     /// How much longer all new transactions wait.
     pub patience: Duration,
+}
+
+impl RedoStart {
+    /// The sources that are left, each with the cursor before it.
+    pub fn sources(&self) -> impl Iterator<Item = (u64, RedoSource)> {
+        self.redo.remaining(self.cursor).scan(self.cursor, |cursor, source| {
+            let start = *cursor;
+            *cursor += source.transactions();
+            Some((start, source))
+        })
+    }
 }
 
 /// What is left of a redo.

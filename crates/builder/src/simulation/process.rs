@@ -8,12 +8,11 @@ use super::{
 };
 use crate::{
     assembler::{Linker, Lister},
-    digest,
     effect::{Effect, Job, RunStart},
     executor::Executor,
     failover::Failover,
     faults::Faults,
-    redo::{Chunk, Claims, RedoStart},
+    redo::{Content, RedoStart, Source},
     sequencer::{Input, RunNews, Sequencer, seal_id},
 };
 use flotilla_log::ledger::Item;
@@ -39,7 +38,7 @@ struct Run {
     linker: Linker,
     wire: usize,
     news: VecDeque<RunNews>,
-    redo: VecDeque<RedoSource>,
+    redo: VecDeque<(u64, RedoSource)>,
     recover_signers: bool,
     unsurveyed: Option<RedoStart>,
 }
@@ -139,28 +138,14 @@ impl Process {
 
     fn load_redo(&mut self, log: &Log) -> Option<Input> {
         let run = self.run.as_mut().filter(|_| self.sequencer.wants_redo())?;
-        let chunk = match run.redo.pop_front()? {
-            RedoSource::Competing(raw) => Chunk::competing(raw),
-            RedoSource::Abandoned { frame, skip, count } => {
-                let places = skip as usize..(skip + count) as usize;
-                Chunk::abandoned(digest::parts(&log.bodies[&frame]), places, run.recover_signers)
-            }
-        };
+        let chunk = fetch(run.redo.pop_front()?, log).into_chunk(run.recover_signers);
         Some(Input::Run(RunNews::Redo(chunk)))
     }
 
     fn survey_redo(&mut self, log: &Log) -> Option<Input> {
-        let RedoStart { redo, cursor, .. } = self.run.as_mut()?.unsurveyed.take()?;
-        let (mut claims, mut end) = (Claims::default(), cursor);
-        for source in redo.remaining(cursor) {
-            end += source.transactions();
-            let senders = match source {
-                RedoSource::Competing(raw) => Vec::from_iter(digest::sender(raw)),
-                RedoSource::Abandoned { frame, .. } => digest::senders(&log.bodies[&frame]),
-            };
-            claims.extend(senders.into_iter().map(|sender| (sender, end)));
-        }
-        Some(Input::Run(RunNews::Surveyed(claims)))
+        let start = self.run.as_mut()?.unsurveyed.take()?;
+        let claims = start.sources().flat_map(|source| fetch(source, log).claims());
+        Some(Input::Run(RunNews::Surveyed(claims.collect())))
     }
 
     fn perform(&mut self, log: &mut Log, clients: &mut Clients) {
@@ -169,18 +154,16 @@ impl Process {
                 Effect::Serve(_) => self.run = None,
                 Effect::StartRun(start) => {
                     let RunStart { epoch, tip, redo: unsurveyed } = *start;
-                    let (redo, redo_cursor) = unsurveyed
-                        .as_ref()
-                        .map(|start| (start.redo.clone(), start.cursor))
-                        .unwrap_or_default();
                     log.wires.push(Wire { author: self.name, epoch, items: VecDeque::new() });
                     self.run = Some(Run {
                         lister: Lister::new(&tip),
                         linker: Linker { epoch, tip },
                         wire: log.wires.len() - 1,
                         news: VecDeque::new(),
-                        redo: redo.remaining(redo_cursor).collect(),
-                        recover_signers: redo.after_invalid_record,
+                        redo: unsurveyed.iter().flat_map(RedoStart::sources).collect(),
+                        recover_signers: unsurveyed
+                            .as_ref()
+                            .is_some_and(|start| start.redo.after_invalid_record),
                         unsurveyed,
                     });
                 }
@@ -195,6 +178,16 @@ impl Process {
             }
         }
     }
+}
+
+fn fetch((start, source): (u64, RedoSource), log: &Log) -> Source {
+    let content = match source {
+        RedoSource::Competing(raw) => Content::Competing(raw),
+        RedoSource::Abandoned { frame, skip, count } => {
+            Content::Abandoned(log.bodies[&frame].clone(), skip..skip + count)
+        }
+    };
+    Source { start, content }
 }
 
 impl Run {

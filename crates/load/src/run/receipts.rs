@@ -12,7 +12,7 @@ use std::{
 };
 
 /// How many revoked transactions a lane asks about at once.
-const SEEK_WINDOW: RangeInclusive<usize> = 32..=1024;
+const SEEK_WINDOW: RangeInclusive<usize> = 32..=2048;
 /// How long to wait before asking again about one that the builder's redo has not reached.
 const SEEK_DELAY: Micros = 20_000;
 
