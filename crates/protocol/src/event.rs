@@ -64,7 +64,8 @@ pub struct Reorg {
     pub redo: Arc<Redo>,
 }
 
-/// The transactions that must lead a new branch, in order. Frames count their way through them.
+/// The transactions that a new branch must deal with, in order. Frames count their way through them, and a
+/// frame that leaves the count where it was holds new transactions, of other senders.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Redo {
     /// Competing transactions, the abandoned frames, and then what an earlier redo had not reached.
