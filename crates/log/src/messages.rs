@@ -60,6 +60,7 @@ pub enum Polled {
 #[derive(Serialize, Deserialize)]
 pub struct GetWork {
     pub seen_version: Option<u64>,
+    pub cores: u16,
 }
 request!(GetWork, "log.work", Result<Work, NotLeader>);
 
@@ -68,8 +69,8 @@ request!(GetWork, "log.work", Result<Work, NotLeader>);
 pub struct Work {
     /// The oldest few records that are not verified, oldest first.
     pub records: Vec<Unverified>,
-    /// The verifiers that asked for work in the last second or so, sorted.
-    pub verifiers: Vec<String>,
+    /// The verifiers that asked for work in the last second or so, sorted, each with its cores.
+    pub verifiers: Vec<(String, u16)>,
     pub(crate) version: u64,
 }
 

@@ -1,8 +1,11 @@
 //! A record with all that is needed to verify it, with no network and no state.
 
-use crate::{Block, Fault, FetchError, Invalid, Sources, Witnessed, replay_chain, replay_record};
+use crate::{
+    Block, Fault, FetchError, Invalid, Sources, Witnessed, fetch::compute, replay_chain, replay_record,
+};
 use alloy_primitives::B256;
 use bytes::Bytes;
+use flotilla_log::LogError;
 use flotilla_protocol::{
     Chain, Links, MAX_CHAINS, MAX_SHARD_BITS, Params, Record, RecordHash, Shard, Slot, broken_link,
 };
@@ -85,7 +88,11 @@ impl Export {
         let record = Arc::new(sources.log.read_record(slot, header.hash(), chains).await?);
         let witnesses = try_join_all(chains.iter().map(async |chain| {
             let previous = previous.as_ref().filter(|_| slot > 1).map(|roots| roots[chain.index()].clone());
-            Ok::<_, FetchError>((chain, sources.witnessed(record.clone(), chain, previous).await?.1))
+            let (offers, record) = (sources.offers(slot, header.hash(), chain).await?, record.clone());
+            // The record is verified, so a block that does not decode is not the one that was.
+            let block =
+                compute(move || Block::decode(&record, chain)).await.map_err(|_| LogError::Corrupt)?;
+            Ok::<_, FetchError>((chain, sources.witnessed(block, offers, previous).await?.1))
         }))
         .await?;
         let pairs = roots.iter().map(|roots| RootPair { before: roots.before, after: roots.after });

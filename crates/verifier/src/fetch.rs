@@ -1,10 +1,10 @@
 //! Getting a block's witnesses from the chain nodes, none of which is trusted.
 
-use crate::{Block, Invalid, Witnessed};
+use crate::{Block, Witnessed};
 use bytes::Bytes;
 use flotilla_log::{LogClient, LogError};
 use flotilla_net::Network;
-use flotilla_protocol::{Chain, ChainRoots, Record, Shard, cluster::Cluster, rpc::shard::Witness};
+use flotilla_protocol::{Chain, ChainRoots, RecordHash, Shard, Slot, cluster::Cluster, rpc::shard::Witness};
 use flotilla_view::Shards;
 use futures::future::try_join_all;
 use rayon::prelude::*;
@@ -18,14 +18,21 @@ pub struct Sources {
     pub cluster: Arc<Cluster>,
 }
 
+/// Says nothing about the record, and is worth another try.
 #[derive(Debug, thiserror::Error)]
 pub enum FetchError {
     #[error(transparent)]
     Log(#[from] LogError),
     #[error("no witness: {0}")]
     Witness(#[from] flotilla_view::FetchError),
-    #[error(transparent)]
-    Invalid(#[from] Invalid),
+}
+
+/// One shard's witness, as a chain node gave it.
+pub(crate) struct Offer {
+    request: Witness,
+    witness: Bytes,
+    /// The nodes that gave bad ones, and then the one that gave this.
+    asked: Vec<String>,
 }
 
 impl Sources {
@@ -33,37 +40,53 @@ impl Sources {
         Self { log: LogClient::new(net, cluster.clone()), shards: Shards::new(net, &cluster), cluster }
     }
 
-    /// One chain's block with its starting state, and the witnesses that gave it, by shard.
+    /// Asks for a block's witnesses, which chain nodes take a while to make. They are not checked yet.
+    pub(crate) async fn offers(
+        &self,
+        slot: Slot,
+        record: RecordHash,
+        chain: Chain,
+    ) -> Result<Vec<Offer>, FetchError> {
+        let shards = Shard::all(chain, self.cluster.shard_bits(chain));
+        try_join_all(shards.map(|shard| self.offer(Witness { shard, slot, record }, Vec::new()))).await
+    }
+
+    async fn offer(&self, request: Witness, mut asked: Vec<String>) -> Result<Offer, FetchError> {
+        let (witness, giver) = self.shards.witness(&request, &asked).await?;
+        asked.push(giver);
+        Ok(Offer { request, witness, asked })
+    }
+
+    /// A block with its starting state, and the witnesses that gave it, by shard.
     ///
     /// A witness that does not decode, or does not fit the `previous` record's roots, is fetched again
     /// from another copy. Without `previous`, it is left to the log to check that the roots join up.
-    pub async fn witnessed(
+    pub(crate) async fn witnessed(
         &self,
-        record: Arc<Record>,
-        chain: Chain,
+        mut block: Block,
+        mut offers: Vec<Offer>,
         previous: Option<ChainRoots>,
     ) -> Result<(Witnessed, Vec<Bytes>), FetchError> {
-        let (slot, hash) = (record.header.slot(), record.header.hash());
-        let mut block = compute(move || Block::decode(&record, chain)).await?;
-        let shards: Vec<_> = Shard::all(chain, self.cluster.shard_bits(chain)).collect();
-        let mut distrusted = vec![Vec::new(); shards.len()];
         loop {
-            let fetches = shards.iter().zip(&distrusted).map(async |(&shard, avoid)| {
-                self.shards.witness(&Witness { shard, slot, record: hash }, avoid).await
-            });
-            let (witnesses, givers): (Vec<_>, Vec<_>) = try_join_all(fetches).await?.into_iter().unzip();
-            let (shards, previous) = (shards.clone(), previous.clone());
-            let given = witnesses.clone();
+            let given: Vec<_> =
+                offers.iter().map(|offer| (offer.request.shard, offer.witness.clone())).collect();
+            let previous = previous.clone();
             let faulty;
-            (block, faulty) = match compute(move || open(block, &shards, &given, previous.as_ref())).await {
-                Ok(witnessed) => return Ok((witnessed, witnesses)),
+            (block, faulty) = match compute(move || open(block, &given, previous.as_ref())).await {
+                Ok(witnessed) => {
+                    return Ok((witnessed, offers.into_iter().map(|offer| offer.witness).collect()));
+                }
                 Err(rejected) => rejected,
             };
-            for at in faulty {
-                tracing::warn!(slot, %chain, shard = at, node = givers[at], "bad witness");
+            let replace = async |(at, offer): (usize, Offer)| {
+                if !faulty.contains(&at) {
+                    return Ok(offer);
+                }
+                tracing::warn!(request = ?offer.request, node = offer.asked.last(), "bad witness");
                 metrics::counter!("flotilla_verifier_bad_witnesses_total").increment(1);
-                distrusted[at].push(givers[at].clone());
-            }
+                self.offer(offer.request, offer.asked).await
+            };
+            offers = try_join_all(offers.into_iter().enumerate().map(replace)).await?;
         }
     }
 }
@@ -71,18 +94,17 @@ impl Sources {
 /// On failure, gives the block back with the indexes of the shards whose witnesses are bad.
 fn open(
     block: Block,
-    shards: &[Shard],
-    witnesses: &[Bytes],
+    witnesses: &[(Shard, Bytes)],
     previous: Option<&ChainRoots>,
 ) -> Result<Witnessed, (Block, Vec<usize>)> {
-    let transitions: Vec<_> = (shards.par_iter().zip(witnesses))
-        .map(|(&shard, witness)| {
+    let transitions: Vec<_> = (witnesses.par_iter())
+        .map(|&(shard, ref witness)| {
             let expected = previous.map(|roots| roots.shards.get(usize::from(shard.index)));
             let transition = flotilla_trie::verify(shard, witness, &block.accesses).ok()?;
             expected.is_none_or(|root| root == Some(&transition.before)).then_some(transition)
         })
         .collect();
-    let faulty: Vec<_> = (0..shards.len()).filter(|at| transitions[*at].is_none()).collect();
+    let faulty: Vec<_> = (0..witnesses.len()).filter(|at| transitions[*at].is_none()).collect();
     if !faulty.is_empty() {
         return Err((block, faulty));
     }

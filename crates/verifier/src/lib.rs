@@ -17,6 +17,7 @@ mod invalid;
 mod node;
 mod record_replay;
 mod signers;
+mod task;
 mod witnessed;
 
 pub use block::Block;
@@ -26,4 +27,5 @@ pub use fetch::{FetchError, Sources};
 pub use invalid::{Fault, Invalid};
 pub use node::run;
 pub use record_replay::replay_record;
+pub use signers::{Claim, Signers, check_claims};
 pub use witnessed::Witnessed;

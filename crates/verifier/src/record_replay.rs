@@ -1,12 +1,8 @@
 //! Replaying a whole record in the combined machine, which takes nothing from the journal.
 
-use crate::{
-    Fault, Invalid, Witnessed,
-    chain_replay::{MACHINE, signed_transaction},
-    witnessed::FrameStart,
-};
+use crate::{Fault, Invalid, Witnessed, chain_replay::MACHINE, witnessed::FrameStart};
 use flotilla_machine::{Env, Machine, Overlay};
-use flotilla_protocol::{Chain, Entry, EntryKind, Included, Params, Part, RecordHeader, Transaction};
+use flotilla_protocol::{Chain, Entry, EntryKind, Included, Params, Part, RecordHeader};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, slice};
 
@@ -39,11 +35,10 @@ fn replay_frame(
     let mut state = Overlay::new(start);
     for entry in order {
         let (home, hash) = (entry.context.home, entry.context.hash);
-        let transaction =
-            signed_transaction(entry, |raw, _| Transaction::recover(raw)).map_err(|fault| fault.on(home))?;
-        let (Some(transaction), &EntryKind::Home { revisions, .. }) = (transaction, &entry.kind) else {
-            continue;
-        };
+        let EntryKind::Home { revisions, .. } = entry.kind else { continue };
+        // A block has only its own chain's home entries.
+        let block = &start.chains[home.index()].block;
+        let Some(transaction) = block.transaction(entry).map_err(|fault| fault.on(home))? else { continue };
         let outcome = machine
             .execute(env, &state, &transaction)
             .map_err(|error| Fault::Diverged(hash, error.to_string()).on(home))?;

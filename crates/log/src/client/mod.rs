@@ -50,6 +50,8 @@ pub struct LogClient(pub(crate) Arc<Inner>);
 pub(crate) struct Inner {
     pub leader: leader::Leader,
     pub stores: stores::Stores,
+    /// This node's, as its config gives them.
+    cores: u16,
     /// On a builder, the bodies that it has appended or fetched and that are not final. Elsewhere, none.
     unfinal: parking_lot::Mutex<BodyCache>,
     /// A read of the committed index that has not been sent yet, so that new callers may share it.
@@ -65,11 +67,13 @@ impl LogClient {
     pub fn new(network: &Network, cluster: Arc<Cluster>) -> Self {
         let voters: Vec<_> = crate::voters(&cluster).map(|voter| network.peer(voter)).collect();
         assert!(!voters.is_empty(), "a cluster needs a voting log node");
-        let builder = cluster.node(network.name()).filter(|node| node.role == Role::Builder);
+        let own = cluster.node(network.name());
+        let builder = own.filter(|node| node.role == Role::Builder);
         Self(Arc::new(Inner {
             unfinal: BodyCache::new(builder.map_or(0, |node| (node.cache_mib as usize) << 19)).into(),
             leader: leader::Leader::new(voters),
             stores: stores::Stores::new(network.clone(), crate::voters(&cluster).map(Into::into)),
+            cores: own.map_or(1, |node| node.threads as u16),
             next_read: None.into(),
             reading: Mutex::default(),
         }))
@@ -136,7 +140,10 @@ impl LogClient {
     /// For verifiers, who show that they are alive by calling this at least twice a second. Given the last
     /// answer, it waits up to 250 ms for a seal, a dispute, a reorg or a slot to be verified.
     pub async fn work(&self, after: Option<&Work>) -> Result<Work, LogError> {
-        self.0.leader.call(&GetWork { seen_version: after.map(|work| work.version) }, IDLE_POLL).await
+        self.0
+            .leader
+            .call(&GetWork { seen_version: after.map(|work| work.version), cores: self.0.cores }, IDLE_POLL)
+            .await
     }
 
     /// For verifiers: verdicts on distinct chains of one record. All its chains at once accept it whole.

@@ -16,14 +16,14 @@ pub(super) struct Roster {
     /// Since when this voter has led without a break.
     since: Instant,
     builder: (Epoch, Instant),
-    verifiers: BTreeMap<Arc<str>, Instant>,
+    verifiers: BTreeMap<Arc<str>, (Instant, u16)>,
     stores: BTreeMap<Arc<str>, (Instant, bool)>,
 }
 
 impl Roster {
-    pub fn new(term: u64, epoch: Epoch, just_elected: bool, verifiers: &[Arc<str>]) -> Self {
+    pub fn new(term: u64, epoch: Epoch, just_elected: bool, verifiers: &[(Arc<str>, u16)]) -> Self {
         let now = Instant::now();
-        let verifiers = verifiers.iter().map(|name| (name.clone(), now)).collect();
+        let verifiers = verifiers.iter().map(|(name, cores)| (name.clone(), (now, *cores))).collect();
         let heard = now.checked_sub(SILENCE_AT_ELECTION).filter(|_| just_elected).unwrap_or(now);
         Self { term, since: now, builder: (epoch, heard), verifiers, stores: BTreeMap::new() }
     }
@@ -40,13 +40,13 @@ impl Roster {
         acked.saturating_duration_since(self.builder.1)
     }
 
-    pub fn hear_verifier(&mut self, name: Arc<str>) {
-        self.verifiers.insert(name, Instant::now());
+    pub fn hear_verifier(&mut self, name: Arc<str>, cores: u16) {
+        self.verifiers.insert(name, (Instant::now(), cores));
     }
 
-    pub fn live_verifiers(&self) -> Vec<String> {
-        let live = self.verifiers.iter().filter(|(_, heard)| heard.elapsed() < VERIFIER_TIMEOUT);
-        live.map(|(name, _)| name.to_string()).collect()
+    pub fn live_verifiers(&self) -> Vec<(String, u16)> {
+        let live = self.verifiers.iter().filter(|(_, (heard, _))| heard.elapsed() < VERIFIER_TIMEOUT);
+        live.map(|(name, (_, cores))| (name.to_string(), *cores)).collect()
     }
 
     pub fn hear_store(&mut self, name: Arc<str>, has_room: bool) {

@@ -128,9 +128,9 @@ async fn poll(voter: Arc<Voter>, _: Caller, Poll { with_frames, after }: Poll) -
 async fn work(
     voter: Arc<Voter>,
     caller: Caller,
-    GetWork { seen_version }: GetWork,
+    GetWork { seen_version, cores }: GetWork,
 ) -> Result<Work, NotLeader> {
-    voter.lead(|roster, _| roster.hear_verifier(caller.name))?;
+    voter.lead(|roster, _| roster.hear_verifier(caller.name, cores))?;
     voter.feed.wait_for_work(seen_version, IDLE_POLL).await;
     let verifiers = voter.lead(|roster, _| roster.live_verifiers())?;
     Ok(voter.feed.read(|ledger| Work {

@@ -38,7 +38,8 @@ pub(super) struct Voter {
     roster: Mutex<Option<Roster>>,
     last_term_led: AtomicU64,
     pub leading: watch::Sender<bool>,
-    verifiers: Vec<Arc<str>>,
+    /// Those of the config, with their cores.
+    verifiers: Vec<(Arc<str>, u16)>,
 }
 
 impl Voter {
@@ -69,7 +70,11 @@ impl Voter {
             roster: Mutex::default(),
             last_term_led: 0.into(),
             leading: watch::Sender::new(false),
-            verifiers: node.cluster.with_role(Role::Verifier).map(|node| node.name.as_str().into()).collect(),
+            verifiers: node
+                .cluster
+                .with_role(Role::Verifier)
+                .map(|node| (node.name.as_str().into(), node.threads as u16))
+                .collect(),
         });
         Ok(Some((voter.clone(), voter.run(wal, machine, host.tuning.clone(), node.ready.clone()))))
     }

@@ -177,7 +177,9 @@ impl Actor {
         let mut last = None;
         loop {
             let Ok(work) = self.log.work(last.as_ref()).await else { continue };
-            let Some(place) = work.verifiers.iter().position(|name| **name == *self.name) else { continue };
+            let Some(place) = work.verifiers.iter().position(|(name, _)| **name == *self.name) else {
+                continue;
+            };
             let judge = |record| self.judge(record, place, work.verifiers.len());
             futures::future::join_all(work.records.iter().map(judge)).await;
             last = Some(work);

@@ -18,7 +18,7 @@ use rayon::prelude::*;
 /// What remembering one key takes, with the cache's own records.
 const KEY_BYTES: usize = 160;
 /// A larger batch costs hardly less for each signature, and would keep other threads idle.
-const MOST_IN_BATCH: usize = 8_192;
+pub(crate) const MOST_IN_BATCH: usize = 8_192;
 /// Fewer are quicker to recover.
 const LEAST_IN_BATCH: usize = 128;
 

@@ -3,12 +3,33 @@
 mod fixture;
 mod mutation;
 
-use fixture::FIXTURE;
+use fixture::Fixture;
+use flotilla_load::Workload;
 use flotilla_protocol::{Chain, Record, codec};
-use flotilla_verifier::{Export, ExportError, Fault, Invalid};
+use flotilla_verifier::{Block, Export, ExportError, Fault, Invalid};
 use proptest::{prelude::*, sample::Index};
 use std::sync::{Arc, LazyLock};
 
+const WORKLOAD: &str = "
+    name = 'mixed'
+    seed = 11
+    chains = 5
+    users = 12
+    [[phase]]
+    seconds = 1
+    rate = 60
+    user_skew = 0.8
+    mix = [
+      { kind = 'cross_swap', share = 0.3, span = [2, 4], fail_share = 0.2, pool = { chain = 2, version = 'v2' } },
+      { kind = 'cross_payment', share = 0.2, span = [2, 4], fail_share = 0.2, undeclared_share = 0.2 },
+      { kind = 'cross_arbitrage', share = 0.1, span = [2, 3] },
+      { kind = 'token_transfer', share = 0.2 },
+      { kind = 'transfer', share = 0.1 },
+      { kind = 'deploy', share = 0.1 },
+    ]";
+
+static FIXTURE: LazyLock<Fixture> =
+    LazyLock::new(|| Fixture::new(Workload::parse(WORKLOAD).unwrap(), None, 4, 15));
 static TRUE: LazyLock<Export> = LazyLock::new(|| FIXTURE.publish(&FIXTURE.parts));
 const POOL_CHAIN: Chain = Chain::new(2).unwrap();
 
@@ -62,6 +83,16 @@ fn every_lie_of_a_builder_is_rejected_both_ways() {
         }
         assert!(tried > 0, "the fixture has no place for {name}");
     }
+}
+
+#[test]
+fn signers_can_be_checked_before_there_is_a_witness() {
+    let check = |export: &Export| Block::decode(&export.record, POOL_CHAIN).unwrap().check_signers(None);
+    check(&TRUE).unwrap();
+    let mut parts = FIXTURE.parts.clone();
+    let entries = parts.iter_mut().filter(|part| part.chain == POOL_CHAIN).flat_map(|part| &mut part.entries);
+    entries.filter(|entry| entry.context.home == POOL_CHAIN).last().unwrap().context.signer[0] ^= 1;
+    assert!(matches!(check(&FIXTURE.publish(&parts)), Err(Invalid { fault: Fault::Diverged(..), .. })));
 }
 
 #[test]

@@ -1,0 +1,154 @@
+//! One piece of a verifier's work: fetching and replaying some of a record, and telling the log the result.
+
+use crate::{
+    Block, Claim, FetchError, Invalid, Signers, Sources, Witnessed, check_claims, fetch::compute,
+    replay_chain, replay_record, signers::MOST_IN_BATCH,
+};
+use flotilla_log::Unverified;
+use flotilla_protocol::{Chain, ChainSet, Links, Record, Verdict};
+use futures::{StreamExt, TryStreamExt, future::try_join, stream};
+use std::{cmp::Reverse, sync::Arc, time::Instant};
+
+/// How many blocks of one record are fetched or replayed at once.
+const BLOCKS_AT_ONCE: usize = 16;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Task {
+    Chains(ChainSet),
+    Whole,
+}
+
+/// What the record itself shows, as against a [`FetchError`], which shows nothing.
+type Finding<T> = Result<T, Invalid>;
+
+pub(crate) async fn judge(
+    sources: &Sources,
+    signers: &Arc<Signers>,
+    unverified: &Unverified,
+    task: Task,
+) -> Result<(), FetchError> {
+    let (started, slot) = (Instant::now(), unverified.header.slot());
+    let chains = match task {
+        Task::Chains(chains) => chains,
+        Task::Whole => sources.cluster.params.all_chains(),
+    };
+    let record = sources.log.read_record(slot, unverified.hash, chains).await?.into();
+    let case = Case { sources, unverified, record };
+    let finding = match task {
+        Task::Chains(chains) => case.verify_chains(chains, signers).await?,
+        Task::Whole => case.verify_whole(chains).await?,
+    };
+    metrics::histogram!("flotilla_verifier_task_seconds").record(started.elapsed());
+    let Err(invalid) = finding else { return Ok(()) };
+    tracing::error!(slot, ?task, %invalid, "invalid record");
+    metrics::counter!("flotilla_verifier_rejections_total").increment(1);
+    Ok(sources.log.reject(slot, unverified.hash, matches!(task, Task::Whole), invalid).await?)
+}
+
+/// A verdict that may be given once its block has replayed and these claims are found to hold.
+struct Pending {
+    verdict: Verdict,
+    claims: Vec<Claim>,
+}
+
+struct Case<'a> {
+    sources: &'a Sources,
+    unverified: &'a Unverified,
+    record: Arc<Record>,
+}
+
+impl Case<'_> {
+    /// Posts the verdicts that it can reach, even if other chains have no witness yet.
+    async fn verify_chains(
+        &self,
+        chains: ChainSet,
+        signers: &Arc<Signers>,
+    ) -> Result<Finding<()>, FetchError> {
+        let mut busiest_first: Vec<_> = chains.iter().collect();
+        busiest_first.sort_by_key(|chain| Reverse(self.record.header.blocks[chain.index()].bytes));
+        let results = stream::iter(busiest_first).map(|chain| self.verify_chain(chain, signers.clone()));
+        let mut results = results.buffer_unordered(BLOCKS_AT_ONCE);
+        let (mut verdicts, mut claims, mut failure) = (Vec::new(), Vec::new(), None);
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(Ok(Pending { verdict, claims: unchecked })) => {
+                    verdicts.push(verdict);
+                    claims.extend(unchecked);
+                }
+                Ok(Err(invalid)) => return Ok(Err(invalid)),
+                Err(error) => failure = Some(error),
+            }
+        }
+        if let Err(invalid) = compute(move || check_claims(&claims)).await {
+            return Ok(Err(invalid));
+        }
+        if !verdicts.is_empty() {
+            self.sources.log.post_verdicts(verdicts).await?;
+        }
+        failure.map_or(Ok(Ok(())), Err)
+    }
+
+    async fn verify_chain(
+        &self,
+        chain: Chain,
+        signers: Arc<Signers>,
+    ) -> Result<Finding<Pending>, FetchError> {
+        let (params, header) = (self.sources.cluster.params.clone(), self.record.header.clone());
+        let prepared = self.prepare(chain, Some(signers)).await?;
+        let replay = move || {
+            let (witnessed, pending) = prepared?;
+            replay_chain(&params, &header, &witnessed).map(|()| pending)
+        };
+        Ok(compute(replay).await)
+    }
+
+    /// Recovers every signature, and so leaves no claims.
+    async fn verify_whole(&self, chains: ChainSet) -> Result<Finding<()>, FetchError> {
+        let (params, header) = (self.sources.cluster.params.clone(), self.record.header.clone());
+        let preparing = stream::iter(chains.iter()).map(|chain| self.prepare(chain, None));
+        let prepared: Vec<_> = preparing.buffered(BLOCKS_AT_ONCE).try_collect().await?;
+        let replay = move || {
+            let (chains, pending): (Vec<_>, Vec<_>) = prepared.into_iter().collect::<Finding<_>>()?;
+            replay_record(&params, &header, &chains)?;
+            Ok(pending.into_iter().map(|pending| pending.verdict).collect())
+        };
+        Ok(match compute(replay).await {
+            Ok(verdicts) => Ok(self.sources.log.post_verdicts(verdicts).await?),
+            Err(invalid) => Err(invalid),
+        })
+    }
+
+    /// Gets a block ready to replay. All that needs no witness is done
+    /// while the chain nodes are making those.
+    async fn prepare(
+        &self,
+        chain: Chain,
+        known: Option<Arc<Signers>>,
+    ) -> Result<Finding<(Witnessed, Pending)>, FetchError> {
+        let (slot, hash, record) = (self.record.header.slot(), self.unverified.hash, self.record.clone());
+        let read = compute(move || {
+            let mut block = Block::decode(&record, chain)?;
+            let mut claims = block.check_signers(known.as_deref())?;
+            // Fewer are cheaper to check together with other chains'.
+            if claims.len() >= MOST_IN_BATCH {
+                check_claims(&std::mem::take(&mut claims))?;
+            }
+            Ok((Links::of(&block.parts), claims, block))
+        });
+        // A finding stands even if no witness comes.
+        let offers = async { Ok(self.sources.offers(slot, hash, chain).await) };
+        let ((links, claims, block), offers) = match try_join(read, offers).await {
+            Ok(both) => both,
+            Err(invalid) => return Ok(Err(invalid)),
+        };
+        let previous = self.unverified.before.as_ref().map(|roots| roots[chain.index()].clone());
+        let (witnessed, witnesses) = self.sources.witnessed(block, offers?, previous).await?;
+
+        let bytes = witnesses.iter().map(|witness| witness.len() as u64).sum();
+        let transactions = self.record.header.blocks[chain.index()].totals.home;
+        metrics::counter!("flotilla_verifier_witness_bytes_total").increment(bytes);
+        metrics::counter!("flotilla_verifier_transactions_total").increment(transactions);
+        let verdict = Verdict { slot, record: hash, chain, roots: witnessed.roots.clone(), links };
+        Ok(Ok((witnessed, Pending { verdict, claims })))
+    }
+}
