@@ -1,15 +1,67 @@
 //! Balances, nonces, code and storage.
 
 use super::{Api, Reply};
-use crate::{render::Json, rpc::Params};
+use crate::{
+    render::Json,
+    rpc::{Params, RpcError},
+};
 use alloy_eips::BlockId;
 use alloy_primitives::{B256, U256};
-use flotilla_protocol::{Chain, Key};
+use flotilla_protocol::{Chain, Key, Value};
+
+/// A read of one key.
+pub(super) struct Lookup {
+    key: Key,
+    block: BlockId,
+    show: fn(Value) -> Json,
+}
+
+impl Lookup {
+    pub fn balance(params: &Params) -> Result<Self, RpcError> {
+        Self::of_account(params, |value| Json::of(&value.as_account().balance))
+    }
+
+    /// It leaves out pending transactions.
+    pub fn nonce(params: &Params) -> Result<Self, RpcError> {
+        Self::of_account(params, |value| Json::quantity(value.as_account().nonce))
+    }
+
+    pub fn storage(params: &Params) -> Result<Self, RpcError> {
+        let key = Key::Storage(params.required(0)?, params.required::<U256>(1)?);
+        Ok(Self { key, block: params.or_default(2)?, show: |value| Json::of(&B256::from(value.as_word())) })
+    }
+
+    fn of_account(params: &Params, show: fn(Value) -> Json) -> Result<Self, RpcError> {
+        Ok(Self { key: Key::Account(params.required(0)?), block: params.or_default(1)?, show })
+    }
+}
 
 impl Api {
-    pub(super) async fn balance(&self, chain: Chain, params: &Params<'_>) -> Reply {
-        let (address, block) = (params.required(0)?, params.or_default(1)?);
-        Ok(Json::of(&self.mirror.state(chain, block).await?.account(chain, address).await?.balance))
+    pub(super) async fn look_up(&self, chain: Chain, Lookup { key, block, show }: Lookup) -> Reply {
+        Ok(show(self.mirror.state(chain, block).await?.read(chain, key).await?))
+    }
+
+    /// Answers a read of one key at `latest` if the key is in memory. That takes so little that it needs no turn,
+    /// task or timer of its own, which would cost several times as much.
+    pub(super) async fn look_up_held(
+        &self,
+        chain: Chain,
+        method: &str,
+        params: Option<&str>,
+    ) -> Option<Reply> {
+        let parse = match method {
+            "eth_getBalance" => Lookup::balance,
+            "eth_getTransactionCount" => Lookup::nonce,
+            "eth_getStorageAt" => Lookup::storage,
+            _ => return None,
+        };
+        let Lookup { key, show, .. } =
+            parse(&Params::parse(params).ok()?).ok().filter(|read| read.block.is_latest())?;
+        self.mirror.held(chain, &key)?;
+        match self.mirror.catch_up().await {
+            Ok(()) => self.mirror.held(chain, &key).map(show).map(Ok),
+            Err(error) => Some(Err(error)),
+        }
     }
 
     /// At `pending`, also counts the transactions that this gateway has acknowledged, as far as they run unbroken.
@@ -26,11 +78,5 @@ impl Api {
     pub(super) async fn code(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let (address, block) = (params.required(0)?, params.or_default(1)?);
         Ok(Json::of(&self.mirror.state(chain, block).await?.code(chain, address).await?))
-    }
-
-    pub(super) async fn storage(&self, chain: Chain, params: &Params<'_>) -> Reply {
-        let key = Key::Storage(params.required(0)?, params.required::<U256>(1)?);
-        let value = self.mirror.state(chain, params.or_default(2)?).await?.read(chain, key).await?;
-        Ok(Json::of(&B256::from(value.as_word())))
     }
 }

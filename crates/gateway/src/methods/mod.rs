@@ -38,6 +38,7 @@ pub struct Api {
     sender: Arc<Sender>,
     workers: Workers,
     reads: Arc<Semaphore>,
+    reads_total: metrics::Counter,
     subscriptions: Arc<Semaphore>,
     filters: filters::Filters,
     rendered: blocks::Rendered,
@@ -68,16 +69,19 @@ impl Client {
         let raw_params = call.params.map(|params| params.get());
         let params = || Params::parse(raw_params);
         let (api, chain) = (&self.api, self.chain);
-        // Sends are polled by the connection's own task. The rest is boxed to keep their futures small.
+        // The commonest calls are polled in place. The rest are boxed, to keep this future small.
         let reply = match (&*call.method, &self.subscriptions) {
-            ("eth_sendRawTransactionSync", _) => api.send_and_wait(chain, &params()?).await,
+            ("eth_sendRawTransactionSync", _) => match api.send_and_wait(chain, params()?) {
+                Ok(reply) => reply.await,
+                Err(error) => Err(error),
+            },
             ("eth_sendRawTransaction", _) => Box::pin(api.send(chain, &params()?)).await,
             ("eth_subscribe", Some(open)) => Box::pin(open.subscribe(api, chain, &params()?)).await,
             ("eth_unsubscribe", Some(open)) => open.unsubscribe(&params()?),
             ("eth_subscribe" | "eth_unsubscribe", None) => {
                 Err(RpcError::InvalidRequest("notifications not supported: use a WebSocket".into()))
             }
-            (method, _) => Box::pin(self.read(method, raw_params)).await,
+            (method, _) => self.read(method, raw_params).await,
         };
         reply.inspect_err(|error| {
             metrics::counter!("flotilla_gateway_errors_total", "code" => error.code().to_string())
@@ -93,6 +97,7 @@ impl Api {
             sender,
             workers,
             reads: Arc::new(Semaphore::new(limits::CONCURRENT_READS)),
+            reads_total: metrics::counter!("flotilla_gateway_reads_total"),
             subscriptions: Arc::new(Semaphore::new(limits::SUBSCRIPTIONS)),
             filters: filters::Filters::default(),
             rendered: sized_cache(RENDERED_BYTES),

@@ -1,6 +1,6 @@
 //! Every method that only reads: which does what, and the bounds that they share.
 
-use super::{Api, Client, Reply, logs};
+use super::{Api, Client, Reply, accounts::Lookup, logs};
 use crate::{
     limits,
     render::Json,
@@ -27,12 +27,21 @@ fn weight(method: &str) -> u32 {
 }
 
 impl Client {
-    /// A read waits for its client's earlier ones, but is refused if the whole gateway is full.
     pub(super) async fn read(&self, method: &str, params: Option<&str>) -> Reply {
+        self.api.reads_total.increment(1);
+        if let Some(chain) = self.chain
+            && let Some(reply) = self.api.look_up_held(chain, method, params).await
+        {
+            return reply;
+        }
+        Box::pin(self.read_in_turn(method, params)).await
+    }
+
+    /// A read waits for its client's earlier ones, but is refused if the whole gateway is full.
+    async fn read_in_turn(&self, method: &str, params: Option<&str>) -> Reply {
         let weight = weight(method);
         let _own_turn = self.reads.acquire_many(weight).await;
         let turn = self.api.reads.clone().try_acquire_many_owned(weight).map_err(|_| RpcError::OVERLOADED)?;
-        metrics::counter!("flotilla_gateway_reads_total").increment(1);
         let (api, url, method, params) =
             (self.api.clone(), self.chain, method.to_owned(), params.map(String::from));
         let read = async move {
@@ -75,10 +84,10 @@ impl Api {
             "eth_blobBaseFee" => Ok(Json::quantity(1u8)),
             "eth_feeHistory" => self.fee_history(chain?, params).await,
 
-            "eth_getBalance" => self.balance(chain?, params).await,
+            "eth_getBalance" => self.look_up(chain?, Lookup::balance(params)?).await,
             "eth_getTransactionCount" => self.nonce(chain?, params).await,
             "eth_getCode" => self.code(chain?, params).await,
-            "eth_getStorageAt" => self.storage(chain?, params).await,
+            "eth_getStorageAt" => self.look_up(chain?, Lookup::storage(params)?).await,
             "eth_call" => self.call(chain?, params).await,
             "eth_estimateGas" => self.estimate_gas(chain?, params).await,
             "eth_createAccessList" => self.create_access_list(chain?, params).await,

@@ -9,6 +9,7 @@ use crate::{
 };
 use alloy_primitives::{Address, TxHash, U64};
 use flotilla_protocol::{Chain, Refusal, Transaction};
+use futures::{FutureExt, TryFutureExt};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -19,31 +20,47 @@ const EARLY_CHECK: Duration = Duration::from_millis(5);
 
 impl Api {
     /// Answers with the receipt. Sending a transaction again, at any time, gives that same receipt.
-    pub(super) async fn send_and_wait(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
-        let wait = sync_timeout(params);
-        let transaction = self.decode(url, params)?;
+    ///
+    /// The future does not hold the transaction, since thousands of them wait at once.
+    pub(super) fn send_and_wait(
+        &self,
+        url: Option<Chain>,
+        params: Params,
+    ) -> Result<impl Future<Output = Reply> + use<'_>, RpcError> {
+        let wait = sync_timeout(&params);
+        let transaction = self.decode(url, &params)?;
         let hash = transaction.hash;
-        let unknown = |cause: String| RpcError::OutcomeUnknown { hash, cause };
-        let outcome = async {
-            if self.mirror.executed_recently(&hash)
-                && let Some(executed) = Box::pin(self.executed(transaction.home, hash))
-                    .await
-                    .map_err(|error| unknown(error.to_string()))?
-            {
-                return Ok(Outcome::Executed(executed.into()));
-            }
-            let sent = self.sender.send(transaction).map_err(|error| self.refuse(hash, error))?;
-            sent.outcome.await.map_err(|_| unknown("the gateway is stopping".into()))
+        let outcome = match self.mirror.executed_recently(&hash) {
+            true => Box::pin(self.find_or_send(transaction)).left_future(),
+            false => self.send_for_outcome(transaction)?.map(Ok).right_future(),
         };
-        let late = |_| unknown(format!("it was not processed within {} ms", wait.as_millis()));
-        match timeout(wait, outcome).await.map_err(late)?? {
+        let late =
+            move |_| Ok(Outcome::Unknown(format!("it was not processed within {} ms", wait.as_millis())));
+        Ok(timeout(wait, outcome).map(move |outcome| match outcome.unwrap_or_else(late)? {
             Outcome::Executed(transaction) => Ok(render::receipt(&transaction)),
             Outcome::Refused(Refusal::NonceTooHigh { expected, got }) => {
                 Err(self.refuse(hash, RpcError::NonceGap { expected, got }))
             }
             Outcome::Refused(refusal) => Err(self.refuse(hash, refusal.into())),
-            Outcome::Unknown(cause) => Err(unknown(cause)),
-        }
+            Outcome::Unknown(cause) => Err(RpcError::OutcomeUnknown { hash, cause }),
+        }))
+    }
+
+    async fn find_or_send(&self, transaction: Transaction) -> Result<Outcome, RpcError> {
+        Ok(match self.executed(transaction.home, transaction.hash).await {
+            Ok(Some(executed)) => Outcome::Executed(executed.into()),
+            Ok(None) => self.send_for_outcome(transaction)?.await,
+            Err(error) => Outcome::Unknown(error.to_string()),
+        })
+    }
+
+    fn send_for_outcome(
+        &self,
+        transaction: Transaction,
+    ) -> Result<impl Future<Output = Outcome> + use<>, RpcError> {
+        let hash = transaction.hash;
+        let sent = self.sender.send(transaction).map_err(|error| self.refuse(hash, error))?;
+        Ok(sent.outcome.unwrap_or_else(|_| Outcome::Unknown("the gateway is stopping".into())))
     }
 
     /// Only the builder can check nonces and funds, and clients expect those errors from this call. So it waits

@@ -5,6 +5,7 @@
 
 mod cursor;
 mod history;
+mod position;
 mod state;
 mod transactions;
 
@@ -16,7 +17,6 @@ use crate::{
     block::{PlacedPart, SlotHeader},
     cache::{SizedCache, sized_cache},
     ledger::{Inherited, Ledger},
-    limits,
     rpc::RpcError,
 };
 use alloy_primitives::B256;
@@ -26,6 +26,7 @@ use flotilla_protocol::{
 };
 use flotilla_view::SharedView;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
+use position::{Position, behind};
 use quick_cache::sync::Cache;
 use std::sync::Arc;
 use tokio::sync::{broadcast, watch};
@@ -43,8 +44,7 @@ pub struct Mirror {
     /// Whoever needs both locks takes the view's first, so that receipts never wait for that one.
     head: RwLock<Head>,
     slot_bytes: usize,
-    /// The last event applied. `None` until the gateway has caught up.
-    position: watch::Sender<Option<LogIndex>>,
+    position: Arc<Position>,
     /// Marked changed when the sealed slots do.
     sealed: watch::Sender<()>,
     reorgs: broadcast::Sender<Upheaval>,
@@ -76,11 +76,11 @@ impl Mirror {
         let ledger = Ledger::new(genesis.clone(), genesis.child(0, 0), slot_bytes);
         Self {
             params,
+            position: Position::new(log.clone()),
             log,
             view,
             head: RwLock::new(Head { ledger, lease: Lease::default(), caught_up: false }),
             slot_bytes,
-            position: watch::Sender::new(None),
             sealed: watch::Sender::new(()),
             reorgs: broadcast::Sender::new(UNREAD_REORGS),
             headers: Cache::new(CACHED_HEADERS),
@@ -117,7 +117,7 @@ impl Mirror {
             Event::Start { base, open } => {
                 head.ledger = Ledger::new(base.clone(), open.clone(), self.slot_bytes);
                 head.caught_up = false;
-                self.position.send_replace(None);
+                self.position.set(None);
                 _ = self.reorgs.send(Upheaval::Gap);
             }
             Event::CaughtUp { lease, .. } => (head.lease, head.caught_up) = (lease.clone(), true),
@@ -143,21 +143,17 @@ impl Mirror {
     /// Publishes that the event at `index` is fully applied.
     pub fn reached(&self, index: LogIndex) {
         if self.head.read().caught_up {
-            self.position.send_replace(Some(index));
+            self.position.set(Some(index));
         }
     }
 
     pub async fn reach(&self, index: LogIndex) {
-        _ = self.position.subscribe().wait_for(|position| *position >= Some(index)).await;
+        self.position.reach(index).await;
     }
 
     /// Waits until the gateway has applied everything that the log had committed when this was called.
     pub async fn catch_up(&self) -> Result<(), RpcError> {
-        let caught_up = async {
-            self.reach(self.log.committed().await.map_err(RpcError::unavailable)?).await;
-            Ok(())
-        };
-        tokio::time::timeout(limits::CATCH_UP_TIMEOUT, caught_up).await.unwrap_or_else(|_| Err(behind()))
+        self.position.catch_up().await
     }
 
     /// The follower waits for this guard, so hold it only to copy things out.
@@ -186,8 +182,4 @@ impl Mirror {
     pub fn watch_reorgs(&self) -> broadcast::Receiver<Upheaval> {
         self.reorgs.subscribe()
     }
-}
-
-fn behind() -> RpcError {
-    RpcError::unavailable("this gateway has not caught up with the settlement log")
 }

@@ -39,6 +39,12 @@ impl Mirror {
         Ok(state)
     }
 
+    /// A key's newest value, if that is in memory.
+    pub fn held(&self, chain: Chain, key: &Key) -> Option<Value> {
+        let view = self.view.read();
+        self.ledger().is_ok().then(|| view.get(chain, key))?
+    }
+
     /// The state after what there is of a slot, by default the open one.
     pub fn state_after(&self, slot: Option<Slot>) -> Result<State, RpcError> {
         let view = self.view.read();

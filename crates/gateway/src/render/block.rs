@@ -1,6 +1,6 @@
 //! Block objects.
 
-use super::{Json, placed_transaction, receipt::accrue};
+use super::{Json, bloom::accrue, placed_transaction};
 use crate::block::Block;
 use alloy_consensus::{EMPTY_OMMER_ROOT_HASH, EMPTY_ROOT_HASH};
 use alloy_eips::eip7685::EMPTY_REQUESTS_HASH;

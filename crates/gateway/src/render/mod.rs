@@ -2,6 +2,7 @@
 //! the output. Rarer objects go through `serde_json`.
 
 mod block;
+mod bloom;
 mod receipt;
 #[cfg(test)]
 mod tests;
@@ -11,7 +12,7 @@ pub use block::{Contents, block};
 pub use receipt::{log, receipt};
 pub use transaction::{placed_transaction, signed_transaction};
 
-use alloy_primitives::hex;
+use alloy_primitives::{FixedBytes, hex};
 use serde::Serialize;
 
 /// One finished JSON value, or one being written.
@@ -50,6 +51,7 @@ impl Json {
         Self(String::with_capacity(bytes))
     }
 
+    #[inline]
     fn text(&mut self, text: &str) -> &mut Self {
         self.0.push_str(text);
         self
@@ -78,6 +80,11 @@ impl Json {
             self.text(&digits.format(&word)[..2 * chunk.len()]);
         }
         self.text("\"")
+    }
+
+    /// Like [`Self::data`], in one copy of a known length.
+    fn fixed<const N: usize>(&mut self, prefix: &str, data: &FixedBytes<N>) -> &mut Self {
+        self.text(prefix).text("\"0x").text(hex::Buffer::<N>::new().format(&data.0)).text("\"")
     }
 
     fn data_or_null(&mut self, prefix: &str, data: Option<impl AsRef<[u8]>>) -> &mut Self {

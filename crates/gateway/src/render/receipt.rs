@@ -1,6 +1,6 @@
 //! Receipts and logs.
 
-use super::{Json, transaction::guest_call};
+use super::{Json, bloom::accrue, transaction::guest_call};
 use crate::block::{LogPlace, Placed, TxPlace};
 use alloy_consensus::{Transaction as _, TxType};
 use alloy_primitives::Bloom;
@@ -16,18 +16,18 @@ pub fn receipt(transaction: &Placed) -> Json {
         Some(envelope) => {
             let created = envelope.is_create().then(|| context.signer.create(envelope.nonce()));
             json.number(r#","type":"#, envelope.tx_type() as u8)
-                .data(r#","from":"#, context.signer)
+                .fixed(r#","from":"#, &context.signer.0)
                 .data_or_null(r#","to":"#, envelope.to())
                 .data_or_null(r#","contractAddress":"#, created)
                 .number(r#","revisions":"#, transaction.revisions().unwrap_or_default())
         }
         None => json
             .number(r#","type":"#, TxType::Eip1559 as u8)
-            .data(r#","from":"#, SYSTEM_ADDRESS)
-            .data(r#","to":"#, guest_call(transaction).0)
+            .fixed(r#","from":"#, &SYSTEM_ADDRESS.0)
+            .fixed(r#","to":"#, &guest_call(transaction).0.0)
             .text(r#","contractAddress":null"#)
             .number(r#","homeChainId":"#, context.home.id())
-            .data(r#","signer":"#, context.signer),
+            .fixed(r#","signer":"#, &context.signer.0),
     };
     let mut bloom = Bloom::ZERO;
     accrue(&mut bloom, &entry.logs);
@@ -37,7 +37,7 @@ pub fn receipt(transaction: &Placed) -> Json {
         .number(r#","branch":"#, transaction.block().branch)
         .number(r#","frame":"#, transaction.frame())
         .number(r#","rank":"#, entry.rank)
-        .data(r#","logsBloom":"#, bloom)
+        .fixed(r#","logsBloom":"#, &bloom.0)
         .text(r#","logs":["#);
     for (place, log) in transaction.logs() {
         write_log(json.next_item(), &place, log, false);
@@ -54,9 +54,9 @@ pub fn log(place: &LogPlace, log: &Log, removed: bool) -> Json {
 }
 
 fn write_log(json: &mut Json, place: &LogPlace, log: &Log, removed: bool) {
-    json.data(r#"{"address":"#, log.address).text(r#","topics":["#);
+    json.fixed(r#"{"address":"#, &log.address.0).text(r#","topics":["#);
     for topic in &log.topics {
-        json.next_item().data("", topic);
+        json.next_item().fixed("", topic);
     }
     json.data(r#"],"data":"#, &log.data);
     position(json, &place.transaction);
@@ -66,12 +66,8 @@ fn write_log(json: &mut Json, place: &LogPlace, log: &Log, removed: bool) {
 }
 
 fn position(json: &mut Json, place: &TxPlace) {
-    json.data(r#","transactionHash":"#, place.hash)
+    json.fixed(r#","transactionHash":"#, &place.hash)
         .number(r#","transactionIndex":"#, place.index)
-        .data(r#","blockHash":"#, place.block.hash)
+        .fixed(r#","blockHash":"#, &place.block.hash)
         .number(r#","blockNumber":"#, place.block.slot);
-}
-
-pub(super) fn accrue(bloom: &mut Bloom, logs: &[Log]) {
-    logs.iter().for_each(|log| bloom.accrue_raw_log(log.address, &log.topics));
 }

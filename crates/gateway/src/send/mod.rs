@@ -19,7 +19,7 @@ mod recover;
 pub use pending::{Nonce, Outcome};
 
 use crate::{block::PlacedPart, limits, mirror::Mirror, rpc::RpcError};
-use alloy_primitives::{Address, Bytes, TxHash};
+use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use flotilla_net::Node;
 use flotilla_protocol::{Chain, EntryOutline, Event, Lease, Transaction};
 use label::Marks;
@@ -122,15 +122,19 @@ impl Sender {
     /// Gives receipts for a committed frame.
     pub fn executed(&self, parts: &[PlacedPart]) {
         self.silent_sweeps.store(0, Relaxed);
-        let now = Instant::now();
+        let awaited: B256Set = {
+            let pending = self.pending.lock();
+            let at_home =
+                parts.iter().flat_map(|part| &part.outline.entries).filter(|entry| entry.totals.home > 0);
+            at_home.map(|entry| entry.context.hash).filter(|hash| pending.home_of(hash).is_some()).collect()
+        };
         let is_awaited =
-            |entry: &EntryOutline, _| entry.totals.home > 0 && self.home_of(&entry.context.hash).is_some();
-        for part in parts {
-            // An entry whose outline was read always decodes.
-            part.select(is_awaited)
-                .flatten()
-                .for_each(|transaction| self.pending.lock().executed(transaction, now));
-        }
+            |entry: &EntryOutline, _| entry.totals.home > 0 && awaited.contains(&entry.context.hash);
+        // An entry whose outline was read always decodes.
+        let receipts: Vec<_> = parts.iter().flat_map(|part| part.select(is_awaited)).flatten().collect();
+        // Waking all waiters at once lets each connection send its receipts in one write.
+        let (mut pending, now) = (self.pending.lock(), Instant::now());
+        receipts.into_iter().for_each(|transaction| pending.executed(transaction, now));
     }
 
     /// Follows any event but a frame. All earlier frames have been through [`Self::executed`].
