@@ -113,6 +113,14 @@ impl PlacedPart {
     /// Decodes the entries that are `wanted`, which also sees the totals of the block's earlier transactions.
     pub fn select(
         &self,
+        wanted: impl FnMut(&EntryOutline, Totals) -> bool,
+    ) -> impl Iterator<Item = Result<Placed, DecodeError>> {
+        self.select_with(Outline::decode, wanted)
+    }
+
+    pub fn select_with(
+        &self,
+        decode: fn(&Outline, &EntryOutline) -> Result<Entry, DecodeError>,
         mut wanted: impl FnMut(&EntryOutline, Totals) -> bool,
     ) -> impl Iterator<Item = Result<Placed, DecodeError>> {
         let (block, frame, mut totals) = (self.block, self.outline.frame, self.before);
@@ -120,7 +128,7 @@ impl PlacedPart {
             let before = totals;
             totals += entry.totals;
             let place = |entry| Placed { block, frame, before, entry };
-            wanted(entry, before).then(|| self.outline.decode(entry).map(place))
+            wanted(entry, before).then(|| decode(&self.outline, entry).map(place))
         })
     }
 

@@ -6,9 +6,11 @@
 use crate::{
     Chain, Changes, EncodedPart, Entry, EntryKind, Totals, TxContext,
     codec::DecodeError,
-    packing::{Table, decompress},
+    packing::{Reader, Table, decompress},
 };
 use alloy_primitives::TxHash;
+
+const USUAL_TX_BYTES: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Outline {
@@ -48,7 +50,20 @@ impl Outline {
 
     /// Decodes one of this outline's own entries.
     pub fn decode(&self, entry: &EntryOutline) -> Result<Entry, DecodeError> {
-        Ok(self.table.reader(&self.packed[entry.start..]).entry(&mut Vec::new())?.0)
+        let (decoded, mut rest) = self.decode_up_to_calls(entry)?;
+        Ok(Entry { calls: rest.calls()?, ..decoded })
+    }
+
+    /// Leaves the entry's calls empty. A receipt at home needs none of them.
+    pub fn decode_without_calls(&self, entry: &EntryOutline) -> Result<Entry, DecodeError> {
+        Ok(self.decode_up_to_calls(entry)?.0)
+    }
+
+    fn decode_up_to_calls(&self, entry: &EntryOutline) -> Result<(Entry, Reader<'_, '_>), DecodeError> {
+        let mut reader = self.table.reader(&self.packed[entry.start..]);
+        let (decoded, _) =
+            reader.entry_up_to_calls(&mut Vec::with_capacity(USUAL_TX_BYTES), Some(entry.context.hash))?;
+        Ok((decoded, reader))
     }
 }
 

@@ -16,7 +16,11 @@ use flotilla_protocol::{Event, Frame, FrameHash, LogIndex, Redo, RedoSource};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream, stream::BoxStream};
 use parts::outline;
 use state::StateThread;
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::{runtime::Handle, sync::oneshot};
 
 const EVENTS_AHEAD: usize = 8;
@@ -44,16 +48,19 @@ pub async fn follow(events: Events, mirror: Arc<Mirror>, sender: Arc<Sender>) ->
 
 async fn apply_all(events: Events, mirror: &Arc<Mirror>, sender: &Arc<Sender>) -> Result<(), Error> {
     let state = StateThread::start(mirror.clone(), sender.clone())?;
+    let frame_seconds = metrics::histogram!("flotilla_gateway_stage_seconds", "stage" => "frame");
     let read = |(index, event): (LogIndex, Event)| {
+        let arrived = Instant::now();
         let parts = if let Event::Frame(frame) = &event { Some(outline(frame.clone())) } else { None };
-        OptionFuture::from(parts).map(move |parts| (index, event, parts))
+        OptionFuture::from(parts).map(move |parts| (index, event, parts, arrived))
     };
     let mut events = pin!(events.map(read).buffered(EVENTS_AHEAD));
-    while let Some((index, event, parts)) = events.next().await {
+    while let Some((index, event, parts, arrived)) = events.next().await {
         if let (Event::Frame(frame), Some(parts)) = (&event, parts) {
             let slot = frame.header.position.slot;
             let parts = mirror.extend(frame, parts?).map_err(|cause| Error::Frame { slot, cause })?;
             sender.executed(&parts);
+            frame_seconds.record(arrived.elapsed());
             state.write(index, parts)?;
         } else {
             if let Event::CaughtUp { redo: Some(redo), redo_cursor, .. } = &event {

@@ -1,9 +1,15 @@
 //! Where in one slot each transaction is.
 
-use alloy_primitives::{TxHash, map::B256Map};
+use alloy_primitives::TxHash;
 use flotilla_protocol::{Chain, ChainSet, Outline};
+use indexmap::IndexMap;
 
 const LEAST_CAPACITY: usize = 64;
+/// What a table takes for each transaction beside the hash and the place.
+const OVERHEAD_BYTES: usize = 20;
+
+/// Its entries lie in the order added, so fresh memory is faulted in little by little and not all at a seal.
+type Table = IndexMap<TxHash, Place, foldhash::fast::RandomState>;
 
 /// Where in its slot a transaction is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,7 +25,7 @@ pub struct Place {
 /// Rehashing a large table would stall receipts, so a full one is left as it is and a larger one begun.
 pub(super) struct Index {
     /// Oldest first, and never empty. All of a frame is in one table.
-    tables: Vec<B256Map<Place>>,
+    tables: Vec<Table>,
 }
 
 impl Index {
@@ -40,7 +46,7 @@ impl Index {
         }
     }
 
-    fn table_with_room(&mut self, room: usize) -> &mut B256Map<Place> {
+    fn table_with_room(&mut self, room: usize) -> &mut Table {
         let newest = &self.tables[self.tables.len() - 1];
         if newest.capacity() - newest.len() < room {
             self.tables.push(table(room.max(2 * newest.capacity())));
@@ -53,14 +59,15 @@ impl Index {
     }
 
     pub fn len(&self) -> usize {
-        self.tables.iter().map(B256Map::len).sum()
+        self.tables.iter().map(Table::len).sum()
     }
 
     pub fn bytes(&self) -> usize {
-        self.tables.iter().map(B256Map::capacity).sum::<usize>() * size_of::<(TxHash, Place)>()
+        self.tables.iter().map(Table::capacity).sum::<usize>()
+            * (size_of::<(TxHash, Place)>() + OVERHEAD_BYTES)
     }
 }
 
-fn table(capacity: usize) -> B256Map<Place> {
-    B256Map::with_capacity_and_hasher(capacity.max(LEAST_CAPACITY), Default::default())
+fn table(capacity: usize) -> Table {
+    Table::with_capacity_and_hasher(capacity.max(LEAST_CAPACITY), Default::default())
 }

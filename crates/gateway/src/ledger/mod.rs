@@ -1,6 +1,6 @@
 //! The recent end of the log, as a gateway serves it: the open slot, the unfinal ones, and some final ones.
 //!
-//! Parts stay compressed, as the log sent them, beside an index of about 70 bytes a transaction. Nothing
+//! Parts stay compressed, as the log sent them, beside an index of about 80 bytes a transaction. Nothing
 //! here does I/O, and nothing is durable: a restarted gateway rebuilds it from the log.
 
 mod index;

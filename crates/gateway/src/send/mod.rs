@@ -21,7 +21,7 @@ pub use pending::{Nonce, Outcome};
 use crate::{block::PlacedPart, limits, mirror::Mirror, rpc::RpcError};
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use flotilla_net::Node;
-use flotilla_protocol::{Chain, EntryOutline, Event, Lease, Transaction};
+use flotilla_protocol::{Chain, EntryOutline, Event, Lease, Outline, Transaction};
 use label::Marks;
 use parking_lot::Mutex;
 use pending::{Generation, Pending};
@@ -131,7 +131,11 @@ impl Sender {
         let is_awaited =
             |entry: &EntryOutline, _| entry.totals.home > 0 && awaited.contains(&entry.context.hash);
         // An entry whose outline was read always decodes.
-        let receipts: Vec<_> = parts.iter().flat_map(|part| part.select(is_awaited)).flatten().collect();
+        let receipts: Vec<_> = parts
+            .iter()
+            .flat_map(|part| part.select_with(Outline::decode_without_calls, is_awaited))
+            .flatten()
+            .collect();
         // Waking all waiters at once lets each connection send its receipts in one write.
         let (mut pending, now) = (self.pending.lock(), Instant::now());
         receipts.into_iter().for_each(|transaction| pending.executed(transaction, now));

@@ -31,7 +31,7 @@ use tokio::sync::oneshot;
 
 #[derive(Clone, Debug)]
 pub enum Outcome {
-    /// It is in a committed frame.
+    /// It is in a committed frame. Its calls may be left out.
     Executed(Box<Placed>),
     /// It will not execute unless it is sent again.
     Refused(Refusal),
@@ -191,7 +191,7 @@ impl Pending {
 
     /// The next transactions for the builder of `generation`. From now on they count as forwarded.
     pub fn take_batch(&mut self, generation: Generation, most_bytes: usize) -> Vec<Submission> {
-        let (mut batch, mut bytes) = (Vec::new(), 0);
+        let (mut batch, mut bytes, mut oldest) = (Vec::new(), 0, None::<Instant>);
         if generation != self.generation {
             return batch;
         }
@@ -203,6 +203,7 @@ impl Pending {
                 waiting.builders = waiting.builders.saturating_add(1);
             }
             waiting.stage = Stage::Forwarded;
+            oldest = Some(oldest.map_or(waiting.since, |oldest| waiting.since.min(oldest)));
             bytes += waiting.raw.len();
             let (raw, signer) = (waiting.raw.clone(), waiting.nonce.signer);
             batch.push(Submission {
@@ -214,6 +215,10 @@ impl Pending {
             bytes < most_bytes
         });
         self.backed_up_since.take_if(|_| self.outbox.is_empty());
+        if let Some(oldest) = oldest {
+            metrics::histogram!("flotilla_gateway_stage_seconds", "stage" => "before_builder")
+                .record(oldest.elapsed());
+        }
         batch
     }
 

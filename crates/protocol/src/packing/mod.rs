@@ -25,7 +25,7 @@ mod writer;
 
 pub(crate) use envelope::{compress, decompress};
 pub(crate) use pack::pack;
-pub(crate) use reader::Table;
+pub(crate) use reader::{Reader, Table};
 
 use alloy_primitives::{B256, U256, b256};
 

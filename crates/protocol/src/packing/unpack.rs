@@ -55,6 +55,16 @@ impl Reader<'_, '_> {
 
     /// Also returns its number of logs. `scratch` saves an allocation when the entry is not kept.
     pub fn entry(&mut self, scratch: &mut Vec<u8>) -> Read<(Entry, usize)> {
+        let (entry, log_count) = self.entry_up_to_calls(scratch, None)?;
+        Ok((Entry { calls: self.calls()?, ..entry }, log_count))
+    }
+
+    /// `known` is the transaction's hash, if an earlier reading has worked that out.
+    pub fn entry_up_to_calls(
+        &mut self,
+        scratch: &mut Vec<u8>,
+        known: Option<TxHash>,
+    ) -> Read<(Entry, usize)> {
         let (flags, rank) = (self.byte()?, self.integer()?);
         let has = |flag| flags & flag != 0;
         let (mut kind, mut hash) = (EntryKind::Guest, None);
@@ -62,7 +72,7 @@ impl Reader<'_, '_> {
             let raw = if has(flag::RLP) {
                 scratch.clear();
                 self.rlp(scratch)?;
-                hash = has(flag::HASHES).then(|| keccak256(&scratch));
+                hash = has(flag::HASHES).then(|| known.unwrap_or_else(|| keccak256(&scratch)));
                 if self.keep { std::mem::take(scratch).into() } else { Bytes::new() }
             } else {
                 self.bytes()?
@@ -87,7 +97,11 @@ impl Reader<'_, '_> {
             let address = reader.address()?;
             Ok(Log { address, topics: reader.list(|reader| reader.word().copied())?, data: reader.bytes()? })
         })?;
-        Ok((Entry { rank, context, kind, logs, calls: self.list(Self::call)? }, log_count))
+        Ok((Entry { rank, context, kind, logs, calls: Vec::new() }, log_count))
+    }
+
+    pub fn calls(&mut self) -> Read<Vec<Call>> {
+        self.list(Self::call)
     }
 
     fn call(&mut self) -> Read<Call> {
