@@ -20,7 +20,7 @@ use std::{
     },
     time::Duration,
 };
-use tokio::{task::JoinHandle, time::timeout};
+use tokio::{sync::watch, task::JoinHandle, time::timeout};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -28,6 +28,9 @@ struct Rig {
     log: TestLog,
     builders: HashMap<String, JoinHandle<Result<(), crate::Error>>>,
     shards_are_down: Arc<AtomicBool>,
+    /// Each key that was asked for. Answers wait for `shards_may_answer`.
+    asked: watch::Receiver<Vec<(Chain, Key)>>,
+    shards_may_answer: watch::Sender<bool>,
     gateway: Network,
     follower: Follower,
     lease: Lease,
@@ -51,13 +54,21 @@ impl Rig {
 
         let (chain, shards_are_down) = (log.nodes.node("chain-0"), Arc::<AtomicBool>::default());
         let is_down = shards_are_down.clone();
+        let ((asking, asked), (shards_may_answer, may_answer)) =
+            (watch::channel(Vec::new()), watch::channel(true));
         let router = Router::new().route(move |request: Read| {
             let rich = Value::account(Account { balance: U256::from(u64::MAX), ..Account::default() });
             let value = |(_, key): &(Chain, Key)| {
                 if let Key::Account(_) = key { rich.clone() } else { Value::Absent }
             };
             let values = Values { slot: 0, values: request.keys.iter().map(value).collect() };
-            std::future::ready(if is_down.load(Relaxed) { Err(ShardError::Behind) } else { Ok(values) })
+            let answer = if is_down.load(Relaxed) { Err(ShardError::Behind) } else { Ok(values) };
+            asking.send_modify(|asked| asked.extend(&request.keys));
+            let mut may_answer = may_answer.clone();
+            async move {
+                _ = may_answer.wait_for(|may| *may).await;
+                answer
+            }
         });
         tokio::spawn(async move { chain.serve(router).await });
 
@@ -66,6 +77,8 @@ impl Rig {
         let mut rig = Self {
             builders: specs(Role::Builder, builders).into_iter().map(start).collect(),
             shards_are_down,
+            asked,
+            shards_may_answer,
             gateway: log.nodes.node("gateway-0").net,
             follower: log.client("gateway-0").follow(Select::Frames),
             lease: Lease::default(),
@@ -185,4 +198,22 @@ async fn unreadable_keys_refuse_their_transaction_and_hold_up_no_other() {
     rig.shards_are_down.store(false, Relaxed);
     rig.submit(0, 2, &[cold]).await;
     rig.follow_until(|rig| rig.receipts.len() == 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_predicted_key_holds_up_no_other_transaction_and_is_asked_for_once() {
+    let mut rig = Rig::start(Params::default(), 1).await;
+    rig.submit(0, 0, &[payment(1, 0)]).await;
+    rig.follow_until(|rig| rig.receipts.len() == 1).await;
+
+    rig.shards_may_answer.send_replace(false);
+    let (cold, warm) = (payment(3, 0), payment(1, 1));
+    rig.submit(0, 1, &[cold.clone(), warm.clone()]).await;
+    rig.follow_until(|rig| rig.receipts.len() == 2).await;
+    assert_eq!(rig.receipts[1].0, warm.hash);
+
+    rig.shards_may_answer.send_replace(true);
+    rig.follow_until(|rig| rig.receipts.len() == 3).await;
+    let sender = (cold.home, Key::Account(cold.signer));
+    assert_eq!(rig.asked.borrow().iter().filter(|key| **key == sender).count(), 1);
 }
