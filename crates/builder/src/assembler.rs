@@ -11,8 +11,8 @@ use foldhash::HashSet;
 use rayon::prelude::*;
 use std::time::Instant;
 
-/// A frame with this many transactions would take one thread several milliseconds, which every receipt waits for.
-const PARALLEL_ENCODING: usize = 600;
+/// A frame with this many transactions would take one thread milliseconds, which every receipt waits for.
+const PARALLEL_ENCODING: usize = 200;
 
 /// Numbers a slot's frames, and lists each key that is read only once in the slot.
 pub struct Lister {

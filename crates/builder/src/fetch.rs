@@ -52,18 +52,13 @@ impl Fetcher {
         let ((hold, held), this) = (oneshot::channel(), self.clone());
         self.runtime.spawn(async move {
             let (_room, mut answers) = (room, pin!(this.read(window, keys.clone())));
-            let mut answered = Vec::with_capacity(keys.len());
-            let mut prompt = pin!(answers.as_mut().take_until(sleep(patience)));
-            while let Some(answer) = prompt.next().await {
-                // The engine will ask for a key that failed, if it is really needed.
-                answered.extend(answer.as_ref().map_or_else(|failed| &failed.keys, |fetched| &fetched.keys));
-                if let Ok(fetched) = answer {
-                    _ = this.answers.send(Input::Fetched(fetched)).await;
-                }
+            let prompt: Vec<_> = answers.as_mut().take_until(sleep(patience)).collect().await;
+            let late = unanswered(keys, &prompt);
+            // The engine will ask for a key that failed, if it is really needed.
+            for fetched in join(prompt.into_iter().flatten()) {
+                _ = this.answers.send(Input::Prefetched(fetched)).await;
             }
-            if answered.len() < keys.len() {
-                let answered = HashSet::<ChainKey>::from_iter(answered);
-                let late = keys.into_iter().filter(|key| !answered.contains(key)).collect();
+            if !late.is_empty() {
                 _ = this.answers.send(Input::Requested(late)).await;
                 drop(hold);
                 this.deliver(answers).await;
@@ -101,4 +96,29 @@ impl Fetcher {
         };
         answers.for_each_concurrent(None, deliver).await;
     }
+}
+
+fn unanswered(mut keys: Vec<ChainKey>, answers: &[Result<Fetched, Unfetched>]) -> Vec<ChainKey> {
+    let answered = answers.iter().map(|answer| answer.as_ref().map_or_else(|no| &no.keys, |yes| &yes.keys));
+    if answered.clone().map(Vec::len).sum::<usize>() == keys.len() {
+        return Vec::new();
+    }
+    let answered: HashSet<_> = answered.flatten().collect();
+    keys.retain(|key| !answered.contains(key));
+    keys
+}
+
+/// One answer for each slot that was read, which the view can install on several threads.
+fn join(answers: impl Iterator<Item = Fetched>) -> Vec<Fetched> {
+    let mut joined = Vec::<Fetched>::new();
+    for answer in answers {
+        match joined.iter_mut().find(|earlier| earlier.slot == answer.slot) {
+            Some(earlier) => {
+                earlier.keys.extend(answer.keys);
+                earlier.values.extend(answer.values);
+            }
+            None => joined.push(answer),
+        }
+    }
+    joined
 }

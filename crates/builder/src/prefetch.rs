@@ -1,8 +1,8 @@
 //! Brings transactions' keys into the view before the sequencer sees the transactions, so that each is executed once.
 //!
 //! Every few milliseconds one thread takes what has arrived, predicts its keys, and asks the shards for those that the
-//! view lacks. That round goes on to the sequencer, in order, once they have come or have taken too long. Nothing
-//! depends on a prediction: the engine still reports what is missing.
+//! view lacks. That round goes on to the sequencer, in order, once they have come or have taken too long, and
+//! starts a frame there. Nothing depends on a prediction: the engine still reports what is missing.
 
 use crate::{fetch::Fetcher, sequencer::Input, stage::Stage};
 use flotilla_engine::Scout;
@@ -16,10 +16,12 @@ use std::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-/// A request costs far more than a key, so rounds start at least this far apart unless they are full.
-const ROUND_GAP: Duration = Duration::from_millis(4);
-/// A round is full with transactions that take this much memory, which is about 3,000 usual ones.
-const ROUND_BYTES: usize = 4 << 20;
+/// Each round costs a frame and a request to each chain node, so they are this far apart unless they are full.
+const ROUND_GAP: Duration = Duration::from_millis(6);
+/// Keys are predicted this often while a round gathers, so that little is left to do when it ends.
+const PREDICTION_GAP: Duration = Duration::from_millis(2);
+/// A round is full with transactions that take this much memory, which is about a full frame of usual ones.
+const ROUND_BYTES: usize = 5 << 19;
 /// How many rounds may wait for their keys, and how many more for the sequencer.
 pub const ROUNDS: usize = 16;
 /// How long a slow shard may hold up transactions that don't need it.
@@ -33,6 +35,14 @@ pub struct Prefetcher {
     pub fetcher: Fetcher,
     /// The final slots at which shards may read.
     pub window: watch::Receiver<RangeInclusive<Slot>>,
+}
+
+#[derive(Default)]
+struct Gathered {
+    /// Batches of one epoch are joined up.
+    inputs: Vec<Input>,
+    keys: Vec<ChainKey>,
+    bytes: usize,
 }
 
 struct Round {
@@ -52,54 +62,54 @@ impl Prefetcher {
     }
 
     fn run(mut self, mut arrivals: mpsc::Receiver<Input>, rounds: mpsc::Sender<Round>) -> Option<()> {
-        let mut predicted = Vec::new();
+        let (mut gathered, mut ends) = (Gathered::default(), Instant::now());
         loop {
-            let first = arrivals.blocking_recv()?;
+            let mut next = Some(arrivals.blocking_recv()?);
+            loop {
+                let is_due = Instant::now() >= ends;
+                // Only what is there already, or a steady stream would keep the round open.
+                let waiting = (0..arrivals.len()).map_while(|_| arrivals.try_recv().ok());
+                let mut waiting = next.take().into_iter().chain(waiting);
+                if waiting.any(|input| gathered.add(input, &mut self.scout) >= ROUND_BYTES) || is_due {
+                    break;
+                }
+                std::thread::sleep(PREDICTION_GAP.min(ends.saturating_duration_since(Instant::now())));
+            }
             let started = Instant::now();
-            let (inputs, is_full) = gather(first, &mut arrivals);
-            self.predict(&inputs, &mut predicted);
-            let missing = self.census.missing(&predicted);
-            let window = self.window.borrow().clone();
+            ends = started + ROUND_GAP;
+            let (missing, window) = (self.census.missing(&gathered.keys), self.window.borrow().clone());
             let keys = (!missing.is_empty()).then(|| self.fetcher.prefetch(window, missing, LONGEST_HOLD));
-            rounds.blocking_send(Round { inputs, started, keys: keys.flatten() }).ok()?;
-            if !is_full {
-                std::thread::sleep(ROUND_GAP.saturating_sub(started.elapsed()));
-            }
-        }
-    }
-
-    fn predict(&mut self, inputs: &[Input], keys: &mut Vec<ChainKey>) {
-        keys.clear();
-        for input in inputs {
-            let Input::Submitted { transactions, .. } = input else { continue };
-            for pending in transactions {
-                let most = keys.len() + MAX_HINTS;
-                self.scout.keys(&pending.transaction, keys);
-                keys.truncate(most);
-            }
+            rounds.blocking_send(Round { inputs: gathered.take(), started, keys: keys.flatten() }).ok()?;
         }
     }
 }
 
-/// Joins up what is waiting, and says whether it had to leave some.
-fn gather(first: Input, arrivals: &mut mpsc::Receiver<Input>) -> (Vec<Input>, bool) {
-    let (mut inputs, mut bytes) = (Vec::new(), 0);
-    for mut input in [first].into_iter().chain(std::iter::from_fn(|| arrivals.try_recv().ok())) {
-        if let Input::Submitted { transactions, .. } = &input {
-            bytes += transactions.iter().map(|pending| pending.bytes()).sum::<usize>();
+impl Gathered {
+    /// Returns how much memory the round's transactions now take.
+    fn add(&mut self, mut input: Input, scout: &mut Scout) -> usize {
+        if let Input::Submitted { epoch, transactions } = &mut input {
+            for pending in &*transactions {
+                let most = self.keys.len() + MAX_HINTS;
+                scout.keys(&pending.transaction, &mut self.keys);
+                self.keys.truncate(most);
+                self.bytes += pending.bytes();
+            }
+            if let Some(Input::Submitted { epoch: same, transactions: earlier }) = self.inputs.last_mut()
+                && same == epoch
+            {
+                earlier.append(transactions);
+                return self.bytes;
+            }
         }
-        match (inputs.last_mut(), &mut input) {
-            (
-                Some(Input::Submitted { epoch: same, transactions: earlier }),
-                Input::Submitted { epoch, transactions },
-            ) if same == epoch => earlier.append(transactions),
-            _ => inputs.push(input),
-        }
-        if bytes >= ROUND_BYTES {
-            return (inputs, true);
-        }
+        self.inputs.push(input);
+        self.bytes
     }
-    (inputs, false)
+
+    fn take(&mut self) -> Vec<Input> {
+        self.keys.clear();
+        self.bytes = 0;
+        std::mem::take(&mut self.inputs)
+    }
 }
 
 async fn release(mut held: mpsc::Receiver<Round>, sequencer: mpsc::Sender<Input>) -> Option<()> {

@@ -56,6 +56,8 @@ pub enum Input {
         keys: Vec<ChainKey>,
         reply: oneshot::Sender<Evidence>,
     },
+    /// Predicted keys, which nobody here waits for.
+    Prefetched(Fetched),
     /// Predicted keys that are slow to come. An answer or a failure follows for each.
     Requested(Vec<ChainKey>),
     Fetched(Fetched),
@@ -192,6 +194,7 @@ impl Sequencer {
             Input::Submitted { epoch, transactions } => {
                 if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch) {
                     transactions.into_iter().for_each(|pending| term.submit(head, pending));
+                    term.hasten();
                 }
             }
             Input::Pressed(lines) => {
@@ -210,6 +213,7 @@ impl Sequencer {
                 head.cold.warm(&head.view, keys, now);
                 _ = reply.send(Evidence { env: head.tip.env().clone(), values });
             }
+            Input::Prefetched(fetched) => _ = head.view.install(fetched),
             Input::Requested(keys) => head.cold.requested(keys, now),
             Input::Fetched(fetched) => self.install(fetched, now),
             Input::FetchFailed(keys) => self.retry(keys, now),

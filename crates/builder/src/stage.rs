@@ -7,7 +7,7 @@ use std::time::Duration;
 pub enum Stage {
     /// From a transaction's arrival until the call that includes it starts. Sampled.
     BeforeExecution,
-    /// A round of arrivals, from predicting their keys until those have come.
+    /// A round of arrivals, from its end until its keys have come.
     Prefetch,
     /// One request to a chain node.
     ColdRead,

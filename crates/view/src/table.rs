@@ -1,4 +1,4 @@
-//! Every key in memory, in stripes that a large frame's writes update side by side.
+//! Every key in memory, in stripes that take a large batch of updates side by side.
 
 use crate::{
     history::Stored,
@@ -6,12 +6,12 @@ use crate::{
     layers::Stamp,
     stripe::{Stripe, Update},
 };
-use flotilla_protocol::{Chain, Changes, Key};
+use flotilla_protocol::{Chain, Key};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::io;
 
 /// Fewer take less time than waking other threads.
-const PARALLEL_WRITES: usize = 3_000;
+const PARALLEL_UPDATES: usize = 1_500;
 
 pub(crate) struct Table {
     pub stripes: Box<[Stripe; STRIPES]>,
@@ -50,33 +50,28 @@ impl Table {
         }
     }
 
-    pub fn write(&mut self, frame: &[(Chain, &Changes)], stamp: Stamp) {
-        let count = frame.iter().map(|(_, changes)| changes.writes.len()).sum();
-        let writes = frame
-            .iter()
-            .flat_map(|(chain, changes)| changes.writes.iter().map(|(key, value)| (*chain, key, value)));
-        let Some(helpers) = self.helpers.as_ref().filter(|_| count >= PARALLEL_WRITES) else {
-            return self.deal(writes, count).for_each(|(stripe, writes)| stripe.write(&writes, stamp));
+    /// Gives each stripe its share of `count` updates.
+    pub fn update<'a>(
+        &mut self,
+        updates: impl Iterator<Item = Update<'a>> + Clone + Sync,
+        count: usize,
+        apply: impl Fn(&mut Stripe, &[Update]) + Sync,
+    ) {
+        let share = || Vec::with_capacity(2 * count / STRIPES);
+        let Some(helpers) = self.helpers.as_ref().filter(|_| count >= PARALLEL_UPDATES) else {
+            let mut shares: [_; STRIPES] = std::array::from_fn(|_| share());
+            updates.for_each(|update| shares[stripe_of(update.1)].push(update));
+            return self.stripes.iter_mut().zip(shares).for_each(|(stripe, share)| apply(stripe, &share));
         };
-        let write = |(at, stripe): (usize, &mut Stripe)| {
-            let own: Vec<_> = writes.clone().filter(|(_, key, _)| stripe_of(key) == at).collect();
-            stripe.write(&own, stamp);
+        let update = |(at, stripe): (usize, &mut Stripe)| {
+            let mut own = share();
+            updates.clone().filter(|(_, key, _)| stripe_of(key) == at).for_each(|update| own.push(update));
+            apply(stripe, &own);
         };
         let mut stripes = self.stripes.iter_mut().enumerate();
         helpers.in_place_scope(|scope| {
-            stripes.by_ref().take(STRIPES - 1).for_each(|stripe| scope.spawn(|_| write(stripe)));
-            stripes.for_each(write);
+            stripes.by_ref().take(STRIPES - 1).for_each(|stripe| scope.spawn(|_| update(stripe)));
+            stripes.for_each(update);
         });
-    }
-
-    /// Each stripe, with its share of `count` updates.
-    pub fn deal<'a>(
-        &mut self,
-        updates: impl Iterator<Item = Update<'a>>,
-        count: usize,
-    ) -> impl Iterator<Item = (&mut Stripe, Vec<Update<'a>>)> {
-        let mut shares: [_; STRIPES] = std::array::from_fn(|_| Vec::with_capacity(2 * count / STRIPES));
-        updates.for_each(|update| shares[stripe_of(update.1)].push(update));
-        self.stripes.iter_mut().zip(shares)
     }
 }

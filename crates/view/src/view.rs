@@ -39,7 +39,7 @@ impl View {
         Self { table, layers: Layers::new(), head: 0, final_slot: 0 }
     }
 
-    /// Starts threads that help to apply large frames. That takes less time, and a little more CPU.
+    /// Starts threads that help with large frames and answers. That takes less time, and a little more CPU.
     pub fn start_helpers(&mut self) -> io::Result<()> {
         self.table.start_helpers()
     }
@@ -89,7 +89,12 @@ impl View {
     /// Adds one frame to the open slot.
     pub fn apply<'a>(&mut self, frame: impl IntoIterator<Item = (Chain, &'a Changes)>) {
         self.head = self.layers.push_frame();
-        self.table.write(&Vec::from_iter(frame), self.head);
+        let frame = Vec::from_iter(frame);
+        let count = frame.iter().map(|(_, changes)| changes.writes.len()).sum();
+        let writes = frame
+            .iter()
+            .flat_map(|(chain, changes)| changes.writes.iter().map(|(key, value)| (*chain, key, value)));
+        self.table.update(writes, count, |stripe, writes| stripe.write(writes, self.head));
     }
 
     /// Follows any event but a frame, which its follower decodes and passes to [`Self::apply`].
@@ -169,7 +174,7 @@ impl View {
         let Fetched { slot, keys, values } = fetched;
         let Some(end) = self.end_of(slot).filter(|_| slot <= self.final_slot) else { return Err(keys) };
         let updates = keys.iter().zip(&values).map(|((chain, key), value)| (*chain, key, value));
-        self.table.deal(updates, keys.len()).for_each(|(stripe, values)| stripe.fill(&values, end.stamp));
+        self.table.update(updates, keys.len(), |stripe, values| stripe.fill(values, end.stamp));
         Ok(keys)
     }
 

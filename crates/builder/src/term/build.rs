@@ -16,8 +16,11 @@ use std::time::{Duration, Instant};
 
 /// How long one frame may execute.
 const FRAME_TIME: Duration = Duration::from_millis(10);
-/// A frame costs every node much however small it is, so only full ones come closer together than this.
+/// A frame costs every node much however small it is. The prefetcher's rounds set the pace, and each starts a frame.
+/// Other work waits this long for a round to share one with, unless it fills a frame by itself.
 const FRAME_GAP: Duration = Duration::from_millis(8);
+/// Rounds that come closer together than this share a frame.
+const SHORTEST_GAP: Duration = Duration::from_millis(3);
 /// The pause after an attempt that made no frame.
 pub const RETRY_GAP: Duration = Duration::from_millis(1);
 /// The least time between two allowances.
@@ -45,7 +48,13 @@ impl Term {
     }
 
     pub fn resting_until(&self) -> Option<Instant> {
-        (self.run.redo.is_none() && !self.has_full_frame()).then_some(self.run.frame_at.min(self.run.seal_at))
+        let until = self.run.frame_at.min(self.run.rested_at).min(self.run.seal_at);
+        (self.run.redo.is_none() && !self.has_full_frame()).then_some(until)
+    }
+
+    /// Notes that a round of transactions has come, so that the next frame has nothing more to wait for.
+    pub fn hasten(&mut self) {
+        self.run.frame_at = self.run.frame_at.min(self.run.rested_at);
     }
 
     fn has_full_frame(&self) -> bool {
@@ -124,6 +133,7 @@ impl Term {
             let unconfirmed = self.outbox.steps();
             self.run.stalled = self.build_new(head, executor, &env, now, effects) == 0;
             self.run.frame_at = now + if self.outbox.steps() > unconfirmed { FRAME_GAP } else { RETRY_GAP };
+            self.run.rested_at = now + SHORTEST_GAP;
             self.run.redo.iter_mut().for_each(|redo| redo.passed += 1);
         }
         head.cold.hurry();

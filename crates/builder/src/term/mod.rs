@@ -49,6 +49,8 @@ struct Run {
     seal_at: Instant,
     /// When the next frame is due, unless a full one is ready sooner.
     frame_at: Instant,
+    /// How far new transactions may bring that forward.
+    rested_at: Instant,
     /// The last attempt at a frame got nowhere, so even a full pool waits for `frame_at`.
     stalled: bool,
 }
@@ -74,6 +76,7 @@ impl Run {
             redo_cursor: head.redo_cursor,
             seal_at: head.opened + Duration::from_millis(head.params.slot_ms),
             frame_at: now,
+            rested_at: now,
             stalled: false,
         };
         let start = RunStart { epoch, tip: head.tip.clone(), redo };
