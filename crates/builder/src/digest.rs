@@ -4,9 +4,7 @@
 //! record, and every builder its view.
 
 use crate::pending::Sender;
-use flotilla_protocol::{
-    Chain, Changes, EncodedPart, EntryKind, Frame, Part, Transaction, codec::DecodeError,
-};
+use flotilla_protocol::{Chain, Changes, EncodedPart, Frame, SignedPart, Transaction, codec::DecodeError};
 use std::sync::Arc;
 
 /// How many of a frame's transactions a standby rehearses.
@@ -26,26 +24,20 @@ impl Digest {
     }
 }
 
-pub fn parts(frame: &Frame) -> Vec<Part> {
-    decode_each(frame, EncodedPart::decode)
+pub fn signed(frame: &Frame) -> Vec<SignedPart> {
+    decode_each(frame, EncodedPart::decode_signed)
 }
 
 pub fn senders(frame: &Frame) -> Vec<Sender> {
-    let entries = decode_each(frame, EncodedPart::outline).into_iter().flat_map(|part| part.entries);
-    entries
-        .filter(|entry| entry.totals.home > 0)
-        .map(|entry| (entry.context.home, entry.context.signer))
-        .collect()
+    let on = |(chain, signers): (Chain, Vec<_>)| signers.into_iter().map(move |signer| (chain, signer));
+    decode_each(frame, EncodedPart::decode_signers).into_iter().flat_map(on).collect()
 }
 
 fn sample(frame: &Frame) -> Vec<Arc<Transaction>> {
-    let entries = parts(frame).into_iter().flat_map(|part| part.entries);
+    let entries = signed(frame).into_iter().flat_map(|part| part.transactions);
     let mut first: Vec<_> = entries.filter(|entry| (entry.rank as usize) < SAMPLE).collect();
-    first.sort_unstable_by_key(|entry| entry.order());
-    let transactions = first.into_iter().filter_map(|entry| match entry.kind {
-        EntryKind::Home { raw, .. } => Transaction::with_signer(raw, entry.context.signer).ok(),
-        EntryKind::Guest => None,
-    });
+    first.sort_unstable_by_key(|entry| entry.rank);
+    let transactions = first.into_iter().flat_map(|entry| Transaction::with_signer(entry.raw, entry.signer));
     transactions.map(Arc::new).collect()
 }
 

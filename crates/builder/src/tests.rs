@@ -1,6 +1,6 @@
 //! Whole builders, on a real log and real sockets. Nothing is verified, so genesis stays the final slot.
 
-use crate::{digest, testing};
+use crate::testing;
 use alloy_primitives::{Address, TxHash, U256};
 use flotilla_log::{Follower, Select, testing::TestLog};
 use flotilla_net::{Network, Peer, Router, testing::specs};
@@ -97,7 +97,7 @@ impl Rig {
                     (_, Event::Epoch(lease) | Event::CaughtUp { lease, .. }) => self.lease = lease,
                     (_, Event::Sealed { record, .. }) => self.sealed = record.slot(),
                     (index, Event::Frame(frame)) => {
-                        let entries = digest::parts(&frame).into_iter().flat_map(|part| part.entries);
+                        let entries = frame.body.iter().flat_map(|part| part.decode().unwrap().entries);
                         self.receipts
                             .extend(entries.map(|entry| (entry.context.hash, frame.header.position, index)));
                     }

@@ -198,6 +198,16 @@ fn a_redo_resumes_from_its_cursor() {
     assert_eq!(redo.remaining(9).count(), 0);
 }
 
+fn signed(Part { chain, changes, entries, dropped, .. }: Part) -> SignedPart {
+    let at_home = |Entry { rank, context, kind, .. }| match kind {
+        EntryKind::Home { raw, revisions, .. } => {
+            Some(SignedEntry { rank, signer: context.signer, raw, revisions })
+        }
+        EntryKind::Guest => None,
+    };
+    SignedPart { chain, changes, transactions: entries.into_iter().filter_map(at_home).collect(), dropped }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(4096))]
 
@@ -235,7 +245,10 @@ proptest! {
         let encoded = EncodedPart([vec![PART_VERSION], zstd::bulk::compress(&plain, 1)?].concat().into());
 
         prop_assert_eq!(encoded.outline().is_ok(), encoded.decode().is_ok());
+        prop_assert_eq!(encoded.decode_signed().ok(), encoded.decode().ok().map(signed));
         if let (Ok(outline), Ok(part)) = (encoded.outline(), encoded.decode()) {
+            let signers = signed(part.clone()).transactions.iter().map(|entry| entry.signer).collect();
+            prop_assert_eq!(encoded.decode_signers(), Ok((part.chain, signers)));
             prop_assert_eq!((outline.chain, outline.frame), (part.chain, part.frame));
             prop_assert_eq!((&outline.changes.writes, &outline.dropped), (&part.changes.writes, &part.dropped));
             prop_assert_eq!(outline.entries.len(), part.entries.len());

@@ -1,8 +1,8 @@
 //! A redo's transactions, as they come out of its sources. No I/O.
 
 use crate::{digest, pending::Sender};
-use alloy_primitives::{Bytes, TxHash};
-use flotilla_protocol::{Chain, EntryKind, Frame, Part, Transaction};
+use alloy_primitives::{Bytes, TxHash, keccak256};
+use flotilla_protocol::{Chain, Frame, SignedEntry, SignedPart, Transaction};
 use flotilla_view::ChainKey;
 use std::{ops::Range, sync::Arc};
 
@@ -24,7 +24,7 @@ impl Source {
         match self.content {
             Content::Competing(raw) => Chunk::competing(raw),
             Content::Abandoned(frame, Range { start, end }) => {
-                Chunk::abandoned(digest::parts(&frame), start as usize..end as usize, recover_signers)
+                Chunk::abandoned(digest::signed(&frame), start as usize..end as usize, recover_signers)
             }
         }
     }
@@ -78,32 +78,27 @@ impl Chunk {
 
     /// Some of an abandoned frame's transactions, by their places in its order. There is an item for each
     /// place even if the frame has too few, since the cursor counts what the log counted.
-    fn abandoned(parts: Vec<Part>, places: Range<usize>, recover_signers: bool) -> Self {
+    fn abandoned(parts: Vec<SignedPart>, places: Range<usize>, recover_signers: bool) -> Self {
         let mut chunk = Self::default();
         let (mut homes, mut listed) = (Vec::new(), Vec::new());
-        for Part { chain, entries, changes, dropped, .. } in parts {
+        for SignedPart { chain, changes, transactions, dropped } in parts {
             chunk.keys.extend(changes.keys().map(|key| (chain, *key)));
             listed.extend(dropped.into_iter().map(|hash| (chain, hash)));
-            homes.extend(entries.into_iter().filter_map(|entry| {
-                let order = entry.order();
-                let EntryKind::Home { raw, revisions, .. } = entry.kind else { return None };
-                Some((order, entry.context, raw, revisions))
-            }));
+            homes.extend(transactions.into_iter().map(|entry| (chain, entry)));
         }
-        homes.sort_unstable_by_key(|(order, ..)| *order);
+        homes.sort_unstable_by_key(|(home, entry)| (entry.rank, *home));
         let item = |place: usize| {
-            let Some((_, context, raw, revisions)) = homes.get(place) else {
+            let Some((home, SignedEntry { signer, raw, revisions, .. })) = homes.get(place) else {
                 return Item::default();
             };
-            let transaction = if recover_signers {
-                Transaction::recover(raw.clone())
-            } else {
-                Transaction::with_signer(raw.clone(), context.signer)
+            let transaction = match recover_signers {
+                true => Transaction::recover(raw.clone()),
+                false => Transaction::with_signer(raw.clone(), *signer),
             };
-            let revoked = Some((context.home, context.hash));
+            let hash = transaction.as_ref().map_or_else(|_| keccak256(raw), |transaction| transaction.hash);
             Item {
                 transaction: transaction.ok().map(Arc::new),
-                revoked,
+                revoked: Some((*home, hash)),
                 revisions: revisions.saturating_add(1),
                 listed: Vec::new(),
             }

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Entry,
-    EntryKind, Key, Log, StorageAccess, TxContext, Value,
+    EntryKind, Key, Log, SignedEntry, StorageAccess, TxContext, Value,
 };
 use alloy_primitives::{Bytes, TxHash, keccak256};
 
@@ -57,6 +57,19 @@ impl Reader<'_, '_> {
     pub fn entry(&mut self, scratch: &mut Vec<u8>) -> Read<(Entry, usize)> {
         let (entry, log_count) = self.entry_up_to_calls(scratch, None)?;
         Ok((Entry { calls: self.calls()?, ..entry }, log_count))
+    }
+
+    /// Reads all entries, and returns those at home. It works out no hashes.
+    pub fn signed_entries(&mut self) -> Read<Vec<SignedEntry>> {
+        let (mut signed, mut scratch) = (Vec::new(), Vec::new());
+        for _ in 0..self.count()? {
+            let (entry, _) = self.entry_up_to_calls(&mut scratch, Some(TxHash::ZERO))?;
+            self.skim(Self::calls)?;
+            if let EntryKind::Home { raw, revisions, .. } = entry.kind {
+                signed.push(SignedEntry { rank: entry.rank, signer: entry.context.signer, raw, revisions });
+            }
+        }
+        Ok(signed)
     }
 
     /// `known` is the transaction's hash, if an earlier reading has worked that out.
