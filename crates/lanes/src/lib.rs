@@ -5,6 +5,9 @@
 //! a line of its own, and takes the room that the common line leaves in each turn. So a storm waits behind other
 //! traffic from its first milliseconds, before anything has decided that it is too much.
 //!
+//! Those lines take turns too. One that cannot be emptied goes to the back once it has had the room. So they share
+//! by the time that their transactions really take, which nobody has to estimate.
+//!
 //! Each line is then [metered](meter) by itself, so only the lines that keep growing are refused.
 
 mod arrivals;
@@ -18,7 +21,8 @@ pub use queue::FairQueue;
 use arrivals::Arrivals;
 use flotilla_protocol::rpc::builder::{Allowances, Lane, LineId};
 use foldhash::HashMap;
-use line::{BEHIND, Line, METERED};
+use line::Line;
+use meter::{Meter, Window};
 use std::{
     iter::once,
     time::{Duration, Instant},
@@ -28,7 +32,7 @@ use std::{
 pub const WINDOW: Duration = Duration::from_millis(100);
 /// The most lines besides the common one.
 pub const MAX_OWN_LINES: usize = 128;
-/// While the others leave no room at all, the lines that are behind lead one turn in this many.
+/// While the others leave no room at all, the lines that are behind go before the common one in one turn of this many.
 const LEAD_EVERY: u32 = 3;
 
 /// The lines at one bottleneck. The caller keeps each line's items in a `Q`, and reports how many there are.
@@ -43,22 +47,24 @@ pub struct Lines<Q> {
     shortest: [Option<usize>; 2],
     /// For how many turns running the lines that are behind have got nothing.
     turns_starved: u32,
-    /// Decides which metered line goes first.
-    rotation: usize,
+    /// Other work has had turns in this window.
+    is_excused: bool,
+    last_place: u64,
 }
 
 impl<Q: Default> Lines<Q> {
     /// A line is metered once it has been long, and has not shrunk, for `grace`.
     pub fn new(grace: Duration) -> Self {
         Self {
-            common: Line::default(),
+            common: Line::new(Meter::default()),
             own: HashMap::default(),
             arrivals: Arrivals::default(),
             grace,
             window_started: None,
             shortest: [None; 2],
             turns_starved: 0,
-            rotation: 0,
+            is_excused: false,
+            last_place: 0,
         }
     }
 
@@ -73,7 +79,9 @@ impl<Q: Default> Lines<Q> {
     pub fn separate(&mut self, lane: Lane) -> bool {
         let has_line = self.own.len() < MAX_OWN_LINES || self.own.contains_key(&lane);
         if has_line {
-            self.own.entry(lane).or_default().is_needed = true;
+            // Leaving an overloaded line is no way to escape its meter.
+            let open = || Line::new(self.common.meter.offshoot());
+            self.own.entry(lane).or_insert_with(open).is_needed = true;
         }
         has_line
     }
@@ -111,19 +119,12 @@ impl<Q: Default> Lines<Q> {
 
     /// The lines to take from, in order, with the most that each may give. The turn's room runs out at the end.
     pub fn order(&self) -> Vec<(LineId, usize)> {
-        let mut lines: Vec<_> = self.all().filter(|(_, line)| line.waiting > 0).collect();
-        // A lane that is large but keeps up goes before those that don't.
-        lines.sort_unstable_by_key(|(id, line)| (*id != LineId::Common, line.lag(), *id));
-        let start_of = |lag| lines.partition_point(|(id, line)| *id == LineId::Common || line.lag() < lag);
-        let (behind, metered) = (start_of(BEHIND), start_of(METERED));
-        let mut order: Vec<_> = lines.into_iter().map(|(id, line)| (id, line.quota)).collect();
-        let leads = self.turns_starved + 1 >= LEAD_EVERY;
-        if let Some(places) = self.rotation.checked_rem(order.len() - metered) {
-            order[metered..].rotate_left(places);
-        }
-        if leads {
-            order.rotate_left(behind);
-        }
+        let mut own: Vec<_> = self.own.iter().filter(|(_, line)| line.waiting > 0).collect();
+        own.sort_unstable_by_key(|(lane, line)| (line.rank(), **lane));
+        let mut order: Vec<_> =
+            own.into_iter().map(|(lane, line)| (LineId::Own(*lane), line.quota)).collect();
+        let place = if self.turns_starved + 1 < LEAD_EVERY { 0 } else { order.len() };
+        order.insert(place, (LineId::Common, usize::MAX));
         order
     }
 
@@ -134,14 +135,27 @@ impl<Q: Default> Lines<Q> {
 
     /// Whatever the turn did not finish must be back in line.
     pub fn end_turn(&mut self) {
-        let behind = || self.own.values().filter(|line| line.lag() >= BEHIND);
-        let is_starved =
-            behind().any(|line| line.waiting > 0) && behind().all(|line| line.turn.finished == 0);
+        let mut behind: Vec<_> = self.own.iter_mut().filter(|(_, line)| line.waiting > 0).collect();
+        let is_any_behind = !behind.is_empty();
+        behind.retain(|(_, line)| line.turn.finished > 0);
+        let is_starved = is_any_behind && behind.is_empty();
         self.turns_starved = if is_starved { (self.turns_starved + 1) % LEAD_EVERY } else { 0 };
-        self.rotation += usize::from(self.turns_starved == 0);
+        // The first of these had all the room that was left, and a throttled one had all that it may.
+        behind.sort_unstable_by_key(|(lane, line)| (line.rank(), **lane));
+        for (position, (_, line)) in behind.into_iter().enumerate() {
+            if position == 0 || line.turn.throttled > 0 {
+                self.last_place += 1;
+                line.place = self.last_place;
+            }
+        }
         once(&mut self.common).chain(self.own.values_mut()).for_each(Line::end_turn);
         let waiting = self.waiting();
         self.shortest[0] = Some(self.shortest[0].map_or(waiting, |shortest| shortest.min(waiting)));
+    }
+
+    /// Notes that a backlog elsewhere is taking turns, so the lines' growth in this window is no overload.
+    pub fn excuse(&mut self) {
+        self.is_excused = true;
     }
 
     /// Ends the window if it is over. Call it often, between turns.
@@ -152,11 +166,16 @@ impl<Q: Default> Lines<Q> {
         }
         self.window_started = Some(now);
         self.arrivals.next_window();
-        // One line may grow while a backlog drains, because the others go first.
-        let is_draining = self.shortest[0] < self.shortest[1];
+        // One line may grow while a backlog drains, because the others go first. But if refusals are what drains it,
+        // that line would only take their place.
+        let is_shrinking = self.shortest[0] < self.shortest[1] && self.metered_lines() == 0;
+        let is_draining = std::mem::take(&mut self.is_excused) || is_shrinking;
+        let window =
+            Window { elapsed, grace: self.grace, shortest: self.shortest[0].unwrap_or(0), is_draining };
         self.shortest = [None, self.shortest[0]];
-        self.common.end_window(elapsed, self.grace, is_draining);
-        self.own.retain(|_, line| line.end_window(elapsed, self.grace, is_draining));
+        // A storm's backlog is no reason to doubt the common line.
+        self.common.end_window(Window { shortest: self.common.meter.shortest(), ..window });
+        self.own.retain(|_, line| line.end_window(window));
     }
 
     /// Whether a new transaction of this lane may join. If not, that counts as [pressing](Self::press) its line.

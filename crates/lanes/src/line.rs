@@ -1,17 +1,12 @@
 //! One line, and what its past turns say about its next.
 
-use crate::meter::Meter;
-use std::time::Duration;
+use crate::meter::{Meter, Window};
 
-/// A line that is no longer than this is never overloaded. A throttled line's transactions cost far more each.
+/// No backlog this short is overload. A throttled line's transactions cost far more each.
 const SHORT: usize = 256;
 const SHORT_THROTTLED: usize = 32;
 /// A quota that has grown past this is lifted.
 const LARGEST_QUOTA: usize = 4_096;
-
-/// Two marks on the scale of [`Line::lag`].
-pub const BEHIND: u32 = 2;
-pub const METERED: u32 = u32::MAX;
 
 /// What one turn did for one line.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,31 +25,29 @@ pub struct Line<Q> {
     /// it can take would waste everybody's time.
     pub quota: usize,
     pub turn: Turn,
-    /// For how many turns running it has been left with something.
-    turns_behind: u16,
+    /// Orders the lines that are behind. Zero for one that was emptied when it last had the room.
+    pub place: u64,
     /// Its lane was heavy or throttled in this window.
     pub is_needed: bool,
     pub meter: Meter,
 }
 
-impl<Q: Default> Default for Line<Q> {
-    fn default() -> Self {
+impl<Q: Default> Line<Q> {
+    pub fn new(meter: Meter) -> Self {
         Self {
             queue: Q::default(),
             waiting: 0,
             quota: usize::MAX,
             turn: Turn::default(),
-            turns_behind: 0,
+            place: 0,
             is_needed: false,
-            meter: Meter::default(),
+            meter,
         }
     }
-}
 
-impl<Q> Line<Q> {
-    /// Ranks it by how badly it is keeping up.
-    pub fn lag(&self) -> u32 {
-        if self.meter.is_on() { METERED } else { self.turns_behind.into() }
+    /// Lines that keep up go first, and those that are known to be overloaded last.
+    pub fn rank(&self) -> (bool, u64) {
+        (self.place > 0 && self.meter.is_on(), self.place)
     }
 
     pub fn is_restrained(&self) -> bool {
@@ -67,7 +60,9 @@ impl<Q> Line<Q> {
 
     pub fn end_turn(&mut self) {
         let Turn { offered, finished, throttled } = std::mem::take(&mut self.turn);
-        self.turns_behind = if self.waiting > 0 { self.turns_behind.saturating_add(1) } else { 0 };
+        if self.waiting == 0 {
+            self.place = 0;
+        }
         self.meter.record(finished, self.waiting);
         if throttled > 0 || offered >= self.quota {
             let taken = offered - throttled;
@@ -77,11 +72,13 @@ impl<Q> Line<Q> {
     }
 
     /// Says whether the line is still in use.
-    pub fn end_window(&mut self, elapsed: Duration, grace: Duration, is_draining: bool) -> bool {
-        // There is less doubt about a line that the engine holds back, and its backlog takes far longer to drain.
-        let (short, grace) =
-            if self.quota < SHORT_THROTTLED { (SHORT_THROTTLED, grace / 2) } else { (SHORT, grace) };
-        self.meter.end_window(elapsed, grace, short, is_draining);
+    pub fn end_window(&mut self, window: Window) -> bool {
+        if self.quota < SHORT_THROTTLED {
+            // There is less doubt about a line that the engine holds back, and its backlog takes far longer to drain.
+            self.meter.end_window(Window { grace: window.grace / 2, ..window }, SHORT_THROTTLED);
+        } else {
+            self.meter.end_window(window, SHORT);
+        }
         std::mem::take(&mut self.is_needed) || self.waiting > 0 || self.meter.is_on()
     }
 }

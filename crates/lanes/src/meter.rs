@@ -9,8 +9,19 @@ use std::time::Duration;
 const TARGET_WAIT: Duration = Duration::from_millis(30);
 /// Metering ends once nothing has been refused for this long.
 const LINGER: Duration = Duration::from_millis(500);
-/// The limit is at least this part of a short line, so that service is still there to be measured.
-const LOWEST_LIMIT_PARTS: usize = 8;
+/// However little was served, so that there is still service to measure.
+const LOWEST_LIMIT: usize = 4;
+
+/// What a line's meter needs to know of a window, apart from that line.
+#[derive(Clone, Copy)]
+pub struct Window {
+    pub elapsed: Duration,
+    pub grace: Duration,
+    /// The fewest that a turn left waiting, in this line and all that share its room.
+    pub shortest: usize,
+    /// A backlog is draining, so a line that grows may only be waiting for that.
+    pub is_draining: bool,
+}
 
 #[derive(Default)]
 pub struct Meter {
@@ -23,12 +34,21 @@ pub struct Meter {
 }
 
 impl Meter {
+    /// For a new line that takes a part of this one's traffic.
+    pub fn offshoot(&self) -> Self {
+        Self { limit: self.limit.map(|_| LOWEST_LIMIT), ..Self::default() }
+    }
+
     pub fn is_on(&self) -> bool {
         self.limit.is_some()
     }
 
     pub fn limit(&self) -> Option<usize> {
         self.limit
+    }
+
+    pub fn shortest(&self) -> usize {
+        self.shortest[0].unwrap_or(0)
     }
 
     pub fn record(&mut self, served: usize, waiting: usize) {
@@ -40,25 +60,25 @@ impl Meter {
         self.unpressed_for = Duration::ZERO;
     }
 
-    /// A line no longer than `short` is never overloaded. Nor is one that waits while others' backlog drains.
-    pub fn end_window(&mut self, elapsed: Duration, grace: Duration, short: usize, is_draining: bool) {
+    /// A backlog no longer than `short` is never overload.
+    pub fn end_window(&mut self, window: Window, short: usize) {
         let [shortest, previous] = self.shortest;
         self.shortest = [None, shortest];
+        let served = std::mem::take(&mut self.served);
         let prompt =
-            (std::mem::take(&mut self.served) as f64 * TARGET_WAIT.div_duration_f64(elapsed)) as usize;
+            LOWEST_LIMIT.max((served as f64 * TARGET_WAIT.div_duration_f64(window.elapsed)) as usize);
         // `None`, for a window without a turn, is less than any length. Such a window says nothing of capacity.
-        let is_growing = shortest > Some(prompt.max(short)) && shortest >= previous && !is_draining;
-        self.growing_for =
-            if is_growing { self.growing_for + elapsed.min(crate::WINDOW) } else { Duration::ZERO };
-        self.unpressed_for += elapsed;
-        if self.growing_for >= grace {
+        let is_long = shortest > Some(prompt) && window.shortest > short;
+        let is_growing = is_long && shortest >= previous && !window.is_draining;
+        self.growing_for = if is_growing { self.growing_for + crate::WINDOW } else { Duration::ZERO };
+        self.unpressed_for += window.elapsed;
+        if self.growing_for >= window.grace {
             self.press();
         } else if !self.is_on() || self.unpressed_for > LINGER {
             self.limit = None;
             return;
         }
-        if shortest.is_some() {
-            self.limit = Some(prompt.max(short / LOWEST_LIMIT_PARTS));
-        }
+        // One slow window must not close the line, because it would then have too little to show what it can take.
+        self.limit = Some(prompt.max(self.limit.unwrap_or(0) / 2));
     }
 }

@@ -155,7 +155,11 @@ fn equal_storms_share_that_room() {
 #[test]
 fn a_large_lane_that_keeps_up_is_not_taken_for_a_storm() {
     let popular = Source { per_frame: 100, gas: 1_000_000, ..SWAPS };
-    let [payments, popular, ..] = Rig::new().run(5 * SECOND, [PAYMENTS, popular, SWAPS, TANGLE]);
+    let (mut rig, sources) = (Rig::new(), [PAYMENTS, popular, SWAPS, TANGLE]);
+    // Until the storms are metered, it takes turns with them whenever it has fallen behind.
+    let [_, at_first, ..] = rig.run(SECOND, sources);
+    assert!(at_first.refused == 0 && at_first.longest_wait <= 8 * FRAME, "{at_first:?}");
+    let [payments, popular, ..] = rig.run(4 * SECOND, sources);
     assert_unharmed(payments);
     assert_unharmed(popular);
 }
@@ -195,4 +199,15 @@ fn at_three_times_capacity_all_kinds_are_served_promptly_and_service_then_recove
     rig.run(SECOND, calm);
     assert!(rig.pool.lines.allowances().is_empty());
     rig.run(SECOND, calm).into_iter().for_each(assert_unharmed);
+}
+
+#[test]
+fn a_cheap_lane_keeps_its_rate_among_many_costly_ones_and_their_backlog_is_short() {
+    let (mut rig, hot) = (Rig::new(), Source { per_frame: 20, ..SWAPS });
+    let costly =
+        Source { per_frame: 32, lanes: 12, gas: 500_000, cost: Duration::from_millis(2), is_serial: false };
+    rig.run(5 * SECOND, [hot, costly]);
+    let [hot, costly] = rig.run(2 * SECOND, [hot, costly]);
+    assert!(hot.served >= 2 * SECOND * 18 && costly.served >= 2 * SECOND * 4, "{hot:?} {costly:?}");
+    assert!(rig.pool.len() < 300, "{} wait", rig.pool.len());
 }

@@ -70,6 +70,9 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         self.admission.tick(now);
+        if self.run.redo.is_some() {
+            self.pool.lines.excuse();
+        }
         self.pool.expire(now);
         if self.can_seal(head) && self.run.seal_at <= now {
             self.seal(head, now, effects);

@@ -33,6 +33,9 @@ pub struct Size {
     /// One builds and the others stand by
     #[arg(long, value_name = "N", default_value_t = 2)]
     builders: usize,
+    /// Threads that execute transactions [default: one a core, up to 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    builder_threads: Option<u8>,
     /// They hold the settlement log; at least 3
     #[arg(long, value_name = "N", default_value_t = 3)]
     log_nodes: usize,
@@ -121,6 +124,10 @@ impl Size {
             memory_gib: system.total_memory().div_ceil(1 << 30),
             roles: counts.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count)).collect(),
         };
-        layout::lay_out(&[machine], chains, &self.sharding, copies, port)
+        let mut nodes = layout::lay_out(&[machine], chains, &self.sharding, copies, port)?;
+        for builder in nodes.iter_mut().filter(|node| node.role == Role::Builder) {
+            builder.threads = self.builder_threads.map_or(builder.threads, usize::from);
+        }
+        Ok(nodes)
     }
 }
