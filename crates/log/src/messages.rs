@@ -8,7 +8,9 @@ use std::time::Duration;
 
 /// The longest that the leader holds a [`Poll`] for frames, and so how stale its report of silence can be.
 pub const FRAMES_POLL: Duration = Duration::from_millis(50);
-/// The longest that it holds any other request while waiting for news.
+/// The longest that a log node holds an [`AwaitBodies`].
+pub const BODIES_POLL: Duration = Duration::from_millis(500);
+/// The longest that the leader holds any other request while waiting for news.
 pub const IDLE_POLL: Duration = Duration::from_millis(250);
 /// The most frames that one request may name.
 pub const MAX_FRAMES_ASKED: usize = 4096;
@@ -133,8 +135,46 @@ pub enum Found {
 
 /// Answered once the body is synced.
 #[derive(Serialize, Deserialize)]
-pub struct PutBody(pub Bytes);
+pub struct PutBody {
+    pub body: Bytes,
+    /// The followers to pass it on to.
+    pub share: Option<Share>,
+}
 request!(PutBody, "log.put", Result<(), StoreError>);
+
+/// The part of all followers that one of a body's holders serves.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Share {
+    place: usize,
+    holders: usize,
+}
+
+impl Share {
+    /// The order of `holders` does not matter.
+    pub fn among(holders: &[StoreId], holder: StoreId) -> Self {
+        Self { place: holders.iter().filter(|other| **other < holder).count(), holders: holders.len() }
+    }
+
+    pub fn serves(self, follower_salt: usize, frame: FrameHash) -> bool {
+        follower_salt.wrapping_add(frame[0].into()).checked_rem(self.holders) == Some(self.place)
+    }
+}
+
+/// Answered as soon as a body arrives whose [`Share`] the caller is in, or after [`BODIES_POLL`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct AwaitBodies {
+    /// The last answer's `through`.
+    pub after: Option<u64>,
+    pub salt: usize,
+}
+request!(AwaitBodies, "log.new_bodies", NewBodies);
+
+/// They may not be synced yet, and may never be committed.
+#[derive(Serialize, Deserialize)]
+pub struct NewBodies {
+    pub bodies: Vec<Bytes>,
+    pub through: u64,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct GetBody(pub FrameHash);

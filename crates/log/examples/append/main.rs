@@ -37,7 +37,8 @@ struct Options {
     seconds: u32,
     log_nodes: u32,
     followers: u32,
-    /// Each reads an eighth of the chains of every record, as a chain node or a verifier does.
+    /// Each reads some chains of every record, as a chain node does. Together they read it four times, or more
+    /// if there are over 256.
     readers: u32,
 }
 

@@ -16,17 +16,16 @@ use tokio::{
 };
 
 const SLOT_MS: u32 = 2500;
-/// How many readers share one copy of the record between them.
-const READERS_A_COPY: u32 = 8;
 
 /// Runs the stream, checks what arrives, and prints the waits. `client` gives a node's client, and where it runs.
 pub async fn measure(options: Options, client: impl Fn(&str) -> (LogClient, Handle)) {
     let start = Instant::now() + Duration::from_secs(2);
     let reads = Arc::new(Mutex::new(Vec::new()));
+    let readers_a_copy = (options.readers / 4).clamp(1, 64);
     for reader in 0..options.readers {
         let (log, runtime) = client(&format!("chain-{reader}"));
-        let chains = Params::default().all_chains().iter().skip((reader % READERS_A_COPY) as usize);
-        runtime.spawn(read(log, chains.step_by(READERS_A_COPY as usize).collect(), reads.clone()));
+        let chains = Params::default().all_chains().iter().skip((reader % readers_a_copy) as usize);
+        runtime.spawn(read(log, chains.step_by(readers_a_copy as usize).collect(), reads.clone()));
     }
     let (log, runtime) = client("verifier-0");
     runtime.spawn(verify(log));

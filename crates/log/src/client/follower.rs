@@ -1,10 +1,10 @@
 //! The log's events, in order.
 //!
-//! One loop polls the leader for notices. Another fetches the bodies of many frames at once and hands the
-//! events over in order. Both are bounded, so a slow reader only falls behind, and if it falls too far it
+//! One loop polls the leader for notices. Another gets the bodies of many frames at once, unless they
+//! came [early](super::early), and hands the events over in order. Both are bounded, so a slow reader only falls behind, and if it falls too far it
 //! starts again.
 
-use super::{LogClient, LogError};
+use super::{LogClient, LogError, early::Early};
 use crate::{
     ledger::{FrameRef, Notice},
     messages::{FRAMES_POLL, IDLE_POLL, Poll, Polled, Subscribe},
@@ -52,12 +52,19 @@ impl Follower {
     pub(super) fn start(log: LogClient, select: Select) -> Self {
         let (sender, events) = mpsc::channel(READY_EVENTS);
         let pulse = Arc::<Mutex<_>>::default();
-        let feed = Feed { log, with_frames: select == Select::Frames, events: sender, pulse: pulse.clone() };
+        let feed = Feed {
+            log,
+            with_frames: select == Select::Frames,
+            events: sender,
+            pulse: pulse.clone(),
+            early: Arc::default(),
+        };
         tokio::spawn(async move {
             tokio::select! {
                 biased;
                 () = feed.events.closed() => {}
                 () = feed.run(select) => {}
+                () = feed.early.clone().run(feed.log.clone()), if feed.with_frames => {}
             }
         });
         Self { events, pulse, epoch: 0 }
@@ -90,7 +97,11 @@ struct Feed {
     with_frames: bool,
     events: mpsc::Sender<(LogIndex, Event)>,
     pulse: Arc<Mutex<Option<Pulse>>>,
+    early: Arc<Early>,
 }
+
+/// A notice, and when it was heard of unless it is a replay of the past.
+type Queued = (LogIndex, Notice, Option<Instant>);
 
 /// What the reader has been given.
 struct Progress {
@@ -126,7 +137,7 @@ impl Feed {
     }
 
     /// Returns when the leader no longer has the next notice.
-    async fn poll(&self, index: LogIndex, base: Option<Slot>, out: &mpsc::Sender<(LogIndex, Notice)>) {
+    async fn poll(&self, index: LogIndex, base: Option<Slot>, out: &mpsc::Sender<Queued>) {
         let (with_frames, leader) = (self.with_frames, &self.log.0.leader);
         let hold = if with_frames { FRAMES_POLL } else { IDLE_POLL };
         let mut after = self.introduce(index, base, out).await;
@@ -139,21 +150,17 @@ impl Feed {
             };
             *self.pulse.lock() =
                 Some(Pulse { valid_until: Instant::now() + hold + LEADER_GRACE, epoch, silence });
-            for notice in notices {
-                _ = out.send(notice).await;
+            let heard = Some(Instant::now());
+            for (index, notice) in notices {
+                _ = out.send((index, notice, heard)).await;
             }
             after = through;
         }
     }
 
     /// Sends everything from `Start` to `CaughtUp`, and returns the index that this reaches.
-    async fn introduce(
-        &self,
-        index: LogIndex,
-        base: Option<Slot>,
-        out: &mpsc::Sender<(LogIndex, Notice)>,
-    ) -> LogIndex {
-        let send = async |event| _ = out.send((index, Notice::Other(event))).await;
+    async fn introduce(&self, index: LogIndex, base: Option<Slot>, out: &mpsc::Sender<Queued>) -> LogIndex {
+        let send = async |event| _ = out.send((index, Notice::Other(event), None)).await;
         let (request, leader) = (Subscribe { with_frames: self.with_frames }, &self.log.0.leader);
         let (replay, reached) = persist(|| leader.call(&request, Duration::ZERO)).await;
         for notice in replay {
@@ -164,8 +171,10 @@ impl Feed {
                     }
                     _ => send(Event::Start { base: newest, open }).await,
                 },
-                Notice::Other(Event::CaughtUp { .. }) => _ = out.send((reached, notice)).await,
-                _ => _ = out.send((index, notice)).await,
+                Notice::Other(Event::CaughtUp { .. }) => {
+                    _ = out.send((reached, notice, Some(Instant::now()))).await
+                }
+                _ => _ = out.send((index, notice, None)).await,
             }
         }
         reached
@@ -177,7 +186,7 @@ impl Feed {
         base: Slot,
         newest: &RecordHeader,
         open: SlotEnv,
-        out: &mpsc::Sender<(LogIndex, Notice)>,
+        out: &mpsc::Sender<Queued>,
         index: LogIndex,
     ) {
         if base > newest.slot() {
@@ -202,28 +211,47 @@ impl Feed {
                 _ => vec![Event::Start { base: info.header, open: next }],
             };
             for event in events {
-                _ = out.send((index, Notice::Other(event))).await;
+                _ = out.send((index, Notice::Other(event), None)).await;
             }
         }
     }
 
     /// Returns when the notices end, or a body is no longer on the log.
-    async fn deliver(&self, mut notices: mpsc::Receiver<(LogIndex, Notice)>, progress: &mut Progress) {
-        let complete = |(index, notice)| async move {
+    async fn deliver(&self, mut notices: mpsc::Receiver<Queued>, progress: &mut Progress) {
+        let complete = |(index, notice, heard)| async move {
             match notice {
-                Notice::Frame(frame) => Some((index, Event::Frame(self.fetch(&frame).await?))),
-                Notice::Other(event) => Some((index, event)),
+                Notice::Frame(frame) => Some((index, Event::Frame(self.frame(&frame, heard).await?), heard)),
+                Notice::Other(event) => Some((index, event, heard)),
             }
         };
         let events = stream::poll_fn(|context| notices.poll_recv(context)).map(complete);
         let mut events = events.buffered(PARALLEL_FETCHES);
-        while let Some(Some((index, event))) = events.next().await {
+        while let Some(Some((index, event, heard))) = events.next().await {
+            self.early.note_progress(heard);
             progress.index = index;
             if let Event::Final { slot } = event {
                 progress.base = progress.base.map(|_| slot);
                 self.log.0.unfinal.lock().release(slot);
             }
             _ = self.events.send((index, event)).await;
+        }
+    }
+
+    async fn frame(&self, frame: &FrameRef, heard: Option<Instant>) -> Option<Arc<Frame>> {
+        if let Some(own) = self.log.0.unfinal.lock().get(&frame.hash) {
+            return Some(own.frame);
+        }
+        let fetch = async {
+            self.early.overdue(&self.log, frame, heard).await;
+            self.fetch(frame).await
+        };
+        tokio::select! {
+            biased;
+            body = self.early.claim(frame.hash) => {
+                self.log.0.unfinal.lock().insert(frame.hash, &body);
+                Some(body.frame)
+            }
+            fetched = fetch => fetched,
         }
     }
 

@@ -1,6 +1,7 @@
 //! How every other role uses the log.
 
 mod appender;
+mod early;
 mod follower;
 mod leader;
 mod read;

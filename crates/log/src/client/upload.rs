@@ -4,7 +4,7 @@ use super::stores::{Store, Stores, patience};
 use crate::{
     COPIES, SYNCED_COPIES,
     ledger::StoreId,
-    messages::{PutBody, StoreError},
+    messages::{PutBody, Share, StoreError},
 };
 use bytes::Bytes;
 use std::{
@@ -26,7 +26,7 @@ const MAX_UPLOADING_BYTES: usize = 32 << 20;
 pub(super) async fn upload(stores: &Stores, body: Bytes, turn: usize) -> Result<Vec<StoreId>, String> {
     let (acks, mut answers) = mpsc::channel(COPIES);
     let (mut synced, mut sending) = (Vec::new(), Vec::new());
-    let mut wanted = COPIES;
+    let (mut wanted, mut first_choice) = (COPIES, true);
     loop {
         let all = stores.all();
         if synced.len() >= SYNCED_COPIES.min(all.len()) {
@@ -40,11 +40,15 @@ pub(super) async fn upload(stores: &Stores, body: Bytes, turn: usize) -> Result<
         // A node that owes more than a few frames is slow, and is used last.
         let backlog = |store: &Store| store.uploading.load(Relaxed) / (4 * body.len() + (1 << 20));
         spare.sort_by_cached_key(|store| (!store.has_room.load(Relaxed), store.is_suspect(), backlog(store)));
-        for store in spare.into_iter().take(wanted.saturating_sub(synced.len() + sending.len())) {
-            sending.push(store.id);
+        spare.truncate(wanted.saturating_sub(synced.len() + sending.len()));
+        sending.extend(spare.iter().map(|store| store.id));
+        for store in spare {
+            // Only the first choice of holders passes the body on, so that no follower gets it twice.
+            let share = first_choice.then(|| Share::among(&sending, store.id));
             store.uploading.fetch_add(body.len(), Relaxed);
-            tokio::spawn(put(store.clone(), body.clone(), acks.clone()));
+            tokio::spawn(put(store.clone(), PutBody { body: body.clone(), share }, acks.clone()));
         }
+        first_choice = false;
         // The wait before trying one more node grows, so that disks that are all slow get little extra work.
         match timeout(patience(body.len() as u64) * (1 << (2 * (wanted - COPIES))), answers.recv()).await {
             Ok(Some((id, answer))) => {
@@ -63,9 +67,9 @@ pub(super) async fn upload(stores: &Stores, body: Bytes, turn: usize) -> Result<
     }
 }
 
-async fn put(store: Arc<Store>, body: Bytes, acks: mpsc::Sender<(StoreId, Result<(), StoreError>)>) {
-    let bytes = body.len();
-    let answer = store.peer.call(&PutBody(body), PUT_TIMEOUT).await;
+async fn put(store: Arc<Store>, request: PutBody, acks: mpsc::Sender<(StoreId, Result<(), StoreError>)>) {
+    let bytes = request.body.len();
+    let answer = store.peer.call(&request, PUT_TIMEOUT).await;
     let answer = answer.unwrap_or_else(|error| Err(StoreError::Failed(error.to_string())));
     store.uploading.fetch_sub(bytes, Relaxed);
     if let Err(error) = &answer {

@@ -1,7 +1,7 @@
 //! A voter's ledger and its recent notices, shared between Raft and the handlers that wait on them.
 
 use crate::ledger::{Effects, Ledger, Listing, Notice, Outcome, Proposal};
-use flotilla_protocol::{Event, LogIndex};
+use flotilla_protocol::{Event, LogIndex, Slot};
 use parking_lot::Mutex;
 use std::{collections::VecDeque, time::Duration};
 use tokio::{sync::watch, time::timeout};
@@ -71,6 +71,13 @@ impl Feed {
     pub async fn wait_for_notices(&self, after: LogIndex, with_frames: bool, hold: Duration) {
         let mut signal = if with_frames { &self.newest } else { &self.newest_of_records }.subscribe();
         _ = timeout(hold, signal.wait_for(|newest| *newest > after)).await;
+    }
+
+    pub async fn wait_for_seal(&self, slot: Slot, hold: Duration) {
+        let mut signal = self.newest_of_records.subscribe();
+        let sealed =
+            async { while self.read(Ledger::sealed_slot) < slot && signal.changed().await.is_ok() {} };
+        _ = timeout(hold, sealed).await;
     }
 
     pub async fn wait_for_work(&self, seen_version: Option<u64>, hold: Duration) {

@@ -11,7 +11,7 @@ use crate::{
     body::Body,
     client::ask_for_body,
     ledger::{Command, FrameRef, Listing},
-    messages::{Duties, Found, ListUnfinal, Lookup, Report, StoreError},
+    messages::{Duties, Found, ListUnfinal, Lookup, Report},
 };
 use flotilla_net::Node;
 use flotilla_protocol::{Slot, cluster::Role};
@@ -146,7 +146,7 @@ impl Keeper {
         match self.fetch(frame).await {
             Ok(body) => {
                 metrics::counter!("flotilla_log_repaired_bodies_total").increment(1);
-                Ok(matches!(self.shelves.store.put(body.packed).await, Ok(()) | Err(StoreError::Invalid(_))))
+                Ok(self.shelves.store.put(body).await.is_ok())
             }
             Err(LogError::Lost) if self.is_lost(frame).await => {
                 Err(Error::BodyLost { slot: frame.slot, frame: frame.hash })

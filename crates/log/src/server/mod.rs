@@ -1,6 +1,7 @@
 //! A log node. Every one keeps frame bodies; voters also run Raft.
 
 mod archive;
+mod arrivals;
 mod feed;
 mod keeper;
 mod pacer;
@@ -119,8 +120,12 @@ where
     let cache_bytes = (node.spec.cache_mib as usize) << 20;
     let store =
         Arc::new(Store::open(host.disk.clone(), cache_bytes, &host.tuning, Halt(halt.clone())).await?);
-    let shelves =
-        Arc::new(Shelves { store: store.clone(), archive: host.archive.clone(), pacer: pacer::Pacer::new() });
+    let shelves = Arc::new(Shelves {
+        store: store.clone(),
+        archive: host.archive.clone(),
+        arrivals: Default::default(),
+        pacer: pacer::Pacer::new(),
+    });
     let mut router = routes::of_store(Router::new(), shelves.clone());
     let mut tasks = JoinSet::new();
     if let Some((voter, running)) = Voter::open(node, &host, store, Halt(halt)).await? {

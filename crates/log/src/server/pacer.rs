@@ -5,7 +5,6 @@
 //! are spread over time.
 
 use crate::messages::StoreError;
-use flotilla_protocol::EncodedPart;
 use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::{
@@ -17,6 +16,8 @@ use tokio::{
 const NANOS_PER_BYTE: u64 = 4;
 /// Small responses go at once, as long as the node is no further ahead of its pace than this.
 const BURST: Duration = Duration::from_millis(2);
+/// Frames put reads back by no more than this, so that reads never starve.
+const MAX_YIELD: Duration = Duration::from_millis(20);
 const READS_AT_ONCE: usize = 2;
 /// Shorter than a reader's timeout, so that no work is done for one that has left.
 const MAX_WAIT: Duration = Duration::from_secs(3);
@@ -37,14 +38,23 @@ impl Pacer {
         turn.ok_or_else(|| StoreError::Failed("too many reads are waiting".into()))
     }
 
-    /// Waits until these parts may be sent.
-    pub async fn pace(&self, parts: &[&Vec<EncodedPart>]) {
-        let bytes: u64 = parts.iter().copied().flatten().map(|part| part.0.len() as u64).sum();
+    /// Counts bytes that go out at once, so that reads get only what is left of the node's pace.
+    pub fn make_way(&self, bytes: usize) {
+        let (now, mut free_at) = (Instant::now(), self.free_at.lock());
+        let later = now.max(*free_at) + Duration::from_nanos(bytes as u64 * NANOS_PER_BYTE);
+        *free_at = later.min(now + MAX_YIELD).max(*free_at);
+    }
+
+    /// Waits until this many bytes may be sent.
+    pub async fn pace(&self, bytes: usize) {
+        if bytes == 0 {
+            return;
+        }
         let now = Instant::now();
         let start = {
             let mut free_at = self.free_at.lock();
             let start = now.max(*free_at);
-            *free_at = start + Duration::from_nanos(bytes * NANOS_PER_BYTE);
+            *free_at = start + Duration::from_nanos(bytes as u64 * NANOS_PER_BYTE);
             start
         };
         if start > now + BURST {

@@ -1,18 +1,29 @@
 //! Answers the requests in [`crate::messages`].
 
-use super::{Archive, Voter, pacer::Pacer, store::Store};
+use super::{
+    Archive, Voter,
+    arrivals::{Arrival, Arrivals},
+    pacer::Pacer,
+    store::Store,
+};
 use crate::{
-    ledger::{Command, Ledger, Listing, Outcome, Proposal, Rejection, StoreAddress},
+    body::{Body, MAX_FRAME_BYTES},
+    ledger::{Command, Ledger, Listing, Notice, Outcome, Proposal, Rejection, StoreAddress},
     messages::*,
 };
+use bytes::Bytes;
 use flotilla_net::{Caller, Router};
-use flotilla_protocol::{RecordHeader, cluster::Role, rpc::Request};
-use std::sync::Arc;
+use flotilla_protocol::{EncodedPart, Event, RecordHeader, cluster::Role, rpc::Request};
+use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 /// How many records verifiers are shown, and how many slots may be on their way to the archive.
 const WORK_AHEAD: usize = 8;
 const ARCHIVE_AHEAD: usize = 32;
+/// A reader hears of a seal from the leader, up to about this long before other voters do.
+const SEAL_DELAY: Duration = Duration::from_millis(40);
+/// About the size of a notice of a seal or of roots.
+const RECORD_NOTICE_BYTES: usize = 20 << 10;
 
 /// Builds a router whose handlers share one piece of state.
 struct Routes<S>(Router, Arc<S>);
@@ -33,27 +44,49 @@ impl<S: Send + Sync + 'static> Routes<S> {
 pub(super) struct Shelves {
     pub store: Arc<Store>,
     pub archive: Option<Archive>,
+    pub arrivals: Arrivals,
     pub pacer: Pacer,
 }
 
 pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
     Routes(router, shelves)
-        .add(Some(Role::Builder), |node, _, PutBody(body)| async move { node.store.put(body).await })
+        .add(Some(Role::Builder), put)
+        .add(None, |node, caller, request: AwaitBodies| async move {
+            let new = node.arrivals.wait(&caller.name, request, BODIES_POLL).await;
+            node.pacer.make_way(new.bodies.iter().map(Bytes::len).sum());
+            new
+        })
         .add(None, |node, _, GetBody(hash)| async move { node.store.body(hash).await })
         .add(None, |node, _, GetParts { frames, chains }| async move {
             let _turn = node.pacer.turn().await?;
             let parts = node.store.parts(frames, chains).await?;
-            node.pacer.pace(&parts.iter().flatten().collect::<Vec<_>>()).await;
+            node.pacer.pace(bytes_of(parts.iter().flatten())).await;
             Ok(parts)
         })
         .add(None, |node, _, ReadArchive { slot, chains }| async move {
             let archive = node.archive.as_ref().ok_or(StoreError::Invalid("there is no archive".into()))?;
             let record =
                 archive.read(slot, chains).await.map_err(|error| StoreError::Failed(error.to_string()))?;
-            node.pacer.pace(&record.blocks.values().collect::<Vec<_>>()).await;
+            node.pacer.pace(bytes_of(record.blocks.values())).await;
             Ok(record)
         })
         .0
+}
+
+fn bytes_of<'a>(parts: impl Iterator<Item = &'a Vec<EncodedPart>>) -> usize {
+    parts.flatten().map(|part| part.0.len()).sum()
+}
+
+async fn put(node: Arc<Shelves>, caller: Caller, PutBody { body, share }: PutBody) -> Result<(), StoreError> {
+    if body.len() > MAX_FRAME_BYTES {
+        return Err(StoreError::Invalid(format!("a frame may take {MAX_FRAME_BYTES} bytes")));
+    }
+    let body = Body::unpack(body).map_err(|error| StoreError::Invalid(error.to_string()))?;
+    if let Some(share) = share {
+        let hash = body.frame.header.hash();
+        node.arrivals.add(Arrival { builder: caller.name, hash, share, body: body.packed.clone() });
+    }
+    node.store.put(body).await
 }
 
 pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> Router {
@@ -85,11 +118,13 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
             }))
         })
         .add(None, |voter, _, ListStores| async move { stores(&voter) })
-        .add(None, poll)
         .add(Some(Role::Verifier), work)
         .add(Some(Role::Log), report)
         .0;
-    router.route(move |request| lookup(voter.clone(), shelves.clone(), request))
+    Routes(router, Arc::new((voter, shelves)))
+        .add(None, |node, _, request| async move { poll(&node.0, &node.1.pacer, request).await })
+        .add(None, |node, _, request| async move { lookup(&node.0, &node.1, request).await })
+        .0
 }
 
 fn may_propose(caller: &Caller, command: &Command) -> bool {
@@ -116,12 +151,19 @@ async fn propose(voter: &Voter, caller: &Caller, command: Command) -> Result<Out
     written.map(|response| response.data).map_err(|_| NotLeader)
 }
 
-async fn poll(voter: Arc<Voter>, _: Caller, Poll { with_frames, after }: Poll) -> Result<Polled, NotLeader> {
+async fn poll(voter: &Voter, pacer: &Pacer, Poll { with_frames, after }: Poll) -> Result<Polled, NotLeader> {
     voter.lead(|_, _| ())?;
     voter.feed.wait_for_notices(after, with_frames, if with_frames { FRAMES_POLL } else { IDLE_POLL }).await;
     let epoch = voter.feed.read(|ledger| ledger.lease().epoch);
     let silence = (epoch, voter.lead(|roster, acked| roster.builder_silence(epoch, acked))?);
     let news = voter.feed.notices(after, with_frames);
+    if let (false, Some((notices, _))) = (with_frames, &news) {
+        // Hundreds of followers of records are woken at once, and frames must not wait behind them.
+        let is_large = |(_, notice): &&(_, Notice)| {
+            matches!(notice, Notice::Other(Event::Sealed { .. } | Event::Verified { .. }))
+        };
+        pacer.pace(notices.iter().filter(is_large).count() * RECORD_NOTICE_BYTES).await;
+    }
     Ok(news.map_or(Polled::TooFarBehind, |(notices, through)| Polled::News { notices, through, silence }))
 }
 
@@ -177,10 +219,13 @@ async fn report(voter: Arc<Voter>, caller: Caller, report: Report) -> Result<Dut
 }
 
 async fn lookup(
-    voter: Arc<Voter>,
-    shelves: Arc<Shelves>,
+    voter: &Voter,
+    shelves: &Shelves,
     Lookup { slot, with_frames }: Lookup,
 ) -> Result<Found, NotLeader> {
+    if with_frames && voter.lead(|_, _| ()).is_err() {
+        voter.feed.wait_for_seal(slot, SEAL_DELAY).await;
+    }
     let is_leader = voter.lead(|_, _| ());
     let (held, status) = voter.feed.read(|ledger| {
         let genesis = || Listing::new(RecordHeader::genesis(ledger.params()).into(), Vec::new());

@@ -6,7 +6,7 @@
 
 use super::{Error, Halt, Tuning};
 use crate::{
-    body::{Body, Head, MAX_FRAME_BYTES, MAX_HEAD_BYTES},
+    body::{Body, Head, MAX_HEAD_BYTES},
     cache::BodyCache,
     disk::{
         Disk,
@@ -106,11 +106,7 @@ impl Store {
     }
 
     /// Returns once the body is synced.
-    pub async fn put(&self, packed: Bytes) -> Result<(), StoreError> {
-        if packed.len() > MAX_FRAME_BYTES {
-            return Err(StoreError::Invalid(format!("a frame may take {MAX_FRAME_BYTES} bytes")));
-        }
-        let body = Body::unpack(packed).map_err(|error| StoreError::Invalid(error.to_string()))?;
+    pub async fn put(&self, body: Body) -> Result<(), StoreError> {
         let label = Label { slot: body.frame.header.position.slot, key: body.frame.header.hash() };
         if self.has_body(&label.key) {
             return Ok(());

@@ -49,6 +49,8 @@ pub(super) async fn start(
     let config = Config {
         cluster_name: "flotilla".into(),
         heartbeat_interval: HEARTBEAT_MS,
+        // Appends do a heartbeat's job while they flow.
+        heartbeat_min_interval: Some(HEARTBEAT_MS / 2),
         election_timeout_min: election_timeout,
         election_timeout_max: election_timeout + 1,
         enable_elect: false,

@@ -9,19 +9,26 @@ use crate::server::Voter;
 use bytes::Bytes;
 use flotilla_net::{Caller, Peer, Router};
 use flotilla_protocol::{request, rpc::Request};
+use futures::{
+    Stream, StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream, FusedStream},
+};
 use openraft::{
     EmptyNode, RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
-    network::RPCOption,
+    network::{RPCOption, stream_append_sequential},
     raft::{
         AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, VoteRequest, VoteResponse,
     },
 };
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// How much later than the leader another voter may hear of a commit.
+const COMMIT_DELAY: Duration = Duration::from_millis(15);
 
 // An answer of `None` means that the voter is not taking part yet, or has barred the sender.
 
@@ -121,6 +128,22 @@ impl Link {
     }
 }
 
+/// Raft follows each entry with a request that only says that it is committed. That would double the calls, and
+/// hold up the next entry, which says the same. So it waits a little to be replaced. A heartbeat or a probe is the
+/// last of its stream, and does not wait.
+async fn next_worth_sending<S>(mut requests: S) -> Option<(AppendEntriesRequest<Types>, S)>
+where
+    S: FusedStream<Item = AppendEntriesRequest<Types>> + Unpin,
+{
+    let (mut request, deadline) = (requests.next().await?, Instant::now() + COMMIT_DELAY);
+    while request.entries.is_empty()
+        && let Ok(Some(next)) = timeout_at(deadline, requests.next()).await
+    {
+        request = next;
+    }
+    Some((request, requests))
+}
+
 impl RaftNetworkV2<Types> for Link {
     type SnapshotData = Bytes;
 
@@ -130,6 +153,17 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         Ok(self.call(Append(request), TIMEOUT).await?.map_err(Into::into))
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        stream_append_sequential(self, Box::pin(stream::unfold(requests.fuse(), next_worth_sending)), option)
     }
 
     async fn vote(

@@ -1,0 +1,142 @@
+//! Gets frames' bodies while they are still being synced and ordered, so that a commit finds them here.
+//!
+//! A follower keeps a call waiting at every log node, and each body comes from the one of its holders whose
+//! [`Share`] the follower is in. This only saves time. A body is used only once a committed notice names its hash,
+//! and one that does not come is fetched in the usual way.
+
+use super::{
+    LogClient,
+    stores::{Store, patience},
+};
+use crate::{
+    SYNCED_COPIES,
+    body::Body,
+    ledger::FrameRef,
+    messages::{AwaitBodies, BODIES_POLL, Share},
+};
+use flotilla_protocol::FrameHash;
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{Instant, sleep, sleep_until},
+};
+
+/// Of bodies that no notice has named. The oldest go first, since they may never be committed.
+const KEPT_BODIES: usize = 256;
+const KEPT_BYTES: usize = 32 << 20;
+/// A follower that is further behind would only have to throw early bodies away.
+const MAX_LAG: Duration = Duration::from_millis(250);
+const REFRESH_STORES: Duration = Duration::from_millis(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Early {
+    unclaimed: watch::Sender<Unclaimed>,
+    keeping_up: watch::Sender<bool>,
+}
+
+#[derive(Default)]
+struct Unclaimed(VecDeque<(FrameHash, Body)>);
+
+impl Unclaimed {
+    fn add(&mut self, body: Body) {
+        self.0.push_back((body.frame.header.hash(), body));
+        let bytes =
+            |bodies: &VecDeque<(_, Body)>| bodies.iter().map(|(_, body)| body.weight()).sum::<usize>();
+        while self.0.len() > KEPT_BODIES || bytes(&self.0) > KEPT_BYTES {
+            self.0.pop_front();
+        }
+    }
+
+    fn position(&self, hash: FrameHash) -> Option<usize> {
+        self.0.iter().rposition(|(held, _)| *held == hash)
+    }
+}
+
+impl Early {
+    /// Listens to every log node that `log` knows of.
+    pub async fn run(self: Arc<Self>, log: LogClient) {
+        let (mut listeners, mut listening) = (JoinSet::new(), HashMap::new());
+        loop {
+            _ = log.refresh_stores().await;
+            for store in log.0.stores.all().iter() {
+                if listening.get(&store.id).is_none_or(|(known, _)| !Arc::ptr_eq(known, store)) {
+                    let listener = listeners.spawn(self.clone().listen(store.clone(), log.0.stores.salt));
+                    if let Some((_, moved)) = listening.insert(store.id, (store.clone(), listener)) {
+                        moved.abort();
+                    }
+                }
+            }
+            sleep(REFRESH_STORES).await;
+            while listeners.try_join_next().is_some() {}
+        }
+    }
+
+    async fn listen(self: Arc<Self>, store: Arc<Store>, salt: usize) {
+        let mut after = None;
+        loop {
+            if !*self.keeping_up.borrow() {
+                after = None;
+                _ = self.keeping_up.subscribe().wait_for(|keeping_up| *keeping_up).await;
+            }
+            match store.peer.call(&AwaitBodies { after, salt }, 2 * BODIES_POLL).await {
+                Ok(new) => {
+                    after = Some(new.through);
+                    for body in new.bodies.into_iter().filter_map(|packed| Body::unpack(packed).ok()) {
+                        self.unclaimed.send_modify(|unclaimed| unclaimed.add(body));
+                    }
+                }
+                Err(_) => {
+                    after = None;
+                    store.shun();
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    /// `heard` is when the event that is being handed over was heard of, if it was news then.
+    pub fn note_progress(&self, heard: Option<Instant>) {
+        let now = heard.is_some_and(|heard| heard.elapsed() < MAX_LAG);
+        self.keeping_up.send_if_modified(|before| std::mem::replace(before, now) != now);
+    }
+
+    /// Waits until the body is here. Cancel-safe.
+    pub async fn claim(&self, hash: FrameHash) -> Body {
+        let mut unclaimed = self.unclaimed.subscribe();
+        loop {
+            let mut claimed = None;
+            self.unclaimed.send_if_modified(|unclaimed| {
+                claimed = unclaimed.position(hash).and_then(|place| unclaimed.0.remove(place));
+                false
+            });
+            match claimed {
+                Some((_, body)) => return body,
+                None => _ = unclaimed.changed().await,
+            }
+        }
+    }
+
+    /// Waits for as long as the body is likely to be on its way.
+    pub async fn overdue(&self, log: &LogClient, frame: &FrameRef, heard: Option<Instant>) {
+        let stores = log.0.stores.all();
+        let serves = |id: &u16| Share::among(&frame.holders, *id).serves(log.0.stores.salt, frame.hash);
+        let Some(place) = frame.holders.iter().position(serves) else { return };
+        let source = stores.get(usize::from(frame.holders[place])).filter(|store| !store.is_suspect());
+        let heard = heard.filter(|_| *self.keeping_up.borrow());
+        if let Some((source, heard)) = source.zip(heard) {
+            // A holder that had not synced the body may not have it at all.
+            let synced = place < SYNCED_COPIES;
+            sleep_until(heard + patience(frame.bytes) / if synced { 1 } else { 3 }).await;
+            if synced {
+                source.shun();
+            }
+            metrics::counter!("flotilla_log_late_bodies_total").increment(1);
+        }
+    }
+}
