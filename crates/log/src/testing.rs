@@ -2,9 +2,15 @@
 
 use crate::{
     Error, LogClient,
-    server::{Archive, Host, Tuning, run_on},
+    body::Body,
+    disk::{
+        FileDisk,
+        journal::{Journal, Label, Write},
+    },
+    server::{Archive, Halt, Host, Tuning, run_on},
 };
 use alloy_primitives::B256;
+use bytes::Bytes;
 use flotilla_net::{
     Caller,
     control::Probe,
@@ -16,7 +22,7 @@ use flotilla_protocol::{
     cluster::{NodeSpec, Role},
     codec,
 };
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 use tokio::task::JoinHandle;
 
 /// The log nodes stop when this is dropped.
@@ -148,7 +154,7 @@ pub fn made_up_frame(
     tip: &mut Tip,
     epoch: Epoch,
     redo_cursor: u64,
-    parts: impl IntoIterator<Item = (Chain, bytes::Bytes)>,
+    parts: impl IntoIterator<Item = (Chain, Bytes)>,
 ) -> Arc<Frame> {
     let describe = |(chain, bytes)| {
         let (part, totals) = (EncodedPart(bytes), Totals { listed: 1, home: 1, logs: 0, gas_used: 21_000 });
@@ -158,4 +164,22 @@ pub fn made_up_frame(
     let header = FrameHeader { epoch, position: tip.position(), redo_cursor, parts };
     tip.extend(&header).expect("parts in ascending order of chain");
     Frame { header, body }.into()
+}
+
+/// A frame as a builder hands it to a log node.
+pub fn pack_frame(frame: &Frame) -> Bytes {
+    Body::pack(frame).packed
+}
+
+/// Recovers the journal in `dir`, gives its records, and adds more.
+pub async fn extend_journal(dir: &Path, more: impl IntoIterator<Item = Bytes>) -> Result<Vec<Bytes>, Error> {
+    let (disk, halt) = (Arc::new(FileDisk::open(dir).await?), Halt(tokio::sync::mpsc::channel(1).0));
+    let (journal, places) = Journal::open(disk, "test", u64::MAX, halt).await?;
+    let records = futures::future::try_join_all(places.iter().map(|(_, place)| journal.read(*place))).await?;
+    for data in more {
+        let (write, durable) = Write::new(Label::default(), data);
+        journal.reserve().await?.send(write);
+        durable.await?;
+    }
+    Ok(records)
 }

@@ -85,7 +85,7 @@ impl Network {
 #[derive(Clone)]
 pub struct Peer {
     name: Arc<str>,
-    channel: Arc<dyn Channel>,
+    pub(crate) channel: Arc<dyn Channel>,
 }
 
 impl Peer {

@@ -1,12 +1,13 @@
 //! Clusters inside one process, on free loopback ports, for tests. Everything here panics on failure.
 
-use crate::{Authority, Caller, Identity, Network, Node, Ready};
+use crate::{Authority, CallError, Caller, Identity, Network, Node, Peer, Ready, isolation::Isolation, wire};
+use bytes::Bytes;
 use flotilla_protocol::{
     Params,
     cluster::{CONFIG_VERSION, Cluster, NodeSpec, Role},
 };
 use socket2::{Domain, Socket, Type};
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 use tempfile::TempDir;
 
 /// A loopback node with no ports yet. Log nodes vote.
@@ -82,6 +83,27 @@ impl TestCluster {
         let pem = self.authority.issue(holder).expect("a valid name");
         Network::new(Identity::from_pem(&pem).expect("a valid identity"))
     }
+}
+
+/// Sends any bytes as a request.
+pub async fn exchange(
+    peer: &Peer,
+    method: &'static str,
+    body: Bytes,
+    timeout: Duration,
+) -> Result<Bytes, CallError> {
+    peer.channel.exchange(method, body, timeout).await
+}
+
+/// How many messages a connection would take from these bytes.
+pub async fn count_messages(bytes: &[u8]) -> usize {
+    let mut count = 0;
+    let on_message = |_| {
+        count += 1;
+        Ok(())
+    };
+    _ = wire::read_messages(bytes, &Isolation::default(), || (), on_message).await;
+    count
 }
 
 fn reserve(port: &mut u16) -> std::io::Result<Socket> {

@@ -1,0 +1,85 @@
+//! JSON-RPC requests to a running gateway.
+
+use crate::{
+    Target,
+    cluster::{self, CLUSTER},
+};
+use alloy_primitives::{Address, Bytes};
+use flotilla_protocol::{CHAIN_ID_BASE, SYSTEM_ADDRESS};
+use serde_json::{Value, json, value::RawValue};
+use std::{sync::LazyLock, time::Duration};
+
+/// A send whose nonce is early, and a call that spends all its gas, may rightly take longer.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+static AGENT: LazyLock<ureq::Agent> = LazyLock::new(|| {
+    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+    config.timeout_global(Some(PATIENCE)).build().into()
+});
+
+/// An HTTP body, or else the bytes of a transaction to send. Any answer must be JSON.
+pub const RPC: Target = Target {
+    name: "rpc",
+    seeds,
+    run: |input| {
+        let is_text = input.first().is_none_or(|first| first.is_ascii_graphic());
+        let send = || request("eth_sendRawTransaction", json!([Bytes::copy_from_slice(input)]));
+        let body = if is_text { input.to_vec() } else { send().to_string().into() };
+        let url = format!("{}/chain/1", CLUSTER.nodes.cluster.gateway_urls()[0]);
+        let response = AGENT.post(url).content_type("application/json").send(body);
+        match response.and_then(|mut response| response.body_mut().with_config().read_to_string()) {
+            Ok(answer) if answer.is_empty() => false,
+            Ok(answer) => {
+                serde_json::from_str::<&RawValue>(&answer).expect("an answer is JSON");
+                !["-32700", "-32600", "-32601", "-32602"]
+                    .iter()
+                    .any(|code| answer.contains(&format!(r#""code":{code}"#)))
+            }
+            Err(ureq::Error::Timeout(_)) => true,
+            Err(error) => panic!("the gateway gave no answer: {error}"),
+        }
+    },
+};
+
+fn request(method: &str, params: Value) -> Value {
+    json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
+}
+
+fn seeds() -> Vec<Vec<u8>> {
+    let sends: Vec<_> = cluster::traffic().lane(0, 1).map(|generated| generated.signed).collect();
+    let (hash, user, word) = (sends[0].hash, sends[0].signer, format!("{:#066x}", CHAIN_ID_BASE + 2));
+    let call = json!({
+        "from": user, "to": SYSTEM_ADDRESS, "gas": "0x30000", "value": "0x0", "nonce": "0x1", "data": "0x12345678",
+        "maxFeePerGas": "0x3b9aca00", "accessList": [{"address": SYSTEM_ADDRESS, "storageKeys": [word]}],
+    });
+    let create = json!({"input": "0x6001600155", "gas": "0x30000", "gasPrice": "0x0"});
+    let overrides = json!({user.to_string(): {"balance": "0xffffffffff", "nonce": "0x1", "code": "0x5f5f", "stateDiff": {&word: word}}});
+    let filter =
+        json!([{"fromBlock": "0x1", "toBlock": "latest", "address": [user], "topics": [null, [hash]]}]);
+    let tracer = json!({"tracer": "callTracer", "tracerConfig": {"withLog": true}});
+    let by_params = [
+        (json!([]), "eth_blockNumber eth_newBlockFilter flotilla_getStatus flotilla_getBusiestContracts"),
+        (json!([hash]), "eth_getTransactionReceipt eth_getTransactionByHash eth_getRawTransactionByHash"),
+        (json!([hash]), "flotilla_getJournal flotilla_getTransactionStatus"),
+        (json!([hash, tracer]), "debug_traceTransaction"),
+        (json!([user, {"blockNumber": "0x1"}]), "eth_getBalance eth_getTransactionCount eth_getCode"),
+        (json!([Address::ZERO, "0x1", "finalized"]), "eth_getStorageAt"),
+        (json!([call, "latest", overrides]), "eth_call eth_estimateGas"),
+        (json!([create, "pending"]), "eth_call eth_estimateGas eth_createAccessList"),
+        (json!([create, "latest", tracer]), "debug_traceCall"),
+        (json!(["0x1", true]), "eth_getBlockByNumber"),
+        (json!([hash, false]), "eth_getBlockByHash"),
+        (json!(["0x1", "0x0"]), "eth_getTransactionByBlockNumberAndIndex"),
+        (json!(["0x1"]), "eth_getBlockReceipts flotilla_getSlot eth_getFilterChanges eth_getFilterLogs"),
+        (json!(["0x1", [format!("{:#x}", CHAIN_ID_BASE + 1)]]), "flotilla_getRecord"),
+        (json!(["0x4", "latest", [25, 75.5]]), "eth_feeHistory"),
+        (filter, "eth_getLogs eth_newFilter"),
+        (json!([sends[0].raw, 100]), "eth_sendRawTransactionSync"),
+    ];
+    let calls = by_params
+        .iter()
+        .flat_map(|(params, methods)| methods.split(' ').map(|method| request(method, params.clone())));
+    let batch = json!([request("eth_chainId", json!([])), request("net_version", json!([]))]);
+    let texts = calls.chain([batch]).map(|call| call.to_string().into());
+    sends.iter().map(|signed| signed.raw.to_vec()).chain(texts).collect()
+}
