@@ -34,7 +34,7 @@ pub struct Args {
     /// Says that the cluster's pools are Uniswap's. DIR already tells
     #[arg(long, value_name = "NODE_MODULES")]
     uniswap: Option<PathBuf>,
-    /// Sending threads [default: one for each 15,000 tx/s]
+    /// Sending threads [default: one for each 10,000 tx/s]
     #[arg(long, value_name = "N")]
     threads: Option<u32>,
     /// Send only share I of N, counted from 0. Generator 0 injects the faults

@@ -39,7 +39,7 @@ use std::{
 use tokio::task::{JoinHandle, spawn_blocking};
 
 /// How many transactions a second one thread is given by default.
-const RATE_PER_THREAD: f64 = 15_000.0;
+const RATE_PER_THREAD: f64 = 10_000.0;
 /// Time for the lanes to connect before the first transaction is due.
 const LEAD_TIME: Duration = Duration::from_millis(500);
 
