@@ -238,7 +238,9 @@ fn apply_block(settings: &Settings, tablets: &mut [Tablet], record: &Record) -> 
         tablets.par_iter_mut().map(|tablet| tablet.apply(slot, &accesses)).collect::<Result<_>>()?;
     let prove = |(&shard, sections): (&Shard, _)| {
         let witness = witness(shard.bits, sections, accesses.of(shard));
-        metrics::counter!("flotilla_chain_keys_total").increment(accesses.of(shard).len() as u64);
+        let keys = accesses.of(shard).len();
+        tracing::debug!(%shard, slot, keys, bytes = witness.len(), "built a witness");
+        metrics::counter!("flotilla_chain_keys_total").increment(keys as u64);
         metrics::counter!("flotilla_chain_witness_bytes_total").increment(witness.len() as u64);
         (shard, witness)
     };
