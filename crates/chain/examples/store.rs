@@ -7,8 +7,6 @@
 //! Each transaction writes two keys of a sender and one of a recipient, both drawn by Zipf's law. It also
 //! reads one key drawn evenly from the whole state, and writes one that is new. Reads are checked.
 
-mod lsm;
-
 use alloy_primitives::{Address, B256, U256};
 use clap::Parser;
 use flotilla_chain::{Error, Ledger, Settings, Stored, genesis};
@@ -68,9 +66,6 @@ struct Options {
     /// Time a small read every millisecond while the slots go on.
     #[arg(long)]
     reader: bool,
-    /// Keep state in fjall instead.
-    #[arg(long)]
-    lsm: Option<lsm::Layout>,
 }
 
 impl Options {
@@ -186,20 +181,6 @@ fn evict_tables(_: &Path) {
     panic!("--cold needs Linux");
 }
 
-fn disk_bytes() -> [f64; 2] {
-    let io = std::fs::read_to_string("/proc/self/io").unwrap();
-    ["read_bytes: ", "write_bytes: "]
-        .map(|name| io.lines().find_map(|line| line.strip_prefix(name)).unwrap().parse().unwrap())
-}
-
-fn report_io(before: [f64; 2], wall: f64, traffic: &Traffic) {
-    let [read, written] = [0, 1].map(|way| (disk_bytes()[way] - before[way]) / traffic.distinct_keys as f64);
-    println!(
-        "{:.0} ms a slot; {read:.0} bytes read and {written:.0} written a key",
-        wall * 1e3 / traffic.options.slots as f64
-    );
-}
-
 fn cpu(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().expect("CPU time is not negative")
 }
@@ -252,13 +233,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let chill = || options.cold.then(|| evict_tables(dir.path()));
     println!("seed {}", options.seed);
 
-    if let Some(layout) = options.lsm {
-        let (random, tip) =
-            (SmallRng::seed_from_u64(options.seed), Tip::open(base.child(0, 0), options.chains));
-        let traffic = Traffic { options: &options, random, tip, written: HashMap::new(), distinct_keys: 0 };
-        return Ok(lsm::measure(layout, &options, traffic, dir.path())?);
-    }
-
     let keys = ((options.keys * node.shards.len() as u64) >> options.shard_bits) as f64;
     let ((), wall, used) = timed(|| genesis::build(&settings, &options, base.hash()))?;
     println!("genesis: {:.2}M keys/s, {:.2} us of CPU a key", keys / wall / 1e6, used / keys * 1e6);
@@ -282,8 +256,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
         Ok(())
     };
-    let io = disk_bytes();
-    let (reading, wall, used) = timed(|| {
+    let (reading, _, used) = timed(|| {
         std::thread::scope(|scope| {
             let reader = scope.spawn(|| keep_reading(&options, &newest));
             let outcome = run_slots();
@@ -291,7 +264,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             outcome.map(|()| reader.join().expect("reads succeed"))
         })
     })?;
-    report_io(io, wall - generating.as_secs_f64(), &traffic);
     let micros = (used - (generating + reading).as_secs_f64()) * 1e6;
     let transactions = f64::from(options.transactions) * options.slots as f64;
     let (per_key, per_transaction) = (micros / traffic.distinct_keys as f64, micros / transactions);
