@@ -4,7 +4,9 @@
 //! spread over several others. So heartbeats do not queue behind bulk data, and bulk data is not held to the speed
 //! of one TCP connection.
 
-use crate::{CallError, Caller, Channel, Identity, Transport, connection::Connection, isolation::Isolation};
+use crate::{
+    CallError, Caller, Channel, Identity, Transport, connection::Connection, isolation::Isolation, wire,
+};
 use bytes::Bytes;
 use flotilla_protocol::cluster::NodeSpec;
 use futures::future::BoxFuture;
@@ -111,8 +113,9 @@ impl Pool {
         self.isolation.wait_out().await;
         let name = Caller::node(&self.to).server_name().map_err(io::Error::other)?;
         let socket = TcpStream::connect((self.to.host.as_str(), self.to.port)).await?;
-        socket.set_nodelay(true)?;
-        Ok(Connection::start(self.connector.connect(name, socket).await?, self.isolation.clone()).into())
+        let mut stream = self.connector.connect(name, wire::socket(socket)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(wire::WRITE_BYTES));
+        Ok(Connection::start(stream, self.isolation.clone()).into())
     }
 }
 

@@ -96,17 +96,17 @@ async fn authenticate(
     acceptor: &TlsAcceptor,
     socket: TcpStream,
     _permit: OwnedSemaphorePermit,
-) -> io::Result<(TlsStream<TcpStream>, Caller)> {
-    socket.set_nodelay(true)?;
+) -> io::Result<(TlsStream<wire::Socket>, Caller)> {
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
-    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+    let mut stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(wire::socket(socket)?)).await??;
+    stream.get_mut().1.set_buffer_limit(Some(wire::WRITE_BYTES));
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let caller = certificate.and_then(Caller::of_certificate);
     Ok((stream, caller.ok_or_else(|| io::Error::other("the certificate names no node"))?))
 }
 
 async fn answer(
-    stream: TlsStream<TcpStream>,
+    stream: TlsStream<wire::Socket>,
     caller: &Caller,
     router: &Arc<Router>,
     isolation: &Isolation,

@@ -5,9 +5,10 @@
 
 use crate::isolation::Isolation;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use std::io;
+use std::io::{self, IoSlice};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
+    net::TcpStream,
     sync::mpsc,
 };
 
@@ -17,6 +18,16 @@ pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 pub(crate) const MAX_IN_FLIGHT: usize = 4096;
 const HEADER_BYTES: usize = 14;
 const BUFFER_BYTES: usize = 16 << 10;
+/// How much TLS encrypts before it writes. Each write ends in a short packet.
+pub(crate) const WRITE_BYTES: usize = 512 << 10;
+
+pub(crate) type Socket = BufReader<TcpStream>;
+
+/// Readies a connection for TLS, which would otherwise make a system call for every 4 KiB that it reads.
+pub(crate) fn socket(connection: TcpStream) -> io::Result<Socket> {
+    connection.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(64 << 10, connection))
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -102,23 +113,30 @@ pub(crate) async fn read_messages(
     }
 }
 
-/// Sends queued messages, those that are waiting together in one write.
+/// Sends queued messages, those that are waiting together in one write, so that packets leave full.
 pub(crate) async fn write_messages(
-    stream: impl AsyncWrite + Unpin,
+    mut stream: impl AsyncWrite + Unpin,
     isolation: &Isolation,
     queue: &mut mpsc::Receiver<Message>,
 ) -> io::Result<()> {
-    let mut stream = BufWriter::with_capacity(BUFFER_BYTES, stream);
-    let mut batch = Vec::new();
+    let (mut batch, sent_bytes) = (Vec::new(), metrics::counter!("flotilla_net_sent_bytes_total"));
     while queue.recv_many(&mut batch, 64).await > 0 {
         isolation.wait_out().await;
-        for message in batch.drain(..) {
-            stream.write_all(&message.header()).await?;
-            stream.write_all(&message.method).await?;
-            stream.write_all(&message.body).await?;
-            metrics::counter!("flotilla_net_sent_bytes_total").increment(message.body.len() as u64);
+        let headers: Vec<_> = batch.iter().map(Message::header).collect();
+        let pieces = batch
+            .iter()
+            .zip(&headers)
+            .flat_map(|(message, header)| [header, &*message.method, &message.body]);
+        let mut pieces: Vec<_> = pieces.map(IoSlice::new).collect();
+        let mut rest = &mut pieces[..];
+        while !rest.is_empty() {
+            match stream.write_vectored(rest).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => IoSlice::advance_slices(&mut rest, written),
+            }
         }
         stream.flush().await?;
+        sent_bytes.increment(batch.drain(..).map(|message| message.body.len() as u64).sum());
     }
     Ok(())
 }

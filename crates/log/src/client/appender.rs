@@ -213,7 +213,9 @@ impl Pipeline {
             Unstored::Frame(frame) => {
                 let body = Body::pack(&frame);
                 self.log.0.unfinal.lock().insert(frame.header.hash(), &body);
+                let started = Instant::now();
                 let holders = upload(&self.log.0.stores, body.packed, turn).await;
+                metrics::histogram!("flotilla_log_upload_seconds").record(started.elapsed());
                 Ok(Item::Frame {
                     header: frame.header.clone().into(),
                     holders: holders.map_err(AppendError::Invalid)?,
@@ -225,12 +227,16 @@ impl Pipeline {
 
     /// How many of the items are now known to be in the log.
     async fn propose(&self, items: Vec<Item>) -> Result<usize, AppendError> {
+        let started = (!items.is_empty()).then(Instant::now);
         let (accepted, stopped, has_room) =
             match self.log.propose(Command::Append { epoch: self.epoch, items }).await {
                 Ok(Applied::Appended { accepted, stopped, has_room }) => (accepted, stopped, has_room),
                 Ok(_) | Err(LogError::Unavailable) => return Ok(0),
                 Err(error) => return Err(error.into()),
             };
+        if let Some(started) = started {
+            metrics::histogram!("flotilla_log_ordering_seconds").record(started.elapsed());
+        }
         self.signals.window_has_room.store(has_room, Relaxed);
         match stopped {
             None => {}

@@ -228,6 +228,9 @@ impl Feed {
         let mut events = events.buffered(PARALLEL_FETCHES);
         while let Some(Some((index, event, heard))) = events.next().await {
             self.early.note_progress(heard);
+            if let (Event::Frame(_), Some(heard)) = (&event, heard) {
+                metrics::histogram!("flotilla_log_body_wait_seconds").record(heard.elapsed());
+            }
             progress.index = index;
             if let Event::Final { slot } = event {
                 progress.base = progress.base.map(|_| slot);
