@@ -37,7 +37,13 @@ pub fn audit(params: &Params, genesis: &Genesis, frames: &[Seen], every: usize) 
     for (number, (frame, slot, seen)) in frames.iter().enumerate() {
         let parts: Vec<_> = frame.body.iter().map(|part| part.decode().unwrap()).collect();
         if number % every == 0 {
-            let outcome = serial.execute(&state, slot, &transactions(&parts), Limits::NONE);
+            let mut outcome = serial.execute(&state, slot, &transactions(&parts), Limits::NONE);
+            // A reorg here revokes every transaction.
+            outcome
+                .batch
+                .transactions
+                .iter_mut()
+                .for_each(|included| included.revisions = slot.branch as u16);
             audit.replayed += outcome.batch.transactions.len();
             let expected = outcome.batch.into_parts(frame.header.position.index);
             assert!(results(&expected).eq(results(&parts)), "frame {number} differs from serial execution");

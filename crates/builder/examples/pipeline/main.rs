@@ -18,7 +18,7 @@ use flotilla_net::{
     testing::{TestCluster, specs},
 };
 use flotilla_protocol::{
-    Epoch, Event, RecordHeader, Shard,
+    Epoch, Event, RecordHeader, Shard, SlotEnv,
     cluster::Role,
     rpc::{
         builder::Submit,
@@ -27,7 +27,7 @@ use flotilla_protocol::{
 };
 use futures::{StreamExt, stream};
 use market::{Genesis, Lane, Market};
-use metrics_exporter_prometheus::PrometheusBuilder;
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use std::{
     collections::BTreeMap,
     sync::Arc,
@@ -68,6 +68,9 @@ struct Args {
     /// Also run a standby. Its engine's threads and its counters are counted with the builder's.
     #[arg(long)]
     standby: bool,
+    /// Afterwards, abandon every slot and time the redo.
+    #[arg(long)]
+    reorg: bool,
     /// Check one frame in this many against serial execution.
     #[arg(long, default_value_t = 25)]
     check_every: usize,
@@ -116,19 +119,8 @@ async fn main() {
         let builder = log.nodes.node("gateway-0").net.peer(log.nodes.cluster.node("builder-0").unwrap());
         others.spawn(send(builder, epoch, session, lane.clone(), start));
     }
-    let (mut frames, mut slot) = (Vec::<Seen>::new(), RecordHeader::genesis(&params).child(0, 0));
-    let mut until = start + Duration::from_secs_f64(args.seconds) + QUIET;
-    while let Ok((_, event)) = timeout_at(until.into(), follower.next()).await {
-        match event {
-            Event::Frame(frame) => {
-                recorder.run_upkeep();
-                frames.push((frame, slot.clone(), Instant::now()));
-                until = until.max(Instant::now() + QUIET);
-            }
-            Event::Sealed { next, .. } => slot = next.clone(),
-            _ => {}
-        }
-    }
+    let until = start + Duration::from_secs_f64(args.seconds);
+    let frames = gather(&mut follower, RecordHeader::genesis(&params).child(0, 0), until, &recorder).await;
     let (cpu_after, metrics) = (cpu_times(), recorder.render());
 
     let audit = audit::audit(&params, &genesis, &frames, args.check_every);
@@ -146,10 +138,7 @@ async fn main() {
         metrics.lines().filter_map(|line| line.strip_prefix("flotilla_builder_")).collect();
     lines.sort_unstable();
     lines.into_iter().for_each(|line| println!("{line}"));
-    for (name, time) in cpu_after {
-        let used = time.saturating_sub(cpu_before.get(&name).copied().unwrap_or_default());
-        println!("{name:>16}: {:5.1} µs of CPU a transaction", used.as_secs_f64() * 1e6 / executed as f64);
-    }
+    print_cpu(&cpu_before, cpu_after, executed);
     let (reverted, replayed) = (audit.reverted, audit.replayed);
     println!(
         "seed {seed}: {executed} of {sent} executed, {reverted} reverted, {replayed} replayed and equal"
@@ -158,9 +147,51 @@ async fn main() {
         "{rate:.0} tx/s in {} frames; wait p50 {median:.1?}, p90 {p90:.1?}, p99 {p99:.1?}",
         frames.len()
     );
+    if args.reorg {
+        let (operator, start, cpu_before) = (log.operator(), Instant::now(), cpu_times());
+        let reorg = operator.reorg(operator.status().await.unwrap().sealed, Vec::new()).await.unwrap();
+        let frames = gather(&mut follower, reorg.open.clone(), start + QUIET, &recorder).await;
+        print_cpu(&cpu_before, cpu_times(), executed);
+        let redone = audit::audit(&params, &genesis, &frames, args.check_every).receipts.len();
+        let took = frames[frames.len() - 1].2 - start;
+        let rate = redone as f64 / took.as_secs_f64();
+        println!("{redone} of {executed} redone in {took:.2?} and {} frames: {rate:.0} tx/s", frames.len());
+    }
     // The nodes are still running, and need not be stopped in order.
     drop(log);
     std::process::exit(0);
+}
+
+/// The frames that come before `until`, and after that until they stop.
+async fn gather(
+    follower: &mut Follower,
+    mut slot: SlotEnv,
+    mut until: Instant,
+    recorder: &PrometheusHandle,
+) -> Vec<Seen> {
+    let mut frames = Vec::new();
+    while let Ok((_, event)) = timeout_at((until + QUIET).into(), follower.next()).await {
+        match event {
+            Event::Frame(frame) => {
+                recorder.run_upkeep();
+                frames.push((frame, slot.clone(), Instant::now()));
+                until = until.max(Instant::now());
+            }
+            Event::Sealed { next, .. } if next.branch == slot.branch => slot = next.clone(),
+            _ => {}
+        }
+    }
+    frames
+}
+
+fn print_cpu(before: &BTreeMap<String, Duration>, after: BTreeMap<String, Duration>, transactions: usize) {
+    for (name, time) in after {
+        let used = time.saturating_sub(before.get(&name).copied().unwrap_or_default());
+        println!(
+            "{name:>16}: {:5.1} µs of CPU a transaction",
+            used.as_secs_f64() * 1e6 / transactions as f64
+        );
+    }
 }
 
 async fn first_epoch(follower: &mut Follower) -> Epoch {
