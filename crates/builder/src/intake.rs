@@ -5,7 +5,7 @@ use crate::{
     sequencer::Input,
     trial::Docket,
 };
-use alloy_primitives::{TxHash, keccak256};
+use alloy_primitives::TxHash;
 use flotilla_protocol::{
     Epoch, LogIndex, Refusal, Transaction,
     rpc::builder::{Allowances, AskAllowances, NotBuilding, Refusals, Refused, Submission, Submit},
@@ -209,14 +209,14 @@ impl Line {
 fn decode(submissions: Vec<Submission>, session: Session) -> (Vec<Pending>, Vec<(TxHash, Refusal)>) {
     let arrived = Instant::now();
     let (mut decoded, mut malformed) = (Vec::with_capacity(submissions.len()), Vec::new());
-    for Submission { raw, signer, earlier_builders, lane } in submissions {
-        match Transaction::with_signer(raw.clone(), signer) {
+    for Submission { raw, signer, hash, earlier_builders, lane } in submissions {
+        match Transaction::with_signer_and_hash(raw, signer, hash) {
             Ok(transaction) => {
                 let mut pending = Pending::new(Arc::new(transaction), session, arrived);
                 (pending.was_resent, pending.lane) = (earlier_builders > 0, lane);
                 decoded.push(pending);
             }
-            Err(refusal) => malformed.push((keccak256(raw), refusal)),
+            Err(refusal) => malformed.push((hash, refusal)),
         }
     }
     (decoded, malformed)

@@ -119,6 +119,7 @@ impl Rig {
             lane: Default::default(),
             raw: tx.raw.clone(),
             signer: tx.signer,
+            hash: tx.hash,
             earlier_builders: 0,
         };
         let request =

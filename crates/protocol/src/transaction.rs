@@ -34,6 +34,13 @@ impl Transaction {
 
     /// Decodes signed bytes, trusting another node's word for the signer.
     pub fn with_signer(raw: Bytes, signer: Address) -> Result<Self, Refusal> {
+        let mut transaction = Self::with_signer_and_hash(raw, signer, TxHash::ZERO)?;
+        transaction.hash = *transaction.envelope.tx_hash();
+        Ok(transaction)
+    }
+
+    /// The same, trusting it for the hash too, which is half the cost.
+    pub fn with_signer_and_hash(raw: Bytes, signer: Address, hash: TxHash) -> Result<Self, Refusal> {
         if raw.len() > MAX_TX_BYTES {
             return Err(Refusal::Oversized);
         }
@@ -47,7 +54,7 @@ impl Transaction {
         if envelope.gas_limit() > TX_GAS_CAP {
             return Err(Refusal::GasCap);
         }
-        Ok(Self { hash: *envelope.tx_hash(), raw, envelope, signer, home })
+        Ok(Self { hash, raw, envelope, signer, home })
     }
 
     pub fn nonce(&self) -> u64 {

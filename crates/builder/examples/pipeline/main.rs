@@ -21,7 +21,7 @@ use flotilla_protocol::{
     Epoch, Event, RecordHeader, Shard, SlotEnv,
     cluster::Role,
     rpc::{
-        builder::Submit,
+        builder::{Submission, Submit},
         shard::{Read, Values},
     },
 };
@@ -124,8 +124,8 @@ async fn main() {
     let (cpu_after, metrics) = (cpu_times(), recorder.render());
 
     let audit = audit::audit(&params, &genesis, &frames, args.check_every);
-    let wait = |(due, sent): &(Duration, flotilla_protocol::rpc::builder::Submission)| {
-        let receipt = audit.receipts.get(&alloy_primitives::keccak256(&sent.raw))?;
+    let wait = |(due, sent): &(Duration, Submission)| {
+        let receipt = audit.receipts.get(&sent.hash)?;
         (*due >= WARM_UP).then(|| *receipt - (start + *due))
     };
     let mut waits: Vec<_> = lanes.iter().flatten().filter_map(wait).collect();

@@ -1,6 +1,10 @@
 //! The workload's genesis and its transactions, made before the clock starts.
 
-use flotilla_load::{Population, Traffic, Workload, population::Uniswap};
+use flotilla_load::{
+    Population, Traffic, Workload,
+    population::Uniswap,
+    traffic::{Generated, Signed},
+};
 use flotilla_protocol::{Chain, Key, Params, Value, genesis::GenesisState, rpc::builder::Submission};
 use foldhash::{HashMap, quality::FixedState};
 use rayon::prelude::*;
@@ -37,10 +41,14 @@ impl Market {
         let params = Params { chains: population.chains, ..Params::default() };
         let traffic = Traffic::new(workload, population).unwrap();
         let lane = |index| {
-            let generated = traffic.lane(index, lanes).map(|one| (one.scheduled, one.signed.transaction()));
-            let submission =
-                |raw, signer| Submission { raw, signer, earlier_builders: 0, lane: Default::default() };
-            generated.map(|(due, it)| (Duration::from_micros(due), submission(it.raw, it.signer))).collect()
+            let submit = |Generated { scheduled, signed: Signed { raw, signer, hash, .. }, .. }| {
+                let lane = Default::default();
+                (
+                    Duration::from_micros(scheduled),
+                    Submission { raw, signer, hash, earlier_builders: 0, lane },
+                )
+            };
+            traffic.lane(index, lanes).map(submit).collect()
         };
         Self { params, lanes: (0..lanes).into_par_iter().map(lane).collect(), genesis }
     }

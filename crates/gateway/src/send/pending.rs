@@ -209,6 +209,7 @@ impl Pending {
             batch.push(Submission {
                 raw,
                 signer,
+                hash,
                 earlier_builders: waiting.builders - 1,
                 lane: waiting.lane,
             });

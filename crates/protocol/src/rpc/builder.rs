@@ -34,7 +34,9 @@ request!(Submit, "builder.submit", Result<(), NotBuilding>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
     pub raw: Bytes,
+    /// The builder takes the gateway's word for these two. Verifiers don't.
     pub signer: Address,
+    pub hash: TxHash,
     /// How many earlier builders may have received this transaction, and did not publish it. It may be
     /// what stopped them, so the builder tries it out first. That is slow: count only real attempts.
     pub earlier_builders: u8,
