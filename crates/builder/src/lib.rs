@@ -82,7 +82,7 @@ pub enum Error {
     Serve(#[from] ServeError),
     #[error("cannot start a thread: {0}")]
     Thread(#[from] std::io::Error),
-    #[error("the execution thread panicked")]
+    #[error("the execution thread or the prefetcher panicked")]
     Panicked,
 }
 
@@ -112,7 +112,7 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
     let [(follower, events), (gateways, arrivals), (stored, answers)] = [QUEUE; 3].map(mpsc::channel);
     let (submitter, submissions) = mpsc::channel(prefetch::ROUNDS);
     let fetcher = Fetcher::new(shards.clone(), stored.clone());
-    Prefetcher { scout, census: sequencer.census(), fetcher: fetcher.clone(), window }
+    let prefetching = Prefetcher { scout, census: sequencer.census(), fetcher: fetcher.clone(), window }
         .start(arrivals, submitter.clone())?;
     let mut tasks = JoinSet::new();
     let court = command.map(|command| {
@@ -153,6 +153,7 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
     tokio::select! {
         served = node.serve(router) => Ok(served?),
         _ = futures::future::join(following.run(), report_progress(shards, stored)) => unreachable!("neither ends"),
+        _ = tokio::spawn(prefetching) => Err(Error::Panicked),
         _ = stopped => Err(Error::Panicked),
     }
 }

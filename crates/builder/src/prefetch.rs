@@ -4,7 +4,7 @@
 //! view lacks. That round goes on to the sequencer, in order, once they have come or have taken too long, and
 //! starts a frame there. Nothing depends on a prediction: the engine still reports what is missing.
 
-use crate::{fetch::Fetcher, sequencer::Input, stage::Stage};
+use crate::{fetch::Fetcher, pending::Pending, sequencer::Input, stage::Stage};
 use flotilla_engine::Scout;
 use flotilla_protocol::Slot;
 use flotilla_view::{Census, ChainKey};
@@ -12,6 +12,7 @@ use futures::future::OptionFuture;
 use std::{
     io,
     ops::RangeInclusive,
+    panic::{AssertUnwindSafe, catch_unwind},
     time::{Duration, Instant},
 };
 use tokio::sync::{mpsc, oneshot, watch};
@@ -20,12 +21,15 @@ use tokio::sync::{mpsc, oneshot, watch};
 const ROUND_GAP: Duration = Duration::from_millis(6);
 /// Keys are predicted this often while a round gathers, so that little is left to do when it ends.
 const PREDICTION_GAP: Duration = Duration::from_millis(2);
-/// A round is full with transactions that take this much memory, which is about a full frame of usual ones.
-const ROUND_BYTES: usize = 5 << 19;
+/// A round is full with transactions that take this much memory. That is about 900 usual ones, whose frame crosses a
+/// slow link in 10 ms.
+const ROUND_BYTES: usize = 1_150 << 10;
 /// How many rounds may wait for their keys, and how many more for the sequencer.
 pub const ROUNDS: usize = 16;
 /// How long a slow shard may hold up transactions that don't need it.
 const LONGEST_HOLD: Duration = Duration::from_millis(15);
+/// Past this, the rest of a round goes without predictions. So costly ones cannot hold everybody up.
+const PREDICTION_TIME: Duration = Duration::from_millis(15);
 /// How many of one transaction's keys are fetched before it has shown that it can pay.
 const MAX_HINTS: usize = 256;
 
@@ -43,6 +47,7 @@ struct Gathered {
     inputs: Vec<Input>,
     keys: Vec<ChainKey>,
     bytes: usize,
+    predicting: Duration,
 }
 
 struct Round {
@@ -53,12 +58,15 @@ struct Round {
 }
 
 impl Prefetcher {
-    /// Passes `arrivals` on to `sequencer` until either closes.
-    pub fn start(self, arrivals: mpsc::Receiver<Input>, sequencer: mpsc::Sender<Input>) -> io::Result<()> {
+    /// The future passes `arrivals` on to `sequencer`. It ends if either closes, or if the thread panics.
+    pub fn start(
+        self,
+        arrivals: mpsc::Receiver<Input>,
+        sequencer: mpsc::Sender<Input>,
+    ) -> io::Result<impl Future<Output = Option<()>>> {
         let (rounds, held) = mpsc::channel(ROUNDS);
-        tokio::spawn(release(held, sequencer));
         std::thread::Builder::new().name("prefetcher".into()).spawn(|| self.run(arrivals, rounds))?;
-        Ok(())
+        Ok(release(held, sequencer))
     }
 
     fn run(mut self, mut arrivals: mpsc::Receiver<Input>, rounds: mpsc::Sender<Round>) -> Option<()> {
@@ -88,12 +96,8 @@ impl Gathered {
     /// Returns how much memory the round's transactions now take.
     fn add(&mut self, mut input: Input, scout: &mut Scout) -> usize {
         if let Input::Submitted { epoch, transactions } = &mut input {
-            for pending in &*transactions {
-                let most = self.keys.len() + MAX_HINTS;
-                scout.keys(&pending.transaction, &mut self.keys);
-                self.keys.truncate(most);
-                self.bytes += pending.bytes();
-            }
+            self.predict(transactions, scout);
+            self.bytes += transactions.iter().map(Pending::bytes).sum::<usize>();
             if let Some(Input::Submitted { epoch: same, transactions: earlier }) = self.inputs.last_mut()
                 && same == epoch
             {
@@ -105,9 +109,22 @@ impl Gathered {
         self.bytes
     }
 
+    fn predict(&mut self, transactions: &[Pending], scout: &mut Scout) {
+        let started = Instant::now();
+        for pending in
+            transactions.iter().take_while(|_| self.predicting + started.elapsed() < PREDICTION_TIME)
+        {
+            let most = self.keys.len() + MAX_HINTS;
+            // A scout starts each transaction afresh, so a panic costs only this prediction.
+            _ = catch_unwind(AssertUnwindSafe(|| scout.keys(&pending.transaction, &mut self.keys)));
+            self.keys.truncate(most);
+        }
+        self.predicting += started.elapsed();
+    }
+
     fn take(&mut self) -> Vec<Input> {
         self.keys.clear();
-        self.bytes = 0;
+        (self.bytes, self.predicting) = (0, Duration::ZERO);
         std::mem::take(&mut self.inputs)
     }
 }

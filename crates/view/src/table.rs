@@ -58,20 +58,26 @@ impl Table {
         apply: impl Fn(&mut Stripe, &[Update]) + Sync,
     ) {
         let share = || Vec::with_capacity(2 * count / STRIPES);
-        let Some(helpers) = self.helpers.as_ref().filter(|_| count >= PARALLEL_UPDATES) else {
+        if self.helpers.is_none() || count < PARALLEL_UPDATES {
             let mut shares: [_; STRIPES] = std::array::from_fn(|_| share());
             updates.for_each(|update| shares[stripe_of(update.1)].push(update));
             return self.stripes.iter_mut().zip(shares).for_each(|(stripe, share)| apply(stripe, &share));
-        };
-        let update = |(at, stripe): (usize, &mut Stripe)| {
+        }
+        self.side_by_side(|at, stripe| {
             let mut own = share();
             updates.clone().filter(|(_, key, _)| stripe_of(key) == at).for_each(|update| own.push(update));
             apply(stripe, &own);
-        };
+        });
+    }
+
+    /// Works on each stripe, with the helpers if there are any.
+    pub fn side_by_side(&mut self, work: impl Fn(usize, &mut Stripe) + Sync) {
+        let work = |(at, stripe): (usize, &mut Stripe)| work(at, stripe);
         let mut stripes = self.stripes.iter_mut().enumerate();
+        let Some(helpers) = &self.helpers else { return stripes.for_each(work) };
         helpers.in_place_scope(|scope| {
-            stripes.by_ref().take(STRIPES - 1).for_each(|stripe| scope.spawn(|_| update(stripe)));
-            stripes.for_each(update);
+            stripes.by_ref().take(STRIPES - 1).for_each(|stripe| scope.spawn(|_| work(stripe)));
+            stripes.for_each(work);
         });
     }
 }

@@ -133,7 +133,7 @@ impl View {
             return Err(Gone);
         }
         self.layers.rewind(to);
-        self.table.stripes.iter_mut().for_each(|stripe| stripe.rewind(to.stamp));
+        self.table.side_by_side(|_, stripe| stripe.rewind(to.stamp));
         self.head = to.stamp;
         Ok(())
     }

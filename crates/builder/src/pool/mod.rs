@@ -72,6 +72,8 @@ pub struct Pool {
     /// When to stop waiting for a missing nonce.
     deadlines: BinaryHeap<Reverse<(Instant, Ticket)>>,
     claimed: claims::Claimed,
+    /// Emptied queues. The allocator would give memory that another core has just freed.
+    spare: Vec<VecDeque<Pending>>,
     tickets: u64,
     len: usize,
     bytes: usize,
@@ -84,6 +86,7 @@ impl Default for Pool {
             lines: Lines::new(OVERLOAD_GRACE),
             deadlines: BinaryHeap::new(),
             claimed: Default::default(),
+            spare: Vec::new(),
             tickets: 0,
             len: 0,
             bytes: 0,
@@ -136,7 +139,9 @@ impl Pool {
         self.lines.arrive(pending.lane, pending.gas_limit.into());
         match self.queues.get_mut(&sender) {
             None => {
-                let (ticket, line) = self.line_up(sender, [pending].into());
+                let mut transactions = self.spare.pop().unwrap_or_else(|| VecDeque::with_capacity(1));
+                transactions.push_back(pending);
+                let (ticket, line) = self.line_up(sender, transactions);
                 line.fresh.push_back(ticket);
             }
             Some(queue) => match queue.search(pending.nonce) {
@@ -177,6 +182,10 @@ impl Pool {
     /// Keeps the lines' time, and ends the waits for nonces that have gone on too long.
     pub fn expire(&mut self, now: Instant) {
         self.lines.tick(now);
+        // A table that a backlog has left huge would cost a cache miss at every use.
+        if self.queues.capacity() > 8 * self.queues.len().max(FRAME_TRANSACTIONS) {
+            self.queues.shrink_to(2 * self.queues.len().max(FRAME_TRANSACTIONS));
+        }
         // One more turn decides, because a redo or an authorization may have closed the gap meanwhile.
         while let Some(&Reverse((_, ticket))) = self.deadlines.peek().filter(|first| first.0.0 <= now) {
             self.deadlines.pop();
@@ -223,6 +232,9 @@ impl Pool {
 
 impl Queue {
     fn search(&self, nonce: u64) -> Result<usize, usize> {
+        if self.transactions.back().is_some_and(|last| last.nonce < nonce) {
+            return Err(self.transactions.len());
+        }
         self.transactions.binary_search_by_key(&nonce, |pending| pending.nonce)
     }
 }

@@ -167,6 +167,8 @@ impl Pool {
             }
             if !turn.queue.is_empty() {
                 unfinished.push((turn, obstacle));
+            } else if turn.queue.capacity() == 1 && self.spare.len() < FRAME_TRANSACTIONS {
+                self.spare.push(turn.queue);
             }
         }
         // Backwards, because most go back to the front of a line and must keep their order.
