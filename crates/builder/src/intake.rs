@@ -1,6 +1,7 @@
 //! The gateways' end of the builder: batches in, in order and once each, and refusals and allowances out.
 
 use crate::{
+    admission::Shares,
     pending::{Pending, Session},
     sequencer::Input,
     trial::Docket,
@@ -55,6 +56,7 @@ struct Desk {
     lines: Mutex<HashMap<Session, (Arc<Line>, Instant)>>,
     /// With their edition.
     allowances: watch::Sender<(u64, Allowances)>,
+    shares: Mutex<Shares>,
 }
 
 #[derive(Default)]
@@ -77,7 +79,12 @@ impl Intake {
     }
 
     pub fn serve(&self, epoch: Option<Epoch>) {
-        let desk = |epoch| Desk { epoch, lines: Mutex::default(), allowances: watch::Sender::default() };
+        let desk = |epoch| Desk {
+            epoch,
+            lines: Mutex::default(),
+            allowances: watch::Sender::default(),
+            shares: Mutex::default(),
+        };
         self.desk.send_replace(epoch.map(desk).map(Arc::new));
     }
 
@@ -155,13 +162,16 @@ impl Intake {
     }
 
     pub async fn allowances(&self, request: AskAllowances) -> Result<(u64, Allowances), NotBuilding> {
-        let mut allowances = self.desk(request.epoch).await?.allowances.subscribe();
+        let desk = self.desk(request.epoch).await?;
+        let mut allowances = desk.allowances.subscribe();
         if !request.pressed.is_empty() {
+            desk.shares.lock().press(request.session, &request.pressed, Instant::now());
             // If this is lost, the gateway's next request says the same.
             _ = self.sequencer.try_send(Input::Pressed(request.pressed));
         }
         _ = timeout(LONG_POLL, allowances.wait_for(|(edition, _)| *edition > request.seen)).await;
-        Ok(allowances.borrow().clone())
+        let (edition, whole) = allowances.borrow().clone();
+        Ok((edition, desk.shares.lock().divide(whole, Instant::now())))
     }
 
     pub fn allow(&self, allowances: Allowances) {

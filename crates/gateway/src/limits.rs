@@ -30,6 +30,8 @@ pub const INTAKE_TRANSACTIONS: usize = 16_384;
 pub const OVERLOAD_GRACE: Duration = Duration::from_millis(700);
 /// A builder's allowance that is not renewed lapses, so a takeover makes transactions wait and refuses none.
 pub const ALLOWANCE_LIFETIME: Duration = Duration::from_millis(250);
+/// How much of an allowance can be saved up, for clients that send in batches.
+pub const ALLOWANCE_BURST: Duration = Duration::from_millis(100);
 pub const PENDING_LIFETIME: Duration = Duration::from_secs(300);
 /// One that has gone to no builder after this long is refused.
 pub const UNFORWARDED_LIFETIME: Duration = Duration::from_secs(10);

@@ -32,8 +32,10 @@ use std::{
 pub const WINDOW: Duration = Duration::from_millis(100);
 /// The most lines besides the common one.
 pub const MAX_OWN_LINES: usize = 128;
-/// While the others leave no room at all, the lines that are behind go before the common one in one turn of this many.
+/// While the common line leaves no room at all, the others go before it in one turn of this many. Those that are known
+/// to be overloaded do so less often, which leaves five sixths of the capacity to the common line in any storm.
 const LEAD_EVERY: u32 = 3;
+const METERED_LEAD_EVERY: u32 = 6;
 
 /// The lines at one bottleneck. The caller keeps each line's items in a `Q`, and reports how many there are.
 pub struct Lines<Q> {
@@ -47,6 +49,7 @@ pub struct Lines<Q> {
     shortest: [Option<usize>; 2],
     /// For how many turns running the lines that are behind have got nothing.
     turns_starved: u32,
+    is_common_last: bool,
     /// Other work has had turns in this window.
     is_excused: bool,
     last_place: u64,
@@ -63,6 +66,7 @@ impl<Q: Default> Lines<Q> {
             window_started: None,
             shortest: [None; 2],
             turns_starved: 0,
+            is_common_last: false,
             is_excused: false,
             last_place: 0,
         }
@@ -123,7 +127,7 @@ impl<Q: Default> Lines<Q> {
         own.sort_unstable_by_key(|(lane, line)| (line.rank(), **lane));
         let mut order: Vec<_> =
             own.into_iter().map(|(lane, line)| (LineId::Own(*lane), line.quota)).collect();
-        let place = if self.turns_starved + 1 < LEAD_EVERY { 0 } else { order.len() };
+        let place = if self.is_common_last { order.len() } else { 0 };
         order.insert(place, (LineId::Common, usize::MAX));
         order
     }
@@ -137,9 +141,12 @@ impl<Q: Default> Lines<Q> {
     pub fn end_turn(&mut self) {
         let mut behind: Vec<_> = self.own.iter_mut().filter(|(_, line)| line.waiting > 0).collect();
         let is_any_behind = !behind.is_empty();
+        let period =
+            if behind.iter().all(|(_, line)| line.meter.is_on()) { METERED_LEAD_EVERY } else { LEAD_EVERY };
         behind.retain(|(_, line)| line.turn.finished > 0);
         let is_starved = is_any_behind && behind.is_empty();
-        self.turns_starved = if is_starved { (self.turns_starved + 1) % LEAD_EVERY } else { 0 };
+        self.turns_starved = if is_starved && !self.is_common_last { self.turns_starved + 1 } else { 0 };
+        self.is_common_last = self.turns_starved + 1 >= period;
         // The first of these had all the room that was left, and a throttled one had all that it may.
         behind.sort_unstable_by_key(|(lane, line)| (line.rank(), **lane));
         for (position, (_, line)) in behind.into_iter().enumerate() {
@@ -181,7 +188,7 @@ impl<Q: Default> Lines<Q> {
     /// Whether a new transaction of this lane may join. If not, that counts as [pressing](Self::press) its line.
     pub fn admits(&mut self, lane: Lane, most: usize) -> bool {
         let line = self.line(self.line_of(lane));
-        let is_spent = line.allowance() == Some(0);
+        let is_spent = line.meter.is_full(line.waiting);
         if is_spent {
             line.meter.press();
         }
@@ -196,10 +203,9 @@ impl<Q: Default> Lines<Q> {
     /// For those who admit transactions on these lines' behalf. Empty while no line is metered.
     pub fn allowances(&self) -> Allowances {
         // A lane that is not listed comes under the common line's allowance.
-        let unmetered = self.common.meter.is_on().then_some(usize::MAX);
-        let listed = self.all().filter_map(|(id, line)| Some((id, line.allowance().or(unmetered)?)));
-        let mut allowances: Allowances =
-            listed.map(|(id, allowance)| (id, allowance.try_into().unwrap_or(u32::MAX))).collect();
+        let unmetered = self.common.meter.is_on().then_some(u32::MAX);
+        let listed = |(id, line): (_, &Line<Q>)| Some((id, line.meter.rate(line.waiting).or(unmetered)?));
+        let mut allowances: Allowances = self.all().filter_map(listed).collect();
         allowances.sort_unstable();
         allowances
     }

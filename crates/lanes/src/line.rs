@@ -54,10 +54,6 @@ impl<Q: Default> Line<Q> {
         self.quota <= self.waiting || self.meter.is_on()
     }
 
-    pub fn allowance(&self) -> Option<usize> {
-        self.meter.limit().map(|limit| limit.saturating_sub(self.waiting))
-    }
-
     pub fn end_turn(&mut self) {
         let Turn { offered, finished, throttled } = std::mem::take(&mut self.turn);
         if self.waiting == 0 {

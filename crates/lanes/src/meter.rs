@@ -7,10 +7,13 @@
 use std::time::Duration;
 
 const TARGET_WAIT: Duration = Duration::from_millis(30);
+/// Those who admit from afar aim to correct the line's length over this long. It must exceed the time that their
+/// transactions take to arrive, or the length swings.
+const CORRECTION_TIME: Duration = Duration::from_millis(60);
 /// Metering ends once nothing has been refused for this long.
 const LINGER: Duration = Duration::from_millis(500);
 /// However little was served, so that there is still service to measure.
-const LOWEST_LIMIT: usize = 4;
+const LOWEST_LIMIT: usize = 2;
 
 /// What a line's meter needs to know of a window, apart from that line.
 #[derive(Clone, Copy)]
@@ -43,8 +46,15 @@ impl Meter {
         self.limit.is_some()
     }
 
-    pub fn limit(&self) -> Option<usize> {
-        self.limit
+    pub fn is_full(&self, waiting: usize) -> bool {
+        self.limit.is_some_and(|limit| waiting >= limit)
+    }
+
+    /// The transactions a second that bring a metered line to its limit, and keep it there.
+    pub fn rate(&self, waiting: usize) -> Option<u32> {
+        let limit = self.limit? as f64;
+        let correction = (limit - waiting as f64) / CORRECTION_TIME.as_secs_f64();
+        Some((limit / TARGET_WAIT.as_secs_f64() + correction) as u32)
     }
 
     pub fn shortest(&self) -> usize {
@@ -66,7 +76,7 @@ impl Meter {
         self.shortest = [None, shortest];
         let served = std::mem::take(&mut self.served);
         let prompt =
-            LOWEST_LIMIT.max((served as f64 * TARGET_WAIT.div_duration_f64(window.elapsed)) as usize);
+            LOWEST_LIMIT.max((served as f64 * TARGET_WAIT.div_duration_f64(window.elapsed)).round() as usize);
         // `None`, for a window without a turn, is less than any length. Such a window says nothing of capacity.
         let is_long = shortest > Some(prompt) && window.shortest > short;
         let is_growing = is_long && shortest >= previous && !window.is_draining;
@@ -79,6 +89,6 @@ impl Meter {
             return;
         }
         // One slow window must not close the line, because it would then have too little to show what it can take.
-        self.limit = Some(prompt.max(self.limit.unwrap_or(0) / 2));
+        self.limit = Some(prompt.max(self.limit.unwrap_or(0) * 3 / 4));
     }
 }

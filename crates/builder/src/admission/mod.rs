@@ -11,8 +11,11 @@ use flotilla_protocol::Refusal;
 use foldhash::HashMap;
 use std::time::{Duration, Instant};
 
+mod shares;
 #[cfg(test)]
 mod tests;
+
+pub use shares::Shares;
 
 /// What clients are told to wait. A refused nonce is remembered for between one and two of these.
 pub const RETRY_AFTER: Duration = Duration::from_millis(250);

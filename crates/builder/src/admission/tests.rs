@@ -1,5 +1,6 @@
 use super::*;
 use crate::testing::pending;
+use flotilla_protocol::rpc::builder::{Lane, LineId};
 
 #[test]
 fn a_shed_nonce_does_not_strand_its_sender() {
@@ -14,4 +15,13 @@ fn a_shed_nonce_does_not_strand_its_sender() {
     admission
         .check(&pending(2, 0, 0, now), &pool, true)
         .expect("the nonce that others wait for is always taken");
+}
+
+#[test]
+fn an_allowance_is_divided_among_the_gateways_that_press_its_line() {
+    let (mut shares, now, storm) = (Shares::default(), Instant::now(), LineId::Own(Lane(1)));
+    [1, 2, 2, 3].into_iter().for_each(|session| shares.press(session, &[storm], now));
+    let whole = vec![(LineId::Common, 900), (storm, 900)];
+    assert_eq!(shares.divide(whole.clone(), now), [(LineId::Common, 900), (storm, 300)]);
+    assert_eq!(shares.divide(whole.clone(), now + Duration::from_secs(1)), whole);
 }

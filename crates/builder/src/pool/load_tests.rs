@@ -12,7 +12,7 @@ use flotilla_protocol::{
 const FRAME: Duration = Duration::from_millis(10);
 const SECOND: usize = 100;
 /// How many frames pass before a gateway has an allowance.
-const WORD_DELAY: usize = 1;
+const WORD_DELAY: usize = 3;
 
 /// Some traffic. Each transaction has a sender of its own.
 #[derive(Clone, Copy)]
@@ -47,6 +47,8 @@ struct Rig {
     now: Instant,
     pool: Pool,
     words: VecDeque<Allowances>,
+    /// In hundredths of a transaction.
+    tokens: HashMap<LineId, u64>,
     template: Transaction,
     senders: u64,
 }
@@ -55,7 +57,14 @@ impl Rig {
     fn new() -> Self {
         let (template, words) =
             (Transaction::clone(&sign(1, 0, Address::ZERO, 0)), vec![Vec::new(); 1 + WORD_DELAY]);
-        Self { now: Instant::now(), pool: Pool::default(), words: words.into(), template, senders: 0 }
+        Self {
+            now: Instant::now(),
+            pool: Pool::default(),
+            words: words.into(),
+            tokens: HashMap::default(),
+            template,
+            senders: 0,
+        }
     }
 
     fn run<const N: usize>(&mut self, frames: usize, sources: [Source; N]) -> [Tally; N] {
@@ -71,7 +80,11 @@ impl Rig {
     }
 
     fn arrive(&mut self, sources: &[Source], tallies: &mut [Tally]) {
-        let mut allowances: HashMap<_, _> = self.words.pop_front().unwrap().into_iter().collect();
+        let fill = |(line, rate): (_, u32)| {
+            (line, self.tokens.get(&line).map_or(0, |left| left % 100) + u64::from(rate))
+        };
+        self.tokens = self.words.pop_front().unwrap().into_iter().map(fill).collect();
+        let allowances = &mut self.tokens;
         let longest = sources.iter().map(|source| source.per_frame).max().unwrap();
         for (step, (number, source)) in
             (0..longest).flat_map(|step| sources.iter().enumerate().map(move |it| (step, it)))
@@ -85,12 +98,12 @@ impl Rig {
             let line =
                 Some(LineId::Own(lane)).filter(|own| allowances.contains_key(own)).unwrap_or(LineId::Common);
             match allowances.get_mut(&line) {
-                Some(0) => {
+                Some(0..100) => {
                     self.pool.lines.press(line);
                     tallies[number].refused += 1;
                     continue;
                 }
-                Some(left) => *left -= 1,
+                Some(left) => *left -= 100,
                 None => {}
             }
             let mut signer = Address::from(U160::from(self.senders));
@@ -193,7 +206,7 @@ fn at_three_times_capacity_all_kinds_are_served_promptly_and_service_then_recove
     rig.run(4 * SECOND, surge);
     let [payments, hot] = rig.run(4 * SECOND, surge);
     assert!(payments.served + hot.served >= 4 * SECOND * 390, "{payments:?} {hot:?}");
-    assert!(hot.served * 5 > payments.served, "{payments:?} {hot:?}");
+    assert!(hot.served * 6 > payments.served, "{payments:?} {hot:?}");
     assert!(payments.longest_wait.max(hot.longest_wait) <= 15 * FRAME, "{payments:?} {hot:?}");
 
     rig.run(SECOND, calm);
@@ -210,4 +223,14 @@ fn a_cheap_lane_keeps_its_rate_among_many_costly_ones_and_their_backlog_is_short
     let [hot, costly] = rig.run(2 * SECOND, [hot, costly]);
     assert!(hot.served >= 2 * SECOND * 18 && costly.served >= 2 * SECOND * 4, "{hot:?} {costly:?}");
     assert!(rig.pool.len() < 300, "{} wait", rig.pool.len());
+}
+
+#[test]
+fn traffic_that_needs_four_fifths_of_the_builder_recovers_from_a_backlog_during_a_storm() {
+    let (mut rig, payments) = (Rig::new(), Source { per_frame: 320, ..PAYMENTS });
+    rig.run(2 * SECOND, [payments, SWAPS]);
+    let [burst, _] = rig.run(1, [Source { per_frame: 3_000, ..payments }, SWAPS]);
+    let [draining, _] = rig.run(3 * SECOND, [payments, SWAPS]);
+    assert_eq!(burst.refused + draining.refused, 0);
+    assert_unharmed(rig.run(SECOND, [payments, SWAPS])[0]);
 }

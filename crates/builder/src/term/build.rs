@@ -24,7 +24,7 @@ const SHORTEST_GAP: Duration = Duration::from_millis(3);
 /// The pause after an attempt that made no frame.
 pub const RETRY_GAP: Duration = Duration::from_millis(1);
 /// The least time between two allowances.
-const ALLOWANCE_GAP: Duration = Duration::from_millis(5);
+const ALLOWANCE_GAP: Duration = Duration::from_millis(8);
 /// How far the builder runs ahead of the log.
 const MAX_UNCONFIRMED: usize = 64;
 /// One included transaction in this many has its wait recorded.

@@ -73,15 +73,15 @@ impl Sender {
         tokio::select! {
             never = submit => never,
             never = self.collect_refusals(&peer, Refusals { epoch, session, seen: 0 }, generation) => never,
-            never = self.follow_allowances(&peer, epoch) => never,
+            never = self.follow_allowances(&peer, epoch, session) => never,
         }
     }
 
-    async fn follow_allowances(&self, peer: &Peer, epoch: Epoch) -> Infallible {
+    async fn follow_allowances(&self, peer: &Peer, epoch: Epoch, session: u64) -> Infallible {
         let mut seen = 0;
         loop {
             let pressed = self.pending.lock().allowance.take_pressed();
-            let (edition, allowances) = insist(peer, &AskAllowances { epoch, seen, pressed }).await;
+            let (edition, allowances) = insist(peer, &AskAllowances { epoch, session, seen, pressed }).await;
             if std::mem::replace(&mut seen, edition) < edition {
                 self.pending.lock().allowance.renew(allowances, Instant::now());
             }

@@ -177,10 +177,15 @@ fn a_burst_may_wait_but_a_growing_queue_may_not() {
 #[test]
 fn a_builders_allowance_is_kept_to_until_it_lapses() {
     let (mut pending, now) = (Pending::default(), Instant::now());
-    pending.allowance.renew(vec![(LineId::Common, 2)], now);
-    assert_eq!([0, 1, 2].map(|nonce| admit(&mut pending, nonce, now).is_some()), [true, true, false]);
+    pending.allowance.renew(vec![(LineId::Common, 1_000)], now);
+    let mut nonces = 0..;
+    let mut taken = |pending: &mut Pending, after| {
+        nonces.by_ref().take(500).filter_map(|nonce| admit(pending, nonce, now + after)).count()
+    };
+    assert_eq!(taken(&mut pending, Duration::from_millis(20)), 21);
     assert_eq!(pending.allowance.take_pressed(), [LineId::Common]);
-    assert!(admit(&mut pending, 2, now + limits::ALLOWANCE_LIFETIME).is_some());
+    assert_eq!(taken(&mut pending, Duration::from_millis(200)), 100, "only so much can be saved up");
+    assert_eq!(taken(&mut pending, limits::ALLOWANCE_LIFETIME), 500);
 }
 
 #[test]

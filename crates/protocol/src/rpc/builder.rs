@@ -55,16 +55,18 @@ pub enum LineId {
     Own(Lane),
 }
 
-/// How many new transactions a gateway may take in for each line until the builder's next word, in ascending order
-/// of line. A lane that is not listed comes under [`LineId::Common`], and is unlimited if that is not listed either.
+/// How many new transactions a second each line may be sent, in ascending order of line. A lane that is not listed
+/// comes under [`LineId::Common`], and is unlimited if that is not listed either.
 pub type Allowances = Vec<(LineId, u32)>;
 
-/// Waits up to a second for allowances newer than edition `seen`. Returns them with their edition.
+/// Waits up to a second for allowances newer than edition `seen`. Returns their edition, and this gateway's
+/// share of them.
 ///
 /// The builder itself refuses nothing for want of time: a gateway can do that sooner, and at less cost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskAllowances {
     pub epoch: Epoch,
+    pub session: u64,
     pub seen: u64,
     /// The lines for which this gateway has refused something since it last asked.
     pub pressed: Vec<LineId>,
