@@ -1,8 +1,7 @@
 //! How one call's work passes between threads.
 //!
-//! The calling thread is the committer. It calls in helpers twice: to guess chunks, and to finish once all are
-//! committed. Helpers never wait, and any thread can do any piece, so one that is slow to get a core holds up nobody.
-//! A thread prefers to build the receipts of chunks that it guessed, which are still in its cache.
+//! The calling thread is the committer. A helper is woken at most twice: to guess chunks, and to finish once all
+//! are committed. It builds the receipts of the chunks that it guessed, which are still in its cache.
 
 use super::{
     aside::LONG_GAS,
@@ -13,8 +12,9 @@ use crate::{cells::Cells, roll::Roll};
 use alloy_consensus::Transaction as _;
 use flotilla_protocol::{Batch, Chain, Changes, Included, StateReader, Transaction};
 use parking_lot::Mutex;
-use rayon::{Scope, ThreadPool};
+use rayon::ThreadPool;
 use std::{
+    collections::VecDeque,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
@@ -25,34 +25,29 @@ use std::{
 /// Transactions that a worker takes at a time.
 const CHUNK: usize = 16;
 /// Waking a thread for less than this much guessing costs the other roles more than it gains the call.
-const WORK_PER_THREAD: Duration = Duration::from_micros(800);
+const WORK_PER_THREAD: Duration = Duration::from_micros(1200);
 /// What a chunk takes when programs cover it.
 const USUAL_CHUNK_TIME: Duration = Duration::from_micros(150);
 /// The committer waits for each chunk, so a worker hurries once it has spent this long on one.
 const CHUNK_TIME: Duration = Duration::from_millis(2);
 
-/// The calling thread's number. Those of the pool follow.
-const COMMITTER: usize = 0;
-
 struct Chunk<'a> {
     transactions: &'a [Arc<Transaction>],
     /// The committer turns these into true results, or into nothing for transactions that are left out.
     guesses: OnceLock<Mutex<Vec<Guess<'a>>>>,
-    guesser: AtomicUsize,
     included: OnceLock<Vec<Included>>,
 }
 
 /// What is left to do once every chunk is committed: sorting each chain's cells, the largest first.
+#[derive(Default)]
 struct Ending<'c> {
-    cells: &'c Cells,
+    cells: Option<&'c Cells>,
     chains: Vec<(Chain, OnceLock<Changes>)>,
     next: AtomicUsize,
 }
 
 pub struct Call<'c, 'a, S> {
     setting: &'c Setting<'a, S>,
-    /// One for the calling thread, and one for each thread of the pool.
-    scratch: &'c [Mutex<Scratch>],
     chunks: Vec<Chunk<'a>>,
     /// How many the work seems worth at the start.
     threads: usize,
@@ -62,7 +57,7 @@ pub struct Call<'c, 'a, S> {
     ending: OnceLock<Ending<'c>>,
 }
 
-/// Lets go of the committer, if the maker of the value that it waits for panics.
+/// Lets go of the threads that wait for a value, if its maker panics.
 struct Release<'a, T: Default>(&'a OnceLock<T>);
 
 impl<T: Default> Drop for Release<'_, T> {
@@ -72,26 +67,17 @@ impl<T: Default> Drop for Release<'_, T> {
 }
 
 impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
-    pub fn new(
-        setting: &'c Setting<'a, S>,
-        transactions: &'a [Arc<Transaction>],
-        scratch: &'c [Mutex<Scratch>],
-    ) -> Self {
+    pub fn new(setting: &'c Setting<'a, S>, transactions: &'a [Arc<Transaction>]) -> Self {
         // Unless they are run aside, long transactions each end a chunk, and are each worth a thread.
         let is_long =
             |transaction: &Arc<Transaction>| !setting.isolate && transaction.envelope.gas_limit() > LONG_GAS;
-        let chunk = |transactions| Chunk {
-            transactions,
-            guesses: OnceLock::new(),
-            guesser: AtomicUsize::new(usize::MAX),
-            included: OnceLock::new(),
-        };
+        let chunk =
+            |transactions| Chunk { transactions, guesses: OnceLock::new(), included: OnceLock::new() };
         let stretches = transactions.split_inclusive(is_long);
         let chunks: Vec<_> = stretches.flat_map(|stretch| stretch.chunks(CHUNK)).map(chunk).collect();
         let long = chunks.iter().filter(|chunk| chunk.transactions.last().is_some_and(is_long)).count();
         Self {
             setting,
-            scratch,
             threads: long + threads_for(chunks.len() - long, USUAL_CHUNK_TIME),
             chunks,
             next: AtomicUsize::new(0),
@@ -100,89 +86,75 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         }
     }
 
-    pub fn run(self, pool: &ThreadPool, mut committer: Committer<'c, 'a, S>) -> (Batch, Roll, Notes) {
+    /// `scratch` has one item for the calling thread, and one for each thread of the pool.
+    pub fn run(
+        self,
+        pool: &ThreadPool,
+        scratch: &[Mutex<Scratch>],
+        mut committer: Committer<'c, 'a, S>,
+    ) -> (Batch, Roll, Notes) {
         let (roll, notes) = pool.in_place_scope(|scope| {
-            let scratch = &mut *self.scratch[COMMITTER].lock();
-            let threads = self.commit(scope, &mut committer, scratch);
+            let _release = Release(&self.ending);
+            let mut threads = 1;
+            let mut recruit = |wanted: usize| {
+                while threads < wanted.min(scratch.len()) {
+                    threads += 1;
+                    scope.spawn(|_| {
+                        let thread = rayon::current_thread_index().expect("helpers run in the pool");
+                        self.help(&mut scratch[1 + thread].lock());
+                    });
+                }
+            };
+            recruit(self.threads);
+            let (scratch, mut own) = (&mut *scratch[0].lock(), VecDeque::new());
+            let mut indexes = 0..;
+            for (number, chunk) in self.chunks.iter().enumerate() {
+                while chunk.guesses.get().is_none()
+                    && let Some(took) = self.guess_next(&mut own, scratch)
+                {
+                    let unclaimed = self.chunks.len().saturating_sub(self.next.load(Ordering::Relaxed));
+                    recruit(threads_for(unclaimed, took));
+                }
+                let mut guesses = chunk.guesses.wait().lock();
+                guesses.iter().for_each(Guess::prefetch);
+                for ((guess, transaction), index) in
+                    guesses.iter_mut().zip(chunk.transactions).zip(&mut indexes)
+                {
+                    committer.take_turn(index, transaction, guess, scratch);
+                }
+                drop(guesses);
+                self.committed.store(number + 1, Ordering::Release);
+            }
             let Committer { cells, roll, notes, .. } = committer;
             let chains = cells.chains().into_iter().map(|chain| (chain, OnceLock::new())).collect();
-            self.ending.get_or_init(|| Ending { cells, chains, next: AtomicUsize::new(0) });
-            (1..threads).for_each(|_| self.call_helper(scope));
-            self.work(COMMITTER, scratch);
+            self.ending.get_or_init(|| Ending { cells: Some(cells), chains, next: AtomicUsize::new(0) });
+            self.finish(own, scratch);
             (roll, notes)
         });
         let mut transactions = Vec::with_capacity(CHUNK * self.chunks.len());
         for included in self.chunks.into_iter().filter_map(|chunk| chunk.included.into_inner()) {
             transactions.extend(included);
         }
-        let chains = self.ending.into_inner().into_iter().flat_map(|ending| ending.chains);
+        let chains = self.ending.into_inner().unwrap_or_default().chains.into_iter();
         let changes = chains.filter_map(|(chain, changes)| Some((chain, changes.into_inner()?))).collect();
         (Batch { transactions, changes, dropped: Vec::new() }, roll, notes)
     }
 
-    /// Commits every chunk, and says how many threads the work turned out to be worth.
-    fn commit<'s>(
-        &'s self,
-        scope: &Scope<'s>,
-        committer: &mut Committer<'c, 'a, S>,
-        scratch: &mut Scratch,
-    ) -> usize {
-        let mut threads = 1;
-        let mut recruit = |wanted: usize| {
-            while threads < wanted.min(self.scratch.len()) {
-                threads += 1;
-                self.call_helper(scope);
-            }
-        };
-        recruit(self.threads);
-        let mut indexes = 0..;
-        for (number, chunk) in self.chunks.iter().enumerate() {
-            while chunk.guesses.get().is_none()
-                && let Some(took) = self.guess_next(COMMITTER, scratch)
-            {
-                let unclaimed = self.chunks.len().saturating_sub(self.next.load(Ordering::Relaxed));
-                recruit(threads_for(unclaimed, took));
-            }
-            let mut guesses = chunk.guesses.wait().lock();
-            guesses.iter().for_each(Guess::prefetch);
-            for ((guess, transaction), index) in guesses.iter_mut().zip(chunk.transactions).zip(&mut indexes)
-            {
-                committer.take_turn(index, transaction, guess, scratch);
-            }
-            drop(guesses);
-            self.committed.store(number + 1, Ordering::Release);
+    fn help(&self, scratch: &mut Scratch) {
+        let mut own = VecDeque::new();
+        while self.guess_next(&mut own, scratch).is_some() {}
+        while let Some(number) = own.pop_front_if(|number| *number < self.committed.load(Ordering::Acquire)) {
+            self.build_receipts(&self.chunks[number], scratch);
         }
-        threads
+        self.finish(own, scratch);
     }
 
-    fn call_helper<'s>(&'s self, scope: &Scope<'s>) {
-        scope.spawn(|_| {
-            let thread = 1 + rayon::current_thread_index().expect("helpers run in the pool");
-            self.work(thread, &mut self.scratch[thread].lock());
-        });
-    }
-
-    /// Does whatever can be done now, the most urgent first.
-    fn work(&self, thread: usize, scratch: &mut Scratch) {
-        while self.guess_next(thread, scratch).is_some() {}
-        self.sort_next();
-        let is_committed = |(number, _): &(usize, &Chunk)| *number < self.committed.load(Ordering::Acquire);
-        for (_, chunk) in self.chunks.iter().enumerate().take_while(is_committed) {
-            if chunk.guesser.load(Ordering::Relaxed) == thread {
-                self.build_receipts(chunk, scratch);
-            }
-        }
-        while self.sort_next().is_some() {}
-        if self.ending.get().is_some() {
-            self.chunks.iter().rev().for_each(|chunk| self.build_receipts(chunk, scratch));
-        }
-    }
-
-    /// Guesses the next chunk, and says how long that took.
-    fn guess_next(&self, thread: usize, scratch: &mut Scratch) -> Option<Duration> {
-        let chunk = self.chunks.get(self.next.fetch_add(1, Ordering::Relaxed))?;
+    /// Guesses the next chunk and adds it to `own`, and says how long that took.
+    fn guess_next(&self, own: &mut VecDeque<usize>, scratch: &mut Scratch) -> Option<Duration> {
+        let number = self.next.fetch_add(1, Ordering::Relaxed);
+        let chunk = self.chunks.get(number)?;
         let _release = Release(&chunk.guesses);
-        chunk.guesser.store(thread, Ordering::Relaxed);
+        own.push_back(number);
         let (started, deadlines) = (Instant::now(), self.setting.deadlines);
         let is_late = deadlines.stops_new_work();
         if !is_late {
@@ -199,18 +171,20 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         Some(started.elapsed())
     }
 
-    fn sort_next(&self) -> Option<&Changes> {
-        let Ending { cells, chains, next } = self.ending.get()?;
-        let (chain, changes) = chains.get(next.fetch_add(1, Ordering::Relaxed))?;
-        Some(changes.get_or_init(|| cells.changes_of(*chain)))
+    fn finish(&self, own: VecDeque<usize>, scratch: &mut Scratch) {
+        let Ending { cells: Some(cells), chains, next } = self.ending.wait() else { return };
+        let sort_next = || {
+            let (chain, changes) = chains.get(next.fetch_add(1, Ordering::Relaxed))?;
+            Some(changes.get_or_init(|| cells.changes_of(*chain)))
+        };
+        // The largest chains take longest, so they cannot wait for the receipts.
+        sort_next();
+        own.into_iter().for_each(|number| self.build_receipts(&self.chunks[number], scratch));
+        while sort_next().is_some() {}
     }
 
-    /// Does nothing if another thread has taken the chunk.
     fn build_receipts(&self, chunk: &Chunk<'a>, scratch: &mut Scratch) {
         let mut guesses = std::mem::take(&mut *chunk.guesses.wait().lock());
-        if guesses.is_empty() {
-            return;
-        }
         let mut included = Vec::with_capacity(CHUNK);
         for (guess, transaction) in guesses.iter_mut().zip(chunk.transactions) {
             if let Some(executed) = self.setting.executed(guess, scratch) {

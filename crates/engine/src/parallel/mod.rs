@@ -123,7 +123,7 @@ impl Parallel {
         };
         let (notes, buffers) = (Notes::default(), Buffers::default());
         let committer = Committer { setting: &setting, cells, shares, aside, stats, roll, notes, buffers };
-        let (batch, roll, notes) = Call::new(&setting, transactions, scratch).run(pool, committer);
+        let (batch, roll, notes) = Call::new(&setting, transactions).run(pool, scratch, committer);
 
         self.futile.next_call(notes.futile);
         notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));
