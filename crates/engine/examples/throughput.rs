@@ -131,8 +131,9 @@ impl Pass {
         let rate = self.transactions as f64 / self.calls.iter().sum::<Duration>().as_secs_f64();
         self.calls.sort_unstable();
         let [median, p99] = [50, 99].map(|percent| self.calls[self.calls.len() * percent / 100]);
+        let own = self.own_cpu / self.transactions as u32;
         println!(
-            "{name:>8}: {rate:>9.0} tx/s, {cpu:.2?} of CPU each; a frame takes {median:.2?} (median), {p99:.2?} (p99)"
+            "{name:>8}: {rate:>9.0} tx/s, {cpu:.2?} of CPU each ({own:.2?} the caller's); a frame takes {median:.2?} (median), {p99:.2?} (p99)"
         );
         self.undo.into_iter().rev().for_each(|(chain, key, value)| drop(market.set(chain, key, value)));
         market.slot = self.first_slot;

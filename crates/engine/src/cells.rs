@@ -1,138 +1,166 @@
 //! The true state during one call: every key that an included transaction has read, and its value now.
+//!
+//! Most cells only point into what workers found and drafted, so the committer need not even read it.
 
 use crate::{
     facts::Facts,
+    place::{Mark, Place},
     program::{Field, Found, Program, Registers},
 };
 use alloy_primitives::{U256, keccak256};
 use flotilla_machine::{Access, Tip};
 use flotilla_protocol::{Account, Chain, Changes, Key, MAX_CHAINS, StateReader, Value};
-use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use std::{cmp::Reverse, collections::BTreeMap, hash::BuildHasher, sync::LazyLock};
+use std::{cmp::Reverse, collections::BTreeMap, hint::black_box};
 
-static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
-
-/// A key with its hash, which workers compute so that the committer need not.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Place {
-    hash: u64,
-    pub chain: Chain,
-    pub key: Key,
+/// A worker's, or a place among the cells' own.
+enum Held<'c, T> {
+    Lent(&'c T),
+    Own(u32),
 }
 
-impl Place {
+impl<'c, T> Held<'c, T> {
+    fn keep(own: &mut Vec<T>, item: T) -> Self {
+        own.push(item);
+        Self::Own(own.len() as u32 - 1)
+    }
+
     #[inline]
-    pub fn new(chain: Chain, key: Key) -> Self {
-        Self { hash: HASHER.hash_one((chain, &key)), chain, key }
+    fn get<'s>(&'s self, own: &'s [T]) -> &'s T {
+        match self {
+            Self::Lent(item) => item,
+            Self::Own(at) => &own[*at as usize],
+        }
     }
 }
 
-struct Cell {
-    place: Place,
-    first: Value,
-    written: Option<Value>,
+struct Cell<'c> {
+    mark: Mark,
+    first: Held<'c, Found>,
+    written: Option<Held<'c, Value>>,
     /// Whether a program ran this account's code.
     with_code: bool,
-}
-
-impl Cell {
-    fn now(&self) -> &Value {
-        self.written.as_ref().unwrap_or(&self.first)
-    }
 }
 
 /// A cell's number, or `None` for a key that has no cell and so still has its value from before the call.
 pub type Slot = Option<u32>;
 
-pub struct Cells {
+pub struct Cells<'c> {
     table: HashTable<u32>,
-    cells: Vec<Cell>,
+    cells: Vec<Cell<'c>>,
+    found: Vec<Found>,
+    values: Vec<Value>,
     by_chain: Vec<Vec<u32>>,
 }
 
-impl Default for Cells {
-    fn default() -> Self {
-        Self { table: HashTable::new(), cells: Vec::new(), by_chain: vec![Vec::new(); MAX_CHAINS.into()] }
-    }
-}
-
 /// The cells over the state from before the call.
-pub struct Current<'a, S>(pub &'a Cells, pub &'a S);
+pub struct Current<'a, 'c, S>(pub &'a Cells<'c>, pub &'a S);
 
-impl<S: StateReader> StateReader for Current<'_, S> {
+impl<S: StateReader> StateReader for Current<'_, '_, S> {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        self.0.value(self.0.find(&Place::new(chain, *key))).cloned().or_else(|| self.1.get(chain, key))
+        let cell = self.0.find(&Place::new(chain, *key));
+        cell.map(|cell| self.0.now(cell).clone()).or_else(|| self.1.get(chain, key))
     }
 }
 
-impl Cells {
-    pub fn clear(&mut self) {
-        self.table.clear();
-        self.cells.clear();
-        self.by_chain.iter_mut().for_each(Vec::clear);
+impl<'c> Cells<'c> {
+    pub fn with_capacity(cells: usize) -> Self {
+        Self {
+            table: HashTable::with_capacity(cells),
+            cells: Vec::with_capacity(cells),
+            found: Vec::new(),
+            values: Vec::with_capacity(cells / 4),
+            by_chain: vec![Vec::new(); MAX_CHAINS.into()],
+        }
     }
 
     #[inline]
     pub fn find(&self, place: &Place) -> Slot {
-        self.table.find(place.hash, |cell| self.cells[*cell as usize].place == *place).copied()
+        self.find_marked(place.mark, place)
     }
 
+    /// Reads `place` only if some cell has its mark.
     #[inline]
-    pub fn value(&self, slot: Slot) -> Option<&Value> {
-        slot.map(|cell| self.cells[cell as usize].now())
+    pub fn find_marked(&self, mark: Mark, place: &Place) -> Slot {
+        let is_it = |cell: &u32| self.cells[*cell as usize].mark == mark && self.first(*cell).place == *place;
+        self.table.find(mark.hash(), is_it).copied()
+    }
+
+    /// If a cell has this mark, whether it has been written.
+    #[inline]
+    pub fn peek(&self, mark: Mark) -> Option<bool> {
+        let cell = self.table.find(mark.hash(), |cell| self.cells[*cell as usize].mark == mark)?;
+        Some(self.cells[*cell as usize].written.is_some())
+    }
+
+    /// The key's value, if this call has written it.
+    #[inline]
+    pub fn written(&self, slot: Slot) -> Option<&Value> {
+        Some(self.cells[slot? as usize].written.as_ref()?.get(&self.values))
     }
 
     /// Applies a transaction that the machine ran, apart from its tip.
     pub fn commit_plain(&mut self, access: &Access) {
         for touch in &access.touches {
             let cell = self.open(&Place::new(touch.chain, touch.key), &touch.before);
-            if touch.after.is_some() {
-                cell.written.clone_from(&touch.after);
-            }
+            touch.after.iter().for_each(|after| self.set(cell, after.clone()));
         }
     }
 
-    /// Applies a transaction that a program ran, apart from its tip. `slots` has a slot for each of `found`.
+    /// Gives a cell to each key of a worker's run that has none.
+    pub fn borrow(&mut self, program: &Program, found: &'c [Found], marks: &[Mark], slots: &mut [Slot]) {
+        for (((found, mark), slot), access) in found.iter().zip(marks).zip(slots).zip(&program.accesses) {
+            let cell = *slot.get_or_insert_with(|| self.add(*mark, Held::Lent(found)));
+            self.cells[cell as usize].with_code |= access.with_code;
+        }
+    }
+
+    /// The same for a run whose findings will not last.
+    pub fn copy(&mut self, program: &Program, found: &[Found], slots: &mut [Slot]) {
+        for ((found, slot), access) in found.iter().zip(slots).zip(&program.accesses) {
+            let cell = *slot.insert(self.open(&found.place, &found.value));
+            self.cells[cell as usize].with_code |= access.with_code;
+        }
+    }
+
+    /// Applies the values that a worker drafted for a run of `program`, none of whose keys had been written.
+    pub fn commit_draft(&mut self, program: &Program, values: &'c [Value], slots: &[Slot]) {
+        for (access, value) in program.effects.drafted().zip(values) {
+            self.cells[cell_of(slots, access) as usize].written = Some(Held::Lent(value));
+        }
+    }
+
+    /// Applies a run whose results are in the registers, apart from its tip.
     pub fn commit_program(
         &mut self,
         program: &Program,
         facts: &Facts,
         regs: &Registers,
         gas_used: u64,
-        found: &[Found],
-        slots: &mut [Slot],
+        slots: &[Slot],
     ) {
-        for ((found, slot), access) in found.iter().zip(&mut *slots).zip(&program.accesses) {
-            let cell = *slot.get_or_insert_with(|| self.add(&found.place, &found.value));
-            self.cells[cell as usize].with_code |= access.with_code;
-        }
-        let cell_of = |access: u16| slots[usize::from(access)].expect("every key has a cell by now") as usize;
         for write in &program.effects.writes {
-            let (cell, value) = (&mut self.cells[cell_of(write.access)], regs[write.value]);
+            let cell = cell_of(slots, write.access);
             match write.field {
-                Field::Word => cell.written = Some(Value::word(value)),
-                Field::CodeHash => self.open_proxy(cell_of(write.access), value),
-                _ => {
-                    cell.written = Some(Value::account(Account { balance: value, ..cell.now().as_account() }))
-                }
+                Field::CodeHash => self.open_proxy(cell, regs[write.value]),
+                _ => self.set(cell, write.apply(regs, || self.now(cell))),
             }
         }
-        let sender = &mut self.cells[cell_of(0)];
-        sender.written = Some(Value::account(facts.charge(sender.now().as_account(), gas_used)));
+        let sender = cell_of(slots, 0);
+        self.set(sender, facts.charge(self.now(sender), gas_used));
     }
 
     /// `before` is the coinbase's account from before the call.
     pub fn credit(&mut self, tip: &Tip, before: &Found) {
         let cell = self.open(&before.place, &before.value);
-        cell.written = Some(tip.credit(cell.now()));
+        self.set(cell, tip.credit(self.now(cell)));
     }
 
     /// The chains that have cells, those with the most first.
     pub fn chains(&self) -> Vec<Chain> {
         let mut lists: Vec<_> = self.by_chain.iter().filter(|cells| !cells.is_empty()).collect();
         lists.sort_unstable_by_key(|cells| Reverse(cells.len()));
-        lists.into_iter().map(|cells| self.cells[cells[0] as usize].place.chain).collect()
+        lists.into_iter().map(|cells| self.first(cells[0]).place.chain).collect()
     }
 
     /// Each chain's net writes and its other reads, sorted by key, as the machine's overlay gives them.
@@ -141,25 +169,34 @@ impl Cells {
     }
 
     pub fn changes_of(&self, chain: Chain) -> Changes {
-        let cells = self.by_chain[chain.index()].iter().map(|cell| &self.cells[*cell as usize]);
+        let cells = &self.by_chain[chain.index()];
+        // Other cores wrote these, and this way they arrive together.
+        let lines = |cell: &u32| {
+            let absent = |value: &Value| u8::from(matches!(value, Value::Absent));
+            let Found { place, value } = self.first(*cell);
+            u8::from(matches!(place.key, Key::Code(_))) ^ absent(value) ^ absent(self.now(*cell))
+        };
+        black_box(cells.iter().map(lines).fold(0, u8::wrapping_add));
+
         let (mut reads, mut writes) = (Vec::with_capacity(cells.len()), Vec::with_capacity(cells.len()));
         let mut codes_run = Vec::new();
-        for cell in cells {
-            let key = &cell.place.key;
-            let is_changed = |last: &Value| *last != cell.first || matches!(key, Key::Code(_));
-            let list = if cell.written.as_ref().is_some_and(is_changed) { &mut writes } else { &mut reads };
-            list.push((leading_bits(key), cell));
-            if cell.with_code {
-                codes_run.extend(cell.now().as_account().code_hash);
+        for &cell in cells {
+            let Found { place: Place { key, .. }, value: first } = self.first(cell);
+            let is_changed = |last: &Value| last != first || matches!(key, Key::Code(_));
+            let list =
+                if self.written(Some(cell)).is_some_and(is_changed) { &mut writes } else { &mut reads };
+            list.push((leading_bits(key), key, cell));
+            if self.cells[cell as usize].with_code {
+                codes_run.extend(self.now(cell).as_account().code_hash);
             }
         }
         codes_run.sort_unstable();
         codes_run.dedup();
         for list in [&mut reads, &mut writes] {
-            list.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.place.key.cmp(&b.1.place.key)));
+            list.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
         }
         let mut keys = Vec::with_capacity(reads.len() + codes_run.len());
-        keys.extend(reads.into_iter().map(|(_, cell)| cell.place.key));
+        keys.extend(reads.into_iter().map(|(_, key, _)| *key));
         // Code sorts last.
         let first_code = keys.partition_point(|key| !matches!(key, Key::Code(_)));
         keys.extend(
@@ -168,34 +205,57 @@ impl Cells {
         keys[first_code..].sort_unstable();
         Changes {
             reads: keys,
-            writes: writes.into_iter().map(|(_, cell)| (cell.place.key, cell.now().clone())).collect(),
+            writes: writes.into_iter().map(|(_, key, cell)| (*key, self.now(cell).clone())).collect(),
         }
     }
 
-    fn open_proxy(&mut self, cell: usize, code: U256) {
-        let cell = &mut self.cells[cell];
-        let (chain, account) = (cell.place.chain, cell.now().as_account());
+    #[inline]
+    fn first(&self, cell: u32) -> &Found {
+        self.cells[cell as usize].first.get(&self.found)
+    }
+
+    #[inline]
+    fn now(&self, cell: u32) -> &Value {
+        self.written(Some(cell)).unwrap_or_else(|| &self.first(cell).value)
+    }
+
+    fn set(&mut self, cell: u32, value: Value) {
+        match &mut self.cells[cell as usize].written {
+            Some(Held::Own(at)) => self.values[*at as usize] = value,
+            other => *other = Some(Held::keep(&mut self.values, value)),
+        }
+    }
+
+    fn open_proxy(&mut self, cell: u32, code: U256) {
+        let account = self.now(cell).as_account();
         if account.code_hash.is_none() {
             let code = code.to_be_bytes_trimmed_vec();
             let hash = keccak256(&code);
-            cell.written = Some(Value::account(Account { nonce: 1, code_hash: Some(hash), ..account }));
-            self.open(&Place::new(chain, Key::Code(hash)), &Value::Absent).written =
-                Some(Value::Code(code.into()));
+            self.set(cell, Value::account(Account { nonce: 1, code_hash: Some(hash), ..account }));
+            let cell = self.open(&Place::new(self.first(cell).place.chain, Key::Code(hash)), &Value::Absent);
+            self.set(cell, Value::Code(code.into()));
         }
     }
 
-    fn open(&mut self, place: &Place, first: &Value) -> &mut Cell {
-        let cell = self.find(place).unwrap_or_else(|| self.add(place, first));
-        &mut self.cells[cell as usize]
+    fn open(&mut self, place: &Place, first: &Value) -> u32 {
+        self.find(place).unwrap_or_else(|| {
+            let first = Held::keep(&mut self.found, Found { place: *place, value: first.clone() });
+            self.add(place.mark, first)
+        })
     }
 
-    fn add(&mut self, place: &Place, first: &Value) -> u32 {
+    #[inline]
+    fn add(&mut self, mark: Mark, first: Held<'c, Found>) -> u32 {
         let cell = self.cells.len() as u32;
-        self.cells.push(Cell { place: *place, first: first.clone(), written: None, with_code: false });
-        self.by_chain[place.chain.index()].push(cell);
-        self.table.insert_unique(place.hash, cell, |cell| self.cells[*cell as usize].place.hash);
+        self.cells.push(Cell { mark, first, written: None, with_code: false });
+        self.by_chain[mark.chain().index()].push(cell);
+        self.table.insert_unique(mark.hash(), cell, |cell| self.cells[*cell as usize].mark.hash());
         cell
     }
+}
+
+fn cell_of(slots: &[Slot], access: u16) -> u32 {
+    slots[usize::from(access)].expect("every key has a cell by now")
 }
 
 /// Sorts as the key does, apart from ties, and several times faster.

@@ -4,8 +4,8 @@ use crate::program::{COSTS, Input};
 use alloy_consensus::Transaction as _;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256};
-use flotilla_machine::{Env, Machine, Tip, declared_chains};
-use flotilla_protocol::{Account, Chain, Key, SYSTEM_ADDRESS, Transaction, TxContext};
+use flotilla_machine::{Env, Machine, declared_chains};
+use flotilla_protocol::{Account, Chain, Key, SYSTEM_ADDRESS, Transaction, TxContext, Value};
 
 const MAX_CALLDATA: usize = 8 << 10;
 /// Programs search the access list from the start for each key.
@@ -114,17 +114,18 @@ impl<'a> Facts<'a> {
     }
 
     /// The sender's account once it has used its nonce and paid for its gas.
-    pub fn charge(&self, sender: Account, gas_used: u64) -> Account {
-        Account {
+    pub fn charge(&self, sender: &Value, gas_used: u64) -> Value {
+        let sender = sender.as_account();
+        Value::account(Account {
             nonce: sender.nonce + 1,
             balance: sender.balance - price(gas_used, self.context.gas_price),
             ..sender
-        }
+        })
     }
 
-    pub fn tip(&self, gas_used: u64) -> Option<Tip> {
-        let amount = price(gas_used, self.context.gas_price - u128::from(self.env.base_fee));
-        (!amount.is_zero()).then_some(Tip { chain: self.context.home, coinbase: self.env.coinbase, amount })
+    /// What the coinbase is owed.
+    pub fn tip(&self, gas_used: u64) -> U256 {
+        price(gas_used, self.context.gas_price - u128::from(self.env.base_fee))
     }
 }
 

@@ -13,6 +13,7 @@ mod library;
 mod options;
 mod outcome;
 mod parallel;
+mod place;
 mod plain;
 mod program;
 mod roll;

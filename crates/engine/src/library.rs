@@ -75,7 +75,7 @@ impl Library {
         &self.paths[id as usize]
     }
 
-    /// Tries programs until one's guards all hold. `found` then has what it read. `hint` is tried first.
+    /// Tries programs until one's guards all hold. What that one read is then added to `found`. `hint` is tried first.
     pub fn walk(
         &self,
         facts: &Facts,
@@ -84,8 +84,12 @@ impl Library {
         regs: &mut Registers,
         found: &mut Vec<Found>,
     ) -> Walk {
+        let start = found.len();
+        let mut run = |program: &Program, regs: &mut Registers| {
+            program.run(facts, state, regs, found).inspect_err(|_| found.truncate(start))
+        };
         if let Some(id) = hint
-            && self.path(id).program.run(facts, state, regs, found).is_ok()
+            && run(&self.path(id).program, regs).is_ok()
         {
             return Walk::Arrived(id);
         }
@@ -94,8 +98,7 @@ impl Library {
         let mut missing = Vec::new();
         while let Some(&id) = self.routes.get(&fork) {
             let program = &self.path(id).program;
-            let stop =
-                if missing.is_empty() { program.run(facts, state, regs, found) } else { Err(Stop::Missing) };
+            let stop = if missing.is_empty() { run(program, regs) } else { Err(Stop::Missing) };
             let read = |_, place @ (chain, key)| {
                 let value = state.get(chain, &key);
                 if value.is_none() && !missing.contains(&place) {

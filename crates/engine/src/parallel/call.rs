@@ -6,15 +6,15 @@
 use super::{
     aside::LONG_GAS,
     commit::{Committer, Notes},
-    guess::{Guess, Scratch, Setting},
+    guess::{Findings, Guess, Scratch, Setting},
 };
 use crate::{cells::Cells, roll::Roll};
 use alloy_consensus::Transaction as _;
-use flotilla_protocol::{Batch, Chain, Changes, Included, StateReader, Transaction};
+use flotilla_protocol::{Chain, Changes, Included, StateReader, Transaction};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
@@ -24,31 +24,60 @@ use std::{
 
 /// Transactions that a worker takes at a time.
 const CHUNK: usize = 16;
+/// While guesses are this many chunks ahead of the committer, receipts come first.
+const LEAD: usize = 16;
 /// Waking a thread for less than this much guessing costs the other roles more than it gains the call.
-const WORK_PER_THREAD: Duration = Duration::from_micros(1200);
+const WORK_PER_THREAD: Duration = Duration::from_micros(1000);
 /// What a chunk takes when programs cover it.
 const USUAL_CHUNK_TIME: Duration = Duration::from_micros(150);
 /// The committer waits for each chunk, so a worker hurries once it has spent this long on one.
 const CHUNK_TIME: Duration = Duration::from_millis(2);
 
-struct Chunk<'a> {
+pub struct Chunk<'a> {
     transactions: &'a [Arc<Transaction>],
     /// The committer turns these into true results, or into nothing for transactions that are left out.
     guesses: OnceLock<Mutex<Vec<Guess<'a>>>>,
+    /// Set before the guesses, with the number of the thread that made them.
+    findings: OnceLock<(usize, Findings)>,
     included: OnceLock<Vec<Included>>,
+}
+
+impl<'a> Chunk<'a> {
+    pub fn split(transactions: &'a [Arc<Transaction>], isolate: bool) -> Vec<Self> {
+        let chunk = |transactions| Self {
+            transactions,
+            guesses: OnceLock::new(),
+            findings: OnceLock::new(),
+            included: OnceLock::new(),
+        };
+        let stretches = transactions.split_inclusive(|transaction| takes_a_thread(transaction, isolate));
+        stretches.flat_map(|stretch| stretch.chunks(CHUNK)).map(chunk).collect()
+    }
+
+    /// Puts together the receipts of a call that has run, and gives each thread its buffers back.
+    pub fn join(chunks: Vec<Self>, scratch: &mut [Mutex<Scratch>]) -> Vec<Included> {
+        let mut transactions = Vec::with_capacity(chunks.iter().map(|chunk| chunk.transactions.len()).sum());
+        for chunk in chunks {
+            transactions.append(&mut chunk.included.into_inner().unwrap_or_default());
+            if let Some((thread, findings)) = chunk.findings.into_inner() {
+                scratch[thread].get_mut().give_back(findings);
+            }
+        }
+        transactions
+    }
 }
 
 /// What is left to do once every chunk is committed: sorting each chain's cells, the largest first.
 #[derive(Default)]
 struct Ending<'c> {
-    cells: Option<&'c Cells>,
+    cells: Option<Cells<'c>>,
     chains: Vec<(Chain, OnceLock<Changes>)>,
     next: AtomicUsize,
 }
 
 pub struct Call<'c, 'a, S> {
     setting: &'c Setting<'a, S>,
-    chunks: Vec<Chunk<'a>>,
+    chunks: &'c [Chunk<'a>],
     /// How many the work seems worth at the start.
     threads: usize,
     /// The first chunk that no thread has taken to guess.
@@ -67,14 +96,8 @@ impl<T: Default> Drop for Release<'_, T> {
 }
 
 impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
-    pub fn new(setting: &'c Setting<'a, S>, transactions: &'a [Arc<Transaction>]) -> Self {
-        // Unless they are run aside, long transactions each end a chunk, and are each worth a thread.
-        let is_long =
-            |transaction: &Arc<Transaction>| !setting.isolate && transaction.envelope.gas_limit() > LONG_GAS;
-        let chunk =
-            |transactions| Chunk { transactions, guesses: OnceLock::new(), included: OnceLock::new() };
-        let stretches = transactions.split_inclusive(is_long);
-        let chunks: Vec<_> = stretches.flat_map(|stretch| stretch.chunks(CHUNK)).map(chunk).collect();
+    pub fn new(setting: &'c Setting<'a, S>, chunks: &'c [Chunk<'a>]) -> Self {
+        let is_long = |transaction: &Arc<Transaction>| takes_a_thread(transaction, setting.isolate);
         let long = chunks.iter().filter(|chunk| chunk.transactions.last().is_some_and(is_long)).count();
         Self {
             setting,
@@ -92,7 +115,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         pool: &ThreadPool,
         scratch: &[Mutex<Scratch>],
         mut committer: Committer<'c, 'a, S>,
-    ) -> (Batch, Roll, Notes) {
+    ) -> (BTreeMap<Chain, Changes>, Roll, Notes) {
         let (roll, notes) = pool.in_place_scope(|scope| {
             let _release = Release(&self.ending);
             let mut threads = 1;
@@ -101,7 +124,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                     threads += 1;
                     scope.spawn(|_| {
                         let thread = rayon::current_thread_index().expect("helpers run in the pool");
-                        self.help(&mut scratch[1 + thread].lock());
+                        self.help(1 + thread, &mut scratch[1 + thread].lock());
                     });
                 }
             };
@@ -110,17 +133,18 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             let mut indexes = 0..;
             for (number, chunk) in self.chunks.iter().enumerate() {
                 while chunk.guesses.get().is_none()
-                    && let Some(took) = self.guess_next(&mut own, scratch)
+                    && let Some(took) = self.guess_next(0, &mut own, scratch)
                 {
                     let unclaimed = self.chunks.len().saturating_sub(self.next.load(Ordering::Relaxed));
                     recruit(threads_for(unclaimed, took));
                 }
                 let mut guesses = chunk.guesses.wait().lock();
-                guesses.iter().for_each(Guess::prefetch);
+                let (_, findings) = chunk.findings.get().expect("the chunk's guesser has not panicked");
+                committer.prefetch(&guesses, findings);
                 for ((guess, transaction), index) in
                     guesses.iter_mut().zip(chunk.transactions).zip(&mut indexes)
                 {
-                    committer.take_turn(index, transaction, guess, scratch);
+                    committer.take_turn(index, transaction, guess, findings, scratch);
                 }
                 drop(guesses);
                 self.committed.store(number + 1, Ordering::Release);
@@ -131,26 +155,33 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             self.finish(own, scratch);
             (roll, notes)
         });
-        let mut transactions = Vec::with_capacity(CHUNK * self.chunks.len());
-        for included in self.chunks.into_iter().filter_map(|chunk| chunk.included.into_inner()) {
-            transactions.extend(included);
-        }
         let chains = self.ending.into_inner().unwrap_or_default().chains.into_iter();
         let changes = chains.filter_map(|(chain, changes)| Some((chain, changes.into_inner()?))).collect();
-        (Batch { transactions, changes, dropped: Vec::new() }, roll, notes)
+        (changes, roll, notes)
     }
 
-    fn help(&self, scratch: &mut Scratch) {
+    fn help(&self, thread: usize, scratch: &mut Scratch) {
         let mut own = VecDeque::new();
-        while self.guess_next(&mut own, scratch).is_some() {}
-        while let Some(number) = own.pop_front_if(|number| *number < self.committed.load(Ordering::Acquire)) {
-            self.build_receipts(&self.chunks[number], scratch);
+        let mut is_guessing = true;
+        loop {
+            let committed = self.committed.load(Ordering::Acquire);
+            let has_lead = self.next.load(Ordering::Relaxed) > committed + LEAD;
+            match own.pop_front_if(|number| *number < committed && (has_lead || !is_guessing)) {
+                Some(number) => self.build_receipts(&self.chunks[number], scratch),
+                None if is_guessing => is_guessing = self.guess_next(thread, &mut own, scratch).is_some(),
+                None => break,
+            }
         }
         self.finish(own, scratch);
     }
 
     /// Guesses the next chunk and adds it to `own`, and says how long that took.
-    fn guess_next(&self, own: &mut VecDeque<usize>, scratch: &mut Scratch) -> Option<Duration> {
+    fn guess_next(
+        &self,
+        thread: usize,
+        own: &mut VecDeque<usize>,
+        scratch: &mut Scratch,
+    ) -> Option<Duration> {
         let number = self.next.fetch_add(1, Ordering::Relaxed);
         let chunk = self.chunks.get(number)?;
         let _release = Release(&chunk.guesses);
@@ -160,13 +191,15 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         if !is_late {
             self.setting.prefetch(chunk.transactions);
         }
+        let mut findings = scratch.take_findings();
         let guess = |transaction: &'a Arc<Transaction>| {
             if is_late || deadlines.stops_all_work() {
                 return Guess::None;
             }
-            self.setting.guess(transaction, || started.elapsed() > CHUNK_TIME, scratch)
+            self.setting.guess(transaction, || started.elapsed() > CHUNK_TIME, &mut findings, scratch)
         };
         let guesses = Mutex::new(chunk.transactions.iter().map(guess).collect());
+        chunk.findings.get_or_init(|| (thread, findings));
         chunk.guesses.get_or_init(|| guesses);
         Some(started.elapsed())
     }
@@ -193,6 +226,11 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         }
         chunk.included.get_or_init(|| included);
     }
+}
+
+/// Unless they are run aside, long transactions each end a chunk, and are each worth a thread.
+fn takes_a_thread(transaction: &Transaction, isolate: bool) -> bool {
+    !isolate && transaction.envelope.gas_limit() > LONG_GAS
 }
 
 fn threads_for(chunks: usize, each: Duration) -> usize {

@@ -5,28 +5,30 @@
 
 use super::{
     aside::{Aside, LONG_GAS, Progress},
-    guess::{Guess, Run, Scratch, Setting, target},
+    guess::{Draft, Findings, Guess, Run, Scratch, Setting, target},
     shares::{Contract, Shares},
 };
 use crate::{
     LeftOut, Stats,
-    cells::{Cells, Current, Place, Slot},
-    library::{Fork, PathId},
+    cells::{Cells, Current, Slot},
+    library::{Fork, Path, PathId},
+    place::Place,
     plain,
-    program::{Found, Reg, Stale},
+    program::{Found, Program, Reg, Stale},
     roll::Roll,
 };
+use alloy_primitives::U256;
 use flotilla_machine::{Access, Outcome, Tip};
-use flotilla_protocol::{Key, MAX_CHAINS, StateReader, Transaction};
+use flotilla_protocol::{Chain, Key, MAX_CHAINS, StateReader, Transaction, Value};
 use foldhash::{HashMap, HashSet};
-use std::{sync::Arc, time::Instant};
+use std::{hint::black_box, sync::Arc, time::Instant};
 
 /// A slice shorter than this costs little more than any commit, so it is neither timed nor throttled.
 const FREE_SLICE_OPS: usize = 64;
 
 pub struct Committer<'c, 'a, S> {
     pub setting: &'c Setting<'a, S>,
-    pub cells: &'c mut Cells,
+    pub cells: Cells<'c>,
     pub shares: &'c mut Shares,
     pub aside: &'c mut Aside,
     pub stats: &'c mut Stats,
@@ -66,20 +68,52 @@ impl Default for Buffers {
     }
 }
 
-impl<'a, S: StateReader> Committer<'_, 'a, S> {
+impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
+    /// Reads a little of each cache line that a chunk's turns will need. Another core wrote them, and this way they
+    /// arrive together instead of one after another.
+    pub fn prefetch(&self, guesses: &[Guess], findings: &Findings) {
+        let runs = || {
+            guesses.iter().filter_map(|guess| if let Guess::Program(run) = guess { Some(run) } else { None })
+        };
+        let headers =
+            runs().map(|run| (run.found.start + run.carried.len()) as u64 + u64::from(run.draft.is_some()));
+        let marks = findings.marks.iter().step_by(8).map(|mark| mark.hash());
+        let mut sum = headers.chain(marks).fold(0, u64::wrapping_add);
+        let mut touch = |word: u64| sum = sum.wrapping_add(word);
+        for run in runs() {
+            let (found, mut is_stale) = (&findings.found[run.found.clone()], false);
+            for (mark, found) in findings.marks[run.found.clone()].iter().zip(found) {
+                if let Some(is_written) = self.cells.peek(*mark) {
+                    is_stale |= is_written;
+                    touch(found.place.mark.hash() ^ u64::from(matches!(found.place.key, Key::Code(_))));
+                }
+            }
+            if is_stale {
+                let Path { slice, program, .. } = self.setting.library.path(run.path);
+                slice.inputs(&run.carried).iter().step_by(2).for_each(|word| touch(word.as_limbs()[0]));
+                for access in program.effects.drafted() {
+                    touch(u64::from(matches!(found[usize::from(access)].value, Value::Absent)));
+                }
+                touch(run.facts.gas_used(0, 0) ^ run.facts.context.gas_price as u64);
+            }
+        }
+        black_box(sum);
+    }
+
     /// Leaves in `guess` the transaction's true result, or nothing if it is left out.
     pub fn take_turn(
         &mut self,
         index: usize,
         transaction: &'a Arc<Transaction>,
         guess: &mut Guess<'a>,
+        findings: &'c Findings,
         scratch: &mut Scratch,
     ) {
         (self.buffers.is_first, self.buffers.diverged) = (index == 0, None);
         let result = match (&mut *guess, self.roll.obstacle(transaction)) {
             (Guess::Missing(keys), _) => Err(LeftOut::Missing(std::mem::take(keys))),
             (_, Some(obstacle)) => Err(obstacle),
-            _ => self.settle(transaction, guess, scratch),
+            _ => self.settle(transaction, guess, findings, scratch),
         };
         if let Err(why) = result {
             self.roll.leave_out(index, transaction, why);
@@ -99,21 +133,30 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         &mut self,
         transaction: &'a Arc<Transaction>,
         guess: &mut Guess<'a>,
+        findings: &'c Findings,
         scratch: &mut Scratch,
     ) -> Result<(), LeftOut> {
         let contract = match guess {
             Guess::Program(run) => {
-                if !self.locate(run) {
+                let is_stale = self.locate(run, findings);
+                if !is_stale && let Some(draft) = &run.draft {
+                    self.stats.redone += 1;
+                    return self.commit_draft(run, draft, findings);
+                }
+                if !self.is_admissible(run, findings) {
                     return self.by_machine(transaction, guess, None, scratch);
                 }
                 let is_short = self.setting.library.path(run.path).slice.len() < FREE_SLICE_OPS;
-                if is_short && self.redo(run, scratch)? {
+                if is_short && self.redo(run, findings, scratch)? {
                     return Ok(());
                 }
                 let now = |(found, slot): (&'_ Found, &Slot)| {
-                    self.cells.value(*slot).is_some_and(|now| *now != found.value)
+                    self.cells.written(*slot).is_some_and(|now| *now != found.value)
                 };
-                let stale = run.trail.found.iter().zip(&self.buffers.slots).filter(|pair| now(*pair));
+                let stale = findings.found[run.found.clone()]
+                    .iter()
+                    .zip(&self.buffers.slots)
+                    .filter(|pair| now(*pair));
                 contended(stale.map(|(found, _)| found.place))
             }
             Guess::Plain(outcome, _) => {
@@ -151,7 +194,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         }
 
         let started = self.shares.is_enforced().then(Instant::now);
-        let result = self.work_out(transaction, guess, scratch);
+        let result = self.work_out(transaction, guess, findings, scratch);
         if let Some(started) = started {
             self.shares.charge(contract, started.elapsed());
         }
@@ -163,60 +206,90 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         &mut self,
         transaction: &'a Arc<Transaction>,
         guess: &mut Guess<'a>,
+        findings: &'c Findings,
         scratch: &mut Scratch,
     ) -> Result<(), LeftOut> {
         if let Guess::Program(run) = guess
             && self.buffers.diverged.is_none()
-            && self.redo(run, scratch)?
+            && self.redo(run, findings, scratch)?
         {
             return Ok(());
         }
         let was_aside = matches!(guess, Guess::Long(_));
         let hint = self.buffers.diverged.and_then(|place| self.buffers.detours.get(&place).copied());
-        match self.setting.by_program(&Current(self.cells, self.setting.state), transaction, hint, scratch) {
-            Ok(Guess::Program(run)) if self.locate(&run) => {
+        let mut fresh = scratch.take_findings();
+        let rerun = self.setting.by_program(
+            &Current(&self.cells, self.setting.state),
+            transaction,
+            hint,
+            &mut fresh,
+            scratch,
+        );
+        let result = match rerun {
+            Ok(Guess::Program(run)) if run.facts.is_admissible(&fresh.found[0].value.as_account()) => {
                 self.stats.rerun += 1;
                 self.buffers.detours.extend(self.buffers.diverged.zip(Some(run.path)));
-                let result = self.commit_program(&run, scratch);
+                self.buffers.slots.resize(fresh.found.len(), None);
+                let open = |cells: &mut Cells, program: &Program, slots: &mut [Slot]| {
+                    cells.copy(program, &fresh.found, slots)
+                };
+                let result = self.commit_program(&run, scratch, open);
                 *guess = Guess::Program(run);
                 result
             }
             Ok(Guess::Missing(keys)) => Err(LeftOut::Missing(keys)),
             Ok(_) => self.by_machine(transaction, guess, None, scratch),
-            Err(fork)
-                if !was_aside
-                    && self.setting.is_long(transaction)
-                    && self.try_aside(transaction, guess, fork)? =>
-            {
-                Ok(())
+            Err(fork) if !was_aside && self.setting.is_long(transaction) => {
+                match self.try_aside(transaction, guess, fork) {
+                    Ok(false) => self.by_machine(transaction, guess, fork, scratch),
+                    other => other.map(drop),
+                }
             }
             Err(fork) => self.by_machine(transaction, guess, fork, scratch),
-        }
+        };
+        scratch.give_back(fresh);
+        result
     }
 
-    /// Finds the cells of a run's keys, and says whether the sender may send the transaction now.
-    fn locate(&mut self, run: &Run) -> bool {
+    /// Finds the cells of a run's keys, and says whether any has been written.
+    fn locate(&mut self, run: &Run, findings: &Findings) -> bool {
+        let keys = findings.marks[run.found.clone()].iter().zip(&findings.found[run.found.clone()]);
         let slots = &mut self.buffers.slots;
         slots.clear();
-        slots.extend(run.trail.found.iter().map(|found| self.cells.find(&found.place)));
-        run.facts.is_admissible(&self.cells.value(slots[0]).unwrap_or(&run.trail.found[0].value).as_account())
+        slots.extend(keys.map(|(mark, found)| self.cells.find_marked(*mark, &found.place)));
+        slots.iter().any(|slot| self.cells.written(*slot).is_some())
+    }
+
+    /// Whether the sender of a run that has been located may send the transaction now.
+    fn is_admissible(&self, run: &Run, findings: &Findings) -> bool {
+        let sender =
+            self.cells.written(self.buffers.slots[0]).unwrap_or(&findings.found[run.found.start].value);
+        run.facts.is_admissible(&sender.as_account())
     }
 
     /// Says whether the run's path still holds, in which case the transaction is committed.
-    fn redo(&mut self, run: &mut Run, scratch: &mut Scratch) -> Result<bool, LeftOut> {
-        let path = self.setting.library.path(run.path);
-        let now = |access: u16| {
-            let Found { place, value } = &run.trail.found[usize::from(access)];
-            (
-                place.chain,
-                &place.key,
-                self.cells.value(self.buffers.slots[usize::from(access)]).unwrap_or(value),
-            )
+    fn redo(
+        &mut self,
+        run: &mut Run,
+        findings: &'c Findings,
+        scratch: &mut Scratch,
+    ) -> Result<bool, LeftOut> {
+        let Path { program, slice, .. } = self.setting.library.path(run.path);
+        let (found, marks) = (&findings.found[run.found.clone()], &findings.marks[run.found.clone()]);
+        let written = |access: usize| self.cells.written(self.buffers.slots[access]);
+        let result = if slice.is_current(found, written) {
+            slice.restore(program, &run.carried, &mut scratch.regs);
+            Ok(())
+        } else {
+            slice.redo(program, &run.facts, found, &mut run.carried, &mut scratch.regs, written)
         };
-        match path.slice.redo(&path.program, &run.facts, &mut run.trail.carried, &mut scratch.regs, now) {
+        match result {
             Ok(()) => {
                 self.stats.redone += 1;
-                return self.commit_program(run, scratch).map(|()| true);
+                let open = |cells: &mut Cells<'c>, program: &Program, slots: &mut [Slot]| {
+                    cells.borrow(program, found, marks, slots)
+                };
+                return self.commit_program(run, scratch, open).map(|()| true);
             }
             Err(Stale::Uncovered(observed)) => drop(self.notes.contended.insert((run.path, observed))),
             Err(Stale::Diverged(guard)) => self.buffers.diverged = Some((run.path, guard)),
@@ -231,7 +304,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         fork: Option<Fork>,
         scratch: &mut Scratch,
     ) -> Result<(), LeftOut> {
-        let state = Current(self.cells, self.setting.state);
+        let state = Current(&self.cells, self.setting.state);
         let outcome = plain::execute(&mut scratch.machine, self.setting.env, &state, transaction)?;
         self.stats.serial += 1;
         self.commit_plain(&outcome)?;
@@ -246,7 +319,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         guess: &mut Guess,
         fork: Option<Fork>,
     ) -> Result<bool, LeftOut> {
-        let state = Current(self.cells, self.setting.state);
+        let state = Current(&self.cells, self.setting.state);
         match self.aside.advance(self.setting.env, &state, transaction) {
             Progress::Done(outcome) => {
                 self.stats.aside += 1;
@@ -263,13 +336,13 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         // A hash names its code for good, so only other keys go stale.
         outcome.access.touches.iter().filter(|touch| !matches!(touch.key, Key::Code(_))).filter_map(|touch| {
             let place = Place::new(touch.chain, touch.key);
-            (*self.cells.value(self.cells.find(&place))? != touch.before).then_some(place)
+            (*self.cells.written(self.cells.find(&place))? != touch.before).then_some(place)
         })
     }
 
     fn nonce_is_next(&self, transaction: &Transaction) -> bool {
         let sender =
-            Current(self.cells, self.setting.state).get(transaction.home, &Key::Account(transaction.signer));
+            Current(&self.cells, self.setting.state).get(transaction.home, &Key::Account(transaction.signer));
         sender.is_none_or(|sender| sender.as_account().nonce == transaction.nonce())
     }
 
@@ -279,20 +352,40 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         })
     }
 
-    /// The run's results must be in the registers, and its cells located.
-    fn commit_program(&mut self, run: &Run, scratch: &Scratch) -> Result<(), LeftOut> {
+    /// The run's cells must have been located.
+    fn commit_draft(&mut self, run: &Run, draft: &Draft, findings: &'c Findings) -> Result<(), LeftOut> {
+        let program = &self.setting.library.path(run.path).program;
+        let marks = &findings.marks[run.found.clone()];
+        self.commit(draft.gas_used, self.tip(marks[0].chain(), draft.tip), |cells, slots| {
+            cells.borrow(program, &findings.found[run.found.clone()], marks, slots);
+            cells.commit_draft(program, &findings.drafted[draft.values..], slots);
+        })
+    }
+
+    /// The run's results must be in the registers. `open` gives each of its keys a cell.
+    fn commit_program(
+        &mut self,
+        run: &Run,
+        scratch: &Scratch,
+        open: impl FnOnce(&mut Cells<'c>, &Program, &mut [Slot]),
+    ) -> Result<(), LeftOut> {
         let program = &self.setting.library.path(run.path).program;
         let gas_used = program.effects.gas_used(&run.facts, &scratch.regs);
-        self.commit(gas_used, run.facts.tip(gas_used), |cells, slots| {
-            cells.commit_program(program, &run.facts, &scratch.regs, gas_used, &run.trail.found, slots);
+        self.commit(gas_used, self.tip(run.facts.context.home, run.facts.tip(gas_used)), |cells, slots| {
+            open(cells, program, slots);
+            cells.commit_program(program, &run.facts, &scratch.regs, gas_used, slots);
         })
+    }
+
+    fn tip(&self, chain: Chain, amount: U256) -> Option<Tip> {
+        (!amount.is_zero()).then_some(Tip { chain, coinbase: self.setting.env.coinbase, amount })
     }
 
     fn commit(
         &mut self,
         gas_used: u64,
         tip: Option<Tip>,
-        write: impl FnOnce(&mut Cells, &mut [Slot]),
+        write: impl FnOnce(&mut Cells<'c>, &mut [Slot]),
     ) -> Result<(), LeftOut> {
         let Buffers { slots, coinbases, .. } = &mut self.buffers;
         if let Some(tip) = tip {
@@ -304,10 +397,10 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
                     unread.insert(Found { place: Place::new(tip.chain, tip.key()), value })
                 }
             };
-            write(self.cells, slots);
+            write(&mut self.cells, slots);
             self.cells.credit(&tip, coinbase);
         } else {
-            write(self.cells, slots);
+            write(&mut self.cells, slots);
         }
         self.roll.include(gas_used);
         Ok(())

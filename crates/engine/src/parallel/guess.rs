@@ -4,7 +4,8 @@ use super::{aside::LONG_GAS, shares::Futile};
 use crate::{
     LeftOut,
     facts::Facts,
-    library::{Fork, Library, PathId, Walk},
+    library::{Fork, Library, Path, PathId, Walk},
+    place::Mark,
     plain::{self, AsIfNext},
     program::{Arena, Found, Registers},
     roll::Deadlines,
@@ -16,11 +17,13 @@ use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction, Value};
 use std::{
     hint::black_box,
     mem::take,
+    ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
 };
 
-const MAX_SPARE_TRAILS: usize = 1024;
+const MAX_SPARE_RUNS: usize = 4096;
+const MAX_SPARE_FINDINGS: usize = 256;
 
 /// One thread's tools.
 #[derive(Default)]
@@ -28,8 +31,34 @@ pub struct Scratch {
     pub machine: Machine,
     pub regs: Registers,
     arena: Arena,
-    /// The buffers of finished runs. Freeing them on one thread and allocating on another costs far more.
-    spare: Vec<Trail>,
+    /// Used buffers. Freeing them on one thread and allocating on another costs far more.
+    spare_carried: Vec<Vec<U256>>,
+    spare_findings: Vec<Findings>,
+}
+
+impl Scratch {
+    pub fn take_findings(&mut self) -> Findings {
+        let mut findings = self.spare_findings.pop().unwrap_or_default();
+        findings.found.clear();
+        findings.marks.clear();
+        findings.drafted.clear();
+        findings
+    }
+
+    pub fn give_back(&mut self, findings: Findings) {
+        if self.spare_findings.len() < MAX_SPARE_FINDINGS {
+            self.spare_findings.push(findings);
+        }
+    }
+}
+
+/// What some runs read and would write, end to end. It does not change once they are done, so cells can point into it.
+#[derive(Default)]
+pub struct Findings {
+    pub found: Vec<Found>,
+    /// One for each of `found`, and often all of it that the committer reads.
+    pub marks: Vec<Mark>,
+    pub drafted: Vec<Value>,
 }
 
 /// What a transaction would do if nothing before it in the call mattered. The committer puts it right.
@@ -46,30 +75,24 @@ pub enum Guess<'a> {
     Plain(Box<Outcome>, Option<Fork>),
 }
 
-impl Guess<'_> {
-    /// Reads a little of each cache line that the committer will need. Another core wrote them, and this way
-    /// they arrive together instead of one after another.
-    pub fn prefetch(&self) {
-        if let Self::Program(Run { trail, .. }) = self {
-            let words = trail.carried.iter().step_by(2).map(|word| word.as_limbs()[0]);
-            let keys = trail.found.iter().map(|found| {
-                u64::from(found.place.chain.number()) + u64::from(matches!(found.value, Value::Absent))
-            });
-            black_box(words.chain(keys).fold(0, u64::wrapping_add));
-        }
-    }
-}
-
+/// The committer usually reads only the fields before `facts`.
+#[repr(C)]
 pub struct Run<'a> {
-    pub facts: Facts<'a>,
     pub path: PathId,
-    pub trail: Trail,
+    /// Its part of [`Findings::found`].
+    pub found: Range<usize>,
+    /// `None` if the sender may not send it yet, or if it opens a proxy.
+    pub draft: Option<Draft>,
+    pub carried: Vec<U256>,
+    pub facts: Facts<'a>,
 }
 
-#[derive(Default)]
-pub struct Trail {
-    pub found: Vec<Found>,
-    pub carried: Vec<U256>,
+/// What committing a run comes to, if none of its keys has been written.
+pub struct Draft {
+    /// Where its part of [`Findings::drafted`] starts.
+    pub values: usize,
+    pub gas_used: u64,
+    pub tip: U256,
 }
 
 /// All that is fixed during a call.
@@ -103,9 +126,10 @@ impl<'a, S: StateReader> Setting<'a, S> {
         &self,
         transaction: &'a Transaction,
         hurried: impl Fn() -> bool,
+        findings: &mut Findings,
         scratch: &mut Scratch,
     ) -> Guess<'a> {
-        let fork = match self.by_program(self.state, transaction, None, scratch) {
+        let fork = match self.by_program(self.state, transaction, None, findings, scratch) {
             Ok(guess) => return guess,
             Err(fork) => fork,
         };
@@ -133,19 +157,30 @@ impl<'a, S: StateReader> Setting<'a, S> {
         state: &impl StateReader,
         transaction: &'a Transaction,
         hint: Option<PathId>,
+        findings: &mut Findings,
         scratch: &mut Scratch,
     ) -> Result<Guess<'a>, Option<Fork>> {
-        let Scratch { machine, regs, spare, .. } = scratch;
+        let Scratch { machine, regs, spare_carried, .. } = scratch;
         let facts =
             self.use_programs.then(|| Facts::new(machine, self.env, transaction)).flatten().ok_or(None)?;
-        let mut trail = spare.pop().unwrap_or_default();
-        let found = &mut trail.found;
+        let Findings { found, marks, drafted } = findings;
+        let start = marks.len();
+        // A run that panicked may have left some behind.
+        found.truncate(start);
         match catch_unwind(AssertUnwindSafe(|| self.library.walk(&facts, hint, state, regs, found)))
             .or(Err(None))?
         {
             Walk::Arrived(path) => {
-                self.library.path(path).slice.save(regs, &mut trail.carried);
-                Ok(Guess::Program(Run { facts, path, trail }))
+                let Path { program, slice, .. } = self.library.path(path);
+                let (mut carried, own, values) =
+                    (spare_carried.pop().unwrap_or_default(), &found[start..], drafted.len());
+                slice.save(regs, &mut carried);
+                marks.extend(own.iter().map(|found| found.place.mark));
+                let draft = (facts.is_admissible(&own[0].value.as_account()))
+                    .then(|| program.effects.draft(&facts, regs, own, drafted))
+                    .flatten()
+                    .map(|gas_used| Draft { values, gas_used, tip: facts.tip(gas_used) });
+                Ok(Guess::Program(Run { path, found: start..found.len(), draft, carried, facts }))
             }
             Walk::Missing(keys) => Ok(Guess::Missing(keys)),
             Walk::DeadEnd(fork) => Err(Some(fork)),
@@ -157,9 +192,9 @@ impl<'a, S: StateReader> Setting<'a, S> {
         match guess {
             Guess::Program(run) => {
                 let path = self.library.path(run.path);
-                path.slice.restore(&path.program, &run.trail.carried, &mut scratch.regs);
-                if scratch.spare.len() < MAX_SPARE_TRAILS {
-                    scratch.spare.push(take(&mut run.trail));
+                path.slice.restore(&path.program, &run.carried, &mut scratch.regs);
+                if scratch.spare_carried.len() < MAX_SPARE_RUNS {
+                    scratch.spare_carried.push(take(&mut run.carried));
                 }
                 Some(path.program.effects.executed(&run.facts, &scratch.regs, &mut scratch.arena))
             }

@@ -8,6 +8,7 @@ use crate::{
     scout::Sketch,
     trace::trace,
 };
+use alloy_primitives::U256;
 use flotilla_machine::{Access, Env, Machine};
 use flotilla_protocol::{Chain, Included, Key, StateReader, Value};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -86,18 +87,14 @@ impl Learner {
         if program.run(facts, &Before(&lesson.access), &mut self.regs, &mut found).is_err() {
             return false;
         }
-        let (mut ours, mut theirs) = (Cells::default(), Cells::default());
-        ours.commit_program(
-            program,
-            facts,
-            &self.regs,
-            lesson.included.executed.gas_used,
-            &found,
-            &mut vec![None; found.len()],
-        );
+        let (mut ours, mut theirs) = (Cells::with_capacity(0), Cells::with_capacity(0));
+        let slots = &mut vec![None; found.len()];
+        ours.copy(program, &found, slots);
+        ours.commit_program(program, facts, &self.regs, lesson.included.executed.gas_used, slots);
         theirs.commit_plain(&lesson.access);
         program.effects.executed(facts, &self.regs, &mut Arena::default()) == lesson.included.executed
-            && facts.tip(lesson.included.executed.gas_used) == lesson.access.tip
+            && facts.tip(lesson.included.executed.gas_used)
+                == lesson.access.tip.map_or(U256::ZERO, |tip| tip.amount)
             && ours.changes() == theirs.changes()
     }
 }

@@ -17,11 +17,11 @@ use crate::{
 };
 use alloy_primitives::Address;
 use aside::Aside;
-use call::Call;
+use call::{Call, Chunk};
 use commit::{Buffers, Committer, Notes};
 use crew::Crew;
 use flotilla_machine::Env;
-use flotilla_protocol::{ChainSet, StateReader, Transaction};
+use flotilla_protocol::{Batch, ChainSet, StateReader, Transaction};
 use guess::{Scratch, Setting};
 use learner::{Failure, Learned, Learner, Lesson};
 use parking_lot::Mutex;
@@ -31,6 +31,8 @@ use std::{io, sync::Arc, time::Duration};
 
 /// One contended contract may take one part in this many of a call's time limit.
 const SHARES_OF_A_CALL: u32 = 3;
+/// How many keys of its own a transaction tends to bring to a call.
+const USUAL_KEYS: usize = 6;
 const MAX_LESSONS: usize = 64;
 
 pub struct Parallel {
@@ -46,7 +48,6 @@ pub struct Parallel {
     aside: Aside,
     shares: Shares,
     futile: Futile,
-    cells: Cells,
     pub stats: Stats,
 }
 
@@ -68,7 +69,6 @@ impl Parallel {
             aside: Aside::start()?,
             shares: Shares::default(),
             futile: Futile::default(),
-            cells: Cells::default(),
             stats: Stats::default(),
         })
     }
@@ -109,9 +109,8 @@ impl Parallel {
         self.guide.publish(env, state);
         let isolate = limits.order == Order::Free && limits.time != Duration::MAX;
         self.shares.start_call(isolate.then(|| limits.time / SHARES_OF_A_CALL));
-        self.cells.clear();
 
-        let Self { options, pool, scratch, library, aside, shares, futile, cells, stats, .. } = self;
+        let Self { options, pool, scratch, library, aside, shares, futile, stats, .. } = self;
         let setting = Setting {
             env,
             state,
@@ -122,8 +121,11 @@ impl Parallel {
             isolate,
         };
         let (notes, buffers) = (Notes::default(), Buffers::default());
+        let (chunks, cells) =
+            (Chunk::split(transactions, isolate), Cells::with_capacity(USUAL_KEYS * transactions.len()));
         let committer = Committer { setting: &setting, cells, shares, aside, stats, roll, notes, buffers };
-        let (batch, roll, notes) = Call::new(&setting, transactions).run(pool, scratch, committer);
+        let (changes, roll, notes) = Call::new(&setting, &chunks).run(pool, scratch, committer);
+        let batch = Batch { transactions: Chunk::join(chunks, scratch), changes, dropped: Vec::new() };
 
         self.futile.next_call(notes.futile);
         notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));

@@ -1,10 +1,10 @@
 //! A path's receipt, journal and writes, with registers in place of whatever varies.
 
-use super::{Arena, Field, Reg, Registers, Template};
+use super::{Arena, Field, Found, Reg, Registers, Template};
 use crate::facts::Facts;
 use flotilla_protocol::{
-    Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, Executed, Log, StorageAccess,
-    Tick, TxContext,
+    Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, Executed, Log,
+    StorageAccess, Tick, TxContext, Value,
 };
 
 #[derive(Clone)]
@@ -23,6 +23,17 @@ pub struct Write {
     /// A word, a balance, or the code hash of a proxy to be opened if it has none. For that, `value` ends in the code.
     pub field: Field,
     pub value: Reg,
+}
+
+impl Write {
+    /// A word's or a balance's key as this leaves it.
+    #[inline]
+    pub fn apply<'a>(&self, regs: &Registers, before: impl FnOnce() -> &'a Value) -> Value {
+        match self.field {
+            Field::Word => Value::word(regs[self.value]),
+            _ => Value::account(Account { balance: regs[self.value], ..before().as_account() }),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -104,6 +115,43 @@ impl Effects {
         let mut regs = Vec::new();
         self.clone().visit(&mut |reg| regs.push(*reg));
         regs
+    }
+
+    /// The registers that writes and fees need.
+    pub fn committed_regs(&self) -> impl Iterator<Item = Reg> {
+        self.writes.iter().map(|write| write.value).chain([self.ending.spent, self.ending.refund])
+    }
+
+    /// The accesses for which [`Self::draft`] gives values, in its order.
+    pub fn drafted(&self) -> impl Iterator<Item = u16> {
+        self.plain_writes().map(|write| write.access).chain([0])
+    }
+
+    /// Adds to `values` what the run writes if all that it found is still true. `None` if it opens a proxy.
+    pub fn draft(
+        &self,
+        facts: &Facts,
+        regs: &Registers,
+        found: &[Found],
+        values: &mut Vec<Value>,
+    ) -> Option<u64> {
+        let before = |write: &Write| &found[usize::from(write.access)].value;
+        let opens =
+            |write: &Write| write.field == Field::CodeHash && before(write).as_account().code_hash.is_none();
+        if self.writes.iter().any(opens) {
+            return None;
+        }
+        values.extend(self.plain_writes().map(|write| write.apply(regs, || before(write))));
+        let own = self.writes.iter().find(|write| (write.access, write.field) == (0, Field::Balance));
+        let paid = own.map(|write| write.apply(regs, || before(write)));
+        let gas_used = self.gas_used(facts, regs);
+        values.push(facts.charge(paid.as_ref().unwrap_or(&found[0].value), gas_used));
+        Some(gas_used)
+    }
+
+    /// Those of words, and of balances other than the signer's.
+    fn plain_writes(&self) -> impl Iterator<Item = &Write> {
+        self.writes.iter().filter(|write| write.access != 0 && write.field != Field::CodeHash)
     }
 
     pub fn gas_used(&self, facts: &Facts, regs: &Registers) -> u64 {

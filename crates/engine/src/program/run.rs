@@ -1,7 +1,7 @@
 //! Runs a whole program.
 
 use super::{Access, Code, Field, Halves, Op, Program, Reg, Shape};
-use crate::{cells::Place, facts::Facts};
+use crate::{facts::Facts, place::Place};
 use alloy_primitives::{Address, U256};
 use flotilla_machine::Hashes;
 use flotilla_protocol::{Chain, Key, StateReader, Value};
@@ -113,7 +113,7 @@ impl Shape {
 }
 
 impl Program {
-    /// Leaves the results in `regs`, and in `found` one item for each access.
+    /// Leaves the results in `regs`, and adds to `found` one item for each access, even if it stops.
     pub fn run(
         &self,
         facts: &Facts,
@@ -123,7 +123,7 @@ impl Program {
     ) -> Result<(), Stop> {
         self.shape.check(facts).map_err(Stop::Exit)?;
         regs.load_constants(self);
-        found.clear();
+        let start = found.len();
         let (prelude, rest) = self.ops.split_at(self.prelude.ops);
         if !self.prelude.accesses.is_empty() {
             prelude.iter().try_for_each(|op| self.step(op, facts, regs)).map_err(Stop::Exit)?;
@@ -139,12 +139,12 @@ impl Program {
                     let exit = |found| Stop::Exit(Exit { guard: op.out, found });
                     let (chain, key) = self.accesses[usize::from(op.imm)].key(regs).ok_or(exit(u64::MAX))?;
                     let place = Place::new(chain, key);
-                    if let Some(twin) = found.iter().position(|earlier| earlier.place == place) {
+                    if let Some(twin) = found[start..].iter().position(|earlier| earlier.place == place) {
                         return Err(exit(twin as u64));
                     }
                     found.push(Found { place, value: state.get(chain, &key).ok_or(Stop::Missing)? });
                 }
-                Code::Observe(field) => regs[op.out] = field.of(&found[usize::from(op.imm)].value),
+                Code::Observe(field) => regs[op.out] = field.of(&found[start + usize::from(op.imm)].value),
                 _ => self.step(op, facts, regs).map_err(Stop::Exit)?,
             }
         }

@@ -3,17 +3,20 @@
 //! A worker runs the whole program on the state at the start of the call and carries a few registers to the
 //! committer. If only values that the slice covers have changed since, the committer redoes just the slice.
 
-use super::{Code, Field, Op, Program, Reg, Registers};
-use crate::facts::Facts;
+use super::{Code, Field, Found, Op, Program, Reg, Registers};
+use crate::{facts::Facts, place::Place};
 use alloy_primitives::U256;
-use flotilla_protocol::{Chain, Key, Value};
+use flotilla_protocol::Value;
+use std::collections::BTreeSet;
 
 pub struct Slice {
     observed: Vec<Observed>,
     ops: Vec<Op>,
-    /// The registers that travel with a transaction: first those that a redo can change.
+    /// The registers that travel with a transaction: those that a redo works out, then those that it or the
+    /// commit reads, then those that only the receipt needs.
     carried: Vec<Reg>,
     redone: usize,
+    committed: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -55,14 +58,28 @@ impl Slice {
             };
         }
         let is_dirty = |reg: &Reg| dirty[usize::from(*reg)];
-        let slice_inputs = ops.iter().flat_map(|op| program.inputs_of(op)).filter(|reg| !is_dirty(reg));
-        let mut carried: Vec<Reg> =
-            observed.iter().map(|seen| seen.reg).chain(slice_inputs).chain(program.effects.regs()).collect();
-        carried.retain(|reg| usize::from(*reg) >= program.constants.len());
-        carried.sort_unstable_by_key(|reg| (!is_dirty(reg), *reg));
-        carried.dedup();
-        let redone = carried.partition_point(is_dirty);
-        Self { observed, ops, carried, redone }
+        let is_variable = |reg: &Reg| usize::from(*reg) >= program.constants.len();
+        let inputs = ops.iter().flat_map(|op| program.inputs_of(op)).chain(program.effects.committed_regs());
+        let inputs: BTreeSet<Reg> = inputs.filter(|reg| is_variable(reg) && !is_dirty(reg)).collect();
+        let effects: BTreeSet<Reg> = program.effects.regs().into_iter().filter(is_variable).collect();
+        let mut carried: Vec<Reg> = effects.iter().copied().filter(is_dirty).collect();
+        let (redone, committed) = (carried.len(), carried.len() + inputs.len());
+        carried.extend(&inputs);
+        carried.extend(effects.difference(&inputs).filter(|reg| !is_dirty(reg)));
+        Self { observed, ops, carried, redone, committed }
+    }
+
+    /// The part of `carried` that a redo reads.
+    pub fn inputs<'a>(&self, carried: &'a [U256]) -> &'a [U256] {
+        &carried[self.redone..self.committed]
+    }
+
+    /// Whether a redo would start from the values that were `found`.
+    pub fn is_current<'a>(&self, found: &[Found], written: impl Fn(usize) -> Option<&'a Value>) -> bool {
+        self.observed.iter().all(|&Observed { access, field, .. }| {
+            written(access.into())
+                .is_none_or(|now| field.of(now) == field.of(&found[usize::from(access)].value))
+        })
     }
 
     pub fn len(&self) -> usize {
@@ -81,34 +98,33 @@ impl Slice {
         }
     }
 
-    /// Brings `carried` and `regs` up to date with the true state. `now` gives each access's key and true value.
+    /// Brings `carried` up to date with the true state, and leaves in `regs` what the commit needs. `written` gives
+    /// an access's true value, if that may differ from what was `found`.
     pub fn redo<'a>(
         &self,
         program: &Program,
         facts: &Facts,
+        found: &[Found],
         carried: &mut [U256],
         regs: &mut Registers,
-        now: impl Fn(u16) -> (Chain, &'a Key, &'a Value),
+        written: impl Fn(usize) -> Option<&'a Value>,
     ) -> Result<(), Stale> {
-        self.restore(program, carried, regs);
-        let mut changed = false;
-        for seen in &self.observed {
-            let value = seen.field.of(now(seen.access).2);
-            if value != regs[seen.reg] {
-                if !seen.contended {
-                    return Err(Stale::Uncovered(seen.reg));
-                }
-                regs[seen.reg] = value;
-                changed = true;
+        for &Observed { access, field, reg, contended } in &self.observed {
+            let (access, then) = (usize::from(access), &found[usize::from(access)].value);
+            if contended {
+                regs[reg] = field.of(written(access).unwrap_or(then));
+            } else if written(access).is_some_and(|now| field.of(now) != field.of(then)) {
+                return Err(Stale::Uncovered(reg));
             }
         }
-        if !changed {
-            return Ok(());
+        regs.load_constants(program);
+        for (reg, value) in self.carried[self.redone..].iter().zip(self.inputs(carried)) {
+            regs[*reg] = *value;
         }
         for op in &self.ops {
             let holds = if op.code == Code::Open {
-                let (chain, key, _) = now(op.imm);
-                program.accesses[usize::from(op.imm)].key(regs) == Some((chain, *key))
+                let Place { chain, key, .. } = found[usize::from(op.imm)].place;
+                program.accesses[usize::from(op.imm)].key(regs) == Some((chain, key))
             } else {
                 program.step(op, facts, regs).is_ok()
             };
