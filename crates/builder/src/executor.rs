@@ -4,7 +4,7 @@ use crate::{
     faults::{self, Faults},
     stage::Stage,
 };
-use flotilla_engine::{Engine, Limits, Options, Order, Outcome, Scout, Stats};
+use flotilla_engine::{Engine, Limits, Options, Outcome, Scout, Stats};
 use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
 
 use std::{
@@ -71,12 +71,8 @@ impl Executor {
         env: &SlotEnv,
         transactions: &[Arc<Transaction>],
     ) {
-        self.fast.execute(
-            state,
-            env,
-            transactions,
-            Limits { time: REHEARSAL_TIME, order: Order::Strict, ..Limits::NONE },
-        );
+        // A standby lacks the keys of many senders, and in strict order the first of those would hold up the rest.
+        self.fast.execute(state, env, transactions, Limits { time: REHEARSAL_TIME, ..Limits::NONE });
     }
 
     pub fn execute(
