@@ -3,7 +3,7 @@
 use super::{Grid, leaves::order};
 use alloy_primitives::B256;
 use flotilla_protocol::{Shard, Slot};
-use flotilla_trie::Leaf;
+use flotilla_trie::{Leaf, prefix};
 use std::ops::Range;
 
 /// A key's value from one slot on. An empty value is a delete.
@@ -20,14 +20,26 @@ struct Entry {
     end: usize,
 }
 
+/// A cell is cut into `2^FINE_LEVELS` parts.
+const FINE_LEVELS: u8 = 5;
+
+#[derive(Clone, Copy, Default)]
+struct Cell {
+    /// The first entry in or after it.
+    start: u32,
+    /// A bit for each of its parts that has an entry. Most lookups miss most runs, and this spares them
+    /// a second wait for memory.
+    occupied: u32,
+}
+
 pub struct Run {
     /// In order of path, and then of slot.
     entries: Vec<Entry>,
     values: Vec<u8>,
     /// Paths are hashes, so a grid with about one cell for each finds them without a search.
     grid: Grid,
-    /// The first entry in or after each cell.
-    starts: Vec<u32>,
+    /// With one more at the end.
+    cells: Vec<Cell>,
 }
 
 impl Run {
@@ -74,10 +86,14 @@ impl Run {
         entries.shrink_to_fit();
         values.shrink_to_fit();
         let grid = Grid { shard, levels: entries.len().max(1).ilog2() as u8 };
-        let mut starts = vec![0; grid.buckets() + 1];
-        entries.iter().for_each(|entry| starts[grid.bucket_of(&entry.path) + 1] += 1);
-        (1..starts.len()).for_each(|cell| starts[cell] += starts[cell - 1]);
-        Self { entries, values, grid, starts }
+        let mut cells = vec![Cell::default(); grid.buckets() + 1];
+        for Entry { path, .. } in &entries {
+            let cell = grid.bucket_of(path);
+            cells[cell].occupied |= part_of(grid, path);
+            cells[cell + 1].start += 1;
+        }
+        (1..cells.len()).for_each(|cell| cells[cell].start += cells[cell - 1].start);
+        Self { entries, values, grid, cells }
     }
 
     pub fn len(&self) -> usize {
@@ -85,7 +101,7 @@ impl Run {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        (size_of_val(&self.entries[..]) + self.values.len() + size_of_val(&self.starts[..])) as u64
+        (size_of_val(&self.entries[..]) + self.values.len() + size_of_val(&self.cells[..])) as u64
     }
 
     pub fn writes(&self) -> impl Iterator<Item = Write<'_>> {
@@ -95,19 +111,28 @@ impl Run {
     /// The last value written to `path` up to `slot`.
     pub fn get(&self, path: &B256, slot: Slot) -> Option<&[u8]> {
         let cell = self.grid.bucket_of(path);
-        let mut newest_first = self.cells(cell..cell + 1).rev();
-        newest_first.find(|write| write.slot <= slot && write.leaf.path == path).map(|write| write.leaf.value)
+        if self.cells[cell].occupied & part_of(self.grid, path) == 0 {
+            return None;
+        }
+        let is_it = |&index: &usize| self.entries[index].slot <= slot && self.entries[index].path == *path;
+        self.entries_in(cell..cell + 1).rfind(is_it).map(|index| self.write(index).leaf.value)
     }
 
     /// The writes that fall in some buckets of another grid over the tablet.
     pub fn within(&self, grid: Grid, buckets: Range<usize>) -> impl Iterator<Item = Write<'_>> {
-        let first = (buckets.start << self.grid.levels) >> grid.levels;
-        let last = ((buckets.end << self.grid.levels) - 1) >> grid.levels;
-        self.cells(first..last + 1).filter(move |write| buckets.contains(&grid.bucket_of(write.leaf.path)))
+        let fine = self.grid.levels + FINE_LEVELS;
+        let (first, last) =
+            ((buckets.start << fine) >> grid.levels, ((buckets.end << fine) - 1) >> grid.levels);
+        let cells = first >> FINE_LEVELS..(last >> FINE_LEVELS) + 1;
+        let parts = (u32::MAX << (first % 32)) & (u32::MAX >> (31 - last % 32));
+        let misses = cells.len() == 1 && self.cells[cells.start].occupied & parts == 0;
+        let candidates = if misses { 0..0 } else { self.entries_in(cells) };
+        let is_within = move |&index: &usize| buckets.contains(&grid.bucket_of(&self.entries[index].path));
+        candidates.filter(is_within).map(|index| self.write(index))
     }
 
-    fn cells(&self, cells: Range<usize>) -> impl DoubleEndedIterator<Item = Write<'_>> {
-        (self.starts[cells.start]..self.starts[cells.end]).map(|index| self.write(index as usize))
+    fn entries_in(&self, cells: Range<usize>) -> Range<usize> {
+        self.cells[cells.start].start as usize..self.cells[cells.end].start as usize
     }
 
     fn write(&self, index: usize) -> Write<'_> {
@@ -115,4 +140,9 @@ impl Run {
         let Entry { path, slot, end } = &self.entries[index];
         Write { leaf: Leaf { path, value: &self.values[start..*end] }, slot: *slot }
     }
+}
+
+/// The bit of [`Cell::occupied`] for a path.
+fn part_of(grid: Grid, path: &B256) -> u32 {
+    1 << (prefix(path, grid.bits() + FINE_LEVELS) % 32)
 }
