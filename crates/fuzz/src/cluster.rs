@@ -19,23 +19,27 @@ use tokio::runtime::Runtime;
 pub const WORKLOAD: &str = "
     name = 'fuzz'
     seed = 1
-    chains = 2
+    chains = 3
     users = 8
     [[phase]]
     seconds = 1
-    rate = 6
+    rate = 30
     mix = [
-      { kind = 'cross_swap', share = 0.5, span = [2, 2], pool = { chain = 1, version = 'v2' } },
-      { kind = 'token_transfer', share = 0.5 },
+      { kind = 'cross_swap', share = 0.3, span = [2, 3], fail_share = 0.2, pool = { chain = 1, version = 'v2' } },
+      { kind = 'cross_payment', share = 0.3, span = [2, 2], fail_share = 0.2, undeclared_share = 0.2 },
+      { kind = 'token_transfer', share = 0.3 },
+      { kind = 'deploy', share = 0.1 },
     ]";
 
 pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
 pub static CLUSTER: LazyLock<TestLog> = LazyLock::new(|| RUNTIME.block_on(start()));
 
+pub fn workload() -> Workload {
+    Workload::parse(WORKLOAD).unwrap()
+}
+
 pub fn traffic() -> Arc<Traffic> {
-    let workload = Workload::parse(WORKLOAD).unwrap();
-    let population = Population::of(&workload, false);
-    Traffic::new(workload, population).unwrap()
+    Traffic::new(workload(), Population::of(&workload(), false)).unwrap()
 }
 
 pub fn params() -> Params {

@@ -3,11 +3,16 @@
 use crate::{
     Target, choose, choosing,
     cluster::{self, CLUSTER, RUNTIME},
-    fixture::FIXTURE,
+    records::FIXTURE,
 };
+use flotilla_load::traffic::Generated;
 use flotilla_log::testing::{made_up_frame, pack_frame};
 use flotilla_net::{CallError, Peer, Refusal, testing};
-use flotilla_protocol::{RecordHeader, Tip, codec::FORMAT_VERSION};
+use flotilla_protocol::{
+    RecordHeader, Tip,
+    codec::{self, FORMAT_VERSION},
+    rpc::builder::{Lane, Submission, Submit},
+};
 use std::{sync::LazyLock, time::Duration};
 
 /// Many requests wait for news, and are left to.
@@ -18,6 +23,7 @@ const LOG: &str = "the log's leader";
 /// may name addresses that the others then connect to.
 const ROUTES: &[(&str, &str, &str)] = &[
     ("log.put", "builder-0", LOG),
+    ("builder.submit", "gateway-0", "builder-0"),
     ("log.propose", "builder-0", LOG),
     ("log.propose", "verifier-0", LOG),
     ("log.work", "verifier-0", LOG),
@@ -28,7 +34,6 @@ const ROUTES: &[(&str, &str, &str)] = &[
     ("log.body", "gateway-0", LOG),
     ("log.parts", "gateway-0", LOG),
     ("log.archive", "gateway-0", LOG),
-    ("builder.submit", "gateway-0", "builder-0"),
     ("builder.refusals", "gateway-0", "builder-0"),
     ("builder.allowances", "gateway-0", "builder-0"),
     ("shard.read", "gateway-0", "chain-0"),
@@ -72,15 +77,24 @@ pub const MESSAGE: Target = Target {
     },
 };
 
-/// A true frame, and runs of ones: most fields accept a 1, so one of the lengths is right or nearly.
+/// True requests for the first two routes, and runs of ones for all: most fields accept a 1.
 fn message_seeds() -> Vec<Vec<u8>> {
     let params = cluster::params();
     let mut tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
     let parts =
         params.all_chains().iter().zip(&FIXTURE.parts).map(|(chain, part)| (chain, part.encode().1.0));
-    let frame = flotilla_protocol::codec::encode(&pack_frame(&made_up_frame(&mut tip, 1, 0, parts)));
+    let frame = codec::encode(&pack_frame(&made_up_frame(&mut tip, 1, 0, parts)));
+    let submission = |Generated { signed, .. }| Submission {
+        raw: signed.raw,
+        hash: signed.hash,
+        signer: signed.signer,
+        earlier_builders: 0,
+        lane: Lane(0),
+    };
+    let transactions = cluster::traffic().lane(0, 1).take(2).map(submission).collect();
+    let batch = codec::encode(&Submit { epoch: 1, session: 1, sequence: 0, transactions });
     let runs = (0..ROUTES.len()).flat_map(|route| {
         (1..48).map(move |length| choosing(route, &[vec![FORMAT_VERSION], vec![1; length]].concat()))
     });
-    runs.chain([choosing(0, &frame)]).collect()
+    runs.chain([choosing(0, &frame), choosing(1, &batch)]).collect()
 }

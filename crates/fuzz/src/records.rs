@@ -1,11 +1,12 @@
 //! Parts of frames, records, witnesses and exports.
 
-use crate::{Target, choose, choosing, fixture::FIXTURE};
+use crate::{Target, choose, choosing, cluster, fixture::Fixture};
 use flotilla_protocol::{EncodedPart, PART_VERSION, Part, Record, Shard, codec};
 use flotilla_verifier::{Block, Export, Trusted};
 use std::sync::LazyLock;
 
-pub static EXPORT: LazyLock<Export> = LazyLock::new(|| FIXTURE.publish(&FIXTURE.parts));
+pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| Fixture::new(cluster::workload(), None, 3, 10));
+static EXPORT: LazyLock<Export> = LazyLock::new(|| FIXTURE.publish(&FIXTURE.parts));
 
 /// Each true witness, with the block that it is for.
 static WITNESSES: LazyLock<Vec<(Shard, Block, &[u8])>> = LazyLock::new(|| {

@@ -46,14 +46,14 @@ fn request(method: &str, params: Value) -> Value {
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let sends: Vec<_> = cluster::traffic().lane(0, 1).map(|generated| generated.signed).collect();
+    let sends: Vec<_> = cluster::traffic().lane(0, 1).take(6).map(|generated| generated.signed).collect();
     let (hash, user, word) = (sends[0].hash, sends[0].signer, format!("{:#066x}", CHAIN_ID_BASE + 2));
     let call = json!({
-        "from": user, "to": SYSTEM_ADDRESS, "gas": "0x30000", "value": "0x0", "nonce": "0x1", "data": "0x12345678",
-        "maxFeePerGas": "0x3b9aca00", "accessList": [{"address": SYSTEM_ADDRESS, "storageKeys": [word]}],
+        "from": user, "to": SYSTEM_ADDRESS, "gas": "0x30000", "value": "0x1", "nonce": "0x1", "data": "0x12345678",
+        "maxFeePerGas": "0x1", "accessList": [{"address": SYSTEM_ADDRESS, "storageKeys": [word]}],
     });
-    let create = json!({"input": "0x6001600155", "gas": "0x30000", "gasPrice": "0x0"});
-    let overrides = json!({user.to_string(): {"balance": "0xffffffffff", "nonce": "0x1", "code": "0x5f5f", "stateDiff": {&word: word}}});
+    let create = json!({"input": "0x6001600155", "gas": "0x30000", "value": "0x0"});
+    let overrides = json!({user.to_string(): {"balance": "0x1", "nonce": "0x1", "code": "0x5f5f", "stateDiff": {&word: word}}});
     let filter =
         json!([{"fromBlock": "0x1", "toBlock": "latest", "address": [user], "topics": [null, [hash]]}]);
     let tracer = json!({"tracer": "callTracer", "tracerConfig": {"withLog": true}});
@@ -80,6 +80,11 @@ fn seeds() -> Vec<Vec<u8>> {
         .iter()
         .flat_map(|(params, methods)| methods.split(' ').map(|method| request(method, params.clone())));
     let batch = json!([request("eth_chainId", json!([])), request("net_version", json!([]))]);
-    let texts = calls.chain([batch]).map(|call| call.to_string().into());
+    let texts = calls.chain([batch]).map(|call| call.to_string());
+    let at_limits = |text: String| {
+        let with = |digits: usize| text.replace(r#""0x1""#, &format!(r#""0x{}""#, "f".repeat(digits)));
+        [text.clone(), with(16), with(64)].map(String::into_bytes)
+    };
+    let texts = texts.flat_map(at_limits);
     sends.iter().map(|signed| signed.raw.to_vec()).chain(texts).collect()
 }
