@@ -19,6 +19,7 @@ use flotilla_protocol::{
 };
 use flotilla_view::{Census, ChainKey, Fetched};
 use std::{
+    collections::VecDeque,
     ops::RangeInclusive,
     time::{Duration, Instant},
 };
@@ -98,6 +99,8 @@ pub struct Sequencer {
     executor: Executor,
     lease: Option<Lease>,
     term: Option<Term>,
+    /// The view takes these in while the pool takes their transactions, or else before the next step.
+    prefetched: VecDeque<Fetched>,
     effects: Vec<Effect>,
 }
 
@@ -106,7 +109,16 @@ impl Sequencer {
     pub fn new(name: String, params: Params, cache_mib: u64, executor: Executor, now: Instant) -> Self {
         let pool_bytes = (cache_mib as usize / 2).max(MIN_POOL_MIB) << 20;
         let head = Head::new(params, cache_mib, now);
-        Self { name, pool_bytes, head, executor, lease: None, term: None, effects: Vec::new() }
+        Self {
+            name,
+            pool_bytes,
+            head,
+            executor,
+            lease: None,
+            term: None,
+            prefetched: VecDeque::new(),
+            effects: Vec::new(),
+        }
     }
 
     pub fn standing(&self, now: Instant) -> Standing {
@@ -157,6 +169,7 @@ impl Sequencer {
 
     /// Executes a frame or seals the slot, if either is due.
     pub fn step(&mut self, now: Instant) {
+        self.prefetched.drain(..).for_each(|fetched| _ = self.head.view.install(fetched));
         if let Some(term) = &mut self.term {
             term.step(&mut self.head, &mut self.executor, now, &mut self.effects);
         }
@@ -193,8 +206,7 @@ impl Sequencer {
             }
             Input::Submitted { epoch, transactions } => {
                 if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch) {
-                    transactions.into_iter().for_each(|pending| term.submit(head, pending));
-                    term.hasten();
+                    term.submit(head, transactions, self.prefetched.pop_front());
                 }
             }
             Input::Pressed(lines) => {
@@ -213,7 +225,7 @@ impl Sequencer {
                 head.cold.warm(&head.view, keys, now);
                 _ = reply.send(Evidence { env: head.tip.env().clone(), values });
             }
-            Input::Prefetched(fetched) => _ = head.view.install(fetched),
+            Input::Prefetched(fetched) => self.prefetched.push_back(fetched),
             Input::Requested(keys) => head.cold.requested(keys, now),
             Input::Fetched(fetched) => self.install(fetched, now),
             Input::FetchFailed(keys) => self.retry(keys, now),

@@ -11,7 +11,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::io;
 
 /// Fewer take less time than waking other threads.
-const PARALLEL_UPDATES: usize = 1_500;
+const PARALLEL_UPDATES: usize = 1_200;
 
 pub(crate) struct Table {
     pub stripes: Box<[Stripe; STRIPES]>,
@@ -27,8 +27,7 @@ impl Table {
     }
 
     pub fn start_helpers(&mut self) -> io::Result<()> {
-        let helpers =
-            ThreadPoolBuilder::new().num_threads(STRIPES - 1).thread_name(|at| format!("view-{at}"));
+        let helpers = ThreadPoolBuilder::new().num_threads(STRIPES).thread_name(|at| format!("view-{at}"));
         self.helpers = Some(helpers.build().map_err(io::Error::other)?);
         Ok(())
     }
@@ -50,34 +49,44 @@ impl Table {
         }
     }
 
-    /// Gives each stripe its share of `count` updates.
-    pub fn update<'a>(
+    /// Gives each stripe its share of `count` updates. If helpers do that, this thread runs `meanwhile` alongside.
+    pub fn update<'a, T>(
         &mut self,
         updates: impl Iterator<Item = Update<'a>> + Clone + Sync,
         count: usize,
         apply: impl Fn(&mut Stripe, &[Update]) + Sync,
-    ) {
+        meanwhile: impl FnOnce() -> T,
+    ) -> T {
         let share = || Vec::with_capacity(2 * count / STRIPES);
         if self.helpers.is_none() || count < PARALLEL_UPDATES {
             let mut shares: [_; STRIPES] = std::array::from_fn(|_| share());
             updates.for_each(|update| shares[stripe_of(update.1)].push(update));
-            return self.stripes.iter_mut().zip(shares).for_each(|(stripe, share)| apply(stripe, &share));
+            self.stripes.iter_mut().zip(shares).for_each(|(stripe, share)| apply(stripe, &share));
+            return meanwhile();
         }
-        self.side_by_side(|at, stripe| {
+        let update = |at, stripe: &mut Stripe| {
             let mut own = share();
             updates.clone().filter(|(_, key, _)| stripe_of(key) == at).for_each(|update| own.push(update));
             apply(stripe, &own);
-        });
+        };
+        self.side_by_side(update, meanwhile)
     }
 
-    /// Works on each stripe, with the helpers if there are any.
-    pub fn side_by_side(&mut self, work: impl Fn(usize, &mut Stripe) + Sync) {
+    /// Works on each stripe, on the helpers if there are any.
+    pub fn side_by_side<T>(
+        &mut self,
+        work: impl Fn(usize, &mut Stripe) + Sync,
+        meanwhile: impl FnOnce() -> T,
+    ) -> T {
         let work = |(at, stripe): (usize, &mut Stripe)| work(at, stripe);
-        let mut stripes = self.stripes.iter_mut().enumerate();
-        let Some(helpers) = &self.helpers else { return stripes.for_each(work) };
-        helpers.in_place_scope(|scope| {
-            stripes.by_ref().take(STRIPES - 1).for_each(|stripe| scope.spawn(|_| work(stripe)));
+        let stripes = self.stripes.iter_mut().enumerate();
+        let Some(helpers) = &self.helpers else {
             stripes.for_each(work);
-        });
+            return meanwhile();
+        };
+        helpers.in_place_scope(|scope| {
+            stripes.for_each(|stripe| scope.spawn(|_| work(stripe)));
+            meanwhile()
+        })
     }
 }

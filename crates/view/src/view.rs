@@ -88,13 +88,22 @@ impl View {
 
     /// Adds one frame to the open slot.
     pub fn apply<'a>(&mut self, frame: impl IntoIterator<Item = (Chain, &'a Changes)>) {
+        self.apply_while(frame, || ());
+    }
+
+    /// The same, leaving this thread free for other work if the view has helpers.
+    pub fn apply_while<'a, T>(
+        &mut self,
+        frame: impl IntoIterator<Item = (Chain, &'a Changes)>,
+        meanwhile: impl FnOnce() -> T,
+    ) -> T {
         self.head = self.layers.push_frame();
         let frame = Vec::from_iter(frame);
         let count = frame.iter().map(|(_, changes)| changes.writes.len()).sum();
         let writes = frame
             .iter()
             .flat_map(|(chain, changes)| changes.writes.iter().map(|(key, value)| (*chain, key, value)));
-        self.table.update(writes, count, |stripe, writes| stripe.write(writes, self.head));
+        self.table.update(writes, count, |stripe, writes| stripe.write(writes, self.head), meanwhile)
     }
 
     /// Follows any event but a frame, which its follower decodes and passes to [`Self::apply`].
@@ -133,7 +142,7 @@ impl View {
             return Err(Gone);
         }
         self.layers.rewind(to);
-        self.table.side_by_side(|_, stripe| stripe.rewind(to.stamp));
+        self.table.side_by_side(|_, stripe| stripe.rewind(to.stamp), || ());
         self.head = to.stamp;
         Ok(())
     }
@@ -171,10 +180,22 @@ impl View {
     /// layer is still held. Otherwise a write could fall between the two, so the keys must be fetched again.
     /// Either way it gives the keys back.
     pub fn install(&mut self, fetched: Fetched) -> Result<Vec<ChainKey>, Vec<ChainKey>> {
+        self.install_while(fetched, || ())
+    }
+
+    /// The same, leaving this thread free for other work if the view has helpers. That work is done in any case.
+    pub fn install_while(
+        &mut self,
+        fetched: Fetched,
+        meanwhile: impl FnOnce(),
+    ) -> Result<Vec<ChainKey>, Vec<ChainKey>> {
         let Fetched { slot, keys, values } = fetched;
-        let Some(end) = self.end_of(slot).filter(|_| slot <= self.final_slot) else { return Err(keys) };
+        let Some(end) = self.end_of(slot).filter(|_| slot <= self.final_slot) else {
+            meanwhile();
+            return Err(keys);
+        };
         let updates = keys.iter().zip(&values).map(|((chain, key), value)| (*chain, key, value));
-        self.table.update(updates, keys.len(), |stripe, values| stripe.fill(values, end.stamp));
+        self.table.update(updates, keys.len(), |stripe, values| stripe.fill(values, end.stamp), meanwhile);
         Ok(keys)
     }
 

@@ -28,8 +28,11 @@ use flotilla_protocol::{
 use futures::{StreamExt, stream};
 use market::{Genesis, Lane, Market};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use std::{
     collections::BTreeMap,
+    hint::black_box,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -65,6 +68,13 @@ struct Args {
     /// How long a cold read takes.
     #[arg(long, default_value_t = 3)]
     read_ms: u64,
+    /// Confine the builder to the first `threads` cores, and all else to the others.
+    #[arg(long)]
+    pin: bool,
+    /// Touch this much memory first, as a builder that has run for a while has. On some virtual machines the first
+    /// touch costs 3 µs for each KiB.
+    #[arg(long, default_value_t = 0)]
+    touch_mib: usize,
     /// Also run a standby. Its engine's threads and its counters are counted with the builder's.
     #[arg(long)]
     standby: bool,
@@ -93,9 +103,19 @@ async fn main() {
     let genesis = Arc::new(genesis);
     drop(preparers);
 
+    drop(black_box(vec![1u8; args.touch_mib << 20]));
     let recorder = PrometheusBuilder::new().set_quantiles(&[0.5, 0.99]).unwrap().install_recorder().unwrap();
+    // Threads inherit their maker's cores.
+    let cores = std::thread::available_parallelism().unwrap().get();
+    if args.pin {
+        confine(0..args.threads);
+    }
     let global = rayon::ThreadPoolBuilder::new().thread_name(|_| "builder-rayon".into());
     global.num_threads(args.threads).build_global().unwrap();
+    let builder = runtime("builder", 4);
+    if args.pin {
+        confine(args.threads..cores);
+    }
     let roles = [(Role::Chain, 1), (Role::Log, 3), (Role::Builder, 2), (Role::Gateway, 1)];
     let mut nodes = roles.map(|(role, count)| specs(role, count)).concat();
     nodes[0].shards = params.all_chains().iter().flat_map(|chain| Shard::all(chain, 0)).collect();
@@ -106,7 +126,7 @@ async fn main() {
     let log = runtime("log", 4).spawn(TestLog::start_in(cluster, Tuning::default())).await.unwrap();
     let (others, delay) = (runtime("stand-ins", 4), Duration::from_millis(args.read_ms));
     others.spawn(serve_reads(log.nodes.node("chain-0"), genesis.clone(), delay));
-    runtime("builder", 4).spawn(flotilla_builder::run(log.nodes.node("builder-0")));
+    builder.spawn(flotilla_builder::run(log.nodes.node("builder-0")));
     let mut follower = log.client("gateway-0").follow(Select::Frames);
     let epoch = first_epoch(&mut follower).await;
     if args.standby {
@@ -232,6 +252,12 @@ async fn send(builder: Peer, epoch: Epoch, session: u64, lane: Lane, start: Inst
         while !matches!(builder.call(&batch, Duration::from_secs(5)).await, Ok(Ok(()))) {}
     };
     stream::iter(batches).for_each_concurrent(16, submit).await;
+}
+
+fn confine(cores: Range<usize>) {
+    let mut set = CpuSet::new();
+    cores.for_each(|core| set.set(core));
+    sched_setaffinity(None, &set).expect("the machine has more cores than the builder has threads");
 }
 
 fn runtime(name: &str, threads: usize) -> &'static Runtime {

@@ -10,8 +10,8 @@ use crate::{
     pool::FRAME_TRANSACTIONS,
     stage::Stage,
 };
-use flotilla_engine::{Limits, Order};
-use flotilla_protocol::{Batch, SlotEnv};
+use flotilla_engine::{Limits, Order, Outcome};
+use flotilla_protocol::{Batch, Chain, Changes, SlotEnv};
 use std::time::{Duration, Instant};
 
 /// How long one frame may execute.
@@ -53,7 +53,7 @@ impl Term {
     }
 
     /// Notes that a round of transactions has come, so that the next frame has nothing more to wait for.
-    pub fn hasten(&mut self) {
+    pub(super) fn hasten(&mut self) {
         self.run.frame_at = self.run.frame_at.min(self.run.rested_at);
     }
 
@@ -155,7 +155,13 @@ impl Term {
         let limits = self.limits(head, FRAME_TIME, Order::Free);
         let outcome = executor.execute(&head.view, env, &offer.transactions, limits, false);
         effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));
-        let settled = self.pool.settle(offer, outcome.left_out, now);
+        let Outcome { batch, left_out } = outcome;
+        let settle = || self.pool.settle(offer, left_out, now);
+        let settled = if batch.transactions.is_empty() {
+            settle()
+        } else {
+            head.view.apply_while(changes(&batch), settle)
+        };
         let dealt_with = settled.included.len() + settled.refused.len() + settled.missing.len();
         metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
 
@@ -163,7 +169,7 @@ impl Term {
             Stage::BeforeExecution.record(now - pending.arrived);
         }
         if !settled.included.is_empty() {
-            self.issue(head, outcome.batch, settled.included, now, effects);
+            self.issue(batch, settled.included, now, effects);
         }
         for (pending, refusal) in settled.refused {
             self.outbox.refuse(pending, refusal);
@@ -186,18 +192,21 @@ impl Term {
         Limits { gas: head.params.slot_gas_limit.saturating_sub(self.run.gas_used), time, order }
     }
 
+    /// The view must have the batch's changes.
     pub(super) fn issue(
         &mut self,
-        head: &mut Head,
         batch: Batch,
         included: Vec<Pending>,
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
-        head.view.apply(batch.changes.iter().map(|(chain, changes)| (*chain, changes)));
         self.run.gas_used +=
             batch.transactions.iter().map(|included| included.executed.gas_used).sum::<u64>();
         let id = self.outbox.issue(included, now);
         effects.push(Effect::Publish(Job::Frame { id, batch, redo_cursor: self.run.redo_cursor }));
     }
+}
+
+pub fn changes(batch: &Batch) -> impl Iterator<Item = (Chain, &Changes)> {
+    batch.changes.iter().map(|(chain, changes)| (*chain, changes))
 }

@@ -17,6 +17,7 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Epoch, Refusal, SlotEnv, rpc::builder::LineId};
+use flotilla_view::Fetched;
 use redo::Redoing;
 use std::time::{Duration, Instant};
 
@@ -116,11 +117,22 @@ impl Term {
         self.outbox.refusals() < MAX_HELD_REFUSALS
     }
 
-    pub fn submit(&mut self, head: &Head, pending: Pending) {
-        let checked = if u64::from(pending.gas_limit) > head.params.slot_gas_limit {
+    /// The view takes in `keys` meanwhile.
+    pub fn submit(&mut self, head: &mut Head, transactions: Vec<Pending>, keys: Option<Fetched>) {
+        let (closed, gas_limit) = (self.is_closed(head), head.params.slot_gas_limit);
+        let consider =
+            || transactions.into_iter().for_each(|pending| self.consider(pending, closed, gas_limit));
+        match keys {
+            Some(keys) => _ = head.view.install_while(keys, consider),
+            None => consider(),
+        }
+        self.hasten();
+    }
+
+    fn consider(&mut self, pending: Pending, closed: bool, slot_gas_limit: u64) {
+        let checked = if u64::from(pending.gas_limit) > slot_gas_limit {
             Err(Refusal::Invalid("exceeds block gas limit".into()))
         } else {
-            let closed = self.is_closed(head);
             self.admission.check(&pending, &self.pool, closed)
         };
         match checked {
@@ -184,7 +196,7 @@ impl Term {
             if pending.is_set_aside {
                 self.outbox.refuse(pending, refusal)
             } else {
-                self.submit(head, pending)
+                self.consider(pending, self.is_closed(head), head.params.slot_gas_limit)
             }
         }
     }

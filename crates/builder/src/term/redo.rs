@@ -1,6 +1,9 @@
 //! A term's part in a redo: its frames, and when new transactions may pass it.
 
-use super::{Term, build::RETRY_GAP};
+use super::{
+    Term,
+    build::{RETRY_GAP, changes},
+};
 use crate::{
     effect::Effect,
     executor::Executor,
@@ -89,7 +92,8 @@ impl Term {
         self.run.redo_cursor = queue.cursor();
         if moved > 0 {
             metrics::counter!("flotilla_builder_redone_total").increment(moved);
-            self.issue(head, batch, Vec::new(), now, effects);
+            head.view.apply(changes(&batch));
+            self.issue(batch, Vec::new(), now, effects);
             self.pool.redo_reached(self.run.redo_cursor);
         }
         if is_finished {
