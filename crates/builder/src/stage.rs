@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// `BeforeExecution`, `Execution` and `Commit` follow one another. The others are within them.
+/// `Commit` follows `BeforeExecution`. The others are within them.
 #[derive(Clone, Copy)]
 pub enum Stage {
     /// From a transaction's arrival until the call that includes it starts. Sampled.
@@ -13,7 +13,7 @@ pub enum Stage {
     ColdRead,
     /// One call to the engine.
     Execution,
-    /// From a frame's execution until the builder sees it committed.
+    /// From the start of a frame's execution until the builder sees it committed.
     Commit,
     /// One frame.
     Encoding,

@@ -20,7 +20,7 @@ use std::{
 /// Entries are allocated this many at a time.
 const PAGE: usize = 1024;
 /// How far the hand may move for each key that is written or fetched.
-const STEPS_PER_UPDATE: usize = 8;
+const STEPS_PER_UPDATE: usize = 4;
 /// What an entry costs, with its share of the index.
 const ENTRY_BYTES: usize = size_of::<Entry>() + 16;
 
