@@ -5,14 +5,13 @@
 
 use crate::{faults::Faults, stage::Stage};
 use flotilla_protocol::{
-    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Key, PartInfo, Position, SlotEnv, Tip,
+    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Key, Part, PartInfo, Position, SlotEnv, Tip,
 };
 use foldhash::HashSet;
-use rayon::prelude::*;
 use std::time::Instant;
 
-/// A frame with this many transactions would take one thread milliseconds, which every receipt waits for.
-const PARALLEL_ENCODING: usize = 200;
+/// A frame gets a thread for each so many entries, which take about a millisecond. Every receipt waits for all of them.
+const ENTRIES_PER_THREAD: usize = 200;
 
 /// Numbers a slot's frames, and lists each key that is read only once in the slot.
 pub struct Lister {
@@ -54,17 +53,35 @@ impl Lister {
 
 impl Draft {
     pub fn encode(self, faults: &Faults) -> Body {
-        let (started, is_large) = (Instant::now(), self.batch.transactions.len() >= PARALLEL_ENCODING);
+        let started = Instant::now();
         let mut parts = self.batch.into_parts(self.frame);
         faults.corrupt(&mut parts);
-        let body = if is_large {
-            parts.into_par_iter().map(|part| part.encode()).collect()
-        } else {
-            parts.into_iter().map(|part| part.encode()).collect()
-        };
+        let mut shares = share_out(parts);
+        let encode =
+            |(parts, body): &mut (Vec<Part>, Body)| body.extend(parts.drain(..).map(|part| part.encode()));
+        rayon::in_place_scope(|scope| {
+            let mut shares = shares.iter_mut();
+            let own = shares.next();
+            shares.for_each(|share| scope.spawn(|_| encode(share)));
+            own.into_iter().for_each(encode);
+        });
+        let body = shares.into_iter().flat_map(|(_, body)| body).collect();
         Stage::Encoding.record(started.elapsed());
         body
     }
+}
+
+/// Runs of parts with about as many entries each, and room for their encodings.
+fn share_out(parts: Vec<Part>) -> Vec<(Vec<Part>, Body)> {
+    let entries: usize = parts.iter().map(|part| part.entries.len()).sum();
+    let count = (entries / ENTRIES_PER_THREAD).clamp(1, rayon::current_num_threads());
+    let (mut shares, mut dealt) = (vec![(Vec::new(), Vec::new()); count], 0);
+    for part in parts {
+        let middle = dealt + part.entries.len() / 2;
+        dealt += part.entries.len();
+        shares[middle * count / (entries + 1)].0.push(part);
+    }
+    shares
 }
 
 impl Linker {

@@ -1,6 +1,8 @@
 //! Results of execution, before they are grouped by chain.
 
-use crate::{Call, Chain, ChainSet, Changes, Entry, EntryKind, Log, Part, Transaction, TxContext};
+use crate::{
+    Call, Chain, ChainSet, Changes, Entry, EntryKind, Log, MAX_CHAINS, Part, Transaction, TxContext,
+};
 use alloy_primitives::{Bytes, TxHash};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -45,7 +47,14 @@ impl Batch {
     /// Groups the batch by chain, in ascending order, as frame number `frame` of its slot.
     pub fn into_parts(self, frame: u32) -> Vec<Part> {
         let mut parts = BTreeMap::new();
-        let empty = |chain: &Chain| Part::new(*chain, frame);
+        let mut counts = [0; MAX_CHAINS as usize];
+        for included in &self.transactions {
+            included.executed.touched().iter().for_each(|chain| counts[chain.index()] += 1);
+        }
+        let empty = |chain: &Chain| Part {
+            entries: Vec::with_capacity(counts[chain.index()]),
+            ..Part::new(*chain, frame)
+        };
         for (rank, included) in (0..).zip(self.transactions) {
             for (chain, entry) in included.into_entries(rank) {
                 parts.entry(chain).or_insert_with_key(empty).entries.push(entry);
@@ -65,15 +74,20 @@ impl Included {
     /// The transaction's entry on each chain that it touched.
     pub fn into_entries(self, rank: u32) -> impl Iterator<Item = (Chain, Entry)> {
         let touched = self.executed.touched();
-        let Executed { context, gas_used, output, mut logs, journal } = self.executed;
+        let Executed { context, gas_used, mut output, mut logs, journal } = self.executed;
         touched.iter().map(move |chain| {
             let kind = if chain == context.home {
-                let (raw, output) = (self.transaction.raw.clone(), output.clone());
+                let (raw, output) = (self.transaction.raw.clone(), std::mem::take(&mut output));
                 EntryKind::Home { raw, gas_used, output, revisions: self.revisions }
             } else {
                 EntryKind::Guest
             };
-            let logs = logs.extract_if(.., |(on, _)| *on == chain).map(|(_, log)| log).collect();
+            let logs = if logs.iter().all(|(on, _)| *on == chain) {
+                // This reuses the list's memory.
+                std::mem::take(&mut logs).into_iter().map(|(_, log)| log).collect()
+            } else {
+                logs.extract_if(.., |(on, _)| *on == chain).map(|(_, log)| log).collect()
+            };
             let calls = journal.iter().filter_map(|call| call.seen_from(chain)).collect();
             (chain, Entry { rank, context, kind, logs, calls })
         })

@@ -10,9 +10,6 @@ use flotilla_protocol::{Chain, Key};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::io;
 
-/// Fewer take less time than waking other threads.
-const PARALLEL_UPDATES: usize = 1_200;
-
 pub(crate) struct Table {
     pub stripes: Box<[Stripe; STRIPES]>,
     pub census: Census,
@@ -49,16 +46,17 @@ impl Table {
         }
     }
 
-    /// Gives each stripe its share of `count` updates. If helpers do that, this thread runs `meanwhile` alongside.
+    /// Gives each stripe its share of `count` updates. From `worth_helpers` on, helpers do that while this thread runs
+    /// `meanwhile`.
     pub fn update<'a, T>(
         &mut self,
         updates: impl Iterator<Item = Update<'a>> + Clone + Sync,
-        count: usize,
+        (count, worth_helpers): (usize, usize),
         apply: impl Fn(&mut Stripe, &[Update]) + Sync,
         meanwhile: impl FnOnce() -> T,
     ) -> T {
         let share = || Vec::with_capacity(2 * count / STRIPES);
-        if self.helpers.is_none() || count < PARALLEL_UPDATES {
+        if self.helpers.is_none() || count < worth_helpers {
             let mut shares: [_; STRIPES] = std::array::from_fn(|_| share());
             updates.for_each(|update| shares[stripe_of(update.1)].push(update));
             self.stripes.iter_mut().zip(shares).for_each(|(stripe, share)| apply(stripe, &share));

@@ -15,6 +15,9 @@ use std::{io, ops::RangeInclusive};
 /// The horizon stays this many slots behind what shards can serve. That leaves time for reads in flight,
 /// and lets a copy that lags a little answer too.
 const HORIZON_MARGIN: Slot = 1;
+/// What some 600 transactions write, and fetch. Less is not worth the risk of waiting for a helper that has no core.
+const PARALLEL_WRITES: usize = 3_000;
+const PARALLEL_FILLS: usize = 1_200;
 
 /// As a [`StateReader`], gives the state at the head.
 pub struct View {
@@ -103,7 +106,12 @@ impl View {
         let writes = frame
             .iter()
             .flat_map(|(chain, changes)| changes.writes.iter().map(|(key, value)| (*chain, key, value)));
-        self.table.update(writes, count, |stripe, writes| stripe.write(writes, self.head), meanwhile)
+        self.table.update(
+            writes,
+            (count, PARALLEL_WRITES),
+            |stripe, writes| stripe.write(writes, self.head),
+            meanwhile,
+        )
     }
 
     /// Follows any event but a frame, which its follower decodes and passes to [`Self::apply`].
@@ -195,7 +203,12 @@ impl View {
             return Err(keys);
         };
         let updates = keys.iter().zip(&values).map(|((chain, key), value)| (*chain, key, value));
-        self.table.update(updates, keys.len(), |stripe, values| stripe.fill(values, end.stamp), meanwhile);
+        self.table.update(
+            updates,
+            (keys.len(), PARALLEL_FILLS),
+            |stripe, values| stripe.fill(values, end.stamp),
+            meanwhile,
+        );
         Ok(keys)
     }
 

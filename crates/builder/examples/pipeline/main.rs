@@ -103,7 +103,7 @@ async fn main() {
     let genesis = Arc::new(genesis);
     drop(preparers);
 
-    drop(black_box(vec![1u8; args.touch_mib << 20]));
+    drop(black_box(vec![vec![1u8; 1 << 20]; args.touch_mib]));
     let recorder = PrometheusBuilder::new().set_quantiles(&[0.5, 0.99]).unwrap().install_recorder().unwrap();
     // Threads inherit their maker's cores.
     let cores = std::thread::available_parallelism().unwrap().get();
