@@ -12,8 +12,11 @@ const TARGET_WAIT: Duration = Duration::from_millis(30);
 const CORRECTION_TIME: Duration = Duration::from_millis(60);
 /// Metering ends once nothing has been refused for this long.
 const LINGER: Duration = Duration::from_millis(500);
-/// However little was served, so that there is still service to measure.
-const LOWEST_LIMIT: usize = 2;
+/// However little was served, an empty line may be sent something and a line of one may not. Costly transactions
+/// can fill a hundred lines at once, and even two in each would be a backlog of seconds.
+const LOWEST_LIMIT: f64 = 1.0 / 3.0;
+/// A line no longer than this is only waiting for its turn.
+const IDLE_LENGTH: f64 = 2.0;
 
 /// What a line's meter needs to know of a window, apart from that line.
 #[derive(Clone, Copy)]
@@ -29,11 +32,13 @@ pub struct Window {
 #[derive(Default)]
 pub struct Meter {
     served: usize,
+    /// How many more of this window's turns emptied the line than did not.
+    emptied: i32,
     /// The fewest that a turn left waiting, in this window and in the one before.
     shortest: [Option<usize>; 2],
     growing_for: Duration,
     unpressed_for: Duration,
-    limit: Option<usize>,
+    limit: Option<f64>,
 }
 
 impl Meter {
@@ -47,12 +52,12 @@ impl Meter {
     }
 
     pub fn is_full(&self, waiting: usize) -> bool {
-        self.limit.is_some_and(|limit| waiting >= limit)
+        self.limit.is_some_and(|limit| waiting as f64 >= limit)
     }
 
     /// The transactions a second that bring a metered line to its limit, and keep it there.
     pub fn rate(&self, waiting: usize) -> Option<u32> {
-        let limit = self.limit? as f64;
+        let limit = self.limit?;
         let correction = (limit - waiting as f64) / CORRECTION_TIME.as_secs_f64();
         Some((limit / TARGET_WAIT.as_secs_f64() + correction) as u32)
     }
@@ -63,6 +68,7 @@ impl Meter {
 
     pub fn record(&mut self, served: usize, waiting: usize) {
         self.served += served;
+        self.emptied += if waiting == 0 { 1 } else { -1 };
         self.shortest[0] = Some(self.shortest[0].map_or(waiting, |shortest| shortest.min(waiting)));
     }
 
@@ -74,11 +80,10 @@ impl Meter {
     pub fn end_window(&mut self, window: Window, short: usize) {
         let [shortest, previous] = self.shortest;
         self.shortest = [None, shortest];
-        let served = std::mem::take(&mut self.served);
-        let prompt =
-            LOWEST_LIMIT.max((served as f64 * TARGET_WAIT.div_duration_f64(window.elapsed)).round() as usize);
+        let (served, emptied) = (std::mem::take(&mut self.served), std::mem::take(&mut self.emptied));
+        let prompt = served as f64 * TARGET_WAIT.div_duration_f64(window.elapsed);
         // `None`, for a window without a turn, is less than any length. Such a window says nothing of capacity.
-        let is_long = shortest > Some(prompt) && window.shortest > short;
+        let is_long = shortest > Some(prompt.max(IDLE_LENGTH) as usize) && window.shortest > short;
         let is_growing = is_long && shortest >= previous && !window.is_draining;
         self.growing_for = if is_growing { self.growing_for + crate::WINDOW } else { Duration::ZERO };
         self.unpressed_for += window.elapsed;
@@ -88,7 +93,9 @@ impl Meter {
             self.limit = None;
             return;
         }
-        // One slow window must not close the line, because it would then have too little to show what it can take.
-        self.limit = Some(prompt.max(self.limit.unwrap_or(0) * 3 / 4));
+        // A line that is mostly empty has room to spare, however little of what it was sent could run. And one slow
+        // window must not close a line, which would then have too little to show what it can take.
+        let carried = self.limit.unwrap_or(0.0) * if emptied > 0 { 2.0 } else { 0.75 };
+        self.limit = Some(prompt.max(carried).max(LOWEST_LIMIT));
     }
 }
