@@ -22,9 +22,9 @@ From the builder's counters in the fourth run, when the thread was 95% busy:
 | The pool, and applying writes to the view | 6.6 µs |
 | Admission, installing fetched keys, confirmations | 4.5 µs |
 
-**That one thread is the next bottleneck.** Nothing on it overlaps: the engine's workers idle while it does the other 11 µs.
+**That one thread was the next bottleneck.** Nothing on it overlaps: the engine's workers idle while it does the other 11 µs.
 Those alone cap it near 90,000 tx/s. To reach 200,000, finding a transaction's keys has to move off this thread, before admission,
-and applying frame n has to overlap executing frame n + 1. Neither is built.
+and applying frame n has to overlap executing frame n + 1. [Executing each transaction once](executing-once.md) says what came of both.
 
 ## What we got wrong
 

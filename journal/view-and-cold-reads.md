@@ -7,9 +7,9 @@ drop three slots at once. Millions of keys are in memory, and a pause of 100 ms 
 
 ## One table of versions, or a map for each slot
 
-The obvious design stacks a hash map for each unfinal slot over a cache. The one that won keeps all of a key's versions
-in one entry, stamped by frame. A reorg marks a range of stamps as abandoned, and a clock hand removes them later. The
-table is in 1,024 segments, of unequal size so that they don't all rehash at the same moment.
+The obvious design stacks a hash map for each unfinal slot over a cache. The first one that won kept all of a key's versions
+in one entry, stamped by frame. A reorg marked a range of stamps as abandoned, and a clock hand removed them later. The
+table was in 1,024 segments, of unequal size so that they don't all rehash at the same moment.
 
 Both are in `crates/view/examples/speed.rs`: 2 million keys, Zipf 0.8, ten slots of 100 frames, answers checked. These
 are thread CPU times from the quietest of several runs on a machine with a load average above 100, at `opt-level = 2`.
@@ -27,8 +27,33 @@ transaction. And a reader can hold any frame boundary without a lock, so a 100 m
 After that run the hand was slowed to an eighth of its pace while nothing needs evicting, and busy keys began to prune
 themselves when written. The machine was too noisy to show the gain. On a quiet one, a standby's profile at about
 27,000 tx/s puts a write at roughly 0.5 µs, which is still half of that thread's time. It looks like memory latency: an
-entry is 176 bytes, and a lookup follows three pointers. Untried: applying segments in parallel, and a log of older
-versions for each frame in place of a vector for each key.
+entry is 176 bytes, and a lookup follows three pointers.
+
+## One journal of old versions
+
+Applying the segments on eight threads came next, and showed no gain. In a profile of the builder those threads spent about 3 µs
+a transaction in the hash table's `find`, one cache miss after another, and the first write of each key called the allocator. So
+`57ce8fa` changed the layout:
+
+- An entry is 128 bytes and never moves. The index is an array of words, so a lookup is two misses, and a batch of 64 updates takes
+  each of the two together.
+- A write appends the old version to one journal. A pointer to the last version before each run of 64 frames keeps a read of a hot
+  key at an old point to about a hundred steps.
+- A reorg reads the journal backwards. Nothing is "abandoned" any more, so reads and the clock hand lost that case.
+- The index's words are atomic, so another thread can ask which keys are missing with no lock. That is what lets the builder
+  [fetch keys ahead](executing-once.md).
+
+The same benchmark, on a busy machine, second pass of one run:
+
+| | Read | Fill | Write | In all | Longest pause | 3-slot reorg |
+|---|---|---|---|---|---|---|
+| One journal | 180 ns | 132 ns | 125 ns | 1.5 s | 1.2 ms | 125 ms |
+| A map for each slot | 776 ns | 721 ns | 393 ns | 6.8 s | 333 ms | 10 ms |
+
+The first pass, on memory that had never been touched, took 227 ns for a fill and 336 for a write.
+
+**The price is the reorg:** about 0.1 µs for each abandoned write, where it was 3 µs in all. Executing those transactions again takes
+about ten times as long, and a builder shares the undoing among four threads. A gateway's readers wait for it.
 
 ## Late reads
 
@@ -44,8 +69,7 @@ The design expected a third of senders to be new after 30 s. Recipients, allowan
 With the serial engine each miss is a whole wasted execution, so the parallel engine's cheap way of finding keys
 matters as much as its threads.
 
-- A payment waits for its two accounts before it first runs. A call runs at once, so that its storage keys can share
-  the accounts' round trip.
+- Nearly all keys are now predicted and fetched before a transaction first runs. The rest of this list is about those that are not.
 - A busy sender's later transactions have their keys fetched while its first one waits. Otherwise each would take a
   round trip in turn.
 - Keys first went out every 2 ms. That was a mistake: a request costs a few thread wake-ups at both ends, which on
