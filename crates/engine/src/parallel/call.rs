@@ -77,6 +77,7 @@ struct Ending<'c> {
 
 pub struct Call<'c, 'a, S> {
     setting: &'c Setting<'a, S>,
+    pool: &'c ThreadPool,
     chunks: &'c [Chunk<'a>],
     /// How many the work seems worth at the start.
     threads: usize,
@@ -96,11 +97,12 @@ impl<T: Default> Drop for Release<'_, T> {
 }
 
 impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
-    pub fn new(setting: &'c Setting<'a, S>, chunks: &'c [Chunk<'a>]) -> Self {
+    pub fn new(setting: &'c Setting<'a, S>, pool: &'c ThreadPool, chunks: &'c [Chunk<'a>]) -> Self {
         let is_long = |transaction: &Arc<Transaction>| takes_a_thread(transaction, setting.isolate);
         let long = chunks.iter().filter(|chunk| chunk.transactions.last().is_some_and(is_long)).count();
         Self {
             setting,
+            pool,
             threads: long + threads_for(chunks.len() - long, USUAL_CHUNK_TIME),
             chunks,
             next: AtomicUsize::new(0),
@@ -112,11 +114,10 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     /// `scratch` has one item for the calling thread, and one for each thread of the pool.
     pub fn run(
         self,
-        pool: &ThreadPool,
         scratch: &[Mutex<Scratch>],
         mut committer: Committer<'c, 'a, S>,
     ) -> (BTreeMap<Chain, Changes>, Roll, Notes) {
-        let (roll, notes) = pool.in_place_scope(|scope| {
+        let (roll, notes) = self.pool.in_place_scope(|scope| {
             let _release = Release(&self.ending);
             let mut threads = 1;
             let mut recruit = |wanted: usize| {
@@ -124,7 +125,10 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                     threads += 1;
                     scope.spawn(|_| {
                         let thread = rayon::current_thread_index().expect("helpers run in the pool");
-                        self.help(1 + thread, &mut scratch[1 + thread].lock());
+                        // A thread that is sharing out a sort may pick this up, though it is helping already.
+                        if let Some(mut scratch) = scratch[1 + thread].try_lock() {
+                            self.help(1 + thread, &mut scratch);
+                        }
                     });
                 }
             };
@@ -208,7 +212,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         let Ending { cells: Some(cells), chains, next } = self.ending.wait() else { return };
         let sort_next = || {
             let (chain, changes) = chains.get(next.fetch_add(1, Ordering::Relaxed))?;
-            Some(changes.get_or_init(|| cells.changes_of(*chain)))
+            Some(changes.get_or_init(|| cells.changes_of(*chain, Some(self.pool))))
         };
         // The largest chains take longest, so they cannot wait for the receipts.
         sort_next();

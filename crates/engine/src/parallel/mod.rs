@@ -124,7 +124,7 @@ impl Parallel {
         let (chunks, cells) =
             (Chunk::split(transactions, isolate), Cells::with_capacity(USUAL_KEYS * transactions.len()));
         let committer = Committer { setting: &setting, cells, shares, aside, stats, roll, notes, buffers };
-        let (changes, roll, notes) = Call::new(&setting, &chunks).run(pool, scratch, committer);
+        let (changes, roll, notes) = Call::new(&setting, pool, &chunks).run(scratch, committer);
         let batch = Batch { transactions: Chunk::join(chunks, scratch), changes, dropped: Vec::new() };
 
         self.futile.next_call(notes.futile);

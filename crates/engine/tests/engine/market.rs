@@ -7,6 +7,7 @@ use flotilla_protocol::{
 use foldhash::HashMap;
 use rayon::prelude::*;
 use std::{
+    hint::black_box,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -82,5 +83,9 @@ struct State<'a>(&'a [HashMap<Key, Value>]);
 impl StateReader for State<'_> {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
         Some(self.0[chain.index()].get(key).cloned().unwrap_or_default())
+    }
+
+    fn prefetch(&self, keys: &[(Chain, Key)]) {
+        black_box(keys.iter().filter(|(chain, key)| self.0[chain.index()].contains_key(key)).count());
     }
 }

@@ -73,6 +73,14 @@ fn senders_with_a_thousand_transactions_in_one_call() {
     assert!(stats.redone > 1000, "{stats:?}");
 }
 
+#[test]
+fn calls_large_enough_for_threads_to_share_one_chains_keys() {
+    let mix =
+        "{ kind = 'token_transfer', share = 0.5 }, { kind = 'cross_payment', share = 0.5, span = [4, 5] }";
+    let stats = play(20_000, 3000, mix);
+    assert!(stats.redone > 1000, "{stats:?}");
+}
+
 /// A state that holds only the keys which have been fetched.
 struct Cache<'a, S>(S, &'a HashSet<(Chain, Key)>);
 

@@ -2,6 +2,8 @@
 //!
 //! Most cells only point into what workers found and drafted, so the committer need not even read it.
 
+mod changes;
+
 use crate::{
     facts::Facts,
     place::{Mark, Place},
@@ -9,9 +11,8 @@ use crate::{
 };
 use alloy_primitives::{U256, keccak256};
 use flotilla_machine::{Access, Tip};
-use flotilla_protocol::{Account, Chain, Changes, Key, MAX_CHAINS, StateReader, Value};
+use flotilla_protocol::{Account, Chain, Key, MAX_CHAINS, StateReader, Value};
 use hashbrown::HashTable;
-use std::{cmp::Reverse, collections::BTreeMap, hint::black_box};
 
 /// A worker's, or a place among the cells' own.
 enum Held<'c, T> {
@@ -156,59 +157,6 @@ impl<'c> Cells<'c> {
         self.set(cell, tip.credit(self.now(cell)));
     }
 
-    /// The chains that have cells, those with the most first.
-    pub fn chains(&self) -> Vec<Chain> {
-        let mut lists: Vec<_> = self.by_chain.iter().filter(|cells| !cells.is_empty()).collect();
-        lists.sort_unstable_by_key(|cells| Reverse(cells.len()));
-        lists.into_iter().map(|cells| self.first(cells[0]).place.chain).collect()
-    }
-
-    /// Each chain's net writes and its other reads, sorted by key, as the machine's overlay gives them.
-    pub fn changes(&self) -> BTreeMap<Chain, Changes> {
-        self.chains().into_iter().map(|chain| (chain, self.changes_of(chain))).collect()
-    }
-
-    pub fn changes_of(&self, chain: Chain) -> Changes {
-        let cells = &self.by_chain[chain.index()];
-        // Other cores wrote these, and this way they arrive together.
-        let lines = |cell: &u32| {
-            let absent = |value: &Value| u8::from(matches!(value, Value::Absent));
-            let Found { place, value } = self.first(*cell);
-            u8::from(matches!(place.key, Key::Code(_))) ^ absent(value) ^ absent(self.now(*cell))
-        };
-        black_box(cells.iter().map(lines).fold(0, u8::wrapping_add));
-
-        let (mut reads, mut writes) = (Vec::with_capacity(cells.len()), Vec::with_capacity(cells.len()));
-        let mut codes_run = Vec::new();
-        for &cell in cells {
-            let Found { place: Place { key, .. }, value: first } = self.first(cell);
-            let is_changed = |last: &Value| last != first || matches!(key, Key::Code(_));
-            let list =
-                if self.written(Some(cell)).is_some_and(is_changed) { &mut writes } else { &mut reads };
-            list.push((leading_bits(key), key, cell));
-            if self.cells[cell as usize].with_code {
-                codes_run.extend(self.now(cell).as_account().code_hash);
-            }
-        }
-        codes_run.sort_unstable();
-        codes_run.dedup();
-        for list in [&mut reads, &mut writes] {
-            list.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
-        }
-        let mut keys = Vec::with_capacity(reads.len() + codes_run.len());
-        keys.extend(reads.into_iter().map(|(_, key, _)| *key));
-        // Code sorts last.
-        let first_code = keys.partition_point(|key| !matches!(key, Key::Code(_)));
-        keys.extend(
-            codes_run.into_iter().map(Key::Code).filter(|key| self.find(&Place::new(chain, *key)).is_none()),
-        );
-        keys[first_code..].sort_unstable();
-        Changes {
-            reads: keys,
-            writes: writes.into_iter().map(|(_, key, cell)| (*key, self.now(cell).clone())).collect(),
-        }
-    }
-
     #[inline]
     fn first(&self, cell: u32) -> &Found {
         self.cells[cell as usize].first.get(&self.found)
@@ -256,15 +204,4 @@ impl<'c> Cells<'c> {
 
 fn cell_of(slots: &[Slot], access: u16) -> u32 {
     slots[usize::from(access)].expect("every key has a cell by now")
-}
-
-/// Sorts as the key does, apart from ties, and several times faster.
-fn leading_bits(key: &Key) -> (u128, u128) {
-    let (kind, address, slot) = match key {
-        Key::Account(address) => (0, address, 0),
-        Key::Storage(address, slot) => (1, address, slot.as_limbs()[3]),
-        Key::Code(_) => return (u128::MAX, 0),
-    };
-    let [low, middle, high, _] = U256::from_be_bytes(address.into_word().0).into_limbs().map(u128::from);
-    (kind << 96 | high << 64 | middle, low << 64 | u128::from(slot))
 }
