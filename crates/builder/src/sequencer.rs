@@ -223,6 +223,7 @@ impl Sequencer {
                 let values =
                     keys.iter().filter_map(|key| Some((*key, head.view.get(key.0, &key.1)?))).collect();
                 head.cold.warm(&head.view, keys, now);
+                head.cold.hurry();
                 _ = reply.send(Evidence { env: head.tip.env().clone(), values });
             }
             Input::Prefetched(fetched) => self.prefetched.push_back(fetched),

@@ -193,6 +193,9 @@ impl Rig {
                     assert_eq!(found, Ok(Some(Location { slot, frame: part.frame })));
                 }
             }
+            let listings: usize = (1..=slot).map(|slot| 2 * self.model.at(slot).block(chain).count()).sum();
+            let counted = self.ask("whole", CountDrops { chain, hash: OFTEN_DROPPED, through: slot }).await;
+            assert_eq!(counted, Ok(listings.try_into().unwrap_or(u8::MAX)));
             assert_eq!(self.ask("whole", Parts { chain, slot, frame: Some(1) }).await.unwrap(), block[1..2]);
             assert_eq!(self.ask("whole", Parts { chain, slot, frame: None }).await, Ok(block));
         }

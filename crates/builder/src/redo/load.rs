@@ -3,7 +3,7 @@
 use super::{Chunk, Claims, Content, RedoStart, Source};
 use crate::{
     offload::offload,
-    trial::{self, Court, Hearing, Ruling, Sitting},
+    trial::{Court, Hearing, Ruling, Sitting},
 };
 use flotilla_engine::Order;
 use flotilla_log::LogClient;
@@ -101,22 +101,18 @@ async fn try_out(
     cleared: &mpsc::Sender<Chunk>,
 ) {
     let mut sitting = Sitting::new(court, Order::Strict);
-    while suspects > 0 {
-        let mut group = Chunk::default();
-        while group.len() < trial::GROUP.min(suspects as usize)
-            && let Some(chunk) = loaded.next().await
-        {
-            group.append(chunk);
-        }
-        suspects = suspects.saturating_sub(group.len() as u64);
-        metrics::counter!("flotilla_builder_suspects_total").increment(group.len() as u64);
-        let mut hearing = Hearing::new(group.transactions().collect(), group.keys.iter().copied().collect());
+    while suspects > 0
+        && let Some(mut chunk) = loaded.next().await
+    {
+        suspects = suspects.saturating_sub(chunk.len() as u64);
+        metrics::counter!("flotilla_builder_suspects_total").increment(chunk.len() as u64);
+        let mut hearing = Hearing::new(chunk.transactions().collect(), chunk.keys.iter().copied().collect());
         // A builder that cannot start a child goes on even so: the redo has no other way to end.
         while let Some((transactions, ruling)) = sitting.rule(&mut hearing).await {
             if ruling == Ruling::Guilty {
-                transactions.iter().for_each(|culprit| group.strike(&culprit.hash));
+                transactions.iter().for_each(|culprit| chunk.strike(&culprit.hash));
             }
         }
-        _ = cleared.send(group).await;
+        _ = cleared.send(chunk).await;
     }
 }

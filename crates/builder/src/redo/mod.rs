@@ -9,6 +9,8 @@
 
 mod chunk;
 mod load;
+#[cfg(test)]
+mod tests;
 
 pub use chunk::{Chunk, Content, Source};
 pub use load::Loader;

@@ -29,7 +29,7 @@ use tokio::{
 /// The child is ended once it has been idle for this long.
 const IDLE: Duration = Duration::from_secs(2);
 /// How many suspects are tried together. Each round waits for the execution thread, so groups are large.
-pub const GROUP: usize = 8192;
+const GROUP: usize = 8192;
 /// The most convicted transactions that are remembered.
 const MAX_CONVICTED: usize = 4096;
 

@@ -19,6 +19,8 @@ use tokio::{
 const HUNG: Duration = Duration::from_secs(5);
 /// How long suspects that need not keep their order wait for their keys.
 const GIVE_UP: Duration = Duration::from_secs(10);
+/// A round that lacks keys is mostly wasted, so it waits for cold ones this many times.
+const KEY_WAITS: usize = 8;
 const KEY_WAIT: Duration = Duration::from_millis(3);
 
 pub trait Suspect {
@@ -51,6 +53,7 @@ pub struct Sitting {
 pub struct Hearing<S> {
     /// The next group is last. With each, how many children it has stopped.
     groups: Vec<(Vec<S>, u8)>,
+    /// Asked for in each round, until the view has them.
     wanted: HashSet<ChainKey>,
     deadline: Instant,
 }
@@ -76,17 +79,13 @@ impl Sitting {
             }
             let raw = |suspect: &S| (suspect.transaction().raw.clone(), suspect.transaction().signer);
             let transactions = group.iter().map(raw).collect();
-            hearing.wanted.retain(|key| !self.values.contains_key(key));
-            let Some(evidence) = self.court.evidence(hearing.wanted.iter().copied().collect()).await else {
+            let Some(evidence) = self.gather(&mut hearing.wanted).await else {
                 return Some((group, Ruling::Untried));
             };
-            if evidence.values.is_empty() && !hearing.wanted.is_empty() {
-                sleep(KEY_WAIT).await;
-            }
             let error = match self.play(evidence, transactions).await {
                 Ok(Survived { unfinished, missing, writes }) => {
                     self.values.extend(writes);
-                    hearing.wanted = missing.into_iter().collect();
+                    hearing.wanted.extend(missing);
                     let mut places = 0..;
                     let is_unfinished = |_: &mut S| {
                         places.next().is_some_and(|place| unfinished.binary_search(&place).is_ok())
@@ -111,6 +110,22 @@ impl Sitting {
                 group.iter().for_each(|culprit| self.court.convict(culprit.transaction().hash));
                 return Some((group, Ruling::Guilty));
             }
+        }
+    }
+
+    /// Leaves in `wanted` the keys that are slow to come.
+    async fn gather(&self, wanted: &mut HashSet<ChainKey>) -> Option<Evidence> {
+        wanted.retain(|key| !self.values.contains_key(key));
+        let (mut values, mut waits) = (Vec::new(), 0);
+        loop {
+            let evidence = self.court.evidence(wanted.iter().copied().collect()).await?;
+            evidence.values.iter().for_each(|(key, _)| _ = wanted.remove(key));
+            values.extend(evidence.values);
+            if wanted.is_empty() || waits == KEY_WAITS {
+                return Some(Evidence { values, ..evidence });
+            }
+            waits += 1;
+            sleep(KEY_WAIT).await;
         }
     }
 

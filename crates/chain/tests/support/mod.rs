@@ -7,6 +7,8 @@ use flotilla_protocol::{genesis::GenesisState, *};
 use flotilla_trie::{Accesses, MemoryState, combine};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
+/// Every part lists it twice.
+pub const OFTEN_DROPPED: B256 = B256::repeat_byte(0xd0);
 /// Chain 1 has four shards, and chain 2 has one.
 pub const CHAINS: [(Chain, u8); 2] = [(Chain::new(1).unwrap(), 2), (Chain::new(2).unwrap(), 0)];
 
@@ -150,7 +152,7 @@ impl Model {
         let kind =
             EntryKind::Home { raw: hash.into(), gas_used: 21_000, output: Default::default(), revisions: 0 };
         part.entries.push(Entry { rank: chain.index() as u32, context, kind, logs: vec![], calls: vec![] });
-        part.dropped.push(B256::new(self.random.random()));
+        part.dropped.extend([B256::new(self.random.random()), OFTEN_DROPPED, OFTEN_DROPPED]);
         part
     }
 }

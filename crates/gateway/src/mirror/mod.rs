@@ -33,7 +33,7 @@ use tokio::sync::{broadcast, watch};
 
 /// Headers of final slots, at about 20 KB each.
 const CACHED_HEADERS: usize = 512;
-const CACHED_PART_BYTES: u64 = 128 << 20;
+const CACHED_PART_BYTES: u64 = 64 << 20;
 const UNREAD_REORGS: usize = 64;
 
 pub struct Mirror {
