@@ -37,6 +37,10 @@ pub const PART: Target = Target {
                 (outlined.rank, outlined.context, outlined.totals),
                 (entry.rank, entry.context, entry.totals())
             );
+            assert_eq!(
+                outline.decode_without_calls(outlined).map(|entry| entry.logs).as_ref(),
+                Ok(&entry.logs)
+            );
             assert_eq!(outline.decode(outlined).as_ref(), Ok(entry));
         }
         assert_eq!(part.encode().1.decode(), Ok(part));

@@ -8,7 +8,10 @@ use crate::history::{
 use alloy_primitives::{B256, map::HashMap};
 use flotilla_protocol::{Chain, Slot};
 use rayon::prelude::*;
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 /// Stands for a moment that never came.
 pub const NEVER: Micros = Micros::MAX;
@@ -80,25 +83,44 @@ fn block_key(hash: &B256) -> u64 {
 
 impl Fates {
     pub fn read(path: &Path) -> Result<Self, HistoryError> {
-        let mut fates = Self::default();
-        for file in history::files(path)? {
-            fates.add(Reader::open(&file)?)?;
-        }
+        let read = |file: PathBuf| Self::of_file(Reader::open(&file)?);
+        let mut each: Vec<Self> =
+            history::files(path)?.into_par_iter().map(read).collect::<Result<_, _>>()?;
+        let mut fates = each.pop().unwrap_or_default();
+        fates.sends.reserve_exact(each.iter().map(|other| other.sends.len()).sum());
+        each.into_iter().for_each(|other| fates.merge(other));
         fates.sends.par_sort_unstable_by_key(|fate| fate.scheduled);
         fates.faults.sort_by_key(|fault| fault.start);
         Ok(fates)
     }
 
-    fn add(&mut self, reader: Reader) -> Result<(), HistoryError> {
-        (self.workload, self.duration) = (reader.header.workload.clone(), reader.header.duration_us);
-        let first = self.sends.len();
+    fn merge(&mut self, other: Self) {
+        self.sends.par_extend(other.sends);
+        self.revocations.extend(other.revocations);
+        self.faults.extend(other.faults);
+        for (window, lag) in other.verifier_lag {
+            self.note_lag(window, lag);
+        }
+        for (cause, count) in other.refusals {
+            *self.refusals.entry(cause).or_default() += count;
+        }
+    }
+
+    fn note_lag(&mut self, at: Micros, lag: Slot) {
+        let most = self.verifier_lag.entry(at / WINDOW * WINDOW).or_default();
+        *most = lag.max(*most);
+    }
+
+    fn of_file(reader: Reader) -> Result<Self, HistoryError> {
+        let (workload, duration) = (reader.header.workload.clone(), reader.header.duration_us);
+        let mut fates = Self { workload, duration, ..Self::default() };
         let mut places = Places::default();
         let mut unresolved = HashMap::<SendId, usize>::default();
         let mut final_blocks = HashMap::<u64, Micros>::default();
         reader.stream(Some, |item| match item {
             Item::Sent(sent) if sent.class != Class::Probe => {
-                places.insert(sent.id, self.sends.len());
-                self.sends.push(Fate {
+                places.insert(sent.id, fates.sends.len());
+                fates.sends.push(Fate {
                     class: sent.class,
                     plan: sent.plan,
                     home: sent.home,
@@ -116,7 +138,7 @@ impl Fates {
             }
             Item::Answer(answer) => {
                 if let Some(place) = places.get(answer.id) {
-                    self.answer(place, answer, &mut unresolved);
+                    fates.answer(place, answer, &mut unresolved);
                 }
             }
             Item::Finality(finality) => {
@@ -125,18 +147,15 @@ impl Fates {
                     *learned = finality.asked.end.min(*learned);
                 }
             }
-            Item::Head(head) => {
-                let most = self.verifier_lag.entry(head.asked.end / WINDOW * WINDOW).or_default();
-                *most = head.sealed.saturating_sub(head.verified).max(*most);
-            }
-            Item::Fault(note) => self.faults.push(note),
+            Item::Head(head) => fates.note_lag(head.asked.end, head.sealed.saturating_sub(head.verified)),
+            Item::Fault(note) => fates.faults.push(note),
             _ => {}
         })?;
-        self.sends[first..].par_iter_mut().for_each(|fate| {
+        fates.sends.par_iter_mut().for_each(|fate| {
             fate.finalized =
                 final_blocks.get(&fate.block).map_or(NEVER, |learned| fate.receipt.max(*learned));
         });
-        Ok(())
+        Ok(fates)
     }
 
     fn answer(
