@@ -5,7 +5,7 @@
 An earlier spike measured small machines: one TCP connection carries 30-47 MB/s, one pair of machines 35-96 MB/s, and one machine
 about 400 MB/s to many. The stream is up to 100 MB/s, so it cannot go through a Raft leader, or over any single link. Everything
 below was measured on loopback, on a 32-core machine shared with other builds (load average 30-130), in the optimised dev profile.
-**None of it has run between real machines**, and tails are noisy.
+Tails are noisy. [The last section](#on-small-machines) has what changed once it ran between real machines.
 
 ## Bodies
 
@@ -61,3 +61,40 @@ what the method lately returned. Bulk calls take the first least-busy of four co
 
 A profile showed over 4% of all CPU in big-number multiplication. The certificate library's default key is P-384, which made every
 handshake slow, and handshakes come just when a node has failed. Keys are now Ed25519.
+
+## On small machines
+
+On real machines at 40,000 tx/s, the commit was the largest stage of a receipt's wait: 25 ms, against 8 when idle. Loopback had hidden that a
+frame crosses two slow links, one after the other, with the ordering in between. To see that here, the `append` example now also runs on
+simulated machines (`links`): 35 MB/s a connection, 70 a pair, 400 a machine, a round trip of 2.5 ms and a sync of 1-2 ms, with free processors.
+It gives 21 ms from append to follower where the real machines gave 25 to the builder alone, so it is optimistic.
+
+Append to follower, p50 / p99 in ms, while readers take each record four times over (simulated, one run of 6 s each):
+
+| Stream, frame interval, log nodes, followers | Before | Bodies sent early | And no commit notices | And gentler reads |
+|---|---|---|---|---|
+| 16 MB/s, 8 ms, 3, 4 | 21 / 28 | 18 / 22 | 15 / 21 | 15 / 19 |
+| 32 MB/s, 8 ms, 3, 5 | 33 / 40 | 22 / 28 | 21 / 28 | 21 / 25 |
+| 75 MB/s, 5 ms, 12, 12 | 42 / 53 | 27 / 36 | 25 / 37 | 25 / 30 |
+| 75 MB/s, 10 ms, 12, 12 | 62 / 76 | 46 / 48 | 46 / 47 | 46 / 46 |
+
+- **Bodies sent early.** Each holder passes a new body on to a third of the followers before it has even synced it, so the second link is
+  crossed while the frame is ordered. It takes no more calls than before. The first version had a *worse* p99 on 12 nodes (74 ms), because a
+  follower learnt of a node only when a frame named it.
+- **No commit notices.** Counting calls showed two Raft appends for each frame and voter. The second only says that the first is committed,
+  and the next frame queued behind it. It now waits 15 ms to be replaced. Appends fell from 543 to 264 a second.
+- **Gentler reads.** The pacer ran at its full 250 MB/s however little there was to read. It now follows demand, and a reader keeps two requests
+  of 256 KB at each node instead of any number of 2 MB. That is paid for in time to read a record: a p99 of 0.6-1.1 s in a load's first slots, instead of 0.3-0.8. My first setting (a floor of 64 MB/s) took
+  up to 1.7 s, which would have eaten verification's margin.
+- **System calls.** rustls reads 4 KiB at a time, and each large message left as a 14-byte packet and then writes of 64 KiB. With a buffer under
+  TLS and vectored writes, the `sockets` benchmark made 88,000 system calls instead of 144,000, counting all the changes above. Its CPU time was
+  too noisy to show a gain: 0.65-0.97 cores before, and 0.67-1.02 after.
+
+Not built:
+
+| Option | Why not |
+|---|---|
+| Striping one body over more nodes | The last two rows show that smaller frames do the same, since consecutive frames go to different nodes. |
+| The builder sends a third to each holder, and they exchange | It cuts the builder's traffic to a third, but saves only about 5 ms at 375 KB (an estimate), triples the calls, and waits for the slowest of three. |
+| Ordering a frame while its body is still on its way | The ledger would need a second entry to learn that the body is safe. |
+| Followers polling other voters than the leader | With 512 followers of records, the leader answers 3,300 polls a second and p99 is 21 ms. It was 25 before their large notices were paced. |

@@ -20,8 +20,9 @@ const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
 const LISTING_PATIENCE: Duration = Duration::from_millis(100);
 /// Long enough to wait for a turn while a node paces the reads that follow a seal.
 const BULK_PATIENCE: Duration = Duration::from_secs(1);
-/// About how much one bulk request asks for.
-const BULK_BYTES: u64 = 2 << 20;
+/// About how much one request asks for. A frame may have to wait behind the answer.
+const BULK_BYTES: u64 = 256 << 10;
+const ARCHIVE_BYTES: u64 = 8 << 20;
 
 type Blocks = BTreeMap<Chain, Vec<EncodedPart>>;
 
@@ -157,7 +158,7 @@ impl LogClient {
         let (mut groups, mut bytes) = (Vec::<ChainSet>::new(), 0);
         for chain in chains.iter() {
             match groups.last_mut() {
-                Some(group) if bytes < 4 * BULK_BYTES => group.insert(chain),
+                Some(group) if bytes < ARCHIVE_BYTES => group.insert(chain),
                 _ => {
                     groups.push(ChainSet::only(chain));
                     bytes = 0;

@@ -20,7 +20,10 @@ use std::{
     },
     time::Duration,
 };
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 /// How long to wait for a body of this size to cross a link before also trying another node.
 pub(super) fn patience(bytes: u64) -> Duration {
@@ -28,6 +31,8 @@ pub(super) fn patience(bytes: u64) -> Duration {
     Duration::from_millis(25 + bytes / SLOW_LINK_BYTES_PER_MS)
 }
 
+/// To one node, for one read. It keeps the link busy, and its queue short.
+const REQUESTS_AT_ONCE: usize = 2;
 /// How long a node that was slow or failed is asked last.
 const SHUN: Duration = Duration::from_millis(500);
 
@@ -140,6 +145,7 @@ impl Stores {
         let mut found: Vec<Option<T>> = frames.iter().map(|_| None).collect();
         let (mut missing, mut all_answered) = (frames.len(), true);
         let mut unanswered = vec![0usize; stores.len()];
+        let turns: Vec<_> = stores.iter().map(|_| Semaphore::new(REQUESTS_AT_ONCE)).collect();
         let mut requests = FuturesUnordered::new();
         'rounds: for round in 0.. {
             let mut wanted = BTreeMap::<usize, Vec<usize>>::new();
@@ -156,7 +162,11 @@ impl Stores {
                     let hashes = places.iter().map(|&place| frames[place].hash).collect();
                     let answer = ask(stores[store].peer.clone(), hashes);
                     unanswered[store] += 1;
-                    requests.push(async move { (store, places, answer.await) });
+                    let turns = &turns[store];
+                    requests.push(async move {
+                        let _turn = turns.acquire().await;
+                        (store, places, answer.await)
+                    });
                 }
             }
             while let Ok(Some((store, places, answer))) = timeout(patience, requests.next()).await {

@@ -53,7 +53,7 @@ pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
         .add(Some(Role::Builder), put)
         .add(None, |node, caller, request: AwaitBodies| async move {
             let new = node.arrivals.wait(&caller.name, request, BODIES_POLL).await;
-            node.pacer.make_way(new.bodies.iter().map(Bytes::len).sum());
+            node.pacer.note_frames(new.bodies.iter().map(Bytes::len).sum());
             new
         })
         .add(None, |node, _, GetBody(hash)| async move { node.store.body(hash).await })
