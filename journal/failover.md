@@ -51,7 +51,7 @@ the last was built:
 
 In `workloads/faults/poison.toml` (1,000 tx/s, a loaded machine) the standby was building 0.5 s after the abort and had
 convicted the transaction 0.3 s later. The trial costs most when a builder dies with a long queue, because the whole
-queue is suspect. Transactions in a redo get no trial: one that aborts only on the new branch's state takes every builder.
+queue is suspect. Transactions in a redo are [tried too](redo.md#the-trial).
 
 ## Testing
 
@@ -62,7 +62,7 @@ refusals early, installing a stale read, losing uncommitted transactions at a re
 after a fence.
 
 Its first run found a real bug. A builder that started just after a reorg took its redo cursor from replayed frames of
-the *previous* branch, and so skipped revoked transactions. The cursor now comes from the log's own status.
+the *previous* branch, and so skipped revoked transactions. The cursor now comes from the log, with the end of the replay.
 
 ## Figures
 
