@@ -5,6 +5,7 @@
 
 mod cursor;
 mod history;
+mod parts;
 mod position;
 mod state;
 mod transactions;
@@ -15,17 +16,16 @@ pub use transactions::Fate;
 
 use crate::{
     block::{PlacedPart, SlotHeader},
-    cache::{SizedCache, sized_cache},
     ledger::{Inherited, Ledger},
     rpc::RpcError,
 };
-use alloy_primitives::B256;
 use flotilla_log::LogClient;
 use flotilla_protocol::{
     Event, ExtendError, Frame, Lease, LogIndex, Outline, Params, RecordHeader, Redo, Reorg, Slot,
 };
 use flotilla_view::SharedView;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
+use parts::Parts;
 use position::{Position, behind};
 use quick_cache::sync::Cache;
 use std::sync::Arc;
@@ -33,7 +33,6 @@ use tokio::sync::{broadcast, watch};
 
 /// Headers of final slots, at about 20 KB each.
 const CACHED_HEADERS: usize = 512;
-const CACHED_PART_BYTES: u64 = 64 << 20;
 const UNREAD_REORGS: usize = 64;
 
 pub struct Mirror {
@@ -49,8 +48,7 @@ pub struct Mirror {
     sealed: watch::Sender<()>,
     reorgs: broadcast::Sender<Upheaval>,
     headers: Cache<Slot, SlotHeader>,
-    /// By block hash and frame.
-    parts: SizedCache<(B256, u32), Arc<PlacedPart>>,
+    parts: Arc<Parts>,
 }
 
 struct Head {
@@ -84,7 +82,7 @@ impl Mirror {
             sealed: watch::Sender::new(()),
             reorgs: broadcast::Sender::new(UNREAD_REORGS),
             headers: Cache::new(CACHED_HEADERS),
-            parts: sized_cache(CACHED_PART_BYTES),
+            parts: Parts::new(),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::Mirror;
 use crate::{
-    block::{BlockRef, Placed, PlacedPart},
+    block::{BlockRef, Placed},
     ledger::Place,
     rpc::RpcError,
 };
@@ -11,10 +11,7 @@ use flotilla_protocol::{
     Chain, ChainSet, Slot,
     rpc::shard::{Location, StoredPart},
 };
-use futures::future::try_join_all;
-
-/// About how many times its stored size a decoded part takes.
-const UNPACKED: usize = 5;
+use futures::future::{ready, try_join_all};
 
 /// A part, with its block and the number of its frame.
 type InFrame = (BlockRef, u32, StoredPart);
@@ -50,7 +47,7 @@ impl Mirror {
     /// The transaction as one chain's block lists it.
     pub async fn transaction(&self, chain: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
         let found = match self.search(&hash, |_| ChainSet::only(chain))? {
-            Search::Held(parts) => self.entries_in(&parts, &hash)?.pop(),
+            Search::Held(parts) => self.entries_in(parts, &hash).await?.pop(),
             Search::Stored { through } => match self.locate(ChainSet::only(chain), hash, through).await? {
                 Some((_, location)) => self.stored_entry(chain, location, &hash).await?,
                 None => None,
@@ -62,7 +59,7 @@ impl Mirror {
     /// The transaction on its home chain, whichever that is.
     pub async fn transaction_at_home(&self, hash: TxHash) -> Result<Option<Placed>, RpcError> {
         match self.search(&hash, |place| ChainSet::only(place.home))? {
-            Search::Held(parts) => Ok(self.entries_in(&parts, &hash)?.pop()),
+            Search::Held(parts) => Ok(self.entries_in(parts, &hash).await?.pop()),
             Search::Stored { .. } => {
                 let likely = self.ledger()?.losses(&hash).home;
                 Ok(self.entries(likely, hash).await?.into_iter().find(Placed::is_home))
@@ -73,7 +70,7 @@ impl Mirror {
     /// The transaction's entry on every chain that it touched, or none. `likely` is asked first.
     pub async fn entries(&self, likely: Option<Chain>, hash: TxHash) -> Result<Vec<Placed>, RpcError> {
         match self.search(&hash, |place| place.chains)? {
-            Search::Held(parts) => self.entries_in(&parts, &hash),
+            Search::Held(parts) => self.entries_in(parts, &hash).await,
             Search::Stored { through } => match self.locate_anywhere(likely, hash, through).await? {
                 Some((chain, location)) => self.stored_entries(chain, location, &hash).await,
                 None => Ok(Vec::new()),
@@ -179,10 +176,13 @@ impl Mirror {
         at: Location,
         hash: &TxHash,
     ) -> Result<Option<Placed>, RpcError> {
-        let parts = async { Ok(self.view.shards().parts(chain, at.slot, Some(at.frame)).await?) };
-        let (header, parts) = tokio::try_join!(self.final_header(at.slot), parts)?;
-        let parts: Vec<_> = parts.into_iter().map(|part| (header.block(chain), at.frame, part)).collect();
-        Ok(self.entries_in(&parts, hash)?.pop())
+        let block = self.final_header(at.slot).await?.block(chain);
+        let shards = self.view.shards().clone();
+        let fetch = async move {
+            let mut parts = shards.parts(chain, at.slot, Some(at.frame)).await?;
+            parts.pop().ok_or_else(|| RpcError::unavailable("a chain node lacks part of a final block"))
+        };
+        self.parts.find((block, at.frame), fetch, hash).await
     }
 
     /// Follows the journal outwards from one chain, since an entry names only the chains next to it.
@@ -206,15 +206,11 @@ impl Mirror {
         Ok(entries)
     }
 
-    /// Clients ask for neighbouring transactions together, above all after a reorg, so parts stay decoded a while.
-    fn entries_in(&self, parts: &[InFrame], hash: &TxHash) -> Result<Vec<Placed>, RpcError> {
-        let find = |(block, frame, stored): &InFrame| {
-            let decode = || {
-                PlacedPart::decode(*block, stored).map(|part| (part.into(), UNPACKED * stored.part.0.len()))
-            };
-            let part = self.parts.get_or_insert_with(&(block.hash, *frame), decode);
-            part.and_then(|(part, _)| part.find(hash)).transpose()
-        };
-        Ok(parts.iter().filter_map(find).collect::<Result<_, _>>()?)
+    async fn entries_in(&self, parts: Vec<InFrame>, hash: &TxHash) -> Result<Vec<Placed>, RpcError> {
+        let mut entries = Vec::new();
+        for (block, frame, stored) in parts {
+            entries.extend(self.parts.find((block, frame), ready(Ok(stored)), hash).await?);
+        }
+        Ok(entries)
     }
 }

@@ -4,7 +4,7 @@
 //! so all replies that are ready go out in one write.
 //!
 //! Calls are exempt from tokio's budget. Once a task has spent that, every ready call would be polled in vain and
-//! woken again, which is quadratic in a backlog. The socket's own reads and writes still make the task yield.
+//! woken again, which is quadratic in a backlog. The task yields by the clock instead.
 
 use super::answer;
 use crate::{
@@ -18,7 +18,10 @@ use axum::{
 };
 use flotilla_protocol::Chain;
 use futures::{FutureExt, SinkExt, StreamExt, stream::FuturesUnordered};
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::{sync::mpsc, task::coop::unconstrained, time::timeout};
 
 /// The whole buffer is zeroed before every read, so it is kept small.
@@ -26,6 +29,8 @@ const READ_BUFFER_BYTES: usize = 16 << 10;
 const QUEUED_NOTIFICATIONS: usize = 1024;
 /// The most messages that are read, or written, before turning to the other direction.
 const BURST: usize = 256;
+/// A socket with a backlog lets other tasks run this often.
+const TURN: Duration = Duration::from_millis(5);
 
 pub fn accept(upgrade: WebSocketUpgrade, api: Arc<Api>, chain: Option<Chain>) -> Response {
     let upgrade = upgrade.max_message_size(limits::REQUEST_BYTES).max_frame_size(limits::REQUEST_BYTES);
@@ -40,6 +45,7 @@ async fn converse(mut socket: WebSocket, client: &Client, mut pushes: mpsc::Rece
     let (mut outgoing, mut pushed) = (Vec::new(), Vec::new());
     // The size of the messages in `running`, each counted as at least a call's usual share of the limit.
     let mut load = 0;
+    let mut turn_began = Instant::now();
     loop {
         tokio::select! {
             first = socket.next(), if load < limits::SOCKET_BYTES => {
@@ -72,6 +78,10 @@ async fn converse(mut socket: WebSocket, client: &Client, mut pushes: mpsc::Rece
         if !outgoing.is_empty() {
             let mut messages = futures::stream::iter(outgoing.drain(..).map(Ok));
             timeout(limits::SOCKET_STALL, socket.send_all(&mut messages)).await.ok()?.ok()?;
+        }
+        if turn_began.elapsed() > TURN {
+            tokio::task::yield_now().await;
+            turn_began = Instant::now();
         }
     }
 }
