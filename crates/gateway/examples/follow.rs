@@ -35,7 +35,7 @@ const USERS: u32 = 500_000;
 const SLOTS: Slot = 32;
 const SLOTS_A_LINE: Slot = 8;
 const THREADS: usize = 8;
-const CACHE_MIB: u64 = 8 << 10;
+const CACHE_MIB: u64 = 768;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 type Body = (Vec<PartInfo>, Vec<EncodedPart>);

@@ -17,6 +17,8 @@ const MAX_NODES_PER_MACHINE: u16 = FIRST_METRICS_PORT - FIRST_NODE_PORT;
 
 /// The share of a node's memory that goes to its caches. The rest is for work in flight and the OS.
 const CACHE_SHARE: u64 = 4;
+/// A gateway's caches fill with the whole network's traffic, read or not, and every send looks in each held slot.
+const GATEWAY_CACHE_MIB: u64 = 768;
 
 /// One node for each role that each machine lists, with the shards spread over the chain nodes.
 pub fn lay_out(
@@ -52,6 +54,7 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
             }
             _ => machine.cores / peers,
         };
+        let most_cache = if role == Role::Gateway { GATEWAY_CACHE_MIB } else { u64::MAX };
         nodes.push(NodeSpec {
             name: format!("{role}-{number}"),
             role,
@@ -62,7 +65,7 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
             voter: false,
             shards: Vec::new(),
             threads: cores.clamp(1, 8),
-            cache_mib: (machine.memory_gib * 1024 / CACHE_SHARE / sharers as u64).max(64),
+            cache_mib: (machine.memory_gib * 1024 / CACHE_SHARE / sharers as u64).clamp(64, most_cache),
             blocks_mib: None,
         });
     }
