@@ -69,7 +69,8 @@ CPU for each transaction at 110,000 tx/s (`e4eaa57`):
 | In all | 49 |
 
 Taking the hash from the gateway has since saved about 1.4. On a real 8-core machine at 70,000 the process used about 41 µs. So there are
-two limits close together, the execution thread and the eight cores, both near 160,000 to 190,000 tx/s by these figures.
+two limits close together, the execution thread and the eight cores, both near 160,000 to 190,000 tx/s by these figures. Prediction is one thread
+too, and would be next, near 220,000. It could move to the threads that decode, where each transaction is still in the cache.
 
 ## What we got wrong
 

@@ -1,7 +1,7 @@
 //! Checks the view against a model that keeps a whole copy of the state at every frame boundary.
 
 use alloy_primitives::{Address, U256};
-use flotilla_protocol::{Chain, Changes, Key, Slot, StateReader, Value};
+use flotilla_protocol::{Account, Chain, Changes, Key, Slot, StateReader, Value};
 use flotilla_view::{ChainKey, Fetched, Gone, Point, View};
 use proptest::prelude::*;
 
@@ -281,4 +281,45 @@ fn a_census_follows_writes_evictions_and_a_restart() {
     view.forget(3);
     write(&mut view, [(1, 2)]);
     assert_eq!(census.missing(&[key(0), key(1)]), [key(0)]);
+}
+
+#[test]
+fn removing_their_neighbours_loses_no_pinned_key() {
+    const PINNED: std::ops::Range<usize> = 10_000_000..10_020_000;
+    let mut view = View::new(0);
+    view.start_helpers().unwrap();
+    write(&mut view, PINNED.map(|number| (number, number as u64)));
+    let kept = view.head();
+    for round in 0..8 {
+        write(&mut view, (PINNED.start..PINNED.end + 30_000).step_by(3).map(|number| (number, 1)));
+        churn(&mut view, round);
+        view.rewind(kept).unwrap();
+        assert!(PINNED.clone().all(|number| read(&view, number) == Some(word(number as u64))));
+        assert_eq!(read(&view, PINNED.end + 1), None);
+    }
+    assert!(view.keys() < PINNED.len() + 8 * 16_384 / 2, "{} keys", view.keys());
+}
+
+#[test]
+fn every_kind_of_value_comes_back_as_it_went_in() {
+    let wallet = Account { nonce: 3, balance: U256::MAX, code_hash: None };
+    let contract = Account { code_hash: Some(U256::MAX.into()), ..wallet };
+    let values = [
+        Value::Absent,
+        word(9),
+        Value::Account(wallet),
+        Value::Account(contract),
+        Value::Code(vec![7; 900].into()),
+    ];
+    let (mut view, (chain, key)) = (View::new(1), key(0));
+    let points = values.clone().map(|value| {
+        view.apply([(chain, &Changes { reads: Vec::new(), writes: vec![(key, value)] })]);
+        view.head()
+    });
+    assert_eq!(points.map(|point| read(&view.at(point).unwrap(), 0).unwrap()), values);
+
+    assert_eq!(view.cached_bytes(), 0);
+    seal_and_finalize(&mut view, 3);
+    view.release(3);
+    assert!(view.cached_bytes() > 900);
 }

@@ -93,8 +93,9 @@ impl Rig {
                 continue;
             }
             self.senders += 1;
-            let lane =
-                Lane((number as u32) << 24 | ((self.senders * 2_654_435_761) >> 16) as u32 % source.lanes);
+            let lane = Lane(
+                ((number as u32) << 24) | (((self.senders * 2_654_435_761) >> 16) as u32 % source.lanes),
+            );
             let line =
                 Some(LineId::Own(lane)).filter(|own| allowances.contains_key(own)).unwrap_or(LineId::Common);
             match allowances.get_mut(&line) {
