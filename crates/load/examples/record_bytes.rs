@@ -5,16 +5,7 @@
 use flotilla_load::{Population, Traffic, Workload, population::Uniswap, traffic::Generated};
 use flotilla_machine::{Env, Machine, MemoryState, Overlay};
 use flotilla_protocol::{Batch, EncodedPart, Included, Params, Part, RecordHeader, genesis::GenesisState};
-use std::{
-    collections::HashSet,
-    error::Error,
-    hint::black_box,
-    path::Path,
-    time::{Duration, Instant},
-};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+use std::{collections::HashSet, error::Error, path::Path, time::Instant};
 
 const USERS: u32 = 200_000;
 const TRANSACTIONS: usize = 40_000;
@@ -37,17 +28,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     println!("tx/frame  bytes  encode  decode  outline  changes (a transaction; times in us)");
     for size in [100, 400, 1_000] {
-        let (mut slot, mut grouping) = (Vec::new(), [Duration::ZERO; 2]);
-        for frame in 0..(TRANSACTIONS / size) as u32 {
-            let batch = execute(&env, &mut state, traffic.by_ref().take(size))?;
-            let (viewed, built, started) = (batch.clone(), batch.clone(), Instant::now());
-            viewed.part_views().iter().for_each(|part| drop(black_box(part.encode(frame))));
-            drop(viewed);
-            grouping[0] += started.elapsed();
-            let started = Instant::now();
-            built.into_parts(frame).iter().for_each(|part| drop(black_box(part.encode())));
-            grouping[1] += started.elapsed();
-            slot.extend(batch.into_parts(frame));
+        let mut slot = Vec::new();
+        for frame in 0..TRANSACTIONS / size {
+            slot.extend(execute(&env, &mut state, traffic.by_ref().take(size))?.into_parts(frame as u32));
         }
         list_reads_once(&mut slot);
         let encoded: Vec<_> = slot.iter().map(|part| part.encode().1).collect();
@@ -62,8 +45,6 @@ fn main() -> Result<(), Box<dyn Error>> {
             micros(&encoded, EncodedPart::decode_changes),
         );
         by_field(&slot);
-        let [viewed, built] = grouping.map(|time| time / TRANSACTIONS as u32);
-        println!("          from a batch, freeing it too: {viewed:.1?} in place, {built:.1?} through parts");
     }
     Ok(())
 }
@@ -72,7 +53,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 fn micros<T, R>(parts: &[T], work: impl Fn(&T) -> R) -> f64 {
     let pass = |_| {
         let started = Instant::now();
-        parts.iter().for_each(|part| drop(black_box(work(part))));
+        parts.iter().for_each(|part| drop(std::hint::black_box(work(part))));
         started.elapsed().as_secs_f64() * 1e6 / TRANSACTIONS as f64
     };
     (0..5).map(pass).fold(f64::MAX, f64::min)

@@ -1,9 +1,7 @@
 //! Results of execution, before they are grouped by chain.
 
 use crate::{
-    Call, Chain, ChainSet, Changes, EncodedPart, Entry, EntryKind, Log, MAX_CHAINS, Part, PartInfo,
-    Transaction, TxContext,
-    packing::{EntryView, HomeView, pack},
+    Call, Chain, ChainSet, Changes, Entry, EntryKind, Log, MAX_CHAINS, Part, Transaction, TxContext,
 };
 use alloy_primitives::{Bytes, TxHash};
 use std::{collections::BTreeMap, sync::Arc};
@@ -69,58 +67,6 @@ impl Batch {
             parts.entry(chain).or_insert_with_key(empty).dropped.push(hash);
         }
         parts.into_values().collect()
-    }
-}
-
-/// One chain's part of a [`Batch`], which can be encoded without being built.
-#[derive(Clone)]
-pub struct PartView<'a> {
-    batch: &'a Batch,
-    chain: Chain,
-    ranks: Vec<u32>,
-    dropped: Vec<TxHash>,
-}
-
-impl Batch {
-    /// One for each part that [`Self::into_parts`] would give.
-    pub fn part_views(&self) -> Vec<PartView<'_>> {
-        let view = |chain| PartView { batch: self, chain, ranks: Vec::new(), dropped: Vec::new() };
-        let mut views: Vec<_> = ChainSet::first(MAX_CHAINS).iter().map(view).collect();
-        for (rank, included) in (0..).zip(&self.transactions) {
-            included.executed.touched().iter().for_each(|chain| views[chain.index()].ranks.push(rank));
-        }
-        self.dropped.iter().for_each(|(chain, hash)| views[chain.index()].dropped.push(*hash));
-        let is_changed = |chain| self.changes.get(&chain).is_some_and(|changes| !changes.is_empty());
-        views.retain(|view| !view.ranks.is_empty() || !view.dropped.is_empty() || is_changed(view.chain));
-        views
-    }
-}
-
-impl PartView<'_> {
-    pub fn entries(&self) -> usize {
-        self.ranks.len()
-    }
-
-    /// Gives exactly what [`Part::encode`] would.
-    pub fn encode(&self, frame: u32) -> (PartInfo, EncodedPart) {
-        let chain = self.chain;
-        let entries = self.ranks.iter().map(|&rank| {
-            let Included { transaction, executed, revisions } = &self.batch.transactions[rank as usize];
-            let Executed { context, gas_used, output, logs, journal } = executed;
-            let home =
-                || HomeView { raw: &transaction.raw, gas_used: *gas_used, output, revisions: *revisions };
-            let calls = journal.iter().filter(move |call| call.from_chain == chain || call.to_chain == chain);
-            EntryView {
-                rank,
-                context,
-                home: (chain == context.home).then(home),
-                logs: logs.iter().filter(move |(on, _)| *on == chain).map(|(_, log)| log),
-                calls: calls.map(move |call| (call, (call.to_chain == chain).then_some(&call.effects))),
-            }
-        });
-        let unchanged = Changes::default();
-        let changes = self.batch.changes.get(&chain).unwrap_or(&unchanged);
-        EncodedPart::new(chain, pack((chain, frame), changes, entries, &self.dropped))
     }
 }
 

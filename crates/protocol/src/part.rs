@@ -3,7 +3,7 @@
 use crate::{
     Call, Chain, ChainSet, Changes, codec,
     codec::DecodeError,
-    packing::{EntryView, HomeView, Table, compress, decompress, pack},
+    packing::{Table, compress, decompress, pack},
 };
 use alloy_primitives::{Address, B256, Bytes, TxHash};
 use serde::{Deserialize, Serialize};
@@ -81,19 +81,6 @@ pub struct Totals {
     pub gas_used: u64,
 }
 
-impl Totals {
-    /// Only a home entry has `gas_used`.
-    pub(crate) fn of_entry(context: &TxContext, gas_used: Option<u64>, logs: usize) -> Self {
-        let home = u64::from(gas_used.is_some());
-        Self {
-            listed: home.max(context.success.into()),
-            home,
-            logs: logs as u64,
-            gas_used: gas_used.unwrap_or(0),
-        }
-    }
-}
-
 impl AddAssign for Totals {
     fn add_assign(&mut self, more: Self) {
         self.listed = self.listed.saturating_add(more.listed);
@@ -112,16 +99,15 @@ impl Entry {
 
     /// Whether the chain's block shows the transaction: always at home, elsewhere only if it succeeded.
     pub fn is_listed(&self) -> bool {
-        self.totals().listed > 0
+        self.context.success || self.kind != EntryKind::Guest
     }
 
     pub fn totals(&self) -> Totals {
-        Totals::of_entry(&self.context, self.home().map(|home| home.gas_used), self.logs.len())
-    }
-
-    fn home(&self) -> Option<HomeView<'_>> {
-        let EntryKind::Home { raw, gas_used, output, revisions } = &self.kind else { return None };
-        Some(HomeView { raw, gas_used: *gas_used, output, revisions: *revisions })
+        let (home, gas_used) = match self.kind {
+            EntryKind::Home { gas_used, .. } => (1, gas_used),
+            EntryKind::Guest => (0, 0),
+        };
+        Totals { listed: self.is_listed().into(), home, logs: self.logs.len() as u64, gas_used }
     }
 }
 
@@ -138,14 +124,9 @@ impl Part {
 
     /// The part's bytes, and what a frame's header says of them.
     pub fn encode(&self) -> (PartInfo, EncodedPart) {
-        let entries = self.entries.iter().map(|entry| EntryView {
-            rank: entry.rank,
-            context: &entry.context,
-            home: entry.home(),
-            logs: entry.logs.iter(),
-            calls: entry.calls.iter().map(|call| (call, Some(&call.effects))),
-        });
-        EncodedPart::new(self.chain, pack((self.chain, self.frame), &self.changes, entries, &self.dropped))
+        let encoded = EncodedPart(compress(&pack(self)).into());
+        let bytes = encoded.0.len() as u32;
+        (PartInfo { chain: self.chain, hash: encoded.hash(), bytes, totals: self.totals() }, encoded)
     }
 }
 
@@ -163,11 +144,6 @@ pub struct PartInfo {
 pub struct EncodedPart(pub bytes::Bytes);
 
 impl EncodedPart {
-    pub(crate) fn new(chain: Chain, (packed, totals): (Vec<u8>, Totals)) -> (PartInfo, Self) {
-        let encoded = Self(compress(&packed).into());
-        (PartInfo { chain, hash: encoded.hash(), bytes: encoded.0.len() as u32, totals }, encoded)
-    }
-
     pub fn hash(&self) -> B256 {
         codec::hash_bytes(&self.0)
     }

@@ -24,7 +24,7 @@ mod words;
 mod writer;
 
 pub(crate) use envelope::{compress, decompress};
-pub(crate) use pack::{EntryView, HomeView, pack};
+pub(crate) use pack::pack;
 pub(crate) use reader::{Reader, Table};
 
 use alloy_primitives::{B256, U256, b256};

@@ -5,8 +5,8 @@ use super::{
     mappings::Mappings,
     writer::{Writer, put_integer},
 };
-use crate::{Call, CallEffects, Chain, ChainSet, Changes, Key, Log, StorageAccess, Totals, TxContext, Value};
-use alloy_primitives::{TxHash, U256, keccak256};
+use crate::{Call, Chain, ChainSet, Changes, Entry, EntryKind, Key, Part, StorageAccess, Value};
+use alloy_primitives::{U256, keccak256};
 use std::cell::RefCell;
 
 /// A thread keeps its buffers for the next part, unless this one took more bytes than this.
@@ -16,58 +16,23 @@ thread_local! {
     static BUFFERS: RefCell<(Writer, Mappings)> = RefCell::default();
 }
 
-/// An [`Entry`](crate::Entry), borrowed from wherever its fields are.
-pub(crate) struct EntryView<'a, L, C> {
-    pub rank: u32,
-    pub context: &'a TxContext,
-    pub home: Option<HomeView<'a>>,
-    pub logs: L,
-    /// Each with its effects, unless those are left out.
-    pub calls: C,
-}
-
-pub(crate) struct HomeView<'a> {
-    pub raw: &'a [u8],
-    pub gas_used: u64,
-    pub output: &'a [u8],
-    pub revisions: u16,
-}
-
-/// Also returns the part's totals.
-pub(crate) fn pack<'a, L, C>(
-    (chain, frame): (Chain, u32),
-    changes: &Changes,
-    entries: impl ExactSizeIterator<Item = EntryView<'a, L, C>>,
-    dropped: &[TxHash],
-) -> (Vec<u8>, Totals)
-where
-    L: Iterator<Item = &'a Log> + Clone,
-    C: Iterator<Item = (&'a Call, Option<&'a CallEffects>)> + Clone,
-{
+pub(crate) fn pack(part: &Part) -> Vec<u8> {
     BUFFERS.with_borrow_mut(|(writer, mappings)| {
         writer.out.clear();
-        writer.words.start(4 * entries.len() + 2 * changes.writes.len());
-        mappings.start(changes);
+        writer.words.start(4 * part.entries.len() + 2 * part.changes.writes.len());
+        mappings.start(part);
         // Entries go first, so that the words that they keep repeating get the short places.
-        writer.integer(entries.len() as u64);
-        let mut totals = Totals::default();
-        for EntryView { rank, context, home, logs, calls } in entries {
-            let log_count = logs.clone().count();
-            totals += Totals::of_entry(context, home.as_ref().map(|home| home.gas_used), log_count);
-            logs.clone().for_each(|log| mappings.explain(&mut writer.words, log.address, &log.topics));
-            writer.entry_head(chain, rank, context, home);
-            writer.integer(log_count as u64);
-            logs.for_each(|log| writer.log(log));
-            writer.integer(calls.clone().count() as u64);
-            calls.for_each(|(call, effects)| writer.call(call, effects));
-        }
-        writer.list(dropped, |writer, hash| writer.word(hash));
+        writer.list(&part.entries, |writer, entry| {
+            entry.logs.iter().for_each(|log| mappings.explain(&mut writer.words, log.address, &log.topics));
+            writer.entry(part.chain, entry);
+        });
+        writer.list(&part.dropped, |writer, hash| writer.word(hash));
         let entries = writer.out.len();
-        writer.changes(changes);
+        writer.changes(&part.changes);
 
         let mut packed = Vec::with_capacity(16 + writer.words.items.len() + writer.out.len());
-        packed.push(chain.number());
-        put_integer(&mut packed, frame.into());
+        packed.push(part.chain.number());
+        put_integer(&mut packed, part.frame.into());
         put_integer(&mut packed, writer.words.stored() as u64);
         for section in [&writer.words.items, &writer.out[entries..], &writer.out[..entries]] {
             packed.extend_from_slice(section);
@@ -75,7 +40,7 @@ where
         if packed.len() > KEPT_BYTES {
             (*writer, *mappings) = Default::default();
         }
-        (packed, totals)
+        packed
     })
 }
 
@@ -120,11 +85,11 @@ impl Writer {
         }
     }
 
-    fn entry_head(&mut self, chain: Chain, rank: u32, context: &TxContext, home: Option<HomeView>) {
+    fn entry(&mut self, chain: Chain, Entry { rank, context, kind, logs, calls }: &Entry) {
         let (flags_at, mut flags) = (self.out.len(), if context.success { flag::SUCCESS } else { 0 });
         self.byte(0);
-        self.integer(rank);
-        if let Some(HomeView { raw, gas_used, output, revisions }) = home {
+        self.integer(*rank);
+        if let EntryKind::Home { raw, gas_used, output, revisions } = kind {
             flags |= flag::HOME;
             if !self.rlp(raw) {
                 self.bytes(raw);
@@ -133,9 +98,9 @@ impl Writer {
             } else {
                 flags |= flag::RLP;
             }
-            self.integer(gas_used);
+            self.integer(*gas_used);
             self.bytes(output);
-            self.integer(revisions);
+            self.integer(*revisions);
         }
         if flags & flag::HASHES == 0 {
             self.out.extend_from_slice(&context.hash.0);
@@ -152,16 +117,16 @@ impl Writer {
         }
         self.number(U256::from(context.gas_price));
         self.out[flags_at] = flags;
+        self.list(logs, |writer, log| {
+            writer.address(&log.address);
+            writer.list(&log.topics, |writer, topic| writer.word(topic));
+            writer.bytes(&log.data);
+        });
+        self.list(calls, Self::call);
     }
 
-    fn log(&mut self, log: &Log) {
-        self.address(&log.address);
-        self.list(&log.topics, |writer, topic| writer.word(topic));
-        self.bytes(&log.data);
-    }
-
-    fn call(&mut self, call: &Call, effects: Option<&CallEffects>) {
-        let Call { from_chain, to_chain, request, response, entered, exited, undone, effects: _ } = call;
+    fn call(&mut self, call: &Call) {
+        let Call { from_chain, to_chain, request, response, entered, exited, undone, effects } = call;
         self.byte(request.kind as u8 | (response.outcome as u8) << 2 | u8::from(undone.is_some()) << 4);
         self.out.extend([from_chain, to_chain, &request.origin_chain].map(|chain| chain.number()));
         self.address(&request.caller);
@@ -174,7 +139,7 @@ impl Writer {
         self.integer((response.gas_refunded << 1 ^ response.gas_refunded >> 63) as u64);
         self.bytes(&response.output);
         [entered, exited].into_iter().chain(undone).for_each(|tick| self.integer(*tick));
-        for accesses in effects.map_or([&[][..]; 2], |effects| [&effects.reads, &effects.writes]) {
+        for accesses in [&effects.reads, &effects.writes] {
             self.list(accesses, |writer, StorageAccess { address, slot, value }| {
                 writer.address(address);
                 writer.number(*slot);
