@@ -48,7 +48,7 @@ impl Unclaimed {
         self.0.push_back((body.frame.header.hash(), body));
         let bytes =
             |bodies: &VecDeque<(_, Body)>| bodies.iter().map(|(_, body)| body.weight()).sum::<usize>();
-        while self.0.len() > KEPT_BODIES || bytes(&self.0) > KEPT_BYTES {
+        while self.0.len() > KEPT_BODIES || bytes(&self.0) > KEPT_BYTES && self.0.len() > 1 {
             self.0.pop_front();
         }
     }

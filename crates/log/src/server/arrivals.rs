@@ -33,7 +33,7 @@ impl Arrivals {
         self.0.send_modify(|Recent { count, bytes, newest }| {
             (*count, *bytes) = (*count + 1, *bytes + arrival.body.len());
             newest.push_back(arrival);
-            while newest.len() > KEPT_BODIES || *bytes > KEPT_BYTES {
+            while newest.len() > KEPT_BODIES || *bytes > KEPT_BYTES && newest.len() > 1 {
                 *bytes -= newest.pop_front().map_or(0, |oldest| oldest.body.len());
             }
         });
