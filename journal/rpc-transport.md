@@ -51,7 +51,7 @@ Every gateway applies every transaction, in order, so its follower thread caps t
 I had blamed allocation for most of it, and the gain is smaller than that suggests. The largest piece left is the view's table, at
 3 µs. Frames of 128 KiB or more are now outlined ahead of their turn on other threads. At 10,000 tx/s frames are smaller than that,
 so I have no clean figure for it. At 13 µs the cap is 75,000 tx/s; 200,000 needs 5. The next steps would be to apply the view in
-parallel by chain, or gateways that only send and keep no view.
+parallel by chain, or gateways that only send and keep no view. [A later entry](gateway-costs.md) has what was done.
 
 ## Reads
 

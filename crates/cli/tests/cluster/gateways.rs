@@ -86,7 +86,7 @@ fn revoke(cluster: &Cluster, receipt: &Value, first: &[&Signed]) {
     exits(0, cluster.command(&["reorg", "--depth", &depth.to_string()]).args(first));
 }
 
-fn payment(from: usize, nonce: u64, to: usize, value: u128) -> Signed {
+pub fn payment(from: usize, nonce: u64, to: usize, value: u128) -> Signed {
     let signer = &mut Signer::new((from, nonce, value));
     Unsigned::transfer(SWAP_ON, dev_accounts()[to].address, value).sign(dev_accounts()[from], nonce, signer)
 }

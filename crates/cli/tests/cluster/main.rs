@@ -6,6 +6,7 @@ mod gateways;
 mod harness;
 mod load;
 mod recovery;
+mod signers;
 
 use alloy_primitives::U256;
 use flotilla_load::{

@@ -1,0 +1,56 @@
+//! The builder takes a gateway's word for a signer. Verifiers must not, even for a sender that they know.
+
+use crate::{
+    SWAP_ON,
+    gateways::payment,
+    harness::{Cluster, slot_of, until},
+};
+use flotilla_load::dev_accounts;
+use flotilla_net::{Identity, Network};
+use flotilla_protocol::rpc::builder::{Lane, Submission, Submit};
+use serde_json::json;
+use std::{fs, time::Duration};
+
+/// Plays a faulty gateway, with the keys of a real one, in the first epoch that the builder accepts.
+#[tokio::main]
+async fn submit(cluster: &Cluster, submission: Submission) {
+    let config = fs::read_to_string(cluster.dir.path().join("config.toml")).unwrap();
+    let config: flotilla_protocol::cluster::Cluster = toml::from_str(&config).unwrap();
+    let network = Network::new(Identity::load(&cluster.dir.path().join("keys"), "gateway-1").unwrap());
+    let builder = network.peer(config.node(cluster.status()["active_builder"].as_str().unwrap()).unwrap());
+    for epoch in 1..100 {
+        let batch = Submit { epoch, session: 1, sequence: 0, transactions: vec![submission.clone()] };
+        if builder.call(&batch, Duration::from_secs(30)).await.unwrap().is_ok() {
+            return;
+        }
+    }
+    panic!("the builder took the batch in no epoch");
+}
+
+#[test]
+fn a_transaction_run_as_another_known_sender_is_never_final() {
+    let cluster = Cluster::up(&["--slot-ms", "500"]);
+    let (gateway, victim) = (cluster.gateway(0), dev_accounts()[0].address);
+    // Verifiers take the busiest chain in turn, so each meets the victim.
+    let (mut nonce, mut turns) = (0, [0; 3]);
+    while turns.iter().any(|sends| *sends < 2) {
+        turns[slot_of(&gateway.send(&payment(0, nonce, 2, 1))) as usize % 3] += 1;
+        nonce += 1;
+    }
+    gateway.reaches("final", &payment(0, nonce - 1, 2, 1));
+
+    let theft = payment(1, nonce, 1, 1_000);
+    let (raw, hash) = (theft.raw, theft.hash);
+    submit(&cluster, Submission { raw, hash, signer: victim, earlier_builders: 0, lane: Lane::default() });
+
+    let refusal = format!("transaction {hash} is not valid: invalid sender");
+    let logs: Vec<_> =
+        (0..3).map(|nth| cluster.dir.path().join(format!("logs/verifier-{nth}.log"))).collect();
+    let is_refused = || logs.iter().any(|log| fs::read_to_string(log).unwrap().contains(&refusal));
+    until("a verifier finds the claim false", || is_refused().then_some(()));
+    let later = payment(2, 0, 3, 1);
+    gateway.send(&later);
+    gateway.reaches("final", &later);
+    let used = gateway.call(SWAP_ON, "eth_getTransactionCount", json!([victim, "finalized"]));
+    assert_eq!(used, format!("{nonce:#x}"));
+}
