@@ -35,8 +35,8 @@ fallback for whatever has no program.
 Not built: compiling hot bytecode, and tracing on the gateways.
 
 After that, receipts were built while the committer goes on, and the committer prefetches each chunk. The benchmark changed in the
-same commit (38e42f5): the engines used to alternate frame by frame, and now each has its own pass. So the step to the figures in
-`docs/execution.md` (248,000, 252,000, 40,000 and 616,000) is partly one of method, and I did not separate the two.
+same commit (38e42f5): the engines used to alternate frame by frame, and now each has its own pass. So the step to the figures of
+that commit on an idle machine (248,000, 252,000, 40,000 and 616,000) is partly one of method, and I did not separate the two.
 
 ## Choices inside C
 
@@ -87,3 +87,83 @@ On the mix the engine uses about 20 µs of CPU a transaction (sampled on a busy 
 hashing, and most of the rest in copying, allocation and waking threads. In a builder at 25,000 a second it took 22 µs of wall
 time for each included transaction, with 1.8 offers for each. Of its threads' samples, 14% were view lookups and 17% the scheduler.
 That was before the routing fix above.
+
+## Second round: CPU time, and finding keys early
+
+In a builder the engine shares 8 cores with everything else, and its calls are 100 to 600 transactions. So the aim changed from
+peak rate to CPU time a transaction, and to the wall time of the calling thread. Everything below was measured on a VM with a load
+average of 25 to 70, which has no instruction counter. The same binary varied by 20% in CPU time and by half in rate, so only
+profiles and side-by-side runs mean much. The engine and the machine were built as one codegen unit each, without LTO.
+
+| Side by side: the mix, 2 million users, 1,024 a call, three passes | Before (`71e0f90`) | After (`46c72c5`) |
+|---|---|---|
+| Parallel, tx/s | 153,000-185,000 | 222,000-269,000 |
+| Parallel, CPU µs | 18.3-21.7 | 16.1-17.4 |
+| Serial, CPU µs | 40.2 | 30.7 |
+
+The benchmark's own state gained a prefetch and a cheaper hash between the two, as the builder's view did. I had promised to halve
+the CPU time, and one pair of runs at different times showed 24 and 16 µs. Side by side the gain is about a sixth.
+
+### Scouts
+
+The builder offered 1.67 transactions for each one included, because it found cold keys by executing.
+
+| Option | Verdict |
+|---|---|
+| Run whole programs on the view, from other threads | Not built. The view has one writer and no lock, and a run costs what the engine's does. |
+| Predict on gateways | Not built. They would need the programs sent to them, and they are the first role to run out of CPU. |
+| Run only the key-making part of each program, with a few copied values | Built. 1.07 offers a transaction in the builder's benchmark, for 3 µs. |
+| The same, keeping only guards at which another path forks, and with stand-ins (`f164fe3`) | The default. 2 µs, and none of 9,947 new keys missed in the test. |
+
+**Wrong guess:** that a branch which depends on reserves cannot change the keys. A V2 router decides which token to pay out by
+whether an *amount* is zero, so the first scout missed one key in one direction of every swap. My test allowed 10% of misses and
+passed. In the builder those 5% of transactions were the p99. Such branches are now followed with the traced transaction's values
+standing in. Following both arms would also work, at up to three times the cost on swaps.
+
+### Threads
+
+| Design | Result |
+|---|---|
+| A rayon job for each three chunks' receipts, on whichever thread is free | 14% of samples were the scheduler, mostly rayon's idle threads yielding. |
+| The caller commits. A helper is one job: it guesses, sleeps until the commit ends, and builds its own chunks' receipts (`a1ebcda`) | The default. The scheduler fell to about 3%. |
+| Helpers leave instead of sleeping, and are called in again (`49f71f8`, reverted by the next commit) | About 2 µs more CPU. I expected it to win on crowded cores, where a sleeper may be slow to wake. With six busy loops on its 8 cores, I could not tell the two apart. |
+
+At 12,000 tx/s in a cluster, calls were about 100 transactions, and switching threads cost the helpers 5 µs a transaction. A thread
+is now woken for each millisecond of guessing. rayon still yields 32 times before it sleeps. A pool of our own would avoid that,
+but lending it the state needs `unsafe`.
+
+### The committer
+
+It read about 43 cache lines of each transaction, all written by another core. Now workers draft the writes, and the committer's
+cells point into the workers' buffers (`c9890d6`). If the call has written none of a transaction's keys, it reads their hashes and
+compares only those that it has seen. By profile its own work fell from about 2.1 to 1.4 µs. Total CPU time did not fall, because
+the sort now takes those misses, in parallel. At 590 a call the median call was about a tenth shorter.
+
+Trusting a 64-bit hash would spare it the remaining comparisons. That would be wrong once in 10^12 calls or so, and I kept it exact.
+
+Sharing out one large chain's sort (`46c72c5`) removes a serial tail that the profile shows on one-chain traffic. Its gain was
+within the noise.
+
+### State lookups
+
+They were the largest single cost, 3.4-4.5 µs, nearly all of it waiting for memory. A program now works out first every key that
+needs no state, and gives them to `StateReader::prefetch` together. In the builder's benchmark lookups were then about 2 µs.
+
+### The plain machine
+
+A Uniswap V2 swap, as a share of stock revm's time in the same run of `examples/costs.rs`:
+
+| Change | Share |
+|---|---|
+| revm's common instructions compiled into our own `match`; remembered hashes; keys hashed as integers | 0.82 |
+| And the usual successors (PUSH2, JUMPI, JUMPDEST and so on) tried before the `match` | 0.74 |
+
+**Wrong guess:** that the calls through revm's table were the cost. Inlining them took interpretation only from about 15 to 14 µs a
+transaction of the mix. The cost is the mispredicted jump, whoever makes it. Decoding basic blocks ahead of time might halve it,
+and it is a fifth of a verifier's time. I did not build that: verifiers are the check on the engine, and they would then run
+instructions of our own making too.
+
+### What is left
+
+Of the mix's 16 µs: lookups 2-3, programs 2.5, hashing 1.2 (and again in the scout), allocating and filling receipts 2, sorting
+0.6, the committer 1.4. No one item is large. On V3 the committer is still the limit, at 19 µs, with a third of swaps rerun.

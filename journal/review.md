@@ -59,6 +59,8 @@ was found that a transaction can reach.
 | The tracer's gas | `host.rs`, `call_helpers.rs`, `gas_params.rs` | SSTORE needs more than the stipend before its own cost, and adds the whole cold cost where SLOAD adds the difference. The 63/64 rule applies after the transfer, cold and new-account costs, and the stipend after that. |
 | Code | `analysis.rs` | Code is padded so that it ends in STOP. The tracer gives up on a PUSH that runs past the end. |
 
+The machine now counts calldata tokens and runs KECCAK256 itself. Both are compared with stock revm on random transactions.
+
 Two differences need more than 2^128 wei: revm multiplies a fee in 128 bits where we use 256, and a coinbase whose balance
 would overflow saturates here.
 

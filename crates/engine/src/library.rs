@@ -160,7 +160,8 @@ impl Library {
         }
         let id = self.paths.len() as PathId;
         let (root, depth) = self.lineage(fork).unwrap_or((id, 0));
-        self.bytes += program.bytes() + slice.len() * size_of::<crate::program::Op>();
+        // Scouts keep a copy of the program.
+        self.bytes += 2 * program.bytes() + slice.len() * size_of::<crate::program::Op>();
         self.paths.push(Path { program, slice, root, depth, family: 0 });
         self.paths[root as usize].family += 1;
         self.routes.insert(fork, id);

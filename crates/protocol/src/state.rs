@@ -15,7 +15,7 @@ pub enum Key {
 
 /// Fast hashers take whole integers several times faster than the slices that a derived hash gives them.
 impl Hash for Key {
-    #[inline]
+    #[inline(always)]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let (kind, address, word) = match self {
             Self::Account(address) => (0, address, None),

@@ -20,7 +20,8 @@ const PATIENCE: Duration = Duration::from_micros(50);
 
 pub struct Guide {
     atlas: Arc<RwLock<Atlas>>,
-    wanted: (Sender<(Chain, Key)>, Receiver<(Chain, Key)>),
+    ask: Sender<(Chain, Key)>,
+    wanted: Receiver<(Chain, Key)>,
     /// Paths that are not in the atlas yet. Path zero starts it afresh.
     news: Vec<(Fork, PathId, Sketch)>,
     slot: Option<u64>,
@@ -29,9 +30,11 @@ pub struct Guide {
 
 impl Default for Guide {
     fn default() -> Self {
+        let (ask, wanted) = bounded(MAX_WANTED);
         Self {
             atlas: Arc::default(),
-            wanted: bounded(MAX_WANTED),
+            ask,
+            wanted,
             news: Vec::new(),
             slot: None,
             oldest_signpost: Instant::now(),
@@ -41,7 +44,7 @@ impl Default for Guide {
 
 impl Guide {
     pub fn scout(&self) -> Scout {
-        Scout::new(self.atlas.clone(), self.wanted.0.clone())
+        Scout::new(self.atlas.clone(), self.ask.clone())
     }
 
     /// Paths must come in the library's order.
@@ -50,7 +53,7 @@ impl Guide {
     }
 
     pub fn publish(&mut self, env: &Env, state: &impl StateReader) {
-        if self.news.is_empty() && self.wanted.1.is_empty() && self.slot == Some(env.slot) {
+        if self.news.is_empty() && self.wanted.is_empty() && self.slot == Some(env.slot) {
             return;
         }
         let Some(mut atlas) = self.atlas.try_write_for(PATIENCE) else { return };
@@ -73,7 +76,7 @@ impl Guide {
         }
         // Scouts cannot add to the queue while the atlas is locked.
         signposts.extend(
-            self.wanted.1.try_iter().filter_map(|(chain, key)| Some(((chain, key), state.get(chain, &key)?))),
+            self.wanted.try_iter().filter_map(|(chain, key)| Some(((chain, key), state.get(chain, &key)?))),
         );
     }
 }
