@@ -13,6 +13,8 @@ nodes, so we cannot say how much of the log's 2.0 is theirs.
 
 ## Genesis of a 50 GB chain
 
+This section and the next two describe the store before [the work on full size](full-size-state.md).
+
 50 GB is 694M keys. One node with one thread built one shard of eight (commit `5f59a0d`, load average 25 to 50):
 
 | | |

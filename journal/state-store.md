@@ -32,11 +32,28 @@ read window, and writes witnesses, blocks and the transaction index, with syncs.
 - A general store also pays for what we do not need. Our keys are hashes, so their place can be computed. There is one writer,
   and it writes a sorted batch every 2.5 s.
 
+### Again, cold and at twelve times the cache
+
+The first comparison had everything in memory, so we repeated it in the shape of a full-size node (commit `c329f55`): 21.75M keys
+(1.5 GB) with 128 MiB of cache, about 21 leaves a bucket in all three, 150 slots of 15,000 keys, one thread, and the store's files
+evicted from the page cache before each slot. One run each, at a load average of 35 to 80; the fjall two ran side by side. It is an
+eighth of a full node, because the disk was shared.
+
+| Layout | CPU a key | A slot takes | Read a key | Written a key | One cold read |
+|---|---|---|---|---|---|
+| fjall, a row per key | 171 µs | 3.9 s | 45 KB | 0.1 KB | not reached |
+| fjall, a row per bucket | 59 µs | 1.7 s | 16 KB | 5.7 KB | 88 µs |
+| **Tablets** | **25 µs** | **0.31 s** | 7 KB | 2.4 KB | 10 µs |
+
+Rows cannot keep up with a 2.5 s slot. Part of the gap in wall time is that a table's offsets are known, so we can ask the disk
+for a whole batch at once; the fjall runs wait for each read, where more threads would have helped them. The rows wrote too little
+to start their deep compactions, so their last figure would grow. Ours includes checkpoints, witnesses, blocks and the index.
+
 ## Table and runs
 
 A shard is one file of buckets that never changes, with their offsets in memory, under sorted runs of later writes, also in
 memory. Each write in a run carries its slot. fjall stays as the commit point: one batch holds a final slot's writes,
-blocks, index rows and number. When the runs outgrow their share of memory, a background thread writes the shard a new file.
+index rows and number. When the runs outgrow their share of memory, a background thread writes the shard a new file.
 
 Much came free with that shape:
 
@@ -67,7 +84,7 @@ version.
   read most of the table. Each stored slot now carries its buckets' new roots, half as many bytes again, and a restart reads no
   leaves: 0.5 to 0.8 s. This takes the place of a separate checkpoint of the tree.
 
-## One shard at full size
+## One shard at full size, before tablets
 
 `--chains 1 --keys 87500000 --threads 1 --cache-mib 2048 --transactions 3000 --slots 100 --cold`: an eighth of a 50 GB
 chain, with the table evicted from the page cache before every slot. The host may still have cached the virtual disk. The load
@@ -94,10 +111,8 @@ reorg, so the two compare only roughly. Page zeroing was 10% of the profile; we 
 
 In the later run a wiped node copied 2.9M keys in 1.4 s, and was ready 1.8 s after it started.
 
-## Where it is weak
+## Where it was weak
 
-The full-size run was too short to reach a checkpoint, so we forced them: `--chains 1 --keys 20000000 --threads 1 --cache-mib 128
---transactions 3000 --slots 250`, a 1.2 GB table with a tenth of that in cache. It cost **35 µs a key**, wrote 12 GB, and
-its slowest slot took 2 s, waiting for a table. The process peaked at 350 MiB, the benchmark's own model included. A
-checkpoint starts once an eighth of the cache is full of writes, so its cost a write grows with table ÷ cache. Keep that ratio
-under about 3, as in the full-size layout. Beyond it the fix is a second level of tables on disk, which is not built.
+The full-size run was too short to reach a checkpoint, so we forced them: a 1.2 GB table with a tenth of that in cache. It cost
+**35 µs a key**, wrote 12 GB, and its slowest slot took 2 s, waiting for a table. We concluded that tables should stay under three
+times the cache unless we built a second level of them on disk. [Tablets](full-size-state.md) removed that limit another way.

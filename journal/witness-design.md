@@ -46,8 +46,8 @@ subtree into the leaf. We found both of these by reasoning before writing it, an
 Verifying is nearly all 64-byte hashes. The spike measured 83 ns for one, and 7 ns (AVX-512) or 18 ns (AVX2) in
 batches. A node's kind follows from the shape alone, so the walk only plans hashes, and they then run a level at a
 time through `blake3::platform::hash_many`. That function is outside the crate's stable interface: the version is pinned, and the
-NOMT comparison would catch a change. It takes only full blocks, so values are still hashed one by one. In a profile
-of the store's workers, single hashes (values and paths) took three times as long as all the batched ones together.
+NOMT comparison would catch a change. It takes only full blocks, so at first values and paths were hashed one by one,
+which took three times as long as all the batched hashes together. Both are now padded to a block. NOMT leaves those two hashes to its user.
 
 ## What it comes to
 
@@ -59,10 +59,17 @@ machine. The aim was 1,500 bytes a transaction.
 | `--scale 0.15 --seconds 40`, twice | 893 and 960 |
 | `--scale 0.25 --seconds 70`, which fell behind and so had small slots | 1,400 (324 bytes a key, with values and code) |
 
-Those figures are for small chains. A key costs about 32 bytes for each doubling of (keys in the chain ÷ keys touched).
-The spike's simulation gives 415 to 509 bytes a key at 500M keys a chain, so **at full size expect 1,900 to 2,300 bytes a
-transaction, which misses the aim** (an estimate, at 4.3 keys each). The encoding cannot close that gap, because what is left is sibling hashes. What could:
+Those figures are for small chains. A key costs 32 bytes for each doubling of (keys in the chain ÷ keys touched in the slot), and little
+else. We measured 305 bytes at 23M ÷ 38,000 in a cluster, and 491 at 694M ÷ 16,000 in the store's benchmark; the rule gives 297 and 493.
 
+Our first estimate for full size was 1,900 to 2,300 bytes a transaction. It took 4.3 keys for each, and forgot that a slot lists a hot key
+once. At 40,000 tx/s a transaction adds about 2.6 (inferred from 653 bytes a transaction, measured on separate machines, and about
+250 a key). Applying the rule to each chain's logged count of keys in a real Tidewater slot gives 557 bytes a key at 694M. So **expect about
+1,500 bytes a transaction at full size**, give or take 100, and more at lower rates. That is an estimate, and no work of ours made it smaller. What is
+left is sibling hashes, which no encoding can cut. What could:
+
+- Paths that start with a hash of the contract would put dormant contracts out of the way. Our cold state is one contract, so the benchmark
+  would fall to its small-state figure, and prove little. Buckets would also no longer be even.
 - Hashes cut to 20 bytes would save 37%, and leave 80-bit collision resistance. No.
 - A separate tree of hot keys wins only under about 30% misses (the spike), a third of senders are still new after 30 s at
   peak, and eviction would become a consensus rule.

@@ -6,6 +6,12 @@
 //!
 //! Each transaction writes two keys of a sender and one of a recipient, both drawn by Zipf's law. It also
 //! reads one key drawn evenly from the whole state, and writes one that is new. Reads are checked.
+//!
+//! One of the four nodes that hold a 50 GB chain, which takes 13 GB of disk:
+//!
+//! ```text
+//! --chains 1 --keys 694000000 --shard-bits 3 --held 2 --threads 1 --cache-mib 1024 --cold --reader
+//! ```
 
 use alloy_primitives::{Address, B256, U256};
 use clap::Parser;
@@ -270,6 +276,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!(
         "slots: {per_key:.2} us of CPU a key, {per_transaction:.2} a transaction; slowest {slowest:.0?}"
     );
+
+    let witnesses = std::fs::metadata(dir.path().join(format!("store/witnesses/{}", options.slots)))?.len();
+    println!("witnesses: {} bytes a key", witnesses * options.slots / traffic.distinct_keys as u64);
 
     let written = traffic.written.clone();
     (0..3).try_for_each(|_| ledger.apply(&traffic.record()))?;

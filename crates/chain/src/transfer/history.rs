@@ -19,14 +19,11 @@ use flotilla_protocol::{
     rpc::shard::{Parts, ShardError, Witness},
 };
 use flotilla_trie::{Accesses, verify};
-use futures::{
-    StreamExt, TryStreamExt,
-    future::{join_all, try_join_all},
-    stream,
-};
+use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, HashSet},
+    fmt::Display,
     sync::Arc,
 };
 use tokio::time::sleep;
@@ -57,7 +54,7 @@ pub async fn copy(
         (blocks::open(dir, settings.block_bytes, 0)?, witnesses::open(dir, 0)?);
     let mut first_witnessed = (sources.slot + 1).saturating_sub(MAX_WITNESS_SLOTS as u64);
     let mut parent_roots = None;
-    while let Some((header, roots, parts)) = slots.try_next().await? {
+    while let Some((header, roots, parts)) = slots.next().await {
         let (slot, record) = (header.slot(), header.hash());
         let (database, held) = (database.clone(), shards.clone());
         let store =
@@ -126,26 +123,20 @@ struct Blocks<'a> {
 }
 
 impl Blocks<'_> {
-    /// The blocks are in order of chain. An outage of the log should not cost the copy, so this waits it out.
-    async fn of(&self, slot: Slot) -> Result<(Arc<RecordHeader>, Roots, Vec<Vec<EncodedPart>>), Failure> {
-        let (header, roots) = loop {
-            match final_record(self.log, slot).await {
-                Ok(record) => break record,
-                Err(cause) => tracing::warn!(slot, cause, "waiting for a header to check a copy against"),
-            }
-            sleep(RETRY_PAUSE).await;
-        };
+    /// The blocks are in order of chain.
+    async fn of(&self, slot: Slot) -> (Arc<RecordHeader>, Roots, Vec<Vec<EncodedPart>>) {
+        let (header, roots) = patiently(slot, || final_record(self.log, slot)).await;
         let stores = |shards: &[Shard]| Shard::of_block(shards[0].chain, shards[0].bits, slot);
         let stores = Vec::from_iter(self.shards.chunk_by(|a, b| a.chain == b.chain).map(stores));
-        let blocks = try_join_all(stores.into_iter().map(|shard| self.block(&header, shard))).await?;
-        Ok((header, roots, blocks))
+        let blocks = join_all(stores.into_iter().map(|shard| self.block(&header, shard))).await;
+        (header, roots, blocks)
     }
 
     /// The block that `shard` stores for this record.
-    async fn block(&self, header: &RecordHeader, shard: Shard) -> Result<Vec<EncodedPart>, Failure> {
+    async fn block(&self, header: &RecordHeader, shard: Shard) -> Vec<EncodedPart> {
         let (chain, slot, summary) = (shard.chain, header.slot(), &header.blocks[shard.chain.index()]);
         if summary.commits_to(&[]) {
-            return Ok(Vec::new());
+            return Vec::new();
         }
         let holders = Vec::from_iter(self.node.cluster.holders(shard));
         for holder in holders {
@@ -155,15 +146,27 @@ impl Blocks<'_> {
             let answer =
                 call(&self.node.net.peer(holder), &Parts { chain, slot, frame: None }, CALL_TIMEOUT).await;
             match answer.map(|stored| Vec::from_iter(stored.into_iter().map(|stored| stored.part))) {
-                Ok(parts) if summary.commits_to(&parts) => return Ok(parts),
+                Ok(parts) if summary.commits_to(&parts) => return parts,
                 wrong => {
                     tracing::warn!(source = holder.name, %chain, slot, cause = wrong.err(), "was not sent the log's block")
                 }
             }
             self.failed.lock().insert(&holder.name);
         }
-        let record = self.log.read_record(slot, header.hash(), ChainSet::only(chain)).await;
-        Ok(record.map_err(|error| Failure::Log(error.to_string()))?.blocks.into_values().flatten().collect())
+        let record =
+            patiently(slot, || self.log.read_record(slot, header.hash(), ChainSet::only(chain))).await;
+        record.blocks.into_values().flatten().collect()
+    }
+}
+
+/// An outage of the log should not cost the copy so far, so this waits it out.
+async fn patiently<T, E: Display, F: Future<Output = Result<T, E>>>(slot: Slot, ask: impl Fn() -> F) -> T {
+    loop {
+        match ask().await {
+            Ok(answer) => return answer,
+            Err(cause) => tracing::warn!(slot, %cause, "waiting for the log, to go on with a copy"),
+        }
+        sleep(RETRY_PAUSE).await;
     }
 }
 
@@ -193,7 +196,7 @@ async fn witness(
     expected: &Expected,
 ) -> Result<Result<Vec<u8>, Slot>, String> {
     let (mut kept_from, mut failure) = (Slot::MAX, None);
-    for (_, peer) in copies.in_turn() {
+    for (place, peer) in copies.in_turn() {
         let cause = match peer.call(request, CALL_TIMEOUT).await {
             Ok(Ok(witness)) => {
                 let (expected, shard) = (expected.clone(), request.shard);
@@ -211,6 +214,7 @@ async fn witness(
             Ok(Err(refusal)) => refusal.to_string(),
             Err(error) => error.to_string(),
         };
+        copies.blame(place);
         failure = Some(format!("{}: {cause}", peer.name()));
     }
     failure.map_or(Ok(Err(kept_from)), Err)

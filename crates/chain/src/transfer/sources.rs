@@ -66,6 +66,10 @@ impl Copies {
         order
     }
 
+    pub fn blame(&self, place: usize) {
+        self.failures[place].fetch_add(1, Relaxed);
+    }
+
     /// The first good answer.
     pub async fn ask_any<T, R: Request<Response = Reply<T>>>(&self, request: R) -> Result<T, String> {
         let mut cause = String::new();
@@ -74,7 +78,7 @@ impl Copies {
                 Ok(answer) => return Ok(answer),
                 Err(failed) => cause = failed,
             }
-            self.failures[place].fetch_add(1, Relaxed);
+            self.blame(place);
         }
         Err(cause)
     }
