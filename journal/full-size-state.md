@@ -49,7 +49,7 @@ A quarter-size node on one core (3 GB, 256 MiB of cache), cold, 130 slots of 15,
 
 | | |
 |---|---|
-| CPU a key | 17 µs (25 in a run that checkpointed throughout; it was 35) |
+| CPU a key | 17 µs (25 in the run beside fjall, which checkpointed for longer; it was 35) |
 | Slowest slot | 0.87 s |
 | A read of 3 cold keys meanwhile, on the same core | p50 0.24 ms, p99 4.7 ms, p99.9 12 ms |
 | Reorg of 3 slots | 11 ms. It was 380: a layer now remembers its buckets' old roots. |
