@@ -97,4 +97,4 @@ Not built:
 | Striping one body over more nodes | The last two rows show that smaller frames do the same, since consecutive frames go to different nodes. |
 | The builder sends a third to each holder, and they exchange | It cuts the builder's traffic to a third, but saves only about 5 ms at 375 KB (an estimate), triples the calls, and waits for the slowest of three. |
 | Ordering a frame while its body is still on its way | The ledger would need a second entry to learn that the body is safe. |
-| Followers polling other voters than the leader | With 512 followers of records, the leader answers 3,300 polls a second and p99 is 21 ms. It was 25 before their large notices were paced. |
+| Followers polling other voters than the leader | With 512 followers of records, the leader answers 1,500 polls a second (3,300 when it held them for 250 ms) and p99 is 20 ms. It was 25 before their large notices were paced. |

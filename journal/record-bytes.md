@@ -32,15 +32,21 @@ even a wrong one that a verifier must get to see.
 
 ## Where the bytes are
 
-Before zstd, at 400 a frame. Each figure is what removing that field saves, once those to its left are gone.
+At 400 a frame. Each figure is what removing that field saves, once those to its left are gone.
 
 | Reads | Call effects | Writes | Logs | Calls at home | Calls away | Guest entries | Home entries |
 |---|---|---|---|---|---|---|---|
-| 7 | 5 | 70 | 40 | 22 | 47 | 54 | 192 |
+| 8 | 6 | 61 | 34 | 14 | 44 | 54 | 181 |
 
-I had meant to store each call once. It would save under 22 bytes, and one chain could no longer answer for a call alone, so I didn't.
+I had meant to store each call once. It would save under 14 bytes, and one chain could no longer answer for a call alone, so I didn't.
 A home entry is mostly its signature (65), signer (20) and recipient (20). A guest entry is the hash and signer again. Recovering the signer
 would cost each reader 40 µs. A trained dictionary would save the contract addresses that each part repeats, which is most of the gap between 400 and
 1,000 a frame, but it would belong to one network, and need to be agreed and kept with the records. Not built.
 
 So the aim is met from about 500 transactions a frame, which is interpolated, and missed by 10 bytes at 400.
+
+## Encoding straight from the batch
+
+The builder groups a batch into parts before it encodes them, which copies calls and logs. Encoding from the batch in place (commit 77766ec) took 5.2 µs
+against 5.5 at 400 a frame, and 8.8 against 10.2 at 1,000 (one pass each, freeing included). That was not worth a second copy of the rule for what each
+chain sees of a transaction, so it was taken out again.

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The longest that the leader holds a [`Poll`] for frames, and so how stale its report of silence can be.
-pub const FRAMES_POLL: Duration = Duration::from_millis(50);
+const FRAMES_POLL: Duration = Duration::from_millis(50);
+/// The same for records, which hundreds of nodes may be waiting for.
+const RECORDS_POLL: Duration = Duration::from_secs(1);
 /// The longest that a log node holds an [`AwaitBodies`].
 pub const BODIES_POLL: Duration = Duration::from_millis(500);
 /// The longest that the leader holds any other request while waiting for news.
@@ -47,6 +49,12 @@ pub struct Poll {
     pub after: LogIndex,
 }
 request!(Poll, "log.poll", Result<Polled, NotLeader>);
+
+impl Poll {
+    pub fn hold(&self) -> Duration {
+        if self.with_frames { FRAMES_POLL } else { RECORDS_POLL }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub enum Polled {

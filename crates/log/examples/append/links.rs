@@ -4,7 +4,7 @@ use bytes::Bytes;
 use flotilla_log::disk::{Disk, Io};
 use flotilla_net::{CallError, Caller, Channel, Network, Router, Transport};
 use flotilla_protocol::cluster::NodeSpec;
-use futures::future::{BoxFuture, ok};
+use futures::future::{BoxFuture, FutureExt, ok};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -142,7 +142,7 @@ impl Disk for SlowDisk {
 
     fn append(&self, _: String, data: Vec<Bytes>) -> Io<()> {
         let time = SYNC + time_for(data.iter().map(Bytes::len).sum(), DISK_RATE);
-        Box::pin(async move { Ok(sleep(time).await) })
+        Box::pin(sleep(time).map(Ok))
     }
 
     fn read(&self, _: String, _: Vec<Range<u64>>) -> Io<Vec<Bytes>> {

@@ -7,7 +7,7 @@
 use super::{LogClient, LogError, early::Early};
 use crate::{
     ledger::{FrameRef, Notice},
-    messages::{FRAMES_POLL, IDLE_POLL, Poll, Polled, Subscribe},
+    messages::{Poll, Polled, Subscribe},
 };
 use flotilla_protocol::{Epoch, Event, Frame, LogIndex, RecordHeader, Slot, SlotEnv};
 use futures::{StreamExt, stream};
@@ -139,10 +139,10 @@ impl Feed {
     /// Returns when the leader no longer has the next notice.
     async fn poll(&self, index: LogIndex, base: Option<Slot>, out: &mpsc::Sender<Queued>) {
         let (with_frames, leader) = (self.with_frames, &self.log.0.leader);
-        let hold = if with_frames { FRAMES_POLL } else { IDLE_POLL };
         let mut after = self.introduce(index, base, out).await;
         loop {
             let request = Poll { with_frames, after };
+            let hold = request.hold();
             let Polled::News { notices, through, silence: (epoch, silence) } =
                 persist(|| leader.call(&request, hold)).await
             else {

@@ -151,9 +151,10 @@ async fn propose(voter: &Voter, caller: &Caller, command: Command) -> Result<Out
     written.map(|response| response.data).map_err(|_| NotLeader)
 }
 
-async fn poll(voter: &Voter, pacer: &Pacer, Poll { with_frames, after }: Poll) -> Result<Polled, NotLeader> {
+async fn poll(voter: &Voter, pacer: &Pacer, request: Poll) -> Result<Polled, NotLeader> {
     voter.lead(|_, _| ())?;
-    voter.feed.wait_for_notices(after, with_frames, if with_frames { FRAMES_POLL } else { IDLE_POLL }).await;
+    let Poll { with_frames, after } = request;
+    voter.feed.wait_for_notices(after, with_frames, request.hold()).await;
     let epoch = voter.feed.read(|ledger| ledger.lease().epoch);
     let silence = (epoch, voter.lead(|roster, acked| roster.builder_silence(epoch, acked))?);
     let news = voter.feed.notices(after, with_frames);

@@ -6,7 +6,7 @@ mod mutation;
 use fixture::Fixture;
 use flotilla_load::Workload;
 use flotilla_protocol::{Chain, Record, codec};
-use flotilla_verifier::{Block, Export, ExportError, Fault, Invalid};
+use flotilla_verifier::{Block, Export, ExportError, Fault, Invalid, Signers, check_claims};
 use proptest::{prelude::*, sample::Index};
 use std::sync::{Arc, LazyLock};
 
@@ -93,6 +93,21 @@ fn signers_can_be_checked_before_there_is_a_witness() {
     let entries = parts.iter_mut().filter(|part| part.chain == POOL_CHAIN).flat_map(|part| &mut part.entries);
     entries.filter(|entry| entry.context.home == POOL_CHAIN).last().unwrap().context.signer[0] ^= 1;
     assert!(matches!(check(&FIXTURE.publish(&parts)), Err(Invalid { fault: Fault::Diverged(..), .. })));
+}
+
+#[test]
+fn a_false_signer_whose_key_is_known_leaves_a_false_claim() {
+    let signers = Signers::new(1 << 20);
+    let claims = |export: &Export| {
+        Block::decode(&export.record, POOL_CHAIN).unwrap().check_signers(Some(&signers)).unwrap()
+    };
+    check_claims(&claims(&TRUE)).unwrap();
+    let mut parts = FIXTURE.parts.clone();
+    let entries = parts.iter_mut().filter(|part| part.chain == POOL_CHAIN).flat_map(|part| &mut part.entries);
+    let mut contexts = entries.map(|entry| &mut entry.context).filter(|context| context.home == POOL_CHAIN);
+    let known = contexts.next().unwrap().signer;
+    contexts.find(|context| context.signer != known).unwrap().signer = known;
+    assert!(check_claims(&claims(&FIXTURE.publish(&parts))).is_err());
 }
 
 #[test]
