@@ -43,7 +43,7 @@ fixed in the scout it was 1.7% of an 8 s run, the first second included.
 
 Rounds were 4 ms apart and frames 8 ms, each on its own clock. On real machines a transaction then waited 12 ms (median) before it ran,
 and only 3.5 of those were for keys. Since `8a65522` rounds are 6 ms apart and each starts a frame: 7 ms, and the p99 went from 29 to
-16. A round also ends at about 900 transactions, because a frame crosses two links whole.
+16. A round also ends at about 700 transactions, because a frame crosses two links whole.
 
 ## What overlaps, and what doesn't
 
@@ -68,9 +68,11 @@ CPU for each transaction at 110,000 tx/s (`e4eaa57`):
 | The view's helpers | 1.2 |
 | In all | 49 |
 
-Taking the hash from the gateway has since saved about 1.4. On a real 8-core machine at 70,000 the process used about 41 µs. So there are
-two limits close together, the execution thread and the eight cores, both near 160,000 to 190,000 tx/s by these figures. Prediction is one thread
-too, and would be next, near 220,000. It could move to the threads that decode, where each transaction is still in the cache.
+The hash from the gateway, leaner encoding and more work on the engine then brought that to 42, and the execution thread to 5.7. That
+run offered 200,000 to a builder confined to eight cores, which other work was using too, and it served 114,000. So there are two
+limits close together, the execution thread and the eight cores, which these figures put at 175,000 and 190,000 tx/s on a quiet
+machine. Neither has been reached. Prediction is one thread too, and would be next, near 220,000. It could move to the threads that
+decode, where each transaction is still in the cache.
 
 ## What we got wrong
 

@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 const ROUND_GAP: Duration = Duration::from_millis(6);
 /// Keys are predicted this often while a round gathers, so that little is left to do when it ends.
 const PREDICTION_GAP: Duration = Duration::from_millis(2);
-/// A round is full with transactions that take this much memory. That is about 900 usual ones, whose frame crosses a
+/// A round is full with transactions that take this much memory. That is about 700 usual ones, whose frame crosses a
 /// slow link in 10 ms.
 const ROUND_BYTES: usize = 1_150 << 10;
 /// How many rounds may wait for their keys, and how many more for the sequencer.
