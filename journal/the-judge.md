@@ -50,9 +50,77 @@ The replay thread is the limit, as intended. About 40% of it is the interpreter,
 state lookups. The target of 5M transactions in two minutes needs 24 µs each, and the machine alone takes about 20 µs on a quiet
 core. So I estimate three minutes on a quiet machine, and a quarter of an hour for 24M. That is a miss.
 
-The way out is known. If every frame reproduces its published writes from the published writes before it, then by induction
+The way out was known. If every frame reproduces its published writes from the published writes before it, then by induction
 the whole equals a serial replay, so slots could run in parallel. I left it out: that is the verifiers' argument, and the
-judge is worth more if it needs no argument at all. If it gets too slow, first start it while the load is still running.
+judge is worth more if it needs no argument at all. It did get too slow; see "Keeping up".
+
+## Keeping up
+
+The serial judge took about 45 µs of wall time a transaction, and held about 250 bytes for each send (a count of its structures).
+The runs to be judged have 66 to 120 million transactions: an hour and a half, in more memory than a 32 GiB machine has.
+
+Figures in this section were measured on the shared 32-core VM at load averages of 50 to 90, in an optimised build without LTO.
+They are CPU time unless they say otherwise, and a quiet machine should do better.
+
+**Parallel, and still exactly serial.** My objection to the induction was that it needs an argument. The answer was to make it
+a speculation. A slot is cut into pieces of about 2,000 transactions, each replayed from the published writes before it. If any
+frame writes something else, everything is thrown away and the slot runs as one piece. So even the findings on a wrong record
+are those of the serial judge, and every planted-fault test now runs both ways and requires the same counts.
+
+| Option | Verdict |
+|---|---|
+| Replay each chain alone from the journal | Not built. It would trust the journal, which is the thing on trial. |
+| Pieces from the published writes, with no second run | Not built. One wrong write would also be reported in every later piece that read it. |
+| **Pieces, and a serial run if they do not join up** | Chosen. |
+| Give each machine a range of slots | Not built. It needs all earlier records for its state anyway, and cannot start with the load. |
+| **Give each machine every Nth slot, and every Nth chain's roots** | Chosen. Machines exchange only a JSON report of a few hundred bytes. Each reads the whole record stream. |
+
+**Signatures.** Recovery was 52 of 167 µs a transaction. But the history already says whose key signed the bytes with each
+hash, so it now keeps eight bytes of the signer, and the judge recovers only what no send vouches for. I had removed the signer
+from the history a quarter of an hour earlier, as unused. With that and smaller changes to the roots and the state's layers, 592,000
+transactions took 64 CPU-seconds, of which I put about 12 down to genesis: 90 µs each, in a flat profile. On Tidewater's full
+population 508,000 took 91 CPU-seconds against 152 for 601,000 before; the runs were under different load.
+
+**The history.** The order is now reversed: first the records, then the history. That is what lets the judge start with the load.
+Each receipt is compared as it is read, and only those that differ are kept. The catch is that the keys which clients read are
+not known during the replay.
+
+| Option | Verdict |
+|---|---|
+| Let generators read only a known sample of keys | Not built. It narrows the check. |
+| Fetch the records a second time | Not built. Minutes, at these sizes. |
+| **Write a 17-byte digest of every write to a temporary file** | Chosen. Values are compared by 64 bits of hash, as logs already were. |
+
+With made-up records and eight histories of 100 million sends in all, and no replay, on eight shared cores (wall time): the
+report took 25 s and 10 GB, and judging the history took 58 s and 18.7 GB at the peak. Those histories had no reads. The largest
+real run that I judged had 600,000 transactions. Two shares that followed a real minute of load from two generators gave their
+verdict 1 s after the load ended. Memory still grows with the run; an external sort by hash would bound it.
+
+**Wrong guesses.** I took a hot, anonymous `array::from_fn` for cache misses in the root tracker, and rewrote the tracker's upper
+levels. It did not move: it was revm's stack pop, which a build without LTO does not inline. I also tried to instrument only the
+project's crates for fuzzing with a rustc wrapper, which a compiler cache cannot sit in front of.
+
+**The generator** alone, against stand-in gateways that answer at once, offered 60,000 tx/s for 20 s at 31 µs a transaction.
+Its p99 send lag was 7 ms and the p99 wait 17 ms, at a load average of 50. A third of its time is the kernel's. I gave each
+thread 10,000 tx/s instead of 15,000 after two threads fell 4.8 s behind on a crowded machine, and split the map of nonces so
+that it never rehashes a million entries at once. Tying each thread to one gateway would save system calls, but would put
+19 MB/s of receipts on a connection that carries 35. I did not build that.
+
+## Fuzzing
+
+Twelve libFuzzer targets ran for 40 s each, and then for 100 to 440 s more: from 20,000 inputs for the journal to over a million
+for parts, records and witnesses. They found nothing. That could mean that they reach nothing, so I planted three bugs, each by
+removing one guard:
+
+| Planted | Found after |
+|---|---|
+| An unchecked subtraction in nested call data, in the part's reader | 1,336 inputs |
+| The same in `eth_getLogs`'s range | 88 inputs, among the seeds |
+| No bound on a slice of a shard, which is reached only after a pin | 107,708 inputs |
+
+The `rpc` and `message` targets run a whole cluster in the fuzzer's process. That costs speed (230 and 1,400 inputs a second)
+but reaches handlers, where decoding alone would have missed two of the three. Raft's own messages, the archive's objects, and
+a chain node's block and witness files have no target. Stored tables are fuzzed with their checksums in force.
 
 ## Judging reads without a position
 

@@ -74,3 +74,36 @@ fn two_generators_share_a_workload_and_a_later_run_carries_on_from_their_nonces(
             .contains("users: the workload needs 4000 and the cluster has 2000")
     );
 }
+
+#[test]
+fn two_shares_of_a_check_follow_the_load_and_neither_passes_alone() {
+    let cluster = Cluster::up(&["--workload", EVERY_KIND, "--slot-ms", "500"]);
+    let [incoming, history, done, findings, figures] =
+        ["incoming", "run-1", "done", "findings.json", "figures.json"]
+            .map(|name| cluster.dir.path().join(name));
+    let share = |number: &str| cluster.command(&["check", "--from-log", "--share", number]);
+    std::thread::scope(|scope| {
+        let (mut first, mut second) = (share("0/2"), share("1/2"));
+        first.arg(&history).arg("--follow-until").arg(&history).arg("--report").arg(&findings);
+        second
+            .args(["--records-only", "--follow-until"])
+            .arg(&done)
+            .arg("--report")
+            .arg(incoming.join("share-1.json"));
+        let [_, second] = [first, second].map(|mut check| scope.spawn(move || exits(0, &mut check)));
+        let mut load = cluster.command(&["load", EVERY_KIND, "--rate", "100", "--seconds", "3"]);
+        // Whatever fails, both checks must be told to end before the scope waits for them.
+        let loaded = load.arg("--history").arg(&incoming).arg("--report").arg(&figures).output();
+        std::fs::create_dir_all(&incoming).and_then(|()| std::fs::write(&done, "")).unwrap();
+        let handed_in = second.join();
+        std::fs::rename(&incoming, &history).unwrap();
+        assert!(loaded.unwrap().status.success() && handed_in.is_ok());
+    });
+    let (compared, figures) = (&read_json(&findings)["compared"], read_json(&figures));
+    assert!(compared["receipts"].as_u64() >= Some(300));
+    assert_eq!(compared["transactions"], compared["receipts"]);
+    assert!(figures["windows"][0]["memory_mib"]["builder"].as_u64() > Some(0));
+
+    std::fs::remove_file(history.join("share-1.json")).unwrap();
+    assert!(exits(1, share("0/2").arg(&history)).contains("part of the replay is missing"));
+}
