@@ -90,6 +90,10 @@ Append to follower, p50 / p99 in ms, while readers take each record four times o
   TLS and vectored writes, the `sockets` benchmark made 88,000 system calls instead of 144,000, counting all the changes above. Its CPU time was
   too noisy to show a gain: 0.65-0.97 cores before, and 0.67-1.02 after.
 
+At 75 MB/s with 12 followers, the simulated p99 is 3.7 s on 3 log nodes, 56 ms on 5, 32 on 8 and 30 on 12 (the first three with lighter reads). On three,
+each link from the builder must carry the whole stream. On loopback and tmpfs, three nodes took 100 MB/s on 1.6-1.7 cores, with a p50 of 5.1, 5.5 and
+739 ms in three runs on a busy machine. I did not find what held up the last. Copying is a fifth of that CPU, and only two of its six copies are ours to remove.
+
 Not built:
 
 | Option | Why not |
