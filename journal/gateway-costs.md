@@ -46,6 +46,14 @@ At 19,000 tx/s recovery was 46% of a gateway, the kernel about 11%, Keccak 5%, t
 These are too small to show in the CPU of whole runs, which moved between 126 and 165 µs a transaction with the machine's load. I again expected JSON to matter,
 and it is 2%. A gateway is woken 2,000 to 5,000 times a second whatever the rate, so fewer and busier gateways are cheaper.
 
+**Gathering after recovery.** Sends used to gather for 3 ms and then be recovered in one chunk, so the two waits added up. Threads now recover as sends arrive, and
+the batch for the builder gathers meanwhile. I ran three versions in turn at 19,000 tx/s. In the calmest run of each, the median wait of a batch's oldest transaction
+fell from 6.4 to 3.5 ms, with 148 and 150 µs of CPU; in the crowded ones from 11 to 14 ms to about 7. Tails were the machine's. In the version between, a busy thread
+called in the next, so one that was preempted held up everything; now an arrival does.
+
+Calm runs cost more CPU than crowded ones (148 µs against 111), with three times the wake-ups. Most come from clients that write every millisecond. Polling
+sockets on a clock would save some of that, at the price of slower reads, and I did not try it.
+
 ## A burst of repeats
 
 After a power cut on every machine, at 15,000 tx/s, half of all sends stalled for up to 27 s. Clients resend what has no answer, often twice, and for each

@@ -17,6 +17,10 @@ impl<T> FairQueue<T> {
         Self { lines: Lines::new(grace) }
     }
 
+    pub fn len(&self) -> usize {
+        self.lines.waiting()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.lines.waiting() == 0
     }

@@ -20,9 +20,13 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
+use tokio::time::sleep_until;
 
 const BATCH_BYTES: usize = 256 << 10;
 const BATCHES_IN_FLIGHT: usize = 4;
+/// Each batch wakes several threads here and in the builder, and a wake-up can cost as much as a signature.
+/// So after one that leaves nothing behind, transactions gather for this long.
+const GATHER: Duration = Duration::from_millis(2);
 /// Longer than the builder's long poll for refusals.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
@@ -53,8 +57,11 @@ impl Sender {
 
         let submit = async {
             let (mut in_flight, mut sequence) = (FuturesUnordered::new(), 0);
+            let mut due = tokio::time::Instant::now();
             loop {
-                while in_flight.len() < BATCHES_IN_FLIGHT
+                let (now, sequence_before) = (tokio::time::Instant::now(), sequence);
+                while now >= due
+                    && in_flight.len() < BATCHES_IN_FLIGHT
                     && let transactions = self.pending.lock().take_batch(generation, BATCH_BYTES)
                     && !transactions.is_empty()
                 {
@@ -64,9 +71,12 @@ impl Sender {
                     let (peer, batch) = (&peer, Submit { epoch, session, sequence, transactions });
                     in_flight.push(async move { insist(peer, &batch).await });
                 }
+                if sequence > sequence_before && in_flight.len() < BATCHES_IN_FLIGHT {
+                    due = now + GATHER;
+                }
                 tokio::select! {
                     Some(()) = in_flight.next() => {}
-                    () = self.queued.notified() => {}
+                    () = sleep_until(due).then(|()| self.queued.notified()) => {}
                 }
             }
         };

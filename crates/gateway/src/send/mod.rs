@@ -25,6 +25,7 @@ use flotilla_protocol::{Chain, EntryOutline, Event, Lease, Outline, Transaction}
 use label::Marks;
 use parking_lot::Mutex;
 use pending::{Generation, Pending};
+use recover::Recoverer;
 use std::{
     convert::Infallible,
     sync::{
@@ -44,8 +45,6 @@ pub struct Sender {
     node: Node,
     mirror: Arc<Mirror>,
     pending: Mutex<Pending>,
-    /// There are signatures to recover.
-    admitted: Notify,
     /// There are transactions to forward.
     queued: Notify,
     route: watch::Sender<Route>,
@@ -78,7 +77,6 @@ impl Sender {
             node,
             mirror,
             pending: Mutex::default(),
-            admitted: Notify::new(),
             queued: Notify::new(),
             route: watch::Sender::default(),
             has_reached_builder: AtomicBool::new(false),
@@ -90,7 +88,6 @@ impl Sender {
 
     pub async fn run(self: Arc<Self>) -> Infallible {
         let mut tasks = JoinSet::new();
-        tasks.spawn(self.clone().recover_signers());
         tasks.spawn(self.clone().forward());
         tasks.spawn(self.clone().watch_lag());
         tasks.spawn(self.sweep());
@@ -100,7 +97,7 @@ impl Sender {
     }
 
     /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
-    pub fn send(&self, transaction: Transaction) -> Result<Sent, RpcError> {
+    pub fn send(self: &Arc<Self>, transaction: Transaction) -> Result<Sent, RpcError> {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
         let mut pending = self.pending.lock();
         // A pending transaction may execute, so a repeat of it joins it and is never turned away.
@@ -114,8 +111,9 @@ impl Sender {
             return Err(RpcError::OVERLOADED);
         }
         let outcome = pending.admit(transaction, &marks, Instant::now()).ok_or(RpcError::OVERLOADED)?;
+        let recoverer = Recoverer::enlist(self, &mut pending);
         drop(pending);
-        self.admitted.notify_one();
+        recoverer.into_iter().for_each(Recoverer::start);
         Ok(Sent { outcome, is_repeat: false })
     }
 

@@ -57,6 +57,8 @@ pub struct Pending {
     pub allowance: Allowance,
     /// Those whose signatures are yet to be checked.
     intake: FairQueue<Transaction>,
+    /// How many threads are emptying the intake.
+    pub recoverers: usize,
     outbox: FairQueue<TxHash>,
     /// When a sweep found the outbox in use, if it has not emptied since.
     backed_up_since: Option<Instant>,
@@ -102,6 +104,7 @@ impl Default for Pending {
             labeller: Labeller::default(),
             allowance: Allowance::default(),
             intake: FairQueue::new(limits::OVERLOAD_GRACE),
+            recoverers: 0,
             outbox: FairQueue::new(limits::OVERLOAD_GRACE),
             backed_up_since: None,
             acknowledged: BTreeSet::new(),
@@ -164,6 +167,10 @@ impl Pending {
         self.waiting.insert(transaction.hash, waiting);
         self.intake.push(lane, gas_limit, transaction);
         Some(receiver)
+    }
+
+    pub fn unrecovered(&self) -> usize {
+        self.intake.len()
     }
 
     pub fn take_unrecovered(&mut self, most: usize) -> Vec<Transaction> {

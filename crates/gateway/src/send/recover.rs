@@ -1,47 +1,52 @@
 //! Signature recovery, the largest cost of a send.
+//!
+//! A thread that is started keeps going until nothing waits, and another is started for each chunk that piles up.
+//! So under load the threads seldom sleep, and signatures are recovered while a batch for the builder gathers.
 
-use super::Sender;
+use super::{Sender, pending::Pending};
 use flotilla_protocol::{Transaction, recover_signer};
-use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::sync::Semaphore;
+use std::sync::Arc;
 
-/// About 4 ms of work.
-const CHUNK: usize = 96;
-/// Each chunk wakes several threads here and in the builder, and a wake-up can cost as much as a signature.
-/// So after starting one that is not full, arrivals gather for this long.
-const GATHER: Duration = Duration::from_millis(3);
+/// About 1.5 ms of work.
+const CHUNK: usize = 32;
 
-impl Sender {
-    pub(super) async fn recover_signers(self: Arc<Self>) -> Infallible {
-        let threads = Arc::new(Semaphore::new(self.node.spec.threads.max(1)));
-        loop {
-            let turn = threads.clone().acquire_owned().await.expect("the semaphore is never closed");
-            let chunk = self.pending.lock().take_unrecovered(CHUNK);
-            let taken = chunk.len();
-            if taken == 0 {
-                self.admitted.notified().await;
-                continue;
-            }
-            let sender = self.clone();
-            tokio::task::spawn_blocking(move || {
-                sender.recover(&chunk);
-                drop(turn);
-            });
-            if taken < CHUNK {
-                tokio::time::sleep(GATHER).await;
-            }
-        }
+/// One such thread. It is counted under the pending lock, and must be started once that is released.
+#[must_use]
+pub(super) struct Recoverer(Arc<Sender>);
+
+impl Recoverer {
+    /// Counts one more, if the intake needs it.
+    pub fn enlist(sender: &Arc<Sender>, pending: &mut Pending) -> Option<Self> {
+        let needed = pending.unrecovered().div_ceil(CHUNK).min(sender.node.spec.threads.max(1));
+        (pending.recoverers < needed).then(|| {
+            pending.recoverers += 1;
+            Self(sender.clone())
+        })
     }
 
-    fn recover(&self, chunk: &[Transaction]) {
+    pub fn start(self) {
+        tokio::task::spawn_blocking(move || while self.recover_chunk() {});
+    }
+
+    /// Returns false if nothing waits, and then this thread is no longer counted.
+    fn recover_chunk(&self) -> bool {
+        let (sender, mut pending) = (&self.0, self.0.pending.lock());
+        let chunk = pending.take_unrecovered(CHUNK);
+        if chunk.is_empty() {
+            pending.recoverers -= 1;
+            return false;
+        }
+        drop(pending);
+
         let signer = |tx: &Transaction| recover_signer(tx.envelope.signature(), tx.envelope.signature_hash());
         let signers: Vec<_> = chunk.iter().map(signer).collect();
-        let mut pending = self.pending.lock();
+        let mut pending = sender.pending.lock();
         chunk
             .iter()
             .zip(signers)
             .for_each(|(transaction, signer)| pending.recovered(transaction.hash, signer));
         drop(pending);
-        self.queued.notify_one();
+        sender.queued.notify_one();
+        true
     }
 }
