@@ -61,8 +61,9 @@ the page cache.
 
 A part is hashed and compressed whole, so each of a chain's eight holders fetches the whole block: eight times the stream, all at the
 seal. At 40,000 tx/s that is about 400 MB at once, over links that receipts need. Passing blocks between holders would only move the burst to
-one-core machines, and sending each only its keys could not be checked against the header. So nodes take turns over at most a second, the
-busiest first, by a rule that each computes from the header. This is reasoned, not measured: we had no cluster large enough.
+one-core machines, and sending each only its keys could not be checked against the header. So we had nodes take turns over at most a second, the
+busiest first, by a rule that each computed from the header (commit `8df3088`). We never had a cluster large enough to measure that. When the
+log's nodes came to pace their own reads, which covers verifiers too, the turns only added a second wait, and we removed them.
 
 ## Copying a shard
 

@@ -5,7 +5,6 @@ use crate::{
     error::{Error, Result},
     in_thread,
     stored::Stored,
-    turn::Turns,
 };
 use flotilla_log::{LogClient, LogError, Select};
 use flotilla_net::Ready;
@@ -19,8 +18,6 @@ use tokio::sync::{mpsc, watch};
 
 /// A slot takes three steps, so about two records wait at most.
 const QUEUED_STEPS: usize = 6;
-/// A seal that follows the last fetch sooner than this is part of a backlog, and waits for no turn.
-const KEEPING_UP: Duration = Duration::from_millis(200);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 enum Step {
@@ -38,12 +35,11 @@ pub async fn follow(
     ledger: Ledger,
     log: LogClient,
     chains: ChainSet,
-    turns: Turns,
     ready: Ready,
     publisher: watch::Sender<Option<Arc<Stored>>>,
 ) -> Result<()> {
     let (steps, queue) = mpsc::channel(QUEUED_STEPS);
-    let feed = Feed { log, chains, turns, next_seal: None, steps, final_slot: ledger.final_slot() };
+    let feed = Feed { log, chains, steps, final_slot: ledger.final_slot() };
     tokio::select! {
         never = feed.run() => match never {},
         stopped = in_thread(move || take_steps(ledger, queue, &ready, &publisher)) => stopped,
@@ -100,9 +96,6 @@ fn take_steps(
 struct Feed {
     log: LogClient,
     chains: ChainSet,
-    turns: Turns,
-    /// When a seal could come if the node is not behind the log. `None` while it is catching up.
-    next_seal: Option<Instant>,
     steps: mpsc::Sender<Step>,
     /// The ledger's, once it has taken the steps sent so far.
     final_slot: Slot,
@@ -125,21 +118,9 @@ impl Feed {
 
     async fn observe(&mut self, event: Event) -> Result<(), LogError> {
         match event {
-            Event::Start { base, .. } => {
-                self.next_seal = None;
-                self.send(Step::Base(base.slot(), base.hash())).await;
-            }
-            Event::CaughtUp { .. } => {
-                self.next_seal = Some(Instant::now());
-                self.send(Step::CaughtUp).await;
-            }
-            Event::Sealed { record, .. } => {
-                if self.next_seal.is_some_and(|soonest| soonest <= Instant::now()) {
-                    tokio::time::sleep(self.turns.wait(&record)).await;
-                }
-                self.send(Step::Apply(self.fetch(&record).await?)).await;
-                self.next_seal = self.next_seal.map(|_| Instant::now() + KEEPING_UP);
-            }
+            Event::Start { base, .. } => self.send(Step::Base(base.slot(), base.hash())).await,
+            Event::CaughtUp { .. } => self.send(Step::CaughtUp).await,
+            Event::Sealed { record, .. } => self.send(Step::Apply(self.fetch(&record).await?)).await,
             Event::Verified { slot, roots } => self.send(Step::Check(slot, roots)).await,
             Event::Final { slot } => {
                 while self.final_slot < slot {

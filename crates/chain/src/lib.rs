@@ -32,7 +32,6 @@ mod service;
 mod state;
 mod stored;
 mod transfer;
-mod turn;
 mod window;
 mod witnesses;
 
@@ -73,8 +72,7 @@ pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
         }
         let ledger = in_thread(move || Ledger::open(settings)).await?;
         tracing::info!(final_slot = ledger.final_slot(), "opened the store");
-        let turns = turn::Turns::new(&node.cluster, &node.spec.name);
-        follow::follow(ledger, log, chains, turns, node.ready.clone(), publisher).await
+        follow::follow(ledger, log, chains, node.ready.clone(), publisher).await
     };
     let stopped = tokio::select! {
         served = node.serve(router) => served.map_err(Error::from),
