@@ -5,6 +5,7 @@ use crate::{
     offload::offload,
     trial::{Court, Hearing, Ruling, Sitting},
 };
+use alloy_primitives::TxHash;
 use flotilla_engine::Order;
 use flotilla_log::LogClient;
 use flotilla_protocol::{Frame, FrameHash, RedoSource};
@@ -41,10 +42,16 @@ impl Loader {
             }
             chunk
         }));
-        if let Some(court) = self.court.clone() {
-            try_out(court, start.suspects, &mut loaded, &chunks).await;
-        }
-        while let Some(chunk) = loaded.next().await {
+        let mut sitting = self.court.clone().map(|court| Sitting::new(court, Order::Strict));
+        let (mut cursor, mut guilty) = (start.cursor, Vec::new());
+        while let Some(mut chunk) = loaded.next().await {
+            sitting.take_if(|_| cursor >= trusted_from);
+            cursor += chunk.len() as u64;
+            if let Some(sitting) = &mut sitting {
+                guilty.extend(try_out(sitting, &chunk).await);
+            }
+            // A competing transaction may come again, as a revoked one.
+            guilty.iter().for_each(|hash| chunk.strike(hash));
             _ = chunks.send(chunk).await;
         }
     }
@@ -93,26 +100,16 @@ impl Loader {
     }
 }
 
-/// Executes the first `suspects` transactions in a child, in their order, and passes them on without the guilty.
-async fn try_out(
-    court: Court,
-    mut suspects: u64,
-    loaded: &mut (impl Stream<Item = Chunk> + Unpin),
-    cleared: &mpsc::Sender<Chunk>,
-) {
-    let mut sitting = Sitting::new(court, Order::Strict);
-    while suspects > 0
-        && let Some(mut chunk) = loaded.next().await
-    {
-        suspects = suspects.saturating_sub(chunk.len() as u64);
-        metrics::counter!("flotilla_builder_suspects_total").increment(chunk.len() as u64);
-        let mut hearing = Hearing::new(chunk.transactions().collect(), chunk.keys.iter().copied().collect());
-        // A builder that cannot start a child goes on even so: the redo has no other way to end.
-        while let Some((transactions, ruling)) = sitting.rule(&mut hearing).await {
-            if ruling == Ruling::Guilty {
-                transactions.iter().for_each(|culprit| chunk.strike(&culprit.hash));
-            }
+/// Executes a chunk in a child, and returns the transactions that stop it. A builder that cannot start a child
+/// goes on even so, since the redo has no other way to end.
+async fn try_out(sitting: &mut Sitting, chunk: &Chunk) -> Vec<TxHash> {
+    metrics::counter!("flotilla_builder_suspects_total").increment(chunk.len() as u64);
+    let mut hearing = Hearing::new(chunk.transactions().collect(), chunk.keys.iter().copied().collect());
+    let mut guilty = Vec::new();
+    while let Some((transactions, ruling)) = sitting.rule(&mut hearing).await {
+        if ruling == Ruling::Guilty {
+            guilty.extend(transactions.iter().map(|culprit| culprit.hash));
         }
-        _ = cleared.send(chunk).await;
     }
+    guilty
 }

@@ -4,6 +4,7 @@ use super::{
     Court, Evidence,
     child::{self, Round, Survived},
 };
+use crate::offload::offload;
 use flotilla_engine::Order;
 use flotilla_protocol::{Transaction, Value, codec};
 use flotilla_view::ChainKey;
@@ -130,29 +131,36 @@ impl Sitting {
     }
 
     async fn play(&mut self, evidence: Evidence, transactions: child::Signed) -> io::Result<Survived> {
-        let Evidence { env, mut values } = evidence;
+        let Evidence { env, values } = evidence;
         self.values.extend(values.iter().cloned());
+        let (court, is_strict) = (&self.court, self.order == Order::Strict);
+        let round = |values, transactions| {
+            let (params, crash_on) = (court.params.clone(), court.faults.crash_address());
+            Round { params, env: env.clone(), crash_on, values, transactions, is_strict }
+        };
         let child = match &mut self.child {
             Some(child) => child,
             none => {
-                values = self.values.clone().into_iter().collect();
-                let mut command = Command::new(&self.court.command.program);
-                command.args(&self.court.command.args).stdin(Stdio::piped()).stdout(Stdio::piped());
-                none.insert(command.kill_on_drop(true).spawn()?)
+                let mut command = Command::new(&court.command.program);
+                command.args(&court.command.args).stdin(Stdio::piped()).stdout(Stdio::piped());
+                let mut child = command.kill_on_drop(true).spawn()?;
+                // A child that fails with no transactions has not started, and convicts nobody.
+                exchange(&mut child, round(self.values.clone().into_iter().collect(), Vec::new())).await?;
+                none.insert(child)
             }
         };
-        let (params, crash_on) = (self.court.params.clone(), self.court.faults.crash_address());
-        let round =
-            Round { params, env, crash_on, values, transactions, is_strict: self.order == Order::Strict };
-        timeout(HUNG, exchange(child, round)).await?
+        exchange(child, round(values, transactions)).await
     }
 }
 
 async fn exchange(child: &mut Child, round: Round) -> io::Result<Survived> {
     let (input, output) = child.stdin.as_mut().zip(child.stdout.as_mut()).expect("both were piped");
-    input.write_all(&crate::offload::offload(move || child::message(&round)).await).await?;
-    let mut encoded = Vec::new();
-    let length = output.read_u32_le().await?;
-    output.take(length.into()).read_to_end(&mut encoded).await?;
-    codec::decode(&encoded).map_err(io::Error::other)
+    let talk = async {
+        input.write_all(&offload(move || child::message(&round)).await).await?;
+        let mut encoded = Vec::new();
+        let length = output.read_u32_le().await?;
+        output.take(length.into()).read_to_end(&mut encoded).await?;
+        codec::decode(&encoded).map_err(io::Error::other)
+    };
+    timeout(HUNG, talk).await?
 }
