@@ -167,3 +167,6 @@ instructions of our own making too.
 
 Of the mix's 16 µs: lookups 2-3, programs 2.5, hashing 1.2 (and again in the scout), allocating and filling receipts 2, sorting
 0.6, the committer 1.4. No one item is large. On V3 the committer is still the limit, at 19 µs, with a third of swaps rerun.
+
+On an empty cache the first swap waited 0.6-1.1 s. By reading, that is about a dozen fetches in a row: an account, its code and its
+slots, for each contract that it calls. Fetching code together with its account should remove about a third of them.

@@ -1,7 +1,7 @@
 //! The committer's part: giving each transaction, in order, its result on the true state.
 //!
-//! It takes the cheapest way that is exact: redo a program's slice, keep a machine result whose reads are
-//! current, run other programs in full, or run the machine.
+//! It takes the cheapest way that is exact: keep a program's draft, redo its slice, keep a machine result whose
+//! reads are current, run other programs in full, or run the machine.
 
 mod runs;
 
