@@ -30,7 +30,8 @@ On these VMs the first touch of a 2 MB page takes up to 6.5 ms. A slot's index w
 larger than the last rehashed it. Its entries now lie in order, and a full table is left as it is.
 
 With a quarter of a large machine as cache, a gateway grew from 0.8 to 2.9 GB in 80 s at 40,000 tx/s. On a quiet 4-core machine clearing those pages was 6% of its CPU,
-and looking for each send in up to 21 held slots another 4%. The default cache is now 768 MiB.
+and looking for each send in up to 21 held slots another 4%. The default cache is now 768 MiB. With that and slots of 500,000, the benchmark followed
+910,000 to 1,420,000 tx/s at 5.5 to 5.9 µs. Its process, which also holds the executed workload, had 4.0, 4.4, 4.5 and 4.6 GB after each eight slots: nearly flat, but not shown to stop.
 
 ## A send
 
@@ -68,4 +69,5 @@ that had already executed the gateway decoded its whole part on the socket's tas
 
 A read cost about 20 µs, in a task, three timers and a wait of its own. Reads that arrive together now share one catch-up, and a key in memory needs no task.
 With 256 outstanding on 16 sockets, a balance took 13 to 14 µs, two fifths of it in the kernel, at 150,000 a second. Each still waits for a round trip to the log,
-without which a gateway that is cut off would serve the past. So twice anvil's rate remains out of reach in a closed loop.
+without which a gateway that is cut off would serve the past. Beside anvil, in one round, it was 148,000 a second against 613,000: **still 0.2x**.
+Receipts in the same round were 4.8x.
