@@ -108,7 +108,7 @@ that it never rehashes a million entries at once. Tying each thread to one gatew
 
 ## Fuzzing
 
-Twelve libFuzzer targets ran for 40 s each, and then for 100 to 440 s more: from 20,000 inputs for the journal to over a million
+Twelve libFuzzer targets ran for 40 s each, and then for 100 to 590 s more: from 20,000 inputs for the journal to over a million
 for parts, records and witnesses. They found nothing. That could mean that they reach nothing, so I planted three bugs, each by
 removing one guard:
 
