@@ -2,7 +2,7 @@
 
 The target node has one core, 4 GiB and 24 GB of disk. It holds two eighths of a 50 GB chain: 174M keys, 12.2 GB, twelve times its cache.
 The holders of the busiest chain see about 15,000 keys a slot. Everything here was measured on a shared 32-core machine at a load average
-of 35 to 80, one run each, without link-time optimisation. Its disk had no room for a whole node, so the runs are scale models with the same ratio of
+of 25 to 80, one run each, without link-time optimisation. Its disk seldom had room for a whole node, so most runs are scale models with the same ratio of
 state to cache, and "cold" means that we evicted the tables from the page cache. The host may still have cached them.
 
 ## Genesis: 0.83M keys a second to 3.5M
@@ -24,7 +24,7 @@ needs a protocol before the network exists, and the second changes what the stat
 | 174M keys, 2 shards of 8 | 43.5M | 11.7 s, or 3.46M stored keys a second of wall time |
 | 694M keys, 1 shard of 32 | 21.7M | 16.5 s |
 
-That is 18 ns for each key looked at and 200 ns for each stored, so about 47 s for the real node (inferred).
+That is 18 ns for each key looked at and 200 ns for each stored, which predicts 47 s for the real node. It took 51.
 
 ## Checkpoints: tablets
 
@@ -56,6 +56,21 @@ A quarter-size node on one core (3 GB, 256 MiB of cache), cold, 130 slots of 15,
 
 Reads run at normal priority, slots at niceness 5, and checkpoints and copies at 12. Cold tables turn off read-ahead, and are written past
 the page cache.
+
+## One whole node
+
+`--example store -- --chains 1 --keys 694000000 --shard-bits 3 --held 2 --threads 1 --cache-mib 1024 --transactions 15000 --slots 260 --cold --reader`,
+held to one core. That is eleven minutes of the busiest chain's traffic, back to back. Checkpoints can start only near the end, so the
+smaller runs above say more about them.
+
+| | |
+|---|---|
+| Genesis of 173.5M keys | 51 s, or 3.40M stored keys a second |
+| CPU a key | 17 µs |
+| Slowest slot | 0.74 s |
+| A read of 3 cold keys meanwhile | p50 0.23 ms, p99 4.9 ms, p99.9 15 ms, slowest 130 ms |
+| Reorg of 3 slots; restart | 14 ms; 1.75 s |
+| Peak memory; peak disk | 1.4 GiB; 13.5 GB |
 
 ## The log feels the shards
 
