@@ -53,7 +53,7 @@ Recovery got slower, because after a takeover these transactions now run twice, 
 ## The trial
 
 The successor cannot know where its predecessor died, only that it was within the distance that a builder may run ahead of the
-committed cursor. So I capped that at 32,768 transactions, and the successor runs that many in the child first, in order. The child
+committed cursor. So I capped that at 16,384 transactions, and the successor runs that many in the child first, in order. The child
 returns its writes, so that the next child goes on from the same state. The suspects are counted from the redo's end, which a
 further reorg leaves in place. With the trial turned off, `poison-in-redo.toml` kills both builders.
 
@@ -71,7 +71,7 @@ I expected the engine to be the cost, and planned to reuse results whose reads h
 
 | Cost | Change |
 |---|---|
-| Frames of at most 256 KB and 10 ms | A redo's are 1 MB and 25 ms: about 2,500 transactions |
+| Frames of at most 256 KB and 10 ms | A redo's are 2,048 transactions, 1 MB and 25 ms |
 | The loader handed over one abandoned frame at a time, through a queue of 16. With small frames the engine never had a full offer | Groups of 1,024 transactions |
 | A call to the log's leader to locate each frame, although the builder held it | The cache is asked first |
 | Each transaction was hashed twice to load it and once to survey it | `decode_signed` and `decode_signers` work out no transaction hash |
@@ -87,12 +87,20 @@ I did not time these one by one. The builder's other work on its view and pipeli
 | Before, 40,000 tx/s offered (an earlier run) | 271,079 | at most 4.7 s | 9.2 s |
 | Builder and log alone, no new load: `--example pipeline -- --rate 40000 --seconds 9 --users 1000000 --reorg` | 360,000 | 1.64 s | |
 | Whole cluster, 16,000 tx/s offered, before the groups, the lighter decoding and the wider window | 145,956 | 1.3 s | 2.5 s |
+| Whole cluster, 40,000 offered, load average 26 at the start, history not checked | 311,367 | 3.4 s | 4.8 s |
+| Separate machines at 4a89e7b, 40,000 offered: 8-core builders, 2 gateways, 5 log nodes (not my run) | 360,475 | 5.0 s | 9.0 s |
 
-The execution thread spends 4.2 µs on each, so it allows about 240,000 tx/s. In the gateways the largest cost of a redo is the first
+On separate machines the redo and the new load together came to about 45 MB/s, and new sends waited about 400 ms, which is the
+32,768 transactions that the builder then ran ahead, divided by the redo's rate. So I take the log's links to be the limit there: 3 s
+needs about 65 MB/s, or eight log nodes. That is an inference, not a measurement. I halved the distance, to shorten that queue. Alone,
+the builder redid 253,000 and 266,000 tx/s before, and 278,000 and 237,000 after. It has not run on separate machines since.
+
+The execution thread spends 4.2 µs on each, so it allows about 250,000 tx/s. In the gateways the largest cost of a redo is the first
 touch of fresh memory, a fifth of their time.
 
 ## After a kill
 
-At 15,000 tx/s the first receipt came after 456 ms and service was normal at 485 ms. The 366 resent transactions were through their trial 160 ms
+At 40,000 tx/s the first receipt came after 486 ms, and service was normal at 1.14 s. At 15,000 those were 456 and 485 ms, and the
+366 resent transactions were through their trial 160 ms
 after the takeover. So the earlier 24 s and 5 s were most likely the time for a builder with no spare capacity to drain half a second's
 backlog, and not a cost of resending. I left the trial without the engine's key prediction on purpose: that may be what crashed.

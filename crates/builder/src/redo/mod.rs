@@ -26,12 +26,13 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// The most transactions, and signed bytes, that are offered for one frame. A large frame costs every node
 /// less for each transaction, and nobody is waiting for any one of these.
-const FRAME_TRANSACTIONS: usize = 4096;
+const FRAME_TRANSACTIONS: usize = 2048;
 const FRAME_BYTES: usize = 1 << 20;
 /// How far beyond the committed cursor a builder executes, and so how many its successor must suspect.
+/// When the log is the bottleneck, it is also how many a new frame has to queue behind.
 pub const RUN_AHEAD: u64 = 8 * FRAME_TRANSACTIONS as u64;
 /// How many transactions are loaded ahead, so that their keys arrive before they are needed.
-const LOOKAHEAD: usize = 6 * FRAME_TRANSACTIONS;
+const LOOKAHEAD: usize = 12 * FRAME_TRANSACTIONS;
 /// How long after a reorg all new transactions wait for its redo.
 pub const PATIENCE: Duration = Duration::from_millis(500);
 
