@@ -52,7 +52,8 @@ the new table, writing is only about 1 µs a transaction, so it is split over fo
 (`a3030a0`). **The gain from that has not been shown:** by the profile it should be 0.5 µs of 6, and the machine's noise was far larger.
 Frames under about 600 transactions don't use those threads, because each wait for one is a chance to wait for a core.
 
-Encoding took 12 µs a transaction on one thread, which was 16 ms of a large frame's wait. It now takes a thread for each millisecond of work.
+Encoding took 12 µs a transaction on one thread, which was 16 ms of a large frame's wait. It now takes a thread for each millisecond of work,
+up to a third of the cores.
 
 ## Where the time is now
 
@@ -68,11 +69,21 @@ CPU for each transaction at 110,000 tx/s (`e4eaa57`):
 | The view's helpers | 1.2 |
 | In all | 49 |
 
-The hash from the gateway, leaner encoding and more work on the engine then brought that to 42, and the execution thread to 5.7. That
-run offered 200,000 to a builder confined to eight cores, which other work was using too, and it served 114,000. So there are two
-limits close together, the execution thread and the eight cores, which these figures put at 175,000 and 190,000 tx/s on a quiet
-machine. Neither has been reached. Prediction is one thread too, and would be next, near 220,000. It could move to the threads that
-decode, where each transaction is still in the cache.
+Later, with the builder confined to eight cores (`--pin --touch-mib 4000`), one 8 s run each:
+
+| Change | Load average | Offered | Served | CPU for each | Execution thread: CPU, and busy |
+|---|---|---|---|---|---|
+| The hash from the gateway, leaner encoding, more work on the engine | 56 | 200,000 | 114,000 | 42 µs | 5.7, 8.6 µs |
+| The same | 11 | 200,000 | 151,000 | 39 µs | 4.9, 6.4 µs |
+| The same | 15 | 160,000 | 155,000 | 39 µs | 4.7, 6.4 µs |
+| Encoding on at most three threads, not eight | 31 | 175,000 | 167,000 | 36 µs | 4.5, 5.9 µs |
+| The same | 35 | 140,000 | 137,000 | 38 µs | 4.7, 7.2 µs |
+
+All of these built a backlog, so they give capacity and say nothing about waits. Other work ran on the same cores.
+
+**The execution thread is still the limit, and 200,000 has not been reached.** Of its 5.9 µs, 4.1 are the engine's call, and about 1.4 of
+the whole is waiting for other threads, while two of the eight cores idle. The next step is to run the pool and the view's writes during
+the next frame's call. Prediction is one thread too, and would follow, near 240,000.
 
 ## What we got wrong
 

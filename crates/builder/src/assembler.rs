@@ -74,7 +74,8 @@ impl Draft {
 /// Runs of parts with about as many entries each, and room for their encodings.
 fn share_out(parts: Vec<Part>) -> Vec<(Vec<Part>, Body)> {
     let entries: usize = parts.iter().map(|part| part.entries.len()).sum();
-    let count = (entries / ENTRIES_PER_THREAD).clamp(1, rayon::current_num_threads());
+    // The next frame is executing meanwhile, and waits for any helper that loses its core.
+    let count = (entries / ENTRIES_PER_THREAD).clamp(1, rayon::current_num_threads().div_ceil(3));
     let (mut shares, mut dealt) = (vec![(Vec::new(), Vec::new()); count], 0);
     for part in parts {
         let middle = dealt + part.entries.len() / 2;
