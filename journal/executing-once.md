@@ -79,7 +79,8 @@ Later, with the builder confined to eight cores (`--pin --touch-mib 4000`), one 
 | Encoding on at most three threads, not eight | 31 | 175,000 | 167,000 | 36 µs | 4.5, 5.9 µs |
 | The same | 35 | 140,000 | 137,000 | 38 µs | 4.7, 7.2 µs |
 
-All of these built a backlog, so they give capacity and say nothing about waits. Other work ran on the same cores.
+All of these built a backlog, so they give capacity and say nothing about waits. Other work ran on the same cores. At 130,000
+for 10 s it kept up, with a median wait of 33 ms and a p99 of 315.
 
 **The execution thread is still the limit, and 200,000 has not been reached.** Of its 5.9 µs, 4.1 are the engine's call, and about 1.4 of
 the whole is waiting for other threads, while two of the eight cores idle. The next step is to run the pool and the view's writes during
