@@ -47,8 +47,9 @@ that passes can revert for want of a payment that has not been redone yet. One t
 |---|---|---|
 | Before (b832640) | 2.60 s, a violation | 2.6 s |
 | After, four runs | 0.53 to 0.66 s | 4.5 to 6.2 s |
+| After, at f48c2c6 and a load average of 11 | 0.47 s | 2.6 s |
 
-Recovery got slower, because after a takeover these transactions now run twice, once on trial.
+With no cores to spare recovery is slower, because after a takeover these transactions now run twice, once on trial.
 
 ## The trial
 
@@ -88,7 +89,10 @@ I did not time these one by one. The builder's other work on its view and pipeli
 | Builder and log alone, no new load: `--example pipeline -- --rate 40000 --seconds 9 --users 1000000 --reorg` | 360,000 | 1.64 s | |
 | Whole cluster, 16,000 tx/s offered, before the groups, the lighter decoding and the wider window | 145,956 | 1.3 s | 2.5 s |
 | Whole cluster, 40,000 offered, load average 26 at the start, history not checked | 311,367 | 3.4 s | 4.8 s |
+| The same at f48c2c6, load average 21, checked with no violation | 334,489 | 3.0 s | 4.8 s |
 | Separate machines at 4a89e7b, 40,000 offered: 8-core builders, 2 gateways, 5 log nodes (not my run) | 360,475 | 5.0 s | 9.0 s |
+
+The two runs at 40,000 had the mix of `three-failures.toml` for 30 s, with the builder killed at 6 s and the reorg at 19 s. Nothing was refused.
 
 On separate machines the redo and the new load together came to about 45 MB/s, and new sends waited about 400 ms, which is the
 32,768 transactions that the builder then ran ahead, divided by the redo's rate. So I take the log's links to be the limit there: 3 s
@@ -100,7 +104,7 @@ touch of fresh memory, a fifth of their time.
 
 ## After a kill
 
-At 40,000 tx/s the first receipt came after 486 ms, and service was normal at 1.14 s. At 15,000 those were 456 and 485 ms, and the
-366 resent transactions were through their trial 160 ms
-after the takeover. So the earlier 24 s and 5 s were most likely the time for a builder with no spare capacity to drain half a second's
+At 40,000 tx/s the first receipt came after 486 and 463 ms, and service was normal at 1.14 and 0.72 s. At 15,000 those were 456 and
+485 ms, and the 366 resent transactions were through their trial 160 ms after the takeover.
+So the earlier 24 s and 5 s were most likely the time for a builder with no spare capacity to drain half a second's
 backlog, and not a cost of resending. I left the trial without the engine's key prediction on purpose: that may be what crashed.
