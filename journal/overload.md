@@ -1,36 +1,88 @@
-# Overload in the builder
+# Overload and storms
+
+All figures were measured on one 32-core virtual machine that ran every role, with Uniswap's bytecode and without LTO. Other
+work kept its load average at 40-90 unless a run is called quiet, so only the quiet runs' waits mean much.
 
 ## The problem
 
-At three times capacity the builder must serve 80% of capacity, refuse within 100 ms, and starve no kind of traffic.
-But a takeover hands it half a second of traffic at once, and a reorg several seconds of it. Those must wait, not be
-refused. So the length of the queue cannot be the signal.
+At three times capacity the network must serve 80% of capacity, refuse within 100 ms, and starve no kind of traffic. In a storm
+on one contract, everything else must keep its rate and its wait from the first moment. But a takeover hands the builder half a
+second of traffic at once, and a reorg several seconds of it. Those must wait, not be refused. So the length of the queue cannot
+be the signal, and whatever tells a surge from a backlog needs some hundreds of milliseconds.
 
 ## Options
 
-These were reasoned through, and only the last was built.
-
-| Rule | Why not |
+| Design | Result |
 |---|---|
-| A fixed queue length | Short enough for 100 ms refuses every takeover. Long enough for a reorg makes everyone wait seconds under overload |
-| Refuse while the oldest has waited 50 ms | Refuses all through a backlog that is draining well, and oscillates: the head stays old until the queue is empty |
-| Refuse once a long queue has not shrunk for 750 ms, then hold it to 40 ms of measured service | Kept |
+| A fixed queue length, or a fixed oldest wait | Not built. Short enough for 100 ms refuses every takeover |
+| One queue, cut to 40 ms once it has not shrunk for 750 ms | In `stampede.toml` the payments kept about 40% of their rate |
+| The same, shedding first the target of a majority vote (e5f6614) | The payments lost 38% in the storm's first window, because the queue was full before the vote counted. Blind to two equal storms. `tangle.toml` gave the others a p99 of 165 ms |
+| Max-min fair queueing between all contracts | Not built. In a general surge Tidewater's pool, a fifth of the traffic, would get the share of any one of some 300 lanes |
+| Separate first, and decide later (95da7bc and after) | Kept |
 
-The decision is made on arrival and ignores what a transaction does, so cross-chain and cold traffic are refused in the
-same proportion as the rest. In one run with 40% refused, the hot, cross, cold and other classes each lost 40-41%.
+The mistake in the vote was to make isolation wait for a decision. Giving a lane its own line costs nothing if the guess is wrong,
+since it still gets all the room that is left. So that can happen within milliseconds, on a crude sign such as its share of
+the gas. Only refusing needs the slow decision, and meanwhile the backlog harms nobody but the storm.
 
-`admission/tests.rs` drives the real pool on a simulated clock. A backlog of 3 s under 80% load drains with no refusal.
-At three times capacity every frame is full, and once settled nobody waits more than 50 ms. The cost of the rule is its
-first 750 ms or so, in which the excess is queued and later served late.
+We meant to charge lanes by measured execution time. That needs a clock around each transaction on the committer, and turned out to be
+unnecessary: the engine cuts a frame at its time limit, so whichever line comes last gets exactly the time that is left.
 
-Memory is bounded apart from all this: the pool by half of `cache_mib` (256 MiB at least), one sender by 16,384
-transactions, keys being fetched by 262,144, and refusals that wait for the log by 131,072.
+Refusals moved to the gateways. A builder's refusal must wait for the log, and comes after the signature has been paid for. A gateway's
+is definite and takes about a millisecond. Labelling and allowances were about 0.7% of an overloaded gateway's samples.
+
+With every transaction forced into one lane, `surges/storms.toml` served 65% and then 49% of the payments, and `check` reported
+`starved` for both windows. With lanes it served all of them in every run.
+
+## What went wrong on the way
+
+- **Many short lines.** A line counted as long from 256. With 32 costly lanes, each stayed under that, and together they made waits of
+  45 s. A cheap pool among them got nothing for 20 s. Length is now judged over all the lines, and a line that was emptied keeps its place in front.
+- **Draining by refusal.** A shrinking total excused every line. So as one line was metered, the next took its place in the backlog.
+- **Allowances as counts** (07c5642), renewed with each frame, ignored what was already on its way. With a slow path the storm's own p99
+  stayed at 1.3 s. A rate with a proportional correction does not depend on how often it is renewed.
+- **A third of the frames for a storm** left two thirds to the rest, so traffic that needed more could never work off a backlog. It is now a sixth for a metered line.
+- **Service as the only measure.** After a power cut, retries came out of nonce order and parked. Little was served, so the allowance fell to
+  about 1,000 a second with the builder idle. A line that is mostly empty now doubles its allowance every 100 ms.
+
+## Results
+
+One run each. Waits are the worse class's p99, in the storm's first 10 s and then in its second.
+
+| Run | Load average | Others | The storm |
+|---|---|---|---|
+| `tangle.toml` | 10-15, quiet | 100% served; 31 and 25 ms (23 before) | 35% served; refusals' p99 2.4 ms |
+| `stampede.toml --seconds 30`, 500,000 users: 60,000 swaps beside 20,000 payments | 9-14, quiet | 100% served; **121 and 106 ms** (64 before) | 36,600 and 26,400 a second; refusals' p99 22 ms |
+| 3,000 a second with ten at the gas cap | 50 | 100% served; 25 ms | |
+| `surges/storms.toml`, six runs | 45-85 | 100% served; 45-228 ms | refusals' p99 30 ms at most |
+
+The stampede misses 100 ms. The mean time from a frame's execution to its commit went from 7 to 24 ms, and the storm's signatures and replay share
+the machine's cores with everything else, so it is not known how much of that separate machines would show. Holding a line that is behind to 160
+transactions a frame gave 133 and 100 ms on a busier machine and cost the storm a quarter of its rate, so it was dropped.
+
+`check` reported `delayed` in two of four checked runs of `surges/storms.toml`, both in the first window of the storms, when a tenth of the payments waited
+over 128 and 182 ms. Four runs with the builder's stages sampled did not show it, and the cause is not known. The check allows for a slow gateway, but cannot
+see a stalled disk or a descheduled builder.
+
+For a general surge, a one-thread builder got `overload.toml`'s mix with a tenth changed to 500,000-gas burns, at 4,000, 16,000 and 4,000 a second.
+A run at 7,000 had served 5,100-5,700. In the surge it served 6,300 a second: all of the pool's, and 24% of both cross-chain and other traffic.
+Refusals' p99 was 2.3 ms and the slowest took 9 ms. The next window was served in full, the one after lost 2% while a compiler was running, and `check` found nothing.
+The builder's memory rose from 153 to 261 MiB and then stayed flat.
+
+What is accepted during the grace is served late, by about half a second for each multiple of capacity. `surges/overload.toml` offers
+costly work at over ten times a one-thread builder's capacity, and its slowest receipts take 11-13 s. A shorter grace for steep growth would cut that, but
+a cold standby's first moments look the same, so it was not built.
+
+Three hundred transactions a second at the gas cap, spread over 64 chains, were refused alone, and the payments' median stayed near 12 ms.
+But the same accounts sent both, and a payment waits behind its own sender's burn: their p99 was 7-15 s.
 
 ## Nonces
 
-Refusing nonce *n* and taking *n* + 1 leaves that one to wait 5 s and then fail. So for up to half a second the builder
-remembers each sender's lowest shed nonce, and refuses later ones at once. The other way round, a nonce that waiting
-transactions need is always taken, even while shedding.
+A gateway refuses before it knows the sender, so it can refuse nonce *n* and take *n* + 1, which then waits 5 s for a retry. The refusal is so quick that
+few senders have a second transaction on its way: 46 of 570,000 refusals in the stampede were of this kind. For its own rare refusals the
+builder remembers each sender's lowest shed nonce and refuses later ones at once, and always takes a nonce that waiting transactions need.
+
+Memory is bounded apart from all this: the pool by half of `cache_mib` (256 MiB at least), one sender by 16,384 transactions, keys being
+fetched by 262,144, and refusals that wait for the log by 131,072.
 
 ## Fairness, and a mistake
 
@@ -38,23 +90,6 @@ Senders take turns in order of arrival, up to 64 transactions a turn. At first a
 the line. That is fine while the line is one frame long. With seconds of backlog after a reorg, the busiest senders got
 64 transactions for each pass through the line, far fewer than they sent. They now have a line of their own, which gets
 up to a third of each frame.
-
-A contract that the engine throttles also has its own line. Its oldest 256 senders are offered in each frame, and one
-that has waited 60 ms is refused. The wait was 250 ms at first, to absorb longer bursts, but a refusal is due within
-100 ms and so is a receipt. The 60 is that budget less a frame and the way through the gateway and the log; it is not measured.
-
-## A storm that exceeds the whole builder
-
-We had assumed that the engine's throttle was all the isolation needed, and made admission blind to what a transaction does.
-`stampede.toml` showed otherwise. Its 80,000 a second is past the builder's capacity whatever the contract, so admission shed
-everything alike, and the payments kept about 40% of their rate for as long as the storm lasted. The checker reported `starved` in four windows.
-
-Admission now runs a majority vote over each window's targets, which takes two words of memory. If one target has most of the
-offers, it is refused at the limit and everything else only at three times the limit. In the next run the checker reported one
-window: the first, in which the payments lost 38%. Our reading is that nothing is shed for the first 750 ms, so the queue is far past
-three times its limit by the time that shedding starts, and everybody is refused while it drains. Shedding a storm without that grace, or
-evicting it from the queue, is the next thing to try. Two storms of equal size have no majority, and are not told apart from
-ordinary overload.
 
 ## Frames
 

@@ -33,7 +33,7 @@ pub const WINDOW: Duration = Duration::from_millis(100);
 /// The most lines besides the common one.
 pub const MAX_OWN_LINES: usize = 128;
 /// While the common line leaves no room at all, the others go before it in one turn of this many. Those that are known
-/// to be overloaded do so less often, which leaves five sixths of the capacity to the common line in any storm.
+/// to be overloaded do so less often, which leaves five sixths of the capacity to the common line.
 const LEAD_EVERY: u32 = 3;
 const METERED_LEAD_EVERY: u32 = 6;
 
