@@ -53,13 +53,14 @@ One run each. Waits are the worse class's p99, in the storm's first 10 s and the
 | `tangle.toml` | 10-15, quiet | 100% served; 31 and 25 ms (23 before) | 35% served; refusals' p99 2.4 ms |
 | `stampede.toml --seconds 30`, 500,000 users: 60,000 swaps beside 20,000 payments | 9-14, quiet | 100% served; **121 and 106 ms** (64 before) | 36,600 and 26,400 a second; refusals' p99 22 ms |
 | 3,000 a second with ten at the gas cap | 50 | 100% served; 25 ms | |
-| `surges/storms.toml`, six runs | 45-85 | 100% served; 45-228 ms | refusals' p99 30 ms at most |
+| `surges/storms.toml` | 6, quiet | 100% served; 30 and 37 ms (18 before) | |
+| The same, six runs | 45-85 | 100% served; 45-228 ms | refusals' p99 30 ms at most |
 
 The stampede misses 100 ms. The mean time from a frame's execution to its commit went from 7 to 24 ms, and the storm's signatures and replay share
 the machine's cores with everything else, so it is not known how much of that separate machines would show. Holding a line that is behind to 160
 transactions a frame gave 133 and 100 ms on a busier machine and cost the storm a quarter of its rate, so it was dropped.
 
-`check` reported `delayed` in two of four checked runs of `surges/storms.toml`, both in the first window of the storms, when a tenth of the payments waited
+`check` reported `delayed` in two of four checked runs of `surges/storms.toml` on the busy machine, both in the first window of the storms, when a tenth of the payments waited
 over 128 and 182 ms. Four runs with the builder's stages sampled did not show it, and the cause is not known. The check allows for a slow gateway, but cannot
 see a stalled disk or a descheduled builder.
 
