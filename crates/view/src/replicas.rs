@@ -1,13 +1,18 @@
 //! Which chain nodes hold each shard, and which of them to ask.
 
+use crate::{
+    pacing::{READS_IN_FLIGHT, Waiting},
+    shards::{FetchError, Waits},
+};
 use flotilla_net::{Network, Peer};
 use flotilla_protocol::{
     Chain, Shard,
     cluster::{Cluster, Role},
+    rpc::{Request, shard::ShardError},
 };
 use parking_lot::Mutex;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 /// How long a node that was slow or failed is asked last.
 const SHUN: Duration = Duration::from_secs(2);
@@ -20,7 +25,8 @@ pub(crate) type NodeId = usize;
 
 pub(crate) struct Replica {
     pub name: String,
-    pub peer: Peer,
+    pub waiting: Mutex<Vec<Waiting>>,
+    peer: Peer,
     health: Mutex<Health>,
 }
 
@@ -31,7 +37,30 @@ struct Health {
 }
 
 impl Replica {
-    pub fn answered(&self, latency: Duration) {
+    pub async fn call<T, R: Request<Response = Result<T, ShardError>>>(
+        &self,
+        request: &R,
+        waits: Waits,
+    ) -> Result<T, FetchError> {
+        let started = Instant::now();
+        let answer = self.peer.call(request, waits.give_up).await.map_err(|error| {
+            self.shun();
+            FetchError::Unreachable { node: self.name.clone(), cause: error.to_string() }
+        })?;
+        if waits.hedge.is_none() {
+            self.answered(started.elapsed());
+        }
+        answer.map_err(|error| self.refused(error))
+    }
+
+    pub fn refused(&self, error: ShardError) -> FetchError {
+        if matches!(error, ShardError::Behind | ShardError::NotHeld | ShardError::Failed(_)) {
+            self.shun();
+        }
+        FetchError::Refused { node: self.name.clone(), error }
+    }
+
+    fn answered(&self, latency: Duration) {
         let mut health = self.health.lock();
         health.latency = (health.latency * 7 + latency) / 8;
     }
@@ -51,6 +80,8 @@ impl Replica {
 
 pub(crate) struct Replicas {
     pub nodes: Vec<Replica>,
+    /// A permit for each read that may be in flight.
+    pub room: Semaphore,
     /// By chain index, then by shard index.
     holders: Vec<Vec<Vec<NodeId>>>,
 }
@@ -69,9 +100,14 @@ impl Replicas {
                 }
             }
             let health = Mutex::new(Health { latency: Duration::ZERO, shunned_until: Instant::now() });
-            nodes.push(Replica { name: spec.name.clone(), peer: network.peer(spec), health });
+            nodes.push(Replica {
+                name: spec.name.clone(),
+                waiting: Mutex::default(),
+                peer: network.peer(spec),
+                health,
+            });
         }
-        Self { nodes, holders }
+        Self { nodes, room: Semaphore::new(READS_IN_FLIGHT), holders }
     }
 
     /// The chain has `2^bits` shards.
@@ -85,12 +121,17 @@ impl Replicas {
     }
 
     /// A holder of `shard` that is not in `tried`, and not shunned (or least recently). Callers that vary `turn`
-    /// spread their requests over the copies. One turn picks the same node for shards with the same holders.
+    /// spread their requests over the copies, but a request that is already waiting is joined. One turn picks the same
+    /// node for shards with the same holders.
     pub fn choose(&self, shard: Shard, turn: usize, tried: &[NodeId]) -> Option<NodeId> {
         let holders = self.holders.get(shard.chain.index())?.get(usize::from(shard.index))?;
         let in_turn = holders.iter().cycle().skip(turn.checked_rem(holders.len())?).take(holders.len());
         let now = Instant::now();
-        let welcome_from = |id: &NodeId| self.nodes[*id].health.lock().shunned_until.max(now);
-        in_turn.copied().filter(|id| !tried.contains(id)).min_by_key(welcome_from)
+        let reluctance = |id: &NodeId| {
+            let Replica { health, waiting, .. } = &self.nodes[*id];
+            let welcome_from = health.lock().shunned_until.max(now);
+            (welcome_from, waiting.lock().is_empty())
+        };
+        in_turn.copied().filter(|id| !tried.contains(id)).min_by_key(reluctance)
     }
 }

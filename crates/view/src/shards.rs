@@ -5,7 +5,8 @@
 
 use crate::{
     ChainKey,
-    replicas::{NodeId, Replicas},
+    pacing::{MAX_READ_KEYS, Seat},
+    replicas::{NodeId, Replica, Replicas},
 };
 use alloy_primitives::TxHash;
 use flotilla_net::Network;
@@ -14,7 +15,9 @@ use flotilla_protocol::{
     cluster::Cluster,
     rpc::{
         Request,
-        shard::{CountDrops, Locate, Location, Parts, Progress, Read, ShardError, StoredPart, Witness},
+        shard::{
+            CountDrops, Locate, Location, Parts, Progress, Read, ShardError, StoredPart, Values, Witness,
+        },
     },
 };
 use futures::{
@@ -32,21 +35,21 @@ use std::{
     },
     time::Duration,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-/// The most keys in one request.
-const MAX_READ_KEYS: usize = 4096;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+/// Nodes are asked for their progress this far apart, since hundreds at once would hold up other traffic.
+const PROGRESS_SPACING: Duration = Duration::from_millis(1);
 
 /// How long to wait for one copy.
 #[derive(Clone, Copy)]
-struct Waits {
+pub(crate) struct Waits {
     /// Before asking another too. `None` goes by the node's recent answers.
-    hedge: Option<Duration>,
-    give_up: Duration,
+    pub hedge: Option<Duration>,
+    pub give_up: Duration,
 }
 
-const SMALL: Waits = Waits { hedge: None, give_up: Duration::from_secs(3) };
+pub(crate) const SMALL: Waits = Waits { hedge: None, give_up: Duration::from_secs(3) };
 const BLOCK: Waits = Waits { hedge: Some(Duration::from_millis(500)), give_up: Duration::from_secs(20) };
 /// A witness is large, and the node may still be working on it.
 const WITNESS: Waits = Waits { hedge: Some(Duration::from_millis(1500)), give_up: Duration::from_secs(20) };
@@ -60,6 +63,8 @@ pub enum FetchError {
     Unreachable { node: String, cause: String },
     #[error("chain node {node}: {error}")]
     Refused { node: String, error: ShardError },
+    #[error("this node is stopping")]
+    Stopped,
 }
 
 /// Values of keys as of one final slot.
@@ -152,12 +157,11 @@ impl Shards {
     /// The newest final slot that some copy of every shard can serve, if each has a copy that answers.
     pub async fn progress(&self) -> Option<Slot> {
         let waits = Waits { give_up: PROGRESS_INTERVAL, ..SMALL };
-        let ask = |node| {
-            self.call(node, &Progress, waits)
-                .inspect_ok(move |_| self.replicas.nodes[node].welcome())
-                .map(Result::ok)
+        let ask = async |(place, replica): (u32, &Replica)| {
+            sleep(PROGRESS_SPACING * place).await;
+            replica.call(&Progress, waits).await.inspect(|_| replica.welcome()).ok()
         };
-        let reached = join_all((0..self.replicas.nodes.len()).map(ask)).await;
+        let reached = join_all((0..).zip(&self.replicas.nodes).map(ask)).await;
         self.replicas.by_shard().map(|holders| holders.iter().filter_map(|id| reached[*id]).max()).min()?
     }
 
@@ -210,15 +214,11 @@ impl Shards {
             }
         };
         let window = request.oldest..=request.newest;
-        let first = async {
-            let answer = self.call(node, &request, SMALL).await?;
-            if answer.values.len() != request.keys.len() || !window.contains(&answer.slot) {
-                return Err(
-                    self.refused(node, ShardError::Failed("its answer does not fit the request".into()))
-                );
-            }
-            Ok(vec![Ok(Fetched { slot: answer.slot, keys: request.keys.clone(), values: answer.values })])
-        };
+        let mut seat = Seat::take(&self.replicas, node, &request);
+        seat.sent().await;
+        let first = seat
+            .answer()
+            .map_ok(|Values { slot, values }| vec![Ok(Fetched { slot, keys: request.keys.clone(), values })]);
         tried.push(node);
         let others = async {
             let answers = self.read_untried(window.clone(), request.keys.clone(), tried).concat().await;
@@ -244,7 +244,7 @@ impl Shards {
             let turn = self.turn.fetch_add(1, Relaxed);
             let node = self.replicas.choose(shard, turn, &tried).ok_or(FetchError::NoCopy(shard))?;
             tried.push(node);
-            let first = self.call(node, request, waits).map_ok(|answer| (answer, node));
+            let first = self.replicas.nodes[node].call(request, waits).map_ok(|answer| (answer, node));
             self.hedge(node, waits, first, self.ask(shard, request, waits, tried)).await
         })
     }
@@ -268,32 +268,6 @@ impl Shards {
                 select_ok([first.left_future(), others.right_future()]).await.map(|(answer, _)| answer)
             }
         }
-    }
-
-    async fn call<T, R: Request<Response = Result<T, ShardError>>>(
-        &self,
-        node: NodeId,
-        request: &R,
-        waits: Waits,
-    ) -> Result<T, FetchError> {
-        let replica = &self.replicas.nodes[node];
-        let started = Instant::now();
-        let answer = replica.peer.call(request, waits.give_up).await.map_err(|error| {
-            replica.shun();
-            FetchError::Unreachable { node: replica.name.clone(), cause: error.to_string() }
-        })?;
-        if waits.hedge.is_none() {
-            replica.answered(started.elapsed());
-        }
-        answer.map_err(|error| self.refused(node, error))
-    }
-
-    fn refused(&self, node: NodeId, error: ShardError) -> FetchError {
-        let replica = &self.replicas.nodes[node];
-        if matches!(error, ShardError::Behind | ShardError::NotHeld | ShardError::Failed(_)) {
-            replica.shun();
-        }
-        FetchError::Refused { node: replica.name.clone(), error }
     }
 }
 

@@ -11,6 +11,7 @@ use flotilla_protocol::{
     rpc::shard::{Progress, Read, ShardError, Values, Witness},
 };
 use flotilla_view::{ChainKey, FetchError, LoadError, Shards, SharedView};
+use futures::{StreamExt, future::join_all};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
@@ -101,6 +102,25 @@ async fn reads_are_batched_and_spread_over_copies() {
     }
     let reads: Vec<_> = rig.nodes.iter().map(|node| node.lock().reads).collect();
     assert!(reads.iter().all(|count| (1..=20).contains(count)), "{reads:?}");
+}
+
+#[tokio::test]
+async fn reads_that_wait_for_one_node_share_a_request_and_each_gets_its_own_values() {
+    let rig = Rig::start().await;
+    let keys = keys();
+    // Reads of different slots cannot share.
+    let reads =
+        (0..).zip(&keys).map(|(n, key)| rig.shards.read(n % 2..=n % 2, vec![*key]).collect::<Vec<_>>());
+    for ((n, key), answers) in (0..).zip(&keys).zip(join_all(reads).await) {
+        let [Ok(fetched)] = &answers[..] else { panic!("{answers:?}") };
+        assert_eq!(
+            (fetched.slot, &fetched.keys, &fetched.values),
+            (n % 2, &vec![*key], &vec![value_of(&key.1)])
+        );
+    }
+    // Two slots of two shards, and at worst a second copy of each.
+    let requests: usize = rig.nodes.iter().map(|node| node.lock().reads).sum();
+    assert!((4..=8).contains(&requests), "{requests} requests");
 }
 
 #[tokio::test]

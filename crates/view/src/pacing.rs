@@ -1,0 +1,97 @@
+//! Keeps reads from flooding this machine's network when there are hundreds of chain nodes.
+//!
+//! A batch of keys touches nearly every node, and a machine runs out of packets long before it runs out of bytes. So
+//! only a few requests are in flight at once. Reads that wait for the same node go out together when its turn comes,
+//! which makes requests larger under load rather than more frequent.
+
+use crate::{
+    replicas::{NodeId, Replicas},
+    shards::{FetchError, SMALL},
+};
+use flotilla_protocol::rpc::shard::{Read, ShardError, Values};
+use std::{ops::Range, pin::pin, sync::Arc};
+use tokio::{sync::watch, time::timeout};
+
+/// The most keys in one request.
+pub(crate) const MAX_READ_KEYS: usize = 4096;
+/// Enough to fill a round trip of a few milliseconds, and few enough not to delay the log's traffic by more.
+pub(crate) const READS_IN_FLIGHT: usize = 64;
+
+/// A request that has not gone yet, and can take more keys.
+pub(crate) struct Waiting {
+    request: Read,
+    flight: watch::Receiver<Flight>,
+}
+
+enum Flight {
+    Waiting,
+    Sent,
+    Landed(Result<Values, FetchError>),
+}
+
+/// One read's share of a request.
+pub(crate) struct Seat {
+    keys: Range<usize>,
+    flight: watch::Receiver<Flight>,
+}
+
+impl Seat {
+    /// Adds a read to a request that waits for `node`, or starts one.
+    pub fn take(replicas: &Arc<Replicas>, node: NodeId, read: &Read) -> Self {
+        let mut queue = replicas.nodes[node].waiting.lock();
+        let fits = |Waiting { request, .. }: &Waiting| {
+            (request.oldest, request.newest) == (read.oldest, read.newest)
+                && request.keys.len() + read.keys.len() <= MAX_READ_KEYS
+        };
+        let place = queue.iter().position(fits).unwrap_or_else(|| {
+            let (progress, flight) = watch::channel(Flight::Waiting);
+            queue.push(Waiting { request: Read { keys: Vec::new(), ..*read }, flight });
+            tokio::spawn(fly(replicas.clone(), node, progress));
+            queue.len() - 1
+        });
+        let Waiting { request, flight } = &mut queue[place];
+        let first = request.keys.len();
+        request.keys.extend(&read.keys);
+        Self { keys: first..request.keys.len(), flight: flight.clone() }
+    }
+
+    pub async fn sent(&mut self) {
+        _ = self.flight.wait_for(|flight| !matches!(flight, Flight::Waiting)).await;
+    }
+
+    pub async fn answer(mut self) -> Result<Values, FetchError> {
+        match self.flight.wait_for(|flight| matches!(flight, Flight::Landed(_))).await.as_deref() {
+            Ok(Flight::Landed(Ok(all))) => {
+                Ok(Values { slot: all.slot, values: all.values[self.keys].to_vec() })
+            }
+            Ok(Flight::Landed(Err(error))) => Err(error.clone()),
+            _ => Err(FetchError::Stopped),
+        }
+    }
+}
+
+/// Waits for room, and sends the request with whatever keys it has by then.
+async fn fly(replicas: Arc<Replicas>, node: NodeId, progress: watch::Sender<Flight>) {
+    let room = replicas.room.acquire().await;
+    let replica = &replicas.nodes[node];
+    let ours = progress.subscribe();
+    let waiting = replica.waiting.lock().extract_if(.., |waiting| waiting.flight.same_channel(&ours)).next();
+    let Some(Waiting { request, .. }) = waiting else { return };
+    progress.send_replace(Flight::Sent);
+
+    let mut call = pin!(replica.call(&request, SMALL));
+    // A slow or dead node gives its room up, so that it holds nobody else back.
+    let prompt = timeout(replica.patience(), &mut call).await;
+    drop(room);
+    let answer = match prompt {
+        Ok(answer) => answer,
+        Err(_) => call.await,
+    };
+    let answer = answer.and_then(|answer| {
+        let fits = answer.values.len() == request.keys.len()
+            && (request.oldest..=request.newest).contains(&answer.slot);
+        let misfit = || replica.refused(ShardError::Failed("its answer does not fit the request".into()));
+        fits.then_some(answer).ok_or_else(misfit)
+    });
+    progress.send_replace(Flight::Landed(answer));
+}
