@@ -1,21 +1,26 @@
-//! Keeps reads from flooding this machine's network when there are hundreds of chain nodes.
+//! Keeps requests from flooding this machine's network when there are hundreds of chain nodes.
 //!
 //! A batch of keys touches nearly every node, and a machine runs out of packets long before it runs out of bytes. So
 //! only a few requests are in flight at once. Reads that wait for the same node go out together when its turn comes,
 //! which makes requests larger under load rather than more frequent.
 
 use crate::{
-    replicas::{NodeId, Replicas},
+    replicas::{NodeId, Replica, Replicas},
     shards::{FetchError, SMALL},
 };
 use flotilla_protocol::rpc::shard::{Read, ShardError, Values};
 use std::{ops::Range, pin::pin, sync::Arc};
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::{SemaphorePermit, watch},
+    time::timeout,
+};
 
 /// The most keys in one request.
 pub(crate) const MAX_READ_KEYS: usize = 4096;
 /// Enough to fill a round trip of a few milliseconds, and few enough not to delay the log's traffic by more.
 pub(crate) const READS_IN_FLIGHT: usize = 64;
+/// Likewise for questions about history, which clients can ask without limit and which must not hold up reads.
+pub(crate) const LOOKUPS_IN_FLIGHT: usize = 32;
 
 /// A request that has not gone yet, and can take more keys.
 pub(crate) struct Waiting {
@@ -72,26 +77,33 @@ impl Seat {
 
 /// Waits for room, and sends the request with whatever keys it has by then.
 async fn fly(replicas: Arc<Replicas>, node: NodeId, progress: watch::Sender<Flight>) {
-    let room = replicas.room.acquire().await;
+    let room = replicas.reads.acquire().await.ok();
     let replica = &replicas.nodes[node];
     let ours = progress.subscribe();
     let waiting = replica.waiting.lock().extract_if(.., |waiting| waiting.flight.same_channel(&ours)).next();
     let Some(Waiting { request, .. }) = waiting else { return };
     progress.send_replace(Flight::Sent);
 
-    let mut call = pin!(replica.call(&request, SMALL));
-    // A slow or dead node gives its room up, so that it holds nobody else back.
-    let prompt = timeout(replica.patience(), &mut call).await;
-    drop(room);
-    let answer = match prompt {
-        Ok(answer) => answer,
-        Err(_) => call.await,
-    };
-    let answer = answer.and_then(|answer| {
+    let answer = occupy(room, replica, replica.call(&request, SMALL)).await.and_then(|answer| {
         let fits = answer.values.len() == request.keys.len()
             && (request.oldest..=request.newest).contains(&answer.slot);
         let misfit = || replica.refused(ShardError::Failed("its answer does not fit the request".into()));
         fits.then_some(answer).ok_or_else(misfit)
     });
     progress.send_replace(Flight::Landed(answer));
+}
+
+/// Keeps `room` during a call. A slow or dead node gives it up, so that it holds nobody else back.
+pub(crate) async fn occupy<T>(
+    room: Option<SemaphorePermit<'_>>,
+    replica: &Replica,
+    call: impl Future<Output = T>,
+) -> T {
+    let mut call = pin!(call);
+    let prompt = timeout(replica.patience(), &mut call).await;
+    drop(room);
+    match prompt {
+        Ok(answer) => answer,
+        Err(_) => call.await,
+    }
 }

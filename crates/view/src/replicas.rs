@@ -1,7 +1,7 @@
 //! Which chain nodes hold each shard, and which of them to ask.
 
 use crate::{
-    pacing::{READS_IN_FLIGHT, Waiting},
+    pacing::{LOOKUPS_IN_FLIGHT, READS_IN_FLIGHT, Waiting},
     shards::{FetchError, Waits},
 };
 use flotilla_net::{Network, Peer};
@@ -80,8 +80,9 @@ impl Replica {
 
 pub(crate) struct Replicas {
     pub nodes: Vec<Replica>,
-    /// A permit for each read that may be in flight.
-    pub room: Semaphore,
+    /// A permit for each request that may be in flight.
+    pub reads: Semaphore,
+    pub lookups: Semaphore,
     /// By chain index, then by shard index.
     holders: Vec<Vec<Vec<NodeId>>>,
 }
@@ -107,7 +108,12 @@ impl Replicas {
                 health,
             });
         }
-        Self { nodes, room: Semaphore::new(READS_IN_FLIGHT), holders }
+        Self {
+            nodes,
+            reads: Semaphore::new(READS_IN_FLIGHT),
+            lookups: Semaphore::new(LOOKUPS_IN_FLIGHT),
+            holders,
+        }
     }
 
     /// The chain has `2^bits` shards.

@@ -5,7 +5,7 @@
 
 use crate::{
     ChainKey,
-    pacing::{MAX_READ_KEYS, Seat},
+    pacing::{MAX_READ_KEYS, Seat, occupy},
     replicas::{NodeId, Replica, Replicas},
 };
 use alloy_primitives::TxHash;
@@ -244,7 +244,8 @@ impl Shards {
             let turn = self.turn.fetch_add(1, Relaxed);
             let node = self.replicas.choose(shard, turn, &tried).ok_or(FetchError::NoCopy(shard))?;
             tried.push(node);
-            let first = self.replicas.nodes[node].call(request, waits).map_ok(|answer| (answer, node));
+            let (room, replica) = (self.replicas.lookups.acquire().await.ok(), &self.replicas.nodes[node]);
+            let first = occupy(room, replica, replica.call(request, waits)).map_ok(|answer| (answer, node));
             self.hedge(node, waits, first, self.ask(shard, request, waits, tried)).await
         })
     }

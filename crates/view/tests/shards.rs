@@ -11,7 +11,7 @@ use flotilla_protocol::{
     rpc::shard::{Progress, Read, ShardError, Values, Witness},
 };
 use flotilla_view::{ChainKey, FetchError, LoadError, Shards, SharedView};
-use futures::{StreamExt, future::join_all};
+use futures::{FutureExt, StreamExt, future::join_all};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
@@ -109,8 +109,11 @@ async fn reads_that_wait_for_one_node_share_a_request_and_each_gets_its_own_valu
     let rig = Rig::start().await;
     let keys = keys();
     // Reads of different slots cannot share.
-    let reads =
-        (0..).zip(&keys).map(|(n, key)| rig.shards.read(n % 2..=n % 2, vec![*key]).collect::<Vec<_>>());
+    let read =
+        |(n, key): (u64, &ChainKey)| rig.shards.read(n % 2..=n % 2, vec![*key]).collect::<Vec<_>>().boxed();
+    let mut reads: Vec<_> = (0..).zip(&keys).map(read).collect();
+    // This runtime has one thread, so no request goes before every read has been started.
+    reads.iter_mut().for_each(|read| assert!(read.now_or_never().is_none()));
     for ((n, key), answers) in (0..).zip(&keys).zip(join_all(reads).await) {
         let [Ok(fetched)] = &answers[..] else { panic!("{answers:?}") };
         assert_eq!(
