@@ -3,9 +3,9 @@
 //! The only durable progress is the cursor in each frame's header. So a builder that takes over, or that
 //! loses frames to a second reorg, simply starts a new queue from the committed cursor.
 //!
-//! New transactions wait for the redo, but not for long. Once the redo's senders are known, the others'
-//! transactions get frames of their own between the redo's. So nobody can take the nonce of a revoked
-//! transaction, and a long redo does not stop the network.
+//! New transactions wait for the redo, but not for long. Once the competing transactions are done and the
+//! redo's senders are known, the others' transactions get frames of their own between the redo's. So no sender's
+//! new transaction takes the nonce of its revoked one, and a long redo does not stop the network.
 
 mod chunk;
 mod load;

@@ -25,8 +25,8 @@ pub fn check(log: &Log, clients: &Clients) {
     }
 }
 
-/// Returns the last branch. On the way it checks that each redo keeps the old order and that no
-/// sender passes itself, and in the end that the branch counts every revoked receipt once.
+/// Returns the last branch. On the way it checks that each redo keeps the old order, and that new work passes
+/// neither its own sender nor the competing transactions. In the end the branch must count every revoked receipt once.
 fn follow(log: &Log) -> Vec<(SlotEnv, &Frame)> {
     let mut env = RecordHeader::genesis(&params()).child(0, 0);
     let mut branch = Vec::<(SlotEnv, &Frame)>::new();
@@ -34,6 +34,7 @@ fn follow(log: &Log) -> Vec<(SlotEnv, &Frame)> {
     let mut senders = HashMap::new();
     // By place in the redo, from the cursor on.
     let (mut owed, mut cursor) = (VecDeque::<Option<TxHash>>::new(), 0);
+    let mut competing = 0;
     let hashes = |frame: &Frame| open(frame).1.into_iter().map(|entry| entry.context.hash);
     for (_, event) in &log.events {
         match event {
@@ -49,15 +50,16 @@ fn follow(log: &Log) -> Vec<(SlotEnv, &Frame)> {
                     }
                     hashes(frame).rev().for_each(|hash| owed.push_front(Some(hash)));
                 }
-                for source in
-                    reorg.redo.sources[..reorg.redo.transactions() as usize - owed.len()].iter().rev()
-                {
+                competing = reorg.redo.transactions() - owed.len() as u64;
+                for source in reorg.redo.sources[..competing as usize].iter().rev() {
                     let RedoSource::Competing(raw) = source else { panic!("{source:?} is not owed") };
+                    senders.extend(Transaction::recover(raw.clone()).map(|first| (first.hash, first.signer)));
                     owed.push_front(Some(keccak256(raw)));
                 }
             }
             Event::Frame(frame) => {
                 if frame.header.redo_cursor == cursor {
+                    assert!(cursor >= competing || frame.body.is_empty(), "new work leads the branch");
                     let waiting: HashSet<_> =
                         owed.iter().filter_map(|hash| senders.get(hash.as_ref()?)).collect();
                     assert!(open(frame).1.iter().all(|entry| !waiting.contains(&entry.context.signer)));

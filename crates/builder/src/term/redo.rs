@@ -11,7 +11,7 @@ use crate::{
     redo::{Chunk, Claims, RedoQueue, RedoStart},
 };
 use flotilla_engine::Order;
-use flotilla_protocol::SlotEnv;
+use flotilla_protocol::{RedoSource, SlotEnv};
 use std::time::{Duration, Instant};
 
 /// How long one of a redo's frames may execute.
@@ -23,6 +23,8 @@ pub struct Redoing {
     queue: RedoQueue,
     /// The pool knows whose transactions must wait, so the others may pass.
     is_surveyed: bool,
+    /// How many competing transactions lead the branch. Nothing passes those.
+    leading: u64,
     /// Frames of new transactions since the last attempt at one of the redo's.
     pub passed: u32,
     /// When to try again, after an attempt that got nowhere.
@@ -31,7 +33,9 @@ pub struct Redoing {
 
 impl Redoing {
     pub fn new(start: &RedoStart) -> Self {
+        let is_competing = |source: &&RedoSource| matches!(source, RedoSource::Competing(_));
         Self {
+            leading: start.redo.sources.iter().take_while(is_competing).count() as u64,
             queue: RedoQueue::new(&start.redo, start.cursor),
             is_surveyed: false,
             passed: 0,
@@ -40,7 +44,7 @@ impl Redoing {
     }
 
     pub fn lets_others_pass(&self) -> bool {
-        self.is_surveyed
+        self.is_surveyed && self.queue.cursor() >= self.leading
     }
 
     pub fn is_overdue(&self) -> bool {
