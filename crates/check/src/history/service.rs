@@ -84,10 +84,12 @@ fn check_silence(case: Case<'_>) {
 fn check_recovery(case: Case<'_>) {
     let Case { history, tally, .. } = case;
     let ending = history.duration.saturating_sub(TAKEOVER_LIMIT)..history.duration;
-    let sends = history.sends.iter().filter(|send| ending.contains(&send.sent));
+    // A fault may excuse the ending, but not the whole run.
+    let judged = if is_calm(case, ending.clone()) { ending } else { 0..Micros::MAX };
+    let sends = history.sends.iter().filter(|send| judged.contains(&send.sent));
     let (offered, executed) =
         sends.fold((0, false), |(count, any), send| (count + 1, any || send.fate().is_some()));
-    if offered > 0 && !executed && is_calm(case, ending) {
+    if offered > 0 && !executed {
         report!(tally, NoRecovery, "none of the last {offered} sends was executed");
     }
 }

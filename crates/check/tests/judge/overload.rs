@@ -32,6 +32,15 @@ fn overload_that_sheds_one_class_or_never_ends() {
 }
 
 #[test]
+fn a_run_that_executes_nothing_even_if_it_ends_in_a_fault() {
+    for (served, expected) in [(1, &[][..]), (0, &[NoRecovery])] {
+        let mut run = run_of(&[&[(Other, served, 5)], &[(Other, 0, 5)]]);
+        run.fault("kill", "gateway");
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
 fn a_hot_pool_that_takes_unrelated_traffic_down() {
     let calm: &[_] = &[(Hot, 10, 0), (Other, 100, 0)];
     assert_finds(&traffic(&[calm, &[(Hot, 50, 50), (Other, 100, 0)]]), &[]);

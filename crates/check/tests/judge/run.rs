@@ -16,8 +16,8 @@ use flotilla_protocol::{
 use revm::bytecode::opcode::*;
 
 pub const SECOND: Micros = 1_000_000;
-/// Adds one to its slot 0, and logs and returns the new count.
 pub const OVERLOADED: &str = "overloaded: retry in 200 ms";
+/// Adds one to its slot 0, and logs and returns the new count.
 pub const COUNTER: Address = Address::repeat_byte(0xcc);
 
 pub fn with_counter() -> Genesis {
