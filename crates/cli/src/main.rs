@@ -1,5 +1,10 @@
 //! The `flotilla` command.
 
+// These do not panic when the reader has gone, as in `flotilla status | head -1`. So a command still does its work,
+// and its exit status still tells the result.
+#[macro_use(println, eprintln)]
+extern crate anstream;
+
 mod alloc;
 mod cluster_dir;
 mod commands;

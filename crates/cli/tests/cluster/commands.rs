@@ -78,6 +78,14 @@ fn nodes_report_their_health_and_stop_with_up_even_after_a_restart() {
 }
 
 #[test]
+fn a_reader_that_has_gone_changes_no_exit_status() {
+    let cluster = Cluster::up(&[]);
+    let closed = || std::io::pipe().unwrap().1;
+    assert_eq!(exits(0, cluster.command(&["status"]).stdout(closed())), "");
+    assert_eq!(exits(1, flotilla(&["verify", "no-such-export"]).stderr(closed())), "");
+}
+
+#[test]
 fn nodes_do_not_outlive_a_killed_up() {
     let mut cluster = Cluster::up(&["--chains", "4"]);
     assert!(!cluster.end_with(Signal::KILL));
