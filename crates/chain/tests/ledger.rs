@@ -235,9 +235,17 @@ fn a_slot_is_stored_only_after_its_verified_roots_match() {
 #[test]
 fn a_corrupt_bucket_fails_the_read() {
     let mut rig = Rig::new(Filled(100), 100);
-    rig.flip_table_byte(|_| 10);
     let keys: Vec<_> = (0..100).map(|number| (CHAINS[1].0, key(number))).collect();
-    assert!(matches!(rig.ledger().stored().read(0, &keys), Err(Error::Corrupt(_))));
+    // The trailer starts with the length of the buckets.
+    let trailer = *fs::read(rig.table()).unwrap().last_chunk::<17>().unwrap();
+    let bucket_bytes = u64::from_le_bytes(*trailer.first_chunk().unwrap()) as usize;
+    assert!(bucket_bytes > 0);
+    for place in 0..bucket_bytes {
+        rig.flip_table_byte(|_| place);
+        assert!(matches!(rig.ledger().stored().read(0, &keys), Err(Error::Corrupt(_))), "byte {place}");
+        rig.flip_table_byte(|_| place);
+    }
+    assert!(matches!(rig.ledger().stored().read(0, &keys), Ok(Ok(_))));
 }
 
 #[test]

@@ -192,9 +192,10 @@ fn a_storm_that_brings_little_gas_is_contained_by_its_cost_through_any_number_of
 #[test]
 fn a_backlog_that_drains_is_never_refused() {
     let (mut rig, hot) = (Rig::new(), Source { per_frame: 140, ..SWAPS });
+    // Over three seconds of the builder's time.
     let burst =
-        rig.run(1, [PAYMENTS, hot].map(|source| Source { per_frame: 100 * source.per_frame, ..source }));
-    let after = rig.run(7 * SECOND, [PAYMENTS, hot]);
+        rig.run(1, [PAYMENTS, hot].map(|source| Source { per_frame: 360 * source.per_frame, ..source }));
+    let after = rig.run(22 * SECOND, [PAYMENTS, hot]);
     assert!(burst.iter().chain(&after).all(|tally| tally.refused == 0), "{after:?}");
     assert_eq!(rig.pool.len(), 0);
 }
