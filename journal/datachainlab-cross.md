@@ -2,7 +2,7 @@
 
 ## The question
 
-The brief offers an outside reading: Cross holds exclusive per-key locks from precommit until the commit or abort packets
+We began with an outside reading: Cross holds exclusive per-key locks from precommit until the commit or abort packets
 return, so hot keys serialize on relay latency. If that were the whole story, a faster relay would fix it, and we should build
 that. We had to know before choosing a design.
 

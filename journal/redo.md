@@ -1,8 +1,8 @@
 # Redoing a reorg
 
 Four problems were open: a wrong `revisions`, no trial for a redo's transactions, a redo of 55,000 tx/s, and a takeover
-during a redo that missed its 2 s. Unless a figure says otherwise, I measured it once, with the `fast` profile, on a 32-core
-machine that seven others were compiling on, at a load average of 35 to 80. CPU times are fair; wall times are pessimistic.
+during a redo that missed its 2 s. Unless a figure says otherwise, I measured it once, in release code without LTO, on a 32-core
+machine that other builds shared, at a load average of 35 to 80. CPU times are fair; wall times are pessimistic.
 
 ## Counting revoked receipts
 
@@ -81,7 +81,7 @@ I expected the engine to be the cost, and planned to reuse results whose reads h
 | Long transactions ran one at a time | The engine gives each its own thread |
 | The generator asked about at most 1,024 revoked transactions a thread | 2,048, since one connection is served 1,024 at once and it has two |
 
-I did not time these one by one. The builder's other work on its view and pipeline went in during the same hour, and shares the credit.
+I did not time these one by one. Changes to the builder's view and pipeline went in between the same measurements, and share the credit.
 
 | Run | Revoked | Redone in | Recovered |
 |---|---|---|---|

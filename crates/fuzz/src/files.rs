@@ -32,8 +32,7 @@ static TRUE_STORE: LazyLock<Store> = LazyLock::new(|| {
     flotilla_chain::genesis::build(&settings(dir.path()), &genesis, RecordHeader::genesis(&params).hash())
         .unwrap();
     for chain in params.all_chains().iter() {
-        (0..genesis.chunks(chain))
-            .for_each(|chunk| genesis.produce(chain, chunk, &mut |key, _| keys.push((chain, key))));
+        genesis.produce_all(chain, &mut |key, _| keys.push((chain, key)));
     }
     Store { keys, tables: files_in(&dir.path().join("store/tables")), dir }
 });

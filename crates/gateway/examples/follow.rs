@@ -106,9 +106,7 @@ fn execute(workload: &str, modules: &str, frames: usize, in_frame: usize) -> Res
     let genesis = population.state(population.genesis(Some(&Uniswap::read(Path::new(modules))?), &[])?);
     let mut state = MemoryState::default();
     for chain in population.all_chains().iter() {
-        for chunk in 0..genesis.chunks(chain) {
-            genesis.produce(chain, chunk, &mut |key, value| state.set(chain, key, value));
-        }
+        genesis.produce_all(chain, &mut |key, value| state.set(chain, key, value));
     }
     let params = Params { chains: population.chains, ..Params::default() };
     let env = Env::new(&params, &RecordHeader::genesis(&params).child(0, 1_800_000_000));

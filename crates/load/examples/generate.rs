@@ -50,7 +50,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     measure("genesis key, users included", || {
         let mut count = 0;
         for chain in population.all_chains().iter() {
-            (0..state.chunks(chain)).for_each(|chunk| state.produce(chain, chunk, &mut |_, _| count += 1));
+            state.produce_all(chain, &mut |_, _| count += 1);
         }
         count
     });

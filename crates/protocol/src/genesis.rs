@@ -31,6 +31,11 @@ pub trait GenesisState: Send + Sync {
     /// Gives `sink` each key of one chunk, once.
     fn produce(&self, chain: Chain, chunk: usize, sink: &mut dyn FnMut(Key, Value));
 
+    /// Gives `sink` every key of a chain, on this thread.
+    fn produce_all(&self, chain: Chain, sink: &mut dyn FnMut(Key, Value)) {
+        (0..self.chunks(chain)).for_each(|chunk| self.produce(chain, chunk, sink));
+    }
+
     /// The same keys as the chain's last chunks give, if a formula can give them in any order.
     fn filler(&self, _: Chain) -> Option<Filler> {
         None

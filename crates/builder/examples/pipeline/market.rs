@@ -64,13 +64,11 @@ impl Genesis {
 impl ChainState {
     fn of(genesis: &impl GenesisState, chain: Chain) -> Self {
         let Self { mut numbers, mut values } = Self::default();
-        for chunk in 0..genesis.chunks(chain) {
-            genesis.produce(chain, chunk, &mut |key, value| {
-                let age = values.iter().rev().take(8).position(|recent| *recent == value);
-                values.extend(age.is_none().then_some(value));
-                numbers.insert(hash(&key), (values.len() - 1 - age.unwrap_or(0)) as u32);
-            });
-        }
+        genesis.produce_all(chain, &mut |key, value| {
+            let age = values.iter().rev().take(8).position(|recent| *recent == value);
+            values.extend(age.is_none().then_some(value));
+            numbers.insert(hash(&key), (values.len() - 1 - age.unwrap_or(0)) as u32);
+        });
         Self { numbers, values }
     }
 }

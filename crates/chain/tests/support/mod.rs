@@ -77,8 +77,7 @@ impl Model {
     pub fn new(genesis: Filled, keys: u64, seed: u64) -> Self {
         let state = |(chain, _)| {
             let mut state = Vec::new();
-            (0..3)
-                .for_each(|chunk| genesis.produce(chain, chunk, &mut |key, value| state.push((key, value))));
+            genesis.produce_all(chain, &mut |key, value| state.push((key, value)));
             MemoryState::from_iter(state)
         };
         let mut model = Self { random: SmallRng::seed_from_u64(seed), slots: Vec::new(), keys };

@@ -34,9 +34,7 @@ impl Market {
         let genesis = population.state(population.genesis(Some(&uniswap), &[]).unwrap());
         let load = |chain: Chain| {
             let mut state = HashMap::default();
-            for chunk in 0..genesis.chunks(chain) {
-                genesis.produce(chain, chunk, &mut |key, value| drop(state.insert(key, value)));
-            }
+            genesis.produce_all(chain, &mut |key, value| drop(state.insert(key, value)));
             state
         };
         let state = Vec::from_iter(population.all_chains().iter()).into_par_iter().map(load).collect();

@@ -30,7 +30,7 @@ impl Fixture {
         let (mut state, mut tries) = (MemoryState::default(), BTreeMap::new());
         for chain in population.all_chains().iter() {
             let mut keys = Vec::new();
-            (0..genesis.chunks(chain)).for_each(|n| genesis.produce(chain, n, &mut |k, v| keys.push((k, v))));
+            genesis.produce_all(chain, &mut |key, value| keys.push((key, value)));
             keys.iter().for_each(|(key, value)| state.set(chain, *key, value.clone()));
             tries.insert(chain, keys.into_iter().collect());
         }
