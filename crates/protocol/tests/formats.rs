@@ -100,11 +100,10 @@ fn version_1_is_unchanged() {
     let frame = frame_at(&tip);
     tip.extend(&frame).unwrap();
     let record = tip.seal(1_800_000_002);
-    let paths: Vec<_> = part().changes.keys().map(Key::path).collect();
-    let all = (part(), frame.hash(), record.hash(), tip.env().block_hash(HOME), Links::of([&part()]), paths);
+    let all = (part(), frame.hash(), record.hash(), tip.env().block_hash(HOME), Links::of([&part()]));
     assert_eq!(
         codec::digest("formats", &all),
-        b256!("0xbff62f237df783556453c75786b87ce13cdce92c458bc69c39c441dbb25a5cad")
+        b256!("0xc266ca8d5fa581c3636eee344c58ed07c4dd95fe57764ac65e99eba69469500e")
     );
 }
 

@@ -1,6 +1,6 @@
 //! Roots against NOMT's, and witnesses both honest and hostile.
 
-use alloy_primitives::{Address, B256, U256};
+use alloy_primitives::{Address, B256, U256, b256};
 use flotilla_protocol::{Chain, Changes, Key, Shard, Value, codec::hash_bytes};
 use flotilla_trie::*;
 use nomt_core::{hasher::Blake3Hasher, update::build_trie};
@@ -78,6 +78,8 @@ fn keys_of_each_kind_and_values_of_each_length_give_nomts_root() {
     state.apply(&Accesses::new([&changes]));
     assert_eq!(state, MemoryState::from_iter(changes.writes));
     assert_eq!((state.leaves().count(), state.root()), (300, nomt_root(&state)));
+    // If this changes, raise the version of all that holds roots: witnesses, exports, stores and the log's segments.
+    assert_eq!(state.root(), b256!("0x08e03892a35a8bb3d04152039fb109a8670194c8bc971bc6725e6f16eb703c6e"));
 }
 
 proptest! {

@@ -1,7 +1,7 @@
 //! Checksummed records in append-only segment files, with group commit.
 //!
 //! A segment is named `<journal>-<number>`. Each record is a 64-byte prefix and then its data. The prefix is,
-//! little-endian: `FLJ` and the version `1`; the offset of the record's batch (`u64`); the data's length and
+//! little-endian: `FLJ` and the version `2`; the offset of the record's batch (`u64`); the data's length and
 //! CRC-32 (`u32` each); a slot (`u64`) and a 32-byte key for the owner's use; and the CRC-32 of all that.
 //!
 //! A batch is synced before the next is written. So damage in the last batch is taken for a write that power
@@ -18,7 +18,9 @@ use tokio::{
     time::Instant,
 };
 
-const MAGIC: &[u8; 4] = b"FLJ1";
+const MAGIC: &[u8] = b"FLJ";
+/// An ASCII digit. It covers what the records mean too, such as how the state roots in them were hashed.
+const VERSION: u8 = b'2';
 const PREFIX_BYTES: u64 = 64;
 const MAX_BATCH: usize = 256;
 
@@ -51,7 +53,7 @@ struct Prefix {
 
 impl Prefix {
     fn encode(&self) -> Bytes {
-        let mut bytes = MAGIC.to_vec();
+        let mut bytes = [MAGIC, &[VERSION]].concat();
         bytes.put_u64_le(self.batch);
         bytes.put_u32_le(self.place.length);
         bytes.put_u32_le(self.place.checksum);
@@ -61,11 +63,17 @@ impl Prefix {
         bytes.into()
     }
 
+    /// The version and the fields of the prefix that `bytes` starts with, if it is whole.
+    fn checked(bytes: &[u8]) -> Option<(u8, &[u8])> {
+        let (covered, checksum) = bytes.get(..PREFIX_BYTES as usize)?.split_last_chunk()?;
+        let (version, fields) = covered.strip_prefix(MAGIC)?.split_first()?;
+        (crc32fast::hash(covered) == u32::from_le_bytes(*checksum)).then_some((*version, fields))
+    }
+
     /// Reads the prefix that `bytes` starts with, which is at `offset` of `segment`.
     fn decode(bytes: &[u8], segment: u64, offset: u64) -> Option<Self> {
-        let (covered, checksum) = bytes.get(..PREFIX_BYTES as usize)?.split_last_chunk()?;
-        let mut fields = covered.strip_prefix(MAGIC)?;
-        (crc32fast::hash(covered) == u32::from_le_bytes(*checksum)).then(|| Self {
+        let (VERSION, mut fields) = Self::checked(bytes)? else { return None };
+        Some(Self {
             batch: fields.get_u64_le(),
             place: Place {
                 segment,
@@ -116,6 +124,9 @@ impl Journal {
     ) -> Result<(Self, Vec<(Label, Place)>), Error> {
         let files = Files { disk, name };
         let (mut segments, mut records) = (files.segments().await?, Vec::new());
+        for &(segment, length) in &segments {
+            files.check_version(segment, length).await?;
+        }
         let last = segments.pop();
         for (segment, length) in segments {
             files.scan_closed(segment, length, &mut records).await?;
@@ -198,6 +209,18 @@ impl Files {
 
     async fn read(&self, segment: u64, range: Range<u64>) -> io::Result<Bytes> {
         Ok(self.disk.read(self.file(segment), vec![range]).await?.pop().unwrap_or_default())
+    }
+
+    /// Another version's segment would otherwise pass for a torn write, and be dropped.
+    async fn check_version(&self, segment: u64, length: u64) -> Result<(), Error> {
+        match Prefix::checked(&self.read(segment, 0..length.min(PREFIX_BYTES)).await?) {
+            None | Some((VERSION, _)) => Ok(()),
+            Some((found, _)) => Err(Error::Version {
+                file: self.file(segment),
+                found: found.into(),
+                supported: VERSION.into(),
+            }),
+        }
     }
 
     /// Reads only prefixes. The data is checked when it is read.

@@ -30,6 +30,20 @@ fn records() -> impl Strategy<Value = Vec<Vec<u8>>> {
     prop::collection::vec(any::<Vec<u8>>(), 2..6)
 }
 
+#[test]
+fn another_versions_segment_is_refused_and_left_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    reopen(dir.path(), u64::MAX, &[vec![7]]).unwrap();
+    let path = dir.path().join(FIRST_SEGMENT);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[3] = b'1';
+    let checksum = crc32fast::hash(&bytes[..60]);
+    bytes[60..64].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(&path, &bytes).unwrap();
+    assert!(matches!(reopen(dir.path(), u64::MAX, &[]), Err(Error::Version { found: '1', .. })));
+    assert_eq!(fs::read(&path).unwrap(), bytes);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 

@@ -34,6 +34,8 @@ pub enum Error {
         "{file} is corrupt at byte {offset}; empty this node's directory and start it again to copy from the others"
     )]
     Corrupt { file: String, offset: u64 },
+    #[error("{file} is in version {found} of its format; this release reads version {supported}")]
+    Version { file: String, found: char, supported: char },
     #[error("cannot read this node's data: {0}")]
     Format(#[from] DecodeError),
     #[error("this node's data is from a cluster with other parameters or other voters")]
