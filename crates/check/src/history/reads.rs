@@ -7,6 +7,7 @@
 use super::{
     Case,
     clock::{Clock, Floor},
+    index::Send,
     index::key_of,
     reorgs::Forks,
 };
@@ -33,22 +34,7 @@ struct Window {
 
 pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks) {
     let Case { history, ledger, tally } = case;
-    for (send, probe) in &history.probes {
-        let send = &history.sends[*send];
-        if !probe.total.is_zero() {
-            report!(tally, TornSnapshot, "{probe:?}");
-        }
-        if !probe.marked.is_empty() && probe.marked != send.declared {
-            report!(
-                tally,
-                HalfApplied,
-                "{} writes {:?}, and shows on {:?}",
-                send.hash,
-                send.declared,
-                probe.marked
-            );
-        }
-    }
+    check_probes_are_whole(case, forks);
 
     let probes =
         history.probes.iter().map(|(send, probe)| Read::Probe(case.fate(&history.sends[*send]), probe));
@@ -87,6 +73,44 @@ pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks) {
             "the values of {unjudged} reads that may be of an abandoned branch or an unfinal slot"
         ));
     }
+}
+
+fn check_probes_are_whole(case: Case<'_>, forks: &Forks) {
+    let Case { history, tally, .. } = case;
+    let mut excused = 0;
+    for (send, probe) in &history.probes {
+        let Send { hash, declared, .. } = &history.sends[*send];
+        let (is_torn, is_half) =
+            (!probe.total.is_zero(), !probe.marked.is_empty() && probe.marked != *declared);
+        if (is_torn || is_half) && may_see_a_planted_half(case, forks, probe) {
+            excused += 1;
+            continue;
+        }
+        if is_torn {
+            report!(tally, TornSnapshot, "{probe:?}");
+        }
+        if is_half {
+            report!(tally, HalfApplied, "{hash} writes {declared:?}, and shows on {:?}", probe.marked);
+        }
+    }
+    if excused > 0 {
+        tally.skip(format!("{excused} probes that saw half a call while a builder's planted fault stood"));
+    }
+}
+
+/// A builder that is told to publish half a call may pick a probe. That shows in state that is not final, until the
+/// next reorg.
+fn may_see_a_planted_half(case: Case<'_>, forks: &Forks, ProbeRead { asked, level, .. }: &ProbeRead) -> bool {
+    let planted =
+        case.history.faults.iter().filter(|fault| fault.kind == "half_call" && fault.start <= asked.end);
+    planted.filter_map(|fault| forks.still_to_come(fault.start).next()).any(|fork| {
+        let is_abandoned = match *level {
+            Level::Latest => true,
+            Level::Slot(slot) => slot > fork.slot,
+            Level::Finalized => false,
+        };
+        is_abandoned && asked.start <= fork.known_by
+    })
 }
 
 impl Read<'_> {
