@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 use tokio::{
     net::TcpStream,
+    sync::watch,
     time::{Instant, timeout, timeout_at},
 };
 use tokio_rustls::TlsConnector;
@@ -40,9 +41,12 @@ impl TlsTransport {
 impl Transport for TlsTransport {
     fn channel(&self, to: &NodeSpec) -> Arc<dyn Channel> {
         let new = || Pool {
-            to: to.clone(),
-            connector: self.connector.clone(),
-            isolation: self.isolation.clone(),
+            dialer: Dialer {
+                to: to.clone(),
+                connector: self.connector.clone(),
+                isolation: self.isolation.clone(),
+            }
+            .into(),
             small: Lane::default(),
             bulk: Default::default(),
             large_responses: Mutex::default(),
@@ -53,9 +57,7 @@ impl Transport for TlsTransport {
 }
 
 struct Pool {
-    to: NodeSpec,
-    connector: TlsConnector,
-    isolation: Isolation,
+    dialer: Arc<Dialer>,
     small: Lane,
     bulk: [Lane; BULK_LANES],
     /// When each method last had a large response.
@@ -64,20 +66,26 @@ struct Pool {
 
 #[derive(Default)]
 struct Lane {
-    state: tokio::sync::Mutex<State>,
+    newest: Mutex<Option<Attempt>>,
     /// Each call holds a clone.
     users: Arc<()>,
 }
 
-#[derive(Default)]
-enum State {
-    #[default]
-    Unused,
+/// An attempt to connect. It runs in a task of its own, so a caller that is not being polled holds up no other.
+/// It closes with no outcome if the call that began it runs out of time first.
+type Attempt = watch::Receiver<Option<Outcome>>;
+
+enum Outcome {
     Open(Arc<Connection>),
-    Failed {
-        at: Instant,
-        cause: String,
-    },
+    Failed { at: Instant, cause: String },
+}
+
+fn is_current(attempt: &Attempt) -> bool {
+    match &*attempt.borrow() {
+        None => attempt.has_changed().is_ok(),
+        Some(Outcome::Open(connection)) => connection.is_open(),
+        Some(Outcome::Failed { at, .. }) => at.elapsed() < RECONNECT_PAUSE,
+    }
 }
 
 impl Pool {
@@ -92,20 +100,41 @@ impl Pool {
         (lane, lane.users.clone())
     }
 
-    async fn connection(&self, lane: &Lane) -> Result<Arc<Connection>, String> {
-        let mut lane = lane.state.lock().await;
-        match &*lane {
-            State::Open(connection) if connection.is_open() => return Ok(connection.clone()),
-            State::Failed { at, cause } if at.elapsed() < RECONNECT_PAUSE => return Err(cause.clone()),
-            _ => {}
+    async fn connection(&self, lane: &Lane, deadline: Instant) -> Result<Arc<Connection>, String> {
+        loop {
+            let mut attempt = {
+                let mut newest = lane.newest.lock();
+                newest.take_if(|attempt| !is_current(attempt));
+                newest.get_or_insert_with(|| self.dialer.clone().attempt(deadline)).clone()
+            };
+            match attempt.wait_for(Option::is_some).await.as_deref() {
+                Ok(Some(Outcome::Open(connection))) => return Ok(connection.clone()),
+                Ok(Some(Outcome::Failed { cause, .. })) => return Err(cause.clone()),
+                _ => {}
+            }
         }
-        let NodeSpec { name, host, port, .. } = &self.to;
-        let attempt = timeout(CONNECT_TIMEOUT, self.connect()).await.unwrap_or_else(|late| Err(late.into()));
-        let attempt = attempt.map_err(|error| format!("cannot reach {name} at {host}:{port}: {error}"));
-        *lane = match &attempt {
-            Ok(connection) => State::Open(connection.clone()),
-            Err(cause) => State::Failed { at: Instant::now(), cause: cause.clone() },
-        };
+    }
+}
+
+struct Dialer {
+    to: NodeSpec,
+    connector: TlsConnector,
+    isolation: Isolation,
+}
+
+impl Dialer {
+    fn attempt(self: Arc<Self>, deadline: Instant) -> Attempt {
+        let (outcome, attempt) = watch::channel(None);
+        tokio::spawn(timeout_at(deadline, async move {
+            let NodeSpec { name, host, port, .. } = &self.to;
+            let result =
+                timeout(CONNECT_TIMEOUT, self.connect()).await.unwrap_or_else(|late| Err(late.into()));
+            let failed = |error| Outcome::Failed {
+                at: Instant::now(),
+                cause: format!("cannot reach {name} at {host}:{port}: {error}"),
+            };
+            outcome.send_replace(Some(result.map_or_else(failed, Outcome::Open)));
+        }));
         attempt
     }
 
@@ -129,9 +158,9 @@ impl Channel for Pool {
         Box::pin(async move {
             let deadline = Instant::now() + timeout.min(Duration::from_secs(86_400));
             let (lane, _using) = self.choose_lane(method, &request);
-            let connection = timeout_at(deadline, self.connection(lane))
+            let connection = timeout_at(deadline, self.connection(lane, deadline))
                 .await
-                .unwrap_or_else(|_| Err(format!("timed out connecting to {}", self.to.name)))
+                .unwrap_or_else(|_| Err(format!("timed out connecting to {}", self.dialer.to.name)))
                 .map_err(CallError::NotSent)?;
             let response = connection.call(method, request, deadline).await?;
             if response.len() > BULK_BYTES {

@@ -67,6 +67,18 @@ async fn handlers_know_their_callers_and_roles_are_enforced() {
     assert_eq!(server_of(&test, &verifier).call(&Probe, LONG).await.unwrap_err(), forbidden);
 }
 
+/// As happens to the calls in a buffered stream while its reader awaits something else.
+#[tokio::test]
+async fn a_call_that_is_left_unpolled_while_it_connects_holds_up_no_other() {
+    let test = two_nodes();
+    let _server = start(&test).await;
+    let peer = server_of(&test, &test.node("verifier-0").net);
+    let mut parked = std::pin::pin!(peer.call(&WhoAmI, LONG));
+    assert!(futures::poll!(&mut parked).is_pending());
+    assert_eq!(peer.call(&WhoAmI, LONG / 6).await.unwrap(), "verifier-0");
+    assert_eq!(parked.await.unwrap(), "verifier-0");
+}
+
 #[tokio::test]
 async fn a_key_from_another_cluster_is_refused() {
     let test = two_nodes();
