@@ -5,7 +5,7 @@ use super::{
     load::{self, WorkloadArgs},
     report, up,
 };
-use crate::{cluster_dir::ClusterDir, local, origin::Origin};
+use crate::{cluster_dir::ClusterDir, local, operator::Operator, origin::Origin};
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_check::Findings;
 use flotilla_load::{Population, Workload, report::Report};
@@ -94,6 +94,13 @@ pub async fn run(args: Args) -> Result<()> {
 pub async fn measure(dir: &ClusterDir, workload: Workload) -> Result<(Report, Findings)> {
     let (options, population) = load::target(dir)?;
     let mut report = load::send(workload, population, options).await?;
+    // Refusing for want of room breaks no promise, but such a run has measured nothing.
+    let full = Operator::open(dir)?.log().full_nodes().await.unwrap_or_default();
+    ensure!(
+        full.is_empty(),
+        "the disk under {} is nearly full, so the log refused work",
+        dir.path().display()
+    );
     let findings = check::judge(dir).await?;
     report.violations = Some(findings.violations());
     Ok((report, findings))

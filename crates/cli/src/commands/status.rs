@@ -19,7 +19,7 @@ pub struct Args {
 pub async fn run(Args { dir, json }: Args) -> Result<()> {
     let operator = Operator::open(&dir)?;
     let log = operator.log();
-    let (status, states) = tokio::join!(log.status(), operator.node_states());
+    let (status, full, states) = tokio::join!(log.status(), log.full_nodes(), operator.node_states());
     ensure!(
         states.iter().any(|(_, state)| *state != NodeState::Unreachable),
         "no node of {} answers; `flotilla up` or `flotilla node` starts them",
@@ -28,6 +28,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     let trouble = states.iter().filter(|(_, state)| !state.is_ready());
     let trouble: Vec<_> = trouble.map(|(node, state)| format!("{} is {state}", node.name)).collect();
     let status = status.with_context(|| format!("the log gives no status ({})", trouble.join(", ")))?;
+    let full = full?;
 
     if json {
         let nodes =
@@ -41,6 +42,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
             "verified_slot": status.verified,
             "final_slot": status.finalized,
             "archived_slot": status.archived,
+            "full_log_nodes": full,
             "nodes": nodes.collect::<Vec<_>>(),
         });
         println!("{status:#}");
@@ -59,5 +61,6 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     println!("reorgs      {}", status.branch);
     println!("nodes       {} of {} ready", states.len() - trouble.len(), states.len());
     trouble.iter().for_each(|line| println!("            {line}"));
+    full.iter().for_each(|name| println!("            {name} has a nearly full disk"));
     Ok(())
 }

@@ -168,6 +168,12 @@ impl LogClient {
         self.0.leader.call(&Propose(command), Duration::ZERO).await?.map_err(LogError::Refused)
     }
 
+    /// The log nodes whose disks are too full for new frames.
+    pub async fn full_nodes(&self) -> Result<Vec<String>, LogError> {
+        let stores = self.0.leader.call(&ListStores, Duration::ZERO).await?;
+        Ok(stores.into_iter().filter(|store| !store.has_room).map(|store| store.address.name).collect())
+    }
+
     async fn refresh_stores(&self) -> Result<(), LogError> {
         self.0.stores.update(&self.0.leader.call(&ListStores, Duration::ZERO).await?);
         Ok(())

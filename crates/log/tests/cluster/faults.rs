@@ -228,6 +228,8 @@ async fn a_nearly_full_disk_refuses_only_frames_and_a_full_one_stops_the_node() 
         Builder::take_over(LogClient::new(&nodes.node("builder-0").net, nodes.cluster.clone())).await;
 
     eventually("a warning", async || (!builder.appender.has_room()).then_some(())).await;
+    let operator = LogClient::new(&nodes.operator(), nodes.cluster.clone());
+    assert_eq!(operator.full_nodes().await.unwrap(), ["log-0"]);
     builder.slot(0).await;
     let frame = builder.make_frame();
     builder.appender.frame(frame).await.unwrap();
