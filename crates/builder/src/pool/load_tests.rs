@@ -207,9 +207,9 @@ fn at_three_times_capacity_all_kinds_are_served_promptly_and_service_then_recove
     let surge = calm.map(|source| Source { per_frame: 4 * source.per_frame, ..source });
     rig.run(4 * SECOND, surge);
     let [payments, hot] = rig.run(4 * SECOND, surge);
-    assert!(payments.served + hot.served >= 4 * SECOND * 390, "{payments:?} {hot:?}");
+    assert_eq!(payments.served + hot.served, 4 * SECOND * 400, "{payments:?} {hot:?}");
     assert!(hot.served * 6 > payments.served, "{payments:?} {hot:?}");
-    assert!(payments.longest_wait.max(hot.longest_wait) <= 15 * FRAME, "{payments:?} {hot:?}");
+    assert!(payments.longest_wait <= 5 * FRAME && hot.longest_wait <= 10 * FRAME, "{payments:?} {hot:?}");
 
     rig.run(SECOND, calm);
     assert!(rig.pool.lines.allowances().is_empty());
