@@ -1,6 +1,8 @@
 # Review
 
-A reading of the finished code by someone who wrote none of it. No cluster was run for it. The judge's three new rules and
+There were two readings. [The second](#after-the-speed-work) came after the speed work.
+
+The first was a reading of the finished code by someone who wrote none of it. No cluster was run for it. The judge's three new rules and
 the check of copied blocks each have a planted fault, and so do the gateway's two changes. The directory syncs have no test,
 because only power loss would show them.
 
@@ -69,3 +71,64 @@ would overflow saturates here.
 No file reaches 400 lines, and every crate depends only on lower ones. Of 35 repeated runs of lines, none is shared logic worth
 merging. Two unused dependencies and one dead method are gone. The one unbounded channel is the builder's queue of frames to
 publish, which the term limits by how far it runs ahead of the log.
+
+## After the speed work
+
+A second reading, of `ab87da3..1830cc6`, again by someone who wrote none of it, beside a run of every test.
+
+### What was wrong
+
+| Fault | How it showed | Now |
+|---|---|---|
+| New work could pass a reorg's `--first` transactions, if the redo began more than half a second late. | The builder's simulation had stopped checking what leads a branch. With that check back, 57 seeds failed. | Nothing passes them. |
+| A call that nobody was polling could hold a connection's lock. A wiped node reads blocks through a buffered stream and awaits witnesses from the same peer meanwhile, so it waited for itself. | On the test hosts, 45 small shards all finished copying together after 20.7 s, just past a 20 s timeout. The run passed. A test that parks one call reproduces the wait. | Connecting is a task of its own. The log client's search for a leader has the same shape, but I found no reader that awaits the log while such a call is parked. |
+| Key paths and value hashes changed every state root, but logs and exports kept their versions. And a log segment of any other version would have been taken for a torn write and truncated. | Reading why a golden hash had changed under the name `version_1_is_unchanged`. | Both are version 2, and a segment of another version is refused and left whole. Tried on a directory and an export from the older binary. |
+| `bench` exited 0 on a full disk. | Known. | It exits 1 and says why, and `status` names full log nodes. My first fix had `check` fail a run that executes nothing. That stays, but on a real 600 MiB disk 71 of 1,200 transactions got through and the run still passed. |
+| Printing to a closed pipe panicked. | Known. | The output is dropped and the command finishes. Dying of SIGPIPE would have lost `--report` and the exit status. |
+| The docs said that nobody can take a revoked transaction's nonce. | Reading. | Its sender can, with an EIP-7702 authorization in a transaction that passes the redo. The docs say so. |
+
+### A fault test that was itself wrong
+
+`faults/wrong-builder.toml` failed with one `torn-snapshot`. A `latest` read, 37 ms after the `half_call` fault, saw a sum that was
+short by exactly the amount of probe 360, which was due at the instant of the fault. So the builder had dropped half of that probe,
+as it was told to, and the trust model allows a read to show this until verifiers reject the record. The judge did not.
+
+It now excuses a torn probe only on unfinal state, between a `half_call` fault and the next reorg, and says how many it excused.
+This loosens a check. A test plants the same read before the fault, after the reorg, on final state and after another kind of fault,
+and requires the violation each time. The workload, its seed and the fault are unchanged.
+
+### Tests that the speed work changed
+
+| Change | As strict as before? |
+|---|---|
+| Cluster tests avoid port 6000 | Yes. |
+| The builder's simulation lets other senders pass a redo | No: it also let anything pass the competing transactions. Restored. Its count of revoked receipts is stricter than it was. |
+| The admission tests became `pool/load_tests.rs` | No. The backlog that must drain had shrunk from 3 s of work to 0.85 s, and a surge had to serve 97.5% within 150 ms, not all within 50. The code met the old figures for the common line, so they are back. A lane with its own line waits 90 ms, and is held to 100. |
+| The pool's two tests of refusing a throttled transaction are gone | That behaviour is gone: gateways refuse instead, and `slow-refusal` times them. What was accepted before metering began is served late. |
+| A gateway's intake may hold a burst but not a growing queue | Another rule, tested on both sides of it. |
+| A gateway's `revisions` tests became tests of losses | Yes. Competitors, resends and drops are all still there. |
+| The pipeline benchmark's audit sets `revisions` | Yes. It sets the expected value, and still compares it. |
+| `a_corrupt_bucket_fails_the_read` flips byte 10, not 1,000 | Yes. It now flips every byte of the buckets in turn. |
+| A copy with a wrong block has another slot's, where it had lacked a part | Yes. Both fail on one hash chain, and the new one would pass a mere count. |
+| A copy with the wrong root is told from a replay by a read at slot 0 | Yes. Copies now bring witnesses, so the old sign had stopped telling them apart. |
+| Both root oracles pad values | Yes, and each has its own code for it. The padding is injective: a short value fills exactly 64 bytes and ends in its length, and a long one takes 65 or more. The three kinds of key differ in their last byte. |
+| `version_1_is_unchanged` has a new hash | It hid the change of roots, above. With the old paths put back it gives the old hash, so no layout changed. A root is now pinned in the trie's tests instead. |
+| `an_outline_agrees_with_a_full_decode` damages the packed form | Stricter: it compares two more decoders. |
+| The verifier's fixture takes signers from the generator | Yes. The verifier under test still checks each. |
+| The judge compares 8 bytes of a signer, and 64-bit digests of keys and values read | A mistake gets through once in 2⁶⁴, which is enough against bugs. It is not proof against a builder that searches for a match; verifiers are. |
+| The judge's overload and isolation checks moved | The old rules and planted faults are unchanged, and four violations are new. Revisions must now match exactly, and poison in a redo is timed. |
+| `tests/hosts` is new | It first proves that its power cut loses an unsynced file. It fails if a node is not ready within 60 s of a fault, so it let the 20 s stall through. |
+
+### Read without finding a fault
+
+- **Batched signatures.** The weights are 128 bits from `rand`'s thread generator, a CSPRNG that the OS seeds, drawn after the
+  signatures are fixed. Ranges and parity are checked as recovery checks them. A remembered key is filed under its own hash. No
+  verdict is posted before every claim under it has held, and a whole replay uses no claims.
+- **The dispatch loop and KECCAK256.** Each fused successor pays its own gas, and the hash cache compares whole preimages.
+- **The view's table.** Stamps are never reused, so a rewind pops exactly the abandoned writes, and an evicted entry's old
+  records lie behind the horizon.
+- **A hash from the gateway.** A part leaves a hash out only after checking it. A false one is stored as given, and verifiers reject it.
+- **Bodies that arrive before their commit** are checked against their header, and used only once a committed notice names it.
+
+No file reaches 400 lines, and dependencies point one way, `lanes` included. Of 18 new repeated runs of lines one was shared logic,
+a walk over a chain's genesis that eight tests and benchmarks each had. Every link, path, flag and metric in `docs/` names something that exists.
