@@ -81,7 +81,7 @@ A second reading, of `ab87da3..1830cc6`, again by someone who wrote none of it, 
 | Fault | How it showed | Now |
 |---|---|---|
 | New work could pass a reorg's `--first` transactions, if the redo began more than half a second late. | The builder's simulation had stopped checking what leads a branch. With that check back, 57 seeds failed. | Nothing passes them. |
-| A call that nobody was polling could hold a connection's lock. A wiped node reads blocks through a buffered stream and awaits witnesses from the same peer meanwhile, so it waited for itself. | On the test hosts, 45 small shards all finished copying together after 20.7 s, just past a 20 s timeout. The run passed. A test that parks one call reproduces the wait. | Connecting is a task of its own. The log client's search for a leader has the same shape, but I found no reader that awaits the log while such a call is parked. |
+| A call that nobody was polling could hold a connection's lock. A wiped node reads blocks through a buffered stream and awaits witnesses from the same peer meanwhile, so it waited for itself. | On the test hosts, 45 small shards all finished copying together after 20.7 s, just past a 20 s timeout. The run passed. A test that parks one call reproduces the wait. | Connecting is a task of its own. In one more run the node was ready 5.3 s after the fault began, against 24.8 s. The log client's search for a leader has the same shape, but I found no reader that awaits the log while such a call is parked. |
 | Key paths and value hashes changed every state root, but logs and exports kept their versions. And a log segment of any other version would have been taken for a torn write and truncated. | Reading why a golden hash had changed under the name `version_1_is_unchanged`. | Both are version 2, and a segment of another version is refused and left whole. Tried on a directory and an export from the older binary. |
 | `bench` exited 0 on a full disk. | Known. | It exits 1 and says why, and `status` names full log nodes. My first fix had `check` fail a run that executes nothing. That stays, but on a real 600 MiB disk 71 of 1,200 transactions got through and the run still passed. |
 | Printing to a closed pipe panicked. | Known. | The output is dropped and the command finishes. Dying of SIGPIPE would have lost `--report` and the exit status. |
