@@ -39,8 +39,10 @@ pub fn run(Args { dir, name, data_dir }: Args) -> Result<()> {
         rustix::process::nice(10)?;
     }
     rayon::ThreadPoolBuilder::new().num_threads(spec.threads).build_global()?;
+    // A gateway's workers read every request, even those that it refuses.
+    let most_workers = if spec.role == Role::Gateway { 8 } else { 4 };
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(spec.threads.clamp(2, 4))
+        .worker_threads(spec.threads.clamp(2, most_workers))
         .enable_all()
         .build()?;
 

@@ -2,13 +2,25 @@
 //!
 //! A thread that is started keeps going until nothing waits, and another is started for each chunk that piles up.
 //! So under load the threads seldom sleep, and signatures are recovered while a batch for the builder gathers.
+//!
+//! The threads give way to those that read sockets. When cores run short, the backlog must form in the intake, which
+//! refuses its excess, and not among unread requests, where nothing sees it.
 
 use super::{Sender, pending::Pending};
 use flotilla_protocol::{Transaction, recover_signer};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+use tokio::runtime::{Builder, Runtime};
 
 /// About 1.5 ms of work.
 const CHUNK: usize = 32;
+const NICENESS: i32 = 8;
+
+/// Only its blocking pool is used. It is apart from the node's, because a thread cannot regain its priority.
+static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    let give_way = || _ = rustix::process::nice(NICENESS);
+    let threads = Builder::new_current_thread().thread_name("recover").on_thread_start(give_way).build();
+    threads.expect("it has no drivers to fail")
+});
 
 /// One such thread. It is counted under the pending lock, and must be started once that is released.
 #[must_use]
@@ -25,7 +37,7 @@ impl Recoverer {
     }
 
     pub fn start(self) {
-        tokio::task::spawn_blocking(move || while self.recover_chunk() {});
+        THREADS.spawn_blocking(move || while self.recover_chunk() {});
     }
 
     /// Returns false if nothing waits, and then this thread is no longer counted.
