@@ -76,6 +76,26 @@ a cold standby's first moments look the same, so it was not built.
 Three hundred transactions a second at the gas cap, spread over 64 chains, were refused alone, and the payments' median stayed near 12 ms.
 But the same accounts sent both, and a payment waits behind its own sender's burn: their p99 was 7-15 s.
 
+## When the machine itself is the limit
+
+`overload.toml` as it stands offers 120,000 a second, and with every role and the generator on one otherwise idle 32-core machine it
+is the cores that run out. The gateways' queues stayed short while clients waited for seconds. Their sockets held megabytes of unread requests, and
+the threads that read them ran for 27% of the time and waited for a core for 57%. Signature recovery had the same priority, so it kept the intake
+short, and the intake's length is what starts refusals. Once a socket had been silent for a second, the generator resent everything to the other gateway.
+
+One release run each. The host withheld some CPU from all of them, and least from the last, which flatters it.
+
+| Design | Receipts a second in the surge | Their p99 | Unanswered | Violations | Median wait normal after |
+|---|---|---|---|---|---|
+| Before (c9d07d4) | 70,000 | 9-10 s | 972 | 982 | About 10 s |
+| Eight reading threads, and refuse the sends of a socket that has not run dry for 700 ms | 66,000 | 31 s | 80,656 | 59,734 | Over 15 s |
+| That, and recovery at niceness 8 | 80,000 | 18 s | 8,439 | 8,441 | 12 s |
+| Eight reading threads, and recovery at niceness 8 (kept) | 98,000 | 1.5-3 s | 0 | 3 | 1 s |
+
+We expected the socket rule to be the cure. Our guess at why it did harm is that refusing all of one socket's sends makes that gateway look
+silent, and what is then resent is in doubt, so it is retried however often it is refused. The three violations that remain are `slow-refusal`: refusals took 80 ms at the median and
+1.9 s at p99, so the limit of 100 ms is missed when gateways cannot get the cores to read.
+
 ## Nonces
 
 A gateway refuses before it knows the sender, so it can refuse nonce *n* and take *n* + 1, which then waits 5 s for a retry. The refusal is so quick that
