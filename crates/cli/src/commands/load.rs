@@ -38,14 +38,14 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     threads: Option<u32>,
     /// Send only share I of N, counted from 0. Generator 0 injects the faults
-    #[arg(long, value_name = "I/N", value_parser = number_of, requires = "start_at")]
+    #[arg(long, value_name = "I/N", value_parser = number_of, requires_all = ["start_at", "clock_error_ms"])]
     generator: Option<(u16, u16)>,
     /// When the first transaction is due. Give every generator the same
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: Option<u32>,
-    /// How far the generators' clocks may differ
-    #[arg(long, value_name = "MS", default_value_t = 5, requires = "generator")]
-    clock_error_ms: u32,
+    /// The most that the generators' clocks differ. Measure it: too little makes `check` report false violations
+    #[arg(long, value_name = "MS", requires = "generator")]
+    clock_error_ms: Option<u32>,
 }
 
 /// A workload file, and what to change in it.
@@ -108,9 +108,9 @@ pub async fn run(args: Args) -> Result<()> {
     if !args.gateway.is_empty() {
         options.gateways = args.gateway;
     }
-    if let Some(share) = args.generator {
+    if let Some((share, clock_error_ms)) = args.generator.zip(args.clock_error_ms) {
         (options.generator, options.generators) = share;
-        options.clock_error = Duration::from_millis(args.clock_error_ms.into());
+        options.clock_error = Duration::from_millis(clock_error_ms.into());
     }
     options.history = args.history.unwrap_or(options.history);
     options.threads = args.threads;

@@ -55,7 +55,8 @@ fn two_generators_share_a_workload_and_a_later_run_carries_on_from_their_nonces(
     let start = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 8).to_string();
     std::thread::scope(|scope| {
         for (share, threads) in [("0/2", "1"), ("1/2", "3")] {
-            let flags = ["--generator", share, "--threads", threads, "--start-at", &start];
+            let flags =
+                ["--generator", share, "--threads", threads, "--start-at", &start, "--clock-error-ms", "5"];
             scope.spawn(move || exits(0, load().args(flags)));
         }
     });
