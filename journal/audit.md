@@ -1,78 +1,82 @@
-# An outside audit
+# Auditing the promises on separate machines
 
-The project's own load generator and judge were written beside the nodes. This audit used neither as evidence. It had its own
-client and checker (Node.js and viem) and its own contract, and ran against `flotilla up`. Its scripts are not in the repository.
-
-Everything was measured with the dev profile on a shared 32-core VM at a load average of 11 to 70, so times are only indicative.
+The audit had no part in writing the system. All figures here were measured in its runs.
 
 ## Method
 
-A probe contract on 8 of the 64 chains folds each transaction's id, sender, block number, timestamp and seed into a running
-hash, and passes that hash and some coin along a path of up to five chains. So any change of order or of a value read changes
-every later log. Paths call back, catch failures, fail on the last leg (always, or depending on state), revert after a far
-call has succeeded, or leave a chain undeclared. They go directly or as legs of `run`.
+Nineteen virtual machines ran one node each: 2 builders (8 cores), 4 gateways (4), 7 log nodes (2, five voting), 3 chain nodes
+and 3 verifiers (4). Two more ran `flotilla load` with Tidewater's mix at 40,000 tx/s in all, 2 million users and Uniswap's
+bytecode, with `--clock-error-ms 30`. State was 31 million keys, not 50 GB a chain. Power loss dropped unsynced writes.
+`flotilla check --from-log` ran afterwards, so it read records that had been through every fault.
 
-88 senders made about 250 tx/s, by sync and plain sends over HTTP and WebSocket, with shuffled nonces, the same bytes to both
-gateways, and other bytes on a refused nonce. Six readers, six subscriptions and two filters ran through every fault. The
-checker replays the final order in a JavaScript model of the contract, which has no EVM in it.
+A second client and judge, which share no code with the project and are not in this repository, ran beside them. The client
+signs about 33 transactions a second. Each calls a contract across 2 to 5 of 8 chains, which counts the call on each chain, moves
+an amount between them and logs the counts that it saw. Some revert on the last hop, some catch that revert, and some try to catch
+an undeclared chain. One in ten goes to two gateways at once, and one in twenty is sent again later. After a definite refusal
+it signs different bytes with the same nonce. It reads all 8 chains in one call at `latest`, `finalized` and final numbers, asks
+other gateways for the writes as soon as one says `final`, and at the end asks after every transaction that it ever signed.
 
-| Promised | Checked as |
-|---|---|
-| Final is permanent, and not early | Every `final` status and `finalized` read equals the end result. No reorg reaches a slot that was called final. |
-| All writes or none; serial replay; undeclared chains revert | Every status, log, far receipt, and sampled journal and id equals the model's. So does each sender's balance and nonce on all 8 chains. |
-| One snapshot | Each `eth_call` over 8 chains equals one position of the model. On an abandoned branch, a cross-chain sum is zero. |
-| Only a reorg revokes, and clients can learn of it | Each receipt is final field for field, or a later reorg removed its block and it has a new outcome. Each log stream, with its removals, equals the final logs. |
-| A refusal is definite; at most once | A transaction whose every send was refused is in no block. None is in two. |
-| Time does not run backwards | A read, status or nonce is never older than an answer that either gateway gave before it was asked. |
-| Anyone can verify | `export` and `verify` pass, whole and for one chain, with the roots of `flotilla_getSlot`. One flipped bit in the record or a witness fails. |
-| Takeover in 2 s | From the signal to the first receipt for a later send. |
+The judge replays that contract in the final order, and checks 15 rules and the takeover time. Each of the 16 was seen to fail
+on an error planted in a true record. Two lessons from the planting:
 
-The checker caught eight errors planted in a true history: a missing far receipt, a changed receipt, a receipt revoked with no
-reorg, a refused transaction that executed, a torn read, a stale read, a skipped log and a transaction applied twice. My first
-stale plant was missed, because I put it after the load had stopped, where the older answer was the same.
+- A `latest` read in the 14 s before a reorg may be of the lost branch, so it only has to be whole and sum to zero. Errors
+  planted there in counts, or in a receipt that was revoked anyway, were missed. That covers 285 to 490 reads a run.
+- "Not early" is judged against the sealed and verified heights that gateways report, within 0.3 s.
 
-## What ran
+## Runs
 
-22 runs of up to two minutes, with slots of 300 to 2,500 ms, from e020753 to 73c7765. Each had a fresh seed, apart from
-two repeats of one to compare fixes. The last three ran on 73c7765, after every fix.
+| Run | Commit | Seed | Load | Faults |
+|---|---|---|---|---|
+| 1 | c9d07d4 | 734039330 | 220 s | Drawn with seed 634072505: power loss on each role and on two voters; partitions, one-way too; a paused builder; 2 reorgs. Power loss on every log and chain node within 6 s. Unplanned: every chain node's disk filled. |
+| 2 | 19131b1 | 509110966 | 180 s | Chosen to overlap. 3 reorgs, with in each redo: the builder killed; a gateway and a chain node losing power; every node but one gateway stopped, and all disks cut. Power loss on three voters. A wiped voter, a wiped chain node, a partition of four nodes. |
+| 3 | 19131b1 | 511674391 | 180 s | Drawn with seed 748225390, the kinds of run 1. All 19 nodes stopped within 0.3 s and all disks cut. A voter destroyed. 2 reorgs. |
 
-| | |
-|---|---|
-| Traffic | 880,000 calls; 250,000 transactions; 304,000 receipts, of which 70,000 were revoked; 134,000 snapshots; 94 exports |
-| Final | 158,631 succeeded, 61,998 reverted as planned, 9,820 touched an undeclared chain. 12,992 more were only ever refused. |
-| Nodes | 653 kills and 392 pauses of every role, up to three at random at once; the builder twice in a row, both builders, and with the log's leader |
-| Disks | 24 wiped and 19 old, on log and chain nodes; some killed again while rebuilding |
-| Whole cluster | 12 kills of everything, and 5 rolling restarts |
-| Reorgs | 243 at depths 0 to 4, most with competing transactions: two at once, in a takeover, an election or a redo, and while a gateway or chain node slept. 6 that were too deep were refused. |
-| Overload | 4 floods of 200,000-gas transactions, 5 bursts of 12-million-gas ones, and a full window of unfinal slots |
-| Injected | One run with 9 partitions and 3 wrong records, with `flotilla load` as the injector |
+| Run | Replayed | Revoked | `check`'s violations | The second client: executed, revoked, refused | Its violations |
+|---|---|---|---|---|---|
+| 1 | 8,202,074 | 734,572 | 21,144 `silently-dropped`, 13 `slow-refusal` | 6,540, 601, 34 | 0 |
+| 2 | 6,576,160 | 1,141,386 | 0 | 5,203, 926, 41 | 0 |
+| 3 | 6,764,263 | 704,175 | 0 | 5,417, 566, 48 | 0 |
 
-## Found
+`check` also reported 6,460, 5,203 and 5,417 transactions as `never-sent`. Those counts are exactly the second client's in the
+slots that it replayed. Run 1's violations come with the full disks, which the history was not told of: every example that
+`check` printed is from then.
 
-No final result, finality notice or refusal was wrong, no read was stale, and no node panicked. The only torn reads were three
-on a branch where the builder had been told to publish half a call, which the verifiers then dropped.
+Run 3's cluster, still without that voter, then got new load (seed 90417), and every machine lost power at once, the clients' too.
+After a restart all of the second client's receipts, 6,116 by then, were final and unchanged. `check` did not cover this part.
 
-Takeovers took 0.40 to 0.58 s (25), or 0.68 to 0.79 s with the log's leader (9). Two more fell inside a redo: one took 2.2 s,
-and the other's time is meaningless, because receipts of the redo were taken for new ones.
+`verify`, with no network, accepted exports of 109,068 and 403,057 transactions. It rejected a flipped bit in the record or in
+a witness, a changed root, and a missing witness. A reorg of depth 5 was refused while only 4 records were not final.
 
-| Finding | Cause | Outcome |
+| Fault | First new receipt | Recovered |
 |---|---|---|
-| **A redo of slow transactions collapsed.** 31,699 that first ran in about 10 s were redone at 100 a second, and nothing new had a receipt for 40 s. | In strict order the guesses used up the call's 10 ms. The engine then waited for them, and threw away all behind the first that had no room. | Fixed in add59de. A smaller case of 3,500 went from 25.1 s to 3.9 s, and three later floods stopped new receipts for 9 to 13 s. I first gave redo frames 200 ms (3d3c82c, 4.0 s), and reverted that, because with both fixes a call could outlast the builder's lease. |
-| **A `dropped` transaction became `unknown` for good** after a second reorg. | The log left frames with no transactions out of a redo, and with them their lists of dropped hashes. | Fixed in 4e1eb43. |
-| **A revoked transaction that returned by `reorg --first` had `revisions: 0`,** so its status hid the revocation. | Only the builder's redo counted. | Fixed in 88275b8 for gateways that remember the abandoned branch. The record still says 0, and so did restarted gateways, for four transactions in later runs. Documented. |
-| A gateway that started during a redo called revoked transactions `unknown`. | It never saw the abandoned frames. | Was documented, and has since been fixed in 8618651. The runs after it had no case. |
-| A slot could not be exported after both holders of a shard had been wiped in turn. | Witnesses are not copied with a shard. | Documented. |
-| A plain send can return a hash and then be refused, with no sign but its status. | It answers at once for an early nonce. | Documented. |
+| Builder: power loss, pause or partition (11) | 0.46 to 0.76 s | 0.8 to 1.7 s |
+| Builder killed during a redo | 0.90 s | 10.8 s |
+| Log leader loses power | 0.58 s | 0.8 s |
+| Reorg of 311,000 to 399,000 (7) | 0.9 to 1.4 s | 8.7 to 12.8 s five times; 93 s; not within 155 s |
+| Every node, down for 7 s | 12.8 s | 19.9 s |
 
-Still slow: a redo runs 12-million-gas transactions one at a time, 2 to 5 a second here, and new work waits. Eight reorgs in
-a row over at most 48 of them stopped new receipts for 16 s.
+The second client, which sends far less often, saw the 12 takeovers end in 0.5 to 1.1 s.
 
-Two overload runs ended while transactions were still being redone or queued, and the checker flagged those as having no
-outcome. None had been refused. After the first I made the client wait for a fresh receipt before it stops.
+## What fell short
 
-## Not covered
+**Learning new outcomes after a reorg can take minutes.** In run 2's last reorg, which a power cut interrupted, `load` had not
+seen 97,948 receipts become final when it gave up. In run 3's last, with a voter just destroyed, it took 93 s. Both redos
+were final much sooner, and new sends were served. Meanwhile other clients' lookups of old transactions took 2 s or more,
+and resending a final transaction timed out. The likely cause, from reading and not from a profile: receipts that were not
+fetched before their slot leaves the gateway's memory come from chain nodes, one paced lookup at a time. Not fixed. The report
+still says that run 3 held its conditions, because recovery has no time limit.
 
-- Power loss, separate machines, and lost or delayed packets.
-- Tidewater's rates, a reorg of 300,000 transactions, and isolation from a hot pool. Those rest on `bench` and `check`.
-- Gas amounts and state roots. I checked fees against `gasUsed`, and that roots join up and verify, but computed neither.
-- Exact values on abandoned branches, the other 56 chains' contents, contract creation, EIP-7702, traces and the S3 archive.
+**Three chain nodes with three copies filled 8 GB each in 205 s**: state 2.1, witnesses 1.5, blocks 2.4 and history 1.6 GB. They
+stopped cleanly, and so did receipts. For that time gateways accepted sends that they could not serve, and refusals took 3 s. Moved
+to larger disks, the nodes resumed, and nothing final or receipted was lost. Runs 2 and 3 set `blocks_mib = 384` and were shorter.
+
+Not tested here: commits after 19131b1, overload and storms (promises 8 and 12 beyond refusals in faults), a lying builder, and 50 GB chains.
+
+## Two changed checks
+
+- **efa7d1d, probes and a planted half call.** Otherwise as strict. The exception needs a `half_call` fault and a later reorg in
+  the final records, and never covers `finalized` or a slot before the fork. Within that window it excuses any torn probe,
+  not only the one that the fault picked.
+- **700d6e7, joined reads.** The assertions and the bound of 4 to 8 requests are unchanged. The test now starts all 100 reads before
+  any request can go, so it shows that reads which wait together share a request, and no longer that a burst does so unaided.
+  It does not test joining while the limit on requests in flight is reached.
