@@ -107,3 +107,33 @@ pub(crate) async fn occupy<T>(
         Err(_) => call.await,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use alloy_primitives::{Address, U256};
+    use flotilla_net::testing::{TestCluster, specs};
+    use flotilla_protocol::{Chain, Key, Params, cluster::Role};
+    use futures::FutureExt;
+
+    #[tokio::test]
+    async fn with_no_room_nothing_goes_and_reads_join_one_request() {
+        let cluster = TestCluster::new(Params::default(), specs(Role::Chain, 1));
+        let replicas = Arc::new(Replicas::new(&cluster.operator(), &cluster.cluster));
+        let room = replicas.reads.acquire_many(READS_IN_FLIGHT as u32).await.unwrap();
+        let mut seats = Vec::new();
+        for slot in 0..100 {
+            let keys = vec![(Chain::new(1).unwrap(), Key::Storage(Address::ZERO, U256::from(slot)))];
+            seats.push(Seat::take(&replicas, 0, &Read { oldest: 0, newest: 0, keys }));
+            tokio::task::yield_now().await;
+        }
+        let waiting =
+            || Vec::from_iter(replicas.nodes[0].waiting.lock().iter().map(|one| one.request.keys.len()));
+        assert_eq!(waiting(), [100]);
+        assert!(seats.iter_mut().all(|seat| seat.sent().now_or_never().is_none()));
+
+        drop(room);
+        seats[99].sent().await;
+        assert!(waiting().is_empty());
+    }
+}
