@@ -23,8 +23,11 @@ use crate::{
     send::Sender,
     workers::Workers,
 };
-use flotilla_protocol::Chain;
-use std::sync::Arc;
+use flotilla_protocol::{Chain, Refusal};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 use tokio::sync::Semaphore;
 
 const RENDERED_BYTES: u64 = 64 << 20;
@@ -39,6 +42,7 @@ pub struct Api {
     workers: Workers,
     reads: Arc<Semaphore>,
     reads_total: metrics::Counter,
+    overloaded_total: metrics::Counter,
     subscriptions: Arc<Semaphore>,
     filters: filters::Filters,
     rendered: blocks::Rendered,
@@ -54,11 +58,23 @@ pub struct Client {
     /// Only a WebSocket has these.
     subscriptions: Option<Subscriptions>,
     reads: Semaphore,
+    /// Its replies pile up unwritten, so it is given no more receipts to wait for.
+    is_backlogged: AtomicBool,
 }
 
 impl Client {
     pub fn new(api: Arc<Api>, chain: Option<Chain>, subscriptions: Option<Subscriptions>) -> Self {
-        Self { api, chain, subscriptions, reads: Semaphore::new(limits::CLIENT_READS) }
+        Self {
+            api,
+            chain,
+            subscriptions,
+            reads: Semaphore::new(limits::CLIENT_READS),
+            is_backlogged: AtomicBool::new(false),
+        }
+    }
+
+    pub fn set_backlogged(&self, is_backlogged: bool) {
+        self.is_backlogged.store(is_backlogged, Relaxed);
     }
 
     pub fn is_send(call: &Call) -> bool {
@@ -71,10 +87,12 @@ impl Client {
         let (api, chain) = (&self.api, self.chain);
         // The commonest calls are polled in place. The rest are boxed, to keep this future small.
         let reply = match (&*call.method, &self.subscriptions) {
-            ("eth_sendRawTransactionSync", _) => match api.send_and_wait(chain, params()?) {
-                Ok(reply) => reply.await,
-                Err(error) => Err(error),
-            },
+            ("eth_sendRawTransactionSync", _) => {
+                match api.send_and_wait(chain, params()?, self.is_backlogged.load(Relaxed)) {
+                    Ok(reply) => reply.await,
+                    Err(error) => Err(error),
+                }
+            }
             ("eth_sendRawTransaction", _) => Box::pin(api.send(chain, &params()?)).await,
             ("eth_subscribe", Some(open)) => Box::pin(open.subscribe(api, chain, &params()?)).await,
             ("eth_unsubscribe", Some(open)) => open.unsubscribe(&params()?),
@@ -83,11 +101,15 @@ impl Client {
             }
             (method, _) => self.read(method, raw_params).await,
         };
-        reply.inspect_err(|error| {
-            metrics::counter!("flotilla_gateway_errors_total", "code" => error.code().to_string())
-                .increment(1);
+        reply.inspect_err(|error| match error {
+            RpcError::Refused(Refusal::Overloaded { .. }) => api.overloaded_total.increment(1),
+            error => errors_total(error).increment(1),
         })
     }
+}
+
+fn errors_total(error: &RpcError) -> metrics::Counter {
+    metrics::counter!("flotilla_gateway_errors_total", "code" => error.code().to_string())
 }
 
 impl Api {
@@ -98,6 +120,7 @@ impl Api {
             workers,
             reads: Arc::new(Semaphore::new(limits::CONCURRENT_READS)),
             reads_total: metrics::counter!("flotilla_gateway_reads_total"),
+            overloaded_total: errors_total(&RpcError::OVERLOADED),
             subscriptions: Arc::new(Semaphore::new(limits::SUBSCRIPTIONS)),
             filters: filters::Filters::default(),
             rendered: sized_cache(RENDERED_BYTES),

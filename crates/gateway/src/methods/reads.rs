@@ -59,7 +59,7 @@ impl Client {
         if self.subscriptions.is_none() {
             return read.await;
         }
-        // A socket's task stops polling while its client is not listening, and the read must not hold its turn then.
+        // A socket's task stops polling once its backlog is full, and the read must not hold its turn then.
         tokio::spawn(read).await.map_err(|panic| RpcError::Internal(panic.to_string()))?
     }
 }

@@ -26,13 +26,14 @@ impl Api {
         &self,
         url: Option<Chain>,
         params: Params,
+        is_backlogged: bool,
     ) -> Result<impl Future<Output = Reply> + use<'_>, RpcError> {
         let wait = sync_timeout(&params);
         let transaction = self.decode(url, &params)?;
         let hash = transaction.hash;
         let outcome = match self.mirror.executed_recently(&hash) {
             true => Box::pin(self.find_or_send(transaction)).left_future(),
-            false => self.send_for_outcome(transaction)?.map(Ok).right_future(),
+            false => self.send_for_outcome(transaction, is_backlogged)?.map(Ok).right_future(),
         };
         let late =
             move |_| Ok(Outcome::Unknown(format!("it was not processed within {} ms", wait.as_millis())));
@@ -49,7 +50,7 @@ impl Api {
     async fn find_or_send(&self, transaction: Transaction) -> Result<Outcome, RpcError> {
         Ok(match self.executed(transaction.home, transaction.hash).await {
             Ok(Some(executed)) => Outcome::Executed(executed.into()),
-            Ok(None) => self.send_for_outcome(transaction)?.await,
+            Ok(None) => self.send_for_outcome(transaction, false)?.await,
             Err(error) => Outcome::Unknown(error.to_string()),
         })
     }
@@ -57,9 +58,10 @@ impl Api {
     fn send_for_outcome(
         &self,
         transaction: Transaction,
+        is_backlogged: bool,
     ) -> Result<impl Future<Output = Outcome> + use<>, RpcError> {
         let hash = transaction.hash;
-        let sent = self.sender.send(transaction).map_err(|error| self.refuse(hash, error))?;
+        let sent = self.sender.send(transaction, is_backlogged).map_err(|error| self.refuse(hash, error))?;
         Ok(sent.outcome.unwrap_or_else(|_| Outcome::Unknown("the gateway is stopping".into())))
     }
 
@@ -73,7 +75,7 @@ impl Api {
         {
             return Err(RpcError::AlreadyKnown);
         }
-        let sent = self.sender.send(transaction).map_err(|error| self.refuse(hash, error))?;
+        let sent = self.sender.send(transaction, false).map_err(|error| self.refuse(hash, error))?;
         if sent.is_repeat {
             return Err(RpcError::AlreadyKnown);
         }

@@ -1,11 +1,12 @@
 //! What a call can fail with. Clients match on codes and messages, so both follow geth's where it has one.
 
+use crate::render::Json;
 use alloy_primitives::{Bytes, TxHash, U64};
 use alloy_sol_types::{Panic, Revert, SolError};
 use flotilla_machine::IChains;
 use flotilla_protocol::{Chain, Refusal, Slot, codec::DecodeError, rpc::shard::ShardError};
 use flotilla_view::FetchError;
-use serde_json::{Value, json};
+use serde::Serialize;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum RpcError {
@@ -94,19 +95,33 @@ impl RpcError {
         }
     }
 
-    pub fn to_json(&self) -> Value {
-        let mut error = json!({ "code": self.code(), "message": self.to_string() });
-        error["data"] = match self {
-            Self::Reverted(output) => json!(output),
-            Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) => json!(hash),
-            Self::NonceGap { expected, .. } => json!(U64::from(*expected)),
-            Self::Refused(Refusal::Overloaded { retry_after_ms }) => {
-                json!({ "retryAfterMs": retry_after_ms })
-            }
-            _ => return error,
+    pub fn to_json(&self) -> Json {
+        let data = match self {
+            Self::Reverted(output) => Some(Data::Output(output)),
+            Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) => Some(Data::Hash(hash)),
+            Self::NonceGap { expected, .. } => Some(Data::Nonce(U64::from(*expected))),
+            &Self::Refused(Refusal::Overloaded { retry_after_ms }) => Some(Data::Retry { retry_after_ms }),
+            _ => None,
         };
-        error
+        Json::of(&Object { code: self.code(), data, message: self.to_string() })
     }
+}
+
+#[derive(Serialize)]
+struct Object<'a> {
+    code: i32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    data: Option<Data<'a>>,
+    message: String,
+}
+
+#[derive(Serialize)]
+#[serde(untagged, rename_all_fields = "camelCase")]
+enum Data<'a> {
+    Output(&'a Bytes),
+    Hash(&'a TxHash),
+    Nonce(U64),
+    Retry { retry_after_ms: u32 },
 }
 
 impl From<DecodeError> for RpcError {

@@ -55,6 +55,7 @@ impl Listener for CappedListener {
             let (stream, peer) = Listener::accept(&mut self.listener).await;
             if let Ok(place) = self.places.clone().try_acquire_owned() {
                 _ = stream.set_nodelay(true);
+                _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(limits::UNSENT_BYTES);
                 return (Connection { stream, _place: place }, peer);
             }
             metrics::counter!("flotilla_gateway_refused_connections_total").increment(1);

@@ -70,7 +70,7 @@ impl<'a> Call<'a> {
 pub fn reply(id: &RawValue, result: Result<Json, RpcError>) -> String {
     let (field, json) = match result {
         Ok(json) => (r#","result":"#, json),
-        Err(error) => (r#","error":"#, Json::of(&error.to_json())),
+        Err(error) => (r#","error":"#, error.to_json()),
     };
     [r#"{"jsonrpc":"2.0","id":"#, id.get(), field, json.as_str(), "}"].concat()
 }

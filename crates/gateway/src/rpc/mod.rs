@@ -6,6 +6,7 @@
 //! | `/any` | Sends for any chain, and the methods that need none. |
 //! | `/` | The status page. |
 
+mod backlog;
 mod error;
 mod listener;
 #[cfg(test)]
@@ -59,7 +60,7 @@ async fn over_http(State(api): Shared, path: ChainPath, body: Bytes) -> Response
         Ok(chain) => chain,
         Err(number) => return no_such_chain(number),
     };
-    json(answer(&Client::new(api, chain, None), &body).await.unwrap_or_default())
+    json(answer(&Client::new(api, chain, None), &body).await.map_or_else(String::new, |answer| answer.text))
 }
 
 async fn over_socket(State(api): Shared, path: ChainPath, upgrade: WebSocketUpgrade) -> Response {
@@ -83,15 +84,22 @@ fn json(body: String) -> Response {
     ([(CONTENT_TYPE, "application/json")], body).into_response()
 }
 
+struct Answer {
+    text: String,
+    is_error: bool,
+}
+
 /// Answers one message. Notifications get no reply.
-async fn answer(client: &Client, message: &[u8]) -> Option<String> {
+async fn answer(client: &Client, message: &[u8]) -> Option<Answer> {
     match Message::parse(message) {
         Ok(Message::Single(call)) => {
             let result = client.call(&call).await;
-            Some(reply(call.id?, result))
+            Some(Answer { is_error: result.is_err(), text: reply(call.id?, result) })
         }
-        Ok(Message::Batch(calls)) => Box::pin(answer_batch(client, calls)).await,
-        Err(error) => Some(rejection(error)),
+        Ok(Message::Batch(calls)) => {
+            Some(Answer { text: Box::pin(answer_batch(client, calls)).await?, is_error: false })
+        }
+        Err(error) => Some(Answer { text: rejection(error), is_error: true }),
     }
 }
 

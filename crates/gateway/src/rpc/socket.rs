@@ -1,12 +1,12 @@
 //! One WebSocket.
 //!
 //! Its calls run concurrently and are answered as they finish. A frame resolves hundreds of sends at once,
-//! so all replies that are ready go out in one write.
+//! so all replies that are ready go out in one write. Reading never waits for writing until the [`Backlog`] is full.
 //!
 //! Calls are exempt from tokio's budget. Once a task has spent that, every ready call would be polled in vain and
 //! woken again, which is quadratic in a backlog. The task yields by the clock instead.
 
-use super::answer;
+use super::{Answer, answer, backlog::Backlog};
 use crate::{
     limits,
     methods::{Api, Client, Push, Subscriptions},
@@ -19,18 +19,34 @@ use axum::{
 use flotilla_protocol::Chain;
 use futures::{FutureExt, SinkExt, StreamExt, stream::FuturesUnordered};
 use std::{
+    future::poll_fn,
+    pin::Pin,
     sync::Arc,
+    task::{Context, Poll, ready},
     time::{Duration, Instant},
 };
-use tokio::{sync::mpsc, task::coop::unconstrained, time::timeout};
+use tokio::{
+    sync::mpsc,
+    task::coop::unconstrained,
+    time::{Sleep, sleep},
+};
 
 /// The whole buffer is zeroed before every read, so it is kept small.
 const READ_BUFFER_BYTES: usize = 16 << 10;
 const QUEUED_NOTIFICATIONS: usize = 1024;
-/// The most messages that are read, or written, before turning to the other direction.
+/// The most messages that one round reads. It may finish twice as many calls, so that those never pile up.
 const BURST: usize = 256;
 /// A socket with a backlog lets other tasks run this often.
-const TURN: Duration = Duration::from_millis(5);
+const TURN: Duration = Duration::from_millis(2);
+
+/// The socket has closed, failed or stalled.
+struct Ended;
+
+impl From<axum::Error> for Ended {
+    fn from(_: axum::Error) -> Self {
+        Self
+    }
+}
 
 pub fn accept(upgrade: WebSocketUpgrade, api: Arc<Api>, chain: Option<Chain>) -> Response {
     let upgrade = upgrade.max_message_size(limits::REQUEST_BYTES).max_frame_size(limits::REQUEST_BYTES);
@@ -40,45 +56,42 @@ pub fn accept(upgrade: WebSocketUpgrade, api: Arc<Api>, chain: Option<Chain>) ->
     })
 }
 
-async fn converse(mut socket: WebSocket, client: &Client, mut pushes: mpsc::Receiver<Push>) -> Option<()> {
+async fn converse(socket: WebSocket, client: &Client, mut pushes: mpsc::Receiver<Push>) {
+    let mut wire = Wire { socket, backlog: Backlog::new(), pushed: 0, stall: None };
     let mut running = FuturesUnordered::new();
-    let (mut outgoing, mut pushed) = (Vec::new(), Vec::new());
     // The size of the messages in `running`, each counted as at least a call's usual share of the limit.
     let mut load = 0;
+    // Pending only if no part had anything to do, and then each has arranged to be woken.
+    let mut round = |cx: &mut Context| -> Poll<Result<(), Ended>> {
+        let (mut read, mut finished) = (0, 0);
+        client.set_backlogged(!wire.backlog.takes_sends(Instant::now()));
+        while read < BURST
+            && load < limits::SOCKET_BYTES
+            && !wire.backlog.is_full()
+            && let Poll::Ready(request) = wire.poll_request(cx)?
+        {
+            read += 1;
+            load += weight(&request);
+            running.push(unconstrained(respond(client, request)));
+        }
+        while finished < 2 * BURST
+            && !wire.backlog.is_full()
+            && let Poll::Ready(Some((weight, answer))) = running.poll_next_unpin(cx)
+        {
+            finished += 1;
+            load -= weight;
+            answer.into_iter().for_each(|Answer { text, is_error }| wire.queue(text, is_error));
+        }
+        let mut pushed = Vec::new();
+        if wire.pushed < BURST && pushes.poll_recv_many(cx, &mut pushed, BURST).is_ready() {
+            finished += pushed.len();
+            pushed.into_iter().for_each(|push| wire.push(push));
+        }
+        let written = wire.write(cx)?;
+        if read + finished + written > 0 { Poll::Ready(Ok(())) } else { Poll::Pending }
+    };
     let mut turn_began = Instant::now();
-    loop {
-        tokio::select! {
-            first = socket.next(), if load < limits::SOCKET_BYTES => {
-                let more = std::iter::from_fn(|| socket.next().now_or_never());
-                for message in [first].into_iter().chain(more.take(BURST)) {
-                    let request = match message?.ok()? {
-                        Message::Text(text) => text.into(),
-                        Message::Binary(bytes) => bytes,
-                        Message::Ping(_) | Message::Pong(_) | Message::Close(_) => continue,
-                    };
-                    load += weight(&request);
-                    running.push(unconstrained(respond(client, request)));
-                    if load >= limits::SOCKET_BYTES {
-                        break;
-                    }
-                }
-            }
-            Some(first) = running.next() => {
-                let more = std::iter::from_fn(|| running.next().now_or_never().flatten());
-                for (weight, reply) in [first].into_iter().chain(more.take(BURST)) {
-                    load -= weight;
-                    outgoing.extend(reply.map(Message::text));
-                }
-            }
-            _ = pushes.recv_many(&mut pushed, BURST) => outgoing.extend(pushed.drain(..).map(|push| match push {
-                Push::Notification(text) => Message::text(text),
-                Push::Broken(reason) => Message::Close(Some(CloseFrame { code: close_code::AGAIN, reason: reason.into() })),
-            })),
-        }
-        if !outgoing.is_empty() {
-            let mut messages = futures::stream::iter(outgoing.drain(..).map(Ok));
-            timeout(limits::SOCKET_STALL, socket.send_all(&mut messages)).await.ok()?.ok()?;
-        }
+    while poll_fn(&mut round).await.is_ok() {
         if turn_began.elapsed() > TURN {
             tokio::task::yield_now().await;
             turn_began = Instant::now();
@@ -86,7 +99,74 @@ async fn converse(mut socket: WebSocket, client: &Client, mut pushes: mpsc::Rece
     }
 }
 
-async fn respond(client: &Client, request: Bytes) -> (usize, Option<String>) {
+struct Wire {
+    socket: WebSocket,
+    /// Each message with whether a subscription pushed it.
+    backlog: Backlog<(Message, bool)>,
+    /// How many of those there are. The rest wait in their subscriptions, where they cost no memory.
+    pushed: usize,
+    /// Runs while the socket takes nothing.
+    stall: Option<Pin<Box<Sleep>>>,
+}
+
+impl Wire {
+    fn poll_request(&mut self, cx: &mut Context) -> Poll<Result<Bytes, Ended>> {
+        loop {
+            match ready!(self.socket.poll_next_unpin(cx)).ok_or(Ended)?? {
+                Message::Text(text) => return Poll::Ready(Ok(text.into())),
+                Message::Binary(bytes) => return Poll::Ready(Ok(bytes)),
+                Message::Ping(_) | Message::Pong(_) | Message::Close(_) => {}
+            }
+        }
+    }
+
+    fn queue(&mut self, text: String, is_error: bool) {
+        let bytes = text.len();
+        self.backlog.push((Message::text(text), false), bytes, is_error);
+    }
+
+    fn push(&mut self, push: Push) {
+        let (bytes, message) = match push {
+            Push::Notification(text) => (text.len(), Message::text(text)),
+            Push::Broken(reason) => {
+                let frame = CloseFrame { code: close_code::AGAIN, reason: reason.into() };
+                (reason.len(), Message::Close(Some(frame)))
+            }
+        };
+        self.pushed += 1;
+        self.backlog.push((message, true), bytes, false);
+    }
+
+    /// Writes as much as the socket takes without waiting, and says how many messages that was.
+    fn write(&mut self, cx: &mut Context) -> Result<usize, Ended> {
+        let (mut written, mut room) = (0, self.socket.poll_ready_unpin(cx)?.map(Ok));
+        if room.is_ready() && !self.backlog.is_empty() {
+            self.backlog.serve(|(message, is_pushed)| {
+                self.pushed -= usize::from(is_pushed);
+                written += 1;
+                room = match self.socket.start_send_unpin(message) {
+                    Ok(()) => self.socket.poll_ready_unpin(cx),
+                    Err(error) => Poll::Ready(Err(error)),
+                };
+                matches!(room, Poll::Ready(Ok(())))
+            });
+        }
+        let is_flushed = room?.is_ready() && self.socket.poll_flush_unpin(cx)?.is_ready();
+        if is_flushed || written > 0 {
+            self.stall = None;
+        } else if self
+            .stall
+            .get_or_insert_with(|| Box::pin(sleep(limits::SOCKET_STALL)))
+            .poll_unpin(cx)
+            .is_ready()
+        {
+            return Err(Ended);
+        }
+        Ok(written)
+    }
+}
+
+async fn respond(client: &Client, request: Bytes) -> (usize, Option<Answer>) {
     (weight(&request), answer(client, &request).await)
 }
 

@@ -97,7 +97,8 @@ impl Sender {
     }
 
     /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
-    pub fn send(self: &Arc<Self>, transaction: Transaction) -> Result<Sent, RpcError> {
+    /// `is_backlogged` says that the connection has no room for its receipt.
+    pub fn send(self: &Arc<Self>, transaction: Transaction, is_backlogged: bool) -> Result<Sent, RpcError> {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
         let mut pending = self.pending.lock();
         // A pending transaction may execute, so a repeat of it joins it and is never turned away.
@@ -107,7 +108,7 @@ impl Sender {
         if !self.is_ready() {
             return Err(RpcError::NotReady(hash));
         }
-        if self.is_lagging.load(Relaxed) {
+        if is_backlogged || self.is_lagging.load(Relaxed) {
             return Err(RpcError::OVERLOADED);
         }
         let outcome = pending.admit(transaction, &marks, Instant::now()).ok_or(RpcError::OVERLOADED)?;
