@@ -19,7 +19,10 @@ use fjall::{
     PersistMode,
     config::{CompressionPolicy, PartitioningPolicy, PinningPolicy},
 };
-use flotilla_protocol::{Chain, RecordHash, Shard, Slot, codec, rpc::shard::Location};
+use flotilla_protocol::{
+    Chain, RecordHash, Shard, Slot, codec,
+    rpc::shard::{Location, Sighting, Sought},
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
@@ -151,24 +154,21 @@ impl History {
         })
     }
 
-    pub fn locate(&self, chain: Chain, hash: &TxHash) -> Result<Option<Location>> {
-        for listing in [0, 1] {
-            if let Some(row) = self.index.get(IndexKey::new(chain, hash, listing).0)? {
-                return decode(&row).map(Some);
+    pub fn sighting(&self, &Sought { chain, ref hash, through }: &Sought) -> Result<Sighting> {
+        let mut sighting = Sighting { location: self.indexed(IndexKey::new(chain, hash, 0))?, drops: 0 };
+        for listing in 1..=u8::MAX {
+            let Some(listed) = self.indexed(IndexKey::new(chain, hash, listing))? else { break };
+            sighting.location.get_or_insert(listed);
+            if listed.slot > through {
+                break;
             }
+            sighting.drops = listing;
         }
-        Ok(None)
+        Ok(sighting)
     }
 
-    /// How many times the slots up to `through` list a transaction as dropped, as far as a byte counts.
-    pub fn count_drops(&self, chain: Chain, hash: &TxHash, through: Slot) -> Result<u8> {
-        for listing in 1..=u8::MAX {
-            match self.index.get(IndexKey::new(chain, hash, listing).0)? {
-                Some(row) if decode::<Location>(&row)?.slot <= through => {}
-                _ => return Ok(listing - 1),
-            }
-        }
-        Ok(u8::MAX)
+    fn indexed(&self, key: IndexKey) -> Result<Option<Location>> {
+        self.index.get(key.0)?.map(|row| decode(&row)).transpose()
     }
 }
 
@@ -201,7 +201,7 @@ impl Batch<'_> {
 
     /// Adds one slot's listings of a dropped transaction, after those of earlier slots.
     pub fn drops(&mut self, chain: Chain, hash: &TxHash, slot: Slot, frames: &[u32]) -> Result<()> {
-        let earlier = self.history.count_drops(chain, hash, slot - 1)?;
+        let earlier = self.history.sighting(&Sought { chain, hash: *hash, through: slot - 1 })?.drops;
         for (listing, &frame) in (earlier..=u8::MAX).skip(1).zip(frames) {
             self.index(IndexKey::new(chain, hash, listing), Location { slot, frame });
         }

@@ -16,9 +16,7 @@ use flotilla_log::LogClient;
 use flotilla_net::Router;
 use flotilla_protocol::{
     Shard, Slot,
-    rpc::shard::{
-        CountDrops, Locate, Location, Parts, Progress, Read, ShardError, StoredPart, Values, Witness,
-    },
+    rpc::shard::{Locate, Parts, Progress, Read, ShardError, Sighting, Sought, StoredPart, Values, Witness},
 };
 use futures::future::try_join_all;
 use std::{sync::Arc, time::Duration};
@@ -74,12 +72,11 @@ impl Service {
     }
 
     pub fn router(self) -> Router {
-        let [reads, witnesses, index, drops, blocks] = std::array::from_fn(|_| self.clone());
+        let [reads, witnesses, index, blocks] = std::array::from_fn(|_| self.clone());
         Router::new()
             .route(move |request| reads.clone().read(request))
             .route(move |request| witnesses.clone().witness(request))
             .route(move |request| index.clone().locate(request))
-            .route(move |request| drops.clone().count_drops(request))
             .route(move |request| blocks.clone().parts(request))
             .route(move |_: Progress| std::future::ready(self.newest().map(|stored| stored.slot)))
     }
@@ -126,16 +123,17 @@ impl Service {
         }
     }
 
-    async fn locate(self, Locate { chain, hash, through }: Locate) -> Reply<Option<Location>> {
-        let stored = self.reaching(through).await?;
-        stored.held(chain, |bits| Shard::of(chain, bits, &hash))?;
-        self.on_disk(Lane::Bulk, move || stored.history.locate(chain, &hash).map(Ok)).await
-    }
-
-    async fn count_drops(self, CountDrops { chain, hash, through }: CountDrops) -> Reply<u8> {
-        let stored = self.reaching(through).await?;
-        stored.held(chain, |bits| Shard::of(chain, bits, &hash))?;
-        self.on_disk(Lane::Bulk, move || stored.history.count_drops(chain, &hash, through).map(Ok)).await
+    async fn locate(self, Locate(sought): Locate) -> Reply<Vec<Sighting>> {
+        if sought.len() > Locate::MOST {
+            return Err(ShardError::TooLarge);
+        }
+        let stored = self.reaching(sought.iter().map(|one| one.through).max().unwrap_or(0)).await?;
+        for Sought { chain, hash, .. } in &sought {
+            stored.held(*chain, |bits| Shard::of(*chain, bits, hash))?;
+        }
+        let sightings =
+            move || sought.iter().map(|one| stored.history.sighting(one)).collect::<Result<_, _>>();
+        self.on_disk(Lane::Bulk, move || sightings().map(Ok)).await
     }
 
     async fn parts(self, Parts { chain, slot, frame }: Parts) -> Reply<Vec<StoredPart>> {

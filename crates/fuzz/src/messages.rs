@@ -39,7 +39,6 @@ const ROUTES: &[(&str, &str, &str)] = &[
     ("shard.read", "gateway-0", "chain-0"),
     ("shard.witness", "gateway-0", "chain-0"),
     ("shard.locate", "gateway-0", "chain-0"),
-    ("shard.count_drops", "gateway-0", "chain-0"),
     ("shard.parts", "gateway-0", "chain-0"),
     ("chain.pin", "gateway-0", "chain-0"),
     ("chain.slice", "gateway-0", "chain-0"),

@@ -118,7 +118,18 @@ impl PlacedPart {
         self.select_with(Outline::decode, wanted)
     }
 
-    pub fn select_with(
+    /// The `wanted` transactions of a frame at home, with only what their receipts need.
+    pub fn receipts(parts: &[Self], wanted: impl Fn(&TxHash) -> bool) -> Vec<Placed> {
+        let is_wanted = |entry: &EntryOutline, _| entry.totals.home > 0 && wanted(&entry.context.hash);
+        // An entry whose outline was read always decodes.
+        parts
+            .iter()
+            .flat_map(|part| part.select_with(Outline::decode_without_calls, is_wanted))
+            .flatten()
+            .collect()
+    }
+
+    fn select_with(
         &self,
         decode: fn(&Outline, &EntryOutline) -> Result<Entry, DecodeError>,
         mut wanted: impl FnMut(&EntryOutline, Totals) -> bool,

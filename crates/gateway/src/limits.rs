@@ -62,6 +62,9 @@ pub const CLIENT_READS: usize = 1_024;
 pub const READ_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a read waits for the gateway to reach the log's committed position.
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a request for a revoked transaction's receipt waits for the redo, and how many may.
+pub const REDO_WAIT: Duration = Duration::from_secs(2);
+pub const AWAITED_REDOS: usize = 1 << 18;
 /// Rounds of fetching cold keys for one call. Each round fetches all that the last run found missing.
 pub const FETCH_ROUNDS: usize = 1_024;
 pub const LOG_QUERY_BLOCKS: u64 = 10_000;

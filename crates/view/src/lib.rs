@@ -7,6 +7,7 @@
 mod history;
 mod index;
 mod layers;
+mod lookups;
 mod pacing;
 mod replicas;
 mod shards;

@@ -121,6 +121,11 @@ impl Replicas {
         self.holders.get(chain.index()).map_or(0, |shards| shards.len().ilog2() as u8)
     }
 
+    pub fn holders(&self, shard: Shard) -> &[NodeId] {
+        let copies = self.holders.get(shard.chain.index()).and_then(|all| all.get(usize::from(shard.index)));
+        copies.map_or(&[], Vec::as_slice)
+    }
+
     /// The holders of each shard of the network.
     pub fn by_shard(&self) -> impl Iterator<Item = &[NodeId]> {
         self.holders.iter().flatten().map(Vec::as_slice)
@@ -130,7 +135,7 @@ impl Replicas {
     /// spread their requests over the copies, but a request that is already waiting is joined. One turn picks the same
     /// node for shards with the same holders.
     pub fn choose(&self, shard: Shard, turn: usize, tried: &[NodeId]) -> Option<NodeId> {
-        let holders = self.holders.get(shard.chain.index())?.get(usize::from(shard.index))?;
+        let holders = self.holders(shard);
         let in_turn = holders.iter().cycle().skip(turn.checked_rem(holders.len())?).take(holders.len());
         let now = Instant::now();
         let reluctance = |id: &NodeId| {

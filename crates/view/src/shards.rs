@@ -5,19 +5,17 @@
 
 use crate::{
     ChainKey,
+    lookups::Lookups,
     pacing::{MAX_READ_KEYS, Seat, occupy},
     replicas::{NodeId, Replica, Replicas},
 };
-use alloy_primitives::TxHash;
 use flotilla_net::Network;
 use flotilla_protocol::{
     Chain, Shard, Slot, Value,
     cluster::Cluster,
     rpc::{
         Request,
-        shard::{
-            CountDrops, Locate, Location, Parts, Progress, Read, ShardError, StoredPart, Values, Witness,
-        },
+        shard::{Locate, Parts, Progress, Read, ShardError, Sighting, Sought, StoredPart, Values, Witness},
     },
 };
 use futures::{
@@ -87,11 +85,16 @@ pub struct Unfetched {
 pub struct Shards {
     replicas: Arc<Replicas>,
     turn: Arc<AtomicUsize>,
+    lookups: Arc<Lookups>,
 }
 
 impl Shards {
     pub fn new(network: &Network, cluster: &Cluster) -> Self {
-        Self { replicas: Arc::new(Replicas::new(network, cluster)), turn: Arc::default() }
+        Self {
+            replicas: Arc::new(Replicas::new(network, cluster)),
+            turn: Arc::default(),
+            lookups: Arc::default(),
+        }
     }
 
     /// Reads keys at final slots in `window`, with one request for each node. Answers come as they
@@ -124,21 +127,14 @@ impl Shards {
         Ok((witness, nodes[node].name.clone()))
     }
 
-    /// Finds a transaction in a chain's final blocks, which must reach to `through` at least.
-    pub async fn locate(
-        &self,
-        chain: Chain,
-        hash: TxHash,
-        through: Slot,
-    ) -> Result<Option<Location>, FetchError> {
-        let shard = Shard::of(chain, self.replicas.bits(chain), &hash);
-        Ok(self.ask(shard, &Locate { chain, hash, through }, SMALL, Vec::new()).await?.0)
-    }
-
-    /// How many times a chain's final blocks up to `through` list a transaction as dropped.
-    pub async fn count_drops(&self, chain: Chain, hash: TxHash, through: Slot) -> Result<u8, FetchError> {
-        let shard = Shard::of(chain, self.replicas.bits(chain), &hash);
-        Ok(self.ask(shard, &CountDrops { chain, hash, through }, SMALL, Vec::new()).await?.0)
+    /// Looks for a transaction in a chain's final blocks.
+    pub async fn locate(&self, sought: Sought) -> Result<Sighting, FetchError> {
+        let shard = Shard::of(sought.chain, self.replicas.bits(sought.chain), &sought.hash);
+        let ask = {
+            let shards = self.clone();
+            move |batch| async move { Ok(shards.ask(shard, &Locate(batch), SMALL, Vec::new()).await?.0) }
+        };
+        self.lookups.locate(self.replicas.holders(shard), sought, ask).await
     }
 
     /// The parts of one final block, or only the one from `frame`.

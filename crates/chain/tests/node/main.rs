@@ -191,16 +191,20 @@ impl Rig {
                 block.push(StoredPart { before, part: part.encode().1 });
                 before += part.totals();
                 for hash in [part.entries[0].context.hash, part.dropped[0]] {
-                    let found = self.ask("whole", Locate { chain, hash, through: last }).await;
-                    assert_eq!(found, Ok(Some(Location { slot, frame: part.frame })));
+                    let found = self.locate(Sought { chain, hash, through: last }).await;
+                    assert_eq!(found.location, Some(Location { slot, frame: part.frame }));
                 }
             }
             let listings: usize = (1..=slot).map(|slot| 2 * self.model.at(slot).block(chain).count()).sum();
-            let counted = self.ask("whole", CountDrops { chain, hash: OFTEN_DROPPED, through: slot }).await;
-            assert_eq!(counted, Ok(listings.try_into().unwrap_or(u8::MAX)));
+            let counted = self.locate(Sought { chain, hash: OFTEN_DROPPED, through: slot }).await;
+            assert_eq!(counted.drops, listings.try_into().unwrap_or(u8::MAX));
             assert_eq!(self.ask("whole", Parts { chain, slot, frame: Some(1) }).await.unwrap(), block[1..2]);
             assert_eq!(self.ask("whole", Parts { chain, slot, frame: None }).await, Ok(block));
         }
+    }
+
+    async fn locate(&self, sought: Sought) -> Sighting {
+        self.ask("whole", Locate(vec![sought])).await.unwrap()[0]
     }
 
     async fn wait_for_final(&self, name: &str) -> Slot {
@@ -231,7 +235,9 @@ async fn serves_state_witnesses_and_history_across_a_reorg_and_a_restart() {
     rig.expect_everything().await;
     rig.expect_witnesses("whole", 1).await;
     assert_eq!(rig.ask("whole", abandoned).await, Err(ShardError::OtherBranch));
-    assert_eq!(rig.ask("whole", Locate { chain: CHAINS[0].0, hash: revoked, through: 7 }).await, Ok(None));
+    let sought = Sought { chain: CHAINS[0].0, hash: revoked, through: 7 };
+    assert_eq!(rig.locate(sought).await, Sighting::default());
+    assert_eq!(rig.ask("whole", Locate(vec![sought; Locate::MOST + 1])).await, Err(ShardError::TooLarge));
     let (keys, values) = rig.model.sample(2, 500);
     assert_eq!(rig.ask("whole", Read { oldest: 2, newest: 2, keys }).await.unwrap().values, values);
 }

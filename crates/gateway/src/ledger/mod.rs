@@ -254,9 +254,13 @@ impl Ledger {
         (self.base.record.env.branch > 0).then(|| self.stored_through())
     }
 
+    pub fn is_redoing(&self) -> bool {
+        self.owed.is_some()
+    }
+
     /// Whether a reorg revoked the transaction and the builder is yet to execute it again.
     pub fn awaits_redo(&self, hash: &TxHash) -> bool {
-        self.owed.is_some() && !self.losses(hash).revoked_on.is_empty()
+        self.is_redoing() && !self.losses(hash).revoked_on.is_empty()
     }
 
     pub fn losses(&self, hash: &TxHash) -> Losses {

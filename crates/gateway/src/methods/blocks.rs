@@ -84,6 +84,12 @@ impl Api {
         self.mirror.transaction(chain, hash).await
     }
 
+    /// Waiting for the redo takes no turn among the reads. `None` leaves the answer to [`Self::receipt`].
+    pub(super) async fn revised_receipt(&self, url: Option<Chain>, params: Option<&str>) -> Option<Json> {
+        let entry = self.mirror.revised_entry(Params::parse(params).ok()?.required(0).ok()?).await?;
+        url.is_none_or(|chain| chain == entry.block().chain).then(|| render::receipt(&entry))
+    }
+
     pub(super) async fn receipt(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
         let hash = params.required(0)?;
         self.mirror.catch_up().await?;

@@ -34,6 +34,11 @@ impl Client {
         {
             return reply;
         }
+        if method == "eth_getTransactionReceipt"
+            && let Some(receipt) = Box::pin(self.api.revised_receipt(self.chain, params)).await
+        {
+            return Ok(receipt);
+        }
         Box::pin(self.read_in_turn(method, params)).await
     }
 

@@ -7,6 +7,7 @@ mod cursor;
 mod history;
 mod parts;
 mod position;
+mod revised;
 mod state;
 mod transactions;
 
@@ -28,6 +29,7 @@ use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use parts::Parts;
 use position::{Position, behind};
 use quick_cache::sync::Cache;
+use revised::Revised;
 use std::sync::Arc;
 use tokio::sync::{broadcast, watch};
 
@@ -49,6 +51,7 @@ pub struct Mirror {
     reorgs: broadcast::Sender<Upheaval>,
     headers: Cache<Slot, SlotHeader>,
     parts: Arc<Parts>,
+    revised: Revised,
 }
 
 struct Head {
@@ -83,6 +86,7 @@ impl Mirror {
             reorgs: broadcast::Sender::new(UNREAD_REORGS),
             headers: Cache::new(CACHED_HEADERS),
             parts: Parts::new(),
+            revised: Revised::default(),
         }
     }
 
@@ -92,7 +96,15 @@ impl Mirror {
 
     /// Adds a frame to the ledger.
     pub fn extend(&self, frame: &Frame, parts: Vec<Outline>) -> Result<Vec<PlacedPart>, ExtendError> {
-        self.head.write().ledger.extend(frame, parts)
+        let (parts, is_redoing) = {
+            let ledger = &mut self.head.write().ledger;
+            (ledger.extend(frame, parts)?, ledger.is_redoing())
+        };
+        self.revised.executed(&parts);
+        if !is_redoing {
+            self.revised.clear();
+        }
+        Ok(parts)
     }
 
     /// Adds to the view a frame that the ledger has.

@@ -4,14 +4,16 @@ use super::Mirror;
 use crate::{
     block::{BlockRef, Placed},
     ledger::Place,
+    limits,
     rpc::RpcError,
 };
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
     Chain, ChainSet, Slot,
-    rpc::shard::{Location, StoredPart},
+    rpc::shard::{Location, Sought, StoredPart},
 };
-use futures::future::{ready, try_join_all};
+use futures::future::{join, ready, try_join_all};
+use tokio::time::timeout;
 
 /// A part, with its block and the number of its frame.
 type InFrame = (BlockRef, u32, StoredPart);
@@ -42,6 +44,21 @@ impl Mirror {
     /// Whether a held slot executed the transaction. This alone is cheap enough to ask of every send.
     pub fn executed_recently(&self, hash: &TxHash) -> bool {
         self.ledger().is_ok_and(|ledger| ledger.executed(hash).is_some())
+    }
+
+    /// Waits a while for a revoked transaction's new entry at home. `None` if it awaits no redo, or gets no entry in
+    /// time, or has lost that one too.
+    pub async fn revised_entry(&self, hash: TxHash) -> Option<Placed> {
+        // The ledger's guard keeps the frame from passing between the question and the watch.
+        let entry = self
+            .ledger()
+            .ok()
+            .filter(|ledger| ledger.awaits_redo(&hash))
+            .and_then(|_held| self.revised.watch(hash))?;
+        let (caught_up, entry) = join(self.catch_up(), timeout(limits::REDO_WAIT, entry)).await;
+        let (entry, ledger) = (caught_up.ok().and(entry.ok())?.ok()?, self.ledger().ok()?);
+        let (place, held) = ledger.executed(&hash)?;
+        (held.block(place.home) == *entry.block()).then_some(entry)
     }
 
     /// The transaction as one chain's block lists it.
@@ -95,7 +112,7 @@ impl Mirror {
         };
         let Some(home) = found.map(|found| found.home).or(losses.home) else { return Ok(None) };
         let stored_drops = match drops_through {
-            Some(through) => self.view.shards().count_drops(home, hash, through).await?,
+            Some(through) => self.view.shards().locate(Sought { chain: home, hash, through }).await?.drops,
             None => 0,
         };
         let revisions = losses.receipts.saturating_add(stored_drops.into());
@@ -162,10 +179,12 @@ impl Mirror {
         through: Option<Slot>,
     ) -> Result<Option<(Chain, Location)>, RpcError> {
         let Some(through) = through else { return Ok(None) };
-        let asked = try_join_all(chains.iter().map(|chain| self.view.shards().locate(chain, hash, through)));
+        let asked = try_join_all(
+            chains.iter().map(|chain| self.view.shards().locate(Sought { chain, hash, through })),
+        );
         let answers = chains.iter().zip(asked.await?);
         // A chain node may be ahead of this gateway, whose other answers would then contradict this one.
-        let mut known = answers.filter_map(|(chain, location)| Some((chain, location?)));
+        let mut known = answers.filter_map(|(chain, sighting)| Some((chain, sighting.location?)));
         let finalized = self.ledger()?.heights().finalized;
         Ok(known.find(|(_, location)| location.slot <= finalized))
     }

@@ -21,7 +21,7 @@ pub use pending::{Nonce, Outcome};
 use crate::{block::PlacedPart, limits, mirror::Mirror, rpc::RpcError};
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use flotilla_net::Node;
-use flotilla_protocol::{Chain, EntryOutline, Event, Lease, Outline, Transaction};
+use flotilla_protocol::{Chain, Event, Lease, Transaction};
 use label::Marks;
 use parking_lot::Mutex;
 use pending::{Generation, Pending};
@@ -127,14 +127,7 @@ impl Sender {
                 parts.iter().flat_map(|part| &part.outline.entries).filter(|entry| entry.totals.home > 0);
             at_home.map(|entry| entry.context.hash).filter(|hash| pending.home_of(hash).is_some()).collect()
         };
-        let is_awaited =
-            |entry: &EntryOutline, _| entry.totals.home > 0 && awaited.contains(&entry.context.hash);
-        // An entry whose outline was read always decodes.
-        let receipts: Vec<_> = parts
-            .iter()
-            .flat_map(|part| part.select_with(Outline::decode_without_calls, is_awaited))
-            .flatten()
-            .collect();
+        let receipts = PlacedPart::receipts(parts, |hash| awaited.contains(hash));
         // Waking all waiters at once lets each connection send its receipts in one write.
         let (mut pending, now) = (self.pending.lock(), Instant::now());
         receipts.into_iter().for_each(|transaction| pending.executed(transaction, now));

@@ -6,13 +6,10 @@ use crate::{
 };
 use alloy_primitives::{TxHash, map::HashMap};
 use flotilla_protocol::{Branch, Slot};
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::RangeInclusive,
-};
+use std::collections::{BTreeMap, VecDeque};
 
-/// How many revoked transactions a lane asks about at once.
-const SEEK_WINDOW: RangeInclusive<usize> = 32..=2048;
+/// How many revoked transactions a lane asks about at once. Gateways hold each question until the redo gets there.
+pub const SEEK_WINDOW: usize = 16_384;
 /// How long to wait before asking again about one that the builder's redo has not reached.
 const SEEK_DELAY: Micros = 20_000;
 
@@ -72,9 +69,6 @@ pub struct Sought {
 }
 
 /// Transactions whose outcome is asked for by hash, in the order of their old receipts, as in the builder's redo.
-///
-/// The window grows with each answer and shrinks with each miss. So the asking keeps up with the redo, and
-/// costs the gateways little once it has caught up.
 #[derive(Default)]
 pub struct Seeker {
     waiting: BTreeMap<u64, Sought>,
@@ -82,7 +76,6 @@ pub struct Seeker {
     /// Recent misses, and when each may be asked about again. They keep their places in the window.
     resting: VecDeque<(Micros, Sought)>,
     turns: u64,
-    widening: usize,
 }
 
 impl Seeker {
@@ -100,7 +93,7 @@ impl Seeker {
         while let Some((_, sought)) = self.resting.pop_front_if(|(due, _)| *due <= now) {
             self.waiting.insert(sought.turn, sought);
         }
-        while self.asked.len() + self.resting.len() < SEEK_WINDOW.start() + self.widening {
+        while self.asked.len() + self.resting.len() < SEEK_WINDOW {
             let Some(next) = self.waiting.first_entry() else { return };
             let Some(gateway) = ask(next.get()) else { return };
             let sought = next.remove();
@@ -110,12 +103,10 @@ impl Seeker {
 
     /// Give it back to [`Self::missed`] if the answer is no outcome.
     pub fn answered(&mut self, id: SendId) -> Option<Sought> {
-        self.widening = (self.widening + 1).min(SEEK_WINDOW.end() - SEEK_WINDOW.start());
         self.asked.remove(&id).map(|(_, sought)| sought)
     }
 
     pub fn missed(&mut self, now: Micros, sought: Sought) {
-        self.widening = self.widening.saturating_sub(2);
         self.resting.push_back((now + SEEK_DELAY, Sought { misses: sought.misses + 1, ..sought }));
     }
 

@@ -28,7 +28,7 @@ const RETRY_DELAY: Micros = 200_000;
 /// For how long a transaction in doubt is sent again when it is refused.
 const DOUBT_PATIENCE: Micros = 10_000_000;
 /// Every so many misses, a revoked transaction's status is asked for, in case it was dropped.
-const MISSES_PER_STATUS: u32 = 16;
+const MISSES_PER_STATUS: u32 = 4;
 
 /// A request's id is a send's id with one of these in its low two bits.
 const SEND: u64 = 0;

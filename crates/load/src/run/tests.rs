@@ -1,11 +1,18 @@
 //! A session against scripted gateways.
 
-use super::{Shared, link::LinkEvent, session::Session, shared::FinalSlot};
+use super::{
+    Shared,
+    link::LinkEvent,
+    receipts::{SEEK_WINDOW, Seeker, Tracked},
+    session::Session,
+    shared::FinalSlot,
+};
 use crate::{
     Population, Traffic, Workload,
     history::{GatewayId, Header, Item, Micros, Outcome, SendId, Writer},
 };
 use alloy_primitives::B256;
+use flotilla_protocol::Chain;
 use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -227,19 +234,22 @@ fn a_send_in_doubt_that_is_refused_for_long_enough_is_given_up_but_never_called_
 }
 
 #[test]
-fn asking_after_revoked_transactions_speeds_up_with_answers_and_backs_off_with_misses() {
-    let mut script = Script::new();
-    for _ in 0..400 {
-        let (_, request) = script.send();
-        script.answer(&request, receipt(4, 0));
-    }
-    script.reorg(1, 3);
-    let (miss, hit) = (Value::Null, receipt(4, 1));
-    let windows = [&miss, &hit, &hit, &miss, &miss].map(|answer| {
-        script.wait(SECOND);
-        let requests = script.requests("eth_getTransactionReceipt");
-        requests.iter().for_each(|request| script.answer(request, answer.clone()));
-        requests.len()
-    });
-    assert_eq!(windows, [32, 32, 64, 128, 32]);
+fn only_a_window_of_revoked_transactions_is_asked_after_and_oldest_first() {
+    let (mut seeker, account) = (Seeker::default(), (0, Chain::new(1).unwrap()));
+    (0..SEEK_WINDOW as u64 + 5)
+        .for_each(|id| seeker.seek(Tracked { id, hash: B256::ZERO, account, nonce: id }));
+    let poll = |seeker: &mut Seeker, now| {
+        let mut asked = Vec::new();
+        seeker.poll(now, |sought| {
+            asked.push(sought.tracked.id);
+            Some(0)
+        });
+        asked
+    };
+    assert_eq!(poll(&mut seeker, 0), Vec::from_iter(0..SEEK_WINDOW as u64));
+    seeker.answered(0);
+    let missed = seeker.answered(1).unwrap();
+    seeker.missed(0, missed);
+    assert_eq!(poll(&mut seeker, 1), [SEEK_WINDOW as u64], "a miss keeps its place");
+    assert_eq!(poll(&mut seeker, SECOND), [1]);
 }

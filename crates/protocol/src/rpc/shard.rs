@@ -50,23 +50,30 @@ pub struct Witness {
 }
 request!(Witness, "shard.witness", Result<bytes::Bytes, ShardError>);
 
-/// Finds a transaction in a chain's final blocks. The node must have stored every slot up to `through`.
+/// Looks for transactions in the final blocks of any chains on this node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Locate {
-    pub chain: Chain,
-    pub hash: TxHash,
-    pub through: Slot,
-}
-request!(Locate, "shard.locate", Result<Option<Location>, ShardError>);
+pub struct Locate(pub Vec<Sought>);
+request!(Locate, "shard.locate", Result<Vec<Sighting>, ShardError>);
 
-/// How many times a chain's final blocks up to `through` list a transaction as dropped.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CountDrops {
+impl Locate {
+    pub const MOST: usize = 1024;
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sought {
     pub chain: Chain,
     pub hash: TxHash,
+    /// The node must have stored every slot up to this one.
     pub through: Slot,
 }
-request!(CountDrops, "shard.count_drops", Result<u8, ShardError>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// It may be in a slot after `through`.
+    pub location: Option<Location>,
+    /// How many times the blocks up to `through` list the transaction as dropped.
+    pub drops: u8,
+}
 
 /// The part that has an entry for a transaction or, failing that, the first that lists it as dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
