@@ -64,6 +64,7 @@ pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
     let log = LogClient::new(&node.net, node.cluster.clone());
     let service = Service::new(published, failures, log.clone(), node.spec.threads)?;
     let router = transfer::add_routes(service.clone().router(), service);
+    let router = flotilla_view::add_relay_routes(router, &node.net, &node.cluster);
     let work = async {
         let settings = Settings::new(&node.spec, node.data_dir.clone());
         let chains = settings.shards.iter().map(|shard| shard.chain).collect();

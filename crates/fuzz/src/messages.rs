@@ -42,6 +42,8 @@ const ROUTES: &[(&str, &str, &str)] = &[
     ("shard.parts", "gateway-0", "chain-0"),
     ("chain.pin", "gateway-0", "chain-0"),
     ("chain.slice", "gateway-0", "chain-0"),
+    ("shard.relay_read", "gateway-0", "chain-0"),
+    ("shard.relay_progress", "gateway-0", "chain-0"),
 ];
 
 static PEERS: LazyLock<Vec<Peer>> = LazyLock::new(|| {

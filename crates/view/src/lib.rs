@@ -2,13 +2,17 @@
 //!
 //! - [`View`] is the state in memory. It does no I/O, and says which keys it lacks.
 //! - [`Shards`] asks the chain nodes for those keys, and for witnesses and history.
+//!   In a large cluster some of them [relay](add_relay_routes) its reads to the others.
 //! - [`SharedView`] joins the two for many readers and one writer.
 
+mod flight;
+mod groups;
 mod history;
 mod index;
 mod layers;
 mod lookups;
 mod pacing;
+mod relay;
 mod replicas;
 mod shards;
 mod shared;
@@ -18,6 +22,7 @@ mod view;
 
 pub use index::Census;
 pub use layers::{Gone, Point};
+pub use relay::add_relay_routes;
 pub use shards::{FetchError, Fetched, Shards, Unfetched};
 pub use shared::{LoadError, SharedView, Snapshot};
 pub use view::{At, View};

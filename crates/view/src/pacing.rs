@@ -1,19 +1,20 @@
-//! Keeps requests from flooding this machine's network when there are hundreds of chain nodes.
+//! Keeps reads from flooding this machine's network when there are hundreds of chain nodes.
 //!
-//! A batch of keys touches nearly every node, and a machine runs out of packets long before it runs out of bytes. So
-//! only a few requests are in flight at once. Reads that wait for the same node go out together when its turn comes,
-//! which makes requests larger under load rather than more frequent.
+//! A machine runs out of packets long before it runs out of bytes. So only so many requests are in flight, and the
+//! reads that wait for one group of nodes go out together. That makes requests larger under load, not more frequent.
 
 use crate::{
-    replicas::{NodeId, Replica, Replicas},
-    shards::{FetchError, SMALL},
+    ChainKey,
+    replicas::{NodeId, Replica},
+    shards::FetchError,
 };
-use flotilla_protocol::rpc::shard::{Read, ShardError, Values};
-use std::{ops::Range, pin::pin, sync::Arc};
-use tokio::{
-    sync::{SemaphorePermit, watch},
-    time::timeout,
+use flotilla_protocol::{
+    Slot,
+    rpc::shard::{Read, ShardError, Values},
 };
+use futures::{FutureExt, TryFutureExt, future::pending};
+use std::{collections::VecDeque, ops::RangeInclusive};
+use tokio::sync::oneshot;
 
 /// The most keys in one request.
 pub(crate) const MAX_READ_KEYS: usize = 4096;
@@ -22,118 +23,101 @@ pub(crate) const READS_IN_FLIGHT: usize = 64;
 /// Likewise for questions about history, which clients can ask without limit and which must not hold up reads.
 pub(crate) const LOOKUPS_IN_FLIGHT: usize = 32;
 
-/// A request that has not gone yet, and can take more keys.
-pub(crate) struct Waiting {
-    request: Read,
-    flight: watch::Receiver<Flight>,
+/// The batches of one group that have not gone yet, and can take more keys.
+#[derive(Default)]
+pub(crate) struct Queue {
+    pub batches: VecDeque<Batch>,
 }
 
-enum Flight {
-    Waiting,
-    Sent,
-    Landed(Result<Values, FetchError>),
+pub(crate) struct Batch {
+    window: RangeInclusive<Slot>,
+    pub keys: usize,
+    pub parts: Vec<Part>,
 }
 
-/// One read's share of a request.
+/// What a batch asks of one node.
+pub(crate) struct Part {
+    pub node: NodeId,
+    pub request: Read,
+    pub readers: Readers,
+}
+
+/// Those who wait for one part, in the order of their keys.
+#[derive(Default)]
+pub(crate) struct Readers {
+    /// Each with the place of its first key.
+    answers: Vec<(usize, oneshot::Sender<Result<Values, FetchError>>)>,
+    overdue: Vec<oneshot::Sender<()>>,
+}
+
+/// One read's share of a part.
 pub(crate) struct Seat {
-    keys: Range<usize>,
-    flight: watch::Receiver<Flight>,
+    answer: oneshot::Receiver<Result<Values, FetchError>>,
+    overdue: oneshot::Receiver<()>,
+}
+
+impl Queue {
+    /// Adds at most [`MAX_READ_KEYS`] keys to a batch that waits, or starts one.
+    pub fn join(&mut self, node: NodeId, window: &RangeInclusive<Slot>, keys: &[ChainKey]) -> Seat {
+        let fits = |batch: &Batch| batch.window == *window && batch.keys + keys.len() <= MAX_READ_KEYS;
+        let place = self.batches.iter().position(fits).unwrap_or_else(|| {
+            self.batches.push_back(Batch { window: window.clone(), keys: 0, parts: Vec::new() });
+            self.batches.len() - 1
+        });
+        let Batch { keys: count, parts, .. } = &mut self.batches[place];
+        *count += keys.len();
+        let place = parts.iter().position(|part| part.node == node).unwrap_or_else(|| {
+            let request = Read { oldest: *window.start(), newest: *window.end(), keys: Vec::new() };
+            parts.push(Part { node, request, readers: Readers::default() });
+            parts.len() - 1
+        });
+        let Part { request, readers, .. } = &mut parts[place];
+        let ((answerer, answer), (alarm, overdue)) = (oneshot::channel(), oneshot::channel());
+        readers.answers.push((request.keys.len(), answerer));
+        readers.overdue.push(alarm);
+        request.keys.extend_from_slice(keys);
+        Seat { answer, overdue }
+    }
+
+    pub fn has(&self, node: NodeId) -> bool {
+        self.batches.back().is_some_and(|batch| batch.parts.iter().any(|part| part.node == node))
+    }
+}
+
+impl Part {
+    /// Hands each reader its own values, if the answer fits the request.
+    pub fn land(self, owner: &Replica, answer: Result<Values, FetchError>) {
+        let Read { oldest, newest, keys } = self.request;
+        let mut answer = answer.and_then(|all| {
+            let fits = all.values.len() == keys.len() && (oldest..=newest).contains(&all.slot);
+            let misfit = || owner.refused(ShardError::Failed("its answer does not fit the request".into()));
+            fits.then_some(all).ok_or_else(misfit)
+        });
+        for (first, reader) in self.readers.answers.into_iter().rev() {
+            let share = answer.as_mut().map_err(|error| error.clone()).map(|Values { slot, values }| {
+                let values = if first == 0 { std::mem::take(values) } else { values.split_off(first) };
+                Values { slot: *slot, values }
+            });
+            _ = reader.send(share);
+        }
+    }
+}
+
+impl Readers {
+    /// Tells them to ask another copy too.
+    pub fn overdue(&mut self) {
+        self.overdue.drain(..).for_each(|reader| _ = reader.send(()));
+    }
+
+    pub fn have_left(&self) -> bool {
+        self.answers.iter().all(|(_, reader)| reader.is_closed())
+    }
 }
 
 impl Seat {
-    /// Adds a read to a request that waits for `node`, or starts one.
-    pub fn take(replicas: &Arc<Replicas>, node: NodeId, read: &Read) -> Self {
-        let mut queue = replicas.nodes[node].waiting.lock();
-        let fits = |Waiting { request, .. }: &Waiting| {
-            (request.oldest, request.newest) == (read.oldest, read.newest)
-                && request.keys.len() + read.keys.len() <= MAX_READ_KEYS
-        };
-        let place = queue.iter().position(fits).unwrap_or_else(|| {
-            let (progress, flight) = watch::channel(Flight::Waiting);
-            queue.push(Waiting { request: Read { keys: Vec::new(), ..*read }, flight });
-            tokio::spawn(fly(replicas.clone(), node, progress));
-            queue.len() - 1
-        });
-        let Waiting { request, flight } = &mut queue[place];
-        let first = request.keys.len();
-        request.keys.extend(&read.keys);
-        Self { keys: first..request.keys.len(), flight: flight.clone() }
-    }
-
-    pub async fn sent(&mut self) {
-        _ = self.flight.wait_for(|flight| !matches!(flight, Flight::Waiting)).await;
-    }
-
-    pub async fn answer(mut self) -> Result<Values, FetchError> {
-        match self.flight.wait_for(|flight| matches!(flight, Flight::Landed(_))).await.as_deref() {
-            Ok(Flight::Landed(Ok(all))) => {
-                Ok(Values { slot: all.slot, values: all.values[self.keys].to_vec() })
-            }
-            Ok(Flight::Landed(Err(error))) => Err(error.clone()),
-            _ => Err(FetchError::Stopped),
-        }
-    }
-}
-
-/// Waits for room, and sends the request with whatever keys it has by then.
-async fn fly(replicas: Arc<Replicas>, node: NodeId, progress: watch::Sender<Flight>) {
-    let room = replicas.reads.acquire().await.ok();
-    let replica = &replicas.nodes[node];
-    let ours = progress.subscribe();
-    let waiting = replica.waiting.lock().extract_if(.., |waiting| waiting.flight.same_channel(&ours)).next();
-    let Some(Waiting { request, .. }) = waiting else { return };
-    progress.send_replace(Flight::Sent);
-
-    let answer = occupy(room, replica, replica.call(&request, SMALL)).await.and_then(|answer| {
-        let fits = answer.values.len() == request.keys.len()
-            && (request.oldest..=request.newest).contains(&answer.slot);
-        let misfit = || replica.refused(ShardError::Failed("its answer does not fit the request".into()));
-        fits.then_some(answer).ok_or_else(misfit)
-    });
-    progress.send_replace(Flight::Landed(answer));
-}
-
-/// Keeps `room` during a call. A slow or dead node gives it up, so that it holds nobody else back.
-pub(crate) async fn occupy<T>(
-    room: Option<SemaphorePermit<'_>>,
-    replica: &Replica,
-    call: impl Future<Output = T>,
-) -> T {
-    let mut call = pin!(call);
-    let prompt = timeout(replica.patience(), &mut call).await;
-    drop(room);
-    match prompt {
-        Ok(answer) => answer,
-        Err(_) => call.await,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use alloy_primitives::{Address, U256};
-    use flotilla_net::testing::{TestCluster, specs};
-    use flotilla_protocol::{Chain, Key, Params, cluster::Role};
-    use futures::FutureExt;
-
-    #[tokio::test]
-    async fn with_no_room_nothing_goes_and_reads_join_one_request() {
-        let cluster = TestCluster::new(Params::default(), specs(Role::Chain, 1));
-        let replicas = Arc::new(Replicas::new(&cluster.operator(), &cluster.cluster));
-        let room = replicas.reads.acquire_many(READS_IN_FLIGHT as u32).await.unwrap();
-        let mut seats = Vec::new();
-        for slot in 0..100 {
-            let keys = vec![(Chain::new(1).unwrap(), Key::Storage(Address::ZERO, U256::from(slot)))];
-            seats.push(Seat::take(&replicas, 0, &Read { oldest: 0, newest: 0, keys }));
-            tokio::task::yield_now().await;
-        }
-        let waiting =
-            || Vec::from_iter(replicas.nodes[0].waiting.lock().iter().map(|one| one.request.keys.len()));
-        assert_eq!(waiting(), [100]);
-        assert!(seats.iter_mut().all(|seat| seat.sent().now_or_never().is_none()));
-
-        drop(room);
-        seats[99].sent().await;
-        assert!(waiting().is_empty());
+    /// The answer, and a future that ends only if the answer is overdue.
+    pub fn split(self) -> (impl Future<Output = Result<Values, FetchError>>, impl Future<Output = ()>) {
+        let overdue = self.overdue.or_else(|_| pending::<Result<(), ()>>()).map(drop);
+        (self.answer.map(|answer| answer.unwrap_or(Err(FetchError::Stopped))), overdue)
     }
 }

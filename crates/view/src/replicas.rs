@@ -1,17 +1,24 @@
 //! Which chain nodes hold each shard, and which of them to ask.
 
 use crate::{
-    pacing::{LOOKUPS_IN_FLIGHT, READS_IN_FLIGHT, Waiting},
-    shards::{FetchError, Waits},
+    groups::{Rota, group_size},
+    pacing::{LOOKUPS_IN_FLIGHT, Queue, READS_IN_FLIGHT},
+    shards::{FetchError, SMALL, Waits},
 };
 use flotilla_net::{Network, Peer};
 use flotilla_protocol::{
     Chain, Shard,
     cluster::{Cluster, Role},
-    rpc::{Request, shard::ShardError},
+    rpc::{
+        Request,
+        shard::{Relay, Relayable, ShardError},
+    },
 };
 use parking_lot::Mutex;
-use std::time::Duration;
+use std::{
+    hash::{BuildHasher, RandomState},
+    time::Duration,
+};
 use tokio::{sync::Semaphore, time::Instant};
 
 /// How long a node that was slow or failed is asked last.
@@ -25,15 +32,48 @@ pub(crate) type NodeId = usize;
 
 pub(crate) struct Replica {
     pub name: String,
-    pub waiting: Mutex<Vec<Waiting>>,
     peer: Peer,
     health: Mutex<Health>,
 }
 
 struct Health {
-    /// A moving average.
-    latency: Duration,
+    latency: Latency,
     shunned_until: Instant,
+    /// Its last direct read was too slow for a relay to wait for.
+    lagging: bool,
+}
+
+/// A moving average.
+#[derive(Default)]
+struct Latency(Duration);
+
+impl Latency {
+    fn add(&mut self, sample: Duration) {
+        self.0 = (self.0 * 7 + sample) / 8;
+    }
+
+    fn patience(&self, times: u32) -> Duration {
+        (self.0 * times).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+    }
+}
+
+/// Nodes whose reads travel together.
+pub(crate) struct Group {
+    pub rota: Rota,
+    pub queue: Mutex<Queue>,
+    /// Of relayed reads, which take two round trips.
+    latency: Mutex<Latency>,
+}
+
+impl Group {
+    /// How long a relay is to wait for the owners.
+    pub fn wait(&self) -> Duration {
+        self.latency.lock().patience(2)
+    }
+
+    pub fn took(&self, latency: Duration) {
+        self.latency.lock().add(latency);
+    }
 }
 
 impl Replica {
@@ -48,9 +88,15 @@ impl Replica {
             FetchError::Unreachable { node: self.name.clone(), cause: error.to_string() }
         })?;
         if waits.hedge.is_none() {
-            self.answered(started.elapsed());
+            self.health.lock().latency.add(started.elapsed());
         }
         answer.map_err(|error| self.refused(error))
+    }
+
+    /// The answers that this node gets from others. There are none if it fails.
+    pub async fn relay<R: Relayable>(&self, request: &Relay<R>) -> Vec<Option<R::Response>> {
+        let answers = self.call(request, Waits { hedge: Some(request.wait), ..SMALL }).await;
+        answers.ok().filter(|answers| answers.len() == request.requests.len()).unwrap_or_default()
     }
 
     pub fn refused(&self, error: ShardError) -> FetchError {
@@ -60,9 +106,16 @@ impl Replica {
         FetchError::Refused { node: self.name.clone(), error }
     }
 
-    fn answered(&self, latency: Duration) {
-        let mut health = self.health.lock();
-        health.latency = (health.latency * 7 + latency) / 8;
+    pub fn is_lagging(&self) -> bool {
+        self.health.lock().lagging
+    }
+
+    pub fn set_lagging(&self, lagging: bool) {
+        self.health.lock().lagging = lagging;
+    }
+
+    pub fn is_shunned(&self) -> bool {
+        self.health.lock().shunned_until > Instant::now()
     }
 
     pub fn shun(&self) {
@@ -74,12 +127,14 @@ impl Replica {
     }
 
     pub fn patience(&self) -> Duration {
-        (self.health.lock().latency * 4).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+        self.health.lock().latency.patience(4)
     }
 }
 
 pub(crate) struct Replicas {
     pub nodes: Vec<Replica>,
+    pub groups: Vec<Group>,
+    pub group_size: usize,
     /// A permit for each request that may be in flight.
     pub reads: Semaphore,
     pub lookups: Semaphore,
@@ -100,20 +155,34 @@ impl Replicas {
                     copies.push(id);
                 }
             }
-            let health = Mutex::new(Health { latency: Duration::ZERO, shunned_until: Instant::now() });
-            nodes.push(Replica {
-                name: spec.name.clone(),
-                waiting: Mutex::default(),
-                peer: network.peer(spec),
-                health,
+            let health = Mutex::new(Health {
+                latency: Latency::default(),
+                shunned_until: Instant::now(),
+                lagging: false,
             });
+            nodes.push(Replica { name: spec.name.clone(), peer: network.peer(spec), health });
         }
+        let group_size = group_size(nodes.len());
+        let group = |first| Group {
+            rota: Rota::new(
+                first..nodes.len().min(first + group_size),
+                RandomState::new().hash_one(first) as usize,
+            ),
+            queue: Mutex::default(),
+            latency: Mutex::default(),
+        };
         Self {
+            groups: (0..nodes.len()).step_by(group_size).map(group).collect(),
+            group_size,
             nodes,
             reads: Semaphore::new(READS_IN_FLIGHT),
             lookups: Semaphore::new(LOOKUPS_IN_FLIGHT),
             holders,
         }
+    }
+
+    pub fn group_of(&self, node: NodeId) -> &Group {
+        &self.groups[node / self.group_size]
     }
 
     /// The chain has `2^bits` shards.
@@ -139,9 +208,8 @@ impl Replicas {
         let in_turn = holders.iter().cycle().skip(turn.checked_rem(holders.len())?).take(holders.len());
         let now = Instant::now();
         let reluctance = |id: &NodeId| {
-            let Replica { health, waiting, .. } = &self.nodes[*id];
-            let welcome_from = health.lock().shunned_until.max(now);
-            (welcome_from, waiting.lock().is_empty())
+            let welcome_from = self.nodes[*id].health.lock().shunned_until.max(now);
+            (welcome_from, !self.group_of(*id).queue.lock().has(*id))
         };
         in_turn.copied().filter(|id| !tried.contains(id)).min_by_key(reluctance)
     }

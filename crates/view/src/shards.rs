@@ -4,10 +4,11 @@
 //! asked too and the first good answer wins. The loser is then asked last for a while.
 
 use crate::{
-    ChainKey,
+    ChainKey, flight,
+    groups::Rota,
     lookups::Lookups,
-    pacing::{MAX_READ_KEYS, Seat, occupy},
-    replicas::{NodeId, Replica, Replicas},
+    pacing::{MAX_READ_KEYS, Seat},
+    replicas::{NodeId, Replicas},
 };
 use flotilla_net::Network;
 use flotilla_protocol::{
@@ -15,12 +16,12 @@ use flotilla_protocol::{
     cluster::Cluster,
     rpc::{
         Request,
-        shard::{Locate, Parts, Progress, Read, ShardError, Sighting, Sought, StoredPart, Values, Witness},
+        shard::{Locate, Parts, Progress, Relay, ShardError, Sighting, Sought, StoredPart, Values, Witness},
     },
 };
 use futures::{
     FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt,
-    future::{BoxFuture, join_all, select_ok},
+    future::{BoxFuture, Either, join_all, ready, select_ok},
     stream::{self, BoxStream, FuturesUnordered},
 };
 use std::{
@@ -36,7 +37,7 @@ use std::{
 use tokio::time::{sleep, timeout};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-/// Nodes are asked for their progress this far apart, since hundreds at once would hold up other traffic.
+/// Groups are asked for their progress this far apart, since all at once would hold up other traffic.
 const PROGRESS_SPACING: Duration = Duration::from_millis(1);
 
 /// How long to wait for one copy.
@@ -85,6 +86,7 @@ pub struct Unfetched {
 pub struct Shards {
     replicas: Arc<Replicas>,
     turn: Arc<AtomicUsize>,
+    polls: Arc<AtomicUsize>,
     lookups: Arc<Lookups>,
 }
 
@@ -93,11 +95,12 @@ impl Shards {
         Self {
             replicas: Arc::new(Replicas::new(network, cluster)),
             turn: Arc::default(),
+            polls: Arc::default(),
             lookups: Arc::default(),
         }
     }
 
-    /// Reads keys at final slots in `window`, with one request for each node. Answers come as they
+    /// Reads keys at final slots in `window`, with one request for each node or group of nodes. Answers come as they
     /// arrive, so a slow shard holds up only the keys that went with it. Each key is in one answer.
     pub fn read(
         &self,
@@ -152,18 +155,39 @@ impl Shards {
 
     /// The newest final slot that some copy of every shard can serve, if each has a copy that answers.
     pub async fn progress(&self) -> Option<Slot> {
-        let waits = Waits { give_up: PROGRESS_INTERVAL, ..SMALL };
-        let ask = async |(place, replica): (u32, &Replica)| {
+        let poll = self.polls.fetch_add(1, Relaxed);
+        let ask = async |(place, rota): (u32, &Rota)| {
             sleep(PROGRESS_SPACING * place).await;
-            replica.call(&Progress, waits).await.inspect(|_| replica.welcome()).ok()
+            self.progress_of(rota, poll).await
         };
-        let reached = join_all((0..).zip(&self.replicas.nodes).map(ask)).await;
+        let rotas = self.replicas.groups.iter().map(|group| &group.rota);
+        let reached = join_all((0..).zip(rotas).map(ask)).await.concat();
         self.replicas.by_shard().map(|holders| holders.iter().filter_map(|id| reached[*id]).max()).min()?
     }
 
     /// Polls [`Self::progress`] for ever. That also finds dead nodes, and those that are back, before a read has to.
     pub fn watch_progress(&self) -> BoxStream<'_, Slot> {
         stream::repeat(()).filter_map(|()| sleep(PROGRESS_INTERVAL).then(|()| self.progress())).boxed()
+    }
+
+    /// Each member's progress. They relay in turn, which keeps their connections open and in use when reads are few.
+    async fn progress_of(&self, rota: &Rota, poll: usize) -> Vec<Option<Slot>> {
+        let (nodes, mut relayed) = (&self.replicas.nodes, Vec::new());
+        if rota.members.len() > 1 {
+            let requests = rota.members.clone().map(|member| (member, Progress)).collect();
+            let request = Relay { wait: PROGRESS_INTERVAL / 4, requests };
+            let answers = nodes[rota.after(rota.first, poll)].relay(&request);
+            relayed = timeout(PROGRESS_INTERVAL / 2, answers).await.unwrap_or_default();
+        }
+        let settle = async |(member, relayed): (NodeId, Option<Result<Slot, ShardError>>)| {
+            let answer = match relayed {
+                Some(answer) => answer.map_err(|error| nodes[member].refused(error)),
+                None => nodes[member].call(&Progress, Waits { give_up: PROGRESS_INTERVAL, ..SMALL }).await,
+            };
+            answer.inspect(|_| nodes[member].welcome()).ok()
+        };
+        relayed.resize(rota.members.len(), None);
+        join_all(rota.members.clone().zip(relayed).map(settle)).await
     }
 
     fn shard_of(&self, (chain, key): &ChainKey) -> Shard {
@@ -187,45 +211,55 @@ impl Shards {
             let node = chosen.entry(shard).or_insert_with(|| self.replicas.choose(shard, turn, &tried));
             by_node.entry(node.ok_or(shard)).or_default().push(key);
         }
-        let requests =
-            by_node.iter().flat_map(|(node, keys)| keys.chunks(MAX_READ_KEYS).map(|keys| (*node, keys)));
-        let start = |(node, keys): (_, &[ChainKey])| {
-            let request = Read { oldest: *window.start(), newest: *window.end(), keys: keys.to_vec() };
-            self.read_from(node, request, tried.clone()).boxed()
-        };
-        requests.map(start).collect()
+        let (answers, mut reads) = (FuturesUnordered::new(), Vec::new());
+        for (node, mut keys) in by_node {
+            match node {
+                Ok(node) => {
+                    while keys.len() > MAX_READ_KEYS {
+                        reads.push((node, keys.split_off(keys.len() - MAX_READ_KEYS)));
+                    }
+                    reads.push((node, keys));
+                }
+                Err(shard) => {
+                    answers
+                        .push(ready(vec![Err(Unfetched { keys, error: FetchError::NoCopy(shard) })]).boxed());
+                }
+            }
+        }
+        let size = self.replicas.group_size;
+        let by_group = reads.chunk_by(|(one, _), (next, _)| one / size == next / size);
+        let seats: Vec<_> =
+            by_group.flat_map(|reads| flight::board(&self.replicas, &window, reads)).collect();
+        for ((node, keys), seat) in reads.into_iter().zip(seats) {
+            answers.push(self.read_from(node, seat, window.clone(), keys, tried.clone()).boxed());
+        }
+        answers
     }
 
-    /// Reads from `node`, and from other copies if need be.
+    /// Waits for `node` to answer, and reads from other copies if need be.
     async fn read_from(
         &self,
-        node: Result<NodeId, Shard>,
-        request: Read,
+        node: NodeId,
+        seat: Seat,
+        window: RangeInclusive<Slot>,
+        keys: Vec<ChainKey>,
         mut tried: Vec<NodeId>,
     ) -> Vec<Result<Fetched, Unfetched>> {
-        let node = match node {
-            Ok(node) => node,
-            Err(shard) => {
-                return vec![Err(Unfetched { keys: request.keys, error: FetchError::NoCopy(shard) })];
-            }
-        };
-        let window = request.oldest..=request.newest;
-        let mut seat = Seat::take(&self.replicas, node, &request);
-        seat.sent().await;
-        let first = seat
-            .answer()
-            .map_ok(|Values { slot, values }| vec![Ok(Fetched { slot, keys: request.keys.clone(), values })]);
-        tried.push(node);
+        let (first, overdue) = seat.split();
         let others = async {
-            let answers = self.read_untried(window.clone(), request.keys.clone(), tried).concat().await;
+            tried.push(node);
+            let answers = self.read_untried(window, keys.clone(), tried).concat().await;
             // Any values are worth having: they end the wait for all but the shards that are really down.
             match answers.first() {
                 Some(Err(failed)) if answers.iter().all(Result::is_err) => Err(failed.error.clone()),
-                _ => Ok(answers),
+                _ => Ok(Either::Right(answers)),
             }
         };
-        let answers = self.hedge(node, SMALL, first, others).await;
-        answers.unwrap_or_else(|error| vec![Err(Unfetched { keys: request.keys, error })])
+        match self.race(node, overdue, first.map_ok(Either::Left), others).await {
+            Ok(Either::Left(Values { slot, values })) => vec![Ok(Fetched { slot, keys, values })],
+            Ok(Either::Right(answers)) => answers,
+            Err(error) => vec![Err(Unfetched { keys, error })],
+        }
     }
 
     /// Asks the copies of `shard` that are not in `tried`, and says which one answered.
@@ -240,13 +274,12 @@ impl Shards {
             let turn = self.turn.fetch_add(1, Relaxed);
             let node = self.replicas.choose(shard, turn, &tried).ok_or(FetchError::NoCopy(shard))?;
             tried.push(node);
-            let (room, replica) = (self.replicas.lookups.acquire().await.ok(), &self.replicas.nodes[node]);
-            let first = occupy(room, replica, replica.call(request, waits)).map_ok(|answer| (answer, node));
+            let first = self.replicas.nodes[node].call(request, waits).map_ok(|answer| (answer, node));
             self.hedge(node, waits, first, self.ask(shard, request, waits, tried)).await
         })
     }
 
-    /// Runs `first`, which asks `node`, and then `others` too if that fails or is slow.
+    /// Runs `first`, which asks `node`, once there is room for a lookup, and then `others` too if that fails or is slow.
     async fn hedge<T>(
         &self,
         node: NodeId,
@@ -254,12 +287,38 @@ impl Shards {
         first: impl Future<Output = Result<T, FetchError>> + Send,
         others: impl Future<Output = Result<T, FetchError>> + Send,
     ) -> Result<T, FetchError> {
+        let room = self.replicas.lookups.acquire().await.ok();
+        let patience = self.replicas.nodes[node].patience();
+        let overdue = async move {
+            // A slow or dead node gives up its room, so that it holds nobody else back.
+            sleep(patience).await;
+            drop(room);
+            if let Some(longer) = waits.hedge {
+                sleep(longer.saturating_sub(patience)).await;
+            }
+        };
+        self.race(node, overdue, first, others).await
+    }
+
+    /// Runs `first`, which asks `node`, and then `others` too if that fails or is `overdue`.
+    async fn race<T>(
+        &self,
+        node: NodeId,
+        overdue: impl Future<Output = ()> + Send,
+        first: impl Future<Output = Result<T, FetchError>> + Send,
+        others: impl Future<Output = Result<T, FetchError>> + Send,
+    ) -> Result<T, FetchError> {
         let replica = &self.replicas.nodes[node];
         let mut first = pin!(first);
-        match timeout(waits.hedge.unwrap_or_else(|| replica.patience()), &mut first).await {
-            Ok(Ok(answer)) => Ok(answer),
-            Ok(Err(error)) => others.await.map_err(|later| error.or_later(later)),
-            Err(_) => {
+        let prompt = tokio::select! {
+            biased;
+            answer = &mut first => Some(answer),
+            () = overdue => None,
+        };
+        match prompt {
+            Some(Ok(answer)) => Ok(answer),
+            Some(Err(error)) => others.await.map_err(|later| error.or_later(later)),
+            None => {
                 metrics::counter!("flotilla_view_hedges_total").increment(1);
                 let others = pin!(others.inspect_ok(|_| replica.shun()));
                 select_ok([first.left_future(), others.right_future()]).await.map(|(answer, _)| answer)

@@ -3,9 +3,10 @@
 //! State is spread over a chain's shards by key. History is spread too: the block of slot `s` is on shard
 //! `s mod shards`, and a transaction's index entry is on the shard that contains its hash.
 
-use crate::{Chain, EncodedPart, Key, RecordHash, Shard, Slot, Totals, Value, request};
+use crate::{Chain, EncodedPart, Key, RecordHash, Shard, Slot, Totals, Value, request, rpc::Request};
 use alloy_primitives::TxHash;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ShardError {
@@ -38,6 +39,32 @@ pub struct Values {
     pub slot: Slot,
     /// One for each key.
     pub values: Vec<Value>,
+}
+
+/// Has a chain node put requests to others. Each is given with its node's place among the cluster's chain nodes.
+/// The response has an item for each: that node's own answer, or `None` if it gave none within `wait`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relay<R> {
+    pub wait: Duration,
+    pub requests: Vec<(usize, R)>,
+}
+
+/// A request that is safe to repeat, and that a node answers by itself. [`Relay`] is not one, so none can loop.
+pub trait Relayable: Request {
+    const RELAY_METHOD: &'static str;
+}
+
+impl<R: Relayable> Request for Relay<R> {
+    const METHOD: &'static str = R::RELAY_METHOD;
+    type Response = Result<Vec<Option<R::Response>>, ShardError>;
+}
+
+impl Relayable for Read {
+    const RELAY_METHOD: &'static str = "shard.relay_read";
+}
+
+impl Relayable for Progress {
+    const RELAY_METHOD: &'static str = "shard.relay_progress";
 }
 
 /// One shard's witness for a sealed record, which `flotilla-trie` decodes.

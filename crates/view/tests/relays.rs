@@ -1,0 +1,440 @@
+//! Reads in large clusters: real relays and stand-in owners, on a simulated network and clock.
+
+use alloy_primitives::{Address, U256};
+use bytes::Bytes;
+use flotilla_net::{
+    CallError, Caller, Channel, Network, Router, Transport,
+    testing::{cluster, specs},
+};
+use flotilla_protocol::{
+    Chain, Key, Params, Shard, Slot, Value,
+    cluster::{Cluster, NodeSpec, Role},
+    rpc::{
+        Request,
+        shard::{Progress, Read, Relay, ShardError, Values},
+    },
+};
+use flotilla_view::{ChainKey, FetchError, Shards, add_relay_routes};
+use futures::{
+    StreamExt,
+    future::{BoxFuture, join_all, pending},
+};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+const CHAIN: Chain = Chain::new(1).unwrap();
+const ONE_WAY: Duration = Duration::from_millis(1);
+const ROUND_GAP: Duration = Duration::from_millis(6);
+/// The reader's place among the nodes.
+const READER: usize = usize::MAX;
+const RELAYED: &str = Relay::<Read>::METHOD;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Fault {
+    #[default]
+    None,
+    Dead,
+    Paused,
+    /// It takes 100 ms over each request.
+    Slow,
+    /// It talks with the reader, but with no other node.
+    CutFromPeers,
+    CutFromReader,
+    Behind,
+    /// It answers with one value too few.
+    Short,
+}
+
+#[derive(Clone, Copy)]
+struct Call {
+    from: usize,
+    to: usize,
+    method: &'static str,
+}
+
+#[derive(Default)]
+struct World {
+    routers: OnceLock<Vec<Router>>,
+    faults: Mutex<HashMap<usize, Fault>>,
+    calls: Mutex<Vec<Call>>,
+}
+
+/// As a transport, its `to` means nothing.
+struct Link {
+    world: Arc<World>,
+    from: usize,
+    to: usize,
+}
+
+impl Transport for Link {
+    fn channel(&self, to: &NodeSpec) -> Arc<dyn Channel> {
+        Arc::new(Self { world: self.world.clone(), from: self.from, to: to.port.into() })
+    }
+}
+
+impl Channel for Link {
+    fn exchange(
+        &self,
+        method: &'static str,
+        body: Bytes,
+        limit: Duration,
+    ) -> BoxFuture<'_, Result<Bytes, CallError>> {
+        let Self { ref world, from, to } = *self;
+        world.calls.lock().push(Call { from, to, method });
+        let exchange = async move {
+            sleep(ONE_WAY).await;
+            match (world.fault(from), world.fault(to)) {
+                (_, Fault::Dead) => return Err(CallError::NotSent("refused".into())),
+                (_, Fault::Paused) => pending().await,
+                (_, Fault::CutFromReader) if from == READER => pending().await,
+                (Fault::CutFromPeers, _) | (_, Fault::CutFromPeers) if from != READER && from != to => {
+                    pending().await
+                }
+                (_, Fault::Slow) => sleep(Duration::from_millis(100)).await,
+                _ => {}
+            }
+            let answer =
+                world.routers.get().unwrap()[to].dispatch(&Caller::operator(), method.as_bytes(), body).await;
+            sleep(ONE_WAY).await;
+            Ok(answer?)
+        };
+        Box::pin(async move {
+            timeout(limit, exchange).await.unwrap_or(Err(CallError::Unknown("timed out".into())))
+        })
+    }
+}
+
+impl World {
+    fn fault(&self, node: usize) -> Fault {
+        self.faults.lock().get(&node).copied().unwrap_or_default()
+    }
+
+    fn network(self: &Arc<Self>, from: usize) -> Network {
+        Network::simulated(Caller::operator(), Arc::new(Link { world: self.clone(), from, to: from }))
+    }
+
+    fn read(&self, node: usize, shard: Shard, request: Read) -> Result<Values, ShardError> {
+        assert!(request.keys.iter().all(|(_, key)| shard.contains(&key.path())));
+        let slot = final_slot(node).min(request.newest);
+        let mut values: Vec<_> = request.keys.iter().map(|(_, key)| value_at(slot, key)).collect();
+        match self.fault(node) {
+            Fault::Behind => return Err(ShardError::Behind),
+            Fault::Short => _ = values.pop(),
+            _ => {}
+        }
+        Ok(Values { slot, values })
+    }
+}
+
+/// Neighbours differ, so a value under another node's slot is a wrong one.
+fn final_slot(node: usize) -> Slot {
+    5 + node as Slot % 3
+}
+
+fn value_at(slot: Slot, key: &Key) -> Value {
+    Value::word(U256::from_be_bytes(key.path().0) ^ U256::from(slot))
+}
+
+fn keys(slots: std::ops::Range<u64>) -> Vec<ChainKey> {
+    slots.map(|slot| (CHAIN, Key::Storage(Address::ZERO, U256::from(slot)))).collect()
+}
+
+/// One chain, with each shard on `copies` neighbouring nodes.
+struct Rig {
+    world: Arc<World>,
+    cluster: Cluster,
+    shards: Shards,
+}
+
+/// What became of one read.
+#[derive(Default)]
+struct Outcome {
+    waits: Vec<(ChainKey, Duration)>,
+    failed: Vec<(ChainKey, FetchError)>,
+}
+
+impl Outcome {
+    /// Every key must have come.
+    fn longest(&self) -> Duration {
+        assert_eq!(self.failed.first(), None);
+        self.waits.iter().map(|(_, wait)| *wait).max().unwrap()
+    }
+}
+
+impl Rig {
+    fn new(nodes: usize, copies: usize) -> Self {
+        let mut specs = specs(Role::Chain, nodes);
+        for (id, spec) in specs.iter_mut().enumerate() {
+            spec.port = id as u16;
+            spec.shards = vec![Shard {
+                chain: CHAIN,
+                bits: (nodes / copies).ilog2() as u8,
+                index: (id / copies) as u8,
+            }];
+        }
+        let (cluster, world) =
+            (cluster(Params { chains: 1, ..Params::default() }, specs), Arc::<World>::default());
+        let router = |(id, spec): (usize, &NodeSpec)| {
+            let (owner, shard) = (world.clone(), spec.shards[0]);
+            let router = Router::new()
+                .route(move |request: Read| std::future::ready(owner.read(id, shard, request)))
+                .route(move |_: Progress| std::future::ready(Ok(final_slot(id))));
+            add_relay_routes(router, &world.network(id), &cluster)
+        };
+        _ = world.routers.set(cluster.nodes.iter().enumerate().map(router).collect());
+        Self { shards: Shards::new(&world.network(READER), &cluster), world, cluster }
+    }
+
+    fn set(&self, node: usize, fault: Fault) {
+        self.world.faults.lock().insert(node, fault);
+    }
+
+    fn holds(&self, node: usize, (_, key): &ChainKey) -> bool {
+        self.cluster.nodes[node].shards[0].contains(&key.path())
+    }
+
+    /// Those made since this was last asked.
+    fn calls(&self) -> Vec<Call> {
+        std::mem::take(&mut self.world.calls.lock())
+    }
+
+    fn reader_calls(&self) -> usize {
+        self.calls().iter().filter(|call| call.from == READER).count()
+    }
+
+    /// Checks that each key is in exactly one answer, and that each value is right for the slot that it came with.
+    async fn read(&self, keys: Vec<ChainKey>) -> Outcome {
+        let (started, mut outcome) = (Instant::now(), Outcome::default());
+        let mut missing: HashSet<_> = keys.iter().copied().collect();
+        let mut answers = std::pin::pin!(self.shards.read(0..=9, keys));
+        while let Some(answer) = answers.next().await {
+            let keys = answer.as_ref().map_or_else(|no| &no.keys, |yes| &yes.keys);
+            assert!(keys.iter().all(|key| missing.remove(key)));
+            match &answer {
+                Ok(fetched) => {
+                    assert!(
+                        fetched
+                            .values
+                            .iter()
+                            .cloned()
+                            .eq(keys.iter().map(|key| value_at(fetched.slot, &key.1)))
+                    );
+                    outcome.waits.extend(keys.iter().map(|key| (*key, started.elapsed())));
+                }
+                Err(unfetched) => {
+                    outcome.failed.extend(keys.iter().map(|key| (*key, unfetched.error.clone())))
+                }
+            }
+        }
+        assert!(missing.is_empty());
+        outcome
+    }
+
+    /// Reads as a builder does, with no round waiting for the one before.
+    async fn rounds(&self, count: u32, size: u64) -> Vec<Outcome> {
+        let round = async |n: u32| {
+            sleep(ROUND_GAP * n).await;
+            self.read(keys(u64::from(n) * size..u64::from(n + 1) * size)).await
+        };
+        join_all((0..count).map(round)).await
+    }
+
+    /// The first group's relay, which has just begun its turn.
+    async fn relay_on_duty(&self) -> usize {
+        self.read(keys(0..200)).await;
+        self.calls().iter().filter(|call| call.method == RELAYED).map(|call| call.to).min().unwrap()
+    }
+}
+
+fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_cluster_is_read_directly() {
+    let rig = Rig::new(32, 2);
+    assert_eq!(rig.read(keys(0..600)).await.longest(), ONE_WAY * 2);
+    assert_eq!(rig.shards.progress().await, Some(6));
+    let calls = rig.calls();
+    assert_eq!(calls.len(), 16 + 32);
+    assert!(calls.iter().all(|call| call.from == READER));
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_512_nodes_a_round_or_a_poll_is_16_requests_and_a_lone_key_goes_directly() {
+    let rig = Rig::new(512, 2);
+    assert_eq!(rig.read(keys(0..2000)).await.longest(), ONE_WAY * 4);
+    assert_eq!(rig.reader_calls(), 16);
+    assert_eq!(rig.shards.progress().await, Some(6));
+    assert_eq!(rig.reader_calls(), 16);
+    assert_eq!(rig.read(keys(0..1)).await.longest(), ONE_WAY * 2);
+    assert_eq!(rig.calls().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_node_relays_in_turn_and_only_within_its_group() {
+    let rig = Rig::new(64, 2);
+    rig.rounds(340, 100).await;
+    let (sent, passed_on): (Vec<_>, Vec<_>) = rig.calls().into_iter().partition(|call| call.from == READER);
+    assert!(passed_on.iter().all(|call| call.method == Read::METHOD && call.from / 8 == call.to / 8));
+    for node in 0..64 {
+        let relayed = sent.iter().filter(|call| (call.to, call.method) == (node, RELAYED)).count();
+        assert!((35..=50).contains(&relayed), "node {node} relayed {relayed} of its group's 340 rounds");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_alone_keep_every_pair_of_a_group_in_use() {
+    let rig = Rig::new(64, 2);
+    rig.shards.watch_progress().take(8).count().await;
+    let pairs: HashSet<_> = rig.calls().iter().map(|call| (call.from, call.to)).collect();
+    assert_eq!(pairs.len(), 64 + 64 * 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_owner_delays_its_group_by_one_wait_and_is_then_avoided() {
+    for fault in [Fault::Dead, Fault::Paused, Fault::Slow, Fault::Behind, Fault::Short] {
+        let rig = Rig::new(64, 2);
+        let owner = (rig.relay_on_duty().await + 4) % 8;
+        rig.set(owner, fault);
+        let outcomes = rig.rounds(30, 100).await;
+        for (key, wait) in outcomes.iter().flat_map(|outcome| &outcome.waits) {
+            assert!(*wait <= millis(if rig.holds(owner, key) { 16 } else { 13 }), "{fault:?}: {wait:?}");
+        }
+        assert!(outcomes[6..].iter().all(|outcome| outcome.longest() <= ONE_WAY * 4), "{fault:?}");
+        assert!(outcomes.iter().all(|outcome| outcome.failed.is_empty()));
+        assert!((1..=4).contains(&rig.calls().iter().filter(|call| call.to == owner).count()), "{fault:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_is_slow_and_has_no_other_copy_stops_delaying_its_group() {
+    for fault in [Fault::Slow, Fault::Paused] {
+        let rig = Rig::new(64, 1);
+        let owner = (rig.relay_on_duty().await + 4) % 8;
+        rig.set(owner, fault);
+        let outcomes = rig.rounds(80, 200).await;
+        let mut failed = outcomes.iter().flat_map(|outcome| &outcome.failed);
+        assert!(failed.all(|(key, _)| fault == Fault::Paused && rig.holds(owner, key)));
+        let mut waits = outcomes[10..].iter().flat_map(|outcome| &outcome.waits);
+        assert!(waits.all(|(key, wait)| rig.holds(owner, key) || *wait <= ONE_WAY * 4), "{fault:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_relay_costs_only_a_hedge_even_with_one_copy() {
+    for (fault, copies) in [
+        (Fault::Dead, 2),
+        (Fault::Paused, 2),
+        (Fault::Slow, 2),
+        (Fault::CutFromReader, 2),
+        (Fault::CutFromPeers, 2),
+        (Fault::CutFromPeers, 1),
+        (Fault::Dead, 1),
+        (Fault::Paused, 1),
+    ] {
+        let rig = Rig::new(64, copies);
+        let relay = rig.relay_on_duty().await;
+        rig.set(relay, fault);
+        let others = || keys(0..300).into_iter().filter(|key| !rig.holds(relay, key)).collect();
+        let longest = rig.read(others()).await.longest();
+        assert!(longest > ONE_WAY * 4 && longest <= millis(35), "{fault:?}, {copies} copies: {longest:?}");
+        assert_eq!(rig.read(others()).await.longest(), ONE_WAY * 4, "{fault:?}, {copies} copies");
+        for _ in 0..8 {
+            assert_eq!(rig.shards.progress().await.is_some(), copies == 2 || fault == Fault::CutFromPeers);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_with_no_good_copy_is_an_error_and_the_rest_of_its_group_is_read() {
+    let rig = Rig::new(64, 2);
+    rig.set(2, Fault::Behind);
+    rig.set(3, Fault::Dead);
+    let Outcome { waits, failed } = rig.read(keys(0..600)).await;
+    assert!(!failed.is_empty() && waits.iter().all(|(key, _)| !rig.holds(2, key)));
+    for (key, error) in failed {
+        assert!(rig.holds(2, &key));
+        assert_eq!(error, FetchError::Refused { node: "chain-2".into(), error: ShardError::Behind });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whatever_the_faults_a_key_with_a_good_copy_is_read() {
+    use Fault::*;
+    for seed in 0..40 {
+        let (rig, mut random) = (Rig::new(64, 2), StdRng::seed_from_u64(seed));
+        let faults = [Dead, Paused, Slow, CutFromPeers, CutFromReader, Behind, Short];
+        let harm = async {
+            for _ in 0..seed {
+                sleep(millis(random.random_range(0..6))).await;
+                let (node, fault) =
+                    (random.random_range(0..32), faults[random.random_range(0..faults.len())]);
+                rig.world.faults.lock().entry(node).or_insert(fault);
+            }
+        };
+        let (outcomes, ()) = tokio::join!(rig.rounds(30, 100), harm);
+        let good = |node| matches!(rig.world.fault(node), None | Slow | CutFromPeers);
+        for (key, error) in outcomes.iter().flat_map(|outcome| &outcome.failed) {
+            assert!(!(0..64).any(|node| rig.holds(node, key) && good(node)), "seed {seed}: {error}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_refuses_too_much_and_answers_nothing_for_a_node_that_does_not_exist() {
+    let rig = Rig::new(64, 2);
+    let relay = rig.world.network(READER).peer(&rig.cluster.nodes[0]);
+    let ask =
+        async |requests| relay.call(&Relay { wait: Duration::MAX, requests }, millis(9000)).await.unwrap();
+    rig.set(2, Fault::Paused);
+    let answers = ask(vec![(1, Progress), (64, Progress), (2, Progress)]).await;
+    assert_eq!(answers, Ok(vec![Some(Ok(6)), None, None]));
+    assert_eq!(ask(vec![(1, Progress); 257]).await, Err(ShardError::TooLarge));
+}
+
+/// Fills the limit on requests in flight, with reads of node 0 that cannot join because their slots differ.
+fn fill(rig: &Rig) -> impl Future<Output = usize> {
+    let key = keys(0..1000).into_iter().find(|key| rig.holds(0, key)).unwrap();
+    let reads = (100..164).map(|newest| rig.shards.read(0..=newest, vec![key]));
+    futures::stream::select_all(reads.map(Box::pin)).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn at_the_limit_nothing_goes_and_later_reads_join_one_request_for_each_group() {
+    for (nodes, groups) in [(4, 4), (64, 8)] {
+        let rig = Rig::new(nodes, 1);
+        rig.set(0, Fault::Slow);
+        let read = async |n: u64| {
+            sleep(millis(1 + n % 8)).await;
+            rig.read(keys(n * 3..n * 3 + 3)).await.longest()
+        };
+        let count = async {
+            sleep(millis(9)).await;
+            let at_the_limit = rig.reader_calls();
+            rig.set(0, Fault::None);
+            // The slow node gives up its room after 10 ms, long before it answers.
+            sleep(millis(9)).await;
+            (at_the_limit, rig.reader_calls())
+        };
+        let (_, waits, (at_the_limit, later)) = tokio::join!(fill(&rig), join_all((0..100).map(read)), count);
+        // In a group, the node that was slow is now asked apart.
+        assert_eq!((at_the_limit, later), (64, groups + usize::from(groups < nodes)));
+        assert!(waits.iter().all(|wait| (millis(4)..=millis(13)).contains(wait)), "{waits:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_read_is_split_into_requests_of_at_most_4096_keys() {
+    for (nodes, requests) in [(1, 10), (64, 16)] {
+        let rig = Rig::new(nodes, 1);
+        rig.read(keys(0..40_000)).await.longest();
+        assert_eq!(rig.reader_calls(), requests);
+    }
+}
