@@ -1,6 +1,9 @@
 //! What clients and other log nodes ask of a log node.
 
-use crate::ledger::{Command, FrameRef, Listing, Notice, Outcome, Status, StoreAddress, StoreId, Unverified};
+use crate::{
+    COPIES,
+    ledger::{Command, FrameRef, Listing, Notice, Outcome, Status, StoreAddress, StoreId, Unverified},
+};
 use bytes::Bytes;
 use flotilla_protocol::{ChainSet, EncodedPart, Epoch, FrameHash, LogIndex, Record, Slot, request};
 use serde::{Deserialize, Serialize};
@@ -12,6 +15,8 @@ const FRAMES_POLL: Duration = Duration::from_millis(50);
 const RECORDS_POLL: Duration = Duration::from_secs(1);
 /// The longest that a log node holds an [`AwaitBodies`].
 pub const BODIES_POLL: Duration = Duration::from_millis(500);
+/// The longest that a log node holds a [`GetPiece`].
+pub const PIECE_WAIT: Duration = Duration::from_millis(250);
 /// The longest that the leader holds any other request while waiting for news.
 pub const IDLE_POLL: Duration = Duration::from_millis(250);
 /// The most frames that one request may name.
@@ -149,6 +154,26 @@ pub struct PutBody {
     pub share: Option<Share>,
 }
 request!(PutBody, "log.put", Result<(), StoreError>);
+
+/// One holder's piece of a body. Answered once it has the others' too, and has synced the whole.
+#[derive(Serialize, Deserialize)]
+pub struct PutPiece {
+    pub frame: FrameHash,
+    /// In the order of their pieces.
+    pub holders: [StoreId; COPIES],
+    /// Which of them this is for.
+    pub place: u8,
+    pub piece: Bytes,
+}
+request!(PutPiece, "log.put_piece", Result<(), StoreError>);
+
+/// Answered as soon as the builder's [`PutPiece`] arrives, or after [`PIECE_WAIT`].
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GetPiece {
+    pub frame: FrameHash,
+    pub place: u8,
+}
+request!(GetPiece, "log.piece", Option<Bytes>);
 
 /// The part of all followers that one of a body's holders serves.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -34,7 +34,14 @@ pub const RUN_AHEAD: u64 = 8 * FRAME_TRANSACTIONS as u64;
 /// How many transactions are loaded ahead, so that their keys arrive before they are needed.
 const LOOKAHEAD: usize = 12 * FRAME_TRANSACTIONS;
 /// How long after a reorg all new transactions wait for its redo.
-pub const PATIENCE: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_millis(500);
+/// A longer redo than this is unlikely to end in that time, so nothing is gained by waiting for it.
+const SHORT_REDO: u64 = 1 << 16;
+
+/// How long all new transactions wait for a redo that has this many left.
+pub fn patience(transactions: u64) -> Duration {
+    if transactions <= SHORT_REDO { PATIENCE } else { Duration::ZERO }
+}
 
 /// For each of a redo's senders, a cursor by which all its transactions are dealt with.
 pub type Claims = HashMap<Sender, u64>;

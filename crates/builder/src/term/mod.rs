@@ -13,7 +13,7 @@ use crate::{
     outbox::Outbox,
     pending::Pending,
     pool::{Pool, Ticket},
-    redo::{Claims, PATIENCE, RedoStart},
+    redo::{Claims, RedoStart, patience},
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Epoch, Refusal, SlotEnv, rpc::builder::LineId};
@@ -66,7 +66,7 @@ impl Run {
     ) -> Self {
         let redo = head.redo.clone().map(|redo| RedoStart {
             suspects: trusted.map_or(0, |trusted| head.redo_left().saturating_sub(trusted)),
-            patience: (head.redo_since + PATIENCE).saturating_duration_since(now),
+            patience: (head.redo_since + patience(head.redo_left())).saturating_duration_since(now),
             cursor: head.redo_cursor,
             redo,
         });

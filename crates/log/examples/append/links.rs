@@ -20,7 +20,6 @@ const ONE_WAY: Duration = Duration::from_micros(750);
 const PACKET_BYTES: usize = 60_000;
 /// In MB/s, which is bytes a microsecond.
 const CONNECTION_RATE: u64 = 35;
-const PAIR_RATE: u64 = 70;
 const MACHINE_RATE: u64 = 400;
 const DISK_RATE: u64 = 300;
 const SYNC: Duration = Duration::from_micros(750);
@@ -40,6 +39,8 @@ enum Bottleneck {
 
 #[derive(Default)]
 pub struct Links {
+    /// What all connections from one machine to another carry together, in MB/s.
+    pair_rate: u64,
     routers: Mutex<HashMap<Name, Arc<Router>>>,
     free_at: Mutex<HashMap<Bottleneck, Instant>>,
     /// By method: calls, and their bytes both ways.
@@ -51,6 +52,10 @@ fn time_for(bytes: usize, rate: u64) -> Duration {
 }
 
 impl Links {
+    pub fn new(pair_rate: u32) -> Arc<Self> {
+        Self { pair_rate: pair_rate.into(), ..Self::default() }.into()
+    }
+
     pub fn connect(self: &Arc<Self>, from: Caller) -> Network {
         Network::simulated(from.clone(), Arc::new(Link { links: self.clone(), to: from.name.clone(), from }))
     }
@@ -74,7 +79,7 @@ impl Links {
             sleep_until(at - Duration::from_millis(1)).await;
             let packet = PACKET_BYTES.min(bytes - sent);
             let shared = [
-                (Bottleneck::Pair(from.clone(), to.clone()), PAIR_RATE),
+                (Bottleneck::Pair(from.clone(), to.clone()), self.pair_rate),
                 (Bottleneck::Out(from.clone()), MACHINE_RATE),
                 (Bottleneck::In(to.clone()), MACHINE_RATE),
             ];

@@ -40,14 +40,17 @@ struct Options {
     /// Each reads some chains of every record, as a chain node does. Together they read it four times, or more
     /// if there are over 256.
     readers: u32,
+    /// From one simulated machine to another, in MB/s.
+    pair_rate: u32,
 }
 
 fn main() {
     let mut given = std::env::args().skip(1);
     let simulated = given.next().is_some_and(|mode| mode == "links");
     let mut number = |default| given.next().map_or(default, |text| text.parse().expect("a number"));
-    let [rate, interval_ms, seconds, log_nodes, followers, readers] = [16, 8, 8, 3, 3, 32].map(&mut number);
-    let options = Options { rate, interval_ms, seconds, log_nodes, followers, readers };
+    let [rate, interval_ms, seconds, log_nodes, followers, readers, pair_rate] =
+        [16, 8, 8, 3, 3, 32, 70].map(&mut number);
+    let options = Options { rate, interval_ms, seconds, log_nodes, followers, readers, pair_rate };
     println!("{options:?}");
 
     let counts = [
@@ -69,7 +72,7 @@ fn main() {
 }
 
 async fn on_links(options: Options, nodes: Vec<NodeSpec>) {
-    let (cluster, links) = (Arc::new(cluster(Params::default(), nodes)), Arc::<Links>::default());
+    let (cluster, links) = (Arc::new(cluster(Params::default(), nodes)), Links::new(options.pair_rate));
     for spec in cluster.with_role(Role::Log).cloned() {
         let (net, links) = (links.connect(Caller::node(&spec)), links.clone());
         let node =

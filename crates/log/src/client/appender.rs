@@ -4,7 +4,7 @@
 //! that are not yet acknowledged. So proposals may overlap, pass each other or be repeated, and the log still
 //! takes each item once and in order.
 
-use super::{LogClient, LogError, upload::upload};
+use super::{LogClient, LogError, upload::Upload};
 use crate::{
     SYNCED_COPIES,
     body::Body,
@@ -88,7 +88,7 @@ struct Signals {
 }
 
 impl Appender {
-    pub(super) fn start(log: LogClient, epoch: Epoch) -> Self {
+    pub(super) fn start(log: LogClient, epoch: Epoch, large_body: usize) -> Self {
         let (inputs, queued) = mpsc::channel(QUEUE);
         let (failure, error) = watch::channel(None);
         let signals =
@@ -96,6 +96,7 @@ impl Appender {
         let pipeline = Pipeline {
             log,
             epoch,
+            large_body,
             signals: signals.into(),
             stalled_since: Default::default(),
             last_proposal: Default::default(),
@@ -163,6 +164,7 @@ impl Appender {
 struct Pipeline {
     log: LogClient,
     epoch: Epoch,
+    large_body: usize,
     signals: Arc<Signals>,
     /// Since when the oldest upload has been the oldest.
     stalled_since: parking_lot::Mutex<Option<Instant>>,
@@ -211,10 +213,11 @@ impl Pipeline {
     async fn store(&self, input: Unstored, turn: usize) -> Result<Item, AppendError> {
         match input {
             Unstored::Frame(frame) => {
-                let body = Body::pack(&frame);
-                self.log.0.unfinal.lock().insert(frame.header.hash(), &body);
+                let (body, hash) = (Body::pack(&frame), frame.header.hash());
+                self.log.0.unfinal.lock().insert(hash, &body);
                 let started = Instant::now();
-                let holders = upload(&self.log.0.stores, body.packed, turn).await;
+                let upload = Upload { stores: &self.log.0.stores, frame: hash, body: body.packed, turn };
+                let holders = upload.run(self.large_body).await;
                 metrics::histogram!("flotilla_log_upload_seconds").record(started.elapsed());
                 Ok(Item::Frame {
                     header: frame.header.clone().into(),

@@ -7,10 +7,15 @@ use super::LogError;
 use crate::messages::{AwaitLead, IDLE_POLL, NotLeader};
 use flotilla_net::{CallError, Peer};
 use flotilla_protocol::rpc::Request;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Shared, WeakShared},
+    stream::FuturesUnordered,
+};
+use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::{
-    sync::{Mutex, watch},
+    sync::watch,
     time::{sleep, timeout},
 };
 
@@ -25,12 +30,15 @@ pub(crate) struct Leader {
     pub voters: Vec<Peer>,
     /// Sent on after every search that succeeds, even if it found the same voter.
     known: watch::Sender<usize>,
-    searching: Mutex<()>,
+    /// It ends when its last caller leaves.
+    search: Mutex<Option<WeakShared<Search>>>,
 }
+
+type Search = BoxFuture<'static, usize>;
 
 impl Leader {
     pub fn new(voters: Vec<Peer>) -> Self {
-        Self { voters, known: watch::Sender::new(0), searching: Mutex::default() }
+        Self { voters, known: watch::Sender::new(0), search: Mutex::default() }
     }
 
     /// May run `request` more than once. `hold` is how long the leader may keep it waiting for news.
@@ -76,22 +84,28 @@ impl Leader {
         }
     }
 
-    /// Waits for a voter to say that it leads. Concurrent callers share one search.
-    async fn search(&self) -> usize {
-        let known = self.known.subscribe();
-        let _turn = self.searching.lock().await;
-        if !known.has_changed().unwrap_or(false) {
-            let mut claims = FuturesUnordered::new();
-            for (index, voter) in self.voters.iter().enumerate() {
-                claims.push(async move {
-                    while !matches!(voter.call(&AwaitLead, 4 * IDLE_POLL).await, Ok(Ok(()))) {
-                        sleep(2 * RETRY_PAUSE).await;
-                    }
-                    index
-                });
-            }
-            self.known.send_replace(claims.next().await.unwrap_or(0));
-        }
-        *self.known.borrow()
+    /// Waits for a voter to say that it leads. Concurrent callers share one search, which any of them drives. So one
+    /// that is no longer being polled holds up no other.
+    fn search(&self) -> Shared<Search> {
+        let mut newest = self.search.lock();
+        let running = newest.as_ref().and_then(WeakShared::upgrade).filter(|search| search.peek().is_none());
+        running.unwrap_or_else(|| {
+            let search = find(self.voters.clone(), self.known.clone()).boxed().shared();
+            *newest = search.downgrade();
+            search
+        })
     }
+}
+
+async fn find(voters: Vec<Peer>, known: watch::Sender<usize>) -> usize {
+    let claim = async |(index, voter): (usize, Peer)| {
+        while !matches!(voter.call(&AwaitLead, 4 * IDLE_POLL).await, Ok(Ok(()))) {
+            sleep(2 * RETRY_PAUSE).await;
+        }
+        index
+    };
+    let mut claims: FuturesUnordered<_> = voters.into_iter().enumerate().map(claim).collect();
+    let leader = claims.next().await.unwrap_or(0);
+    known.send_replace(leader);
+    leader
 }

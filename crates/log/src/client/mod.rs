@@ -103,7 +103,12 @@ impl LogClient {
 
     /// For the holder of `epoch`.
     pub fn appender(&self, epoch: Epoch) -> Appender {
-        Appender::start(self.clone(), epoch)
+        self.appender_with_pieces_from(epoch, upload::LARGE_BODY)
+    }
+
+    /// The same, with another least size for bodies that go to their holders in pieces.
+    pub fn appender_with_pieces_from(&self, epoch: Epoch, bytes: usize) -> Appender {
+        Appender::start(self.clone(), epoch, bytes)
     }
 
     /// Linearizable.

@@ -1,6 +1,6 @@
 //! Reading frames, records and headers.
 
-use super::{LogClient, LogError, stores};
+use super::{LogClient, LogError};
 use crate::{
     body::Body,
     ledger::{FrameRef, Listing, SlotInfo},
@@ -85,10 +85,10 @@ impl LogClient {
         if let Some(body) = self.0.unfinal.lock().get(&frame.hash) {
             return Ok(body);
         }
-        let patience = stores::patience(frame.bytes);
+        let download = self.0.stores.download(frame.bytes);
         let ask =
             |peer: Peer, _| async move { Ok(ask_for_body(&peer, frame.hash).await?.map(|body| vec![body])) };
-        let body = self.gather(std::slice::from_ref(frame), 1, patience, ask).await?.remove(0);
+        let body = self.gather(std::slice::from_ref(frame), 1, || download.patience(), ask).await?.remove(0);
         self.0.unfinal.lock().insert(frame.hash, &body);
         Ok(body)
     }
@@ -97,7 +97,7 @@ impl LogClient {
         &self,
         frames: &[FrameRef],
         batch: usize,
-        patience: Duration,
+        patience: impl Fn() -> Duration + Copy,
         ask: impl Fn(Peer, Vec<FrameHash>) -> F,
     ) -> Result<Vec<T>, LogError>
     where
@@ -143,7 +143,7 @@ impl LogClient {
         let batch = (frames.len() as u64 * BULK_BYTES / bytes.max(1)).clamp(1, MAX_FRAMES_ASKED as u64);
         let ask =
             |peer: Peer, frames| async move { peer.call(&GetParts { frames, chains }, READ_TIMEOUT).await };
-        let parts = self.gather(&frames, batch as usize, BULK_PATIENCE, ask).await?;
+        let parts = self.gather(&frames, batch as usize, || BULK_PATIENCE, ask).await?;
         let mut blocks: Blocks = chains.iter().map(|chain| (chain, Vec::new())).collect();
         for (frame, parts) in frames.iter().zip(parts) {
             for (chain, part) in frame.chains.intersection(chains).iter().zip(parts) {

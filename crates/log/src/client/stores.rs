@@ -16,13 +16,13 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 use tokio::{
     sync::Semaphore,
-    time::{Instant, timeout},
+    time::{Instant, timeout_at},
 };
 
 /// How long to wait for a body of this size to cross a link before also trying another node.
@@ -62,6 +62,26 @@ pub(crate) struct Stores {
     /// Differs between nodes, to spread their reads.
     pub salt: usize,
     known: Mutex<Arc<[Arc<Store>]>>,
+    /// Bytes of bodies that are being fetched.
+    downloading: AtomicU64,
+}
+
+/// Counts a body as being fetched, until dropped.
+pub(super) struct Download<'a>(&'a Stores, u64);
+
+impl Download<'_> {
+    /// It shares its link with other bodies. Asking again for those that merely queue would slow all of them.
+    pub fn patience(&self) -> Duration {
+        let Self(stores, bytes) = self;
+        let others = stores.downloading.load(Relaxed).saturating_sub(*bytes);
+        patience(bytes + others / stores.all().len() as u64)
+    }
+}
+
+impl Drop for Download<'_> {
+    fn drop(&mut self) {
+        self.0.downloading.fetch_sub(self.1, Relaxed);
+    }
 }
 
 /// Some frame could not be read.
@@ -73,7 +93,7 @@ pub(crate) struct Shortfall {
 impl Stores {
     pub fn new(network: Network, voters: impl Iterator<Item = StoreAddress>) -> Self {
         let salt = network.name().bytes().map(usize::from).sum();
-        let stores = Self { network, salt, known: Mutex::new([].into()) };
+        let stores = Self { network, salt, known: Mutex::new([].into()), downloading: 0.into() };
         stores.update(
             &voters.map(|address| StoreInfo { address, alive: true, has_room: true }).collect::<Vec<_>>(),
         );
@@ -82,6 +102,11 @@ impl Stores {
 
     pub fn all(&self) -> Arc<[Arc<Store>]> {
         self.known.lock().clone()
+    }
+
+    pub(super) fn download(&self, bytes: u64) -> Download<'_> {
+        self.downloading.fetch_add(bytes, Relaxed);
+        Download(self, bytes)
     }
 
     pub fn update(&self, infos: &[StoreInfo]) {
@@ -131,7 +156,7 @@ impl Stores {
         &self,
         frames: &[FrameRef],
         batch: usize,
-        patience: Duration,
+        patience: impl Fn() -> Duration,
         ask: impl Fn(Peer, Vec<FrameHash>) -> F,
     ) -> Result<Vec<T>, Shortfall>
     where
@@ -169,7 +194,7 @@ impl Stores {
                     });
                 }
             }
-            while let Ok(Some((store, places, answer))) = timeout(patience, requests.next()).await {
+            while let Some((store, places, answer)) = next_within(&patience, &mut requests).await {
                 unanswered[store] -= 1;
                 let Ok(Ok(items)) = answer else {
                     stores[store].shun();
@@ -193,6 +218,21 @@ impl Stores {
                 .for_each(|(store, _)| store.shun());
         }
         found.into_iter().collect::<Option<_>>().ok_or(Shortfall { lost: all_answered })
+    }
+}
+
+/// The next answer, unless `patience` runs out first. That may grow meanwhile.
+async fn next_within<F: Future>(
+    patience: impl Fn() -> Duration,
+    answers: &mut FuturesUnordered<F>,
+) -> Option<F::Output> {
+    let started = Instant::now();
+    loop {
+        match timeout_at(started + patience(), answers.next()).await {
+            Ok(answer) => return answer,
+            Err(_) if started.elapsed() >= patience() => return None,
+            Err(_) => {}
+        }
     }
 }
 

@@ -1,13 +1,20 @@
 //! Copies one frame's body to the log's nodes.
+//!
+//! A small body goes whole to each holder, so that the slowest of them delays nothing. Of a large one each gets a
+//! third, and they exchange those. That is sooner on slow links and takes a third of the builder's traffic, but it
+//! needs all three to be prompt. If they are not, the body goes whole after all.
 
 use super::stores::{Store, Stores, patience};
 use crate::{
     COPIES, SYNCED_COPIES,
     ledger::StoreId,
-    messages::{PutBody, Share, StoreError},
+    messages::{PutBody, PutPiece, Share, StoreError},
 };
 use bytes::Bytes;
+use flotilla_protocol::{FrameHash, rpc::Request};
+use futures::FutureExt;
 use std::{
+    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -16,68 +23,143 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+/// The least size at which a body goes in pieces. It takes 9 ms to cross a slow link whole.
+pub(super) const LARGE_BODY: usize = 320 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const PUT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node that owes acknowledgements for this much is sent no more. Repair gives it its copies later.
 const MAX_UPLOADING_BYTES: usize = 32 << 20;
 
-/// Returns the body's holders once enough have synced it. The last copy goes on being sent.
-/// `turn` counts frames, and spreads them over the nodes.
-pub(super) async fn upload(stores: &Stores, body: Bytes, turn: usize) -> Result<Vec<StoreId>, String> {
-    let (acks, mut answers) = mpsc::channel(COPIES);
-    let (mut synced, mut sending) = (Vec::new(), Vec::new());
-    let (mut wanted, mut first_choice) = (COPIES, true);
-    loop {
-        let all = stores.all();
-        if synced.len() >= SYNCED_COPIES.min(all.len()) {
-            return Ok(synced.into_iter().chain(sending).take(COPIES).collect());
+type Ack = (StoreId, Result<(), StoreError>);
+
+pub(super) struct Upload<'a> {
+    pub stores: &'a Stores,
+    pub frame: FrameHash,
+    pub body: Bytes,
+    /// Counts frames, and spreads them over the nodes.
+    pub turn: usize,
+}
+
+impl Upload<'_> {
+    /// Returns the body's holders once enough have synced it. The last copy goes on being sent.
+    pub async fn run(&self, large: usize) -> Result<Vec<StoreId>, String> {
+        let healthy = |store: &Arc<Store>| store.has_room.load(Relaxed) && !store.is_suspect();
+        let best = (self.body.len() >= large).then(|| self.choose(COPIES, |_| false));
+        let Some(holders) =
+            best.and_then(|best| <[_; COPIES]>::try_from(best).ok()).filter(|best| best.iter().all(healthy))
+        else {
+            return self.whole(true).await;
+        };
+        let queued = holders.iter().map(|store| store.uploading.load(Relaxed)).max().unwrap_or(0);
+        let mut in_pieces = pin!(self.in_pieces(&holders).fuse());
+        if let Ok(Some(holders)) = timeout(patience((self.body.len() + queued) as u64), &mut in_pieces).await
+        {
+            return Ok(holders);
         }
-        let mut spare: Vec<_> = all.iter().cycle().skip(turn * COPIES % all.len()).take(all.len()).collect();
-        spare.retain(|store| {
-            let tried = synced.contains(&store.id) || sending.contains(&store.id);
-            !tried && store.uploading.load(Relaxed) < MAX_UPLOADING_BYTES
-        });
-        // A node that owes more than a few frames is slow, and is used last.
-        let backlog = |store: &Store| store.uploading.load(Relaxed) / (4 * body.len() + (1 << 20));
-        spare.sort_by_cached_key(|store| (!store.has_room.load(Relaxed), store.is_suspect(), backlog(store)));
-        spare.truncate(wanted.saturating_sub(synced.len() + sending.len()));
-        sending.extend(spare.iter().map(|store| store.id));
-        for store in spare {
-            // Only the first choice of holders passes the body on, so that no follower gets it twice.
-            let share = first_choice.then(|| Share::among(&sending, store.id));
-            store.uploading.fetch_add(body.len(), Relaxed);
-            tokio::spawn(put(store.clone(), PutBody { body: body.clone(), share }, acks.clone()));
+        metrics::counter!("flotilla_log_late_pieces_total").increment(1);
+        holders.iter().for_each(|store| store.shun());
+        tokio::select! {
+            biased;
+            Some(holders) = in_pieces => Ok(holders),
+            whole = self.whole(false) => whole,
         }
-        first_choice = false;
-        // The wait before trying one more node grows, so that disks that are all slow get little extra work.
-        match timeout(patience(body.len() as u64) * (1 << (2 * (wanted - COPIES))), answers.recv()).await {
-            Ok(Some((id, answer))) => {
-                sending.retain(|other| *other != id);
-                match answer {
-                    Ok(()) => synced.push(id),
-                    Err(StoreError::Invalid(cause)) => return Err(cause),
-                    Err(_) => {}
+    }
+
+    /// Gives up once too few holders are left to succeed.
+    async fn in_pieces(&self, stores: &[Arc<Store>; COPIES]) -> Option<Vec<StoreId>> {
+        let (acks, mut answers) = mpsc::channel(COPIES);
+        let holders = stores.each_ref().map(|store| store.id);
+        let cut = |place: usize| place * self.body.len() / COPIES;
+        for (place, store) in stores.iter().enumerate() {
+            let piece = self.body.slice(cut(place)..cut(place + 1));
+            let bytes = piece.len();
+            put(store, PutPiece { frame: self.frame, holders, place: place as u8, piece }, bytes, &acks);
+        }
+        let (mut synced, mut sending) = (Vec::new(), holders.to_vec());
+        while synced.len() < SYNCED_COPIES {
+            if synced.len() + sending.len() < SYNCED_COPIES {
+                return None;
+            }
+            let (id, answer) = answers.recv().await?;
+            sending.retain(|other| *other != id);
+            synced.extend(answer.is_ok().then_some(id));
+        }
+        Some([synced, sending].concat())
+    }
+
+    /// With `pass_on`, the first choice of holders passes the body on. No others do, so no follower gets it twice.
+    async fn whole(&self, mut pass_on: bool) -> Result<Vec<StoreId>, String> {
+        let (acks, mut answers) = mpsc::channel(COPIES);
+        let (mut synced, mut sending) = (Vec::new(), Vec::new());
+        let mut wanted = COPIES;
+        loop {
+            let all = self.stores.all();
+            if synced.len() >= SYNCED_COPIES.min(all.len()) {
+                return Ok(synced.into_iter().chain(sending).take(COPIES).collect());
+            }
+            let tried = |id| synced.contains(&id) || sending.contains(&id);
+            let spare = self.choose(wanted.saturating_sub(synced.len() + sending.len()), tried);
+            sending.extend(spare.iter().map(|store| store.id));
+            for store in &spare {
+                let share = pass_on.then(|| Share::among(&sending, store.id));
+                put(store, PutBody { body: self.body.clone(), share }, self.body.len(), &acks);
+            }
+            pass_on = false;
+            // A busy link is no fault, and more copies would only fill the others.
+            let awaited = || all.iter().filter(|store| sending.contains(&store.id));
+            let queued = awaited().map(|store| store.uploading.load(Relaxed)).min().unwrap_or(0);
+            // The wait before trying one more node grows, so that disks that are all slow get little extra work.
+            let wait = patience(queued.max(self.body.len()) as u64) * (1 << (2 * (wanted - COPIES)));
+            match timeout(wait, answers.recv()).await {
+                Ok(Some((id, answer))) => {
+                    sending.retain(|other| *other != id);
+                    match answer {
+                        Ok(()) => synced.push(id),
+                        Err(StoreError::Invalid(cause)) => return Err(cause),
+                        Err(_) => {}
+                    }
+                }
+                _ => {
+                    awaited().for_each(|store| store.shun());
+                    wanted = (wanted + 1).min(COPIES + 2);
                 }
             }
-            _ => {
-                all.iter().filter(|store| sending.contains(&store.id)).for_each(|store| store.shun());
-                wanted = (wanted + 1).min(COPIES + 2);
-            }
         }
+    }
+
+    /// The best `count` nodes that have not been `tried`.
+    fn choose(&self, count: usize, tried: impl Fn(StoreId) -> bool) -> Vec<Arc<Store>> {
+        let all = self.stores.all();
+        let in_turn = all.iter().cycle().skip(self.turn * COPIES % all.len()).take(all.len());
+        let is_spare =
+            |store: &&Arc<Store>| !tried(store.id) && store.uploading.load(Relaxed) < MAX_UPLOADING_BYTES;
+        let mut spare: Vec<_> = in_turn.filter(is_spare).cloned().collect();
+        // A node that owes more than a few frames is slow, and is used last.
+        let backlog = |store: &Store| store.uploading.load(Relaxed) / (4 * self.body.len() + (1 << 20));
+        spare.sort_by_cached_key(|store| (!store.has_room.load(Relaxed), store.is_suspect(), backlog(store)));
+        spare.truncate(count);
+        spare
     }
 }
 
-async fn put(store: Arc<Store>, request: PutBody, acks: mpsc::Sender<(StoreId, Result<(), StoreError>)>) {
-    let bytes = request.body.len();
-    let answer = store.peer.call(&request, PUT_TIMEOUT).await;
-    let answer = answer.unwrap_or_else(|error| Err(StoreError::Failed(error.to_string())));
-    store.uploading.fetch_sub(bytes, Relaxed);
-    if let Err(error) = &answer {
-        store.shun();
-        if *error == StoreError::Full {
-            store.has_room.store(false, Relaxed);
+/// The call goes on even if nobody waits for its answer.
+fn put<R>(store: &Arc<Store>, request: R, bytes: usize, acks: &mpsc::Sender<Ack>)
+where
+    R: Request<Response = Result<(), StoreError>> + Send + Sync + 'static,
+{
+    let (store, acks) = (store.clone(), acks.clone());
+    store.uploading.fetch_add(bytes, Relaxed);
+    tokio::spawn(async move {
+        let answer = store.peer.call(&request, PUT_TIMEOUT).await;
+        let answer = answer.unwrap_or_else(|error| Err(StoreError::Failed(error.to_string())));
+        store.uploading.fetch_sub(bytes, Relaxed);
+        if let Err(error) = &answer {
+            store.shun();
+            if *error == StoreError::Full {
+                store.has_room.store(false, Relaxed);
+            }
+            sleep(RETRY_PAUSE).await;
         }
-        sleep(RETRY_PAUSE).await;
-    }
-    _ = acks.send((store.id, answer)).await;
+        _ = acks.send((store.id, answer)).await;
+    });
 }

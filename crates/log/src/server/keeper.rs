@@ -35,8 +35,7 @@ pub(super) struct Keeper {
 
 impl Keeper {
     pub fn new(node: Node, shelves: Arc<Shelves>) -> Self {
-        let log = LogClient::new(&node.net, node.cluster.clone());
-        Self { node, log, shelves, duties: watch::Sender::new(None) }
+        Self { node, log: shelves.log.clone(), shelves, duties: watch::Sender::new(None) }
     }
 
     pub async fn run(self) -> Result<(), Error> {

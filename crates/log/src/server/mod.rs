@@ -5,6 +5,7 @@ mod arrivals;
 mod feed;
 mod keeper;
 mod pacer;
+mod pieces;
 mod raft;
 mod roster;
 mod routes;
@@ -13,7 +14,10 @@ mod voter;
 
 pub use archive::{Archive, ArchiveError, S3Keys};
 
-use crate::disk::{Disk, FileDisk};
+use crate::{
+    LogClient,
+    disk::{Disk, FileDisk},
+};
 use flotilla_net::{Node, Router, ServeError};
 use flotilla_protocol::{FINALITY_DEPTH, FrameHash, Slot, codec::DecodeError};
 use keeper::Keeper;
@@ -126,7 +130,9 @@ where
         store: store.clone(),
         archive: host.archive.clone(),
         arrivals: Default::default(),
+        pieces: Default::default(),
         pacer: pacer::Pacer::new(),
+        log: LogClient::new(&node.net, node.cluster.clone()),
     });
     let mut router = routes::of_store(Router::new(), shelves.clone());
     let mut tasks = JoinSet::new();

@@ -52,6 +52,36 @@ async fn appends_and_followers_ride_out_a_cut_off_leader() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_caller_that_stops_polling_its_search_for_the_leader_holds_up_no_other() {
+    let mut log = TestLog::stopped(TestCluster::of(config(3)), Default::default());
+    let client = log.operator();
+    let mut abandoned = Box::pin(client.status());
+    // Nobody listens yet, so it has long been searching by then.
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut abandoned).await.is_err());
+    log.start_all().await;
+    futures::future::join_all(LOGS.map(|node| log.ready(node))).await;
+    // The first voter is asked without a search. Two leaders in turn cannot both be that one.
+    let old = eventually("the leader", async || client.status().await.ok()).await.leader;
+    log.stop_node(&old).await;
+    eventually("a new leader", async || client.status().await.ok().filter(|status| status.leader != old))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bodies_sent_in_pieces_get_three_copies_and_do_without_a_holder_that_is_cut_off() {
+    let (log, mut builder) = with_slots(3, 0).await;
+    builder.appender = builder.log.appender_with_pieces_from(builder.epoch, 0);
+    builder.slot(20).await;
+    wait_for_copies(&log, &LOGS, &builder.frames).await;
+    let follower = LOGS[usize::from(log.leader().await == LOGS[0])];
+    isolate(&log, follower, 600).await;
+    builder.slot(20).await;
+    let synced = LOGS.iter().filter(|node| stored(&log, node, &builder.frames) == builder.frames.len());
+    assert_eq!(synced.count(), 2);
+    builder.assert_readable(&log.client("gateway-0"), ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_whole_log_restarts_from_snapshots() {
     let (mut log, mut builder) = with_slots(3, 30).await;
     for node in LOGS {
