@@ -1,17 +1,25 @@
 //! Turns executed batches into frames, and frames into a record. No I/O.
 //!
 //! Only [`Lister`] and [`Linker`] must see frames in order, and they do little. The costly step between them,
-//! [`Draft::encode`], runs for several frames at once.
+//! [`Share::encode`], runs for several frames at once.
 
-use crate::{faults::Faults, stage::Stage};
+use crate::faults::Faults;
 use flotilla_protocol::{
-    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Key, Part, PartInfo, Position, SlotEnv, Tip,
+    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Part, PartInfo, Position, SlotEnv,
+    Tip,
 };
 use foldhash::HashSet;
-use std::time::Instant;
+use std::{
+    cmp::Reverse,
+    iter::from_fn,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 /// A frame gets a thread for each so many entries, which take about a millisecond. Every receipt waits for all of them.
-const ENTRIES_PER_THREAD: usize = 200;
+const ENTRIES_PER_THREAD: usize = 300;
 
 /// Numbers a slot's frames, and lists each key that is read only once in the slot.
 pub struct Lister {
@@ -24,6 +32,20 @@ pub struct Draft {
     frame: u32,
 }
 
+/// One thread's part in encoding a frame.
+pub enum Share {
+    Of(Arc<Work>),
+    Corrupt(Vec<Part>),
+}
+
+pub struct Work {
+    grouped: Grouped,
+    /// The largest first.
+    chains: Vec<Chain>,
+    next: AtomicUsize,
+}
+
+/// Parts, in any order.
 pub type Body = Vec<(PartInfo, EncodedPart)>;
 
 /// Chains frames and seals to the tip.
@@ -52,41 +74,38 @@ impl Lister {
 }
 
 impl Draft {
-    pub fn encode(self, faults: &Faults) -> Body {
-        let started = Instant::now();
-        let mut parts = self.batch.into_parts(self.frame);
-        faults.corrupt(&mut parts);
-        let mut shares = share_out(parts);
-        let encode =
-            |(parts, body): &mut (Vec<Part>, Body)| body.extend(parts.drain(..).map(|part| part.encode()));
-        rayon::in_place_scope(|scope| {
-            let mut shares = shares.iter_mut();
-            let own = shares.next();
-            shares.for_each(|share| scope.spawn(|_| encode(share)));
-            own.into_iter().for_each(encode);
-        });
-        let body = shares.into_iter().flat_map(|(_, body)| body).collect();
-        Stage::Encoding.record(started.elapsed());
-        body
+    /// Splits the work into at most `threads` shares, which may be encoded at once.
+    pub fn share_out(self, faults: &Faults, threads: usize) -> Vec<Share> {
+        if faults.would_corrupt() {
+            let mut parts = self.batch.into_parts(self.frame);
+            faults.corrupt(&mut parts);
+            return vec![Share::Corrupt(parts)];
+        }
+        let grouped = Grouped::new(self.batch, self.frame);
+        let mut chains = Vec::from_iter(grouped.chains().iter());
+        chains.sort_unstable_by_key(|chain| Reverse(grouped.entries(*chain)));
+        let entries: usize = chains.iter().map(|chain| grouped.entries(*chain)).sum();
+        let work = Arc::new(Work { grouped, chains, next: AtomicUsize::new(0) });
+        (0..(entries / ENTRIES_PER_THREAD).clamp(1, threads)).map(|_| Share::Of(work.clone())).collect()
     }
 }
 
-/// Runs of parts with about as many entries each, and room for their encodings.
-fn share_out(parts: Vec<Part>) -> Vec<(Vec<Part>, Body)> {
-    let entries: usize = parts.iter().map(|part| part.entries.len()).sum();
-    // The next frame is executing meanwhile, and waits for any helper that loses its core.
-    let count = (entries / ENTRIES_PER_THREAD).clamp(1, rayon::current_num_threads().div_ceil(3));
-    let (mut shares, mut dealt) = (vec![(Vec::new(), Vec::new()); count], 0);
-    for part in parts {
-        let middle = dealt + part.entries.len() / 2;
-        dealt += part.entries.len();
-        shares[middle * count / (entries + 1)].0.push(part);
+impl Share {
+    /// Takes parts until none is left. Whichever share is dropped last frees the batch.
+    pub fn encode(&self) -> Body {
+        match self {
+            Self::Of(work) => {
+                let chains = from_fn(|| work.chains.get(work.next.fetch_add(1, Relaxed)));
+                chains.map(|chain| work.grouped.encode(*chain)).collect()
+            }
+            Self::Corrupt(parts) => parts.iter().map(Part::encode).collect(),
+        }
     }
-    shares
 }
 
 impl Linker {
-    pub fn frame(&mut self, body: Body, redo_cursor: u64) -> Frame {
+    pub fn frame(&mut self, mut body: Body, redo_cursor: u64) -> Frame {
+        body.sort_unstable_by_key(|(info, _)| info.chain);
         let (parts, body) = body.into_iter().unzip();
         let header = FrameHeader { epoch: self.epoch, position: self.tip.position(), redo_cursor, parts };
         self.tip.extend(&header).expect("the frame was made for this tip");

@@ -31,6 +31,11 @@ impl Faults {
         self.0.lock().crash_on
     }
 
+    pub fn would_corrupt(&self) -> bool {
+        let armed = self.0.lock();
+        armed.wrong_write || armed.half_call
+    }
+
     /// Plants each armed fault in the first frame that has a place for it.
     pub fn corrupt(&self, parts: &mut [Part]) {
         let mut armed = self.0.lock();

@@ -135,9 +135,11 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
         standing: standing.clone(),
     };
     let router = log.serve_bodies(router(&intake, &faults, cluster.fault_injection));
+    // The next frame is executing meanwhile, and waits for any helper that loses its core.
+    let encoders = spec.threads.div_ceil(3).max(1);
     let stopped = spawn_execution_thread(Driver {
         sequencer,
-        runner: Runner { runtime: Handle::current(), log, loader, faults, standing },
+        runner: Runner { runtime: Handle::current(), log, loader, faults, encoders, standing },
         run: None,
         fetcher,
         intake,

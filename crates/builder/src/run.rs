@@ -1,24 +1,28 @@
 //! The tasks behind one run of frames: publishing, heartbeats, and loading a redo.
 
 use crate::{
-    assembler::{Linker, Lister},
+    assembler::{Body, Linker, Lister, Share},
     effect::{Job, RunStart},
     failover::{self, HEARTBEAT_INTERVAL},
     faults::Faults,
-    offload::offload,
     redo::{Chunk, Loader},
     sequencer::{RunNews, Standing, seal_id},
+    stage::Stage,
 };
 use flotilla_log::{AppendError, Appender, LogClient};
-use futures::{FutureExt, StreamExt, future::ready, stream};
+use futures::{
+    FutureExt, StreamExt,
+    future::{join_all, ready},
+    stream,
+};
 use std::{
     sync::Arc,
     time::{Instant, SystemTime},
 };
 use tokio::{
     runtime::Handle,
-    sync::{mpsc, watch},
-    task::JoinSet,
+    sync::{mpsc, oneshot, watch},
+    task::{JoinSet, spawn_blocking},
     time::sleep,
 };
 
@@ -34,6 +38,8 @@ pub struct Runner {
     pub log: LogClient,
     pub loader: Loader,
     pub faults: Arc<Faults>,
+    /// The most threads that encode one frame.
+    pub encoders: usize,
     pub standing: watch::Receiver<Standing>,
 }
 
@@ -83,17 +89,17 @@ impl Runner {
         reporter: &mpsc::Sender<RunNews>,
     ) -> Result<(), AppendError> {
         let mut lister = Lister::new(&linker.tip);
-        let encode = |job| match job {
+        let prepare = |job| match job {
             Job::Frame { id, batch, redo_cursor } => {
-                let (draft, faults) = (lister.draft(batch), self.faults.clone());
-                offload(move || (id, Some((draft.encode(&faults), redo_cursor)))).left_future()
+                let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
+                encode(shares).map(move |body| (id, Some((body, redo_cursor)))).left_future()
             }
             Job::Seal { id } => {
                 lister.next_slot();
                 ready((id, None)).right_future()
             }
         };
-        let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(encode).buffered(ENCODING);
+        let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(prepare).buffered(ENCODING);
         while let Some((id, frame)) = encoded.next().await {
             match frame {
                 Some((body, redo_cursor)) => {
@@ -132,4 +138,18 @@ impl Runner {
             sleep(HEARTBEAT_INTERVAL).await;
         }
     }
+}
+
+/// Starts at once. The frame does not wait for its batch to be freed.
+fn encode(shares: Vec<Share>) -> impl Future<Output = Body> {
+    let started = Instant::now();
+    let start = |share: Share| {
+        let (done, parts) = oneshot::channel();
+        spawn_blocking(move || _ = done.send(share.encode()));
+        parts
+    };
+    join_all(shares.into_iter().map(start)).map(move |shares| {
+        Stage::Encoding.record(started.elapsed());
+        shares.into_iter().flat_map(|parts| parts.expect("an encoder has panicked")).collect()
+    })
 }

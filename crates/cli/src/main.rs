@@ -10,6 +10,7 @@ mod cluster_dir;
 mod commands;
 mod export_dir;
 mod files;
+mod headroom;
 mod layout;
 mod local;
 mod monitor;

@@ -82,13 +82,12 @@ pub struct StorageAccess {
 impl Call {
     /// The call as the entry of `chain` holds it, if that chain is one of its ends.
     pub fn seen_from(&self, chain: Chain) -> Option<Self> {
-        if chain == self.to_chain {
-            Some(self.clone())
-        } else if chain == self.from_chain {
-            let (request, response) = (self.request.clone(), self.response.clone());
-            Some(Self { request, response, effects: CallEffects::default(), ..*self })
-        } else {
-            None
-        }
+        let effects = self.effects_for(chain)?.clone();
+        Some(Self { request: self.request.clone(), response: self.response.clone(), effects, ..*self })
+    }
+
+    pub(crate) fn effects_for(&self, chain: Chain) -> Option<&CallEffects> {
+        static NONE: CallEffects = CallEffects { reads: Vec::new(), writes: Vec::new() };
+        if chain == self.to_chain { Some(&self.effects) } else { (chain == self.from_chain).then_some(&NONE) }
     }
 }

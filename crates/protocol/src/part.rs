@@ -3,7 +3,7 @@
 use crate::{
     Call, Chain, ChainSet, Changes, codec,
     codec::DecodeError,
-    packing::{Table, compress, decompress, pack},
+    packing::{EntrySource, PartSource, Table, compress, decompress, pack},
 };
 use alloy_primitives::{Address, B256, Bytes, TxHash};
 use serde::{Deserialize, Serialize};
@@ -99,15 +99,11 @@ impl Entry {
 
     /// Whether the chain's block shows the transaction: always at home, elsewhere only if it succeeded.
     pub fn is_listed(&self) -> bool {
-        self.context.success || self.kind != EntryKind::Guest
+        self.totals().listed > 0
     }
 
     pub fn totals(&self) -> Totals {
-        let (home, gas_used) = match self.kind {
-            EntryKind::Home { gas_used, .. } => (1, gas_used),
-            EntryKind::Guest => (0, 0),
-        };
-        Totals { listed: self.is_listed().into(), home, logs: self.logs.len() as u64, gas_used }
+        EntrySource::totals(self)
     }
 }
 
@@ -117,13 +113,28 @@ impl Part {
     }
 
     pub fn totals(&self) -> Totals {
+        self.source().totals()
+    }
+
+    /// The part's bytes, and what a frame's header says of them.
+    pub fn encode(&self) -> (PartInfo, EncodedPart) {
+        self.source().encode()
+    }
+
+    fn source(&self) -> PartSource<'_, Entry> {
+        let Self { chain, frame, changes, entries, dropped } = self;
+        PartSource { chain: *chain, frame: *frame, changes, entries, dropped }
+    }
+}
+
+impl<E: EntrySource> PartSource<'_, E> {
+    fn totals(&self) -> Totals {
         let mut totals = Totals::default();
         self.entries.iter().for_each(|entry| totals += entry.totals());
         totals
     }
 
-    /// The part's bytes, and what a frame's header says of them.
-    pub fn encode(&self) -> (PartInfo, EncodedPart) {
+    pub(crate) fn encode(&self) -> (PartInfo, EncodedPart) {
         let encoded = EncodedPart(compress(&pack(self)).into());
         let bytes = encoded.0.len() as u32;
         (PartInfo { chain: self.chain, hash: encoded.hash(), bytes, totals: self.totals() }, encoded)

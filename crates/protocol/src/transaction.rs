@@ -3,7 +3,7 @@
 use crate::{Chain, TX_GAS_CAP};
 use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
 use alloy_eips::Decodable2718;
-use alloy_primitives::{Address, B256, Bytes, Signature, TxHash, U256};
+use alloy_primitives::{Address, B256, Bytes, Signature, TxHash, U256, keccak256};
 use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,7 @@ pub struct Transaction {
     /// The signed EIP-2718 bytes.
     pub raw: Bytes,
     pub envelope: TxEnvelope,
+    /// Of `raw`.
     pub hash: TxHash,
     pub signer: Address,
     /// The chain that it is signed for.
@@ -35,7 +36,7 @@ impl Transaction {
     /// Decodes signed bytes, trusting another node's word for the signer.
     pub fn with_signer(raw: Bytes, signer: Address) -> Result<Self, Refusal> {
         let mut transaction = Self::with_signer_and_hash(raw, signer, TxHash::ZERO)?;
-        transaction.hash = *transaction.envelope.tx_hash();
+        transaction.hash = keccak256(&transaction.raw);
         Ok(transaction)
     }
 

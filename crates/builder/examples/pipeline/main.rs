@@ -110,8 +110,6 @@ async fn main() {
     if args.pin {
         confine(0..args.threads);
     }
-    let global = rayon::ThreadPoolBuilder::new().thread_name(|_| "builder-rayon".into());
-    global.num_threads(args.threads).build_global().unwrap();
     let builder = runtime("builder", 4);
     if args.pin {
         confine(args.threads..cores);

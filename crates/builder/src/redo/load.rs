@@ -18,6 +18,8 @@ use tokio::{sync::mpsc, time::sleep};
 const GROUP: u64 = 1024;
 /// How many groups are fetched and decoded at once.
 const LOADING: usize = 6;
+/// A survey makes room for up to this many at once.
+const USUAL_SENDERS: u64 = 400_000;
 const RELOAD_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -60,7 +62,13 @@ impl Loader {
     pub async fn survey(self, start: RedoStart) -> Claims {
         sleep(start.patience).await;
         let claims = |sources: Vec<Source>| Vec::from_iter(sources.iter().flat_map(Source::claims));
-        self.read(&start, claims).flat_map(stream::iter).collect().await
+        let mut all = Claims::default();
+        all.reserve((start.redo.transactions() - start.cursor).min(USUAL_SENDERS) as usize);
+        let mut groups = pin!(self.read(&start, claims));
+        while let Some(group) = groups.next().await {
+            all.extend(group);
+        }
+        all
     }
 
     /// Decodes groups of sources on other threads, and gives the results in order.

@@ -194,8 +194,10 @@ impl Run {
     fn publish(&mut self, job: Job, log: &mut Log) {
         let item = match job {
             Job::Frame { id, batch, redo_cursor } => {
-                let frame =
-                    self.linker.frame(self.lister.draft(batch).encode(&Faults::default()), redo_cursor);
+                let frame = self.linker.frame(
+                    self.lister.draft(batch).share_out(&Faults::default(), 1)[0].encode(),
+                    redo_cursor,
+                );
                 let header = Arc::new(frame.header.clone());
                 id.set(header.hash()).unwrap();
                 log.bodies.insert(header.hash(), frame.into());

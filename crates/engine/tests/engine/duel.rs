@@ -78,6 +78,13 @@ pub fn difference(parallel: &Outcome, serial: &Outcome) -> Option<String> {
     (ours != theirs).then(|| format!("changes: {:?}\nserial: {:?}", ours.changes, theirs.changes))
 }
 
+fn assert_encodes_like_its_parts(batch: &Batch) {
+    let (grouped, parts) = (flotilla_protocol::Grouped::new(batch.clone(), 3), batch.clone().into_parts(3));
+    assert!(
+        grouped.chains().iter().map(|chain| grouped.encode(chain)).eq(parts.iter().map(|part| part.encode()))
+    );
+}
+
 impl Duel {
     /// Sixteen users are rich on every chain.
     pub fn new() -> Self {
@@ -123,6 +130,7 @@ impl Duel {
         if self.parallel.stats().rejected_traces > 0 {
             return Err("a trace did not reproduce the machine's result".into());
         }
+        assert_encodes_like_its_parts(&parallel.batch);
         self.apply(&serial.batch);
         difference(&parallel, &serial).map_or(Ok(serial), Err)
     }

@@ -5,7 +5,7 @@
 //! hash and changes nothing.
 
 use super::{TRANSFER, mapping_slot, words::Words};
-use crate::{Key, Part};
+use crate::{Changes, Key};
 use alloy_primitives::{Address, B256, U256};
 use foldhash::{HashMap, HashSet};
 
@@ -24,11 +24,11 @@ pub(super) struct Mappings {
 }
 
 impl Mappings {
-    pub fn start(&mut self, part: &Part) {
+    pub fn start(&mut self, changes: &Changes) {
         self.written.clear();
         self.bases.clear();
         self.tried.clear();
-        self.written.extend(part.changes.writes.iter().filter_map(|(key, _)| match key {
+        self.written.extend(changes.writes.iter().filter_map(|(key, _)| match key {
             Key::Storage(_, slot) => Some(slot.as_limbs()[0]),
             _ => None,
         }));

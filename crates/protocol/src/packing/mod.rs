@@ -19,6 +19,7 @@ mod envelope;
 mod mappings;
 mod pack;
 mod reader;
+mod source;
 mod unpack;
 mod words;
 mod writer;
@@ -26,6 +27,7 @@ mod writer;
 pub(crate) use envelope::{compress, decompress};
 pub(crate) use pack::pack;
 pub(crate) use reader::{Reader, Table};
+pub(crate) use source::{EntrySource, PartSource, Seen};
 
 use alloy_primitives::{B256, U256, b256};
 

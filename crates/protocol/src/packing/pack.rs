@@ -3,10 +3,11 @@
 use super::{
     flag,
     mappings::Mappings,
+    source::{EntrySource, Home, PartSource},
     writer::{Writer, put_integer},
 };
-use crate::{Call, Chain, ChainSet, Changes, Entry, EntryKind, Key, Part, StorageAccess, Value};
-use alloy_primitives::{U256, keccak256};
+use crate::{Call, CallEffects, Chain, ChainSet, Changes, Key, StorageAccess, Value};
+use alloy_primitives::U256;
 use std::cell::RefCell;
 
 /// A thread keeps its buffers for the next part, unless this one took more bytes than this.
@@ -16,19 +17,19 @@ thread_local! {
     static BUFFERS: RefCell<(Writer, Mappings)> = RefCell::default();
 }
 
-pub(crate) fn pack(part: &Part) -> Vec<u8> {
+pub(crate) fn pack(part: &PartSource<impl EntrySource>) -> Vec<u8> {
     BUFFERS.with_borrow_mut(|(writer, mappings)| {
         writer.out.clear();
         writer.words.start(4 * part.entries.len() + 2 * part.changes.writes.len());
-        mappings.start(part);
+        mappings.start(part.changes);
         // Entries go first, so that the words that they keep repeating get the short places.
-        writer.list(&part.entries, |writer, entry| {
-            entry.logs.iter().for_each(|log| mappings.explain(&mut writer.words, log.address, &log.topics));
+        writer.list(part.entries, |writer, entry| {
+            entry.logs().for_each(|log| mappings.explain(&mut writer.words, log.address, &log.topics));
             writer.entry(part.chain, entry);
         });
-        writer.list(&part.dropped, |writer, hash| writer.word(hash));
+        writer.list(part.dropped, |writer, hash| writer.word(hash));
         let entries = writer.out.len();
-        writer.changes(&part.changes);
+        writer.changes(part.changes);
 
         let mut packed = Vec::with_capacity(16 + writer.words.items.len() + writer.out.len());
         packed.push(part.chain.number());
@@ -85,22 +86,23 @@ impl Writer {
         }
     }
 
-    fn entry(&mut self, chain: Chain, Entry { rank, context, kind, logs, calls }: &Entry) {
+    fn entry(&mut self, chain: Chain, entry: &impl EntrySource) {
+        let context = entry.context();
         let (flags_at, mut flags) = (self.out.len(), if context.success { flag::SUCCESS } else { 0 });
         self.byte(0);
-        self.integer(*rank);
-        if let EntryKind::Home { raw, gas_used, output, revisions } = kind {
+        self.integer(entry.rank());
+        if let Some(Home { raw, gas_used, output, revisions }) = entry.home() {
             flags |= flag::HOME;
             if !self.rlp(raw) {
                 self.bytes(raw);
-            } else if keccak256(raw) == context.hash {
+            } else if entry.is_hash_of(raw) {
                 flags |= flag::RLP | flag::HASHES;
             } else {
                 flags |= flag::RLP;
             }
-            self.integer(*gas_used);
+            self.integer(gas_used);
             self.bytes(output);
-            self.integer(*revisions);
+            self.integer(revisions);
         }
         if flags & flag::HASHES == 0 {
             self.out.extend_from_slice(&context.hash.0);
@@ -117,16 +119,16 @@ impl Writer {
         }
         self.number(U256::from(context.gas_price));
         self.out[flags_at] = flags;
-        self.list(logs, |writer, log| {
+        self.list(entry.logs(), |writer, log| {
             writer.address(&log.address);
             writer.list(&log.topics, |writer, topic| writer.word(topic));
             writer.bytes(&log.data);
         });
-        self.list(calls, Self::call);
+        self.list(entry.calls(), Self::call);
     }
 
-    fn call(&mut self, call: &Call) {
-        let Call { from_chain, to_chain, request, response, entered, exited, undone, effects } = call;
+    fn call(&mut self, (call, effects): (&Call, &CallEffects)) {
+        let Call { from_chain, to_chain, request, response, entered, exited, undone, effects: _ } = call;
         self.byte(request.kind as u8 | (response.outcome as u8) << 2 | u8::from(undone.is_some()) << 4);
         self.out.extend([from_chain, to_chain, &request.origin_chain].map(|chain| chain.number()));
         self.address(&request.caller);

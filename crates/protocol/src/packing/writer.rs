@@ -51,9 +51,14 @@ impl Writer {
         put_integer(&mut self.out, value.into());
     }
 
-    pub fn list<T>(&mut self, items: &[T], mut write: impl FnMut(&mut Self, &T)) {
-        self.integer(items.len() as u64);
-        items.iter().for_each(|item| write(self, item));
+    pub fn list<T>(
+        &mut self,
+        items: impl IntoIterator<Item = T, IntoIter: Clone>,
+        mut write: impl FnMut(&mut Self, T),
+    ) {
+        let items = items.into_iter();
+        self.integer(items.clone().count() as u64);
+        items.for_each(|item| write(self, item));
     }
 
     #[inline]
