@@ -51,9 +51,10 @@ impl Upload<'_> {
             return self.whole(true).await;
         };
         let queued = holders.iter().map(|store| store.uploading.load(Relaxed)).max().unwrap_or(0);
+        // Falling back triples the traffic, which is the last thing that a busy builder needs.
+        let wait = 2 * patience((self.body.len() + queued) as u64);
         let mut in_pieces = pin!(self.in_pieces(&holders).fuse());
-        if let Ok(Some(holders)) = timeout(patience((self.body.len() + queued) as u64), &mut in_pieces).await
-        {
+        if let Ok(Some(holders)) = timeout(wait, &mut in_pieces).await {
             return Ok(holders);
         }
         metrics::counter!("flotilla_log_late_pieces_total").increment(1);
