@@ -13,7 +13,7 @@ const MOST_GROUPS: usize = 16;
 /// How long one member relays before the next does: many rounds, so that replies carry TCP's acknowledgements.
 const SHIFT: Duration = Duration::from_millis(250);
 
-/// How many nodes make a group. Neighbours go together, because they hold copies of the same shards.
+/// How many nodes make a group. Neighbours go together: they share a machine, or hold the same shards.
 pub(crate) fn group_size(nodes: usize) -> usize {
     if nodes <= MOST_UNGROUPED {
         return 1;

@@ -37,8 +37,6 @@ use std::{
 use tokio::time::{sleep, timeout};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-/// Groups are asked for their progress this far apart, since all at once would hold up other traffic.
-const PROGRESS_SPACING: Duration = Duration::from_millis(1);
 
 /// How long to wait for one copy.
 #[derive(Clone, Copy)]
@@ -156,12 +154,8 @@ impl Shards {
     /// The newest final slot that some copy of every shard can serve, if each has a copy that answers.
     pub async fn progress(&self) -> Option<Slot> {
         let poll = self.polls.fetch_add(1, Relaxed);
-        let ask = async |(place, rota): (u32, &Rota)| {
-            sleep(PROGRESS_SPACING * place).await;
-            self.progress_of(rota, poll).await
-        };
-        let rotas = self.replicas.groups.iter().map(|group| &group.rota);
-        let reached = join_all((0..).zip(rotas).map(ask)).await.concat();
+        let polls = self.replicas.groups.iter().map(|group| self.progress_of(&group.rota, poll));
+        let reached = join_all(polls).await.concat();
         self.replicas.by_shard().map(|holders| holders.iter().filter_map(|id| reached[*id]).max()).min()?
     }
 
