@@ -309,7 +309,8 @@ async fn a_bad_owner_delays_its_group_by_one_wait_and_is_then_avoided() {
         }
         assert!(outcomes[6..].iter().all(|outcome| outcome.longest() <= ONE_WAY * 4), "{fault:?}");
         assert!(outcomes.iter().all(|outcome| outcome.failed.is_empty()));
-        assert!((1..=4).contains(&rig.calls().iter().filter(|call| call.to == owner).count()), "{fault:?}");
+        let asked: Vec<_> = rig.calls().into_iter().filter(|call| call.to == owner).collect();
+        assert!((1..=4).contains(&asked.len()) && asked.iter().all(|call| call.from != READER), "{fault:?}");
     }
 }
 
@@ -397,6 +398,29 @@ async fn a_relay_refuses_too_much_and_answers_nothing_for_a_node_that_does_not_e
     let answers = ask(vec![(1, Progress), (64, Progress), (2, Progress)]).await;
     assert_eq!(answers, Ok(vec![Some(Ok(6)), None, None]));
     assert_eq!(ask(vec![(1, Progress); 257]).await, Err(ShardError::TooLarge));
+}
+
+#[tokio::test(start_paused = true)]
+async fn when_every_node_is_slow_relays_learn_to_wait() {
+    let rig = Rig::new(64, 2);
+    (0..64).for_each(|node| rig.set(node, Fault::Slow));
+    assert!(rig.rounds(50, 100).await.iter().all(|outcome| outcome.failed.is_empty()));
+    rig.rounds(20, 100).await;
+    rig.calls();
+    assert_eq!(rig.read(keys(0..600)).await.longest(), millis(200) + ONE_WAY * 4);
+    assert_eq!(rig.reader_calls(), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn relayed_requests_count_toward_the_limit() {
+    let rig = Rig::new(512, 2);
+    let reads = (10..20).map(|newest| rig.shards.read(0..=newest, keys(0..600)).count());
+    let count = async {
+        sleep(ONE_WAY * 3).await;
+        rig.reader_calls()
+    };
+    let (_, at_the_limit) = tokio::join!(join_all(reads), count);
+    assert_eq!((at_the_limit, rig.reader_calls()), (64, 160 - 64));
 }
 
 /// Fills the limit on requests in flight, with reads of node 0 that cannot join because their slots differ.
