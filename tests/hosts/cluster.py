@@ -8,19 +8,20 @@ from pathlib import Path
 from typing import Any
 
 from lab import Host, Lab, run
+from lying_disk import LyingDisk
 
 # Cores and roles of each host.
 LAYOUT = [(8, ["builder"])] * 2 + [(4, ["gateway"])] * 2 + [(2, ["log"])] * 5 + [(6, ["chain", "verifier"])] * 3
 
 
 class Cluster:
-    def __init__(self, lab: Lab, flotilla: Path, root: Path, link_mb_s: int, wrapper: Sequence[str]) -> None:
+    def __init__(self, lab: Lab, flotilla: Path, root: Path, link_mb_s: int, log_disk: LyingDisk | None) -> None:
         self.lab = lab
         self.flotilla = flotilla
         self.root = root
         self.dir = root / "cluster"
         self.link_mb_s = link_mb_s
-        self.wrapper = wrapper
+        self.log_disk = log_disk
         self.host_of: dict[str, Host] = {}
 
     def plan(self, flags: Sequence[str | Path]) -> None:
@@ -46,7 +47,8 @@ class Cluster:
             host.cap_links((peer.address for peer in self.lab.hosts), self.link_mb_s)
             for node in (node for node, home in self.host_of.items() if home is host):
                 flags = ["--dir", str(self.dir), "--name", node, "--data-dir", str(host.disk / node)]
-                host.start([*self.wrapper, self.flotilla, "node", *flags], self.root / f"{node}.log")
+                wrapper = self.log_disk.wrapper if self.log_disk and node in self.nodes("log") else []
+                host.start([*wrapper, self.flotilla, "node", *flags], self.root / f"{node}.log")
 
     def command(self, *arguments: str | Path) -> list[str | Path]:
         """A command of the operator's or a client's."""

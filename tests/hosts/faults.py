@@ -1,5 +1,6 @@
 """What can happen to test hosts, noted in the form that `flotilla mark` takes."""
 
+import contextlib
 import json
 import random
 import time
@@ -69,6 +70,9 @@ class Faults:
 
         return {node(target): target for target in targets.split("+") if target}
 
+    def final_slot(self) -> int:
+        return int(self.cluster.settled(RECOVERY_S)["final_slot"])
+
     def apply(self, kind: str, victims: list[Host]) -> tuple[float, Callable[[], None]]:
         """Returns the time by which the fault had taken effect, and what undoes it."""
         lab = self.cluster.lab
@@ -87,9 +91,11 @@ class Faults:
             return time.time(), heal
         if kind not in KINDS:
             raise ValueError(f"unknown fault {kind}")
-        lab.unplug(victims)
-        applied = time.time()
-        lab.cut_power(victims)
+        disk = self.cluster.log_disk
+        with disk.lying(self.final_slot) if disk else contextlib.nullcontext():
+            lab.unplug(victims)
+            applied = time.time()
+            lab.cut_power(victims)
         if kind == "destroy":
             for host in victims:
                 host.new_disk()

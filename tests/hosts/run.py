@@ -13,6 +13,7 @@ from pathlib import Path
 from cluster import LAYOUT, Cluster
 from faults import Faults
 from lab import Lab, run
+from lying_disk import LyingDisk
 
 WORKLOAD = Path(__file__).parents[2] / "workloads/tidewater.toml"
 # Load before the first fault, between faults, and left over for the last fault and the calm after it.
@@ -57,8 +58,8 @@ def disturb(faults: Faults, listed: list[str], until: float) -> None:
 
 def test(options: argparse.Namespace, lab: Lab, root: Path) -> int:
     lab.prove_power_loss()
-    wrapper = ["eatmydata"] if options.without_fsync else []
-    cluster = Cluster(lab, options.flotilla.resolve(), root, options.link, wrapper)
+    log_disk = LyingDisk(root) if options.without_fsync else None
+    cluster = Cluster(lab, options.flotilla.resolve(), root, options.link, log_disk)
     uniswap = ["--uniswap", options.uniswap] if options.uniswap else []
     cluster.plan(["--users", str(options.users), "--state-gb", "0.002", "--copies", "2", "--hot", "7=4", *uniswap])
     for host in lab.hosts:
