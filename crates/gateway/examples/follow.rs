@@ -7,15 +7,14 @@
 //! large as a real one, but the view meets no new key after the first slot.
 
 use alloy_primitives::Address;
-use flotilla_load::{Population, Traffic, Workload, population::Uniswap, traffic::Generated};
-use flotilla_machine::{Env, Machine, MemoryState, Overlay};
+use flotilla_load::offline::Offline;
 use flotilla_net::{
     Router,
     testing::{TestCluster, spec},
 };
 use flotilla_protocol::{
-    Batch, Chain, EncodedPart, Event, Frame, FrameHeader, Included, Key, Lease, Params, Part, PartInfo,
-    RecordHeader, Shard, Slot, StateReader, Tip, cluster::Role, genesis::GenesisState, rpc::shard::Progress,
+    Chain, EncodedPart, Event, Frame, FrameHeader, Key, Lease, Params, Part, PartInfo, RecordHeader, Shard,
+    Slot, StateReader, Tip, cluster::Role, rpc::shard::Progress,
 };
 use futures::{StreamExt, stream};
 use std::{
@@ -101,33 +100,18 @@ fn cluster(params: &Params) -> TestCluster {
 }
 
 fn execute(workload: &str, modules: &str, frames: usize, in_frame: usize) -> Result<Executed> {
-    let workload = Workload { users: USERS, seed: rand::random(), ..Workload::read(Path::new(workload))? };
-    let population = Population::of(&workload, true);
-    let genesis = population.state(population.genesis(Some(&Uniswap::read(Path::new(modules))?), &[])?);
-    let mut state = MemoryState::default();
-    for chain in population.all_chains().iter() {
-        genesis.produce_all(chain, &mut |key, value| state.set(chain, key, value));
-    }
-    let params = Params { chains: population.chains, ..Params::default() };
-    let env = Env::new(&params, &RecordHeader::genesis(&params).child(0, 1_800_000_000));
-    let mut traffic = Traffic::new(workload, population)?.lane(0, 1).map(|Generated { signed, .. }| signed);
-    let (mut machine, mut listed, mut bodies, mut sender) =
-        (Machine::new(), HashSet::new(), Vec::new(), None);
+    let mut offline = Offline::new(Path::new(workload), Path::new(modules), USERS)?;
+    let (mut listed, mut bodies, mut sender) = (HashSet::new(), Vec::new(), None);
     for frame in 0..frames as u32 {
-        let (mut overlay, mut batch) = (Overlay::new(&state), Batch::default());
-        for transaction in traffic.by_ref().take(in_frame).map(|signed| Arc::new(signed.transaction())) {
-            let outcome = machine.execute(&env, &overlay, &transaction)?;
-            overlay.commit(&outcome.access);
-            sender = Some((transaction.home, transaction.signer));
-            batch.transactions.push(Included { transaction, executed: outcome.executed, revisions: 0 });
-        }
-        batch.changes = overlay.into_changes();
+        let mut batch = offline.execute(in_frame)?;
+        sender =
+            batch.transactions.last().map(|last| (last.transaction.home, last.transaction.signer)).or(sender);
         for (chain, changes) in &mut batch.changes {
-            changes.writes.iter().for_each(|(key, value)| state.set(*chain, *key, value.clone()));
             changes.reads.retain(|key| listed.insert((*chain, *key)));
         }
         bodies.push(batch.into_parts(frame).iter().map(Part::encode).unzip());
     }
+    let Offline { params, state, .. } = offline;
     let (home, signer) = sender.ok_or("the slot is empty")?;
     let nonce = state.get(home, &Key::Account(signer)).unwrap_or_default().as_account().nonce;
     Ok(Executed { params, frames: bodies, sample: (home, signer, nonce) })

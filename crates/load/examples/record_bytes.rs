@@ -2,9 +2,8 @@
 //!
 //! `cargo run --release -p flotilla-load --example record_bytes -- WORKLOAD NODE_MODULES`
 
-use flotilla_load::{Population, Traffic, Workload, population::Uniswap, traffic::Generated};
-use flotilla_machine::{Env, Machine, MemoryState, Overlay};
-use flotilla_protocol::{Batch, EncodedPart, Included, Params, Part, RecordHeader, genesis::GenesisState};
+use flotilla_load::offline::Offline;
+use flotilla_protocol::{EncodedPart, Part};
 use std::{collections::HashSet, error::Error, path::Path, time::Instant};
 
 const USERS: u32 = 200_000;
@@ -13,22 +12,13 @@ const TRANSACTIONS: usize = 40_000;
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [workload, modules] = &arguments[..] else { return Err("usage: WORKLOAD NODE_MODULES".into()) };
-    let workload = Workload { users: USERS, seed: rand::random(), ..Workload::read(Path::new(workload))? };
-    let population = Population::of(&workload, true);
-    let genesis = population.state(population.genesis(Some(&Uniswap::read(Path::new(modules))?), &[])?);
-    let mut state = MemoryState::default();
-    for chain in population.all_chains().iter() {
-        genesis.produce_all(chain, &mut |key, value| state.set(chain, key, value));
-    }
-    let params = Params { chains: population.chains, ..Params::default() };
-    let env = Env::new(&params, &RecordHeader::genesis(&params).child(0, 1_800_000_000));
-    let mut traffic = Traffic::new(workload, population)?.lane(0, 1);
+    let mut offline = Offline::new(Path::new(workload), Path::new(modules), USERS)?;
 
     println!("tx/frame  bytes  encode  decode  outline  changes (a transaction; times in us)");
     for size in [100, 400, 1_000] {
         let mut slot = Vec::new();
         for frame in 0..TRANSACTIONS / size {
-            slot.extend(execute(&env, &mut state, traffic.by_ref().take(size))?.into_parts(frame as u32));
+            slot.extend(offline.execute(size)?.into_parts(frame as u32));
         }
         list_reads_once(&mut slot);
         let encoded: Vec<_> = slot.iter().map(|part| part.encode().1).collect();
@@ -84,28 +74,6 @@ fn by_field(slot: &[Part]) {
         format!("{field} {}", (before - size(&slot)) / TRANSACTIONS)
     });
     println!("          {}", saved.join(", "));
-}
-
-fn execute(
-    env: &Env,
-    state: &mut MemoryState,
-    frame: impl Iterator<Item = Generated>,
-) -> Result<Batch, Box<dyn Error>> {
-    let (mut machine, mut overlay, mut batch) = (Machine::new(), Overlay::new(&*state), Batch::default());
-    for transaction in frame.map(|generated| generated.signed.transaction()) {
-        let outcome = machine.execute(env, &overlay, &transaction)?;
-        overlay.commit(&outcome.access);
-        batch.transactions.push(Included {
-            transaction: transaction.into(),
-            executed: outcome.executed,
-            revisions: 0,
-        });
-    }
-    batch.changes = overlay.into_changes();
-    for (chain, changes) in &batch.changes {
-        changes.writes.iter().for_each(|(key, value)| state.set(*chain, *key, value.clone()));
-    }
-    Ok(batch)
 }
 
 /// As the builder does within a slot.

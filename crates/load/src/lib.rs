@@ -8,6 +8,8 @@ pub mod contracts;
 pub mod faults;
 pub mod history;
 pub mod keys;
+#[cfg(feature = "offline")]
+pub mod offline;
 pub mod population;
 pub mod report;
 pub mod run;
