@@ -19,6 +19,8 @@ const MAX_NODES_PER_MACHINE: u16 = FIRST_METRICS_PORT - FIRST_NODE_PORT;
 const CACHE_SHARE: u64 = 4;
 /// A gateway's caches fill with the whole network's traffic, read or not, and every send looks in each held slot.
 const GATEWAY_CACHE_MIB: u64 = 768;
+/// So does a builder's. Nearly every round has some key to fetch at any size, so more would not shorten waits.
+const BUILDER_CACHE_MIB: u64 = 2048;
 
 /// One node for each role that each machine lists, with the shards spread over the chain nodes.
 pub fn lay_out(
@@ -54,7 +56,11 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
             }
             _ => machine.cores / peers,
         };
-        let most_cache = if role == Role::Gateway { GATEWAY_CACHE_MIB } else { u64::MAX };
+        let most_cache = match role {
+            Role::Gateway => GATEWAY_CACHE_MIB,
+            Role::Builder => BUILDER_CACHE_MIB,
+            _ => u64::MAX,
+        };
         nodes.push(NodeSpec {
             name: format!("{role}-{number}"),
             role,
