@@ -17,6 +17,7 @@ mod monitor;
 mod node_lock;
 mod operator;
 mod origin;
+mod pauses;
 mod startup;
 
 use clap::Parser;

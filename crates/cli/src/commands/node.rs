@@ -32,6 +32,7 @@ pub fn run(Args { dir, name, data_dir }: Args) -> Result<()> {
     std::fs::create_dir_all(&data_dir).with_context(|| format!("cannot create {}", data_dir.display()))?;
     start_logging();
     let recorder = monitor::install_recorder()?;
+    crate::pauses::watch()?;
     // Every connection and shard file takes a descriptor, and the usual soft limit is 1,024.
     rlimit::increase_nofile_limit(u64::MAX)?;
     if spec.role == Role::Verifier {

@@ -68,6 +68,15 @@ fn nodes_report_their_health_and_stop_with_up_even_after_a_restart() {
     assert!(exits(1, &mut cluster.command(&["up"])).contains("is already running"));
 
     let verifier = cluster.node("verifier-1");
+    let paused_seconds = || {
+        let metrics = get(&verifier.metrics)?;
+        metrics
+            .lines()
+            .find_map(|line| line.strip_prefix("flotilla_node_pause_seconds_sum ")?.parse::<f64>().ok())
+    };
+    let before = paused_seconds().unwrap();
+    verifier.pause(std::time::Duration::from_millis(500));
+    until("it reports the pause", || paused_seconds().filter(|seconds| seconds - before > 0.3));
     verifier.kill();
     let status = || exits(0, &mut cluster.command(&["status"]));
     until("status names it", || status().contains("verifier-1 is not answering").then_some(()));

@@ -141,6 +141,13 @@ impl Node {
         kill_process(Pid::from_raw(self.pid).unwrap(), Signal::KILL).unwrap();
     }
 
+    pub fn pause(&self, time: Duration) {
+        let signal = |signal| kill_process(Pid::from_raw(self.pid).unwrap(), signal).unwrap();
+        signal(Signal::STOP);
+        std::thread::sleep(time);
+        signal(Signal::CONT);
+    }
+
     pub fn restart(&self) -> Child {
         Command::new(&self.command[0]).args(&self.command[1..]).stderr(Stdio::null()).spawn().unwrap()
     }

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     history::{Class, GatewayId, Micros},
-    run::Costs,
+    run::{Costs, Effort},
 };
 use flotilla_protocol::Slot;
 use rayon::prelude::*;
@@ -42,6 +42,8 @@ pub struct Window {
     pub verifier_lag_slots: Slot,
     /// Of the largest node of each role.
     pub memory_mib: BTreeMap<String, u64>,
+    #[serde(flatten)]
+    pub effort: Effort,
     /// Those that sent anything.
     pub classes: BTreeMap<Class, ClassWindow>,
 }
@@ -128,6 +130,7 @@ pub fn windows(fates: &Fates, costs: &Costs) -> Vec<Window> {
             send_lag_p99_ms: Percentiles::of_send_lag(sends).p99,
             verifier_lag_slots: fates.verifier_lag.get(&start).copied().unwrap_or(0),
             memory_mib: memory.map(|(role, bytes)| (role.clone(), bytes >> 20)).collect(),
+            effort: costs.effort.get((start / WINDOW) as usize).cloned().unwrap_or_default(),
             classes: by_class.into_iter().filter(|(_, figures)| figures.sent > 0).collect(),
         }
     };

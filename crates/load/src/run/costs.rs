@@ -1,7 +1,7 @@
-//! What a run cost the cluster: CPU and memory by role, and bytes of records and witnesses.
+//! What a run cost the cluster: CPU, memory and the time of each stage, and bytes of records and witnesses.
 
-use super::{Shared, blocking};
-use crate::{faults::Operator, report::WINDOW};
+use super::{Shared, blocking, scrape::Scrape};
+use crate::{faults::Operator, history::Micros, report::WINDOW};
 use flotilla_net::control::Probe;
 use flotilla_protocol::cluster::{NodeSpec, Role};
 use futures::future::join_all;
@@ -19,11 +19,51 @@ pub struct Costs {
     pub cpu: BTreeMap<String, f64>,
     /// The most resident bytes that any one node of each role had, in each window of the report.
     pub memory: Vec<BTreeMap<String, u64>>,
+    /// For each window of the report.
+    #[serde(default)]
+    pub effort: Vec<Effort>,
     /// In the records that became final, whichever generator sent them.
     pub transactions: u64,
     pub record_bytes: u64,
     /// `None` if the verifiers could not be asked.
     pub witness_bytes_per_tx: Option<f64>,
+}
+
+/// Where one window's time went, so that a change in the waits can be traced to a stage and a node.
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Effort {
+    /// The cores that each node kept busy.
+    pub cores: BTreeMap<String, f64>,
+    /// For each of the nodes' timers, the highest mean on any node, and that node.
+    pub stages_ms: BTreeMap<String, (f64, String)>,
+}
+
+impl Effort {
+    fn between(node: &str, earlier: &Reading, later: &Reading) -> Self {
+        let rounded = |figure: f64| (figure * 100.0).round() / 100.0;
+        let cores = rounded((later.cpu - earlier.cpu) * 1e6 / (later.at - earlier.at) as f64);
+        let means = later.metrics.means_since(&earlier.metrics);
+        Self {
+            cores: [(node.into(), cores)].into(),
+            stages_ms: means.map(|(stage, seconds)| (stage, (rounded(seconds * 1e3), node.into()))).collect(),
+        }
+    }
+
+    fn add(&mut self, other: Self) {
+        self.cores.extend(other.cores);
+        for (stage, timed) in other.stages_ms {
+            if self.stages_ms.get(&stage).is_none_or(|slowest| timed.0 > slowest.0) {
+                self.stages_ms.insert(stage, timed);
+            }
+        }
+    }
+}
+
+/// A node's counters at the start of a window.
+struct Reading {
+    at: Micros,
+    cpu: f64,
+    metrics: Scrape,
 }
 
 /// The growth of a counter that starts again from zero when its process does.
@@ -57,7 +97,11 @@ pub async fn measure(operator: Option<&Operator>, shared: &Shared) -> Costs {
     let mut costs = Costs::default();
     costs.cpu.insert("load".into(), (own_cpu() - own_start).as_secs_f64());
     let (mut witness_bytes, mut verified) = (0.0, 0.0);
-    for (role, Usage { cpu, bytes, transactions, memory }) in measured {
+    for (role, Usage { cpu, bytes, transactions, memory, effort }) in measured {
+        for (window, effort) in effort {
+            costs.effort.resize(costs.effort.len().max(window + 1), Effort::default());
+            costs.effort[window].add(effort);
+        }
         for (window, resident) in memory {
             costs.memory.resize(costs.memory.len().max(window + 1), BTreeMap::new());
             let most = costs.memory[window].entry(role.to_string()).or_default();
@@ -84,10 +128,11 @@ struct Usage {
     transactions: Growth,
     /// Its most resident bytes in each window.
     memory: BTreeMap<usize, u64>,
+    effort: BTreeMap<usize, Effort>,
 }
 
 async fn follow(operator: &Operator, node: &NodeSpec, shared: &Shared) -> Usage {
-    let mut usage = Usage::default();
+    let (mut usage, mut last) = (Usage::default(), None::<Reading>);
     let peer = operator.net.peer(node);
     let agent: ureq::Agent =
         ureq::Agent::config_builder().proxy(None).timeout_global(Some(INTERVAL)).build().into();
@@ -97,23 +142,24 @@ async fn follow(operator: &Operator, node: &NodeSpec, shared: &Shared) -> Usage 
             let most = usage.memory.entry((shared.now() / WINDOW) as usize).or_default();
             *most = health.memory_bytes.max(*most);
         }
-        if node.role == Role::Verifier {
+        let at = shared.now();
+        let is_new_window = last.as_ref().is_none_or(|last| last.at / WINDOW < at / WINDOW);
+        if is_new_window || node.role == Role::Verifier {
             let request = agent.get(format!("http://{}:{}/metrics", node.host, node.metrics_port));
-            if let Ok(metrics) = blocking(|| request.call()?.body_mut().read_to_string()).await {
-                usage.bytes.observe(counter(&metrics, WITNESS_BYTES));
-                usage.transactions.observe(counter(&metrics, VERIFIED_TRANSACTIONS));
+            if let Ok(text) = blocking(|| request.call()?.body_mut().read_to_string()).await {
+                let reading = Reading { at, cpu: usage.cpu.total, metrics: Scrape::parse(&text) };
+                usage.bytes.observe(reading.metrics.counter(WITNESS_BYTES));
+                usage.transactions.observe(reading.metrics.counter(VERIFIED_TRANSACTIONS));
+                if is_new_window {
+                    let ended = |last: Reading| {
+                        ((last.at / WINDOW) as usize, Effort::between(&node.name, &last, &reading))
+                    };
+                    usage.effort.extend(last.map(ended));
+                    last = Some(reading);
+                }
             }
         }
         tokio::time::sleep(INTERVAL).await;
     }
     usage
-}
-
-/// The sum of a counter's series in Prometheus's text format.
-fn counter(metrics: &str, name: &str) -> f64 {
-    let series = metrics
-        .lines()
-        .filter_map(|line| line.strip_prefix(name))
-        .filter(|rest| rest.starts_with([' ', '{']));
-    series.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum()
 }

@@ -11,6 +11,7 @@ mod prepare;
 mod probes;
 mod reads;
 mod receipts;
+mod scrape;
 mod session;
 mod shared;
 mod watch;
@@ -18,7 +19,7 @@ mod wire;
 
 pub(crate) mod http;
 
-pub use costs::Costs;
+pub use costs::{Costs, Effort};
 pub use http::{Http, RpcFailure};
 pub use shared::Progress;
 pub(crate) use shared::Shared;
