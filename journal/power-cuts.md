@@ -12,9 +12,17 @@ simulation did, and it does not cover the chain nodes. Rented machines can lose 
 The link is cut first, so that peers hear no reset, and then the file system is stopped and the processes killed. Each run begins by
 checking that a synced file survives and an unsynced one does not.
 
-Eleven faults at 1,000 tx/s, and then 240 s of random ones at 2,000, gave no violation. With `fsync` turned into a no-op the run fails,
-though not where we expected: the chain nodes refused to open their history database, so it never reached the check for lost receipts.
-That check has therefore not been seen to fail on a real power cut.
+Eleven faults at 1,000 tx/s, and then 240 s of random ones at 2,000, gave no violation.
+## Seeing the check fail
+
+| Planted fault | What happened |
+|---|---|
+| No node ever syncs | After the cut, chain nodes refused to open their history database. The run failed before `check`. |
+| Log nodes' syncs do nothing for the last second | A slot became final in that second, and the log forgot it. Chain nodes, which had stored it, refused to follow. Again no `check`. |
+| **The same for half a second, starting just after a slot becomes final** | Every node came back. At 500 tx/s `check` found 269 `receipt-changed`, 12 `wrong-read` and `no-recovery`. |
+
+The first two show that a disk which lies for long stops the network loudly. The third is `--without-fsync`. It is a library that the test
+preloads into the log nodes (`tests/hosts/lying_disk.c`), so the binary has no switch that could turn syncs off.
 
 The hosts share one clock and have no added delay. So they could not show what rented machines did: [generators' clocks 47 ms apart](scale-out.md),
 or [a network that runs out of packets](five-hundred-nodes.md).
