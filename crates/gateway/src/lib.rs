@@ -70,7 +70,7 @@ pub async fn run_on(node: Node, events: Events) -> Result<(), Error> {
     tokio::select! {
         result = node.serve(Router::new()) => Ok(result?),
         result = rpc::serve(address, api) => result.map_err(|cause| Error::Listen { address, cause }),
-        result = follow::follow(events, mirror, sender.clone()) => result,
+        result = follow::follow(events, mirror, sender.clone(), node.spec.threads) => result,
         never = sender.run() => match never {},
     }
 }

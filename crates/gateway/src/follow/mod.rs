@@ -14,7 +14,7 @@ use crate::{Error, ledger::Inherited, mirror::Mirror, send::Sender};
 use flotilla_log::{LogClient, LogError};
 use flotilla_protocol::{Event, Frame, FrameHash, LogIndex, Redo, RedoSource};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream, stream::BoxStream};
-use parts::outline;
+use parts::Outliners;
 use state::StateThread;
 use std::{
     pin::pin,
@@ -30,13 +30,19 @@ const REREAD_PAUSE: Duration = Duration::from_millis(100);
 pub type Events = BoxStream<'static, (LogIndex, Event)>;
 
 /// Dropping the future stops the thread.
-pub async fn follow(events: Events, mirror: Arc<Mirror>, sender: Arc<Sender>) -> Result<(), Error> {
+pub async fn follow(
+    events: Events,
+    mirror: Arc<Mirror>,
+    sender: Arc<Sender>,
+    cores: usize,
+) -> Result<(), Error> {
+    let outliners = Outliners::start(cores.div_ceil(2).max(2))?;
     let runtime = Handle::current();
     let (mut failure, failed) = oneshot::channel();
     let run = move || {
         let error = runtime.block_on(async {
             tokio::select! {
-                result = apply_all(events, &mirror, &sender) => result.err(),
+                result = apply_all(events, &mirror, &sender, &outliners) => result.err(),
                 () = failure.closed() => None,
             }
         });
@@ -46,12 +52,18 @@ pub async fn follow(events: Events, mirror: Arc<Mirror>, sender: Arc<Sender>) ->
     Err(failed.await.unwrap_or(Error::FollowerPanicked))
 }
 
-async fn apply_all(events: Events, mirror: &Arc<Mirror>, sender: &Arc<Sender>) -> Result<(), Error> {
+async fn apply_all(
+    events: Events,
+    mirror: &Arc<Mirror>,
+    sender: &Arc<Sender>,
+    outliners: &Outliners,
+) -> Result<(), Error> {
     let state = StateThread::start(mirror.clone(), sender.clone())?;
     let frame_seconds = metrics::histogram!("flotilla_gateway_stage_seconds", "stage" => "frame");
     let read = |(index, event): (LogIndex, Event)| {
         let arrived = Instant::now();
-        let parts = if let Event::Frame(frame) = &event { Some(outline(frame.clone())) } else { None };
+        let parts =
+            if let Event::Frame(frame) = &event { Some(outliners.outline(frame.clone())) } else { None };
         OptionFuture::from(parts).map(move |parts| (index, event, parts, arrived))
     };
     let mut events = pin!(events.map(read).buffered(EVENTS_AHEAD));
@@ -65,7 +77,7 @@ async fn apply_all(events: Events, mirror: &Arc<Mirror>, sender: &Arc<Sender>) -
         } else {
             if let Event::CaughtUp { redo: Some(redo), redo_cursor, .. } = &event {
                 mirror.inherit(
-                    revoked_by(redo, *redo_cursor, mirror.log()).await?,
+                    revoked_by(redo, *redo_cursor, mirror.log(), outliners).await?,
                     redo.clone(),
                     *redo_cursor,
                 );
@@ -77,13 +89,18 @@ async fn apply_all(events: Events, mirror: &Arc<Mirror>, sender: &Arc<Sender>) -
 }
 
 /// The gateway answers nothing until it has these, since it would call them unknown, or even refused.
-async fn revoked_by(redo: &Redo, cursor: u64, log: &LogClient) -> Result<Inherited, Error> {
+async fn revoked_by(
+    redo: &Redo,
+    cursor: u64,
+    log: &LogClient,
+    outliners: &Outliners,
+) -> Result<Inherited, Error> {
     let frames = redo.remaining(cursor).filter_map(|source| match source {
         RedoSource::Abandoned { frame, .. } => Some(frame),
         RedoSource::Competing(_) => None,
     });
     let read = async |hash| match abandoned_frame(log, hash).await {
-        Some(frame) => (hash, outline(frame).await),
+        Some(frame) => (hash, outliners.outline(frame).await),
         None => (hash, Ok(Vec::new())),
     };
     let mut frames = pin!(stream::iter(frames).map(read).buffer_unordered(ABANDONED_FRAMES_AHEAD));

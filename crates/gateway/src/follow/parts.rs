@@ -4,23 +4,34 @@ use crate::Error;
 use flotilla_protocol::{EncodedPart, Frame, Outline, PartInfo};
 use futures::future::try_join_all;
 use std::{ops::Range, sync::Arc};
+use tokio::runtime::{Builder, Runtime};
 
 /// A smaller frame takes less time to read than to hand to another thread.
 const SMALL_FRAME_BYTES: u64 = 32 << 10;
 /// A frame is shared out among threads in runs of about this size, which take a millisecond each.
 const RUN_BYTES: u32 = 128 << 10;
 
-/// Starts on a large frame at once, without being polled.
-pub fn outline(frame: Arc<Frame>) -> impl Future<Output = Result<Vec<Outline>, Error>> {
-    let start = |run| {
-        let frame = frame.clone();
-        tokio::task::spawn_blocking(move || outline_run(&frame, run))
-    };
-    let is_small = frame.header.body_bytes() < SMALL_FRAME_BYTES;
-    let started = (!is_small).then(|| try_join_all(runs(&frame.header.parts).map(start)));
-    async move {
-        let Some(started) = started else { return Ok(outline_run(&frame, 0..frame.body.len())) };
-        Ok(started.await.map_err(|_| Error::FollowerPanicked)?.into_iter().flatten().collect())
+/// The threads that read large frames, oldest first. They are few, so that a redo's frames leave cores for the sockets.
+pub struct Outliners(Runtime);
+
+impl Outliners {
+    pub fn start(threads: usize) -> Result<Self, Error> {
+        let pool = Builder::new_current_thread().thread_name("outline").max_blocking_threads(threads).build();
+        pool.map(Self).map_err(Error::Threads)
+    }
+
+    /// Starts on a large frame at once, without being polled.
+    pub fn outline(&self, frame: Arc<Frame>) -> impl Future<Output = Result<Vec<Outline>, Error>> + use<> {
+        let start = |run| {
+            let frame = frame.clone();
+            self.0.spawn_blocking(move || outline_run(&frame, run))
+        };
+        let is_small = frame.header.body_bytes() < SMALL_FRAME_BYTES;
+        let started = (!is_small).then(|| try_join_all(runs(&frame.header.parts).map(start)));
+        async move {
+            let Some(started) = started else { return Ok(outline_run(&frame, 0..frame.body.len())) };
+            Ok(started.await.map_err(|_| Error::FollowerPanicked)?.into_iter().flatten().collect())
+        }
     }
 }
 

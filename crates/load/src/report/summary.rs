@@ -76,7 +76,11 @@ impl Display for Report {
         )?;
         match &self.missed_conditions()[..] {
             [] if !self.faults.is_empty() => {
-                writeln!(f, "conditions  held, judging recovery instead of the waits")?
+                let slowest = Millis(self.faults.iter().map(|fault| fault.recovered_ms).fold(0.0, f64::max));
+                writeln!(
+                    f,
+                    "conditions  waits not judged; recovered from every fault, the slowest in {slowest}"
+                )?
             }
             [] => writeln!(f, "conditions  held for {:.0} s", self.seconds)?,
             missed => writeln!(f, "conditions  NOT held: {}", missed.join("; "))?,
