@@ -1,6 +1,7 @@
 //! Keys that are being fetched, and who waits for each. No I/O.
 
 use crate::pool::Ticket;
+use flotilla_protocol::Chain;
 use flotilla_view::{ChainKey, View};
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -8,6 +9,8 @@ use std::time::{Duration, Instant};
 
 /// How long a key is asked for, before the transactions that need it are refused.
 const GIVE_UP: Duration = Duration::from_secs(3);
+/// For this long after that, the same chain's keys are asked for only once. So in an outage refusals are prompt.
+const OUTAGE: Duration = Duration::from_secs(3);
 /// With this many keys outstanding the shards are the bottleneck, and new misses are refused.
 pub const MAX_KEYS: usize = 1 << 18;
 
@@ -21,6 +24,7 @@ pub struct ColdKeys {
     wanted: HashMap<ChainKey, Wanted>,
     unsent: Vec<ChainKey>,
     next_batch: Option<Instant>,
+    given_up: HashMap<Chain, Instant>,
 }
 
 impl ColdKeys {
@@ -86,9 +90,12 @@ impl ColdKeys {
     pub fn retry(&mut self, keys: Vec<ChainKey>, now: Instant) -> Vec<Ticket> {
         let mut disappointed = Vec::new();
         for key in keys {
-            if self.wanted.get(&key).is_some_and(|wanted| now < wanted.since + GIVE_UP) {
+            let Some(wanted) = self.wanted.get(&key) else { continue };
+            let is_outage = self.given_up.get(&key.0).is_some_and(|last| now < *last + OUTAGE);
+            if !is_outage && now < wanted.since + GIVE_UP {
                 self.unsent.push(key);
             } else {
+                self.given_up.insert(key.0, now);
                 disappointed.extend(self.arrived(&key));
             }
         }

@@ -192,6 +192,9 @@ impl<Q: Default> Lines<Q> {
         if is_spent {
             line.meter.press();
         }
+        if line.waiting >= most {
+            line.meter.overflow();
+        }
         !is_spent && line.waiting < most
     }
 

@@ -36,6 +36,8 @@ pub struct Meter {
     emptied: i32,
     /// The fewest that a turn left waiting, in this window and in the one before.
     shortest: [Option<usize>; 2],
+    /// In this window it would have grown, but could hold no more.
+    has_overflowed: bool,
     growing_for: Duration,
     unpressed_for: Duration,
     limit: Option<f64>,
@@ -76,6 +78,10 @@ impl Meter {
         self.unpressed_for = Duration::ZERO;
     }
 
+    pub fn overflow(&mut self) {
+        self.has_overflowed = true;
+    }
+
     /// A backlog no longer than `short` is never overload.
     pub fn end_window(&mut self, window: Window, short: usize) {
         let [shortest, previous] = self.shortest;
@@ -84,7 +90,8 @@ impl Meter {
         let prompt = served as f64 * TARGET_WAIT.div_duration_f64(window.elapsed);
         // `None`, for a window without a turn, is less than any length. Such a window says nothing of capacity.
         let is_long = shortest > Some(prompt.max(IDLE_LENGTH) as usize) && window.shortest > short;
-        let is_growing = is_long && shortest >= previous && !window.is_draining;
+        let has_overflowed = std::mem::take(&mut self.has_overflowed);
+        let is_growing = is_long && (has_overflowed || shortest >= previous && !window.is_draining);
         self.growing_for = if is_growing { self.growing_for + crate::WINDOW } else { Duration::ZERO };
         self.unpressed_for += window.elapsed;
         if self.growing_for >= window.grace {

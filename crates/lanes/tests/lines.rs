@@ -68,3 +68,13 @@ fn others_pass_a_storm_in_a_queue_and_keep_their_order() {
     assert_eq!(taken.len(), 96);
     assert!(taken.into_iter().flatten().eq(1..=50));
 }
+
+#[test]
+fn a_line_that_overflows_is_metered_although_it_cannot_grow() {
+    let (mut lines, mut now) = start();
+    let mut overflow = |length| {
+        assert!(!lines.admits(Lane(0), 0));
+        window(&mut lines, &mut now, length)
+    };
+    assert_eq!([5_000, 4_990, 5_000, 4_990].map(&mut overflow), [None, None, None, Some(0)]);
+}

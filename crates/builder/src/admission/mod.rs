@@ -7,7 +7,10 @@ use crate::{
     pending::{Pending, Sender},
     pool::{Fit, Pool, SENDER_LIMIT},
 };
-use flotilla_protocol::Refusal;
+use flotilla_protocol::{
+    Refusal,
+    rpc::builder::{Allowances, LineId},
+};
 use foldhash::HashMap;
 use std::time::{Duration, Instant};
 
@@ -19,6 +22,8 @@ pub use shares::Shares;
 
 /// What clients are told to wait. A refused nonce is remembered for between one and two of these.
 pub const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// How long the pool's transactions wait for a log that takes no frames. That is over a slot, whose seal may open it.
+const CLOSED_PATIENCE: Duration = Duration::from_secs(3);
 
 pub fn overloaded(retry_after: Duration) -> Refusal {
     Refusal::Overloaded { retry_after_ms: retry_after.as_millis() as u32 }
@@ -29,11 +34,12 @@ pub struct Admission {
     /// Each sender's lowest nonce that was shed since `aged`, and in the period before.
     shed: [HashMap<Sender, u64>; 2],
     aged: Instant,
+    closed_since: Option<Instant>,
 }
 
 impl Admission {
     pub fn new(memory_bytes: usize, now: Instant) -> Self {
-        Self { memory_bytes, shed: Default::default(), aged: now }
+        Self { memory_bytes, shed: Default::default(), aged: now, closed_since: None }
     }
 
     /// `closed` means that the log takes no frames for now.
@@ -71,7 +77,18 @@ impl Admission {
         self.shed.iter().any(|shed| shed.get(&pending.sender()).is_some_and(|nonce| *nonce < pending.nonce))
     }
 
-    pub fn tick(&mut self, now: Instant) {
+    /// Whether the log has been closed for so long that those who wait are better told so.
+    pub fn has_given_up(&self, now: Instant) -> bool {
+        self.closed_since.is_some_and(|since| now >= since + CLOSED_PATIENCE)
+    }
+
+    /// While the log is closed gateways refuse everything, because a refusal from here may have to wait for the log.
+    pub fn allowances(&self, pool: &Pool) -> Allowances {
+        if self.closed_since.is_some() { vec![(LineId::Common, 0)] } else { pool.lines.allowances() }
+    }
+
+    pub fn tick(&mut self, closed: bool, now: Instant) {
+        self.closed_since = closed.then(|| self.closed_since.unwrap_or(now));
         if now >= self.aged + RETRY_AFTER {
             self.aged = now;
             self.shed.swap(0, 1);

@@ -25,3 +25,17 @@ fn an_allowance_is_divided_among_the_gateways_that_press_its_line() {
     assert_eq!(shares.divide(whole.clone(), now), [(LineId::Common, 900), (storm, 300)]);
     assert_eq!(shares.divide(whole.clone(), now + Duration::from_secs(1)), whole);
 }
+
+#[test]
+fn a_closed_log_stops_the_gateways_at_once_and_the_pool_after_a_while() {
+    let now = Instant::now();
+    let (pool, mut admission) = (Pool::default(), Admission::new(1 << 30, now));
+    let mut at = |seconds, closed| {
+        let now = now + Duration::from_secs(seconds);
+        admission.tick(closed, now);
+        (admission.allowances(&pool), admission.has_given_up(now))
+    };
+    let nothing = vec![(LineId::Common, 0)];
+    assert_eq!([at(0, true), at(3, true)], [(nothing.clone(), false), (nothing.clone(), true)]);
+    assert_eq!([at(4, false), at(5, true)], [(Vec::new(), false), (nothing, false)]);
+}

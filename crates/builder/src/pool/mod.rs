@@ -179,6 +179,11 @@ impl Pool {
         transactions
     }
 
+    pub fn evict_all(&mut self) -> Vec<Pending> {
+        let tickets = self.queues.iter().map(|(&sender, queue)| Ticket { number: queue.ticket, sender });
+        tickets.collect::<Vec<_>>().into_iter().flat_map(|ticket| self.evict(ticket)).collect()
+    }
+
     /// Keeps the lines' time, and ends the waits for nonces that have gone on too long.
     pub fn expire(&mut self, now: Instant) {
         self.lines.tick(now);

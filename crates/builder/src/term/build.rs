@@ -69,7 +69,13 @@ impl Term {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
-        self.admission.tick(now);
+        self.admission.tick(self.is_closed(head), now);
+        if self.admission.has_given_up(now) && self.run.redo.is_none() {
+            self.pool
+                .evict_all()
+                .into_iter()
+                .for_each(|pending| self.shed(pending, overloaded(SHARDS_RETRY)));
+        }
         if self.run.redo.is_some() {
             self.pool.lines.excuse();
         }
@@ -99,7 +105,7 @@ impl Term {
     /// Renews the gateways' allowances while any line is metered, and lifts them afterwards.
     fn allow(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if self.allowed_at.is_none_or(|at| now >= at + ALLOWANCE_GAP) {
-            let allowances = self.pool.lines.allowances();
+            let allowances = self.admission.allowances(&self.pool);
             let is_metering = !allowances.is_empty();
             if is_metering || self.allowed_at.is_some() {
                 effects.push(Effect::Allow(allowances));

@@ -86,7 +86,8 @@ fn json(body: String) -> Response {
 
 struct Answer {
     text: String,
-    is_error: bool,
+    /// Its code, unless the message was a batch.
+    error: Option<i32>,
 }
 
 /// Answers one message. Notifications get no reply.
@@ -94,12 +95,12 @@ async fn answer(client: &Client, message: &[u8]) -> Option<Answer> {
     match Message::parse(message) {
         Ok(Message::Single(call)) => {
             let result = client.call(&call).await;
-            Some(Answer { is_error: result.is_err(), text: reply(call.id?, result) })
+            Some(Answer { error: result.as_ref().err().map(RpcError::code), text: reply(call.id?, result) })
         }
         Ok(Message::Batch(calls)) => {
-            Some(Answer { text: Box::pin(answer_batch(client, calls)).await?, is_error: false })
+            Some(Answer { text: Box::pin(answer_batch(client, calls)).await?, error: None })
         }
-        Err(error) => Some(Answer { text: rejection(error), is_error: true }),
+        Err(error) => Some(Answer { error: Some(error.code()), text: rejection(error) }),
     }
 }
 

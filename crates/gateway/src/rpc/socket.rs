@@ -6,7 +6,7 @@
 //! Calls are exempt from tokio's budget. Once a task has spent that, every ready call would be polled in vain and
 //! woken again, which is quadratic in a backlog. The task yields by the clock instead.
 
-use super::{Answer, answer, backlog::Backlog};
+use super::{Answer, RpcError, answer, backlog::Backlog};
 use crate::{
     limits,
     methods::{Api, Client, Push, Subscriptions},
@@ -38,6 +38,8 @@ const QUEUED_NOTIFICATIONS: usize = 1024;
 const BURST: usize = 256;
 /// A socket with a backlog lets other tasks run this often.
 const TURN: Duration = Duration::from_millis(2);
+/// One that is being refused for load lets requests gather this long. A write costs more than several refusals.
+const REST: Duration = Duration::from_millis(3);
 
 /// The socket has closed, failed or stalled.
 struct Ended;
@@ -62,8 +64,8 @@ async fn converse(socket: WebSocket, client: &Client, mut pushes: mpsc::Receiver
     // The size of the messages in `running`, each counted as at least a call's usual share of the limit.
     let mut load = 0;
     // Pending only if no part had anything to do, and then each has arranged to be woken.
-    let mut round = |cx: &mut Context| -> Poll<Result<(), Ended>> {
-        let (mut read, mut finished) = (0, 0);
+    let mut round = |cx: &mut Context| -> Poll<Result<bool, Ended>> {
+        let (mut read, mut finished, mut has_refused) = (0, 0, false);
         client.set_backlogged(!wire.backlog.takes_sends(Instant::now()));
         while read < BURST
             && load < limits::SOCKET_BYTES
@@ -80,7 +82,10 @@ async fn converse(socket: WebSocket, client: &Client, mut pushes: mpsc::Receiver
         {
             finished += 1;
             load -= weight;
-            answer.into_iter().for_each(|Answer { text, is_error }| wire.queue(text, is_error));
+            if let Some(Answer { text, error }) = answer {
+                has_refused |= error == Some(RpcError::OVERLOADED.code());
+                wire.queue(text, error.is_some());
+            }
         }
         let mut pushed = Vec::new();
         if wire.pushed < BURST && pushes.poll_recv_many(cx, &mut pushed, BURST).is_ready() {
@@ -88,11 +93,15 @@ async fn converse(socket: WebSocket, client: &Client, mut pushes: mpsc::Receiver
             pushed.into_iter().for_each(|push| wire.push(push));
         }
         let written = wire.write(cx)?;
-        if read + finished + written > 0 { Poll::Ready(Ok(())) } else { Poll::Pending }
+        let may_rest = has_refused && read < BURST && finished < 2 * BURST;
+        if read + finished + written > 0 { Poll::Ready(Ok(may_rest)) } else { Poll::Pending }
     };
     let mut turn_began = Instant::now();
-    while poll_fn(&mut round).await.is_ok() {
-        if turn_began.elapsed() > TURN {
+    while let Ok(may_rest) = poll_fn(&mut round).await {
+        if may_rest {
+            sleep(REST).await;
+            turn_began = Instant::now();
+        } else if turn_began.elapsed() > TURN {
             tokio::task::yield_now().await;
             turn_began = Instant::now();
         }

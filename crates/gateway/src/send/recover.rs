@@ -1,35 +1,42 @@
 //! Signature recovery, the largest cost of a send.
 //!
-//! A thread that is started keeps going until nothing waits, and another is started for each chunk that piles up.
-//! So under load the threads seldom sleep, and signatures are recovered while a batch for the builder gathers.
-//!
-//! The threads give way to those that read sockets. When cores run short, the backlog must form in the intake, which
+//! Its threads give way to those that read sockets. When cores run short, the backlog must form in the intake, which
 //! refuses its excess, and not among unread requests, where nothing sees it.
+//!
+//! Such a thread can wait long for a core, so it must never hold the pending lock, which every refusal needs.
+//! Ordinary tasks carry chunks to the threads and back, and another is started for each chunk that piles up.
 
 use super::{Sender, pending::Pending};
+use alloy_primitives::{Address, TxHash};
 use flotilla_protocol::{Transaction, recover_signer};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 use tokio::runtime::{Builder, Runtime};
 
 /// About 1.5 ms of work.
 const CHUNK: usize = 32;
+/// So that a thread has work while the tasks that feed it wait for their turn.
+const CHUNKS_PER_THREAD: usize = 4;
 const NICENESS: i32 = 8;
 
 /// Only its blocking pool is used. It is apart from the node's, because a thread cannot regain its priority.
-static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
-    let give_way = || _ = rustix::process::nice(NICENESS);
-    let threads = Builder::new_current_thread().thread_name("recover").on_thread_start(give_way).build();
-    threads.expect("it has no drivers to fail")
-});
+fn threads(most: usize) -> &'static Runtime {
+    static THREADS: OnceLock<Runtime> = OnceLock::new();
+    THREADS.get_or_init(|| {
+        let give_way = || _ = rustix::process::nice(NICENESS);
+        let mut threads = Builder::new_current_thread();
+        threads.max_blocking_threads(most).thread_name("recover").on_thread_start(give_way);
+        threads.build().expect("it has no drivers to fail")
+    })
+}
 
-/// One such thread. It is counted under the pending lock, and must be started once that is released.
+/// One such task. It is counted under the pending lock, and must be started once that is released.
 #[must_use]
 pub(super) struct Recoverer(Arc<Sender>);
 
 impl Recoverer {
     /// Counts one more, if the intake needs it.
     pub fn enlist(sender: &Arc<Sender>, pending: &mut Pending) -> Option<Self> {
-        let needed = pending.unrecovered().div_ceil(CHUNK).min(sender.node.spec.threads.max(1));
+        let needed = pending.unrecovered().div_ceil(CHUNK).min(CHUNKS_PER_THREAD * sender.threads());
         (pending.recoverers < needed).then(|| {
             pending.recoverers += 1;
             Self(sender.clone())
@@ -37,28 +44,36 @@ impl Recoverer {
     }
 
     pub fn start(self) {
-        THREADS.spawn_blocking(move || while self.recover_chunk() {});
+        tokio::spawn(async move {
+            let mut signers = Vec::new();
+            while let Some(chunk) = self.exchange(signers) {
+                let recovered = threads(self.0.threads()).spawn_blocking(|| recover(chunk)).await;
+                signers = recovered.expect("recovery does not panic, and its threads never stop");
+            }
+        });
     }
 
-    /// Returns false if nothing waits, and then this thread is no longer counted.
-    fn recover_chunk(&self) -> bool {
-        let (sender, mut pending) = (&self.0, self.0.pending.lock());
+    /// Hands in one chunk's signers for the next chunk. If nothing waits, this task is no longer counted.
+    fn exchange(&self, signers: Vec<(TxHash, Option<Address>)>) -> Option<Vec<Transaction>> {
+        let mut pending = self.0.pending.lock();
+        signers.iter().for_each(|&(hash, signer)| pending.recovered(hash, signer));
         let chunk = pending.take_unrecovered(CHUNK);
-        if chunk.is_empty() {
-            pending.recoverers -= 1;
-            return false;
+        pending.recoverers -= usize::from(chunk.is_empty());
+        drop(pending);
+        if !signers.is_empty() {
+            self.0.queued.notify_one();
         }
-        drop(pending);
+        (!chunk.is_empty()).then_some(chunk)
+    }
+}
 
-        let signer = |tx: &Transaction| recover_signer(tx.envelope.signature(), tx.envelope.signature_hash());
-        let signers: Vec<_> = chunk.iter().map(signer).collect();
-        let mut pending = sender.pending.lock();
-        chunk
-            .iter()
-            .zip(signers)
-            .for_each(|(transaction, signer)| pending.recovered(transaction.hash, signer));
-        drop(pending);
-        sender.queued.notify_one();
-        true
+fn recover(chunk: Vec<Transaction>) -> Vec<(TxHash, Option<Address>)> {
+    let signer = |tx: &Transaction| recover_signer(tx.envelope.signature(), tx.envelope.signature_hash());
+    chunk.iter().map(|transaction| (transaction.hash, signer(transaction))).collect()
+}
+
+impl Sender {
+    fn threads(&self) -> usize {
+        self.node.spec.threads.max(1)
     }
 }

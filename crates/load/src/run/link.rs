@@ -4,7 +4,7 @@ use super::Shared;
 use crate::history::{GatewayId, Micros};
 use futures::{SinkExt, StreamExt};
 use std::{sync::Arc, time::Duration};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{sync::mpsc, task::coop::unconstrained, time::timeout};
 use tokio_tungstenite::{
     connect_async_with_config,
     tungstenite::{Message, Utf8Bytes, protocol::WebSocketConfig},
@@ -54,7 +54,8 @@ async fn converse(shared: &Shared, url: &str, gateway: GatewayId, events: &Event
     let read = async {
         loop {
             if let Message::Text(text) = stream.next().await?.ok()? {
-                events.send((gateway, LinkEvent::Reply(shared.now(), text))).await.ok()?;
+                // Tokio's budget would let through 128 in a turn, fewer than a lane that is late sends in one.
+                unconstrained(events.send((gateway, LinkEvent::Reply(shared.now(), text)))).await.ok()?;
             }
         }
     };
