@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 const GIVE_UP: Duration = Duration::from_secs(3);
 /// For this long after that, the same chain's keys are asked for only once. So in an outage refusals are prompt.
 const OUTAGE: Duration = Duration::from_secs(3);
+/// Once that has gone on for this long with no key coming, nobody waits for them. A hung node fails a read slowly.
+const HOPELESS: Duration = Duration::from_secs(1);
 /// With this many keys outstanding the shards are the bottleneck, and new misses are refused.
 pub const MAX_KEYS: usize = 1 << 18;
 
@@ -19,12 +21,19 @@ struct Wanted {
     waiters: SmallVec<[Ticket; 1]>,
 }
 
+struct Outage {
+    /// When a key was last given up on.
+    last: Instant,
+    /// The first time since one came. A chain that has several shards may have lost only some.
+    first: Option<Instant>,
+}
+
 #[derive(Default)]
 pub struct ColdKeys {
     wanted: HashMap<ChainKey, Wanted>,
     unsent: Vec<ChainKey>,
     next_batch: Option<Instant>,
-    given_up: HashMap<Chain, Instant>,
+    given_up: HashMap<Chain, Outage>,
 }
 
 impl ColdKeys {
@@ -34,6 +43,12 @@ impl ColdKeys {
 
     pub fn is_full(&self) -> bool {
         self.wanted.len() >= MAX_KEYS
+    }
+
+    pub fn is_hopeless(&self, (chain, _): &ChainKey, now: Instant) -> bool {
+        self.given_up.get(chain).is_some_and(|outage| {
+            now < outage.last + OUTAGE && outage.first.is_some_and(|first| outage.last >= first + HOPELESS)
+        })
     }
 
     pub fn is_wanted(&self, key: &ChainKey) -> bool {
@@ -83,6 +98,7 @@ impl ColdKeys {
 
     /// Notes that a key is in the view, and returns those who waited for it.
     pub fn arrived(&mut self, key: &ChainKey) -> impl Iterator<Item = Ticket> + use<> {
+        self.given_up.get_mut(&key.0).into_iter().for_each(|outage| outage.first = None);
         self.wanted.remove(key).into_iter().flat_map(|wanted| wanted.waiters)
     }
 
@@ -91,12 +107,13 @@ impl ColdKeys {
         let mut disappointed = Vec::new();
         for key in keys {
             let Some(wanted) = self.wanted.get(&key) else { continue };
-            let is_outage = self.given_up.get(&key.0).is_some_and(|last| now < *last + OUTAGE);
-            if !is_outage && now < wanted.since + GIVE_UP {
+            let outage = self.given_up.get(&key.0).filter(|outage| now < outage.last + OUTAGE);
+            if outage.is_none() && now < wanted.since + GIVE_UP {
                 self.unsent.push(key);
             } else {
-                self.given_up.insert(key.0, now);
+                let first = outage.and_then(|outage| outage.first).or(Some(now));
                 disappointed.extend(self.arrived(&key));
+                self.given_up.insert(key.0, Outage { last: now, first });
             }
         }
         disappointed
@@ -105,5 +122,30 @@ impl ColdKeys {
     /// Forgets the waiters, whose pool is gone.
     pub fn clear_waiters(&mut self) {
         self.wanted.values_mut().for_each(|wanted| wanted.waiters.clear());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use alloy_primitives::Address;
+    use flotilla_protocol::Key;
+
+    #[test]
+    fn an_outage_ends_the_retries_and_then_the_waiting_on_its_own_chain() {
+        let (mut cold, start) = (ColdKeys::default(), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let [down, up] = [1, 2].map(|chain| (Chain::new(chain).unwrap(), Key::Account(Address::ZERO)));
+        let mut is_retried = |key, seconds| {
+            cold.want(key, None, at(seconds));
+            cold.retry(vec![key], at(seconds));
+            cold.is_wanted(&key)
+        };
+        assert_eq!([0, 3, 4].map(|seconds| is_retried(down, seconds)), [true, false, false]);
+        assert!(is_retried(up, 4));
+        assert!(cold.is_hopeless(&down, at(4)) && !cold.is_hopeless(&up, at(4)));
+        assert!(!cold.is_hopeless(&down, at(7)));
+        _ = cold.arrived(&down);
+        assert!(!cold.is_hopeless(&down, at(4)));
     }
 }

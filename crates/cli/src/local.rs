@@ -9,8 +9,11 @@ use crate::{
     startup::{Startup, metrics_url},
 };
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_protocol::cluster::{Cluster, NodeSpec};
-use rustix::process::{Signal, set_parent_process_death_signal};
+use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+use rustix::{
+    process::{Signal, set_parent_process_death_signal},
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
 use serde_json::json;
 use std::{
     fs::{self, File},
@@ -36,11 +39,25 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// Starts every node and writes `cluster.json`. The nodes end with the calling thread, so call it on the main one.
-    pub fn start(dir: ClusterDir, cluster: Cluster) -> Result<Self> {
+    pub fn start(dir: ClusterDir, cluster: Cluster, gateway_cores: Option<usize>) -> Result<Self> {
         check_stopped(&dir, &cluster)?;
         cluster.nodes.iter().try_for_each(check_ports)?;
         let mut local = Self { dir, cluster: cluster.clone(), children: Vec::new() };
-        let nodes = cluster.nodes.iter().map(|node| local.spawn(node)).collect::<Result<Vec<_>>>()?;
+        let all = sched_getaffinity(None)?;
+        let mut spare = (0..CpuSet::MAX_CPU).rev().filter(|core| all.is_set(*core)).cycle();
+        let start = |node: &NodeSpec| {
+            let Some(count) = gateway_cores.filter(|_| node.role == Role::Gateway) else {
+                return local.spawn(node);
+            };
+            // A child inherits this thread's cores.
+            let mut few = CpuSet::new();
+            spare.by_ref().take(count).for_each(|core| few.set(core));
+            sched_setaffinity(None, &few)?;
+            let listed = local.spawn(node);
+            sched_setaffinity(None, &all)?;
+            listed
+        };
+        let nodes = cluster.nodes.iter().map(start).collect::<Result<Vec<_>>>()?;
         files::write_json(
             &local.dir.manifest(),
             &json!({"gateways": cluster.gateway_urls(), "nodes": nodes}),

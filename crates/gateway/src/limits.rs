@@ -16,9 +16,9 @@ pub const BATCH_REPLY_BYTES: usize = 64 << 20;
 pub const SOCKET_CALLS: usize = 1 << 17;
 /// Likewise for the size of those calls.
 pub const SOCKET_BYTES: usize = 256 << 20;
-/// Replies that one WebSocket has yet to write. Its sends are refused from half of this, and at this its calls wait.
+/// Replies that one WebSocket has yet to write. At this its calls wait, and at half of it in receipts its sends are refused.
 pub const BACKLOG_BYTES: usize = 64 << 20;
-/// Its sends are also refused once those replies have kept growing for this long.
+/// Its sends are also refused once those receipts have kept growing for this long.
 pub const BACKLOG_GRACE: Duration = Duration::from_secs(1);
 /// What the kernel may hold unsent for one connection. Nothing can overtake that.
 pub const UNSENT_BYTES: u32 = 128 << 10;

@@ -181,7 +181,9 @@ impl Term {
             self.outbox.refuse(pending, refusal);
         }
         for (waiter, keys) in settled.missing {
-            if head.cold.is_full() {
+            if head.cold.is_full() || keys.iter().any(|key| head.cold.is_hopeless(key, now)) {
+                // These show when the shards are back.
+                head.cold.warm(&head.view, keys, now);
                 self.pool
                     .evict(waiter)
                     .into_iter()

@@ -30,6 +30,9 @@ pub struct Size {
     /// They serve JSON-RPC, on PORT and the ports after it
     #[arg(long, value_name = "N", default_value_t = 2)]
     gateways: usize,
+    /// Confine each gateway to this many cores, as on a small machine of its own
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    gateway_cores: Option<u8>,
     /// One builds and the others stand by
     #[arg(long, value_name = "N", default_value_t = 2)]
     builders: usize,
@@ -89,7 +92,7 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
         layout::assign_ports(&mut cluster.nodes, port)?;
         dir.save(&cluster)?;
     }
-    let local = LocalCluster::start(dir, cluster.clone())?;
+    let local = LocalCluster::start(dir, cluster.clone(), size.gateway_cores.map(usize::from))?;
     if resumes {
         eprintln!("resuming: the genesis and nodes are those that the cluster was made with");
     }
@@ -127,6 +130,9 @@ impl Size {
         let mut nodes = layout::lay_out(&[machine], chains, &self.sharding, copies, port)?;
         for builder in nodes.iter_mut().filter(|node| node.role == Role::Builder) {
             builder.threads = self.builder_threads.map_or(builder.threads, usize::from);
+        }
+        for gateway in nodes.iter_mut().filter(|node| node.role == Role::Gateway) {
+            gateway.threads = self.gateway_cores.map_or(gateway.threads, usize::from);
         }
         Ok(nodes)
     }

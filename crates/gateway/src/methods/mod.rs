@@ -23,7 +23,7 @@ use crate::{
     send::Sender,
     workers::Workers,
 };
-use flotilla_protocol::{Chain, Refusal};
+use flotilla_protocol::Chain;
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
@@ -102,7 +102,7 @@ impl Client {
             (method, _) => self.read(method, raw_params).await,
         };
         reply.inspect_err(|error| match error {
-            RpcError::Refused(Refusal::Overloaded { .. }) => api.overloaded_total.increment(1),
+            error if error.is_overload() => api.overloaded_total.increment(1),
             error => errors_total(error).increment(1),
         })
     }

@@ -1,7 +1,8 @@
 //! What one WebSocket has yet to write. No I/O.
 //!
-//! Errors go first, so a refusal never waits behind receipts. The rest keep their order, and are
-//! [metered](flotilla_lanes) like any other line: a link that cannot carry its receipts is one more bottleneck.
+//! Errors go first, so a refusal never waits behind anything large. Sends' receipts come next, and are
+//! [metered](flotilla_lanes) like any other line: a link that cannot carry them is one more bottleneck.
+//! The rest have the room that is left, and a quarter of the bytes at least. So reads cannot get sends refused.
 
 use crate::limits;
 use flotilla_lanes::FairQueue;
@@ -9,29 +10,49 @@ use flotilla_protocol::rpc::builder::Lane;
 use std::{collections::VecDeque, time::Instant};
 
 const ONLY_LANE: Lane = Lane(0);
+/// While both wait, this many bytes of receipts are written for each byte of the rest.
+const RECEIPTS_WEIGHT: isize = 3;
+
+/// Messages of one kind keep their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Error,
+    Receipt,
+    Other,
+}
 
 pub struct Backlog<T> {
     /// Each with its size.
     errors: VecDeque<(usize, T)>,
-    others: FairQueue<(usize, T)>,
+    receipts: FairQueue<(usize, T)>,
+    others: VecDeque<(usize, T)>,
     bytes: usize,
+    receipt_bytes: usize,
+    /// How far receipts are ahead of their share, in bytes.
+    lead: isize,
 }
 
 impl<T> Backlog<T> {
     pub fn new() -> Self {
-        Self { errors: VecDeque::new(), others: FairQueue::new(limits::BACKLOG_GRACE), bytes: 0 }
+        let (errors, others, receipts) =
+            (VecDeque::new(), VecDeque::new(), FairQueue::new(limits::BACKLOG_GRACE));
+        Self { errors, receipts, others, bytes: 0, receipt_bytes: 0, lead: 0 }
     }
 
-    pub fn push(&mut self, message: T, bytes: usize, is_error: bool) {
+    pub fn push(&mut self, message: T, bytes: usize, kind: Kind) {
         self.bytes += bytes;
-        match is_error {
-            true => self.errors.push_back((bytes, message)),
-            false => self.others.push(ONLY_LANE, 0, (bytes, message)),
+        match kind {
+            Kind::Error => self.errors.push_back((bytes, message)),
+            Kind::Other => self.others.push_back((bytes, message)),
+            Kind::Receipt => {
+                self.receipt_bytes += bytes;
+                self.receipts.push(ONLY_LANE, 0, (bytes, message));
+            }
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.errors.is_empty() && self.others.is_empty()
+        self.errors.is_empty() && self.receipts.is_empty() && self.others.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
@@ -40,7 +61,7 @@ impl<T> Backlog<T> {
 
     /// Whether new sends may add their receipts. They stop well before it is full, which leaves room to say so.
     pub fn takes_sends(&mut self, now: Instant) -> bool {
-        self.others.admits(ONLY_LANE, usize::MAX, now) && self.bytes < limits::BACKLOG_BYTES / 2
+        self.receipts.admits(ONLY_LANE, usize::MAX, now) && self.receipt_bytes < limits::BACKLOG_BYTES / 2
     }
 
     /// Hands messages to `write` for as long as it says that it has room for another.
@@ -49,8 +70,25 @@ impl<T> Backlog<T> {
             self.bytes -= bytes;
             write(message)
         };
-        if std::iter::from_fn(|| self.errors.pop_front()).all(&mut write) {
-            self.others.serve(write);
+        let mut has_room = std::iter::from_fn(|| self.errors.pop_front()).all(&mut write);
+        while has_room
+            && self.lead > 0
+            && let Some(other) = self.others.pop_front()
+        {
+            self.lead -= RECEIPTS_WEIGHT * other.0 as isize;
+            has_room = write(other);
+        }
+        if has_room {
+            self.receipts.serve(|receipt| {
+                self.receipt_bytes -= receipt.0;
+                self.lead = if self.others.is_empty() { 0 } else { self.lead + receipt.0 as isize };
+                has_room = write(receipt);
+                has_room
+            });
+        }
+        if has_room {
+            self.lead = 0;
+            std::iter::from_fn(|| self.others.pop_front()).all(write);
         }
     }
 }
@@ -72,7 +110,8 @@ mod tests {
     #[test]
     fn errors_overtake_and_each_kind_keeps_its_order() {
         let mut backlog = Backlog::new();
-        (1..=6).for_each(|message| backlog.push(message, limits::BACKLOG_BYTES / 5, message % 3 == 0));
+        let kind = |message| if message % 3 == 0 { Kind::Error } else { Kind::Receipt };
+        (1..=6).for_each(|message| backlog.push(message, limits::BACKLOG_BYTES / 5, kind(message)));
         assert!(backlog.is_full());
         assert_eq!(take(&mut backlog, 3), [3, 6, 1]);
         assert!(!backlog.is_full() && !backlog.takes_sends(Instant::now()));
@@ -80,13 +119,23 @@ mod tests {
         assert!(backlog.is_empty() && backlog.takes_sends(Instant::now()));
     }
 
+    #[test]
+    fn reads_have_a_quarter_of_a_full_link_and_get_no_send_refused() {
+        let mut backlog = Backlog::new();
+        (0..40_000).for_each(|_| backlog.push(1, 1_000, Kind::Other));
+        (0..10_000).for_each(|_| backlog.push(0, 1_000, Kind::Receipt));
+        let reads: u32 = (0..400).flat_map(|_| take(&mut backlog, 10)).sum();
+        assert!((990..=1_010).contains(&reads), "{reads}");
+        assert!(backlog.takes_sends(Instant::now()));
+    }
+
     /// Runs a link that writes 10 a millisecond for 5 s. Returns how many sends were refused, and the last wait in ms.
     fn run(held: usize, per_ms: usize) -> (usize, u32) {
         let (mut backlog, start, mut refused, mut wait) = (Backlog::new(), Instant::now(), 0, 0);
-        (0..held).for_each(|_| backlog.push(0, 1_000, false));
+        (0..held).for_each(|_| backlog.push(0, 1_000, Kind::Receipt));
         for ms in 0..5_000 {
             match backlog.takes_sends(start + Duration::from_millis(ms.into())) {
-                true => (0..per_ms).for_each(|_| backlog.push(ms, 1_000, false)),
+                true => (0..per_ms).for_each(|_| backlog.push(ms, 1_000, Kind::Receipt)),
                 false => refused += per_ms,
             }
             wait = take(&mut backlog, 10).last().map_or(wait, |queued| ms - queued);

@@ -78,6 +78,10 @@ impl RpcError {
         Self::InvalidParams(cause.to_string())
     }
 
+    pub fn is_overload(&self) -> bool {
+        matches!(self, Self::Refused(Refusal::Overloaded { .. }))
+    }
+
     pub fn code(&self) -> i32 {
         match self {
             Self::Reverted(_) => 3,

@@ -29,6 +29,7 @@ use axum::{
     response::{Html, IntoResponse, Response},
     routing::{get, post},
 };
+use backlog::Kind;
 use flotilla_protocol::Chain;
 use futures::{StreamExt, stream::FuturesUnordered};
 use listener::CappedListener;
@@ -86,8 +87,8 @@ fn json(body: String) -> Response {
 
 struct Answer {
     text: String,
-    /// Its code, unless the message was a batch.
-    error: Option<i32>,
+    kind: Kind,
+    is_overloaded: bool,
 }
 
 /// Answers one message. Notifications get no reply.
@@ -95,17 +96,19 @@ async fn answer(client: &Client, message: &[u8]) -> Option<Answer> {
     match Message::parse(message) {
         Ok(Message::Single(call)) => {
             let result = client.call(&call).await;
-            Some(Answer { error: result.as_ref().err().map(RpcError::code), text: reply(call.id?, result) })
+            let (kind, is_overloaded) = match &result {
+                Err(error) => (Kind::Error, error.is_overload()),
+                Ok(_) => (if Client::is_send(&call) { Kind::Receipt } else { Kind::Other }, false),
+            };
+            Some(Answer { text: reply(call.id?, result), kind, is_overloaded })
         }
-        Ok(Message::Batch(calls)) => {
-            Some(Answer { text: Box::pin(answer_batch(client, calls)).await?, error: None })
-        }
-        Err(error) => Some(Answer { error: Some(error.code()), text: rejection(error) }),
+        Ok(Message::Batch(calls)) => Box::pin(answer_batch(client, calls)).await,
+        Err(error) => Some(Answer { text: rejection(error), kind: Kind::Error, is_overloaded: false }),
     }
 }
 
 /// Runs a batch's calls concurrently, starting them in order, and replies in order.
-async fn answer_batch(client: &Client, calls: Vec<&str>) -> Option<String> {
+async fn answer_batch(client: &Client, calls: Vec<&str>) -> Option<Answer> {
     let mut replies = vec![None; calls.len()];
     let mut running = FuturesUnordered::new();
     for (index, call) in calls.into_iter().enumerate() {
@@ -114,14 +117,19 @@ async fn answer_batch(client: &Client, calls: Vec<&str>) -> Option<String> {
             Err(error) => replies[index] = Some(rejection(error)),
         }
     }
-    let mut bytes = 0;
+    let (mut bytes, mut kind) = (0, Kind::Other);
     while let Some((index, result, call)) = running.next().await {
         bytes += result.as_ref().map_or(0, |json| json.as_str().len());
+        kind = if Client::is_send(&call) { Kind::Receipt } else { kind };
         // A send has happened whether or not its reply fits, and must not look refused.
         let fits = bytes <= limits::BATCH_REPLY_BYTES || Client::is_send(&call);
         let result = if fits { result } else { Err(RpcError::Limit("response too large".into())) };
         replies[index] = call.id.map(|id| reply(id, result));
     }
     let replies: Vec<_> = replies.into_iter().flatten().collect();
-    (!replies.is_empty()).then(|| format!("[{}]", replies.join(",")))
+    (!replies.is_empty()).then(|| Answer {
+        text: format!("[{}]", replies.join(",")),
+        kind,
+        is_overloaded: false,
+    })
 }

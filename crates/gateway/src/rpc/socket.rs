@@ -6,7 +6,10 @@
 //! Calls are exempt from tokio's budget. Once a task has spent that, every ready call would be polled in vain and
 //! woken again, which is quadratic in a backlog. The task yields by the clock instead.
 
-use super::{Answer, RpcError, answer, backlog::Backlog};
+use super::{
+    Answer, answer,
+    backlog::{Backlog, Kind},
+};
 use crate::{
     limits,
     methods::{Api, Client, Push, Subscriptions},
@@ -82,9 +85,9 @@ async fn converse(socket: WebSocket, client: &Client, mut pushes: mpsc::Receiver
         {
             finished += 1;
             load -= weight;
-            if let Some(Answer { text, error }) = answer {
-                has_refused |= error == Some(RpcError::OVERLOADED.code());
-                wire.queue(text, error.is_some());
+            if let Some(Answer { text, kind, is_overloaded }) = answer {
+                has_refused |= is_overloaded;
+                wire.queue(text, kind);
             }
         }
         let mut pushed = Vec::new();
@@ -129,9 +132,9 @@ impl Wire {
         }
     }
 
-    fn queue(&mut self, text: String, is_error: bool) {
+    fn queue(&mut self, text: String, kind: Kind) {
         let bytes = text.len();
-        self.backlog.push((Message::text(text), false), bytes, is_error);
+        self.backlog.push((Message::text(text), false), bytes, kind);
     }
 
     fn push(&mut self, push: Push) {
@@ -143,7 +146,7 @@ impl Wire {
             }
         };
         self.pushed += 1;
-        self.backlog.push((message, true), bytes, false);
+        self.backlog.push((message, true), bytes, Kind::Other);
     }
 
     /// Writes as much as the socket takes without waiting, and says how many messages that was.

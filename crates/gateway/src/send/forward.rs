@@ -62,7 +62,7 @@ impl Sender {
                 let (now, sequence_before) = (tokio::time::Instant::now(), sequence);
                 while now >= due
                     && in_flight.len() < BATCHES_IN_FLIGHT
-                    && let transactions = self.pending.lock().take_batch(generation, BATCH_BYTES)
+                    && let transactions = self.pending().take_batch(generation, BATCH_BYTES)
                     && !transactions.is_empty()
                 {
                     sequence += 1;
@@ -90,10 +90,10 @@ impl Sender {
     async fn follow_allowances(&self, peer: &Peer, epoch: Epoch, session: u64) -> Infallible {
         let mut seen = 0;
         loop {
-            let pressed = self.pending.lock().allowance.take_pressed();
+            let pressed = self.pending().allowance.take_pressed();
             let (edition, allowances) = insist(peer, &AskAllowances { epoch, session, seen, pressed }).await;
             if std::mem::replace(&mut seen, edition) < edition {
-                self.pending.lock().allowance.renew(allowances, Instant::now());
+                self.pending().allowance.renew(allowances, Instant::now());
             }
         }
     }
@@ -114,7 +114,7 @@ impl Sender {
                 // If another copy of one of these executed, its frame resolves it first.
                 self.mirror.reach(refused.through).await;
                 for (hash, refusal) in refused.refusals {
-                    let used = self.pending.lock().refused(generation, hash, refusal.clone());
+                    let used = self.pending().refused(generation, hash, refusal.clone());
                     if let Some(nonce) = used {
                         _ = lookups.send((nonce.home, hash, refusal)).await;
                     }
@@ -128,7 +128,7 @@ impl Sender {
                     Some((home, hash, refusal)) = to_look_up.recv(), if running.len() < LOOKUPS_AT_ONCE => {
                         running.push(self.explain_used_nonce(home, hash, refusal).map(move |outcome| (hash, outcome)));
                     }
-                    Some((hash, outcome)) = running.next() => self.pending.lock().settle(generation, hash, outcome),
+                    Some((hash, outcome)) = running.next() => self.pending().settle(generation, hash, outcome),
                 }
             }
         };

@@ -29,7 +29,7 @@ use recover::Recoverer;
 use std::{
     convert::Infallible,
     sync::{
-        Arc,
+        Arc, MutexGuard,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::{Duration, Instant},
@@ -44,7 +44,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Sender {
     node: Node,
     mirror: Arc<Mirror>,
-    pending: Mutex<Pending>,
+    /// Not `parking_lot`'s, whose waiters yield their core, and on a full machine get it back milliseconds later.
+    pending: std::sync::Mutex<Pending>,
     /// There are transactions to forward.
     queued: Notify,
     route: watch::Sender<Route>,
@@ -76,7 +77,7 @@ impl Sender {
         Self {
             node,
             mirror,
-            pending: Mutex::default(),
+            pending: Default::default(),
             queued: Notify::new(),
             route: watch::Sender::default(),
             has_reached_builder: AtomicBool::new(false),
@@ -100,7 +101,7 @@ impl Sender {
     /// `is_backlogged` says that the connection has no room for its receipt.
     pub fn send(self: &Arc<Self>, transaction: Transaction, is_backlogged: bool) -> Result<Sent, RpcError> {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
-        let mut pending = self.pending.lock();
+        let mut pending = self.pending();
         // A pending transaction may execute, so a repeat of it joins it and is never turned away.
         if let Some(outcome) = pending.watch(&hash) {
             return Ok(Sent { outcome, is_repeat: true });
@@ -122,15 +123,19 @@ impl Sender {
     pub fn executed(&self, parts: &[PlacedPart]) {
         self.silent_sweeps.store(0, Relaxed);
         let awaited: B256Set = {
-            let pending = self.pending.lock();
+            let pending = self.pending();
             let at_home =
                 parts.iter().flat_map(|part| &part.outline.entries).filter(|entry| entry.totals.home > 0);
             at_home.map(|entry| entry.context.hash).filter(|hash| pending.home_of(hash).is_some()).collect()
         };
         let receipts = PlacedPart::receipts(parts, |hash| awaited.contains(hash));
+        let (mut pending, now) = (self.pending(), Instant::now());
+        let waiters: Vec<_> = receipts.iter().map(|receipt| pending.executed(&receipt.hash(), now)).collect();
+        drop(pending);
         // Waking all waiters at once lets each connection send its receipts in one write.
-        let (mut pending, now) = (self.pending.lock(), Instant::now());
-        receipts.into_iter().for_each(|transaction| pending.executed(transaction, now));
+        for (waiters, receipt) in waiters.into_iter().zip(receipts) {
+            waiters.tell(Outcome::Executed(receipt.into()));
+        }
     }
 
     /// Follows any event but a frame. All earlier frames have been through [`Self::executed`].
@@ -142,8 +147,12 @@ impl Sender {
             Event::CaughtUp { lease, .. } | Event::Epoch(lease) => lease.clone(),
             _ => return,
         };
-        let generation = self.pending.lock().reroute();
+        let generation = self.pending().reroute();
         self.route.send_replace(Route { lease, generation });
+    }
+
+    fn pending(&self) -> MutexGuard<'_, Pending> {
+        self.pending.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
     }
 
     fn is_ready(&self) -> bool {
@@ -168,7 +177,7 @@ impl Sender {
             self.silent_sweeps.fetch_add(1, Relaxed);
             self.node.ready.set(self.is_ready() && self.mirror.ledger().is_ok());
             let (count, wait) = {
-                let mut pending = self.pending.lock();
+                let mut pending = self.pending();
                 pending.sweep(Instant::now());
                 (pending.len(), pending.take_longest_wait())
             };
@@ -191,20 +200,20 @@ impl Sender {
     }
 
     pub fn home_of(&self, hash: &TxHash) -> Option<Chain> {
-        self.pending.lock().home_of(hash)
+        self.pending().home_of(hash)
     }
 
     /// A pending transaction's bytes and nonce, once its signer is known.
     pub fn get(&self, hash: &TxHash) -> Option<(Bytes, Nonce)> {
-        self.pending.lock().get(hash)
+        self.pending().get(hash)
     }
 
     /// Notes that the sender was told the hash, and so counts on the nonce being taken.
     pub fn acknowledge(&self, hash: &TxHash) {
-        self.pending.lock().acknowledge(hash);
+        self.pending().acknowledge(hash);
     }
 
     pub fn acknowledged_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
-        self.pending.lock().acknowledged_nonces(home, signer)
+        self.pending().acknowledged_nonces(home, signer)
     }
 }

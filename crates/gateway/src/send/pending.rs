@@ -14,10 +14,7 @@ use super::{
 };
 use crate::{block::Placed, limits};
 use alloy_consensus::Transaction as _;
-use alloy_primitives::{
-    Address, Bytes, TxHash,
-    map::{B256Map, Entry},
-};
+use alloy_primitives::{Address, Bytes, TxHash, map::B256Map};
 use flotilla_lanes::FairQueue;
 use flotilla_protocol::{
     Chain, Refusal, Transaction,
@@ -37,6 +34,17 @@ pub enum Outcome {
     Refused(Refusal),
     /// The gateway stopped trying, for this reason. It may have executed, or yet do so.
     Unknown(String),
+}
+
+/// The requests for one transaction. Waking them can cost the caller its core, so it should hold no lock.
+#[must_use]
+pub struct Waiters(Vec<oneshot::Sender<Outcome>>);
+
+impl Waiters {
+    pub fn tell(self, outcome: Outcome) {
+        let outcomes = std::iter::repeat_n(outcome, self.0.len());
+        self.0.into_iter().zip(outcomes).for_each(|(waiter, outcome)| _ = waiter.send(outcome));
+    }
 }
 
 /// Counts the times that the gateway has had to start over with a builder.
@@ -249,11 +257,10 @@ impl Pending {
         queued.into_iter().for_each(|(_, lane, gas_limit, hash)| self.outbox.push(lane, gas_limit, hash));
     }
 
-    pub fn executed(&mut self, transaction: Placed, now: Instant) {
-        if let Some(waiting) = self.waiting.get(&transaction.hash()) {
-            self.longest_wait = self.longest_wait.max(now - waiting.since);
-            self.resolve(&transaction.hash(), || Outcome::Executed(transaction.into()));
-        }
+    pub fn executed(&mut self, hash: &TxHash, now: Instant) -> Waiters {
+        let Some(waiting) = self.remove(hash) else { return Waiters(Vec::new()) };
+        self.longest_wait = self.longest_wait.max(now - waiting.since);
+        Waiters(waiting.waiters)
     }
 
     /// Takes a builder's refusal. Returns the nonce if the builder found it used: the caller must then find
@@ -299,14 +306,18 @@ impl Pending {
     }
 
     fn resolve(&mut self, hash: &TxHash, outcome: impl FnOnce() -> Outcome) {
-        let Entry::Occupied(entry) = self.waiting.entry(*hash) else { return };
-        let waiting = entry.remove();
+        if let Some(waiting) = self.remove(hash) {
+            Waiters(waiting.waiters).tell(outcome());
+        }
+    }
+
+    fn remove(&mut self, hash: &TxHash) -> Option<Waiting> {
+        let waiting = self.waiting.remove(hash)?;
         self.bytes -= waiting.raw.len();
         if waiting.acknowledged {
             self.acknowledged.remove(&waiting.nonce);
         }
-        let outcomes = std::iter::repeat_n(outcome(), waiting.waiters.len());
-        waiting.waiters.into_iter().zip(outcomes).for_each(|(waiter, outcome)| _ = waiter.send(outcome));
+        Some(waiting)
     }
 
     /// Offers deferred transactions again, and gives up on those that have waited too long.

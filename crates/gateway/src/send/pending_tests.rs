@@ -109,7 +109,7 @@ fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
     let mut repeat = pending.watch(&hash(0)).unwrap();
 
     let part = Story::new(0).execute(vec![crossing(0, true)]).remove(0);
-    pending.executed(part.find(&hash(0)).unwrap().unwrap(), start);
+    pending.executed(&hash(0), start).tell(Outcome::Executed(part.find(&hash(0)).unwrap().unwrap().into()));
     let generation = pending.reroute();
 
     assert!(matches!(outcomes[0].try_recv(), Ok(Outcome::Executed(_))));

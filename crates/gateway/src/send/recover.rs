@@ -55,7 +55,7 @@ impl Recoverer {
 
     /// Hands in one chunk's signers for the next chunk. If nothing waits, this task is no longer counted.
     fn exchange(&self, signers: Vec<(TxHash, Option<Address>)>) -> Option<Vec<Transaction>> {
-        let mut pending = self.0.pending.lock();
+        let mut pending = self.0.pending();
         signers.iter().for_each(|&(hash, signer)| pending.recovered(hash, signer));
         let chunk = pending.take_unrecovered(CHUNK);
         pending.recoverers -= usize::from(chunk.is_empty());
