@@ -20,7 +20,7 @@ wrong result.
 | Option | Verdict |
 |---|---|
 | Longer rounds | Every cluster would pay in waits for what only a large one needs. |
-| Some chain nodes relay reads for the others | 16 requests a round at any size, for one more hop. Not built: it needs its own failure handling, and the machines were costing 11 core-hours a minute. It is the next thing to try. |
+| Some chain nodes relay reads for the others | 16 requests a round at any size, for one more hop. Not built: it needs its own failure handling, and the machines were costing 11 core-hours a minute. It was [built later](relayed-reads.md). |
 | **A window of requests in flight, with reads that wait for one node joined** | Built (`view/src/pacing.rs`). It paces itself, and a small cluster never fills it. |
 
 Short runs at 40,000 with no faults, one each. All served everything.
