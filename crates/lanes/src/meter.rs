@@ -32,7 +32,7 @@ pub struct Window {
 #[derive(Default)]
 pub struct Meter {
     served: usize,
-    /// How many more of this window's turns emptied the line than did not.
+    /// How many more of this window's turns emptied the line than served only a part of it.
     emptied: i32,
     /// The fewest that a turn left waiting, in this window and in the one before.
     shortest: [Option<usize>; 2],
@@ -70,7 +70,8 @@ impl Meter {
 
     pub fn record(&mut self, served: usize, waiting: usize) {
         self.served += served;
-        self.emptied += if waiting == 0 { 1 } else { -1 };
+        // A turn that had no room for it does not show that it is long enough to use its share of the turns.
+        self.emptied += if waiting == 0 { 1 } else { -i32::from(served > 0) };
         self.shortest[0] = Some(self.shortest[0].map_or(waiting, |shortest| shortest.min(waiting)));
     }
 

@@ -38,6 +38,17 @@ impl<T> FairQueue<T> {
         self.lines.join(line, 1);
     }
 
+    /// Removes the items that are no longer wanted, which does not count as serving them.
+    pub fn retain(&mut self, mut is_wanted: impl FnMut(&T) -> bool) {
+        for (line, _) in self.lines.order() {
+            let queue = self.lines.queue(line);
+            let before = queue.len();
+            queue.retain(&mut is_wanted);
+            let removed = before - queue.len();
+            self.lines.leave(line, removed);
+        }
+    }
+
     /// One turn: hands items to `take` for as long as it says that it has room for another.
     pub fn serve(&mut self, mut take: impl FnMut(T) -> bool) {
         let mut has_room = true;

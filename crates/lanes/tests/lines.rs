@@ -78,3 +78,27 @@ fn a_line_that_overflows_is_metered_although_it_cannot_grow() {
     };
     assert_eq!([5_000, 4_990, 5_000, 4_990].map(&mut overflow), [None, None, None, Some(0)]);
 }
+
+/// As on a gateway that is short of cores: the busy lane's turns are much further apart than a line may be long.
+#[test]
+fn a_busy_lane_keeps_its_share_of_slow_turns() {
+    let (mut queue, start, mut served) = (FairQueue::new(4 * WINDOW), Instant::now(), [0; 2]);
+    for ms in 0..30_000 {
+        for is_busy in [true, true, false, false, false, false] {
+            let lane = Lane(if is_busy { 0 } else { 1 + ms % 1_000 });
+            if queue.admits(lane, usize::MAX, start + WINDOW / 100 * ms) {
+                queue.push(lane, 1_000_000, is_busy);
+            }
+        }
+        if ms % 20 == 0 {
+            let mut room = 32;
+            queue.serve(|is_busy| {
+                served[usize::from(is_busy)] += usize::from(ms >= 10_000);
+                room -= 1;
+                room > 0
+            });
+        }
+    }
+    let [others, busy] = served;
+    assert!(busy >= 32_000 / 7 && others + busy >= 30_000, "{served:?}");
+}

@@ -340,8 +340,11 @@ impl Pending {
                     .then(|| (*hash, Outcome::Unknown("no builder published it in time".into())))
             }
         };
-        for (hash, outcome) in self.waiting.iter().filter_map(overdue).collect::<Vec<_>>() {
-            self.resolve(&hash, || outcome);
+        let overdue: Vec<_> = self.waiting.iter().filter_map(overdue).collect();
+        if !overdue.is_empty() {
+            overdue.into_iter().for_each(|(hash, outcome)| self.resolve(&hash, || outcome));
+            // They would keep their line full, and have their signatures checked for nothing.
+            self.intake.retain(|transaction| self.waiting.contains_key(&transaction.hash));
         }
     }
 

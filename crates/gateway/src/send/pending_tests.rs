@@ -196,3 +196,14 @@ fn a_bad_signature_is_refused_and_never_forwarded() {
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::InvalidSender))));
     assert!(pending.take_batch(0, 1).is_empty());
 }
+
+#[test]
+fn one_that_is_refused_for_its_age_leaves_the_intake() {
+    let (mut pending, start) = (Pending::default(), Instant::now());
+    let later = start + limits::UNFORWARDED_LIFETIME + Duration::from_secs(1);
+    let (mut old, _new) = (admit(&mut pending, 0, start).unwrap(), admit(&mut pending, 1, later));
+    pending.sweep(later);
+    assert!(matches!(old.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
+    assert_eq!(pending.unrecovered(), 1);
+    assert_eq!(pending.take_unrecovered(2)[0].hash, hash(1));
+}
