@@ -10,7 +10,8 @@ pub struct Limits {
     /// A transaction is included only if its gas limit fits in what the batch has left of this.
     pub gas: u64,
     /// No transaction starts to execute after this long, except that the first always does. One contended
-    /// contract may take a third of it. With `Duration::MAX`, nothing is throttled or run aside.
+    /// contract may take a third of it, and finishing what workers have run may overrun it by as much.
+    /// With `Duration::MAX`, nothing is throttled or run aside.
     pub time: Duration,
     pub order: Order,
 }

@@ -39,7 +39,7 @@ pub fn run(Args { dir, name, data_dir }: Args) -> Result<()> {
         // Its work comes in a burst at each seal, which must not delay receipts on a machine that it shares.
         rustix::process::nice(10)?;
     }
-    if matches!(spec.role, Role::Builder | Role::Gateway) {
+    if matches!(spec.role, Role::Builder | Role::Gateway | Role::Log) {
         headroom::keep()?;
     }
     rayon::ThreadPoolBuilder::new().num_threads(spec.threads).build_global()?;

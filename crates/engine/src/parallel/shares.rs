@@ -16,10 +16,13 @@ pub struct Shares {
     share: Option<Duration>,
     /// Includes what a contract overspent in earlier calls.
     used: HashMap<Contract, Duration>,
+    /// By all contracts in this call.
+    total: Duration,
 }
 
 impl Shares {
     pub fn start_call(&mut self, share: Option<Duration>) {
+        self.total = Duration::ZERO;
         let repaid = std::mem::replace(&mut self.share, share).unwrap_or(Duration::MAX);
         self.used.retain(|_, used| {
             *used = used.saturating_sub(repaid);
@@ -35,7 +38,13 @@ impl Shares {
         self.share.is_some_and(|share| self.used.get(contract).is_some_and(|used| *used >= share))
     }
 
+    /// Whether all contracts together have used less than one share of this call.
+    pub fn is_quiet(&self) -> bool {
+        self.share.is_some_and(|share| self.total < share)
+    }
+
     pub fn charge(&mut self, contract: Contract, time: Duration) {
+        self.total += time;
         *self.used.entry(contract).or_default() += time;
     }
 }

@@ -145,3 +145,21 @@ fn in_strict_order_slow_guesses_are_not_thrown_away() {
     let limits = Limits { time: Duration::from_millis(800), order: Order::Strict, ..Limits::NONE };
     assert_eq!(duel.parallel.execute(&Partial(&duel.state, slow), &duel.slot, &offer, limits).left_out, []);
 }
+
+/// The last guess outlasts the limit, and is stale. Its slice is too long to be redone for free.
+#[test]
+fn a_late_call_still_redoes_the_programs_that_it_has_run() {
+    let mut duel = Duel::new();
+    let scramble = (0..100).fold(asm().load(0), |code, _| code.ops(&[DUP1, MUL]).push(3).ops(&[ADD]));
+    duel.install(HOME, COUNTER, &scramble.save(0).0, 0);
+    (0..4).for_each(|nonce| _ = duel.frame(&[count(15, nonce, 0)]));
+    let (time, last) = (Duration::from_millis(600), Key::Account(user(1)));
+    let slow = |key: &Key| {
+        std::thread::sleep(if *key == last { time } else { Duration::ZERO });
+        true
+    };
+    let (offer, limits) = ([count(0, 0, 0), count(1, 0, 0)], Limits { time, ..Limits::NONE });
+    let outcome = duel.parallel.execute(&Partial(&duel.state, slow), &duel.slot, &offer, limits);
+    assert_eq!(outcome.left_out, []);
+    assert_eq!(outcome.batch, duel.serial.execute(&duel.state, &duel.slot, &offer, Limits::NONE).batch);
+}

@@ -216,7 +216,8 @@ impl Pipeline {
                 let (body, hash) = (Body::pack(&frame), frame.header.hash());
                 self.log.0.unfinal.lock().insert(hash, &body);
                 let started = Instant::now();
-                let upload = Upload { stores: &self.log.0.stores, frame: hash, body: body.packed, turn };
+                let (stores, leader) = (&self.log.0.stores, self.log.0.leader.last_known());
+                let upload = Upload { stores, leader, frame: hash, body: body.packed, turn };
                 let holders = upload.run(self.large_body).await;
                 metrics::histogram!("flotilla_log_upload_seconds").record(started.elapsed());
                 Ok(Item::Frame {

@@ -41,6 +41,11 @@ impl Leader {
         Self { voters, known: watch::Sender::new(0), search: Mutex::default() }
     }
 
+    /// The voter that was last found to lead.
+    pub fn last_known(&self) -> usize {
+        *self.known.borrow()
+    }
+
     /// May run `request` more than once. `hold` is how long the leader may keep it waiting for news.
     pub async fn call<T, R>(&self, request: &R, hold: Duration) -> Result<T, LogError>
     where
@@ -48,14 +53,14 @@ impl Leader {
     {
         let attempts = async {
             loop {
-                let target = *self.known.borrow();
+                let target = self.last_known();
                 let voter = self.voters.get(target).ok_or(LogError::Unavailable)?;
                 tokio::select! {
                     biased;
                     answer = voter.call(request, hold + ATTEMPT_TIMEOUT) => match answer {
                         Ok(Ok(response)) => return Ok(response),
                         Err(CallError::Refused(refusal)) => return Err(LogError::Denied(refusal)),
-                        _ if *self.known.borrow() != target => {}
+                        _ if self.last_known() != target => {}
                         _ => {
                             if self.search().await == target {
                                 sleep(RETRY_PAUSE).await;

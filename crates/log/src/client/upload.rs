@@ -25,6 +25,8 @@ use tokio::{
 
 /// The least size at which a body goes in pieces. It takes 9 ms to cross a slow link whole.
 pub(super) const LARGE_BODY: usize = 320 << 10;
+/// Every frame waits for the leader's disk, links and cores. With this many nodes it gets bodies only in another's stead.
+const NODES_TO_SPARE_LEADER: usize = 6;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const PUT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node that owes acknowledgements for this much is sent no more. Repair gives it its copies later.
@@ -34,6 +36,8 @@ type Ack = (StoreId, Result<(), StoreError>);
 
 pub(super) struct Upload<'a> {
     pub stores: &'a Stores,
+    /// Its place among the stores, which start with the voters.
+    pub leader: usize,
     pub frame: FrameHash,
     pub body: Bytes,
     /// Counts frames, and spreads them over the nodes.
@@ -131,10 +135,13 @@ impl Upload<'_> {
     /// The best `count` nodes that have not been `tried`.
     fn choose(&self, count: usize, tried: impl Fn(StoreId) -> bool) -> Vec<Arc<Store>> {
         let all = self.stores.all();
-        let in_turn = all.iter().cycle().skip(self.turn * COPIES % all.len()).take(all.len());
+        let mut in_turn = Vec::from_iter(all.iter());
+        let leader = (all.len() >= NODES_TO_SPARE_LEADER).then(|| in_turn.remove(self.leader));
+        let first = self.turn * COPIES % in_turn.len();
+        in_turn.rotate_left(first);
         let is_spare =
             |store: &&Arc<Store>| !tried(store.id) && store.uploading.load(Relaxed) < MAX_UPLOADING_BYTES;
-        let mut spare: Vec<_> = in_turn.filter(is_spare).cloned().collect();
+        let mut spare: Vec<_> = in_turn.into_iter().chain(leader).filter(is_spare).cloned().collect();
         // A node that owes more than a few frames is slow, and is used last.
         let backlog = |store: &Store| store.uploading.load(Relaxed) / (4 * self.body.len() + (1 << 20));
         spare.sort_by_cached_key(|store| (!store.has_room.load(Relaxed), store.is_suspect(), backlog(store)));

@@ -147,10 +147,11 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
             return Ok(());
         }
         let deadlines = self.setting.deadlines;
-        let is_late = if matches!(guess, Guess::None) {
-            deadlines.stops_new_work()
-        } else {
-            deadlines.stops_all_work()
+        let is_late = match guess {
+            Guess::None => deadlines.stops_new_work(),
+            // A call that is late for want of a core would only fall further behind by wasting its guesses.
+            Guess::Program(_) if self.shares.is_quiet() => false,
+            _ => deadlines.stops_all_work(),
         };
         if is_late && !self.buffers.is_first {
             return Err(LeftOut::NoRoom);
