@@ -22,7 +22,7 @@ use flotilla_engine::{LeftOut, Outcome};
 use flotilla_protocol::{Batch, Chain, Redo, RedoSource, Transaction};
 use flotilla_view::ChainKey;
 use foldhash::HashMap;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, hint::black_box, sync::Arc, time::Duration};
 
 /// The most transactions, and signed bytes, that are offered for one frame. A large frame costs every node
 /// less for each transaction, and nobody is waiting for any one of these.
@@ -124,17 +124,25 @@ impl RedoQueue {
             (self.cursor, room) = (self.cursor + 1, room - 1);
         }
         let mut bytes = 0;
-        let valid = self.items.iter().map_while(|item| item.transaction.clone()).take(room);
-        let fits = |transaction: &Arc<Transaction>| {
+        let valid = self.items.iter().map_while(|item| item.transaction.as_ref()).take(room);
+        // Each count is in another core's cache. Reads wait for them together, and increments would take turns.
+        black_box(
+            valid
+                .clone()
+                .map(|transaction| Arc::strong_count(transaction) + transaction.raw.len())
+                .sum::<usize>(),
+        );
+        let fits = |transaction: &&Arc<Transaction>| {
             bytes += transaction.raw.len();
             bytes <= FRAME_BYTES
         };
-        valid.take_while(fits).collect()
+        valid.take_while(fits).cloned().collect()
     }
 
-    /// Moves the cursor past what the engine dealt with. Returns the frame, and the keys to fetch.
-    pub fn settle(&mut self, offered: usize, outcome: Outcome) -> (Batch, Vec<ChainKey>) {
-        let Outcome { mut batch, left_out } = outcome;
+    /// Moves the cursor past what the engine dealt with. Returns the frame, and the keys to fetch. The included
+    /// transactions are added to `offer`, so that another thread can free them all.
+    pub fn settle(&mut self, offer: &mut Vec<Arc<Transaction>>, outcome: Outcome) -> (Batch, Vec<ChainKey>) {
+        let (Outcome { mut batch, left_out }, offered) = (outcome, offer.len());
         let waiting = left_out.iter().find(|(_, verdict)| verdict.will_return());
         let dealt_with = waiting.map_or(offered, |(place, _)| *place);
         self.blocked_on = match waiting {
@@ -149,6 +157,7 @@ impl RedoQueue {
                 item.drop_into(&mut self.dropped);
             } else {
                 self.dropped.extend(item.listed);
+                offer.extend(item.transaction);
                 included.next().expect("it was not left out").revisions = item.revisions;
             }
         }

@@ -86,9 +86,10 @@ impl Term {
     ) {
         let limits = self.limits(head, FRAME_TIME, Order::Strict);
         let Some(Redoing { queue, passed, retry_at, .. }) = &mut self.run.redo else { return };
-        let offer = queue.offer();
+        let mut offer = queue.offer();
         let outcome = executor.execute(&head.view, env, &offer, limits, queue.serial);
-        let (batch, missing) = queue.settle(offer.len(), outcome);
+        let (batch, missing) = queue.settle(&mut offer, outcome);
+        effects.push(Effect::Free(Box::new(offer)));
         missing.into_iter().for_each(|key| head.cold.want(key, None, now));
 
         let (moved, is_finished) = (queue.cursor() - self.run.redo_cursor, queue.is_finished());

@@ -153,12 +153,12 @@ fn a_late_call_still_redoes_the_programs_that_it_has_run() {
     let scramble = (0..100).fold(asm().load(0), |code, _| code.ops(&[DUP1, MUL]).push(3).ops(&[ADD]));
     duel.install(HOME, COUNTER, &scramble.save(0).0, 0);
     (0..4).for_each(|nonce| _ = duel.frame(&[count(15, nonce, 0)]));
-    let (time, last) = (Duration::from_millis(600), Key::Account(user(1)));
+    const TIME: Duration = Duration::from_millis(600);
     let slow = |key: &Key| {
-        std::thread::sleep(if *key == last { time } else { Duration::ZERO });
+        std::thread::sleep(if *key == Key::Account(user(1)) { TIME } else { Duration::ZERO });
         true
     };
-    let (offer, limits) = ([count(0, 0, 0), count(1, 0, 0)], Limits { time, ..Limits::NONE });
+    let (offer, limits) = ([count(0, 0, 0), count(1, 0, 0)], Limits { time: TIME, ..Limits::NONE });
     let outcome = duel.parallel.execute(&Partial(&duel.state, slow), &duel.slot, &offer, limits);
     assert_eq!(outcome.left_out, []);
     assert_eq!(outcome.batch, duel.serial.execute(&duel.state, &duel.slot, &offer, Limits::NONE).batch);
