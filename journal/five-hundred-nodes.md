@@ -46,7 +46,7 @@ Run 3 was spoilt: we ran the checker on the generator's machine, and waits were 
 
 Run 4 was not checked, because we stopped the cluster a minute too soon. Nothing was refused, both takeovers took about 0.6 s, and before any fault the p99 was about 200 ms. From the reorg on, the clients of
 gateway 0 fell steadily behind, to 46 s, and the generator never learned the new outcomes of 172,739 revoked transactions.
-**We did not find why.** What we know:
+We did not find why at the time. What we knew:
 
 - The builder, the log and gateway 1 were back to normal. Gateway 0 had no pending transactions and was answering almost no reads, so the
   backlog was in its sockets or in the generator.
@@ -56,4 +56,23 @@ gateway 0 fell steadily behind, to 46 s, and the generator never learned the new
 - It was gateway 0 in runs 2, 3 and 4. That one had also served the generator's two million nonce reads before each of them.
 - The binary still had a bug, found later, by which an unpolled call could hold a connection to a chain node for 20 s.
 
-Next time: two generators, four gateways, and the sockets' queues recorded during the run.
+## The same node count, with small state
+
+The budget for full-size runs was spent, so we went back with what the rehearsal had lacked: 512 chain node processes, on sixteen 4-core machines,
+with 2 GB of state. That reproduced the slow reads, and [relays](relayed-reads.md) removed them. One run of 25 s each, at 40,000 tx/s, not checked:
+
+| | Cold read, mean | Builder's packets a second | Receipt p50 |
+|---|---|---|---|
+| `a473d4a`, with the window | 22 to 27 ms | 12,000 | 101 ms |
+| `f829ee4`, with relays | 8 to 9 ms | 4,300 | 68 ms |
+
+[Two measurements](receipts-after-a-reorg.md) very likely explain gateway 0. Receipts are 2.9 KB, so each of the two gateways was sending the one
+generator 58 MB/s before the reorg, on a link that carries 35 to 100. A link with nothing to spare never works off a backlog. And once the
+revoked transactions had left memory, their receipts came at 500 a second. We had dismissed the link after measuring it on an idle network.
+
+With three gateways and two generators, [`three-failures.toml`](../reports/512-nodes.json) then passed its check: nothing refused, takeovers
+in 0.6 and 0.5 s, and the reorg recovered in 4.0 s. Between faults the p99 was 92 to 153 ms, so still mostly over 100. At each seal 32 processes
+apply a record on the same four cores, and for the first 30 s the host withheld a tenth of the log leader's cores, which doubled the time to order a frame. We
+first blamed that on the leader's 512 followers, and had begun to change the log when the samples showed otherwise.
+
+**None of this was run again with 50 GB a chain,** where reads go to disk and each node is a machine of its own.
