@@ -62,7 +62,8 @@ transactions a frame gave 133 and 100 ms on a busier machine and cost the storm 
 
 `check` reported `delayed` in two of four checked runs of `surges/storms.toml` on the busy machine, both in the first window of the storms, when a tenth of the payments waited
 over 128 and 182 ms. Four runs with the builder's stages sampled did not show it, and the cause is not known. The check allows for a slow gateway, but cannot
-see a stalled disk or a descheduled builder.
+see a stalled disk or a descheduled builder. Eight later runs did not show it either. In the slowest, at a load average of 400, the mean time to commit a frame
+rose from 14 to over 100 ms for seven seconds, while the wait before execution stayed near 12 ms. That points at the log or its disk, and not at the lines.
 
 For a general surge, a one-thread builder got `overload.toml`'s mix with a tenth changed to 500,000-gas burns, at 4,000, 16,000 and 4,000 a second.
 A run at 7,000 had served 5,100-5,700. In the surge it served 6,300 a second: all of the pool's, and 24% of both cross-chain and other traffic.
@@ -94,7 +95,56 @@ One release run each. The host withheld some CPU from all of them, and least fro
 
 We expected the socket rule to be the cure. Our guess at why it did harm is that refusing all of one socket's sends makes that gateway look
 silent, and what is then resent is in doubt, so it is retried however often it is refused. The three violations that remain are `slow-refusal`: refusals took 80 ms at the median and
-1.9 s at p99, so the limit of 100 ms is missed when gateways cannot get the cores to read.
+1.9 s at p99. The next section has what cured that.
+
+## Where late refusals spent their time
+
+We expected the cost of a refusal to matter most. It was waiting that did, in four places.
+
+| Cause | How we knew | Change |
+|---|---|---|
+| A socket was not read while it was being written, and the kernel could hold 4 MB of receipts ahead of a refusal | By reading. On separate machines, receipts of 2.9 KB filled a link and its clients fell 46 s behind | Both directions are independent, errors go first, and the kernel holds 128 KiB (f825d0a) |
+| Recovery threads, at low priority, took the lock that every refusal needs | By reading | Ordinary tasks carry chunks to them |
+| The generator read 128 replies from a socket in a turn, which is tokio's budget, and sent up to 256 | By reading | It reads what is there |
+| `parking_lot`'s waiters yield their core, and on a full machine get it back milliseconds later | The gateways' tokio threads ran on 4.2 cores and waited for 10.8, while 3.4 were idle. A gateway at 30,000 a second called `sched_yield` 5,000 times a second, 95% of them for the pending lock | The standard mutex, and waiters are woken outside it (f829ee4) |
+
+`overload.toml` with fresh seeds, release, on an otherwise idle 32-core machine, every run checked. The first three changes were not measured apart, and the last
+row also has other roles' improvements.
+
+| Version | Served a second in the surge's first 10 s | Refusals' p50 | Their p99 | Violations |
+|---|---|---|---|---|
+| The first three changes, two runs | 93,000 and 106,000 | 69 and 53 ms | 420 and 649 ms | 0, but only because status polls were slow too |
+| The same with every node at a lower priority than the generator, two runs | 110,000 and 112,000 | 29 and 28 ms | 211 and 219 ms | 0 |
+| That, with chain nodes lower still, two runs | 111,000 and 113,000 | 26 and 23 ms | 148 and 134 ms | `backlog` in one |
+| All four changes and no such priorities (kept), three runs | 110,000, 112,000 and 107,000 | 16, 10 and 12 ms | 111, 74 and 87 ms | 0 |
+| The same with nodes below the generator, while the host withheld 3.6 cores, one run | 91,000 | 26 ms | 153 ms | `backlog` |
+
+Lowering chain nodes makes receipts quicker by leaving verification further behind, so it was dropped. Favouring the generator would help only `bench`.
+The `backlog` runs show what is still open: in this surge verifiers get about 4 of the 11 cores that they need, and nothing refuses on their behalf.
+
+One gateway confined to four cores, with the other roles kept off them, served at most 36,900 a second on a ramp from 30,000 to 54,000. Offered three times that for
+20 s, it served 34,600 and 41,900 in two runs, in the second of which every role's CPU time was an eighth lower. Refusals' p99 was 53 and 29 ms, cross-chain traffic had the same share as
+the rest, and the next 10 s were 99.9% served. On one core, `tests/gateway-bound` served 81% of the capacity that it had estimated.
+
+Two mistakes on the way:
+
+- **One meter for all of a socket's replies.** After a reorg, clients fetch their receipts again. That filled the link for seconds and got 22,717 new sends refused. Reads now have a queue of their own.
+- **A busy lane starved on a slow gateway.** Its line is served in one turn of six, and was held to 30 ms of that service. With turns further apart, each window
+  shrank it again: in a test it got 166 of 32,000 places. A turn with no room for a line no longer counts against it. Sends that had been refused for their age also stayed in the line.
+
+## When every chain node stops
+
+At 1,000 a second with slots of 500 ms, all four chain nodes were stopped for 52 s. One run each, on a crowded machine.
+
+| Version | They were | Seconds with slow refusals |
+|---|---|---|
+| Before | Killed | 17: until the log closed, each send waited 3 s for its keys |
+| A chain that was just given up on is asked once | Killed | 4 |
+| The same | Paused | 16, because each read takes its whole timeout to fail |
+| And after 1 s more nobody waits for it (kept) | Paused | 9 |
+
+No send was left unanswered in any of them, so the audit's `silently-dropped` was not reproduced. One way to it was found by reading and closed: what was in the pool when
+the log closed stayed there. A closed builder also gives gateways an allowance of zero, since its own refusals can be stuck behind a frame that the log will not take.
 
 ## Nonces
 
