@@ -35,6 +35,8 @@ pub(super) fn patience(bytes: u64) -> Duration {
 const REQUESTS_AT_ONCE: usize = 2;
 /// How long a node that was slow or failed is asked last.
 const SHUN: Duration = Duration::from_millis(500);
+/// A node that is merely busy acknowledges some body in this time.
+const SILENCE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Store {
     pub id: StoreId,
@@ -44,12 +46,23 @@ pub(crate) struct Store {
     pub has_room: AtomicBool,
     /// Bytes of bodies that were sent and are not yet acknowledged.
     pub uploading: AtomicUsize,
+    /// When it last acknowledged a body, or was sent one while it owed nothing.
+    heard: Mutex<Instant>,
     shunned_until: Mutex<Option<Instant>>,
 }
 
 impl Store {
     pub fn shun(&self) {
         *self.shunned_until.lock() = Some(Instant::now() + SHUN);
+    }
+
+    pub fn hear(&self) {
+        *self.heard.lock() = Instant::now();
+    }
+
+    /// Whether it owes acknowledgements and gives none. Then what it owes says nothing about its link.
+    pub fn is_silent(&self) -> bool {
+        self.uploading.load(Relaxed) > 0 && self.heard.lock().elapsed() > SILENCE
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -143,6 +156,7 @@ impl Stores {
             alive: true.into(),
             has_room: true.into(),
             uploading: 0.into(),
+            heard: Instant::now().into(),
             shunned_until: Mutex::default(),
         })
     }

@@ -47,7 +47,8 @@ pub(super) struct Upload<'a> {
 impl Upload<'_> {
     /// Returns the body's holders once enough have synced it. The last copy goes on being sent.
     pub async fn run(&self, large: usize) -> Result<Vec<StoreId>, String> {
-        let healthy = |store: &Arc<Store>| store.has_room.load(Relaxed) && !store.is_suspect();
+        let healthy =
+            |store: &Arc<Store>| store.has_room.load(Relaxed) && !store.is_suspect() && !store.is_silent();
         let best = (self.body.len() >= large).then(|| self.choose(COPIES, |_| false));
         let Some(holders) =
             best.and_then(|best| <[_; COPIES]>::try_from(best).ok()).filter(|best| best.iter().all(healthy))
@@ -156,7 +157,9 @@ where
     R: Request<Response = Result<(), StoreError>> + Send + Sync + 'static,
 {
     let (store, acks) = (store.clone(), acks.clone());
-    store.uploading.fetch_add(bytes, Relaxed);
+    if store.uploading.fetch_add(bytes, Relaxed) == 0 {
+        store.hear();
+    }
     tokio::spawn(async move {
         let answer = store.peer.call(&request, PUT_TIMEOUT).await;
         let answer = answer.unwrap_or_else(|error| Err(StoreError::Failed(error.to_string())));
@@ -167,6 +170,8 @@ where
                 store.has_room.store(false, Relaxed);
             }
             sleep(RETRY_PAUSE).await;
+        } else {
+            store.hear();
         }
         _ = acks.send((store.id, answer)).await;
     });

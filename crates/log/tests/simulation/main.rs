@@ -6,6 +6,7 @@
 #![allow(unexpected_cfgs, reason = "tokio_unstable is Tokio's own flag")]
 
 mod actors;
+mod bodies;
 mod dice;
 mod disk;
 mod network;
@@ -51,7 +52,12 @@ fn for_seeds<T: Send>(seeds: Range<u64>, scenario: impl AsyncFn(Dice) -> T + Syn
 /// Gives the rare paths reached, and a digest of all traffic.
 async fn storms(dice: Dice) -> (BTreeMap<&'static str, u64>, u64) {
     let (voters, others) = dice.pick(&[(3, 0), (3, 0), (3, 2), (5, 0), (5, 1)]);
-    let mut world = World::new(dice, voters, others);
+    let world = storms_in(World::new(dice, voters, others)).await;
+    let marks = world.oracle.lock().marks.clone();
+    (marks, world.net.trace())
+}
+
+async fn storms_in(mut world: World) -> World {
     let mut backups = BTreeMap::new();
     for _ in 0..2 {
         storm::blow(&mut world, &mut backups).await;
@@ -59,8 +65,7 @@ async fn storms(dice: Dice) -> (BTreeMap<&'static str, u64>, u64) {
         backups =
             world.disks.iter().map(|(name, platter)| (name.clone(), platter.lock().files.clone())).collect();
     }
-    let marks = world.oracle.lock().marks.clone();
-    (marks, world.net.trace())
+    world
 }
 
 #[test]

@@ -37,6 +37,8 @@ struct Hosts {
     lives: BTreeMap<Name, u64>,
     routers: BTreeMap<Name, Arc<Router>>,
     trace: DefaultHasher,
+    /// By receiver and method.
+    calls: BTreeMap<(Name, &'static str), u64>,
 }
 
 pub struct SimNet {
@@ -72,6 +74,10 @@ impl SimNet {
     /// Commits to the time, ends and method of every request so far.
     pub fn trace(&self) -> u64 {
         self.hosts.lock().trace.finish()
+    }
+
+    pub fn calls(&self, to: &Name, method: &'static str) -> u64 {
+        self.hosts.lock().calls.get(&(to.clone(), method)).copied().unwrap_or(0)
     }
 
     fn life(&self, name: &Name) -> u64 {
@@ -134,6 +140,7 @@ impl Channel for Link {
             }
             (self.net.started.elapsed(), &self.from.name, &self.to, method)
                 .hash(&mut self.net.hosts.lock().trace);
+            *self.net.hosts.lock().calls.entry((self.to.clone(), method)).or_default() += 1;
             let (answers, mut answer) = mpsc::channel(2);
             for _ in 0..=u8::from(self.net.dice.chance(self.net.weather.lock().repeat)) {
                 let (link, request, answers) = (self.clone(), request.clone(), answers.clone());
