@@ -13,6 +13,7 @@ mod files;
 mod headroom;
 mod layout;
 mod local;
+mod memory;
 mod monitor;
 mod node_lock;
 mod operator;

@@ -4,9 +4,10 @@ use crate::{
     cluster_dir::ClusterDir,
     layout::{self, Machine, Sharding},
     local::{self, LOOPBACK, LocalCluster},
+    memory,
     origin::Origin,
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
 
@@ -119,12 +120,11 @@ impl Size {
             (Role::Verifier, self.verifiers),
             (Role::Gateway, self.gateways),
         ];
-        let mut system = sysinfo::System::new();
-        system.refresh_memory();
+        let memory = memory::budgets().iter().map(|budget| budget.limit).min();
         let machine = Machine {
             host: LOOPBACK.into(),
             cores: std::thread::available_parallelism()?.get(),
-            memory_gib: system.total_memory().div_ceil(1 << 30),
+            memory_gib: memory.context("cannot read /proc/meminfo")?.div_ceil(1 << 30),
             roles: counts.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count)).collect(),
         };
         let mut nodes = layout::lay_out(&[machine], chains, &self.sharding, copies, port)?;
