@@ -9,9 +9,13 @@ use flotilla_load::traffic::Generated;
 use flotilla_log::testing::{made_up_frame, pack_frame};
 use flotilla_net::{CallError, Peer, Refusal, testing};
 use flotilla_protocol::{
-    RecordHeader, Tip,
+    Key, RecordHeader, Tip,
     codec::{self, FORMAT_VERSION},
-    rpc::builder::{Lane, Submission, Submit},
+    rpc::{
+        Request,
+        builder::{Lane, Submission, Submit},
+        shard::{Locate, Progress, Read, Relay, Sought},
+    },
 };
 use std::{sync::LazyLock, time::Duration};
 
@@ -19,11 +23,13 @@ use std::{sync::LazyLock, time::Duration};
 const PATIENCE: Duration = Duration::from_millis(20);
 const LOG: &str = "the log's leader";
 
-/// Each method, with a node that may call it and one that serves it. No caller is a log node, because those
-/// may name addresses that the others then connect to.
+/// Each method, with a node that may call it and one that serves it. Log nodes' reports and Raft messages are left
+/// out, because those may name addresses that the others then connect to.
 const ROUTES: &[(&str, &str, &str)] = &[
     ("log.put", "builder-0", LOG),
     ("builder.submit", "gateway-0", "builder-0"),
+    ("log.put_piece", "builder-0", LOG),
+    ("log.piece", "log-0", LOG),
     ("log.propose", "builder-0", LOG),
     ("log.propose", "verifier-0", LOG),
     ("log.work", "verifier-0", LOG),
@@ -78,13 +84,19 @@ pub const MESSAGE: Target = Target {
     },
 };
 
-/// True requests for the first two routes, and runs of ones for all: most fields accept a 1.
+/// True requests for the routes that take the most structure, and runs of ones for all: most fields accept a 1.
 fn message_seeds() -> Vec<Vec<u8>> {
     let params = cluster::params();
     let mut tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
     let parts =
         params.all_chains().iter().zip(&FIXTURE.parts).map(|(chain, part)| (chain, part.encode().1.0));
-    let frame = codec::encode(&pack_frame(&made_up_frame(&mut tip, 1, 0, parts)));
+    let frame = made_up_frame(&mut tip, 1, 0, parts);
+    let (hash, body) = (frame.header.hash(), pack_frame(&frame));
+    // One node is named as all three holders, so the leader gets every piece of some body.
+    let pieces = (0..3_u16).flat_map(|holder| {
+        let piece = move |(place, piece): (u8, &[u8])| codec::encode(&(hash, [holder; 3], place, piece));
+        (0..).zip(body.chunks(body.len().div_ceil(3))).map(piece)
+    });
     let submission = |Generated { signed, .. }| Submission {
         raw: signed.raw,
         hash: signed.hash,
@@ -93,9 +105,25 @@ fn message_seeds() -> Vec<Vec<u8>> {
         lane: Lane(0),
     };
     let transactions = cluster::traffic().lane(0, 1).take(2).map(submission).collect();
-    let batch = codec::encode(&Submit { epoch: 1, session: 1, sequence: 0, transactions });
+    let chains = params.all_chains();
+    let keys = chains.iter().map(|chain| (chain, Key::Code(hash))).collect();
+    let requests = [
+        seed("log.put", &codec::encode(&(&body, None::<()>))),
+        seed_of(&Submit { epoch: 1, session: 1, sequence: 0, transactions }),
+        seed_of(&Locate(chains.iter().map(|chain| Sought { chain, hash, through: 0 }).collect())),
+        seed_of(&Relay { wait: PATIENCE, requests: vec![(0, Read { oldest: 0, newest: u64::MAX, keys })] }),
+        seed_of(&Relay { wait: PATIENCE, requests: vec![(0, Progress), (1, Progress)] }),
+    ];
     let runs = (0..ROUTES.len()).flat_map(|route| {
         (1..48).map(move |length| choosing(route, &[vec![FORMAT_VERSION], vec![1; length]].concat()))
     });
-    runs.chain([choosing(0, &frame), choosing(1, &batch)]).collect()
+    runs.chain(requests).chain(pieces.map(|piece| seed("log.put_piece", &piece))).collect()
+}
+
+fn seed_of<R: Request>(request: &R) -> Vec<u8> {
+    seed(R::METHOD, &codec::encode(request))
+}
+
+fn seed(method: &str, request: &[u8]) -> Vec<u8> {
+    choosing(ROUTES.iter().position(|route| route.0 == method).expect("it has a route"), request)
 }
