@@ -28,9 +28,12 @@ pub fn signed(frame: &Frame) -> Vec<SignedPart> {
     decode_each(frame, EncodedPart::decode_signed)
 }
 
-pub fn senders(frame: &Frame) -> Vec<Sender> {
-    let on = |(chain, signers): (Chain, Vec<_>)| signers.into_iter().map(move |signer| (chain, signer));
-    decode_each(frame, EncodedPart::decode_signers).into_iter().flat_map(on).collect()
+/// Each transaction's sender and nonce.
+pub fn senders(frame: &Frame) -> Vec<(Sender, Option<u64>)> {
+    let on = |(chain, senders): (Chain, Vec<_>)| {
+        senders.into_iter().map(move |(signer, nonce)| ((chain, signer), nonce))
+    };
+    decode_each(frame, EncodedPart::decode_senders).into_iter().flat_map(on).collect()
 }
 
 fn sample(frame: &Frame) -> Vec<Arc<Transaction>> {

@@ -29,6 +29,8 @@ pub struct Outbox {
     confirmed: u64,
     /// Each with the number of steps that must be confirmed first.
     refusals: VecDeque<(u64, Pending, Refusal)>,
+    /// Those whose steps are confirmed, but which a redo may yet prove wrong.
+    held: Vec<(Pending, Refusal)>,
 }
 
 impl Outbox {
@@ -37,7 +39,7 @@ impl Outbox {
     }
 
     pub fn refusals(&self) -> usize {
-        self.refusals.len()
+        self.refusals.len() + self.held.len()
     }
 
     /// When the oldest unconfirmed step was issued.
@@ -63,10 +65,13 @@ impl Outbox {
         Some(step.included)
     }
 
-    /// The refusals that rest only on confirmed steps.
-    pub fn release(&mut self) -> Vec<(Pending, Refusal)> {
+    /// The refusals that rest only on confirmed steps. Those that `must_hold` picks stay until they are withdrawn.
+    pub fn release(&mut self, must_hold: impl Fn(&Pending, &Refusal) -> bool) -> Vec<(Pending, Refusal)> {
         let ready = self.refusals.partition_point(|(after, ..)| *after <= self.confirmed);
-        self.refusals.drain(..ready).map(|(_, pending, refusal)| (pending, refusal)).collect()
+        let mut ready =
+            Vec::from_iter(self.refusals.drain(..ready).map(|(_, pending, refusal)| (pending, refusal)));
+        self.held.extend(ready.extract_if(.., |(pending, refusal)| must_hold(pending, refusal)));
+        ready
     }
 
     /// Gives up on the unconfirmed steps, and returns their transactions.
@@ -75,6 +80,7 @@ impl Outbox {
     }
 
     pub fn withdraw_refusals(&mut self) -> Vec<(Pending, Refusal)> {
-        self.refusals.drain(..).map(|(_, pending, refusal)| (pending, refusal)).collect()
+        let waiting = self.refusals.drain(..).map(|(_, pending, refusal)| (pending, refusal));
+        self.held.drain(..).chain(waiting).collect()
     }
 }

@@ -23,6 +23,10 @@ impl Pool {
         self.claimed = Claimed { claims, cursor, parked: BinaryHeap::new() };
     }
 
+    pub fn claims(&self) -> &Claims {
+        &self.claimed.claims
+    }
+
     pub fn redo_reached(&mut self, cursor: u64) {
         self.claimed.cursor = cursor;
         while let Some(&Reverse((_, ticket))) = self.claimed.parked.peek().filter(|first| first.0.0 <= cursor)
@@ -35,13 +39,12 @@ impl Pool {
     /// The transactions of a sender whose turn has come, unless it must wait for the redo.
     pub(super) fn take_turn(&mut self, ticket: Ticket) -> Option<VecDeque<Pending>> {
         let transactions = self.unseat(ticket)?;
-        match self.claimed.claims.get(&ticket.sender) {
-            Some(&until) if until > self.claimed.cursor => {
-                let ticket = self.seat(ticket.sender, transactions, Wait::Redo);
-                self.claimed.parked.push(Reverse((until, ticket)));
-                None
-            }
-            _ => Some(transactions),
+        let until = self.claimed.claims.until(&ticket.sender);
+        if until <= self.claimed.cursor {
+            return Some(transactions);
         }
+        let ticket = self.seat(ticket.sender, transactions, Wait::Redo);
+        self.claimed.parked.push(Reverse((until, ticket)));
+        None
     }
 }

@@ -1,5 +1,6 @@
 //! A redo's transactions, as they come out of its sources. No I/O.
 
+use super::claims::Claim;
 use crate::{digest, pending::Sender};
 use alloy_primitives::{Bytes, TxHash, keccak256};
 use flotilla_protocol::{Chain, Frame, SignedEntry, SignedPart, Transaction};
@@ -29,16 +30,20 @@ impl Source {
         }
     }
 
-    /// Its senders, each with the cursor at its end.
-    pub fn claims(&self) -> Vec<(Sender, u64)> {
+    /// One for each of its transactions.
+    pub fn claims(&self) -> Vec<(Sender, Claim)> {
         let (senders, count) = match &self.content {
             Content::Competing(raw) => {
-                let transaction = Transaction::recover(raw.clone());
-                (Vec::from_iter(transaction.map(|transaction| (transaction.home, transaction.signer))), 1)
+                let sender = |it: Transaction| ((it.home, it.signer), Some(it.nonce()));
+                (Vec::from_iter(Transaction::recover(raw.clone()).map(sender)), 1)
             }
             Content::Abandoned(frame, places) => (digest::senders(frame), places.end - places.start),
         };
-        senders.into_iter().map(|sender| (sender, self.start + count)).collect()
+        let claim = |nonce: Option<u64>| Claim {
+            until: self.start + count,
+            highest_nonce: nonce.unwrap_or(u64::MAX),
+        };
+        senders.into_iter().map(|(sender, nonce)| (sender, claim(nonce))).collect()
     }
 }
 

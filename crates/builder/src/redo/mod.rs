@@ -8,20 +8,20 @@
 //! new transaction takes the nonce of its revoked one, and a long redo does not stop the network.
 
 mod chunk;
+mod claims;
 mod load;
 #[cfg(test)]
 mod tests;
 
 pub use chunk::{Chunk, Content, Source};
+pub use claims::Claims;
 pub use load::Loader;
 
-use crate::pending::Sender;
 use alloy_primitives::TxHash;
 use chunk::Item;
 use flotilla_engine::{LeftOut, Outcome};
 use flotilla_protocol::{Batch, Chain, Redo, RedoSource, Transaction};
 use flotilla_view::ChainKey;
-use foldhash::HashMap;
 use std::{collections::VecDeque, hint::black_box, sync::Arc, time::Duration};
 
 /// The most transactions, and signed bytes, that are offered for one frame. A large frame costs every node
@@ -42,9 +42,6 @@ const SHORT_REDO: u64 = 1 << 16;
 pub fn patience(transactions: u64) -> Duration {
     if transactions <= SHORT_REDO { PATIENCE } else { Duration::ZERO }
 }
-
-/// For each of a redo's senders, a cursor by which all its transactions are dealt with.
-pub type Claims = HashMap<Sender, u64>;
 
 #[derive(Clone)]
 pub struct RedoStart {
@@ -72,7 +69,8 @@ pub struct RedoQueue {
     /// How many transactions are dealt with, in committed frames or not.
     cursor: u64,
     total: u64,
-    pub serial: bool,
+    /// Then it is executed serially.
+    pub after_invalid_record: bool,
     items: VecDeque<Item>,
     dropped: Vec<(Chain, TxHash)>,
     /// Keys that the first item is waiting for.
@@ -84,7 +82,7 @@ impl RedoQueue {
         Self {
             cursor,
             total: redo.transactions(),
-            serial: redo.after_invalid_record,
+            after_invalid_record: redo.after_invalid_record,
             items: VecDeque::new(),
             dropped: Vec::new(),
             blocked_on: Vec::new(),

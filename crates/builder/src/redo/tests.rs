@@ -28,6 +28,7 @@ struct Bench {
     branch: u64,
     start: Option<RedoStart>,
     executed: Vec<TxHash>,
+    refused: Vec<TxHash>,
 }
 
 impl Bench {
@@ -35,7 +36,8 @@ impl Bench {
     fn new() -> Self {
         let (params, now) = (Params::default(), Instant::now());
         let sequencer = Sequencer::new("this".into(), params.clone(), 1, Executor::serial(&params), now);
-        let mut bench = Self { sequencer, now, branch: 0, start: None, executed: Vec::new() };
+        let mut bench =
+            Self { sequencer, now, branch: 0, start: None, executed: Vec::new(), refused: Vec::new() };
         bench.follow(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 });
         bench
     }
@@ -75,6 +77,9 @@ impl Bench {
             Effect::Publish(Job::Frame { batch, .. }) => {
                 self.executed.extend(batch.transactions.iter().map(|included| included.transaction.hash));
             }
+            Effect::Refuse { refusals, .. } => {
+                self.refused.extend(refusals.iter().map(|(pending, _)| pending.transaction.hash));
+            }
             Effect::Fetch { keys, .. } => {
                 let rich = Value::account(Account { balance: U256::from(u64::MAX), ..Account::default() });
                 let is_rich = |key| USERS[..2].iter().any(|user| key == Key::Account(address(*user)));
@@ -112,6 +117,28 @@ fn only_other_senders_pass_a_redo_and_one_that_lacks_its_payment_is_tried_again(
     assert_eq!(bench.executed, [passing.hash]);
     bench.handle(Input::Run(RunNews::Redo(source().into_chunk(false))));
     assert_eq!(bench.executed[1..], [owed.hash, next.hash, spending.hash]);
+}
+
+#[test]
+fn a_refusal_for_load_waits_for_a_redo_only_if_it_may_be_of_a_revoked_transaction() {
+    let [payer, bystander, payee] = USERS;
+    let owed = sign(payer, 0, address(payee), PLENTY);
+    let source = || Source { start: 0, content: Content::Competing(owed.raw.clone()) };
+    let (next, unrelated) = (sign(payer, 1, address(payee), 1), sign(bystander, 0, address(payee), 1));
+
+    let mut bench = Bench::new();
+    bench.take_over();
+    bench.reorg(1);
+    bench.handle(Input::Run(RunNews::LogHasRoom(false)));
+    let transactions = [&owed, &next, &unrelated].map(|it| Pending::new(it.clone(), 0, bench.now)).into();
+    bench.handle(Input::Submitted { epoch: 1, transactions });
+    assert!(bench.refused.is_empty());
+
+    bench.handle(Input::Run(RunNews::Surveyed(source().claims().into_iter().collect())));
+    assert_eq!(bench.refused, [next.hash, unrelated.hash]);
+    bench.handle(Input::Run(RunNews::LogHasRoom(true)));
+    bench.handle(Input::Run(RunNews::Redo(source().into_chunk(false))));
+    assert_eq!((bench.executed, bench.refused), (vec![owed.hash], vec![next.hash, unrelated.hash]));
 }
 
 #[test]

@@ -86,11 +86,12 @@ impl Term {
             self.build(head, executor, now, effects);
         }
         self.allow(now, effects);
-        if head.redo.is_none() {
-            let refusals = self.outbox.release();
-            if !refusals.is_empty() {
-                effects.push(Effect::Refuse { epoch: self.epoch, through: head.index, refusals });
-            }
+        let refusals = match head.redo {
+            None => self.outbox.release(|_, _| false),
+            Some(_) => self.release_during_redo(),
+        };
+        if !refusals.is_empty() {
+            effects.push(Effect::Refuse { epoch: self.epoch, through: head.index, refusals });
         }
     }
 

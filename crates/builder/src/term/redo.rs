@@ -8,10 +8,11 @@ use crate::{
     effect::Effect,
     executor::Executor,
     head::Head,
+    pending::Pending,
     redo::{Chunk, Claims, RedoQueue, RedoStart},
 };
 use flotilla_engine::Order;
-use flotilla_protocol::{RedoSource, SlotEnv};
+use flotilla_protocol::{RedoSource, Refusal, SlotEnv};
 use std::time::{Duration, Instant};
 
 /// How long one of a redo's frames may execute.
@@ -76,6 +77,18 @@ impl Term {
         }
     }
 
+    /// A refusal for load need not wait for the redo, once its transaction is known not to be in it. Any other may
+    /// rest on what the redo has yet to write. After an invalid record, the signers in the survey may be false.
+    pub(super) fn release_during_redo(&mut self) -> Vec<(Pending, Refusal)> {
+        if !self.run.redo.as_ref().is_some_and(|redo| redo.is_surveyed && !redo.queue.after_invalid_record) {
+            return Vec::new();
+        }
+        let claims = self.pool.claims();
+        self.outbox.release(|pending, refusal| {
+            !matches!(refusal, Refusal::Overloaded { .. }) || claims.may_include(pending)
+        })
+    }
+
     pub(super) fn build_redo(
         &mut self,
         head: &mut Head,
@@ -87,7 +100,7 @@ impl Term {
         let limits = self.limits(head, FRAME_TIME, Order::Strict);
         let Some(Redoing { queue, passed, retry_at, .. }) = &mut self.run.redo else { return };
         let mut offer = queue.offer();
-        let outcome = executor.execute(&head.view, env, &offer, limits, queue.serial);
+        let outcome = executor.execute(&head.view, env, &offer, limits, queue.after_invalid_record);
         let (batch, missing) = queue.settle(&mut offer, outcome);
         effects.push(Effect::Free(Box::new(offer)));
         missing.into_iter().for_each(|key| head.cold.want(key, None, now));

@@ -34,16 +34,7 @@ impl Table {
     }
 
     /// Also returns the rest of the part.
-    pub fn read(packed: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        Self::read_with(packed, mapping_slot)
-    }
-
-    /// Saves the hashing, for a reader that wants no storage keys. Those that are derived come out as zero.
-    pub fn read_without_slots(packed: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
-        Self::read_with(packed, |_, _| B256::ZERO)
-    }
-
-    fn read_with(mut rest: &[u8], slot: impl Fn(&B256, &B256) -> B256) -> Result<(Self, &[u8]), DecodeError> {
+    pub fn read(mut rest: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
         let mut table = Self::empty(Chain::new(1).expect("a chain"), 0);
         let mut reader = table.reader(rest);
         let (chain, frame, items) = (reader.chain()?, reader.integer()?, reader.count()?);
@@ -54,7 +45,7 @@ impl Table {
             let mut reader = table.reader(rest);
             let word = match reader.byte()? {
                 length @ ..=32 => B256::left_padding_from(reader.take(length.into())?),
-                MAPPING => slot(reader.word()?, reader.word()?),
+                MAPPING => mapping_slot(reader.word()?, reader.word()?),
                 _ => return Err(OUT_OF_RANGE.into()),
             };
             rest = reader.rest;

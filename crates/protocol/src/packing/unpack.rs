@@ -7,6 +7,7 @@ use super::{
 use crate::{
     Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Entry,
     EntryKind, Key, Log, SignedEntry, StorageAccess, TxContext, Value,
+    signed::{SenderEntry, nonce_of},
 };
 use alloy_primitives::{Bytes, TxHash, keccak256};
 
@@ -70,6 +71,20 @@ impl Reader<'_, '_> {
             }
         }
         Ok(signed)
+    }
+
+    /// Skims all entries, and returns the signer and nonce of those at home.
+    pub fn senders(&mut self) -> Read<Vec<SenderEntry>> {
+        let (mut senders, mut raw) = (Vec::new(), Vec::new());
+        for _ in 0..self.count()? {
+            raw.clear();
+            let (entry, _) = self.skim(|reader| reader.entry_up_to_calls(&mut raw, Some(TxHash::ZERO)))?;
+            self.skim(Self::calls)?;
+            if let EntryKind::Home { .. } = entry.kind {
+                senders.push((entry.context.signer, nonce_of(&raw)));
+            }
+        }
+        Ok(senders)
     }
 
     /// `known` is the transaction's hash, if an earlier reading has worked that out.
