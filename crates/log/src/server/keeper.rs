@@ -2,8 +2,8 @@
 //!
 //! Nobody assigns copies. From a frame's holders and the list of live nodes, each node works out for itself
 //! whether it should have the body, and fetches it if not. It checks all unfinal frames regularly, and the
-//! final ones that are not yet archived at its start and whenever a node dies or returns. So the same audit
-//! completes third copies, refills a wiped or old disk, and makes up for a dead node.
+//! final ones that are not yet archived at its start and whenever a node dies, returns, fills or gains room.
+//! So the same audit completes third copies, refills a wiped or old disk, and makes up for a dead node.
 
 use super::{Error, routes::Shelves};
 use crate::{
@@ -22,7 +22,7 @@ use tokio::{sync::watch, time::sleep};
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// Also how long a copy that is on its way has to arrive before it is fetched.
 const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
-/// How many final slots one pass checks, so that unfinal frames never wait long.
+/// How many final slots one pass checks, so that it never goes by an old list of nodes for long.
 const AUDIT_SLOTS: u64 = 64;
 const PARALLEL_REPAIRS: usize = 8;
 
@@ -39,7 +39,10 @@ impl Keeper {
     }
 
     pub async fn run(self) -> Result<(), Error> {
-        futures::future::try_join4(self.report(), self.audit(), self.archive(), self.trim()).await.map(drop)
+        let (unfinal, history) = (self.audit_unfinal(), self.audit_history());
+        futures::future::try_join5(self.report(), unfinal, history, self.archive(), self.trim())
+            .await
+            .map(drop)
     }
 
     /// Waits for the leader's next answer.
@@ -81,21 +84,29 @@ impl Keeper {
         }
     }
 
-    async fn audit(&self) -> Result<(), Error> {
-        let (mut audited, mut was_alive) = (0, Vec::new());
+    /// Runs apart from the audit of history, which can wait seconds for a node that is cut off.
+    async fn audit_unfinal(&self) -> Result<(), Error> {
         loop {
             let unfinal =
                 self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await.unwrap_or_default();
-            let finalized = self.fresh_duties().await.finalized;
-            if finalized < audited + AUDIT_SLOTS {
+            sleep(AUDIT_INTERVAL).await;
+            self.restore(&unfinal, &*self.fresh_duties().await).await?;
+        }
+    }
+
+    async fn audit_history(&self) -> Result<(), Error> {
+        let (mut audited, mut last_roster) = (0, Vec::new());
+        loop {
+            if self.fresh_duties().await.finalized < audited + AUDIT_SLOTS {
                 sleep(AUDIT_INTERVAL).await;
             }
             let duties = self.fresh_duties().await;
-            self.restore(&unfinal, &duties).await?;
-
-            let alive: Vec<_> = duties.stores.iter().map(|store| store.alive).collect();
-            if alive.len() > COPIES && alive != was_alive {
-                (audited, was_alive) = (0, alive);
+            // All that `is_duty` asks of the nodes. With none to spare, a death gives no other a new duty.
+            let has_spares = duties.stores.len() > COPIES;
+            let roster =
+                Vec::from_iter(duties.stores.iter().map(|store| (store.alive && has_spares, store.has_room)));
+            if roster != last_roster {
+                (audited, last_roster) = (0, roster);
             }
             audited = audited.max(duties.archived);
             for slot in audited + 1..=duties.finalized.min(audited + AUDIT_SLOTS) {

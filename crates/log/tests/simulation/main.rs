@@ -12,6 +12,7 @@ mod disk;
 mod network;
 mod oracle;
 mod rejoin;
+mod repair;
 mod replica;
 mod storm;
 mod world;

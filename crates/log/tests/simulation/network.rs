@@ -29,6 +29,8 @@ pub struct Weather {
     pub cuts: BTreeSet<(Name, Name)>,
     /// Messages to or from these wait.
     pub paused: BTreeSet<Name>,
+    /// A node's calls of one method, which are all lost.
+    pub muted: Option<(Name, &'static str)>,
 }
 
 #[derive(Default)]
@@ -116,7 +118,8 @@ impl Transport for Link {
 impl Link {
     async fn round_trip(&self, method: &'static str, request: Bytes) -> Option<Result<Bytes, CallError>> {
         let (net, from, to) = (&self.net, &self.from.name, &self.to);
-        net.cross(from, to).await.then_some(())?;
+        let is_muted = net.weather.lock().muted == Some((from.clone(), method));
+        (!is_muted && net.cross(from, to).await).then_some(())?;
         let life = net.life(to);
         let router = net.hosts.lock().routers.get(to).cloned();
         let answer = match router {

@@ -43,7 +43,7 @@ pub struct World {
     pub oracle: Oracle,
     pub dice: Dice,
     pub operator: LogClient,
-    archive: Option<Archive>,
+    pub archive: Option<Archive>,
     tuning: Tuning,
     running: BTreeMap<Name, JoinHandle<()>>,
 }
@@ -199,17 +199,20 @@ impl World {
         (seen.careful, seen.draining) = (false, false);
     }
 
-    /// Looks at the disks themselves.
+    /// The numbers of the transactions on a node's disk.
+    pub fn stored_on(&self, name: &str) -> BTreeSet<String> {
+        let platter = self.disks[name].lock();
+        let bodies = platter.files.iter().filter(|(name, _)| name.starts_with("bodies"));
+        let text: String = bodies.map(|(_, bytes)| String::from_utf8_lossy(bytes)).collect();
+        text.split("transaction ")
+            .map(|rest| rest.chars().take_while(char::is_ascii_digit).collect())
+            .collect()
+    }
+
     fn has_three_copies(&self, transactions: &BTreeSet<bytes::Bytes>) -> bool {
         let mut copies = BTreeMap::<String, usize>::new();
-        for platter in self.disks.values() {
-            let platter = platter.lock();
-            let bodies = platter.files.iter().filter(|(name, _)| name.starts_with("bodies"));
-            let text: String = bodies.map(|(_, bytes)| String::from_utf8_lossy(bytes)).collect();
-            let ids = text
-                .split("transaction ")
-                .map(|rest| rest.chars().take_while(char::is_ascii_digit).collect());
-            ids.collect::<BTreeSet<String>>().into_iter().for_each(|id| *copies.entry(id).or_default() += 1);
+        for id in self.disks.keys().flat_map(|name| self.stored_on(name)) {
+            *copies.entry(id).or_default() += 1;
         }
         let id = |transaction: &[u8]| String::from_utf8_lossy(transaction).replace("transaction ", "");
         transactions.iter().all(|transaction| copies.get(&id(transaction)) >= Some(&3))

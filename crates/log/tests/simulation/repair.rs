@@ -1,0 +1,49 @@
+//! Scripted cases in which only a node's own audit can give it a copy.
+
+use crate::{dice::Dice, for_seeds, network::Name, seeds, world::World};
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// `None` if it has an archive, which would take final frames off the log.
+async fn calm_world(dice: Dice, others: usize) -> Option<World> {
+    let world = Some(World::new(dice, 3, others)).filter(|world| world.archive.is_none())?;
+    world.oracle.lock().careful = true;
+    world.wait_for("final slots", |status| status.finalized > 5).await;
+    Some(world)
+}
+
+#[test]
+fn a_node_that_gains_room_takes_the_copies_that_it_passed_over() {
+    let runs = for_seeds(seeds(0..12), async |dice| {
+        let (mut world, stand_in) = (calm_world(dice, 1).await?, Name::from("log-3"));
+        world.disks[&stand_in].lock().nearly_full = true;
+        world.start(&stand_in);
+        world.cut_power(&"log-2".into());
+        sleep(Duration::from_secs(10)).await;
+        assert!(!world.stored_on(&stand_in).contains("1"));
+        world.calm();
+        Some(world.wait_for("the copy", |_| world.stored_on(&stand_in).contains("1")).await)
+    });
+    assert!(runs.iter().any(Option::is_some));
+}
+
+#[test]
+fn a_third_copy_does_not_wait_for_a_stuck_audit_of_history() {
+    let runs = for_seeds(seeds(0..12), async |dice| {
+        let mut world = calm_world(dice, 0).await?;
+        let status = world.wait_for("a builder", |_| true).await;
+        let follower = world.disks.keys().find(|name| ***name != *status.leader).unwrap().clone();
+        world.net.weather.lock().muted = Some((follower.clone(), "log.lookup"));
+        sleep(Duration::from_secs(2)).await;
+        // Without verifiers the newer frames stay unfinal.
+        ["verifier-0", "verifier-1", "verifier-2"]
+            .iter()
+            .for_each(|name| world.cut_power(&Name::from(*name)));
+        world.net.weather.lock().cuts.insert((status.lease.holder.unwrap().into(), follower.clone()));
+        let next = (world.oracle.lock().transactions_made + 1).to_string();
+        sleep(Duration::from_secs(3)).await;
+        assert!(world.stored_on(&follower).contains(&next));
+        Some(())
+    });
+    assert!(runs.iter().any(Option::is_some));
+}
