@@ -3,11 +3,12 @@
 //! `cargo run --release -p flotilla-load --example record_bytes -- WORKLOAD NODE_MODULES`
 
 use flotilla_load::offline::Offline;
-use flotilla_protocol::{EncodedPart, Part};
-use std::{collections::HashSet, error::Error, path::Path, time::Instant};
+use flotilla_protocol::{Batch, EncodedPart, Grouped, Part};
+use std::{collections::HashSet, error::Error, hint::black_box, path::Path, time::Instant};
 
 const USERS: u32 = 200_000;
 const TRANSACTIONS: usize = 40_000;
+const PASSES: usize = 5;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
@@ -16,10 +17,10 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     println!("tx/frame  bytes  encode  decode  outline  changes (a transaction; times in us)");
     for size in [100, 400, 1_000] {
-        let mut slot = Vec::new();
-        for frame in 0..TRANSACTIONS / size {
-            slot.extend(offline.execute(size)?.into_parts(frame as u32));
-        }
+        let batches =
+            (0..TRANSACTIONS / size).map(|_| offline.execute(size)).collect::<Result<Vec<_>, _>>()?;
+        let parts = (0..).zip(&batches).flat_map(|(frame, batch)| batch.clone().into_parts(frame));
+        let mut slot = Vec::from_iter(parts);
         list_reads_once(&mut slot);
         let encoded: Vec<_> = slot.iter().map(|part| part.encode().1).collect();
         let decoded = encoded.iter().map(|part| part.decode()).collect::<Result<Vec<_>, _>>()?;
@@ -33,18 +34,37 @@ fn main() -> Result<(), Box<dyn Error>> {
             micros(&encoded, EncodedPart::decode_changes),
         );
         by_field(&slot);
+        from_batches(&batches);
     }
     Ok(())
 }
 
-/// For each transaction, in the fastest of a few passes.
 fn micros<T, R>(parts: &[T], work: impl Fn(&T) -> R) -> f64 {
-    let pass = |_| {
+    fastest(0..PASSES, |_| parts.iter().for_each(|part| drop(black_box(work(part)))))
+}
+
+/// Microseconds for each transaction, in the fastest pass.
+fn fastest<T>(passes: impl IntoIterator<Item = T>, pass: impl Fn(T)) -> f64 {
+    let time = |input| {
         let started = Instant::now();
-        parts.iter().for_each(|part| drop(std::hint::black_box(work(part))));
+        pass(input);
         started.elapsed().as_secs_f64() * 1e6 / TRANSACTIONS as f64
     };
-    (0..5).map(pass).fold(f64::MAX, f64::min)
+    passes.into_iter().map(time).fold(f64::MAX, f64::min)
+}
+
+/// Prints the times from a batch to its encoded parts, with and without a copy in between. Freeing is included.
+fn from_batches(batches: &[Batch]) {
+    let copied = |batch: Batch| Vec::from_iter(batch.into_parts(0).iter().map(Part::encode));
+    let direct = |batch: Batch| {
+        let grouped = Grouped::new(batch, 0);
+        Vec::from_iter(grouped.chains().iter().map(|chain| grouped.encode(chain)))
+    };
+    let [copied, direct] = [copied, direct].map(|encode| {
+        let copies = Vec::from_iter((0..PASSES).map(|_| batches.to_vec()));
+        fastest(copies, |batches| batches.into_iter().for_each(|batch| drop(black_box(encode(batch)))))
+    });
+    println!("          from a batch: {copied:.2} through parts, {direct:.2} directly");
 }
 
 /// Removes one field after another, and prints the bytes that each removal saves.
