@@ -27,6 +27,9 @@ use tokio::{
 const WAIT_FOR_ALL: Duration = Duration::from_millis(1500);
 pub(super) const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
+/// Named in a vote that was never cast. Such votes spread, and a leader that hears a higher one for itself stays in
+/// office with no term to lead.
+const NOBODY: u64 = u64::MAX;
 
 /// A term and who leads it, or hopes to. These are totally ordered.
 type LeaderId = LeaderIdOf<Types>;
@@ -85,12 +88,12 @@ impl Rejoin {
     }
 
     /// Runs the handling of a message from `sender`. If that is barred, gives a vote to answer it with instead:
-    /// one of a later term, so that it steps down and can stand again. It may have the only log that can win.
+    /// a higher one, so that it steps down and can stand again. It may have the only log that can win.
     pub(super) async fn admit<T>(&self, sender: Vote, handling: impl Future<Output = T>) -> Result<T, Vote> {
         let barred = self.barred.read().await;
         match barred.filter(|barred| sender.leader_id <= *barred) {
             None => Ok(handling.await),
-            Some(barred) => Err(Vote::new(barred.term + 1, self.id)),
+            Some(barred) => Err(Vote::new(barred.term, NOBODY)),
         }
     }
 
