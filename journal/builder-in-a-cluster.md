@@ -37,3 +37,33 @@ and applying frame n has to overlap executing frame n + 1. [Executing each trans
 - **Bursts.** The p99 rose and fell with the 2.5 s slot, when verifiers and chain nodes all wake at once. They now have fewer
   threads, and verifiers a lower priority. The worst steady p99 was 263 ms before and 143 ms after, on different machines.
   Verification then reached 2 slots behind, which is the limit.
+
+## Memory that has already been touched
+
+A redo or a backlog takes hundreds of MiB at once, and in gateways the first touch of fresh memory was [a fifth of a redo's time](redo.md#speed).
+On this kind of virtual machine a first touch in 4 KiB pages took 3.5 ms for each MiB, and a second 0.003. Thirteen minutes and several
+clusters later a first touch took 0.4, probably because the host had backed that memory by then.
+
+| Option | Verdict |
+|---|---|
+| Only keep what is freed | Already so. The first burst still pays. |
+| Touch a fixed amount at the start | A laptop would pay it for each of seven idle nodes, and a growing cache would use it up. Not built. |
+| **An idle thread touches free memory, up to a third of the process and 1 GiB, whenever the process has grown** | Built in `40c162c`, for builders, gateways and log nodes. |
+
+Its author left no figures or reasons, so this section was written afterwards from the code. These runs took turns on one 32-core machine:
+the mix of `three-failures.toml` at 20,000 tx/s for 35 s, with a 3-slot reorg at 21 s that revoked 158,000 to 192,000. None had a violation.
+
+| | With headroom | Without |
+|---|---|---|
+| Recovered, s | 3.62, 1.29, 1.55 | 1.16, 1.89, 1.39 |
+| p99 wait in the reorg's 10 s, ms | 1,813, 367, 370 | 434, 631, 512 |
+| Builder, MiB | 1,803-1,987 | 1,167-1,208 |
+| Gateway, MiB | 2,058-2,128 | 1,336-1,362 |
+| Log node, MiB | 953-967 | 658-701 |
+
+**It costs half as much memory again, and these runs show no gain.** They do not rule one out. The first was slow throughout, and was
+probably the only one on memory that the host had not backed, which is the case that headroom is for. A fair test needs a fresh machine
+for each run, and was not made.
+
+As first written it ignored how much memory was free, so it could have got a node near its limit killed. It now stops when the machine, or
+any control group that the node is in, is half full. That is tested on made-up files, and not in a real container.

@@ -132,6 +132,11 @@ At 12,000 tx/s in a cluster, calls were about 100 transactions, and switching th
 is now woken for each millisecond of guessing. rayon still yields 32 times before it sleeps. A pool of our own would avoid that,
 but lending it the state needs `unsafe`.
 
+A call that ran out of time used to leave out every stale guess that needed more than a short slice. If it was late only because a thread had
+lost its core, that threw finished work away and put the builder further behind. Since `cf19d1f` it finishes the programs that it has run,
+until all contracts together have used one share, so a storm cannot stretch a frame by more than that. A test shows the behaviour. Its
+effect on a cluster was not measured apart.
+
 ### The committer
 
 It read about 43 cache lines of each transaction, all written by another core. Now workers draft the writes, and the committer's

@@ -44,8 +44,13 @@ longer than any Raft call, before settling for three. That was wrong. A leader r
 
 The fix had its own bug, which 2 of 6,000 storms found. The barred leader was just ignored, so it never stepped down. Others then
 restarted and took its uncommitted entry for their floor, so only it could be elected, and nobody was. My first guess at the cause, barred
-pre-votes, was wrong; replaying the seeds showed the real one. A barred leader is now answered with a later term. A scripted test of this
+pre-votes, was wrong; replaying the seeds showed the real one. A barred leader is now answered with a higher vote. A scripted test of this
 failed 10 of 10 seeds before that change.
+
+That answer had a bug too, which 1 of 40,000 later storms found. The made-up vote named the voter that gave it. When that one was the
+leader, the vote spread and came back to it. openraft took it for the leader's own, and stayed in office with no term to lead, while its
+heartbeats kept the others from electing anyone. The log had not recovered 30 s later, and nothing was changing. The vote now names
+nobody. The seed passes, but the case has no scripted test.
 
 Bars are in memory, and a restarted voter takes them back from its peers.
 

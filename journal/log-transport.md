@@ -99,6 +99,64 @@ Not built:
 | Option | Why not |
 |---|---|
 | Striping one body over more nodes | The last two rows show that smaller frames do the same, since consecutive frames go to different nodes. |
-| The builder sends a third to each holder, and they exchange | It cuts the builder's traffic to a third, but saves only about 5 ms at 375 KB (an estimate), triples the calls, and waits for the slowest of three. |
 | Ordering a frame while its body is still on its way | The ledger would need a second entry to learn that the body is safe. |
 | Followers polling other voters than the leader | With 512 followers of records, the leader answers 1,500 polls a second (3,300 when it held them for 250 ms) and p99 is 20 ms. It was 25 before their large notices were paced. |
+
+## Large bodies in thirds
+
+The author of this section's changes (`21e4340`, `2fb1336`, `cf19d1f`) left no figures. It was written from the code, and everything
+in it was measured afterwards on simulated machines, with only the one choice switched. **None of it was measured apart on real ones.**
+
+A redo's frames are up to 1 MB, and come as fast as the builder can make them. Sent whole, each crosses the builder's links three times.
+We had turned down sending a third to each holder, because it saves only about 5 ms at 375 KB, triples the calls, and waits for the
+slowest of three. That judged it by latency alone, and its gain is capacity.
+
+Append to follower, p50 / p99 in ms, one run of 6 s each (`append -- links`, with 32 readers):
+
+| Stream, body, log nodes, followers | A pair of machines carries | Always whole | Always in thirds |
+|---|---|---|---|
+| 16 MB/s, 128 KB, 3, 4 | 70 MB/s | 15 / 19 | 15 / 18 |
+| 32 MB/s, 320 KB, 3, 5 | 70 | 22 / 28 | 22 / 25 |
+| 32 MB/s, 320 KB, 8, 5 | 70 | 20 / 21 | 19 / 20 |
+| 75 MB/s, 750 KB, 12, 12 | 70 or 35 | 46 / 46 | 40 / 42 |
+| 60 MB/s, 1.5 MB, 8, 5 | 70 | 88 / 88 | 77 / 79 |
+| 45 MB/s, 450 KB, 3, 2 | 35 | 1,400 / 2,100 | **30 / 56** |
+
+Small bodies gain nothing, and the simulation charges them neither the CPU of three times the calls nor a real holder's pauses. So only
+those of 320 KiB or more go in thirds. Durability is as before: a holder answers only when it has synced the whole body.
+
+- **Waiting out busy links.** Writers and readers used to try another node after a time set by one body's size. In a redo the bodies
+  queue, so that would add copies to links that are already full. The wait now counts the queued bytes. For thirds it was then doubled,
+  because falling back triples the traffic. Not measured apart.
+- **That rule mistook a paused node for a busy one.** What it owed piled up, so the wait grew until the other holders gave up on its
+  piece. With three log nodes, a 400 KiB frame took 540 ms in each of six seeds. A holder that has acknowledged nothing for 250 ms
+  now gets no pieces, and no frame in those seeds takes 150 ms. The fault tests had missed it, probably because their bodies are small.
+
+## A leader without bodies
+
+Every frame waits for the leader's disk, links and cores, and a body only for two of its three holders. So from six nodes up the leader
+is chosen last. With fewer, the others' share would grow by a quarter or more.
+
+| Simulated, p50 / p99 in ms | The leader takes its turn | It is spared |
+|---|---|---|
+| 32 MB/s, a frame every 8 ms, 8 nodes, 5 followers | 18 / 23 | 18 / 20 |
+| 75 MB/s, every 5 ms, 12 nodes, 12 followers | 25 / 31 | 23 / 28 |
+
+That is a small gain, from one run each and with free processors. Repair ignores who leads, so the leader may still stand in for a dead holder.
+
+## Two faults in repair
+
+The simulation already sent bodies in thirds, but only one of its five shapes had enough nodes to spare the leader. It now also storms logs
+of six and eight. To see that it judges thirds, holders were made to answer before syncing, and 9 of 800 runs failed.
+
+Then 3 of 20,000 runs failed on the real code, from two faults that are older than thirds. Each now has a scripted test, which failed before.
+
+| Fault | Change |
+|---|---|
+| Who stands in for a missing holder depends on who has room, but history was audited again only when a node died or returned. In two runs a node was full when it looked, and a final frame stayed on two disks for good. | A change of room starts the audit again too. |
+| Unfinal frames and history were audited in turn. A node waited 5 s for an old frame that only a cut-off node had, and meanwhile did not fetch a new one. Both disks that had it were wiped, 3.5 s apart, and it was lost. | The two audits run apart. |
+
+The second run also shows a weakness that is left in the simulation. It wipes another disk once every *transaction* is on three, and an
+abandoned frame's copies count, so a redone frame can still be short of them. That can raise a false alarm, and can hide a missing copy of such a frame.
+
+At `a97627d`, seeds 0 to 9,999 pass on both small and large logs.

@@ -28,7 +28,7 @@ It is a real trade. The second row would save 1.5-2 µs on the builder and on ea
 machine, where bytes are nearly free. Between machines, links are what runs out, and the record is also what is kept for ever. So I took the bytes.
 
 The encoder checks each derivation instead of trusting it. That costs it a microsecond, and means that encoding never changes a value,
-even a wrong one that a verifier must get to see.
+even a wrong one that a verifier must get to see. The builder has since [dropped one of those checks](#encoding-straight-from-the-batch).
 
 ## Where the bytes are
 
@@ -50,3 +50,19 @@ So the aim is met from about 500 transactions a frame, which is interpolated, an
 The builder groups a batch into parts before it encodes them, which copies calls and logs. Encoding from the batch in place (commit 77766ec) took 5.2 µs
 against 5.5 at 400 a frame, and 8.8 against 10.2 at 1,000 (one pass each, freeing included). That was not worth a second copy of the rule for what each
 chain sees of a transaction, so it was taken out again.
+
+It came back in `40c162c`, because every receipt waits for its frame's encoding. This time there is one packer, which reads an entry through
+a trait, from a `Part` or from the batch, and the engine's tests demand the same bytes from both. Its author left no figures, so these were taken
+afterwards with `record_bytes`: three runs on one thread, each the best of five passes, freeing included, at a load average of 6 to 12.
+
+| Transactions a frame | Through parts, µs | Directly, µs |
+|---|---|---|
+| 100 | 6.8-7.0 | 5.2-5.3 |
+| 400 | 5.7-6.3 | 4.1-4.2 |
+| 1,000 | 5.3-5.7 | 3.5-3.6 |
+
+Some of that gain is a check that is no longer made: the direct path takes the transaction's word for its hash. If a gateway gave a wrong one,
+readers derive the right one at home, and verifiers reject any other chain's entry.
+
+The same commit has encoders take the largest chain first from a shared list, where each had a fixed run of chains. It frees the batch after the
+frame has gone, and reads ahead in tight loops so that waits for other cores' caches overlap. One thread shows none of that, and it was not measured apart.

@@ -51,6 +51,9 @@ that passes can revert for want of a payment that has not been redone yet. One t
 
 With no cores to spare recovery is slower, because after a takeover these transactions now run twice, once on trial.
 
+Half a second is wasted on a redo that cannot end in that time, so since `21e4340` one of over 65,536 transactions is surveyed at once.
+`30f3c13` frees its transactions off the execution thread. Neither was measured apart.
+
 ## The trial
 
 The successor cannot know where its predecessor died, only that it was within the distance that a builder may run ahead of the

@@ -128,7 +128,21 @@ and requires the violation each time. The workload, its seed and the fault are u
 - **The view's table.** Stamps are never reused, so a rewind pops exactly the abandoned writes, and an evicted entry's old
   records lie behind the horizon.
 - **A hash from the gateway.** A part leaves a hash out only after checking it. A false one is stored as given, and verifiers reject it.
+  (The builder has [since stopped checking](record-bytes.md#encoding-straight-from-the-batch).)
 - **Bodies that arrive before their commit** are checked against their header, and used only once a committed notice names it.
 
 No file reaches 400 lines, and dependencies point one way, `lanes` included. Of 18 new repeated runs of lines one was shared logic,
 a walk over a chain's genesis that eight tests and benchmarks each had. Every link, path, flag and metric in `docs/` names something that exists.
+
+## After the last hour's changes
+
+A third reading covered `a473d4a..24bc8a2`, by five authors. It found no wrong answer. Running the log's simulation for longer found more than reading did.
+
+| Found by | Fault |
+|---|---|
+| Reading | [A paused holder stalled large frames](log-transport.md#large-bodies-in-thirds), and [headroom ignored memory limits](builder-in-a-cluster.md#memory-that-has-already-been-touched). |
+| 20,000 storms | [Two faults in repair](log-transport.md#two-faults-in-repair). |
+| The next 20,000 | [Five voters with no leader](log-old-disks.md#what-i-got-wrong-five-voters). |
+
+Any change to the log's timing gives every seed a new run. The last fault was in the code for the first 20,000 too, and they missed it. So
+20,000 that pass bound the rate of such faults, and do not show that none is left.
