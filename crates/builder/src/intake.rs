@@ -112,8 +112,9 @@ impl Intake {
                 *next += 1;
                 if let Some((trials, court)) = self.trials.as_ref().zip(court) {
                     let mut docket = trials.docket.lock();
-                    let is_suspect =
-                        |pending: &mut Pending| docket.enter(&pending.transaction.hash, pending.was_resent);
+                    let is_suspect = |pending: &mut Pending| {
+                        docket.enter(epoch, &pending.transaction.hash, pending.was_resent)
+                    };
                     let suspects: Vec<_> = transactions.extract_if(.., is_suspect).collect();
                     if !suspects.is_empty() {
                         court.send((epoch, suspects));

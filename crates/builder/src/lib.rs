@@ -120,7 +120,9 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
         Court { command, params, faults, docket: Arc::default(), sequencer: submitter, inquiries }
     });
     let trials = court.clone().map(|court| {
-        let (docket, (summons, suspects)) = (court.docket.clone(), mpsc::channel(QUEUE));
+        // A batch takes about a MiB. New transactions wait while this is full, so it has room for a dead builder's pool.
+        let batches = (spec.cache_mib as usize / 2).max(QUEUE);
+        let (docket, (summons, suspects)) = (court.docket.clone(), mpsc::channel(batches));
         tasks.spawn(court.run(suspects));
         Trials { docket, court: summons }
     });

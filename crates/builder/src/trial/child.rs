@@ -2,7 +2,7 @@
 
 use crate::{executor::Executor, faults::Faults};
 use alloy_primitives::{Address, Bytes};
-use flotilla_engine::{LeftOut, Limits, Order};
+use flotilla_engine::{LeftOut, Limits, Order, Outcome};
 use flotilla_protocol::{
     Account, Chain, Key, Params, Refusal, SlotEnv, StateReader, Transaction, Value, codec,
     rpc::builder::Misbehave,
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     io::{self, Read, Write},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 const ROUND_TIME: Duration = Duration::from_millis(100);
@@ -50,6 +50,15 @@ pub(super) fn message(value: &impl Serialize) -> Vec<u8> {
 #[derive(Default)]
 struct State(HashMap<ChainKey, Value>);
 
+impl State {
+    /// A wrong nonce must not excuse a suspect from its trial, so it is made right.
+    fn make_next(&mut self, transaction: &Transaction) {
+        if let Some(value) = self.0.get_mut(&(transaction.home, Key::Account(transaction.signer))) {
+            *value = Value::account(Account { nonce: transaction.nonce(), ..value.as_account() });
+        }
+    }
+}
+
 impl StateReader for State {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
         self.0.get(&(chain, *key)).cloned()
@@ -83,30 +92,96 @@ fn play(executor: &mut Executor, state: &mut State, round: Round) -> io::Result<
     let decode =
         |(raw, signer)| Transaction::with_signer(raw, signer).map(Arc::new).map_err(io::Error::other);
     let transactions = round.transactions.into_iter().map(decode).collect::<io::Result<Vec<_>>>()?;
-    // A wrong nonce must not excuse a suspect from its trial, so each sender's first is made right.
-    for transaction in transactions.iter().rev().filter(|_| !round.is_strict) {
-        if let Some(value) = state.0.get_mut(&(transaction.home, Key::Account(transaction.signer))) {
-            *value = Value::account(Account { nonce: transaction.nonce(), ..value.as_account() });
+    let (order, waves) = match round.is_strict {
+        true => (Order::Strict, vec![Vec::from_iter(0..transactions.len())]),
+        false => (Order::Free, waves(&transactions)),
+    };
+    let (mut survived, mut writes) = (Survived::default(), HashMap::default());
+    let (mut waves, ends) = (waves.into_iter(), Instant::now() + ROUND_TIME);
+    for places in waves.by_ref() {
+        let wave = Vec::from_iter(places.iter().map(|&place| transactions[place].clone()));
+        if order == Order::Free {
+            wave.iter().rev().for_each(|transaction| state.make_next(transaction));
+        }
+        let limits = Limits { time: ends.saturating_duration_since(Instant::now()), order, ..Limits::NONE };
+        let Outcome { batch, left_out } = executor.execute(state, &round.env, &wave, limits, false);
+        for (chain, changes) in batch.changes {
+            for (key, value) in changes.writes {
+                state.0.insert((chain, key), value.clone());
+                writes.insert((chain, key), value);
+            }
+        }
+        for (at, verdict) in left_out {
+            let wrong_nonce = matches!(
+                verdict,
+                LeftOut::Refused(Refusal::NonceTooHigh { .. } | Refusal::NonceTooLow { .. })
+            );
+            if verdict.will_return() || (wrong_nonce && order == Order::Free) {
+                survived.unfinished.push(places[at]);
+            }
+            if let LeftOut::Missing(keys) = verdict {
+                survived.missing.extend(keys);
+            }
+        }
+        if Instant::now() >= ends {
+            break;
         }
     }
+    survived.unfinished.extend(waves.flatten());
+    survived.unfinished.sort_unstable();
+    Ok(Survived { writes: writes.into_iter().collect(), ..survived })
+}
 
-    let order = if round.is_strict { Order::Strict } else { Order::Free };
-    let limits = Limits { time: ROUND_TIME, order, ..Limits::NONE };
-    let outcome = executor.execute(state, &round.env, &transactions, limits, false);
-    let mut survived = Survived::default();
-    for (chain, changes) in outcome.batch.changes {
-        survived.writes.extend(changes.writes.into_iter().map(|(key, value)| ((chain, key), value)));
-    }
-    state.0.extend(survived.writes.iter().cloned());
-    for (place, verdict) in outcome.left_out {
-        let wrong_nonce =
-            matches!(verdict, LeftOut::Refused(Refusal::NonceTooHigh { .. } | Refusal::NonceTooLow { .. }));
-        if verdict.will_return() || (wrong_nonce && !round.is_strict) {
-            survived.unfinished.push(place);
-        }
-        if let LeftOut::Missing(keys) = verdict {
-            survived.missing.extend(keys);
+/// Splits suspects' places so that each wave has one unbroken run of a sender's nonces, in order. A busy sender's
+/// transactions come through all the gateways, so a group of them has as many gaps as members.
+fn waves(transactions: &[Arc<Transaction>]) -> Vec<Vec<usize>> {
+    let turn = |(place, it): (usize, &Arc<Transaction>)| ((it.home, it.signer), it.nonce(), place);
+    let mut turns = Vec::from_iter(transactions.iter().enumerate().map(turn));
+    turns.sort_unstable();
+    let mut waves = Vec::<Vec<_>>::new();
+    for sender in turns.chunk_by(|a, b| a.0 == b.0) {
+        for (wave, run) in sender.chunk_by(|a, b| a.1.checked_add(1) == Some(b.1)).enumerate() {
+            waves.resize_with(waves.len().max(wave + 1), Vec::new);
+            waves[wave].extend(run.iter().map(|(_, _, place)| *place));
         }
     }
-    Ok(survived)
+    waves
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{address, home, sign};
+    use alloy_primitives::U256;
+    use flotilla_protocol::RecordHeader;
+
+    #[test]
+    fn one_round_tries_suspects_whatever_gaps_their_nonces_have() {
+        let (params, payee) = (Params::default(), Address::repeat_byte(9));
+        let suspects = [(0, 90), (2, 5), (0, 7), (0, 8), (2, 5), (0, 40), (2, 3)];
+        let signed = suspects.map(|(user, nonce)| sign(user, nonce, payee, 1));
+        let round = |values| Round {
+            params: params.clone(),
+            env: RecordHeader::genesis(&params).child(0, 0),
+            crash_on: None,
+            values,
+            transactions: signed.iter().map(|it| (it.raw.clone(), it.signer)).collect(),
+            is_strict: false,
+        };
+        let (mut executor, rich) =
+            (Executor::serial(&params), Account { balance: U256::from(u64::MAX), ..Account::default() });
+        let mut values =
+            Vec::from([0, 2].map(|user| ((home(user), Key::Account(address(user))), Value::account(rich))));
+        // Each try starts afresh, with the keys that the last one missed.
+        let survived = loop {
+            let survived = play(&mut executor, &mut State::default(), round(values.clone())).unwrap();
+            if survived.missing.is_empty() {
+                break survived;
+            }
+            values.extend(survived.missing.into_iter().map(|key| (key, Value::Absent)));
+        };
+        assert_eq!(survived.unfinished, [0; 0]);
+        let paid = survived.writes.iter().find(|(key, _)| key.1 == Key::Account(payee)).unwrap();
+        assert_eq!(paid.1.as_account().balance, U256::from(suspects.len()));
+    }
 }

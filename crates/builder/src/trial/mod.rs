@@ -1,6 +1,6 @@
 //! Keeps a transaction that stopped one builder from stopping the next.
 //!
-//! A builder cannot tell why its predecessor fell silent. So the few transactions that the predecessor was
+//! A builder cannot tell why its predecessor fell silent. So the transactions that the predecessor was
 //! given and did not publish are first executed in a child process, on a copy of the values that they need.
 //! New transactions go straight to the pool meanwhile. If the child dies or hangs, the suspects are halved
 //! until one is left, and that one is refused. The part of a redo that the predecessor may have reached is tried
@@ -23,13 +23,17 @@ use sitting::Suspect;
 use std::{ffi::OsString, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
     sync::{mpsc, oneshot},
+    task::JoinSet,
     time::timeout,
 };
 
-/// The child is ended once it has been idle for this long.
+/// A child is ended once it has been idle for this long.
 const IDLE: Duration = Duration::from_secs(2);
-/// How many suspects are tried together. Each round waits for the execution thread, so groups are large.
-const GROUP: usize = 8192;
+/// How many gateways' batches are tried together, which is about 8,000 suspects if they are full. Each round waits for
+/// the execution thread, so groups are large.
+const BATCHES: usize = 10;
+/// How many children work at once. One alone mostly waits for values, and a builder may die with a long queue.
+const SITTINGS: usize = 3;
 /// The most convicted transactions that are remembered.
 const MAX_CONVICTED: usize = 4096;
 
@@ -49,13 +53,16 @@ pub struct Evidence {
 /// Transactions of which any copy is suspect, whichever gateway sends it.
 #[derive(Default)]
 pub struct Docket {
+    /// The newest in which a transaction was submitted.
+    epoch: Epoch,
     on_trial: HashSet<TxHash>,
     convicted: HashSet<TxHash>,
 }
 
 impl Docket {
     /// Whether the transaction needs a trial.
-    pub fn enter(&mut self, hash: &TxHash, was_resent: bool) -> bool {
+    pub fn enter(&mut self, epoch: Epoch, hash: &TxHash, was_resent: bool) -> bool {
+        self.epoch = self.epoch.max(epoch);
         if was_resent {
             self.on_trial.insert(*hash);
         }
@@ -81,29 +88,35 @@ impl Suspect for Pending {
 }
 
 impl Court {
-    pub async fn run(self, mut suspects: mpsc::Receiver<(Epoch, Vec<Pending>)>) {
+    pub async fn run(self, summonses: mpsc::Receiver<(Epoch, Vec<Pending>)>) {
+        let summonses = Arc::new(tokio::sync::Mutex::new(summonses));
+        let sittings = JoinSet::from_iter((0..SITTINGS).map(|_| self.clone().sit(summonses.clone())));
+        sittings.join_all().await;
+    }
+
+    async fn sit(self, summonses: Arc<tokio::sync::Mutex<mpsc::Receiver<(Epoch, Vec<Pending>)>>>) {
         let mut sitting = Sitting::new(self.clone(), Order::Free);
-        let mut batches = Vec::new();
         loop {
-            match timeout(IDLE, suspects.recv_many(&mut batches, usize::MAX)).await {
+            let mut batches = Vec::new();
+            let take = async { summonses.lock().await.recv_many(&mut batches, BATCHES).await };
+            match timeout(IDLE, take).await {
                 Ok(0) => return,
                 Ok(_) => {}
                 Err(_) => sitting = Sitting::new(self.clone(), Order::Free),
             }
             // The sequencer drops what was meant for an earlier epoch, so that needs no trial.
-            let epoch = batches.iter().map(|(epoch, _)| *epoch).max().unwrap_or_default();
+            let epoch = self.docket.lock().epoch;
             for (earlier, stale) in batches.extract_if(.., |batch| batch.0 < epoch).collect::<Vec<_>>() {
                 self.discharge(earlier, stale, None).await;
             }
-            let mut waiting: Vec<_> = batches.drain(..).flat_map(|(_, suspects)| suspects).collect();
+            let mut waiting: Vec<_> = batches.into_iter().flat_map(|(_, suspects)| suspects).collect();
             metrics::counter!("flotilla_builder_suspects_total").increment(waiting.len() as u64);
             let convicted =
                 |pending: &mut Pending| self.docket.lock().convicted.contains(&pending.transaction.hash);
             let known = waiting.extract_if(.., convicted).collect();
             self.discharge(epoch, known, Some(Refusal::Poisonous)).await;
-            while !waiting.is_empty() {
-                let group = waiting.drain(..waiting.len().min(GROUP)).collect();
-                self.judge(&mut sitting, epoch, group).await;
+            if !waiting.is_empty() {
+                self.judge(&mut sitting, epoch, waiting).await;
             }
         }
     }
