@@ -4,7 +4,7 @@ use crate::{
     admission::Shares,
     pending::{Pending, Session},
     sequencer::Input,
-    trial::Docket,
+    trial::{Docket, Summons},
 };
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
@@ -47,7 +47,7 @@ pub struct Intake {
 /// Where suspect transactions go instead of the sequencer.
 pub struct Trials {
     pub docket: Arc<Mutex<Docket>>,
-    pub court: mpsc::Sender<(Epoch, Vec<Pending>)>,
+    pub court: mpsc::Sender<Summons>,
 }
 
 /// One epoch's sessions.

@@ -59,6 +59,11 @@ impl Budget {
         self.bytes / 4
     }
 
+    /// For old blocks from the log. It comes on top, but only while clients read such blocks.
+    pub fn recalled_blocks(&self) -> u64 {
+        (self.bytes / 8).max(64 << 20)
+    }
+
     pub fn history_cache(&self) -> u64 {
         self.bytes / 16
     }

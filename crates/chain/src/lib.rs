@@ -62,7 +62,9 @@ pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
     let (publisher, published) = watch::channel(None);
     let (failures, mut failed) = mpsc::channel(1);
     let log = LogClient::new(&node.net, node.cluster.clone());
-    let service = Service::new(published, failures, log.clone(), node.spec.threads)?;
+    let budget = budget::Budget::new(node.spec.cache_mib, node.spec.shards.len());
+    let recall = recall::Recall::new(log.clone(), budget.recalled_blocks());
+    let service = Service::new(published, failures, recall, node.spec.threads)?;
     let router = transfer::add_routes(service.clone().router(), service);
     let router = flotilla_view::add_relay_routes(router, &node.net, &node.cluster);
     let work = async {

@@ -1,4 +1,7 @@
 //! Fetches from the log, or its archive, the final blocks that a node no longer keeps.
+//!
+//! Nothing tells a node that a caller has given up. So a request that cannot start soon is refused, or else a burst
+//! would leave minutes of work that nobody waits for, and every later request would time out behind it.
 
 use crate::{blocks::Block, in_thread, ledger::block, service::Reply};
 use flotilla_log::LogClient;
@@ -6,50 +9,56 @@ use flotilla_protocol::{
     ChainSet, Shard, Slot,
     rpc::shard::{ShardError, StoredPart},
 };
-use parking_lot::Mutex;
-use std::{collections::VecDeque, error::Error, sync::Arc};
-use tokio::sync::Semaphore;
+use quick_cache::{Weighter, sync::Cache};
+use std::{error::Error, sync::Arc, time::Duration};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout_at},
+};
 
 const FETCHES_AT_ONCE: usize = 2;
-/// Whoever wants one old receipt often wants its neighbours.
-const CACHED_BYTES: usize = 64 << 20;
-const CACHED_BLOCKS: usize = 256;
+/// How long a request waits for its fetch to start. A caller waits 3 s for a part.
+const TURN_WAIT: Duration = Duration::from_secs(2);
 
 pub struct Recall {
     log: LogClient,
     fetches: Semaphore,
-    /// Oldest first.
-    cached: Mutex<VecDeque<Cached>>,
+    /// Whoever wants one old receipt often wants its neighbours. All who want one block share its fetch.
+    cached: Cache<(Shard, Slot), Arc<Block>, BySize>,
 }
 
-struct Cached {
-    place: (Shard, Slot),
-    block: Arc<Block>,
-    bytes: usize,
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<(Shard, Slot), Arc<Block>> for BySize {
+    fn weight(&self, _: &(Shard, Slot), block: &Arc<Block>) -> u64 {
+        // An item of no weight would never be evicted.
+        1024 + block.iter().map(|(_, stored)| stored.part.0.len() as u64).sum::<u64>()
+    }
 }
 
 impl Recall {
-    pub fn new(log: LogClient) -> Self {
-        Self { log, fetches: Semaphore::new(FETCHES_AT_ONCE), cached: Mutex::default() }
+    pub fn new(log: LogClient, cached_bytes: u64) -> Self {
+        // A block must fit in one of the cache's shards. Promising few items keeps them few and large.
+        let cached = Cache::with_weighter(32, cached_bytes, BySize);
+        Self { log, fetches: Semaphore::new(FETCHES_AT_ONCE), cached }
     }
 
     /// The parts of the block that `shard` stores for a final slot, or only the one from `frame`.
     pub async fn parts(&self, shard: Shard, slot: Slot, frame: Option<u32>) -> Reply<Vec<StoredPart>> {
-        let block = self.block(shard, slot).await.map_err(|error| ShardError::Failed(error.to_string()))?;
+        let latest_start = Instant::now() + TURN_WAIT;
+        let fetch = async {
+            // One that has waited for another's failed fetch may be late already.
+            let turn = timeout_at(latest_start, self.fetches.acquire()).await;
+            let _turn = turn.ok().filter(|_| Instant::now() < latest_start).ok_or(ShardError::Busy)?;
+            self.fetch(shard, slot).await.map_err(|error| ShardError::Failed(error.to_string()))
+        };
+        let block = self.cached.get_or_insert_async(&(shard, slot), fetch).await?;
         let wanted = block.iter().filter(|(from, _)| frame.is_none_or(|frame| frame == *from));
         Ok(wanted.map(|(_, part)| part.clone()).collect())
     }
 
-    async fn block(&self, shard: Shard, slot: Slot) -> Result<Arc<Block>, Box<dyn Error + Send + Sync>> {
-        let cached =
-            || self.cached.lock().iter().find(|it| it.place == (shard, slot)).map(|it| it.block.clone());
-        if let Some(block) = cached() {
-            return Ok(block);
-        }
-        let _turn = self.fetches.acquire().await;
-        if let Some(block) = cached() {
-            return Ok(block);
-        }
+    async fn fetch(&self, shard: Shard, slot: Slot) -> Result<Arc<Block>, Box<dyn Error + Send + Sync>> {
         let info = self
             .log
             .header(slot)
@@ -58,16 +67,32 @@ impl Recall {
             .ok_or("the log does not have it as final")?;
         let record = self.log.read_record(slot, info.header.hash(), ChainSet::only(shard.chain)).await?;
         let parts = Vec::from_iter(record.blocks.into_values().flatten());
-        let bytes = parts.iter().map(|part| part.0.len()).sum();
-        let block = Arc::new(
-            in_thread(move || Ok(block::read(&[shard], slot, &parts).stored.unwrap_or_default())).await?,
-        );
+        Ok(in_thread(move || Ok(block::read(&[shard], slot, &parts).stored.unwrap_or_default()))
+            .await?
+            .into())
+    }
+}
 
-        let mut cached = self.cached.lock();
-        cached.push_back(Cached { place: (shard, slot), block: block.clone(), bytes });
-        while cached.len() > CACHED_BLOCKS || cached.iter().map(|it| it.bytes).sum::<usize>() > CACHED_BYTES {
-            cached.pop_front();
-        }
-        Ok(block)
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_log::testing::TestLog;
+    use flotilla_protocol::{Chain, Params};
+    use futures::future::join_all;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn requests_that_cannot_start_in_time_are_refused_and_leave_no_work() {
+        let log = TestLog::start(Params::default(), Vec::new()).await;
+        let (recall, shard) =
+            (Recall::new(log.operator(), 1 << 20), Shard::of_block(Chain::new(1).unwrap(), 0, 1));
+        let slow_fetches = recall.fetches.acquire_many(FETCHES_AT_ONCE as u32).await;
+        // Ten for each block, so most wait for another's fetch first.
+        let burst = join_all((0..1000).map(|request| recall.parts(shard, request % 100, None)));
+        let answers = timeout_at(Instant::now() + 4 * TURN_WAIT, burst).await.expect("they waited in turn");
+        assert!(answers.iter().all(|answer| matches!(answer, Err(ShardError::Busy))));
+
+        drop(slow_fetches);
+        let unsealed = recall.parts(shard, 1, None).await;
+        assert!(matches!(unsealed, Err(ShardError::Failed(why)) if why.contains("as final")));
     }
 }

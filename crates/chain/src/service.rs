@@ -12,7 +12,6 @@ use crate::{
     witnesses,
 };
 use bytes::Bytes;
-use flotilla_log::LogClient;
 use flotilla_net::Router;
 use flotilla_protocol::{
     Shard, Slot,
@@ -62,13 +61,13 @@ impl Service {
     pub fn new(
         published: Published,
         failures: mpsc::Sender<Error>,
-        log: LogClient,
+        recall: Recall,
         cores: usize,
     ) -> Result<Self, Error> {
         // One more, for the time that they wait for the disk.
         let copiers = Arc::new(pool("copies", cores + 1, Priority::Upkeep)?);
         let lanes = [READ_THREADS, BULK_THREADS, 2 * (cores + 1)].map(|jobs| Arc::new(Semaphore::new(jobs)));
-        Ok(Self { published, lanes, copiers, recall: Recall::new(log).into(), failures })
+        Ok(Self { published, lanes, copiers, recall: recall.into(), failures })
     }
 
     pub fn router(self) -> Router {

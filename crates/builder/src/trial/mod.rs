@@ -37,6 +37,9 @@ const SITTINGS: usize = 3;
 /// The most convicted transactions that are remembered.
 const MAX_CONVICTED: usize = 4096;
 
+/// The suspects among one gateway's batch.
+pub type Summons = (Epoch, Vec<Pending>);
+
 /// How to start a process that calls [`serve_trials`].
 #[derive(Clone, Debug)]
 pub struct TrialCommand {
@@ -88,13 +91,13 @@ impl Suspect for Pending {
 }
 
 impl Court {
-    pub async fn run(self, summonses: mpsc::Receiver<(Epoch, Vec<Pending>)>) {
+    pub async fn run(self, summonses: mpsc::Receiver<Summons>) {
         let summonses = Arc::new(tokio::sync::Mutex::new(summonses));
         let sittings = JoinSet::from_iter((0..SITTINGS).map(|_| self.clone().sit(summonses.clone())));
         sittings.join_all().await;
     }
 
-    async fn sit(self, summonses: Arc<tokio::sync::Mutex<mpsc::Receiver<(Epoch, Vec<Pending>)>>>) {
+    async fn sit(self, summonses: Arc<tokio::sync::Mutex<mpsc::Receiver<Summons>>>) {
         let mut sitting = Sitting::new(self.clone(), Order::Free);
         loop {
             let mut batches = Vec::new();

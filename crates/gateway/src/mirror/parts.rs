@@ -14,7 +14,7 @@ use flotilla_protocol::rpc::shard::StoredPart;
 use std::sync::Arc;
 use tokio::{
     sync::Semaphore,
-    task::{JoinError, spawn_blocking},
+    task::{JoinError, JoinSet, spawn_blocking},
 };
 
 const CACHED_BYTES: u64 = 64 << 20;
@@ -46,9 +46,10 @@ impl Parts {
         if let Some((part, _)) = self.decoded.get(&key) {
             return Ok(part.find(hash)?);
         }
-        // Others may wait for this load, and the caller's task stops whenever its client does.
-        let parts = self.clone();
-        let loaded = tokio::spawn(async move {
+        // Others may wait for this load, and the caller's task stands still whenever its client does.
+        // If the caller leaves, the set ends the load and one of them takes it up.
+        let (parts, mut loading) = (self.clone(), JoinSet::new());
+        loading.spawn(async move {
             let load = async {
                 let stored = fetch.await?;
                 let bytes = UNPACKED * stored.part.0.len();
@@ -56,7 +57,7 @@ impl Parts {
             };
             parts.decoded.get_or_insert_async(&key, load).await
         });
-        let (part, _) = loaded.await.map_err(panicked)??;
+        let (part, _) = loading.join_next().await.expect("it has a task").map_err(panicked)??;
         Ok(part.find(hash)?)
     }
 
@@ -71,4 +72,27 @@ impl Parts {
 
 fn panicked(panic: JoinError) -> RpcError {
     RpcError::Internal(panic.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_protocol::{Chain, Params, RecordHeader};
+    use std::time::Duration;
+    use tokio::{sync::oneshot, time::timeout};
+
+    #[tokio::test]
+    async fn a_fetch_ends_when_its_caller_gives_up() {
+        let block = BlockRef::new(&RecordHeader::genesis(&Params::default()).env, Chain::new(1).unwrap());
+        let (alive, ended) = oneshot::channel::<()>();
+        let fetch = async move {
+            let _alive = alive;
+            std::future::pending().await
+        };
+        let parts = Parts::new();
+        assert!(
+            timeout(Duration::from_millis(10), parts.find((block, 0), fetch, &TxHash::ZERO)).await.is_err()
+        );
+        assert!(timeout(Duration::from_secs(10), ended).await.is_ok(), "the fetch went on");
+    }
 }

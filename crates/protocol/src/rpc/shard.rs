@@ -22,6 +22,8 @@ pub enum ShardError {
     TooLarge,
     #[error("this node failed: {0}")]
     Failed(String),
+    #[error("too many old blocks are being asked for; try again")]
+    Busy,
 }
 
 /// Reads keys of any shards on this node, all at one final slot in `oldest..=newest`.
