@@ -43,7 +43,7 @@ pub const PENDING_LIFETIME: Duration = Duration::from_secs(300);
 pub const UNFORWARDED_LIFETIME: Duration = Duration::from_secs(10);
 /// New ones are refused once no builder has kept up for this long. A takeover is shorter.
 pub const OUTBOX_STALL: Duration = Duration::from_secs(3);
-/// They are also refused while the gateway is this far behind the log.
+/// They are also refused while the gateway is this far behind the log. Receipts then wait until it has caught up.
 pub const FOLLOWER_LAG: Duration = Duration::from_secs(1);
 /// How often the gateway itself retries after a builder's "overloaded". Without a bound, retries feed the overload.
 pub const DEFERRALS: u8 = 2;

@@ -12,6 +12,7 @@ use flotilla_load::{
 };
 use flotilla_protocol::Chain;
 use serde_json::{Value, json};
+use std::time::Duration;
 
 fn restart_gateway(cluster: &Cluster) -> (Restarted, Gateway) {
     let node = cluster.node("gateway-1");
@@ -123,4 +124,18 @@ fn a_restarted_gateway_counts_every_revoked_receipt() {
     assert!(matches!(remembered, [2 | 3, 2, 1]), "{remembered:?}");
     let (_process, restarted) = restart_gateway(&cluster);
     assert_eq!(statuses(&restarted), remembered);
+}
+
+#[test]
+fn a_gateway_that_was_cut_off_across_a_reorg_gives_no_abandoned_receipt() {
+    let cluster = Cluster::up(&["--fault-injection"]);
+    let (connected, cut_off, signed) = (cluster.gateway(0), cluster.gateway(1), payment(0, 0, 1, 1));
+    cut_off.send(&payment(2, 0, 1, 1));
+    cluster.isolate("gateway-1", Duration::from_secs(3));
+    let abandoned = connected.send(&signed);
+    revoke(&cluster, &abandoned, &[]);
+    connected.reaches("executed", &signed);
+    let standing = connected.receipt(SWAP_ON, &signed);
+    assert_ne!(standing["blockHash"], abandoned["blockHash"]);
+    assert_eq!(cut_off.send(&signed), standing);
 }

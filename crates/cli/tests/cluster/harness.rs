@@ -2,6 +2,7 @@
 
 use alloy_primitives::{Address, U256};
 use flotilla_load::{run::Http, traffic::Signed};
+use flotilla_net::{Identity, Network, Peer, control::Isolate};
 use flotilla_protocol::Chain;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -106,6 +107,19 @@ impl Cluster {
 
     pub fn node(&self, name: &str) -> Node {
         self.nodes().into_iter().find(|node| node.name == name).unwrap()
+    }
+
+    /// A connection to `node`, with the keys of `caller`.
+    pub fn peer(&self, caller: &str, node: &str) -> Peer {
+        let config = std::fs::read_to_string(self.dir.path().join("config.toml")).unwrap();
+        let config: flotilla_protocol::cluster::Cluster = toml::from_str(&config).unwrap();
+        Network::new(Identity::load(&self.dir.path().join("keys"), caller).unwrap())
+            .peer(config.node(node).unwrap())
+    }
+
+    #[tokio::main]
+    pub async fn isolate(&self, node: &str, duration: Duration) {
+        assert!(self.peer("operator", node).call(&Isolate { duration }, PATIENCE).await.unwrap());
     }
 
     pub fn url(&self, gateway: u16) -> String {

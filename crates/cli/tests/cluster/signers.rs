@@ -6,7 +6,6 @@ use crate::{
     harness::{Cluster, slot_of, until},
 };
 use flotilla_load::dev_accounts;
-use flotilla_net::{Identity, Network};
 use flotilla_protocol::rpc::builder::{Lane, Submission, Submit};
 use serde_json::json;
 use std::{fs, time::Duration};
@@ -14,10 +13,7 @@ use std::{fs, time::Duration};
 /// Plays a faulty gateway, with the keys of a real one, in the first epoch that the builder accepts.
 #[tokio::main]
 async fn submit(cluster: &Cluster, submission: Submission) {
-    let config = fs::read_to_string(cluster.dir.path().join("config.toml")).unwrap();
-    let config: flotilla_protocol::cluster::Cluster = toml::from_str(&config).unwrap();
-    let network = Network::new(Identity::load(&cluster.dir.path().join("keys"), "gateway-1").unwrap());
-    let builder = network.peer(config.node(cluster.status()["active_builder"].as_str().unwrap()).unwrap());
+    let builder = cluster.peer("gateway-1", cluster.status()["active_builder"].as_str().unwrap());
     for epoch in 1..100 {
         let batch = Submit { epoch, session: 1, sequence: 0, transactions: vec![submission.clone()] };
         if builder.call(&batch, Duration::from_secs(30)).await.unwrap().is_ok() {

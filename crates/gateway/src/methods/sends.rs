@@ -2,6 +2,7 @@
 
 use super::{Api, Reply};
 use crate::{
+    block::Placed,
     limits,
     render::{self, Json},
     rpc::{Params, RpcError},
@@ -9,7 +10,7 @@ use crate::{
 };
 use alloy_primitives::{Address, TxHash, U64};
 use flotilla_protocol::{Chain, Refusal, Transaction};
-use futures::{FutureExt, TryFutureExt};
+use futures::{FutureExt, TryFutureExt, future::ready};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -35,16 +36,29 @@ impl Api {
             true => Box::pin(self.find_or_send(transaction)).left_future(),
             false => self.send_for_outcome(transaction, is_backlogged)?.map(Ok).right_future(),
         };
+        let outcome = outcome.and_then(|outcome| match outcome {
+            Outcome::ExecutedEarlier(entry) => Box::pin(self.confirm(*entry)).map(Ok).left_future(),
+            outcome => ready(Ok(outcome)).right_future(),
+        });
         let late =
             move |_| Ok(Outcome::Unknown(format!("it was not processed within {} ms", wait.as_millis())));
         Ok(timeout(wait, outcome).map(move |outcome| match outcome.unwrap_or_else(late)? {
             Outcome::Executed(transaction) => Ok(render::receipt(&transaction)),
+            Outcome::ExecutedEarlier(_) => unreachable!("it was confirmed"),
             Outcome::Refused(Refusal::NonceTooHigh { expected, got }) => {
                 Err(self.refuse(hash, RpcError::NonceGap { expected, got }))
             }
             Outcome::Refused(refusal) => Err(self.refuse(hash, refusal.into())),
             Outcome::Unknown(cause) => Err(RpcError::OutcomeUnknown { hash, cause }),
         }))
+    }
+
+    async fn confirm(&self, entry: Placed) -> Outcome {
+        match self.mirror.bring_up_to_date(entry).await {
+            Ok(Some(entry)) => Outcome::Executed(entry.into()),
+            Ok(None) => Outcome::Unknown("a reorg revoked its receipt".into()),
+            Err(error) => Outcome::Unknown(error.to_string()),
+        }
     }
 
     async fn find_or_send(&self, transaction: Transaction) -> Result<Outcome, RpcError> {

@@ -56,9 +56,26 @@ impl Mirror {
             .filter(|ledger| ledger.awaits_redo(&hash))
             .and_then(|_held| self.revised.watch(hash))?;
         let (caught_up, entry) = join(self.catch_up(), timeout(limits::REDO_WAIT, entry)).await;
-        let (entry, ledger) = (caught_up.ok().and(entry.ok())?.ok()?, self.ledger().ok()?);
-        let (place, held) = ledger.executed(&hash)?;
-        (held.block(place.home) == *entry.block()).then_some(entry)
+        caught_up.ok().and(entry.ok())?.ok().filter(|entry| self.still_holds(entry))
+    }
+
+    /// Replaces an entry at home by the transaction's newest, if it has one.
+    pub async fn bring_up_to_date(&self, entry: Placed) -> Result<Option<Placed>, RpcError> {
+        self.catch_up().await?;
+        if self.still_holds(&entry) {
+            return Ok(Some(entry));
+        }
+        match self.revised_entry(entry.hash()).await {
+            None => self.transaction(entry.block().chain, entry.hash()).await,
+            revised => Ok(revised),
+        }
+    }
+
+    fn still_holds(&self, at_home: &Placed) -> bool {
+        let Ok(ledger) = self.ledger() else { return false };
+        ledger
+            .executed(&at_home.hash())
+            .is_some_and(|(place, held)| held.block(place.home) == *at_home.block())
     }
 
     /// The transaction as one chain's block lists it.

@@ -53,6 +53,8 @@ pub struct Sender {
     has_reached_builder: AtomicBool,
     /// Whether the follower is far behind the log, so that receipts would be late.
     is_lagging: AtomicBool,
+    /// The follower has applied everything that the log had committed at this time.
+    current_at: Mutex<Instant>,
     /// Sweeps since the log's last event.
     silent_sweeps: AtomicU32,
     /// The longest wait for a receipt in each of the last few sweeps.
@@ -82,6 +84,7 @@ impl Sender {
             route: watch::Sender::default(),
             has_reached_builder: AtomicBool::new(false),
             is_lagging: AtomicBool::new(false),
+            current_at: Instant::now().into(),
             silent_sweeps: AtomicU32::new(0),
             waits: Mutex::default(),
         }
@@ -132,9 +135,11 @@ impl Sender {
         let (mut pending, now) = (self.pending(), Instant::now());
         let waiters: Vec<_> = receipts.iter().map(|receipt| pending.executed(&receipt.hash(), now)).collect();
         drop(pending);
+        let is_behind = now.saturating_duration_since(*self.current_at.lock()) > limits::FOLLOWER_LAG;
+        let outcome = if is_behind { Outcome::ExecutedEarlier } else { Outcome::Executed };
         // Waking all waiters at once lets each connection send its receipts in one write.
         for (waiters, receipt) in waiters.into_iter().zip(receipts) {
-            waiters.tell(Outcome::Executed(receipt.into()));
+            waiters.tell(outcome(receipt.into()));
         }
     }
 
@@ -162,10 +167,14 @@ impl Sender {
 
     async fn watch_lag(self: Arc<Self>) -> Infallible {
         loop {
+            let asked = Instant::now();
             if let Ok(index) = self.mirror.log().committed().await {
                 let is_late =
                     tokio::time::timeout(limits::FOLLOWER_LAG, self.mirror.reach(index)).await.is_err();
                 self.is_lagging.store(is_late, Relaxed);
+                if !is_late {
+                    *self.current_at.lock() = asked;
+                }
             }
             tokio::time::sleep(SWEEP_INTERVAL).await;
         }

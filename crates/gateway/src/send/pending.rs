@@ -30,6 +30,8 @@ use tokio::sync::oneshot;
 pub enum Outcome {
     /// It is in a committed frame. Its calls may be left out.
     Executed(Box<Placed>),
+    /// The same, but the gateway was behind the log, so a reorg may have revoked this long ago.
+    ExecutedEarlier(Box<Placed>),
     /// It will not execute unless it is sent again.
     Refused(Refusal),
     /// The gateway stopped trying, for this reason. It may have executed, or yet do so.
