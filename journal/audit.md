@@ -80,3 +80,75 @@ Not tested here: commits after 19131b1, overload and storms (promises 8 and 12 b
 - **700d6e7, joined reads.** The assertions and the bound of 4 to 8 requests are unchanged. The test now starts all 100 reads before
   any request can go, so it shows that reads which wait together share a request, and no longer that a burst does so unaided.
   It does not test joining while the limit on requests in flight is reached.
+
+## The second audit, of a97627d
+
+A model that had written none of the system ran it. The sections above are the first audit, and the run numbers below are this one's.
+**Nothing final was lost, changed or half applied in 24.9 million replayed transactions. Promises 8 and 10 were broken.**
+
+Nineteen virtual machines ran one node each, laid out as before, with two copies of each shard and `blocks_mib = 384`. Two with 8 cores ran
+`flotilla load` with Tidewater's mix, and one with 2 ran a second client. Their three clocks were within 2 ms. The nodes' traffic crossed
+tunnels that use their cores. The runs took about 48 core-hours. Run N's figures are in `reports/audit-N.json` and `audit-N.check.json`.
+
+The second client and its judge are new, model-written, and share no code with the project. They are not in this repository. The client signs about
+70 transactions a second over HTTP and WebSocket, and each extends a hash chain on up to 5 of 8 chains, so every read names one place in
+the order. After a reorg it fetches its receipts in batches, resends revoked transactions, and tries to replace them. It also follows
+log subscriptions. The judge has 31 rules. It caught all of 40 errors planted in the true records of runs 1 and 2, with at least one for each rule.
+
+| Run | Seed | Load | Faults |
+|---|---|---|---|
+| 1 | 808698075 | 162 s at 40,000 | Drawn from the seed: power loss on each role and on three voters; six partitions, five of them one-way; a paused builder and log leader; 3 reorgs. |
+| 2 | 382777832 | 180 s at 40,000 | 5 reorgs. In their redos: the builder killed, and another reorg; power loss on a gateway, a chain node and four log nodes; a gateway cut off and the log's leader killed; power loss on all 19. Later all 19 again. |
+| 3 | 798833944 | 145 s at 40,000, with two surges of 20 s at 220,000 | None in the first surge. In the second: power loss on a voter, a reorg of 804,000, power loss on four log nodes, and the builder killed. |
+| 4 | 513847389 | 185 s at 40,000 | `wrong_write` and `half_call`. A voter and a chain node destroyed, each followed by a reorg, and both replaced. Power loss on each builder in turn, and on all 19 after the load and before the check. |
+
+| Run | Replayed | Revoked | `check`'s violations | The second client: executed, revoked, refused | Its violations |
+|---|---|---|---|---|---|
+| 1 | 6,470,313 | 1,059,939 | 0 | 11,360, 1,883, 175 | 0 |
+| 2 | 6,499,574 | 1,417,030 | 0 | 11,222, 2,474, 1,554 | 1 stale receipt |
+| 3 | 6,593,267 | 804,566 | 1 `slow-takeover` | 8,170, 329, 2,083 | 1 slow takeover, 84 slow refusals, 1 failure to recover |
+| 4 | 5,350,107 | 1,469,358 | 1 `slow-takeover`, 11,499 `silently-dropped` | 10,089, 1,898, 3,067 | 1 slow takeover |
+
+Two kinds of finding are the audit's own, and are left out of that table. In each run `check`'s count of `never-sent` is exactly the second
+client's count of executed transactions. And the judge found 3, 4 and 32 sends in runs 1 to 3 that never got an outcome: each followed a refused
+nonce that the client never used again. With that mended in the client, run 4 had none.
+
+No refused transaction executed, and none of 78 attempts to replace a revoked one succeeded. A reorg of depth 5 was refused. `verify`, with no
+network, accepted a slot of 101,188 transactions, and rejected a flipped bit in its record or a witness, and a missing witness.
+
+| Fault | First new receipt | Recovered |
+|---|---|---|
+| Builder: power loss, pause or one-way partition (4) | 0.52 to 0.70 s | 0.8 to 1.8 s |
+| Builder killed during a redo | 0.78 s | 6.3 s |
+| Reorg of 395,000, alone | 0.87 s | 4.6 s |
+| Reorg of 299,000 to 375,000, with other faults (5) | 0.5 to 0.8 s | 3.7 to 9.3 s |
+| Three voters, down for 4 s | 5.4 s | 9.2 s |
+| Every node, down for 3 s (2) | 8.2 and 8.4 s | 9.6 s; 15.3 s during a redo |
+| A surge to 220,000, of which 74,000 were served | | 1 s after its end |
+
+### What fell short
+
+**Lookups of old transactions collapsed until the chain nodes were restarted (8).** After run 3's second surge, `load` fetched revoked receipts
+that had left the gateways' memory and the chain nodes' recent blocks. It gave up on 207,860. New sends waited about 300 ms to the end of the
+load, and two gateways each refused about 100 million reads, which `load` retries after 20 ms whatever `retryAfterMs` says. Over four minutes after `load` had
+exited, and about one after the last client, each chain node still used 1.8 cores. Half a minute before that, the status of any old transaction still timed out.
+After a restart every lookup was answered, and correctly. The likely cause, from reading: a chain node fetches old blocks from the log two at a time, and keeps
+every waiting request although its caller has gone. The small `blocks_mib` brings this on sooner.
+
+**Two takeovers were slow (10).** In run 4 the builder lost power with a backlog, during a redo, 2 s after its standby had restarted. The standby
+took the epoch in 0.5 s, but nearly every new send was refused for **43 s**. In run 3, during a surge and a redo, a takeover took 3.6 s for the slowest chain.
+
+**A rejected record costs far more than a reorg (8, 13).** Both lies were rejected, in 7 and 9 s, and neither became final. But the first
+redo, which is serial, took 22 s for 365,000 transactions, and the second was overtaken by later faults. Receipts fell to about 22,000 a second, the excess waited instead of being refused, and some sends on chain 7 waited
+100 s. The examples of `silently-dropped` were sent 1 s after the second rejection. `check` counts that as a calm time, because it dates the fault
+from the lie. These sends were neither refused nor executed. They probably waited in the builder that lost power 42 s later, which was not confirmed.
+
+**Not every refusal comes within 100 ms (8).** In the surge with no faults, the second client's took 29 ms at the median, a tenth took over 100 ms, and the
+slowest 280 ms. Each said when to retry. `load`'s had a p99 of 2.4 to 6.0 s by class in the first 10 s, counting those for a nonce gap, and about 230 ms in the next.
+That is within `check`'s rule, which asks for three quarters.
+
+**A gateway gave a receipt from an abandoned block (7).** It had been cut off across a reorg. While it caught up it answered a waiting
+`eth_sendRawTransactionSync` from the abandoned frames, 6.8 s after the reorg and 3.9 s after another gateway had given the new receipt.
+The transaction's status was right, and it executed once.
+
+Not tested here: commits after a97627d, a storm on one contract (promise 12), 50 GB chains, the archive, and slow disks or links.
