@@ -1,7 +1,7 @@
 //! A redo's transactions, as they come out of its sources. No I/O.
 
 use super::claims::Claim;
-use crate::{digest, pending::Sender};
+use crate::digest;
 use alloy_primitives::{Bytes, TxHash, keccak256};
 use flotilla_protocol::{Chain, Frame, SignedEntry, SignedPart, Transaction};
 use flotilla_view::ChainKey;
@@ -31,19 +31,15 @@ impl Source {
     }
 
     /// One for each of its transactions.
-    pub fn claims(&self) -> Vec<(Sender, Claim)> {
+    pub fn claims(&self) -> Vec<Claim> {
         let (senders, count) = match &self.content {
             Content::Competing(raw) => {
-                let sender = |it: Transaction| ((it.home, it.signer), Some(it.nonce()));
+                let sender = |it: Transaction| ((it.home, it.signer), it.hash);
                 (Vec::from_iter(Transaction::recover(raw.clone()).map(sender)), 1)
             }
             Content::Abandoned(frame, places) => (digest::senders(frame), places.end - places.start),
         };
-        let claim = |nonce: Option<u64>| Claim {
-            until: self.start + count,
-            highest_nonce: nonce.unwrap_or(u64::MAX),
-        };
-        senders.into_iter().map(|(sender, nonce)| (sender, claim(nonce))).collect()
+        senders.into_iter().map(|(sender, hash)| Claim { sender, hash, until: self.start + count }).collect()
     }
 }
 

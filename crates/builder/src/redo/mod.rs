@@ -69,8 +69,7 @@ pub struct RedoQueue {
     /// How many transactions are dealt with, in committed frames or not.
     cursor: u64,
     total: u64,
-    /// Then it is executed serially.
-    pub after_invalid_record: bool,
+    pub serial: bool,
     items: VecDeque<Item>,
     dropped: Vec<(Chain, TxHash)>,
     /// Keys that the first item is waiting for.
@@ -82,7 +81,7 @@ impl RedoQueue {
         Self {
             cursor,
             total: redo.transactions(),
-            after_invalid_record: redo.after_invalid_record,
+            serial: redo.after_invalid_record,
             items: VecDeque::new(),
             dropped: Vec::new(),
             blocked_on: Vec::new(),
