@@ -4,7 +4,6 @@
 //! record, and every builder its view.
 
 use crate::pending::Sender;
-use alloy_primitives::TxHash;
 use flotilla_protocol::{Chain, Changes, EncodedPart, Frame, SignedPart, Transaction, codec::DecodeError};
 use std::sync::Arc;
 
@@ -29,10 +28,10 @@ pub fn signed(frame: &Frame) -> Vec<SignedPart> {
     decode_each(frame, EncodedPart::decode_signed)
 }
 
-/// Each transaction's sender and hash.
-pub fn senders(frame: &Frame) -> Vec<(Sender, TxHash)> {
+/// Each transaction's sender and nonce.
+pub fn senders(frame: &Frame) -> Vec<(Sender, Option<u64>)> {
     let on = |(chain, senders): (Chain, Vec<_>)| {
-        senders.into_iter().map(move |(signer, hash)| ((chain, signer), hash))
+        senders.into_iter().map(move |(signer, nonce)| ((chain, signer), nonce))
     };
     decode_each(frame, EncodedPart::decode_senders).into_iter().flat_map(on).collect()
 }

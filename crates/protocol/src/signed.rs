@@ -8,6 +8,7 @@ use crate::{
     packing::{Reader, Table, decompress},
 };
 use alloy_primitives::{Address, Bytes, TxHash};
+use alloy_rlp::{Decodable, EMPTY_STRING_CODE, Header};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedPart {
@@ -26,6 +27,9 @@ pub struct SignedEntry {
     pub revisions: u16,
 }
 
+/// A signer, and the nonce that it used.
+pub type SenderEntry = (Address, Option<u64>);
+
 impl EncodedPart {
     pub fn decode_signed(&self) -> Result<SignedPart, DecodeError> {
         let packed = decompress(&self.0)?;
@@ -36,12 +40,23 @@ impl EncodedPart {
         reader.finish().map(|()| part)
     }
 
-    /// The signer of each transaction whose home this chain is, and the hash of its signed bytes if they are RLP.
-    pub fn decode_senders(&self) -> Result<(Chain, Vec<(Address, TxHash)>), DecodeError> {
+    /// The signer and nonce of each transaction whose home this chain is. Bytes that are no transaction may have no nonce.
+    pub fn decode_senders(&self) -> Result<(Chain, Vec<SenderEntry>), DecodeError> {
         let packed = decompress(&self.0)?;
         let (table, rest) = Table::read(&packed)?;
         let mut reader = table.reader(rest);
         reader.skim(Reader::changes)?;
         Ok((table.chain, reader.senders()?))
     }
+}
+
+/// Reads no further than the nonce. In a typed transaction it follows the chain id.
+pub(crate) fn nonce_of(mut raw: &[u8]) -> Option<u64> {
+    let is_typed = *raw.first()? < EMPTY_STRING_CODE;
+    raw = &raw[is_typed.into()..];
+    Header::decode(&mut raw).ok()?;
+    if is_typed {
+        u64::decode(&mut raw).ok()?;
+    }
+    u64::decode(&mut raw).ok()
 }

@@ -115,13 +115,37 @@ fn senders_are_found_beside_a_field_that_equals_a_derived_slot() {
         (1..).map(|n: u64| B256::from(U256::from(n))).find(|holder| slot_of(holder)[0] == 0).unwrap();
     let (mut part, slot) = (token_transfer(), slot_of(&holder));
     let raw = signed_bytes(&[vec![7], vec![1, 2], slot[1..].to_vec()]);
-    let hash = keccak256(&raw);
     let entry = &mut part.entries[0];
     entry.kind = EntryKind::Home { raw, gas_used: 50_000, output: Bytes::new(), revisions: 0 };
     entry.logs[0].topics[2] = holder;
     part.changes.writes[0].0 = Key::Storage(entry.logs[0].address, slot.into());
     let signer = entry.context.signer;
-    assert_eq!(part.encode().1.decode_senders(), Ok((HOME, vec![(signer, hash)])));
+    assert_eq!(part.encode().1.decode_senders(), Ok((HOME, vec![(signer, Some(0x0102))])));
+}
+
+#[test]
+fn a_senders_nonce_is_that_of_its_signed_bytes() {
+    use alloy_consensus::{SignableTransaction, TxEip1559, TxEip2930, TxEip7702, TxEnvelope, TxLegacy};
+    let signature = alloy_primitives::Signature::test_signature();
+    let nonce_in = |raw: Vec<u8>| {
+        let mut part = part();
+        part.entries[0].kind =
+            EntryKind::Home { raw: raw.into(), gas_used: 0, output: Bytes::new(), revisions: 0 };
+        part.encode().1.decode_senders().unwrap().1[0].1
+    };
+    for nonce in [0, 127, 128, u64::MAX] {
+        let chain_id = HOME.id();
+        let envelopes: [TxEnvelope; 4] = [
+            TxLegacy { chain_id: Some(chain_id), nonce, ..Default::default() }.into_signed(signature).into(),
+            TxEip2930 { chain_id, nonce, ..Default::default() }.into_signed(signature).into(),
+            TxEip1559 { chain_id, nonce, ..Default::default() }.into_signed(signature).into(),
+            TxEip7702 { chain_id, nonce, ..Default::default() }.into_signed(signature).into(),
+        ];
+        for envelope in envelopes {
+            assert_eq!(nonce_in(alloy_eips::Encodable2718::encoded_2718(&envelope)), Some(nonce));
+        }
+    }
+    assert_eq!(nonce_in(vec![2, 0xc5]), None);
 }
 
 #[test]

@@ -42,8 +42,8 @@ impl Admission {
         Self { memory_bytes, shed: Default::default(), aged: now, closed_since: None }
     }
 
-    /// `is_blocked` means that it could not run soon, because the log takes no frames or a redo is in its way.
-    pub fn check(&mut self, pending: &Pending, pool: &Pool, is_blocked: bool) -> Result<(), Refusal> {
+    /// `closed` means that the log takes no frames for now.
+    pub fn check(&mut self, pending: &Pending, pool: &Pool, closed: bool) -> Result<(), Refusal> {
         let admitted = match pool.fit(pending) {
             // The pool merges a copy. Refusing it here would call a waiting transaction refused.
             Fit::Occupied => true,
@@ -51,7 +51,7 @@ impl Admission {
             Fit::FillsGap => pool.bytes() < 2 * self.memory_bytes,
             Fit::Last { ahead } => {
                 let has_room = ahead < SENDER_LIMIT && pool.bytes() < self.memory_bytes;
-                has_room && !is_blocked && !self.follows_shed_nonce(pending)
+                has_room && !closed && !self.follows_shed_nonce(pending)
             }
         };
         if !admitted {

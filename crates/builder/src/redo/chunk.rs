@@ -1,7 +1,7 @@
 //! A redo's transactions, as they come out of its sources. No I/O.
 
 use super::claims::Claim;
-use crate::digest;
+use crate::{digest, pending::Sender};
 use alloy_primitives::{Bytes, TxHash, keccak256};
 use flotilla_protocol::{Chain, Frame, SignedEntry, SignedPart, Transaction};
 use flotilla_view::ChainKey;
@@ -31,15 +31,19 @@ impl Source {
     }
 
     /// One for each of its transactions.
-    pub fn claims(&self) -> Vec<Claim> {
+    pub fn claims(&self) -> Vec<(Sender, Claim)> {
         let (senders, count) = match &self.content {
             Content::Competing(raw) => {
-                let sender = |it: Transaction| ((it.home, it.signer), it.hash);
+                let sender = |it: Transaction| ((it.home, it.signer), Some(it.nonce()));
                 (Vec::from_iter(Transaction::recover(raw.clone()).map(sender)), 1)
             }
             Content::Abandoned(frame, places) => (digest::senders(frame), places.end - places.start),
         };
-        senders.into_iter().map(|(sender, hash)| Claim { sender, hash, until: self.start + count }).collect()
+        let claim = |nonce: Option<u64>| Claim {
+            until: self.start + count,
+            highest_nonce: nonce.unwrap_or(u64::MAX),
+        };
+        senders.into_iter().map(|(sender, nonce)| (sender, claim(nonce))).collect()
     }
 }
 

@@ -1,58 +1,47 @@
-//! What a redo has yet to execute, and for whom. No I/O.
+//! What a redo has yet to execute, sender by sender. No I/O.
 
-use crate::pending::Sender;
-use alloy_primitives::TxHash;
-use foldhash::{HashMap, HashSet};
+use crate::pending::{Pending, Sender};
+use foldhash::HashMap;
 
-/// One of a redo's transactions.
+/// One sender's transactions in a redo, or some of them.
+#[derive(Clone, Copy, Debug)]
 pub struct Claim {
-    pub sender: Sender,
-    pub hash: TxHash,
-    /// A cursor by which it is dealt with.
+    /// A cursor by which all are dealt with.
     pub until: u64,
+    pub highest_nonce: u64,
 }
 
 #[derive(Default)]
-pub struct Claims {
-    until: HashMap<Sender, u64>,
-    /// The start of each hash. A false match only makes a refusal wait.
-    hashes: HashSet<u64>,
-}
+pub struct Claims(HashMap<Sender, Claim>);
 
 impl Claims {
-    pub fn reserve(&mut self, transactions: usize) {
-        self.until.reserve(transactions);
-        self.hashes.reserve(transactions);
+    pub fn reserve(&mut self, senders: usize) {
+        self.0.reserve(senders);
+    }
+
+    pub fn extend(&mut self, claims: Vec<(Sender, Claim)>) {
+        for (sender, claim) in claims {
+            let known = self.0.entry(sender).or_insert(claim);
+            known.until = known.until.max(claim.until);
+            known.highest_nonce = known.highest_nonce.max(claim.highest_nonce);
+        }
     }
 
     /// The cursor that this sender's new transactions wait for.
     pub fn until(&self, sender: &Sender) -> u64 {
-        self.until.get(sender).copied().unwrap_or(0)
+        self.0.get(sender).map_or(0, |claim| claim.until)
     }
 
-    pub fn may_include(&self, hash: &TxHash) -> bool {
-        self.hashes.contains(&start_of(hash))
-    }
-}
-
-/// Takes claims in the redo's order.
-impl Extend<Claim> for Claims {
-    fn extend<I: IntoIterator<Item = Claim>>(&mut self, claims: I) {
-        for Claim { sender, hash, until } in claims {
-            self.until.insert(sender, until);
-            self.hashes.insert(start_of(&hash));
-        }
+    /// Whether the redo may have this very transaction.
+    pub fn may_include(&self, pending: &Pending) -> bool {
+        self.0.get(&pending.sender()).is_some_and(|claim| pending.nonce <= claim.highest_nonce)
     }
 }
 
-impl FromIterator<Claim> for Claims {
-    fn from_iter<I: IntoIterator<Item = Claim>>(claims: I) -> Self {
+impl FromIterator<(Sender, Claim)> for Claims {
+    fn from_iter<I: IntoIterator<Item = (Sender, Claim)>>(claims: I) -> Self {
         let mut all = Self::default();
-        all.extend(claims);
+        all.extend(claims.into_iter().collect());
         all
     }
-}
-
-fn start_of(hash: &TxHash) -> u64 {
-    u64::from_le_bytes(*hash.first_chunk().expect("it has 32 bytes"))
 }

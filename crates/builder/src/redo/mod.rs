@@ -69,7 +69,8 @@ pub struct RedoQueue {
     /// How many transactions are dealt with, in committed frames or not.
     cursor: u64,
     total: u64,
-    pub serial: bool,
+    /// Then it is executed serially.
+    pub after_invalid_record: bool,
     items: VecDeque<Item>,
     dropped: Vec<(Chain, TxHash)>,
     /// Keys that the first item is waiting for.
@@ -81,7 +82,7 @@ impl RedoQueue {
         Self {
             cursor,
             total: redo.transactions(),
-            serial: redo.after_invalid_record,
+            after_invalid_record: redo.after_invalid_record,
             items: VecDeque::new(),
             dropped: Vec::new(),
             blocked_on: Vec::new(),

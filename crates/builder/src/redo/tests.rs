@@ -142,32 +142,6 @@ fn a_refusal_for_load_waits_for_a_redo_only_if_it_may_be_of_a_revoked_transactio
 }
 
 #[test]
-fn a_stalled_redo_has_its_senders_new_transactions_refused_and_nobody_elses() {
-    let [payer, bystander, payee] = USERS;
-    let [owed, early, late] = [0, 1, 2].map(|nonce| sign(payer, nonce, address(payee), 1));
-    let passing = sign(bystander, 0, address(payee), 1);
-    let source = || Source { start: 0, content: Content::Competing(owed.raw.clone()) };
-    let submit = |bench: &mut Bench, transactions: &[&Arc<Transaction>]| {
-        let transactions = transactions.iter().map(|&it| Pending::new(it.clone(), 0, bench.now)).collect();
-        bench.handle(Input::Submitted { epoch: 1, transactions });
-    };
-
-    let mut bench = Bench::new();
-    bench.take_over();
-    bench.reorg(1);
-    bench.handle(Input::Run(RunNews::Surveyed(source().claims().into_iter().collect())));
-    submit(&mut bench, &[&early]);
-    assert!(bench.refused.is_empty());
-
-    bench.now += Duration::from_millis(1_900);
-    submit(&mut bench, &[&late]);
-    assert_eq!(bench.refused, [late.hash]);
-    submit(&mut bench, &[&passing]);
-    bench.handle(Input::Run(RunNews::Redo(source().into_chunk(false))));
-    assert_eq!(bench.executed, [passing.hash, owed.hash, early.hash]);
-}
-
-#[test]
 fn a_builder_suspects_what_its_predecessor_could_have_reached() {
     let mut bench = Bench::new();
     bench.take_over();

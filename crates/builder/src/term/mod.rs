@@ -73,7 +73,7 @@ impl Run {
         let run = Self {
             env: Some(head.tip.env().clone()),
             gas_used: head.tip.gas_used(),
-            redo: redo.as_ref().map(|start| Redoing::new(start, now)),
+            redo: redo.as_ref().map(Redoing::new),
             redo_cursor: head.redo_cursor,
             seal_at: head.opened + Duration::from_millis(head.params.slot_ms),
             frame_at: now,
@@ -133,8 +133,7 @@ impl Term {
         let checked = if u64::from(pending.gas_limit) > slot_gas_limit {
             Err(Refusal::Invalid("exceeds block gas limit".into()))
         } else {
-            let is_blocked = closed || self.would_wait_too_long(&pending);
-            self.admission.check(&pending, &self.pool, is_blocked)
+            self.admission.check(&pending, &self.pool, closed)
         };
         match checked {
             Ok(()) => self.admit(pending),

@@ -19,15 +19,9 @@ use std::time::{Duration, Instant};
 const FRAME_TIME: Duration = Duration::from_millis(25);
 /// How many frames of new transactions may come between two of the redo's. That is about half the time.
 const PASSING_FRAMES: u32 = 3;
-/// How long a new transaction may expect to wait for its sender's revoked ones.
-const LONGEST_WAIT: Duration = Duration::from_secs(5);
-/// A redo starts slowly, so its pace is not judged before this.
-const RUN_UP: Duration = Duration::from_secs(2);
 
 pub struct Redoing {
     queue: RedoQueue,
-    /// When this run took it up, and at what cursor.
-    began: (Instant, u64),
     /// The pool knows whose transactions must wait, so the others may pass.
     is_surveyed: bool,
     /// How many competing transactions lead the branch. Nothing passes those.
@@ -39,12 +33,11 @@ pub struct Redoing {
 }
 
 impl Redoing {
-    pub fn new(start: &RedoStart, now: Instant) -> Self {
+    pub fn new(start: &RedoStart) -> Self {
         let is_competing = |source: &&RedoSource| matches!(source, RedoSource::Competing(_));
         Self {
             leading: start.redo.sources.iter().take_while(is_competing).count() as u64,
             queue: RedoQueue::new(&start.redo, start.cursor),
-            began: (now, start.cursor),
             is_surveyed: false,
             passed: 0,
             retry_at: None,
@@ -53,13 +46,6 @@ impl Redoing {
 
     pub fn lets_others_pass(&self) -> bool {
         self.is_surveyed && self.queue.cursor() >= self.leading
-    }
-
-    /// Where the cursor will be after [`LONGEST_WAIT`], at its pace so far.
-    fn horizon(&self, now: Instant) -> Option<u64> {
-        let (elapsed, cursor) = (now.saturating_duration_since(self.began.0), self.queue.cursor());
-        let ahead = || (cursor - self.began.1) as f64 * LONGEST_WAIT.div_duration_f64(elapsed);
-        (elapsed >= RUN_UP).then(|| cursor + ahead() as u64)
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -92,25 +78,15 @@ impl Term {
     }
 
     /// A refusal for load need not wait for the redo, once its transaction is known not to be in it. Any other may
-    /// rest on what the redo has yet to write.
+    /// rest on what the redo has yet to write. After an invalid record, the signers in the survey may be false.
     pub(super) fn release_during_redo(&mut self) -> Vec<(Pending, Refusal)> {
-        if !self.run.redo.as_ref().is_some_and(|redo| redo.is_surveyed) {
+        if !self.run.redo.as_ref().is_some_and(|redo| redo.is_surveyed && !redo.queue.after_invalid_record) {
             return Vec::new();
         }
         let claims = self.pool.claims();
         self.outbox.release(|pending, refusal| {
-            !matches!(refusal, Refusal::Overloaded { .. }) || claims.may_include(&pending.transaction.hash)
+            !matches!(refusal, Refusal::Overloaded { .. }) || claims.may_include(pending)
         })
-    }
-
-    /// Whether a new transaction would wait too long for its sender's revoked ones. Otherwise a slow redo would fill
-    /// the pool with those, and leave no room for the senders that can pass it.
-    pub(super) fn would_wait_too_long(&self, pending: &Pending) -> bool {
-        let Some(horizon) = self.run.redo.as_ref().and_then(|redo| redo.horizon(pending.arrived)) else {
-            return false;
-        };
-        let claims = self.pool.claims();
-        claims.until(&pending.sender()) > horizon && !claims.may_include(&pending.transaction.hash)
     }
 
     pub(super) fn build_redo(
@@ -124,7 +100,7 @@ impl Term {
         let limits = self.limits(head, FRAME_TIME, Order::Strict);
         let Some(Redoing { queue, passed, retry_at, .. }) = &mut self.run.redo else { return };
         let mut offer = queue.offer();
-        let outcome = executor.execute(&head.view, env, &offer, limits, queue.serial);
+        let outcome = executor.execute(&head.view, env, &offer, limits, queue.after_invalid_record);
         let (batch, missing) = queue.settle(&mut offer, outcome);
         effects.push(Effect::Free(Box::new(offer)));
         missing.into_iter().for_each(|key| head.cold.want(key, None, now));

@@ -7,8 +7,9 @@ use super::{
 use crate::{
     Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Entry,
     EntryKind, Key, Log, SignedEntry, StorageAccess, TxContext, Value,
+    signed::{SenderEntry, nonce_of},
 };
-use alloy_primitives::{Address, Bytes, TxHash, keccak256};
+use alloy_primitives::{Bytes, TxHash, keccak256};
 
 impl Reader<'_, '_> {
     pub fn changes(&mut self) -> Read<Changes> {
@@ -72,15 +73,15 @@ impl Reader<'_, '_> {
         Ok(signed)
     }
 
-    /// Skims all entries, and returns the signer of those at home, with the hash of their bytes, whatever hash they state.
-    pub fn senders(&mut self) -> Read<Vec<(Address, TxHash)>> {
+    /// Skims all entries, and returns the signer and nonce of those at home.
+    pub fn senders(&mut self) -> Read<Vec<SenderEntry>> {
         let (mut senders, mut raw) = (Vec::new(), Vec::new());
         for _ in 0..self.count()? {
             raw.clear();
             let (entry, _) = self.skim(|reader| reader.entry_up_to_calls(&mut raw, Some(TxHash::ZERO)))?;
             self.skim(Self::calls)?;
             if let EntryKind::Home { .. } = entry.kind {
-                senders.push((entry.context.signer, keccak256(&raw)));
+                senders.push((entry.context.signer, nonce_of(&raw)));
             }
         }
         Ok(senders)

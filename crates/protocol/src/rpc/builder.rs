@@ -8,7 +8,7 @@
 //! - A copy of a transaction that is waiting joins it, whatever the load, and shares its outcome.
 //! - The builder holds a refusal back until every frame that it executed earlier is committed and no redo
 //!   is unfinished. If those frames are abandoned instead, it takes the transaction up again.
-//! - A refusal for load does not wait for a redo that is known not to have the transaction.
+//! - A refusal for load does not wait for a redo that has none of its sender's transactions with that nonce or a higher.
 //! - It then reports the refusal with the log index [`Refused::through`]. Any copy that this builder has
 //!   executed is in a frame at or before that index, and it will execute no other unless sent one again.
 //!
