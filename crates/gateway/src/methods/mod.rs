@@ -11,6 +11,7 @@ mod reads;
 mod sends;
 mod subscriptions;
 mod traces;
+mod turns;
 
 pub use subscriptions::{Push, Subscriptions};
 
@@ -57,7 +58,7 @@ pub struct Client {
     chain: Option<Chain>,
     /// Only a WebSocket has these.
     subscriptions: Option<Subscriptions>,
-    reads: Semaphore,
+    reads: turns::Turns,
     /// Its replies pile up unwritten, so it is given no more receipts to wait for.
     is_backlogged: AtomicBool,
 }
@@ -67,8 +68,8 @@ impl Client {
         Self {
             api,
             chain,
+            reads: turns::Turns::new(subscriptions.is_some()),
             subscriptions,
-            reads: Semaphore::new(limits::CLIENT_READS),
             is_backlogged: AtomicBool::new(false),
         }
     }

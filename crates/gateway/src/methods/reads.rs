@@ -42,11 +42,8 @@ impl Client {
         Box::pin(self.read_in_turn(method, params)).await
     }
 
-    /// A read waits for its client's earlier ones, but is refused if the whole gateway is full.
     async fn read_in_turn(&self, method: &str, params: Option<&str>) -> Reply {
-        let weight = weight(method);
-        let _own_turn = self.reads.acquire_many(weight).await;
-        let turn = self.api.reads.clone().try_acquire_many_owned(weight).map_err(|_| RpcError::OVERLOADED)?;
+        let [_own_turn, turn] = self.reads.take(&self.api.reads, weight(method)).await?;
         let (api, url, method, params) =
             (self.api.clone(), self.chain, method.to_owned(), params.map(String::from));
         let read = async move {
