@@ -152,3 +152,59 @@ That is within `check`'s rule, which asks for three quarters.
 The transaction's status was right, and it executed once.
 
 Not tested here: commits after a97627d, a storm on one contract (promise 12), 50 GB chains, the archive, and slow disks or links.
+
+## The third audit, of c7cb6a8
+
+Another model that had written none of the system repeated the second audit after three fixes, with the same layout, client and judge.
+**Nothing final was lost, changed or half applied in 28.3 million replayed transactions. Promises 8 and 10 were still broken when faults met a surge,
+and promise 12 kept its rate but missed its wait.** Each run was made once, and they took 45 core-hours. These machines seem to have been slower: the
+builder used 64 µs a transaction in run 5, and 45 in run 3. Run N's figures are in `reports/audit-N.json` and `audit-N.check.json`.
+
+| Run | Seed | Load and faults |
+|---|---|---|
+| 5 | 798833944 | Run 3 again. Its reorg revoked 647,000. |
+| 6 | 625544021 | Run 2's faults, with a new seed. |
+| 7 | 534192000 | `stampede-twice.toml`: 40 s of 105,000 swaps a second on one pool, beside 20,000 other sends. A reorg late in the storm. |
+| 8 | 886084027 | Run 1's kinds of fault, drawn afresh, for 171 s at 40,000. Added: two gateways cut off for 3.6 s across the first reorg. |
+| 9 | 513847389 | Run 4 again, with the power loss on all 19 before the check. |
+
+| Run | Replayed | Revoked | `check`'s violations | The second client: executed, revoked, refused | Its violations |
+|---|---|---|---|---|---|
+| 5 | 6,252,118 | 647,203 | 1 `slow-takeover` | 8,025, 297, 2,251 | 1 slow takeover, 78 slow refusals, 1 failure to recover |
+| 6 | 6,357,735 | 1,343,455 | 0 | 11,138, 2,415, 1,638 | 0 |
+| 7 | 3,133,842 | 405,833 | 1 `delayed`, a false alarm | 6,659, 508, 40 | 0 |
+| 8 | 6,652,241 | 947,061 | 0 | 11,620, 1,611, 375 | 0 |
+| 9 | 5,899,869 | 1,591,732 | 0 | 10,809, 2,692, 2,224 | 0 |
+
+As before, `never-sent` is exactly the second client's count, and is left out. No refused transaction executed, and none of 84 attempts to
+replace a revoked one succeeded. The five takeovers in runs 6 and 8 took 0.55 to 1.0 s. Recovery from those runs' reorgs, all with other faults, took 6 to 19 s.
+
+| The second audit's finding | Now |
+|---|---|
+| Lookups of old transactions collapsed | **Gone.** In run 5 every receipt became final, every old transaction was found afterwards, and the chain nodes went idle. |
+| A takeover of 43 s | **Gone.** It took 1.8 s in run 9, and 1.9 s for the second client, so there is little margin. |
+| 11,499 sends silently dropped | **Gone.** Every send in run 9 had an outcome. |
+| A receipt from an abandoned block | **Gone.** In run 8, 13 sends waited at the cut-off gateways while another gave a receipt that was then revoked. All got the new branch's. Run 6 shows little, since its three such sends timed out first. |
+| A slow takeover in a surge and a redo | **Remains:** 3.9 s for the slowest chain. The standby took the epoch in 0.5 s, but the saturated gateways began forwarding to it 2.1 to 4.4 s after the kill. |
+| No recovery after that surge | **Remains.** New sends still waited about 300 ms when the load ended, 45 s later. The second client's revoked receipts took 37 s at the median. `load` had no outcome for 234,764 sends, against 89,968 before. All were near a fault or executed, by `check`'s rule. The rise is not explained. |
+| Slow refusals | **Remain.** In the surge with no faults the median was 37 ms, a tenth took over 100 ms, and the slowest 346 ms. |
+| A rejected record costs far more than a reorg | **Remains.** See below. |
+
+**Serial redos shut out new sends (8, 13).** In run 9 each redo was overtaken by the next rejection or reorg, and a redo that replaces a serial one is
+serial too. So the builder was redoing for 107 s. With a builder up, nearly every new send was refused for 19 s and later for 18 s, and for 12 s `load` got
+only 1,000 receipts a second. The slowest receipt took 109 s. Service returned unaided. Neither judge has a rule for this, because the faults were recent.
+
+**A storm slows unrelated traffic (12).** In run 7 the pool served 32,000 swaps a second. In the storm's first 30 s, all but one of one generator's 300,000 unrelated sends
+were served, but their p99 rose from 57 ms to between 190 and 230, against a goal of 100. The gateways' machines were 95 to 97% busy, so this may be their limit and not the builder's.
+
+**`check` can report `delayed` falsely.** It times a send to the receipt that lasts. Run 7's reorg, at 54 s, revoked sends from 46.5 s, so the window from 40 s
+seemed to wait 8.3 s. The p99 of its first receipts was 189 ms.
+
+Run 6 also refused 4,815 sends for load in its first second, on a cold cluster with no fault.
+
+A reading of ecc4115, 5420b94, 181dc07 and c7cb6a8 found no loosened test, and no wrong answer that they bring in. One older gap was seen, and not reproduced.
+Copies of one transaction do not join while on trial. So after a takeover, if a client sent the same bytes to two gateways and a trial gives up on one copy,
+that copy can be refused definitely while the other executes.
+
+Not tested here: commits after c7cb6a8, a storm with gateways to spare, 50 GB chains, the archive, and slow disks or links. `verify` was tried only on an empty slot,
+where it rejected the same three changes. No errors were planted again in the judge's records.
