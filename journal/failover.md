@@ -36,7 +36,7 @@ The second copy then finds its nonce used, or the queue full, and a gateway woul
 refused. One option was a set of recent hashes, which costs a lookup for every transaction, must be rolled back at
 reorgs and rebuilt at takeovers, and has no natural size. What won needs no state: a refusal waits for the frames
 before it, as a receipt does, and carries the log index that it waited for. The price is one commit of delay on each
-refusal, and no refusals during a redo.
+refusal, and [fewer during a redo](long-backlogs.md).
 
 ## A transaction that kills the builder
 

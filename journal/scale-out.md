@@ -81,3 +81,27 @@ time the two placements against each other.
 would have gone unjudged. We could have given nodes a "die now" call, but a process that exits is not a machine that loses power. Instead
 `flotilla mark` adds notes afterwards. A good source for the times is a loop on the generator's machine that asks each node's
 `/health` every 20 ms: the last answered request gives `start`, on the history's own clock, and errs toward a longer gap.
+
+## From 70,000 to 160,000
+
+We expected 80,000. The day before, the large cluster had missed the 100 ms limit at 90,000 with nearly the same code. Then a probe at 100,000 had a worst p99 of 61 ms.
+**Most of that step is the machines.** A gateway's transaction cost 110 µs, where it had cost 164 to 172, and we had changed little in that path. The code's share is
+[cheaper encoding](builder-in-a-cluster.md) and [bodies in thirds](log-transport.md), and we did not measure it apart on real machines.
+
+| Commit | Cluster | Offered | Seconds | p50 | Worst p99 after warm-up | Note |
+|---|---|---|---|---|---|---|
+| `24bc8a2` | 132 cores | 100,000 | 60 | 26 ms | 61 ms | Not checked |
+| `24bc8a2` | 132 cores | 200,000 | 50 | 35 ms | 104 ms | Not checked. Verification 3 slots behind |
+| `24bc8a2` | 132 cores | **160,000** | 600 | 31 ms | 81 ms | Held, and checked |
+| `24bc8a2` | 182 cores | 200,000 | 40 | 41 ms | 165 ms | Not checked. A cold start |
+| `24bc8a2` | 182 cores | 200,000 | 40 | 29 ms | 56 ms | Not checked. The same seed again, so every key was in the cache |
+| `37b9101` | 182 cores | 200,000 | 600 | 65 ms | | 2.2% refused. Checked |
+
+The fifth row nearly fooled us. It said that 200,000 holds with room to spare, and it was a rerun of traffic that the builder had already seen.
+
+**The next bottleneck is the builder's execution thread.** Over the last run it was busy for 575 s of 600, at 4.9 µs a transaction: 3.4 in the engine, 0.9 in the rest of
+each step, and 0.65 on inputs. In the first two probes it had taken 3.4 in all. The builder's other threads left 3 of its 8 cores idle, and no other machine was over 61% busy.
+More verifiers and chain nodes did bring verification back within 2 slots. To hold 200,000 that thread needs to be under about 4 µs on a slow machine too. The pool's work and the wait for
+the engine's workers could overlap with the next frame, or frames of different senders could be prepared on a second thread. Neither is built.
+
+Clocks drifted by up to 35 parts in a million, which is 21 ms in ten minutes. Setting them once before a run is not enough for a long one.

@@ -1,6 +1,6 @@
 # Staying flat for thirty minutes
 
-[The first soak](../reports/soak-40k.json), at 40,000 tx/s, was not flat in three ways. The builder's memory was still growing at 9.4 GiB.
+[The first soak](../reports/soak-first.json), at 40,000 tx/s, was not flat in three ways. The builder's memory was still growing at 9.4 GiB.
 The median wait rose from 30 ms to about 50 near the end. Six windows of 177 had a p99 over 100 ms. And [the audit](audit.md) had filled three
 chain nodes' disks in 205 s.
 
@@ -86,3 +86,12 @@ That is 26 or 27 bytes a row, of which 22 are its key and place. In the model of
 | Move old rows to the archive | The only one that bounds a node's disk. Each unknown hash would then cost reads of the archive, or a filter that grows too. Not built. |
 
 We kept it as it is, at a ninth of what the archive takes for the same transaction.
+
+## The second soak
+
+[It was flat](../reports/soak-40k.json): no slow window, the builder level at 5.3 to 5.4 GiB from the tenth minute, and no violation in 72 million. We had estimated 3.5 GiB
+for the builder, before it kept a reserve of 1.
+
+It does not show that the first soak's slow windows are cured. These machines were about a third faster for each transaction, and the host withheld under 1% of their time.
+The median again crept up near the end, from 21 to 24 ms. This time we could see that every stage grew together, the log's fsync
+included, and the large cluster beside it slowed in the same minutes. So we blame the hosts, without proof.
