@@ -9,7 +9,7 @@ use flotilla_protocol::{
     ChainSet, Shard, Slot,
     rpc::shard::{ShardError, StoredPart},
 };
-use quick_cache::{Weighter, sync::Cache};
+use flotilla_view::{SizedCache, sized_cache};
 use std::{error::Error, sync::Arc, time::Duration};
 use tokio::{
     sync::Semaphore,
@@ -24,24 +24,12 @@ pub struct Recall {
     log: LogClient,
     fetches: Semaphore,
     /// Whoever wants one old receipt often wants its neighbours. All who want one block share its fetch.
-    cached: Cache<(Shard, Slot), Arc<Block>, BySize>,
-}
-
-#[derive(Clone)]
-struct BySize;
-
-impl Weighter<(Shard, Slot), Arc<Block>> for BySize {
-    fn weight(&self, _: &(Shard, Slot), block: &Arc<Block>) -> u64 {
-        // An item of no weight would never be evicted.
-        1024 + block.iter().map(|(_, stored)| stored.part.0.len() as u64).sum::<u64>()
-    }
+    cached: SizedCache<(Shard, Slot), Arc<Block>>,
 }
 
 impl Recall {
     pub fn new(log: LogClient, cached_bytes: u64) -> Self {
-        // A block must fit in one of the cache's shards. Promising few items keeps them few and large.
-        let cached = Cache::with_weighter(32, cached_bytes, BySize);
-        Self { log, fetches: Semaphore::new(FETCHES_AT_ONCE), cached }
+        Self { log, fetches: Semaphore::new(FETCHES_AT_ONCE), cached: sized_cache(cached_bytes) }
     }
 
     /// The parts of the block that `shard` stores for a final slot, or only the one from `frame`.
@@ -51,9 +39,12 @@ impl Recall {
             // One that has waited for another's failed fetch may be late already.
             let turn = timeout_at(latest_start, self.fetches.acquire()).await;
             let _turn = turn.ok().filter(|_| Instant::now() < latest_start).ok_or(ShardError::Busy)?;
-            self.fetch(shard, slot).await.map_err(|error| ShardError::Failed(error.to_string()))
+            let block =
+                self.fetch(shard, slot).await.map_err(|error| ShardError::Failed(error.to_string()))?;
+            let bytes = block.iter().map(|(_, stored)| stored.part.0.len()).sum();
+            Ok::<_, ShardError>((block, bytes))
         };
-        let block = self.cached.get_or_insert_async(&(shard, slot), fetch).await?;
+        let (block, _) = self.cached.get_or_insert_async(&(shard, slot), fetch).await?;
         let wanted = block.iter().filter(|(from, _)| frame.is_none_or(|frame| frame == *from));
         Ok(wanted.map(|(_, part)| part.clone()).collect())
     }

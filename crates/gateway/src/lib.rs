@@ -8,7 +8,6 @@
 //! A gateway stores nothing. Receipts come only from frames that the log has committed.
 
 mod block;
-mod cache;
 #[cfg(test)]
 mod fixtures;
 mod follow;

@@ -5,6 +5,7 @@
 //!   In a large cluster some of them [relay](add_relay_routes) its reads to the others.
 //! - [`SharedView`] joins the two for many readers and one writer.
 
+mod cache;
 mod flight;
 mod groups;
 mod history;
@@ -20,6 +21,7 @@ mod stripe;
 mod table;
 mod view;
 
+pub use cache::{SizedCache, sized_cache};
 pub use index::Census;
 pub use layers::{Gone, Point};
 pub use relay::add_relay_routes;

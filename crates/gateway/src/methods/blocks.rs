@@ -3,7 +3,6 @@
 use super::{Api, Reply};
 use crate::{
     block::{Block, Placed, PlacedPart, Stage},
-    cache::SizedCache,
     limits,
     render::{self, Contents, Json},
     rpc::{Params, RpcError},
@@ -11,6 +10,7 @@ use crate::{
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{B256, TxHash, U64};
 use flotilla_protocol::{Chain, EntryKind, EntryOutline, Totals, Transaction};
+use flotilla_view::SizedCache;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde_json::json;
 

@@ -3,7 +3,6 @@
 use super::{Api, Reply};
 use crate::{
     block::{Block, LogPlace, Stage},
-    cache::SizedCache,
     limits,
     mirror::Step,
     render::{self, Contents, Json},
@@ -13,6 +12,7 @@ use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::B256;
 use alloy_rpc_types_eth::{Filter, FilterBlockOption};
 use flotilla_protocol::{Chain, Log, Slot, codec::DecodeError};
+use flotilla_view::SizedCache;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use std::{pin::pin, sync::Arc};
 

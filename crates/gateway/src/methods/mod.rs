@@ -16,7 +16,6 @@ mod turns;
 pub use subscriptions::{Push, Subscriptions};
 
 use crate::{
-    cache::sized_cache,
     limits,
     mirror::Mirror,
     render::Json,
@@ -25,6 +24,7 @@ use crate::{
     workers::Workers,
 };
 use flotilla_protocol::Chain;
+use flotilla_view::sized_cache;
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},

@@ -6,11 +6,11 @@
 
 use crate::{
     block::{BlockRef, Placed, PlacedPart},
-    cache::{SizedCache, sized_cache},
     rpc::RpcError,
 };
 use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::rpc::shard::StoredPart;
+use flotilla_view::{SizedCache, sized_cache};
 use std::sync::Arc;
 use tokio::{
     sync::Semaphore,
