@@ -68,3 +68,9 @@ makes those reads join. The spacing of polls is gone.
 `crates/view/tests/relays.rs` runs the real client and relays on a simulated clock. We planted seven bugs in them, and three passed at
 first: a relayed request outside the window, a deadline that never grew, and a direct request for which nobody was waiting.
 Each has a test now. The older test of the window took its permits by hand, so it would have passed a request that gave up its place before it was sent.
+
+## A test that failed one run in seven
+
+`a_shard_with_no_good_copy_is_an_error…` passed three full runs of CI and failed the fourth. Repeated alone, it failed 30 times in 200. Each reader picks its first relay
+at random, which can decide whether a read is hedged. A hedged read reported whichever copy failed last, so "did not answer" could hide a node's own reason. It now chooses between two
+failures as an unhedged read does, and the unchanged test passed 400 times in 400.

@@ -21,7 +21,7 @@ use flotilla_protocol::{
 };
 use futures::{
     FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt,
-    future::{BoxFuture, Either, join_all, ready, select_ok},
+    future::{BoxFuture, Either, join_all, ready, select},
     stream::{self, BoxStream, FuturesUnordered},
 };
 use std::{
@@ -51,7 +51,7 @@ const BLOCK: Waits = Waits { hedge: Some(Duration::from_millis(500)), give_up: D
 /// A witness is large, and the node may still be working on it.
 const WITNESS: Waits = Waits { hedge: Some(Duration::from_millis(1500)), give_up: Duration::from_secs(20) };
 
-/// Why no copy answered: what the last one to fail said.
+/// Why no copy answered: a node's own reason if any gave one, or else the last failure.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FetchError {
     #[error("no chain node is left to ask for {0}")]
@@ -315,7 +315,10 @@ impl Shards {
             None => {
                 metrics::counter!("flotilla_view_hedges_total").increment(1);
                 let others = pin!(others.inspect_ok(|_| replica.shun()));
-                select_ok([first.left_future(), others.right_future()]).await.map(|(answer, _)| answer)
+                match select(first, others).await.factor_first() {
+                    (Ok(answer), _) => Ok(answer),
+                    (Err(error), slower) => slower.await.map_err(|later| error.or_later(later)),
+                }
             }
         }
     }
