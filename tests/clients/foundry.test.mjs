@@ -38,7 +38,7 @@ test("cast deploys, estimates, sends, calls and reads", async () => {
   assert.deepEqual([await cast("chain-id"), await cast("nonce", address)], [String(chainId(3)), "3"]);
   assert.equal(Number(await cast("storage", counter, "0")), 7);
   assert.equal(await cast("tx", receipt.transactionHash, "from"), address);
-  await reached("latest", receipt.blockNumber);
+  assert.ok(Number(await cast("block", "pending", "--field", "number")) >= Number(receipt.blockNumber));
   const slot = String(Number(receipt.blockNumber));
   assert.equal(await cast("block", slot, "--field", "hash"), receipt.blockHash);
   const logs = JSON.parse(await cast("logs", "--json", "--from-block", slot, "--address", counter, "Touched()"));

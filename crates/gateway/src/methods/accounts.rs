@@ -1,6 +1,6 @@
 //! Balances, nonces, code and storage.
 
-use super::{Api, Reply};
+use super::{Api, Reply, reads::arity};
 use crate::{
     render::Json,
     rpc::{Params, RpcError},
@@ -27,13 +27,23 @@ impl Lookup {
     }
 
     pub fn storage(params: &Params) -> Result<Self, RpcError> {
-        let key = Key::Storage(params.required(0)?, params.required::<U256>(1)?);
+        let key = Key::Storage(params.required(0)?, storage_key(&params.required::<String>(1)?)?);
         Ok(Self { key, block: params.or_default(2)?, show: |value| Json::of(&B256::from(value.as_word())) })
     }
 
     fn of_account(params: &Params, show: fn(Value) -> Json) -> Result<Self, RpcError> {
         Ok(Self { key: Key::Account(params.required(0)?), block: params.or_default(1)?, show })
     }
+}
+
+/// As in geth, up to 64 digits, which are hex with or without `0x`.
+fn storage_key(text: &str) -> Result<U256, RpcError> {
+    let digits = text.strip_prefix("0x").or(text.strip_prefix("0X")).unwrap_or(text);
+    if digits.len() > 64 {
+        return Err(RpcError::invalid_params("storage key too long (want at most 32 bytes)"));
+    }
+    let key = U256::from_str_radix(digits, 16).ok().filter(|_| !digits.contains('_'));
+    key.ok_or_else(|| RpcError::invalid_params("invalid hex in storage key"))
 }
 
 impl Api {
@@ -55,8 +65,9 @@ impl Api {
             "eth_getStorageAt" => Lookup::storage,
             _ => return None,
         };
-        let Lookup { key, show, .. } =
-            parse(&Params::parse(params).ok()?).ok().filter(|read| read.block.is_latest())?;
+        let params = Params::parse(params).ok()?;
+        params.at_most(arity(method)?).ok()?;
+        let Lookup { key, show, .. } = parse(&params).ok().filter(|read| read.block.is_latest())?;
         self.mirror.held(chain, &key)?;
         match self.mirror.catch_up().await {
             Ok(()) => self.mirror.held(chain, &key).map(show).map(Ok),

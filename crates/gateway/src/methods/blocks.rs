@@ -136,15 +136,16 @@ impl Api {
             return Err(RpcError::invalid_params("invalid reward percentile"));
         }
         let tag = if newest == BlockNumberOrTag::Pending { BlockNumberOrTag::Latest } else { newest };
-        let newest = self.mirror.resolve(tag).await?;
+        let newest = self.mirror.resolve_sealed(tag).await?;
         if newest > self.mirror.slot_of(BlockNumberOrTag::Pending)? {
-            return Err(RpcError::Execution("request beyond head block".into()));
+            return Err(RpcError::invalid_params("request beyond head block"));
         }
         let count = count.min(limits::FEE_HISTORY_BLOCKS).min(newest + 1);
         let oldest = newest + 1 - count;
         let network = &self.mirror.params;
         let ratio = |slot| async move {
-            let header = self.mirror.header(slot).await?.ok_or(RpcError::Superseded)?;
+            let header = self.mirror.header(slot).await?.filter(|header| header.stage != Stage::Open);
+            let header = header.ok_or(RpcError::Superseded)?;
             Ok::<_, RpcError>(header.totals(chain).gas_used as f64 / network.slot_gas_limit as f64)
         };
         let ratios = stream::iter(oldest..=newest).map(ratio).buffered(HEADERS_FETCHED_AT_ONCE);

@@ -2,7 +2,7 @@
 
 use super::{Api, Reply};
 use crate::{
-    block::{Block, LogPlace, Stage},
+    block::{Block, LogPlace, Placed},
     limits,
     mirror::Step,
     render::{self, Contents, Json},
@@ -10,7 +10,7 @@ use crate::{
 };
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::B256;
-use alloy_rpc_types_eth::{Filter, FilterBlockOption};
+use alloy_rpc_types_eth::Filter;
 use flotilla_protocol::{Chain, Log, Slot, codec::DecodeError};
 use flotilla_view::SizedCache;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -36,44 +36,63 @@ pub enum Watch {
     BlockHashes,
     Headers,
     /// There is no public pool, so transactions are reported when their block is sealed.
-    TransactionHashes,
+    Transactions {
+        in_full: bool,
+    },
 }
 
 impl Watch {
-    pub fn logs(filter: Filter) -> Self {
-        Self::Logs(Arc::new(filter))
+    /// The logs of blocks yet to be sealed. Refuses a range that it could not keep to.
+    pub fn new_logs(filter: Filter) -> Result<Self, RpcError> {
+        use BlockNumberOrTag::{Earliest, Finalized, Number, Safe};
+        match ends(&filter)? {
+            (_, Earliest | Safe | Finalized) => Err(RpcError::invalid_params(
+                "a filter reports blocks as they are sealed: end it at a number or latest",
+            )),
+            (Number(first), Number(last)) if first > last => Err(reversed_range()),
+            _ => Ok(Self::Logs(Arc::new(filter))),
+        }
     }
 }
 
+/// Each end is `latest` unless it is given.
+fn ends(filter: &Filter) -> Result<(BlockNumberOrTag, BlockNumberOrTag), RpcError> {
+    let (from, to) = filter.block_option.as_range();
+    let (from, to) = (from.copied().unwrap_or_default(), to.copied().unwrap_or_default());
+    if from.is_pending() || to.is_pending() {
+        return Err(RpcError::invalid_params("pending logs are not supported"));
+    }
+    Ok((from, to))
+}
+
+fn reversed_range() -> RpcError {
+    RpcError::invalid_params("invalid block range params")
+}
+
 impl Api {
-    /// A receipt usually names the open block. A query that ends there waits for its seal, and so is complete.
+    /// Gives the whole range or an error. A receipt usually names the open block, so either end may.
     pub(super) async fn logs(&self, chain: Chain, filter: Filter) -> Reply {
-        let (from, to) = match filter.block_option {
-            FilterBlockOption::Range { from_block, to_block } => (from_block, to_block),
-            FilterBlockOption::AtBlockHash(hash) => {
-                self.mirror.await_seal(self.mirror.resolve_id(hash.into()).await?).await?;
-                let block = self.mirror.block_by_id(chain, hash.into()).await?;
-                let block = block.filter(|block| block.header.stage != Stage::Open);
-                let block = block.ok_or_else(|| RpcError::Execution("unknown block".into()))?;
-                return self.collect_logs(stream::iter([Ok(block)]), filter).await;
-            }
-        };
+        if let Some(hash) = filter.get_block_hash() {
+            let block = self.mirror.block_by_id(chain, hash.into()).await?;
+            let block = block.ok_or_else(|| RpcError::Execution("unknown block".into()))?;
+            return self.collect_logs(stream::iter([Ok(block)]), filter).await;
+        }
         // Both ends are resolved at one moment, after one check with the log.
-        let to = to.unwrap_or_default();
+        let (from, to) = ends(&filter)?;
         self.mirror.resolve(to).await?;
-        if let Some(slot) = to.as_number() {
-            self.mirror.await_seal(slot).await?;
+        let heights = self.mirror.ledger()?.heights();
+        let [first, last, open] = [from, to, BlockNumberOrTag::Pending].map(|tag| heights.slot_of(tag));
+        if first.max(last) > open {
+            return Err(RpcError::invalid_params("block range extends beyond current head block"));
         }
-        let sealed = self.mirror.slot_of(BlockNumberOrTag::Latest)?;
-        let slot_of = |tag| match tag {
-            BlockNumberOrTag::Latest | BlockNumberOrTag::Pending => Ok::<Slot, RpcError>(sealed),
-            tag => self.mirror.slot_of(tag),
-        };
-        let (first, last) = (slot_of(from.unwrap_or_default())?, slot_of(to)?);
-        if first > last && to.is_number() {
-            return Err(RpcError::invalid_params("invalid block range params"));
+        // `latest` moves on with the seal, so it does not come before the open block.
+        if first > last && !to.is_latest() {
+            return Err(reversed_range());
         }
-        if last.min(sealed).saturating_sub(first) >= limits::LOG_QUERY_BLOCKS {
+        if first.max(last) == open {
+            return Err(RpcError::Unsealed(open));
+        }
+        if last - first >= limits::LOG_QUERY_BLOCKS {
             return Err(RpcError::Limit(format!(
                 "query exceeds max block range {}",
                 limits::LOG_QUERY_BLOCKS
@@ -101,7 +120,7 @@ impl Api {
         blocks: impl Stream<Item = Result<Block, RpcError>>,
         filter: Filter,
     ) -> Reply {
-        let (mut blocks, watch) = (pin!(blocks), Watch::logs(filter));
+        let (mut blocks, watch) = (pin!(blocks), Watch::Logs(Arc::new(filter)));
         let (mut logs, mut bytes) = (Vec::new(), 0);
         while let Some(block) = blocks.try_next().await? {
             let found = self.report(&watch, Step { block, removed: false }).await?;
@@ -126,7 +145,7 @@ impl Api {
         let totals = block.header.totals(block.chain);
         let mut items = Vec::new();
         match watch.clone() {
-            Watch::Logs(filter) if totals.logs > 0 && in_range(&filter, block.header.slot()) => {
+            Watch::Logs(filter) if totals.logs > 0 && covers(&filter, &block) => {
                 let cache = self.logged.clone();
                 let select = move || {
                     let hash = block.header.block(block.chain).hash;
@@ -143,9 +162,13 @@ impl Api {
                 };
                 return self.workers.run(select).await;
             }
-            Watch::TransactionHashes if totals.listed > 0 && !removed => {
+            Watch::Transactions { in_full } if totals.listed > 0 && !removed => {
+                let show = move |transaction: Placed| match in_full {
+                    true => Json::of(&render::placed_transaction(&transaction)),
+                    false => Json::of(&transaction.hash()),
+                };
                 let select = move || {
-                    block.for_each_listed(|transaction| items.push(Json::of(&transaction.hash())))?;
+                    block.for_each_listed(|transaction| items.push(show(transaction)))?;
                     Ok(items)
                 };
                 return self.workers.run(select).await;
@@ -169,7 +192,9 @@ fn logs_of(block: &Block) -> Result<(Arc<[PlacedLog]>, usize), DecodeError> {
     Ok((logs.into(), bytes))
 }
 
-fn in_range(filter: &Filter, slot: Slot) -> bool {
+fn covers(filter: &Filter, block: &Block) -> bool {
+    let slot = block.header.slot();
     filter.get_from_block().is_none_or(|from| from <= slot)
         && filter.get_to_block().is_none_or(|to| slot <= to)
+        && filter.get_block_hash().is_none_or(|hash| hash == block.header.block(block.chain).hash)
 }

@@ -32,7 +32,7 @@ impl Api {
     }
 
     pub(super) async fn slot(&self, params: &Params<'_>) -> Reply {
-        let slot = self.mirror.resolve(params.or_default(0)?).await?;
+        let slot = self.mirror.resolve_sealed(params.or_default(0)?).await?;
         let Some(header) = self.mirror.header(slot).await?.filter(|header| header.stage != Stage::Open)
         else {
             return Ok(Json::null());
@@ -73,7 +73,7 @@ impl Api {
             Some(ids) => ids.into_iter().map(chain).collect::<Result<_, _>>()?,
             None => self.mirror.params.all_chains(),
         };
-        let slot = self.mirror.resolve(params.required(0)?).await?;
+        let slot = self.mirror.resolve_sealed(params.required(0)?).await?;
         match self.mirror.record(slot, chains).await? {
             None | Some((_, Stage::Open)) => Ok(Json::null()),
             Some((record, _)) => {

@@ -9,7 +9,8 @@ use crate::{
 use alloy_primitives::{Bytes, keccak256};
 use flotilla_protocol::Chain;
 use futures::TryFutureExt;
-use tokio::time::timeout;
+use std::time::Duration;
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// A reorg can take away the state that a read began on. It then starts again, up to this many times in all.
 const ATTEMPTS: usize = 3;
@@ -26,6 +27,26 @@ fn weight(method: &str) -> u32 {
     }
 }
 
+/// How many arguments a method takes, where another could be mistaken for an option.
+pub(super) fn arity(method: &str) -> Option<usize> {
+    Some(match method {
+        "eth_call" | "eth_estimateGas" => 4,
+        "eth_createAccessList" | "eth_getStorageAt" | "eth_feeHistory" | "debug_traceCall" => 3,
+        "eth_getBalance" | "eth_getTransactionCount" | "eth_getCode" | "flotilla_getRecord" => 2,
+        "eth_getBlockByNumber" | "eth_getBlockByHash" | "debug_traceTransaction" => 2,
+        "debug_traceBlockByNumber" | "debug_traceBlockByHash" => 2,
+        "eth_getTransactionByBlockNumberAndIndex" | "eth_getTransactionByBlockHashAndIndex" => 2,
+        "eth_getBlockTransactionCountByNumber" | "eth_getBlockTransactionCountByHash" => 1,
+        "eth_getBlockReceipts" | "eth_getTransactionByHash" | "eth_getTransactionReceipt" => 1,
+        "eth_getRawTransactionByHash" | "debug_getRawTransaction" | "web3_sha3" => 1,
+        "eth_getLogs" | "eth_newFilter" | "eth_newPendingTransactionFilter" => 1,
+        "eth_getFilterChanges" | "eth_getFilterLogs" | "eth_uninstallFilter" => 1,
+        "flotilla_getSlot" | "flotilla_getTransactionStatus" | "flotilla_getJournal" => 1,
+        "eth_blockNumber" | "eth_gasPrice" | "eth_newBlockFilter" => 0,
+        _ => return None,
+    })
+}
+
 impl Client {
     pub(super) async fn read(&self, method: &str, params: Option<&str>) -> Reply {
         self.api.reads_total.increment(1);
@@ -39,7 +60,23 @@ impl Client {
         {
             return Ok(receipt);
         }
-        Box::pin(self.read_in_turn(method, params)).await
+        Box::pin(self.read_once_sealed(method, params)).await
+    }
+
+    /// A read that names the open block gives up its turn, waits for the seal, and starts again.
+    async fn read_once_sealed(&self, method: &str, params: Option<&str>) -> Reply {
+        let mirror = &self.api.mirror;
+        let deadline = Instant::now() + Duration::from_millis(mirror.params.slot_ms) + limits::READ_TIMEOUT;
+        loop {
+            match self.read_in_turn(method, params).await {
+                Err(RpcError::Unsealed(slot)) => {
+                    timeout_at(deadline, mirror.await_seal(slot))
+                        .await
+                        .or(Err(RpcError::Unsealed(slot)))??;
+                }
+                reply => return reply,
+            }
+        }
     }
 
     async fn read_in_turn(&self, method: &str, params: Option<&str>) -> Reply {
@@ -69,6 +106,7 @@ impl Client {
 impl Api {
     async fn read(&self, url: Option<Chain>, method: &str, params: &Params<'_>) -> Reply {
         let chain = url.ok_or(RpcError::NoChain);
+        arity(method).map_or(Ok(()), |count| params.at_most(count))?;
         match method {
             "web3_clientVersion" => Ok(Json::of(&concat!("flotilla/v", env!("CARGO_PKG_VERSION")))),
             "web3_sha3" => Ok(Json::of(&keccak256(params.required::<Bytes>(0)?))),
@@ -116,10 +154,10 @@ impl Api {
             "eth_getTransactionReceipt" => self.receipt(url, params).await,
 
             "eth_getLogs" => self.logs(chain?, params.required(0)?).await,
-            "eth_newFilter" => self.new_filter(chain?, logs::Watch::logs(params.required(0)?)).await,
+            "eth_newFilter" => self.new_filter(chain?, logs::Watch::new_logs(params.required(0)?)?).await,
             "eth_newBlockFilter" => self.new_filter(chain?, logs::Watch::BlockHashes).await,
             "eth_newPendingTransactionFilter" => {
-                self.new_filter(chain?, logs::Watch::TransactionHashes).await
+                self.new_filter(chain?, logs::Watch::Transactions { in_full: params.or_default(0)? }).await
             }
             "eth_getFilterChanges" => self.filter_changes(params).await,
             "eth_getFilterLogs" => self.filter_logs(params).await,

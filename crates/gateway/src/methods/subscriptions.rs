@@ -42,13 +42,14 @@ impl Subscriptions {
     }
 
     pub(super) async fn subscribe(&self, api: &Arc<Api>, chain: Option<Chain>, params: &Params<'_>) -> Reply {
-        let watch = match params.required::<&str>(0)? {
-            "logs" => Some(Watch::logs(params.or_default(1)?)),
-            "newHeads" => Some(Watch::Headers),
-            "newPendingTransactions" => Some(Watch::TransactionHashes),
-            "flotilla_reorgs" => None,
+        let (watch, arity) = match params.required::<&str>(0)? {
+            "logs" => (Some(Watch::new_logs(params.or_default(1)?)?), 2),
+            "newHeads" => (Some(Watch::Headers), 1),
+            "newPendingTransactions" => (Some(Watch::Transactions { in_full: params.or_default(1)? }), 2),
+            "flotilla_reorgs" => (None, 1),
             _ => return Err(RpcError::invalid_params("no such subscription")),
         };
+        params.at_most(arity)?;
         let too_many = || RpcError::Limit("too many subscriptions".into());
         let turn = api.subscriptions.clone().try_acquire_owned().map_err(|_| too_many())?;
         let id = random_id();

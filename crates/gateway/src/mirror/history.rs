@@ -3,6 +3,7 @@
 use super::Mirror;
 use crate::{
     block::{Block, SlotHeader, Stage},
+    ledger::Heights,
     limits::BLOCKS_FETCHED_AT_ONCE,
     rpc::RpcError,
 };
@@ -10,6 +11,29 @@ use alloy_eips::{BlockId, BlockNumberOrTag};
 use flotilla_protocol::{Chain, ChainSet, Record, Slot, SlotEnv, slot_of_block_hash};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use std::ops::RangeInclusive;
+
+/// Checks an `id` that has led to the open slot. That slot still grows, so it is served under no lasting name.
+pub(super) fn only_as_pending(id: BlockId, open: Slot) -> Result<(), RpcError> {
+    match id {
+        BlockId::Number(BlockNumberOrTag::Pending) => Ok(()),
+        BlockId::Number(BlockNumberOrTag::Number(_)) | BlockId::Hash(_) => Err(RpcError::Unsealed(open)),
+        // The tag named a sealed slot, and a reorg has since reopened its number.
+        BlockId::Number(_) => Err(RpcError::Superseded),
+    }
+}
+
+impl Heights {
+    pub fn slot_of(&self, tag: BlockNumberOrTag) -> Slot {
+        match tag {
+            BlockNumberOrTag::Number(slot) => slot,
+            BlockNumberOrTag::Earliest => 0,
+            BlockNumberOrTag::Finalized => self.finalized,
+            BlockNumberOrTag::Safe => self.verified,
+            BlockNumberOrTag::Latest => self.sealed,
+            BlockNumberOrTag::Pending => self.sealed + 1,
+        }
+    }
+}
 
 impl Mirror {
     /// The slot that a number or tag names. `latest` is the newest sealed slot and `pending` the open one.
@@ -22,17 +46,18 @@ impl Mirror {
         self.slot_of(tag)
     }
 
+    /// Like [`Self::resolve`], but only `pending` may give the open slot.
+    pub async fn resolve_sealed(&self, tag: BlockNumberOrTag) -> Result<Slot, RpcError> {
+        let slot = self.resolve(tag).await?;
+        if slot == self.slot_of(BlockNumberOrTag::Pending)? {
+            only_as_pending(tag.into(), slot)?;
+        }
+        Ok(slot)
+    }
+
     /// Like [`Self::resolve`], for a caller that has caught up.
     pub fn slot_of(&self, tag: BlockNumberOrTag) -> Result<Slot, RpcError> {
-        let heights = self.ledger()?.heights();
-        Ok(match tag {
-            BlockNumberOrTag::Number(slot) => slot,
-            BlockNumberOrTag::Earliest => 0,
-            BlockNumberOrTag::Finalized => heights.finalized,
-            BlockNumberOrTag::Safe => heights.verified,
-            BlockNumberOrTag::Latest => heights.sealed,
-            BlockNumberOrTag::Pending => heights.sealed + 1,
-        })
+        Ok(self.ledger()?.heights().slot_of(tag))
     }
 
     /// The only slot that can hold the block.
@@ -78,7 +103,12 @@ impl Mirror {
         if block.is_none() && matches!(id, BlockId::Number(tag) if !tag.is_number()) {
             return Err(RpcError::Superseded);
         }
-        Ok(block.filter(|block| id.as_block_hash().is_none_or(|hash| hash == block.header.block(chain).hash)))
+        let block = block
+            .filter(|block| id.as_block_hash().is_none_or(|hash| hash == block.header.block(chain).hash));
+        if let Some(open) = block.as_ref().filter(|block| block.header.stage == Stage::Open) {
+            only_as_pending(id, open.header.slot())?;
+        }
+        Ok(block)
     }
 
     pub async fn block(&self, chain: Chain, slot: Slot) -> Result<Option<Block>, RpcError> {
@@ -96,14 +126,17 @@ impl Mirror {
         Ok(Some(Block { chain, header, parts }))
     }
 
-    /// The sealed blocks in a range, all on one branch, in order. Empty ones may be left out.
+    /// A range of sealed blocks, all on one branch, in order. Empty ones may be left out.
     pub fn blocks(
         &self,
         chain: Chain,
         slots: RangeInclusive<Slot>,
     ) -> Result<impl Stream<Item = Result<Block, RpcError>> + Send + '_, RpcError> {
         let ledger = self.ledger()?;
-        let (first, last) = (*slots.start().max(&1), ledger.heights().sealed.min(*slots.end()));
+        let (first, last) = (*slots.start().max(&1), *slots.end());
+        if last > ledger.heights().sealed {
+            return Err(RpcError::Superseded);
+        }
         let stored = ledger.stored_through();
         let held: Vec<_> =
             (first.max(stored + 1)..=last).filter_map(|slot| ledger.block(chain, slot)).collect();

@@ -1,6 +1,6 @@
 //! The state of all chains at one point, with cold keys fetched on demand.
 
-use super::Mirror;
+use super::{Mirror, history::only_as_pending};
 use crate::{limits, rpc::RpcError};
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, Bytes};
@@ -12,6 +12,7 @@ use std::collections::{HashMap, HashSet};
 pub struct State {
     /// The slot that the point ends, or lies in.
     pub slot: Slot,
+    is_open: bool,
     view: SharedView,
     /// `None` for a final slot that only the chain nodes still have.
     held: Option<Snapshot>,
@@ -23,7 +24,7 @@ pub struct State {
 }
 
 impl Mirror {
-    /// `latest`, `pending` and the open block all mean the state after every committed frame.
+    /// `latest` and `pending` both mean the state after every committed frame.
     pub async fn state(&self, chain: Chain, id: BlockId) -> Result<State, RpcError> {
         let id = if id.is_latest() { BlockId::pending() } else { id };
         let slot = self.resolve_id(id).await?;
@@ -35,6 +36,9 @@ impl Mirror {
             && self.env(slot).await?.block_hash(chain) != hash
         {
             return Err(RpcError::UnknownBlock);
+        }
+        if state.is_open {
+            only_as_pending(id, slot)?;
         }
         Ok(state)
     }
@@ -56,6 +60,7 @@ impl Mirror {
         let point = if slot == open { Some(view.head()) } else { view.end_of(slot) };
         Ok(State {
             slot,
+            is_open: slot == open,
             view: self.view.clone(),
             held: point.map(|point| self.view.snapshot(point)),
             fetched: HashMap::new(),

@@ -1,7 +1,7 @@
 //! Block objects.
 
 use super::{Json, bloom::accrue, placed_transaction};
-use crate::block::Block;
+use crate::block::{Block, Stage};
 use alloy_consensus::{EMPTY_OMMER_ROOT_HASH, EMPTY_ROOT_HASH};
 use alloy_eips::eip7685::EMPTY_REQUESTS_HASH;
 use alloy_primitives::{B64, B256, Bloom, U64};
@@ -38,7 +38,8 @@ pub fn block(block: &Block, params: &Params, contents: Contents) -> Result<Json,
     let contents_root = if summary.totals.listed == 0 { EMPTY_ROOT_HASH } else { summary.digest };
     let mut json = Json::of(&json!({
         "number": U64::from(env.slot),
-        "hash": env.block_hash(chain),
+        // As in geth, so that nobody stores a block that is still growing under its hash.
+        "hash": (block.header.stage != Stage::Open).then(|| env.block_hash(chain)),
         "parentHash": env.slot.checked_sub(1).map_or(B256::ZERO, |parent| env.ancestor_hash(chain, parent)),
         "timestamp": U64::from(env.timestamp),
         "miner": params.coinbase,

@@ -62,6 +62,9 @@ pub enum RpcError {
     /// The state that a read began on has since been abandoned or released. The gateway tries again.
     #[error("unavailable: the chain changed during the request")]
     Superseded,
+    /// A read named the open block by number or hash. The gateway tries again once that is sealed.
+    #[error("unavailable: block {0} has not been sealed in time")]
+    Unsealed(Slot),
     #[error("internal error: {0}")]
     Internal(String),
 }
@@ -93,7 +96,7 @@ impl RpcError {
             Self::MethodNotFound(_) => -32601,
             Self::InvalidParams(_) | Self::Refused(Refusal::Malformed(_)) => -32602,
             Self::Internal(_) => -32603,
-            Self::Unavailable(_) | Self::Superseded => -32002,
+            Self::Unavailable(_) | Self::Superseded | Self::Unsealed(_) => -32002,
             Self::Limit(_) | Self::Refused(Refusal::Overloaded { .. }) => -32005,
             _ => -32000,
         }

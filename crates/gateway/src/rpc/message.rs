@@ -94,6 +94,14 @@ impl<'a> Params<'a> {
         parsed.map(Self).map_err(|_| RpcError::invalid_params("non-array args"))
     }
 
+    /// Refuses arguments past the first `count`, which would be ignored. `null` counts as absent.
+    pub fn at_most(&self, count: usize) -> Result<(), RpcError> {
+        if self.0.iter().skip(count).any(|json| json.get() != "null") {
+            return Err(RpcError::InvalidParams(format!("too many arguments, want at most {count}")));
+        }
+        Ok(())
+    }
+
     /// `None` if the argument is missing or `null`.
     pub fn optional<T: Deserialize<'a>>(&self, index: usize) -> Result<Option<T>, RpcError> {
         let parsed = self.0.get(index).map_or(Ok(None), |json| serde_json::from_str(json.get()));
