@@ -303,3 +303,22 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn the_rules_change_at_a_seal_and_never_go_back() {
+    let mut bench = Bench::new();
+    let (old, new) = (bench.tip.env().rules, bench.tip.env().rules.next());
+    bench.slots(1);
+    for rules in [new, old] {
+        let upgrade = Item::Upgrade { position: bench.tip.position(), next_timestamp: 0, rules };
+        bench.tip.seal_and_upgrade(0, rules);
+        assert_eq!(bench.append(&[upgrade.clone(), upgrade]), (2, None));
+    }
+    bench.slots(1);
+    let rules_of = |bench: &Bench, slot| bench.ledger.listing(slot).unwrap().info.header.env.rules;
+    assert_eq!([1, 2, 3, 4].map(|slot| rules_of(&bench, slot)), [old, old, new, new]);
+
+    assert_eq!(bench.reorg(3, "rival").open.rules, new);
+    bench.slots(1);
+    assert_eq!([1, 2].map(|slot| rules_of(&bench, slot)), [old, new]);
+}

@@ -9,7 +9,7 @@ use alloy_primitives::{Address, Bytes, Signature, TxKind, U256, hex};
 use alloy_sol_types::{SolCall, SolValue, sol};
 use flotilla_machine::{Env, IChains, Machine, MemoryState, SpecId, Unsigned};
 use flotilla_protocol::{
-    Account, Chain, Key, Params, SYSTEM_ADDRESS, SlotEnv, Transaction, Value, genesis::Genesis,
+    Account, Chain, Key, Params, RecordHeader, SYSTEM_ADDRESS, Transaction, Value, genesis::Genesis,
 };
 use rand::RngExt;
 use revm::{
@@ -48,7 +48,7 @@ struct Bench {
 
 fn main() {
     let node_modules = std::env::args().nth(1).expect("give the folder that holds @uniswap").into();
-    let slot = SlotEnv { slot: 1, branch: 0, timestamp: 1, parent: Default::default(), ancestors: [].into() };
+    let slot = RecordHeader::genesis(&Params::default()).child(0, 1);
     let env = Env::new(&Params::default(), &slot);
     let mut bench = Bench { env, state: MemoryState::default(), machine: Machine::new(), node_modules };
     let (router, tokens) = bench.set_up();

@@ -70,7 +70,7 @@ impl Run<'_> {
             self.world.state.credit(sender, value).ok_or(Exit::halt(InstructionResult::OverflowPayment))?;
         }
 
-        let costs = &self.world.rules.gas;
+        let costs = &self.world.fork.gas;
         let pays = !value.is_zero();
         meter.pay(if pays { costs.transfer_value_cost() } else { 0 })?;
         let target = self.pay_access(meter, to)?;

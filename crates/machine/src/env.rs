@@ -1,7 +1,7 @@
 //! What execution knows of its slot.
 
 use alloy_primitives::{Address, B256, U256};
-use flotilla_protocol::{CHAIN_ID_BASE, Chain, ChainSet, Params, Slot, SlotEnv};
+use flotilla_protocol::{CHAIN_ID_BASE, Chain, ChainSet, Params, Rules, Slot, SlotEnv};
 use std::sync::Arc;
 
 /// The block environment of every chain in one slot. Make it once a slot.
@@ -9,6 +9,7 @@ use std::sync::Arc;
 pub struct Env {
     pub chains: ChainSet,
     pub slot: Slot,
+    pub rules: Rules,
     pub timestamp: u64,
     pub prevrandao: B256,
     pub coinbase: Address,
@@ -20,11 +21,18 @@ pub struct Env {
 }
 
 impl Env {
+    /// # Panics
+    ///
+    /// If this release does not know the slot's rules, since any result could be wrong.
     pub fn new(params: &Params, slot: &SlotEnv) -> Self {
+        if let Err(unknown) = slot.rules.check() {
+            panic!("slot {}: {unknown}", slot.slot);
+        }
         let history = slot.clone();
         Self {
             chains: params.all_chains(),
             slot: slot.slot,
+            rules: slot.rules,
             timestamp: slot.timestamp,
             prevrandao: slot.seed(),
             coinbase: params.coinbase,

@@ -197,7 +197,7 @@ impl Run<'_> {
         if message.code_address == SYSTEM_ADDRESS {
             return self.system_frame(message);
         }
-        if let Some(precompile) = self.world.rules.precompiles.get(&message.code_address) {
+        if let Some(precompile) = self.world.fork.precompiles.get(&message.code_address) {
             return match self.with_input(&message.input, |input| precompile.execute(input, message.gas, 0)) {
                 Ok(output) => precompile_output_to_interpreter_result(output, message.gas).into(),
                 Err(_) => Exit::halt(InstructionResult::PrecompileError),
@@ -274,7 +274,7 @@ impl Run<'_> {
         if exit.output.first() == Some(&0xef) {
             return Exit::halt(InstructionResult::CreateContractStartingWithEF);
         }
-        let deposit = self.world.rules.gas.code_deposit_cost(exit.output.len());
+        let deposit = self.world.fork.gas.code_deposit_cost(exit.output.len());
         let Some(gas_left) = exit.gas_left.checked_sub(deposit) else { return Exit::OUT_OF_GAS };
         self.world.state.set_code(self.world.codes, account, &exit.output);
         Exit { gas_left, ..exit }
@@ -296,7 +296,7 @@ impl Run<'_> {
                 call_value: message.value,
                 depth: message.depth,
             },
-            runtime_flag: RuntimeFlags { is_static: message.is_static, spec_id: self.world.rules.spec },
+            runtime_flag: RuntimeFlags { is_static: message.is_static, spec_id: self.world.fork.spec },
             extend: (),
         };
         let exit = loop {

@@ -3,7 +3,7 @@
 use crate::{
     Env, Hashes,
     code::CodeCache,
-    machine::Rules,
+    machine::Fork,
     proxy_of,
     state::{AccountIndex, Source, State},
 };
@@ -24,7 +24,7 @@ use std::cell::Cell;
 
 pub(crate) struct World<'a> {
     pub env: &'a Env,
-    pub rules: &'a Rules,
+    pub fork: &'a Fork,
     pub source: Source<'a>,
     pub state: &'a mut State,
     pub codes: &'a mut CodeCache,
@@ -70,7 +70,7 @@ impl World<'_> {
         }
         let cold = !(self.is_listed(Key::Account(address))
             || address == self.env.coinbase
-            || self.rules.precompiles.contains(&address));
+            || self.fork.precompiles.contains(&address));
         if cold && skip_cold {
             return Err(LoadError::ColdLoadSkipped);
         }
@@ -167,7 +167,7 @@ impl Host for World<'_> {
     }
 
     fn gas_params(&self) -> &GasParams {
-        &self.rules.gas
+        &self.fork.gas
     }
 
     fn is_amsterdam_eip8037_enabled(&self) -> bool {

@@ -100,12 +100,12 @@ fn keccak256(interpreter: &mut Interpreter, world: &mut World) -> Result<(), Ins
     let [offset, len] = interpreter.stack.popn().ok_or(InstructionResult::StackUnderflow)?;
     let size = |word| usize::try_from(word).or(Err(InstructionResult::InvalidOperandOOG));
     let len = size(len)?;
-    pay(interpreter, world.rules.gas.keccak256_cost(len))?;
+    pay(interpreter, world.fork.gas.keccak256_cost(len))?;
     let hash = if len == 0 {
         world.hashes.keccak(&[])
     } else {
         let offset = size(offset)?;
-        interpreter.resize_memory(&world.rules.gas, offset, len)?;
+        interpreter.resize_memory(&world.fork.gas, offset, len)?;
         world.hashes.keccak(&interpreter.memory.slice_len(offset, len))
     };
     let fits = interpreter.stack.push(hash);

@@ -24,7 +24,7 @@ const SPARE_STACKS: usize = 32;
 /// Executes transactions. Keep one for each thread: it holds buffers, hashes and analysed bytecode, and nothing that
 /// can affect a result.
 pub struct Machine {
-    rules: Rules,
+    fork: Fork,
     state: State,
     codes: CodeCache,
     hashes: Hashes,
@@ -32,8 +32,8 @@ pub struct Machine {
     stacks: Vec<Stack>,
 }
 
-/// One fork's rules.
-pub(crate) struct Rules {
+/// One fork's fork.
+pub(crate) struct Fork {
     pub spec: SpecId,
     pub gas: GasParams,
     pub precompiles: &'static Precompiles,
@@ -79,7 +79,7 @@ impl Machine {
         assert!((SpecId::CANCUN..=SpecId::OSAKA).contains(&spec), "the machine does not implement {spec}");
         let precompiles = Precompiles::new(PrecompileSpecId::from_spec_id(spec));
         Self {
-            rules: Rules { spec, gas: GasParams::new_spec(spec), precompiles },
+            fork: Fork { spec, gas: GasParams::new_spec(spec), precompiles },
             state: State::default(),
             codes: CodeCache::new(spec.is_enabled_in(SpecId::PRAGUE)),
             hashes: Hashes::default(),
@@ -95,7 +95,7 @@ impl Machine {
 
     /// The same checks. Gives the intrinsic gas and the floor that EIP-7623 puts under the gas used.
     pub fn initial_gas(&self, env: &Env, transaction: &Transaction) -> Result<(u64, u64), Refusal> {
-        let gas = Tx::signed(env, transaction).validate(env, &self.rules)?;
+        let gas = Tx::signed(env, transaction).validate(env, &self.fork)?;
         Ok((gas.intrinsic, gas.floor))
     }
 
@@ -118,7 +118,7 @@ impl Machine {
     }
 
     pub(crate) fn is_precompile(&self, address: &alloy_primitives::Address) -> bool {
-        self.rules.precompiles.contains(address)
+        self.fork.precompiles.contains(address)
     }
 
     /// Starts a transaction with nothing left of the last, even if that one panicked.
@@ -135,7 +135,7 @@ impl Machine {
         self.memory.shrink_to(SPARE_MEMORY_BYTES);
         let world = World {
             env,
-            rules: &self.rules,
+            fork: &self.fork,
             source: Source::new(reader),
             state: &mut self.state,
             codes: &mut self.codes,

@@ -189,7 +189,7 @@ impl Run<'_> {
     }
 
     pub fn pay_access(&mut self, meter: &mut Meter, address: Address) -> Native<AccountIndex> {
-        let costs = &self.world.rules.gas;
+        let costs = &self.world.fork.gas;
         meter.pay(costs.warm_storage_read_cost())?;
         let if_cold = costs.cold_account_additional_cost();
         let (account, cold) =

@@ -24,8 +24,8 @@ impl Run<'_> {
     }
 
     fn transact_with_placeholders(&mut self, tx: &Tx) -> Result<Outcome, Refusal> {
-        let costs = &self.world.rules.gas;
-        let initial = tx.validate(self.world.env, self.world.rules)?;
+        let costs = &self.world.fork.gas;
+        let initial = tx.validate(self.world.env, self.world.fork)?;
         let sender = self.admit(tx)?;
         for key in tx.listed_keys() {
             self.world.state.listed.find_or_add((tx.home, key), || ());

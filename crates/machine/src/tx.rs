@@ -1,6 +1,6 @@
 //! A transaction's fields, signed or not, and the rules that need no state.
 
-use crate::{Env, abi::Function, machine::Rules};
+use crate::{Env, abi::Function, machine::Fork};
 use alloy_consensus::Transaction as _;
 use alloy_eips::{eip2930::AccessListItem, eip7702::SignedAuthorization};
 use alloy_primitives::{Address, Bytes, TxHash, TxKind, U256};
@@ -92,12 +92,12 @@ impl<'a> Tx<'a> {
         (U256::from(self.gas_limit) * U256::from(self.max_fee)).checked_add(self.value)
     }
 
-    pub fn validate(&self, env: &Env, rules: &Rules) -> Result<InitialGas, Refusal> {
+    pub fn validate(&self, env: &Env, fork: &Fork) -> Result<InitialGas, Refusal> {
         let invalid = |reason: &str| Err(Refusal::Invalid(reason.into()));
         if !env.chains.contains(self.home) {
             return Err(Refusal::WrongChain(self.home.id()));
         }
-        if self.gas_limit > TX_GAS_CAP && rules.spec.is_enabled_in(SpecId::OSAKA) {
+        if self.gas_limit > TX_GAS_CAP && fork.spec.is_enabled_in(SpecId::OSAKA) {
             return Err(Refusal::GasCap);
         }
         if self.gas_limit > env.gas_limit {
@@ -122,7 +122,7 @@ impl<'a> Tx<'a> {
             return invalid("EIP-7702 transaction cannot be used to create contract");
         }
         // revm would count the data's zeros twice, and slowly, so it is given none.
-        let costs = &rules.gas;
+        let costs = &fork.gas;
         let base = costs.initial_tx_gas(
             &[],
             self.to.is_create(),

@@ -1,8 +1,8 @@
 //! The constants that genesis fixes for a network's lifetime.
 
-use crate::ChainSet;
+use crate::{ChainSet, Rules};
 use alloy_primitives::{Address, address};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A verified record is final once this many more are sealed on top of it.
 pub const FINALITY_DEPTH: u64 = 4;
@@ -10,7 +10,7 @@ pub const FINALITY_DEPTH: u64 = 4;
 pub const TX_GAS_CAP: u64 = 1 << 24;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct Params {
     /// The network has chains 1 to `chains`.
     pub chains: u8,
@@ -25,6 +25,9 @@ pub struct Params {
     pub slot_gas_limit: u64,
     /// The log takes no more frames while this many sealed slots are not yet final.
     pub max_unfinal_slots: u64,
+    /// Those with which the network began. The log records each later change. Files of release 0.1.0 name none.
+    #[serde(default = "first_rules", skip_serializing_if = "are_first_rules")]
+    pub rules: Rules,
 }
 
 impl Default for Params {
@@ -37,6 +40,7 @@ impl Default for Params {
             coinbase: address!("0x000000000000000000000000000000000000fee5"),
             slot_gas_limit: 100_000_000_000,
             max_unfinal_slots: 32,
+            rules: Rules::NEWEST,
         }
     }
 }
@@ -44,5 +48,37 @@ impl Default for Params {
 impl Params {
     pub fn all_chains(&self) -> ChainSet {
         ChainSet::first(self.chains)
+    }
+}
+
+fn first_rules() -> Rules {
+    Rules::V1
+}
+
+fn are_first_rules(rules: &Rules) -> bool {
+    *rules == Rules::V1
+}
+
+impl Serialize for Params {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let Self { chains, slot_ms, timestamp, base_fee, coinbase, slot_gas_limit, max_unfinal_slots, rules } =
+            self;
+        (chains, rules.pack(*slot_ms), timestamp, base_fee, coinbase, slot_gas_limit, max_unfinal_slots)
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Params {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (chains, packed, timestamp, base_fee, coinbase, slot_gas_limit, max_unfinal_slots) =
+            Deserialize::deserialize(deserializer)?;
+        let (rules, slot_ms) = Rules::unpack(packed);
+        Ok(Self { chains, slot_ms, timestamp, base_fee, coinbase, slot_gas_limit, max_unfinal_slots, rules })
     }
 }

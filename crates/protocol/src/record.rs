@@ -1,8 +1,8 @@
 //! Records: one sealed slot, holding a block for every chain.
 
-use crate::{Branch, Chain, EncodedPart, Params, PartInfo, Slot, Totals, codec};
+use crate::{Branch, Chain, EncodedPart, Params, PartInfo, Rules, Slot, Totals, codec};
 use alloy_primitives::B256;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{collections::BTreeMap, sync::Arc};
 
 pub type RecordHash = B256;
@@ -11,9 +11,11 @@ pub type RecordHash = B256;
 pub const BLOCK_HASH_WINDOW: usize = 256;
 
 /// What is fixed when a slot opens, and so all that execution can know of its block.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SlotEnv {
     pub slot: Slot,
+    /// Never older than the parent's.
+    pub rules: Rules,
     pub branch: Branch,
     /// Seconds since the Unix epoch.
     pub timestamp: u64,
@@ -22,7 +24,27 @@ pub struct SlotEnv {
     pub ancestors: Arc<[B256]>,
 }
 
+impl Serialize for SlotEnv {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { slot, rules, branch, timestamp, parent, ancestors } = self;
+        (rules.pack(*slot), branch, timestamp, parent, ancestors).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for SlotEnv {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (packed, branch, timestamp, parent, ancestors) = Deserialize::deserialize(deserializer)?;
+        let (rules, slot) = Rules::unpack(packed);
+        Ok(Self { slot, rules, branch, timestamp, parent, ancestors })
+    }
+}
+
 impl SlotEnv {
+    /// The same slot under `rules`, unless it has newer ones.
+    pub fn upgraded(self, rules: Rules) -> Self {
+        Self { rules: self.rules.max(rules), ..self }
+    }
+
     /// Stands for this slot on this branch. Also every block's `prevrandao`.
     pub fn seed(&self) -> B256 {
         codec::digest("slot", &(self.slot, self.branch, self.parent))
@@ -90,7 +112,8 @@ impl RecordHeader {
     /// Slot 0. Its parent is the hash of the parameters, so networks that differ in them share no record.
     pub fn genesis(params: &Params) -> Self {
         let parent = codec::digest("params", params);
-        let env = SlotEnv { slot: 0, branch: 0, timestamp: params.timestamp, parent, ancestors: [].into() };
+        let Params { rules, timestamp, .. } = *params;
+        let env = SlotEnv { slot: 0, rules, branch: 0, timestamp, parent, ancestors: [].into() };
         Self { env, frames: 0, blocks: vec![BlockSummary::default(); params.chains.into()] }
     }
 
@@ -110,11 +133,12 @@ impl RecordHeader {
         self.blocks.iter().fold(0, |sum, block| sum.saturating_add(block.totals.gas_used))
     }
 
-    /// The slot that opens on top of this record.
+    /// The slot that opens on top of this record, under the same rules.
     pub fn child(&self, branch: Branch, timestamp: u64) -> SlotEnv {
         let kept = &self.env.ancestors[self.env.ancestors.len().saturating_sub(BLOCK_HASH_WINDOW - 1)..];
         SlotEnv {
             slot: self.env.slot + 1,
+            rules: self.env.rules,
             branch,
             timestamp: timestamp.max(self.env.timestamp),
             parent: self.hash(),

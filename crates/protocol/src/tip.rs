@@ -1,6 +1,6 @@
 //! The end of the canonical chain. Builders, the log and its followers all advance it with this code.
 
-use crate::{BlockSummary, FrameHeader, Position, RecordHeader, SlotEnv};
+use crate::{BlockSummary, FrameHeader, Position, RecordHeader, Rules, SlotEnv};
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +64,12 @@ impl Tip {
 
     /// Turns the open slot into a record, and opens the next at `timestamp`.
     pub fn seal(&mut self, timestamp: u64) -> RecordHeader {
-        let next = self.open.child(self.open.env.branch, timestamp);
+        self.seal_and_upgrade(timestamp, self.open.env.rules)
+    }
+
+    /// The same, but the next slot has `rules` if those are newer.
+    pub fn seal_and_upgrade(&mut self, timestamp: u64, rules: Rules) -> RecordHeader {
+        let next = self.open.child(self.open.env.branch, timestamp).upgraded(rules);
         let chains = self.open.blocks.len() as u8;
         std::mem::replace(self, Self::open(next, chains)).open
     }

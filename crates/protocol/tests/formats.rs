@@ -85,7 +85,8 @@ fn abi_like() -> impl Strategy<Value = Vec<u8>> {
 }
 
 fn first_slot() -> Tip {
-    Tip::open(RecordHeader::genesis(&Params::default()).child(0, 1_800_000_000), 64)
+    let params = Params { rules: flotilla_protocol::Rules::V1, ..Params::default() };
+    Tip::open(RecordHeader::genesis(&params).child(0, 1_800_000_000), 64)
 }
 
 fn frame_at(tip: &Tip) -> FrameHeader {

@@ -142,6 +142,7 @@ impl Block {
         Env {
             chains: ChainSet::only(CHAIN),
             slot: self.current_number.to(),
+            rules: flotilla_protocol::Rules::NEWEST,
             timestamp: self.current_timestamp.to(),
             prevrandao: self.current_random,
             coinbase: self.current_coinbase,

@@ -1,7 +1,7 @@
 //! Epochs, frames and seals.
 
 use super::{Applied, Effects, FrameRef, Item, Ledger, Notice, Outcome, Rejection, Sealed, StoreId};
-use flotilla_protocol::{Epoch, Event, ExtendError, FrameHeader, Lease, Position};
+use flotilla_protocol::{Epoch, Event, ExtendError, FrameHeader, Lease, Position, Rules};
 use std::sync::Arc;
 
 impl Ledger {
@@ -62,15 +62,19 @@ impl Ledger {
             _ if item.position() != tip && self.already_has(&item) => Ok(()),
             _ if item.position() != tip => Err(Rejection::Extend(ExtendError::NotAtTip)),
             Item::Frame { header, holders } => self.add_frame(&header, holders, out),
-            Item::Seal { next_timestamp, .. } => {
-                let record = Arc::new(self.tip.seal(next_timestamp));
-                self.sealed.push_back(Sealed::new(record.clone(), std::mem::take(&mut self.open_frames)));
-                self.work_version += 1;
-                self.emit(Notice::Other(Event::Sealed { record, next: self.tip.env().clone() }), out);
-                self.advance_final(out);
-                Ok(())
-            }
+            Item::Seal { next_timestamp, .. } => self.seal(next_timestamp, self.tip.env().rules, out),
+            Item::Upgrade { next_timestamp, rules, .. } => self.seal(next_timestamp, rules, out),
         }
+    }
+
+    /// It takes rules that this release does not know, because voters of all releases must reach the same state.
+    fn seal(&mut self, next_timestamp: u64, rules: Rules, out: &mut Effects) -> Result<(), Rejection> {
+        let record = Arc::new(self.tip.seal_and_upgrade(next_timestamp, rules));
+        self.sealed.push_back(Sealed::new(record.clone(), std::mem::take(&mut self.open_frames)));
+        self.work_version += 1;
+        self.emit(Notice::Other(Event::Sealed { record, next: self.tip.env().clone() }), out);
+        self.advance_final(out);
+        Ok(())
     }
 
     fn already_has(&self, item: &Item) -> bool {
@@ -81,7 +85,7 @@ impl Ledger {
                 let frames = sealed.map_or(&self.open_frames[..], |sealed| &sealed.listing.frames);
                 frames.get(index as usize).is_some_and(|frame| frame.hash == header.hash())
             }
-            Item::Seal { .. } => sealed.is_some_and(|sealed| {
+            Item::Seal { .. } | Item::Upgrade { .. } => sealed.is_some_and(|sealed| {
                 previous == sealed.listing.frames.last().map_or(sealed.header().env.parent, |last| last.hash)
             }),
         }

@@ -3,7 +3,7 @@
 use super::{FrameRef, StoreAddress, StoreId};
 use alloy_primitives::Bytes;
 use flotilla_protocol::{
-    Branch, Epoch, ExtendError, FrameHeader, Lease, Position, RecordHash, Reorg, Slot, Verdict,
+    Branch, Epoch, ExtendError, FrameHeader, Lease, Position, RecordHash, Reorg, Rules, Slot, Verdict,
 };
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
@@ -75,13 +75,19 @@ pub enum Item {
         position: Position,
         next_timestamp: u64,
     },
+    /// A seal after which the network runs under `rules`, if those are newer.
+    Upgrade {
+        position: Position,
+        next_timestamp: u64,
+        rules: Rules,
+    },
 }
 
 impl Item {
     pub fn position(&self) -> Position {
         match self {
             Self::Frame { header, .. } => header.position,
-            Self::Seal { position, .. } => *position,
+            Self::Seal { position, .. } | Self::Upgrade { position, .. } => *position,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{Applied, Effects, FrameRef, Ledger, Notice, Outcome, Rejection};
 use alloy_primitives::Bytes;
-use flotilla_protocol::{Branch, Event, Redo, RedoSource, Reorg, Slot, Tip};
+use flotilla_protocol::{Branch, Event, Redo, RedoSource, Reorg, Slot, SlotEnv, Tip};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -97,7 +97,9 @@ impl Ledger {
         });
 
         let fork_header = self.sealed[place].header().clone();
-        let open = fork_header.child(self.tip.env().branch + 1, self.tip.env().timestamp);
+        // Neither the time nor the rules go back, even if the slot that changed them is abandoned.
+        let SlotEnv { branch, timestamp, rules, .. } = *self.tip.env();
+        let open = fork_header.child(branch + 1, timestamp).upgraded(rules);
         self.tip = Tip::open(open.clone(), self.params.chains);
         self.verified = self.verified.min(fork);
         self.work_version += 1;

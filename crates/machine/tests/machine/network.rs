@@ -83,7 +83,14 @@ impl Network {
     pub fn new() -> Self {
         let params = Params { chains: 4, base_fee: BASE_FEE, ..Params::default() };
         let ancestors = [B256::repeat_byte(1)].into();
-        let slot = SlotEnv { slot: 9, branch: 0, timestamp: 1_000, parent: B256::repeat_byte(2), ancestors };
+        let slot = SlotEnv {
+            slot: 9,
+            rules: params.rules,
+            branch: 0,
+            timestamp: 1_000,
+            parent: B256::repeat_byte(2),
+            ancestors,
+        };
         let mut network =
             Self { env: Env::new(&params, &slot), state: MemoryState::default(), machine: Machine::new() };
         for chain in params.all_chains().iter() {

@@ -1,0 +1,54 @@
+//! Versions of the execution rules. Every slot names its own, so a record replays the same in any later release.
+
+use serde::{Deserialize, Serialize};
+use std::{fmt, num::NonZeroU16};
+
+/// How many low bits of a [packed](Rules::pack) integer are left for its own value.
+const VALUE_BITS: u32 = 48;
+
+/// A version of everything that decides a transaction's results. Test for a change with `rules >= Rules::V2`.
+///
+/// A later release's version decodes too, so that a node can name what it lacks. See [`Rules::check`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Rules(NonZeroU16);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "version {0} of the execution rules is needed, and this release knows only up to {newest}: upgrade Flotilla",
+    newest = Rules::NEWEST
+)]
+pub struct UnknownRules(pub Rules);
+
+impl Rules {
+    /// Those of release 0.1.0.
+    pub const V1: Self = Self(NonZeroU16::MIN);
+    /// `docs/upgrading.md` lists what it changes. Once a version is released, its results never change.
+    pub const V2: Self = Self::V1.next();
+    pub const NEWEST: Self = Self::V2;
+
+    pub const fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// Nothing may execute or judge a slot whose rules fail this.
+    pub fn check(self) -> Result<(), UnknownRules> {
+        if self <= Self::NEWEST { Ok(()) } else { Err(UnknownRules(self)) }
+    }
+
+    /// Puts the version in the top 16 bits of an integer that never needs them. They are zero for [`Self::V1`],
+    /// whose values had no field for it, and so keep their bytes and hashes.
+    pub(crate) fn pack(self, value: u64) -> u64 {
+        u64::from(self.0.get() - 1) << VALUE_BITS | value & ((1 << VALUE_BITS) - 1)
+    }
+
+    pub(crate) fn unpack(packed: u64) -> (Self, u64) {
+        (Self(Self::V1.0.saturating_add((packed >> VALUE_BITS) as u16)), packed & ((1 << VALUE_BITS) - 1))
+    }
+}
+
+impl fmt::Display for Rules {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
