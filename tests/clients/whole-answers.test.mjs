@@ -48,16 +48,16 @@ test("what is read by a fresh receipt's block number or hash is what the sealed 
 test("the open block is served as pending, with no hash", async () => {
   const { sign } = await newUser(1);
   let nonce = 0;
-  const [receipt, pending] = await eventually(async () => {
+  const { receipt, pending } = await eventually(async () => {
     const receipt = await rpc(1, "eth_sendRawTransactionSync", await sign(nonce++));
     const pending = await rpc(1, "eth_getBlockByNumber", "pending", false);
-    return pending.number === receipt.blockNumber && [receipt, pending];
+    return pending.number === receipt.blockNumber ? { receipt, pending } : undefined;
   });
   assert.deepEqual([pending.hash, pending.transactions[Number(receipt.transactionIndex)]], [null, receipt.transactionHash]);
 });
 
-test("reads that wait for a seal hold up no other read", () =>
-  eventually(async () => {
+test("reads that wait for a seal hold up no other read", async () => {
+  await eventually(async () => {
     const open = (await head()) + 1n;
     // Together these count as more reads than one batch may have in progress.
     const waiting = Array(32).fill({ id: 1, method: "eth_getBlockReceipts", params: [toHex(open)] });
@@ -65,7 +65,8 @@ test("reads that wait for a seal hold up no other read", () =>
     const replies = await (await post(httpUrl(1), [...waiting, { id: 2, method: "eth_blockNumber" }])).json();
     assert.ok(replies.every((reply) => reply.result));
     return replies.some(({ id, result }) => id === 2 && BigInt(result) < open);
-  }));
+  });
+});
 
 test("a range that is reversed, pending or past the open block is refused", async () => {
   await reached("latest", 2n);
