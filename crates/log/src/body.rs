@@ -8,10 +8,8 @@ use flotilla_protocol::{
 };
 use std::{ops::Range, sync::Arc};
 
-/// The largest frame that the log takes.
-pub const MAX_FRAME_BYTES: usize = 128 << 20;
-/// No header is longer than this, its length included.
-pub(crate) const MAX_HEAD_BYTES: usize = 8 << 10;
+pub use flotilla_protocol::MAX_FRAME_BYTES;
+pub(crate) use flotilla_protocol::MAX_FRAME_HEADER_BYTES as MAX_HEAD_BYTES;
 
 /// A frame both packed and unpacked. The two share their memory.
 #[derive(Clone)]

@@ -5,6 +5,7 @@
 
 use crate::isolation::Isolation;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+pub use flotilla_protocol::MAX_MESSAGE_BYTES;
 use std::io::{self, IoSlice};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
@@ -12,8 +13,6 @@ use tokio::{
     sync::mpsc,
 };
 
-/// The largest request or response.
-pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// The most calls that one connection carries at once.
 pub(crate) const MAX_IN_FLIGHT: usize = 4096;
 const HEADER_BYTES: usize = 14;

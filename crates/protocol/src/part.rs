@@ -9,10 +9,14 @@ use alloy_primitives::{Address, B256, Bytes, TxHash};
 use serde::{Deserialize, Serialize};
 use std::ops::AddAssign;
 
+#[path = "budgets.rs"]
+mod budgets;
+#[path = "weight.rs"]
+pub mod weight;
+pub use budgets::*;
+
 /// The first byte of an [`EncodedPart`].
 pub const PART_VERSION: u8 = 2;
-/// The most that a part may hold once unpacked, counting its bytes and 32 for each item of a list.
-pub const MAX_PART_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
