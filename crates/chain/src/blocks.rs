@@ -8,8 +8,11 @@ use crate::{
     files::StoreDir,
     window::{Draft, Extent, Limits, SlotFile, Window},
 };
-use flotilla_protocol::{Chain, EncodedPart, Slot, Totals, codec, rpc::shard::StoredPart};
-use std::{collections::BTreeMap, io};
+use flotilla_protocol::{
+    Chain, EncodedPart, Slot, Totals, codec,
+    rpc::shard::{PIECE_BYTES, Page, Parts, StoredPart},
+};
+use std::{collections::BTreeMap, io, ops::RangeInclusive};
 
 /// Bounds the number of files while the network is idle.
 const MAX_BLOCK_SLOTS: usize = 1 << 16;
@@ -36,15 +39,34 @@ pub fn write(window: &Window, slot: Slot, blocks: &[(Chain, Block)]) -> Result<(
     })
 }
 
-/// A final block's parts, or only the one from `frame`. `None` if the slot has no file.
-pub fn read(dir: &StoreDir, chain: Chain, slot: Slot, frame: Option<u32>) -> Result<Option<Vec<StoredPart>>> {
-    let Some(file) = SlotFile::open(&dir.blocks(), slot)? else { return Ok(None) };
+/// A page of a final block. `None` if the slot has no file.
+pub fn read(dir: &StoreDir, Parts { chain, slot, frames }: &Parts) -> Result<Option<Page>> {
+    let Some(file) = SlotFile::open(&dir.blocks(), *slot)? else { return Ok(None) };
     let corrupt = || Error::corrupt(&file.path);
-    let list = file.read(file.footer::<Footer>()?.get(&chain).ok_or_else(corrupt)?)?;
+    let list = file.read(file.footer::<Footer>()?.get(chain).ok_or_else(corrupt)?)?;
     let list: List = codec::decode(&list).map_err(|_| corrupt())?;
-    let wanted = list.iter().filter(|(from, ..)| frame.is_none_or(|frame| frame == *from));
+    let (taken, next) = page(&list, frames, PIECE_BYTES, |(frame, _, extent)| (*frame, extent.bytes));
     let part = |(_, before, extent): &(_, Totals, _)| {
         Ok(StoredPart { before: *before, part: EncodedPart(file.read(extent)?) })
     };
-    wanted.map(part).collect::<Result<_>>().map(Some)
+    Ok(Some(Page { parts: taken.iter().map(part).collect::<Result<_>>()?, next }))
+}
+
+/// The first parts in `frames` that fit in `bytes`, but at least one, and the frame of the first that is left out.
+/// `describe` gives a part's frame and size.
+pub fn page<'a, T>(
+    block: &'a [T],
+    frames: &RangeInclusive<u32>,
+    bytes: usize,
+    describe: impl Fn(&T) -> (u32, usize),
+) -> (&'a [T], Option<u32>) {
+    let block = &block[block.partition_point(|part| describe(part).0 < *frames.start())..];
+    let wanted = &block[..block.partition_point(|part| describe(part).0 <= *frames.end())];
+    let mut total = 0;
+    let fits = |part: &&T| {
+        total += describe(part).1;
+        total <= bytes
+    };
+    let count = wanted.iter().take_while(fits).count().max(1).min(wanted.len());
+    (&wanted[..count], wanted.get(count).map(|part| describe(part).0))
 }

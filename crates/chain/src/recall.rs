@@ -3,14 +3,19 @@
 //! Nothing tells a node that a caller has given up. So a request that cannot start soon is refused, or else a burst
 //! would leave minutes of work that nobody waits for, and every later request would time out behind it.
 
-use crate::{blocks::Block, in_thread, ledger::block, service::Reply};
+use crate::{
+    blocks::{self, Block},
+    in_thread,
+    ledger::block,
+    service::Reply,
+};
 use flotilla_log::LogClient;
 use flotilla_protocol::{
     ChainSet, Shard, Slot,
-    rpc::shard::{ShardError, StoredPart},
+    rpc::shard::{Page, ShardError},
 };
 use flotilla_view::{SizedCache, sized_cache};
-use std::{error::Error, sync::Arc, time::Duration};
+use std::{error::Error, ops::RangeInclusive, sync::Arc, time::Duration};
 use tokio::{
     sync::Semaphore,
     time::{Instant, timeout_at},
@@ -19,6 +24,8 @@ use tokio::{
 const FETCHES_AT_ONCE: usize = 2;
 /// How long a request waits for its fetch to start. A caller waits 3 s for a part.
 const TURN_WAIT: Duration = Duration::from_secs(2);
+/// Pages are large, because a block that does not fit in the cache is fetched again for each.
+const PAGE_BYTES: usize = 64 << 20;
 
 pub struct Recall {
     log: LogClient,
@@ -32,8 +39,8 @@ impl Recall {
         Self { log, fetches: Semaphore::new(FETCHES_AT_ONCE), cached: sized_cache(cached_bytes) }
     }
 
-    /// The parts of the block that `shard` stores for a final slot, or only the one from `frame`.
-    pub async fn parts(&self, shard: Shard, slot: Slot, frame: Option<u32>) -> Reply<Vec<StoredPart>> {
+    /// A page of the block that `shard` stores for a final slot.
+    pub async fn parts(&self, shard: Shard, slot: Slot, frames: RangeInclusive<u32>) -> Reply<Page> {
         let latest_start = Instant::now() + TURN_WAIT;
         let fetch = async {
             // One that has waited for another's failed fetch may be late already.
@@ -45,8 +52,9 @@ impl Recall {
             Ok::<_, ShardError>((block, bytes))
         };
         let (block, _) = self.cached.get_or_insert_async(&(shard, slot), fetch).await?;
-        let wanted = block.iter().filter(|(from, _)| frame.is_none_or(|frame| frame == *from));
-        Ok(wanted.map(|(_, part)| part.clone()).collect())
+        let (taken, next) =
+            blocks::page(&block, &frames, PAGE_BYTES, |(frame, stored)| (*frame, stored.part.0.len()));
+        Ok(Page { parts: taken.iter().map(|(_, part)| part.clone()).collect(), next })
     }
 
     async fn fetch(&self, shard: Shard, slot: Slot) -> Result<Arc<Block>, Box<dyn Error + Send + Sync>> {
@@ -78,12 +86,12 @@ mod tests {
             (Recall::new(log.operator(), 1 << 20), Shard::of_block(Chain::new(1).unwrap(), 0, 1));
         let slow_fetches = recall.fetches.acquire_many(FETCHES_AT_ONCE as u32).await;
         // Ten for each block, so most wait for another's fetch first.
-        let burst = join_all((0..1000).map(|request| recall.parts(shard, request % 100, None)));
+        let burst = join_all((0..1000).map(|request| recall.parts(shard, request % 100, 0..=0)));
         let answers = timeout_at(Instant::now() + 4 * TURN_WAIT, burst).await.expect("they waited in turn");
         assert!(answers.iter().all(|answer| matches!(answer, Err(ShardError::Busy))));
 
         drop(slow_fetches);
-        let unsealed = recall.parts(shard, 1, None).await;
+        let unsealed = recall.parts(shard, 1, 0..=0).await;
         assert!(matches!(unsealed, Err(ShardError::Failed(why)) if why.contains("as final")));
     }
 }

@@ -11,11 +11,13 @@ use crate::{
     stored::{Answer, Stored},
     witnesses,
 };
-use bytes::Bytes;
 use flotilla_net::Router;
 use flotilla_protocol::{
     Shard, Slot,
-    rpc::shard::{Locate, Parts, Progress, Read, ShardError, Sighting, Sought, StoredPart, Values, Witness},
+    rpc::shard::{
+        Locate, Page, Parts, Piece, Progress, Read, ShardError, Sighting, Sought, Values, Witness,
+        WitnessPiece,
+    },
 };
 use futures::future::try_join_all;
 use std::{sync::Arc, time::Duration};
@@ -81,7 +83,7 @@ impl Service {
     }
 
     async fn read(self, Read { oldest, newest, keys }: Read) -> Reply<Values> {
-        if keys.len() > MAX_READ_KEYS {
+        if keys.iter().map(Read::weight).sum::<usize>() > MAX_READ_KEYS {
             return Err(ShardError::TooLarge);
         }
         let started = Instant::now();
@@ -101,16 +103,17 @@ impl Service {
         Ok(Values { slot, values })
     }
 
-    async fn witness(mut self, Witness { shard, slot, record }: Witness) -> Reply<Bytes> {
+    async fn witness(mut self, request: WitnessPiece) -> Reply<Piece> {
+        let Witness { shard, slot, .. } = request.witness;
         let deadline = Instant::now() + RECORD_WAIT;
         loop {
             let stored = self.published.borrow_and_update().clone().ok_or(ShardError::Behind)?;
             stored.held(shard.chain, |_| shard)?;
-            let dir = stored.dir.clone();
+            let (dir, request) = (stored.dir.clone(), request.clone());
             let refusal =
-                match self.on_disk(Lane::Bulk, move || witnesses::read(&dir, shard, slot).map(Ok)).await? {
-                    Some((applied, witness)) if applied == record => return Ok(witness),
-                    Some(_) => ShardError::OtherBranch,
+                match self.on_disk(Lane::Bulk, move || witnesses::read(&dir, request).map(Ok)).await? {
+                    Some(Ok(piece)) => return Ok(piece),
+                    Some(Err(refusal)) => refusal,
                     None if slot <= stored.slot => ShardError::Pruned { oldest: stored.oldest_witnessed },
                     None => ShardError::Behind,
                 };
@@ -135,13 +138,14 @@ impl Service {
         self.on_disk(Lane::Bulk, move || sightings().map(Ok)).await
     }
 
-    async fn parts(self, Parts { chain, slot, frame }: Parts) -> Reply<Vec<StoredPart>> {
+    async fn parts(self, request: Parts) -> Reply<Page> {
+        let Parts { chain, slot, frames } = request.clone();
         let stored = self.reaching(slot).await?;
         let shard = stored.held(chain, |bits| Shard::of_block(chain, bits, slot))?;
-        match self.on_disk(Lane::Bulk, move || blocks::read(&stored.dir, chain, slot, frame).map(Ok)).await? {
-            Some(parts) => Ok(parts),
-            None if slot == 0 => Ok(Vec::new()),
-            None => self.recall.parts(shard, slot, frame).await,
+        match self.on_disk(Lane::Bulk, move || blocks::read(&stored.dir, &request).map(Ok)).await? {
+            Some(page) => Ok(page),
+            None if slot == 0 => Ok(Page::default()),
+            None => self.recall.parts(shard, slot, frames).await,
         }
     }
 

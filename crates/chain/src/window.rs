@@ -26,7 +26,7 @@ const WRITE_BYTES: usize = 256 << 10;
 #[derive(Serialize, Deserialize)]
 pub struct Extent {
     offset: u64,
-    bytes: usize,
+    pub bytes: usize,
     checksum: u64,
 }
 

@@ -3,12 +3,14 @@
 use crate::{
     error::{Error, Result},
     files::StoreDir,
+    service::Reply,
     window::{Extent, Limits, SlotFile, Window},
 };
-use bytes::Bytes;
-use flotilla_protocol::{RecordHash, Shard, Slot};
+use flotilla_protocol::{
+    RecordHash, Shard, Slot,
+    rpc::shard::{PIECE_BYTES, Piece, ShardError, WitnessPiece},
+};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 /// A node keeps the witnesses of at least this many final slots,
 pub const MIN_WITNESS_SLOTS: usize = 16;
@@ -20,7 +22,8 @@ pub const WITNESS_BYTES: u64 = 512 << 20;
 #[derive(Serialize, Deserialize)]
 struct Footer {
     record: RecordHash,
-    extents: BTreeMap<Shard, Extent>,
+    /// Each shard has one or more, in order.
+    pieces: Vec<(Shard, Extent)>,
 }
 
 pub fn open(dir: &StoreDir, final_slot: Slot) -> Result<Window> {
@@ -30,15 +33,23 @@ pub fn open(dir: &StoreDir, final_slot: Slot) -> Result<Window> {
 
 pub fn write(window: &Window, slot: Slot, record: RecordHash, witnesses: &[(Shard, Vec<u8>)]) -> Result<()> {
     window.write(slot, |file| {
-        let extents = witnesses.iter().map(|(shard, witness)| Ok((*shard, file.add(witness)?)));
-        Ok(Footer { record, extents: extents.collect::<std::io::Result<_>>()? })
+        let cut = witnesses
+            .iter()
+            .flat_map(|(shard, witness)| witness.chunks(PIECE_BYTES).map(|piece| (*shard, piece)));
+        let pieces = cut.map(|(shard, piece)| Ok((shard, file.add(piece)?)));
+        Ok(Footer { record, pieces: pieces.collect::<std::io::Result<_>>()? })
     })
 }
 
-/// A shard's witness for a slot, and the record that it is for. `None` if the slot has no file.
-pub fn read(dir: &StoreDir, shard: Shard, slot: Slot) -> Result<Option<(RecordHash, Bytes)>> {
-    let Some(file) = SlotFile::open(&dir.witnesses(), slot)? else { return Ok(None) };
-    let Footer { record, extents } = file.footer()?;
-    let extent = extents.get(&shard).ok_or_else(|| Error::corrupt(&file.path))?;
-    Ok(Some((record, file.read(extent)?)))
+/// A piece of a witness. `None` if the slot has no file.
+pub fn read(dir: &StoreDir, WitnessPiece { witness, number }: WitnessPiece) -> Result<Option<Reply<Piece>>> {
+    let Some(file) = SlotFile::open(&dir.witnesses(), witness.slot)? else { return Ok(None) };
+    let Footer { record, mut pieces } = file.footer()?;
+    pieces.retain(|(shard, _)| *shard == witness.shard);
+    Ok(Some(match pieces.get(number) {
+        _ if pieces.is_empty() => return Err(Error::corrupt(&file.path)),
+        _ if record != witness.record => Err(ShardError::OtherBranch),
+        Some((_, extent)) => Ok(Piece { bytes: file.read(extent)?, count: pieces.len() }),
+        None => Err(ShardError::TooLarge),
+    }))
 }

@@ -4,11 +4,17 @@ use crate::{Block, Witnessed};
 use bytes::Bytes;
 use flotilla_log::{LogClient, LogError};
 use flotilla_net::Network;
-use flotilla_protocol::{Chain, ChainRoots, RecordHash, Shard, Slot, cluster::Cluster, rpc::shard::Witness};
+use flotilla_protocol::{
+    Chain, ChainRoots, RecordHash, Shard, Slot,
+    cluster::Cluster,
+    rpc::shard::{ShardError, Witness},
+};
 use flotilla_view::Shards;
 use futures::future::try_join_all;
 use rayon::prelude::*;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Where records and witnesses come from. Cheap to clone.
 #[derive(Clone)]
@@ -23,8 +29,28 @@ pub struct Sources {
 pub enum FetchError {
     #[error(transparent)]
     Log(#[from] LogError),
-    #[error("no witness: {0}")]
-    Witness(#[from] flotilla_view::FetchError),
+    #[error("no witness for {0}: {1}")]
+    Witness(Shard, flotilla_view::FetchError),
+    #[error("every copy of {0} gave a bad witness")]
+    BadWitness(Shard),
+}
+
+impl FetchError {
+    pub(crate) fn shard(&self) -> Option<Shard> {
+        match self {
+            Self::Log(_) => None,
+            Self::Witness(shard, _) | Self::BadWitness(shard) => Some(*shard),
+        }
+    }
+
+    /// Whether a chain node is up, and has yet to reach the record.
+    pub(crate) fn is_early(&self) -> bool {
+        use ShardError::{Behind, OtherBranch};
+        matches!(
+            self,
+            Self::Witness(_, flotilla_view::FetchError::Refused { error: Behind | OtherBranch, .. })
+        )
+    }
 }
 
 /// One shard's witness, as a chain node gave it.
@@ -47,12 +73,34 @@ impl Sources {
         record: RecordHash,
         chain: Chain,
     ) -> Result<Vec<Offer>, FetchError> {
-        let shards = Shard::all(chain, self.cluster.shard_bits(chain));
-        try_join_all(shards.map(|shard| self.offer(Witness { shard, slot, record }, Vec::new()))).await
+        self.offers_with_retries(slot, record, chain, |_| false).await
+    }
+
+    /// The same, but a shard is asked again for as long as `retry` says so of its failures.
+    pub(crate) async fn offers_with_retries(
+        &self,
+        slot: Slot,
+        record: RecordHash,
+        chain: Chain,
+        retry: impl Fn(&FetchError) -> bool,
+    ) -> Result<Vec<Offer>, FetchError> {
+        let retry = &retry;
+        let offer = |shard| async move {
+            loop {
+                match self.offer(Witness { shard, slot, record }, Vec::new()).await {
+                    Err(error) if retry(&error) => tokio::time::sleep(RETRY_DELAY).await,
+                    outcome => return outcome,
+                }
+            }
+        };
+        try_join_all(Shard::all(chain, self.cluster.shard_bits(chain)).map(offer)).await
     }
 
     async fn offer(&self, request: Witness, mut asked: Vec<String>) -> Result<Offer, FetchError> {
-        let (witness, giver) = self.shards.witness(&request, &asked).await?;
+        let (witness, giver) = self.shards.witness(&request, &asked).await.map_err(|error| match error {
+            flotilla_view::FetchError::NoCopy(shard) if !asked.is_empty() => FetchError::BadWitness(shard),
+            error => FetchError::Witness(request.shard, error),
+        })?;
         asked.push(giver);
         Ok(Offer { request, witness, asked })
     }

@@ -1,7 +1,9 @@
 //! The verifier node: asks the log what is unverified, takes its share, and posts what it finds.
 
 use crate::{
-    FetchError, Signers, Sources, assignment,
+    FetchError, GetReport, Report, Signers, Sources, assignment,
+    fetch::RETRY_DELAY,
+    report::Obstacles,
     task::{Task, judge},
 };
 use flotilla_log::{Unverified, Work};
@@ -12,16 +14,17 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::task::JoinSet;
+use tokio::{sync::watch, task::JoinSet};
 
 /// How many of the oldest unverified records are worked on at once. It bounds memory.
 const RECORDS_AT_ONCE: usize = 3;
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 pub async fn run(node: Node) -> Result<(), ServeError> {
+    let (reporter, report) = watch::channel(None);
+    let router = Router::new().route_operator(move |GetReport| std::future::ready(report.borrow().clone()));
     tokio::select! {
-        stopped = node.serve(Router::new()) => stopped,
-        never = take_work(&node) => never,
+        stopped = node.serve(router) => stopped,
+        never = take_work(&node, reporter) => never,
     }
 }
 
@@ -31,10 +34,11 @@ struct Job {
     /// Chains that are being verified, or were.
     taken: ChainSet,
     replaying_whole: bool,
+    obstacles: Obstacles,
     tasks: JoinSet<(Task, Result<(), FetchError>)>,
 }
 
-async fn take_work(node: &Node) -> ! {
+async fn take_work(node: &Node, reporter: watch::Sender<Option<Report>>) -> ! {
     let sources = Sources::new(&node.net, node.cluster.clone());
     let signers = Arc::new(Signers::new((node.spec.cache_mib as usize) << 19));
     let least_round = Duration::from_millis(node.cluster.params.slot_ms * 3 / 2).max(Duration::from_secs(2));
@@ -75,6 +79,7 @@ async fn take_work(node: &Node) -> ! {
                 job.start(task, sources.clone(), signers.clone(), record.clone());
             }
         }
+        reporter.send_replace(records.first().map(|oldest| jobs[&oldest.hash].report(oldest)));
         last = Some(work);
     }
 }
@@ -85,6 +90,7 @@ impl Job {
             first_seen: Instant::now(),
             taken: ChainSet::EMPTY,
             replaying_whole: false,
+            obstacles: Obstacles::default(),
             tasks: JoinSet::new(),
         }
     }
@@ -94,14 +100,26 @@ impl Job {
             Task::Chains(chains) => self.taken = self.taken.union(chains),
             Task::Whole => self.replaying_whole = true,
         }
+        let obstacles = self.obstacles.clone();
         self.tasks.spawn(async move {
-            let outcome = judge(&sources, &signers, &record, task).await;
+            let outcome = judge(&sources, &signers, &record, task, &obstacles).await;
             if let Err(error) = &outcome {
+                obstacles.note(error);
                 tracing::warn!(slot = record.header.slot(), ?task, %error, "cannot verify yet");
                 tokio::time::sleep(RETRY_DELAY).await;
             }
             (task, outcome)
         });
+    }
+
+    fn report(&self, record: &Unverified) -> Report {
+        Report {
+            slot: record.header.slot(),
+            missing: record.missing,
+            disputed: record.disputed,
+            working: !self.tasks.is_empty(),
+            obstacles: self.obstacles.list(),
+        }
     }
 
     /// Makes the work of tasks that could not finish available again.

@@ -1,8 +1,10 @@
 //! One piece of a verifier's work: fetching and replaying some of a record, and telling the log the result.
+//!
+//! No step has a time limit but single requests, so a slow replay ends in the same finding as a quick one.
 
 use crate::{
     Block, Claim, FetchError, Invalid, Signers, Sources, Witnessed, check_claims, fetch::compute,
-    replay_chain, replay_record, signers::MOST_IN_BATCH,
+    replay_chain, replay_record, report::Obstacles, signers::MOST_IN_BATCH,
 };
 use flotilla_log::Unverified;
 use flotilla_protocol::{Chain, ChainSet, Links, Record, Verdict};
@@ -26,6 +28,7 @@ pub(crate) async fn judge(
     signers: &Arc<Signers>,
     unverified: &Unverified,
     task: Task,
+    obstacles: &Obstacles,
 ) -> Result<(), FetchError> {
     let (started, slot) = (Instant::now(), unverified.header.slot());
     let chains = match task {
@@ -33,7 +36,8 @@ pub(crate) async fn judge(
         Task::Whole => sources.cluster.params.all_chains(),
     };
     let record = sources.log.read_record(slot, unverified.hash, chains).await?.into();
-    let case = Case { sources, unverified, record };
+    obstacles.clear(None);
+    let case = Case { sources, unverified, record, obstacles };
     let finding = match task {
         Task::Chains(chains) => case.verify_chains(chains, signers).await?,
         Task::Whole => case.verify_whole(chains).await?,
@@ -55,6 +59,7 @@ struct Case<'a> {
     sources: &'a Sources,
     unverified: &'a Unverified,
     record: Arc<Record>,
+    obstacles: &'a Obstacles,
 }
 
 impl Case<'_> {
@@ -135,14 +140,20 @@ impl Case<'_> {
             }
             Ok((Links::of(&block.parts), claims, block))
         });
+        // However long a chain node takes, the work done so far is kept.
+        let retry = |error: &FetchError| {
+            self.obstacles.note(error);
+            error.is_early()
+        };
         // A finding stands even if no witness comes.
-        let offers = async { Ok(self.sources.offers(slot, hash, chain).await) };
+        let offers = async { Ok(self.sources.offers_with_retries(slot, hash, chain, retry).await) };
         let ((links, claims, block), offers) = match try_join(read, offers).await {
             Ok(both) => both,
             Err(invalid) => return Ok(Err(invalid)),
         };
         let previous = self.unverified.before.as_ref().map(|roots| roots[chain.index()].clone());
         let (witnessed, witnesses) = self.sources.witnessed(block, offers?, previous).await?;
+        self.obstacles.clear(Some(chain));
 
         let bytes = witnesses.iter().map(|witness| witness.len() as u64).sum();
         let transactions = self.record.header.blocks[chain.index()].totals.home;

@@ -18,7 +18,7 @@ use tokio::{
 
 /// The most slow owners of one batch that are asked directly. With more, it is not the owners that are slow.
 const MOST_APART: usize = 2;
-/// A relay waits this much longer for each key.
+/// A relay waits this much longer for each key, by weight.
 const WAIT_PER_KEY: Duration = Duration::from_micros(10);
 
 type Room<'a> = Option<SemaphorePermit<'a>>;
@@ -40,14 +40,14 @@ pub(crate) fn board(
 /// Waits for room, and sends the oldest batch of `member`'s group with whatever keys it has by then.
 async fn fly(replicas: Arc<Replicas>, member: NodeId) {
     let (room, group) = (replicas.reads.acquire().await.ok(), replicas.group_of(member));
-    let Some(Batch { mut parts, keys, .. }) = group.queue.lock().batches.pop_front() else { return };
+    let Some(Batch { mut parts, weight, .. }) = group.queue.lock().batches.pop_front() else { return };
     let slow = |part: &mut Part| replicas.nodes[part.node].is_lagging();
     let apart: Vec<_> = parts.extract_if(.., slow).take(MOST_APART).collect();
     let together = async {
         match <[Part; 1]>::try_from(parts) {
             Ok([only]) => ask_owner(&replicas, only, room).await,
             Err(none) if none.is_empty() => drop(room),
-            Err(parts) => ask_relay(&replicas, group, parts, keys, room).await,
+            Err(parts) => ask_relay(&replicas, group, parts, weight, room).await,
         }
     };
     join(together, ask_owners(&replicas, apart)).await;
@@ -81,11 +81,11 @@ async fn ask_owner(replicas: &Replicas, mut part: Part, room: Room<'_>) {
     part.land(owner, answer);
 }
 
-async fn ask_relay(replicas: &Replicas, group: &Group, parts: Vec<Part>, keys: usize, room: Room<'_>) {
+async fn ask_relay(replicas: &Replicas, group: &Group, parts: Vec<Part>, weight: usize, room: Room<'_>) {
     metrics::counter!("flotilla_view_read_requests_total", "route" => "relayed").increment(1);
     let (requests, mut readers): (Vec<_>, Vec<_>) =
         parts.into_iter().map(|part| ((part.node, part.request), part.readers)).unzip();
-    let request = Relay { wait: group.wait() + WAIT_PER_KEY * keys as u32, requests };
+    let request = Relay { wait: group.wait() + WAIT_PER_KEY * weight as u32, requests };
     let started = Instant::now();
     let relay = group.rota.relay(started, |member| !replicas.nodes[member].is_shunned());
 

@@ -10,14 +10,14 @@ use crate::{
 };
 use flotilla_protocol::{
     Slot,
-    rpc::shard::{Read, ShardError, Values},
+    rpc::shard::{PIECE_BYTES, Read, ShardError, Values},
 };
 use futures::{FutureExt, TryFutureExt, future::pending};
 use std::{collections::VecDeque, ops::RangeInclusive};
 use tokio::sync::oneshot;
 
-/// The most keys in one request.
-pub(crate) const MAX_READ_KEYS: usize = 4096;
+/// The most [weight](Read::weight) in one request.
+const MAX_READ_WEIGHT: usize = PIECE_BYTES >> 10;
 /// Enough to fill a round trip of a few milliseconds, and few enough not to delay the log's traffic by more.
 pub(crate) const READS_IN_FLIGHT: usize = 64;
 /// Likewise for questions about history, which clients can ask without limit and which must not hold up reads.
@@ -31,7 +31,7 @@ pub(crate) struct Queue {
 
 pub(crate) struct Batch {
     window: RangeInclusive<Slot>,
-    pub keys: usize,
+    pub weight: usize,
     pub parts: Vec<Part>,
 }
 
@@ -56,16 +56,27 @@ pub(crate) struct Seat {
     overdue: oneshot::Receiver<()>,
 }
 
+/// Cuts keys into lists that each fit in one request.
+pub(crate) fn requests(keys: &[ChainKey]) -> impl Iterator<Item = &[ChainKey]> {
+    let mut weight = keys.first().map_or(0, Read::weight);
+    keys.chunk_by(move |_, next| {
+        let fits = weight + Read::weight(next) <= MAX_READ_WEIGHT;
+        weight = Read::weight(next) + if fits { weight } else { 0 };
+        fits
+    })
+}
+
 impl Queue {
-    /// Adds at most [`MAX_READ_KEYS`] keys to a batch that waits, or starts one.
+    /// Adds one of the lists from [`requests`] to a batch that waits, or starts one.
     pub fn join(&mut self, node: NodeId, window: &RangeInclusive<Slot>, keys: &[ChainKey]) -> Seat {
-        let fits = |batch: &Batch| batch.window == *window && batch.keys + keys.len() <= MAX_READ_KEYS;
+        let weight: usize = keys.iter().map(Read::weight).sum();
+        let fits = |batch: &Batch| batch.window == *window && batch.weight + weight <= MAX_READ_WEIGHT;
         let place = self.batches.iter().position(fits).unwrap_or_else(|| {
-            self.batches.push_back(Batch { window: window.clone(), keys: 0, parts: Vec::new() });
+            self.batches.push_back(Batch { window: window.clone(), weight: 0, parts: Vec::new() });
             self.batches.len() - 1
         });
-        let Batch { keys: count, parts, .. } = &mut self.batches[place];
-        *count += keys.len();
+        let Batch { weight: total, parts, .. } = &mut self.batches[place];
+        *total += weight;
         let place = parts.iter().position(|part| part.node == node).unwrap_or_else(|| {
             let request = Read { oldest: *window.start(), newest: *window.end(), keys: Vec::new() };
             parts.push(Part { node, request, readers: Readers::default() });

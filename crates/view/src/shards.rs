@@ -7,7 +7,8 @@ use crate::{
     ChainKey, flight,
     groups::Rota,
     lookups::Lookups,
-    pacing::{MAX_READ_KEYS, Seat},
+    pacing::{Seat, requests},
+    pieces::{join_pages, join_pieces},
     replicas::{NodeId, Replicas},
 };
 use flotilla_net::Network;
@@ -48,7 +49,7 @@ pub(crate) struct Waits {
 
 pub(crate) const SMALL: Waits = Waits { hedge: None, give_up: Duration::from_secs(3) };
 const BLOCK: Waits = Waits { hedge: Some(Duration::from_millis(500)), give_up: Duration::from_secs(20) };
-/// A witness is large, and the node may still be working on it.
+/// For each piece of a witness. The node may still be working on the first.
 const WITNESS: Waits = Waits { hedge: Some(Duration::from_millis(1500)), give_up: Duration::from_secs(20) };
 
 /// Why no copy answered: a node's own reason if any gave one, or else the last failure.
@@ -123,9 +124,21 @@ impl Shards {
         avoid: &[String],
     ) -> Result<(bytes::Bytes, String), FetchError> {
         let nodes = &self.replicas.nodes;
-        let avoided = (0..nodes.len()).filter(|id| avoid.contains(&nodes[*id].name)).collect();
-        let (witness, node) = self.ask(request.shard, request, WITNESS, avoided).await?;
-        Ok((witness, nodes[node].name.clone()))
+        let mut tried: Vec<_> = (0..nodes.len()).filter(|id| avoid.contains(&nodes[*id].name)).collect();
+        let mut failure = FetchError::NoCopy(request.shard);
+        loop {
+            let (first, id) = match self.ask(request.shard, &request.piece(0), WITNESS, tried.clone()).await {
+                Ok(answer) => answer,
+                Err(error) => return Err(failure.or_later(error)),
+            };
+            let node = &nodes[id];
+            let piece = |number| async move { node.call(&request.piece(number), WITNESS).await };
+            match join_pieces(first, piece).await {
+                Ok(witness) => return Ok((witness, node.name.clone())),
+                Err(error) => failure = failure.or_later(error),
+            }
+            tried.push(id);
+        }
     }
 
     /// Looks for a transaction in a chain's final blocks.
@@ -148,7 +161,8 @@ impl Shards {
         let bits = self.replicas.bits(chain);
         let shard = Shard { chain, bits, index: (slot % (1 << bits)) as u8 };
         let waits = if frame.is_some() { SMALL } else { BLOCK };
-        Ok(self.ask(shard, &Parts { chain, slot, frame }, waits, Vec::new()).await?.0)
+        let page = |request| async move { Ok(self.ask(shard, &request, waits, Vec::new()).await?.0) };
+        join_pages(Parts::of(chain, slot, frame), page).await
     }
 
     /// The newest final slot that some copy of every shard can serve, if each has a copy that answers.
@@ -206,14 +220,9 @@ impl Shards {
             by_node.entry(node.ok_or(shard)).or_default().push(key);
         }
         let (answers, mut reads) = (FuturesUnordered::new(), Vec::new());
-        for (node, mut keys) in by_node {
+        for (node, keys) in by_node {
             match node {
-                Ok(node) => {
-                    while keys.len() > MAX_READ_KEYS {
-                        reads.push((node, keys.split_off(keys.len() - MAX_READ_KEYS)));
-                    }
-                    reads.push((node, keys));
-                }
+                Ok(node) => reads.extend(requests(&keys).map(|keys| (node, keys.to_vec()))),
                 Err(shard) => {
                     answers
                         .push(ready(vec![Err(Unfetched { keys, error: FetchError::NoCopy(shard) })]).boxed());

@@ -8,7 +8,7 @@ use flotilla_net::{
 use flotilla_protocol::{
     Chain, Key, Params, Shard, StateReader, Value,
     cluster::Role,
-    rpc::shard::{Progress, Read, ShardError, Values, Witness},
+    rpc::shard::{PIECE_BYTES, Piece, Progress, Read, ShardError, Values, Witness, WitnessPiece},
 };
 use flotilla_view::{ChainKey, FetchError, LoadError, Shards, SharedView};
 use futures::{FutureExt, StreamExt, future::join_all};
@@ -25,6 +25,8 @@ enum Mood {
     Behind,
     /// Answers with one value too few.
     Short,
+    /// Gives only the first piece of a witness.
+    Fading,
 }
 
 #[derive(Default)]
@@ -51,15 +53,26 @@ fn keys() -> Vec<ChainKey> {
 async fn read(node: Arc<Mutex<StandIn>>, shard: Shard, request: Read) -> Result<Values, ShardError> {
     node.lock().reads += 1;
     assert!(request.keys.iter().all(|(_, key)| shard.contains(&key.path())));
+    assert!(
+        request.keys.iter().filter(|(_, key)| matches!(key, Key::Code(_))).count() * 24_576 <= PIECE_BYTES
+    );
     let mut values: Vec<_> = request.keys.iter().map(|(_, key)| value_of(key)).collect();
     let mood = node.lock().mood;
     match mood {
-        Mood::Well => {}
+        Mood::Well | Mood::Fading => {}
         Mood::Paused => std::future::pending().await,
         Mood::Behind => return Err(ShardError::Behind),
         Mood::Short => _ = values.pop(),
     }
     Ok(Values { slot: request.newest, values })
+}
+
+/// A node's witness is its name, a letter to a piece.
+fn piece(node: &Mutex<StandIn>, name: &str, number: usize) -> Result<Piece, ShardError> {
+    match node.lock().mood {
+        Mood::Fading if number > 0 => Err(ShardError::Failed("faded".into())),
+        _ => Ok(Piece { bytes: vec![name.as_bytes()[number]].into(), count: name.len() }),
+    }
 }
 
 impl Rig {
@@ -73,9 +86,12 @@ impl Rig {
         for (reached, spec) in [9, 4, 3, 7].into_iter().zip(specs) {
             let (node, stand_in) = (cluster.node(&spec.name), Arc::<Mutex<StandIn>>::default());
             nodes.push(stand_in.clone());
+            let witness = stand_in.clone();
             let router = Router::new()
                 .route(move |request: Read| read(stand_in.clone(), spec.shards[0], request))
-                .route(move |_: Witness| std::future::ready(Ok(spec.name.clone().into())))
+                .route(move |WitnessPiece { number, .. }| {
+                    std::future::ready(piece(&witness, &spec.name, number))
+                })
                 .route(move |_: Progress| std::future::ready(Ok(reached)));
             tokio::spawn(async move { node.serve(router).await });
         }
@@ -170,4 +186,26 @@ async fn a_witness_can_be_asked_of_another_copy() {
     asked.sort();
     assert_eq!(asked, ["chain-2", "chain-3"]);
     assert_eq!(rig.shards.witness(&request, &asked).await, Err(FetchError::NoCopy(shard)));
+}
+
+#[tokio::test]
+async fn a_witness_that_breaks_off_comes_whole_from_another_copy() {
+    let rig = Rig::start().await;
+    let request = Witness { shard: Shard { chain: CHAIN, bits: 1, index: 1 }, slot: 1, record: B256::ZERO };
+    for (fading, other) in [(2, "chain-3"), (3, "chain-2")] {
+        (0..4)
+            .for_each(|id| rig.nodes[id].lock().mood = if id == fading { Mood::Fading } else { Mood::Well });
+        for _ in 0..2 {
+            assert_eq!(rig.shards.witness(&request, &[]).await, Ok((other.into(), other.into())));
+        }
+    }
+}
+
+#[tokio::test]
+async fn reads_of_code_are_cut_to_fit_a_piece() {
+    let rig = Rig::start().await;
+    let code = (0..3000).map(|number| (CHAIN, Key::Code(U256::from(number).into())));
+    let keys = Vec::from_iter(code.chain(keys()));
+    let values = rig.shards.read_at(0, &keys).await.unwrap();
+    assert!(values.into_iter().eq(keys.iter().map(|(_, key)| value_of(key))));
 }

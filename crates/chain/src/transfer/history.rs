@@ -19,6 +19,7 @@ use flotilla_protocol::{
     rpc::shard::{Parts, ShardError, Witness},
 };
 use flotilla_trie::{Accesses, verify};
+use flotilla_view::{join_pages, join_pieces};
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use std::{
@@ -143,8 +144,9 @@ impl Blocks<'_> {
             if holder.name == self.node.spec.name || self.failed.lock().contains(&*holder.name) {
                 continue;
             }
-            let answer =
-                call(&self.node.net.peer(holder), &Parts { chain, slot, frame: None }, CALL_TIMEOUT).await;
+            let peer = &self.node.net.peer(holder);
+            let page = |request| async move { call(peer, &request, CALL_TIMEOUT).await };
+            let answer = join_pages(Parts::of(chain, slot, None), page).await;
             match answer.map(|stored| Vec::from_iter(stored.into_iter().map(|stored| stored.part))) {
                 Ok(parts) if summary.commits_to(&parts) => return parts,
                 wrong => {
@@ -197,8 +199,18 @@ async fn witness(
 ) -> Result<Result<Vec<u8>, Slot>, String> {
     let (mut kept_from, mut failure) = (Slot::MAX, None);
     for (place, peer) in copies.in_turn() {
-        let cause = match peer.call(request, CALL_TIMEOUT).await {
-            Ok(Ok(witness)) => {
+        let piece = |number| async move { call(peer, &request.piece(number), CALL_TIMEOUT).await };
+        let whole = match peer.call(&request.piece(0), CALL_TIMEOUT).await {
+            Ok(Ok(first)) => join_pieces(first, piece).await,
+            Ok(Err(ShardError::Pruned { oldest })) => {
+                kept_from = kept_from.min(oldest);
+                continue;
+            }
+            Ok(Err(refusal)) => Err(refusal.to_string()),
+            Err(error) => Err(error.to_string()),
+        };
+        let cause = match whole {
+            Ok(witness) => {
                 let (expected, shard) = (expected.clone(), request.shard);
                 match in_thread(move || Ok(expected.is_proved_by(shard, &witness).then(|| witness.into())))
                     .await
@@ -207,12 +219,7 @@ async fn witness(
                     _ => format!("its witness for {shard} in slot {} is wrong", request.slot),
                 }
             }
-            Ok(Err(ShardError::Pruned { oldest })) => {
-                kept_from = kept_from.min(oldest);
-                continue;
-            }
-            Ok(Err(refusal)) => refusal.to_string(),
-            Err(error) => error.to_string(),
+            Err(cause) => cause,
         };
         copies.blame(place);
         failure = Some(format!("{}: {cause}", peer.name()));

@@ -15,6 +15,7 @@ use crate::{
 use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_protocol::{ChainRoots, Shard, Slot};
+use flotilla_view::join_pieces;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{
     collections::BTreeMap,
@@ -90,8 +91,10 @@ async fn fetch(
     slot: Slot,
     fetched: mpsc::Sender<Bytes>,
 ) -> Result<(), Failure> {
-    let request = move |number| Slice { shard, slices, number, slot };
-    let ask = |number| copies.persist(move || copies.ask_any(request(number)));
+    let piece = move |number, piece| {
+        copies.persist(move || copies.ask_any(Slice { shard, slices, number, slot, piece }))
+    };
+    let ask = |number| async move { join_pieces(piece(number, 0).await?, |next| piece(number, next)).await };
     let mut answers = stream::iter(0..slices.buckets()).map(ask).buffered(SLICES_AT_ONCE);
     while let Some(slice) = answers.try_next().await? {
         if fetched.send(slice).await.is_err() {

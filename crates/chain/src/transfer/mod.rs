@@ -22,8 +22,7 @@ use crate::{
     service::Reply,
     state::{Grid, Size},
 };
-use bytes::Bytes;
-use flotilla_protocol::{Shard, Slot, request};
+use flotilla_protocol::{Shard, Slot, request, rpc::shard::Piece};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -46,5 +45,7 @@ struct Slice {
     slices: Grid,
     number: usize,
     slot: Slot,
+    /// A slice has several only if someone has crowded it, by choosing keys for their paths.
+    piece: usize,
 }
-request!(Slice, "chain.slice", Reply<Bytes>);
+request!(Slice, "chain.slice_piece", Reply<Piece>);

@@ -6,9 +6,11 @@ use crate::{
     state::{ReadBuffer, Size, State, leaves},
     stored::Stored,
 };
-use bytes::Bytes;
 use flotilla_net::Router;
-use flotilla_protocol::{Shard, Slot, rpc::shard::ShardError};
+use flotilla_protocol::{
+    Shard, Slot,
+    rpc::shard::{Piece, ShardError},
+};
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
@@ -63,8 +65,8 @@ async fn lapse(pins: Weak<Pins>, slot: Slot) {
 async fn slice(
     service: Service,
     pins: Arc<Pins>,
-    Slice { shard, slices, number, slot }: Slice,
-) -> Reply<Bytes> {
+    Slice { shard, slices, number, slot, piece }: Slice,
+) -> Reply<Piece> {
     let stored = pins.lock().get(&slot).map(|(stored, _)| stored.clone());
     let stored = stored.ok_or(ShardError::Failed("the slot is not pinned".into()))?;
     if slices.shard.bits.saturating_add(slices.levels) > MAX_SLICE_BITS || number >= slices.buckets() {
@@ -83,7 +85,9 @@ async fn slice(
             let slice = state.slice(slices, number, slot, &mut buffer)?;
             slice.into_iter().for_each(|leaf| leaves::put(&mut bytes, leaf));
         }
-        Ok(Ok(bytes.into()))
+        let mut pieces = bytes.chunks(MAX_SLICE_BYTES as usize);
+        let count = pieces.len();
+        Ok(Ok(Piece { bytes: pieces.nth(piece).unwrap_or_default().to_vec().into(), count }))
     };
     service.on_disk(Lane::Copy, read).await
 }

@@ -1,6 +1,7 @@
 //! Chain nodes on a real log. The test plays the builder, the verifiers and the clients.
 
 mod copy;
+mod large;
 #[path = "../support/mod.rs"]
 mod support;
 
@@ -14,6 +15,7 @@ use flotilla_protocol::{
     *,
 };
 use flotilla_trie::verify;
+use flotilla_view::{join_pages, join_pieces};
 use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
 use support::*;
 use tokio::{task::JoinHandle, time::sleep};
@@ -119,7 +121,12 @@ impl Rig {
 
     /// Seals a new slot, letting `spoil` change each of its encoded parts.
     async fn seal_with(&mut self, spoil: impl Fn(EncodedPart) -> EncodedPart) {
-        for parts in &self.model.grow(3, 200).frames {
+        self.model.grow(3, 200);
+        self.seal_newest(spoil).await;
+    }
+
+    async fn seal_newest(&mut self, spoil: impl Fn(EncodedPart) -> EncodedPart) {
+        for parts in &self.model.at(self.model.newest()).frames {
             let encode = |part: &Part| {
                 let (info, encoded) = part.encode();
                 let encoded = spoil(encoded);
@@ -158,18 +165,21 @@ impl Rig {
             (Tip::open(reorg.open.clone(), params().chains), self.builder.appender(self.epoch));
     }
 
-    fn witness(&self, shard: Shard, slot: Slot) -> Witness {
-        Witness { shard, slot, record: self.records[slot as usize] }
+    /// Asks for the first piece.
+    fn witness(&self, shard: Shard, slot: Slot) -> WitnessPiece {
+        Witness { shard, slot, record: self.records[slot as usize] }.piece(0)
     }
 
     async fn expect_witnesses(&self, name: &str, slot: Slot) {
         for &shard in &self.log.nodes.cluster.node(name).unwrap().shards {
-            let witness = loop {
+            let first = loop {
                 match self.ask(name, self.witness(shard, slot)).await {
                     Err(ShardError::Behind | ShardError::OtherBranch) if slot == self.model.newest() => {}
                     witness => break witness.unwrap(),
                 }
             };
+            let piece = |number| self.ask(name, WitnessPiece { number, ..self.witness(shard, slot) });
+            let witness = join_pieces(first, piece).await.unwrap();
             let proved = verify(shard, &witness, &self.model.at(slot).accesses(shard.chain)).unwrap();
             let root = |slot| self.model.at(slot).roots[shard.chain.index()].shards[usize::from(shard.index)];
             assert_eq!((proved.before, proved.after), (root(slot - 1), root(slot)));
@@ -198,9 +208,13 @@ impl Rig {
             let listings: usize = (1..=slot).map(|slot| 2 * self.model.at(slot).block(chain).count()).sum();
             let counted = self.locate(Sought { chain, hash: OFTEN_DROPPED, through: slot }).await;
             assert_eq!(counted.drops, listings.try_into().unwrap_or(u8::MAX));
-            assert_eq!(self.ask("whole", Parts { chain, slot, frame: Some(1) }).await.unwrap(), block[1..2]);
-            assert_eq!(self.ask("whole", Parts { chain, slot, frame: None }).await, Ok(block));
+            assert_eq!(self.parts(Parts::of(chain, slot, Some(1))).await.unwrap(), block[1..2]);
+            assert_eq!(self.parts(Parts::of(chain, slot, None)).await, Ok(block));
         }
+    }
+
+    async fn parts(&self, request: Parts) -> Result<Vec<StoredPart>, ShardError> {
+        join_pages(request, |request| self.ask("whole", request)).await
     }
 
     async fn locate(&self, sought: Sought) -> Sighting {
@@ -251,8 +265,9 @@ async fn refuses_what_it_cannot_answer() {
     assert_eq!(read(0, vec![(other, key(1))]).await, ShardError::NotHeld);
     assert_eq!(read(0, (0..100).map(|number| (held, key(number))).collect()).await, ShardError::NotHeld);
     assert_eq!(read(0, vec![(held, key(1)); MAX_READ_KEYS + 1]).await, ShardError::TooLarge);
+    assert_eq!(read(0, vec![(held, Key::Code(Default::default())); 1000]).await, ShardError::TooLarge);
     assert_eq!(read(2, Vec::new()).await, ShardError::Behind);
-    assert_eq!(rig.ask("left", Parts { chain: held, slot: 5, frame: None }).await, Err(ShardError::Behind));
+    assert_eq!(rig.ask("left", Parts::of(held, 5, None)).await, Err(ShardError::Behind));
     assert_eq!(rig.ask("left", rig.witness(all_shards()[4], 0)).await, Err(ShardError::NotHeld));
 }
 

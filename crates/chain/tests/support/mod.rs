@@ -95,8 +95,14 @@ impl Model {
 
     /// Adds a slot whose parts each write up to this many keys. Some writes delete, and a few are large.
     pub fn grow(&mut self, frames: u32, writes: usize) -> &ModelSlot {
+        self.grow_with(frames, writes, |_| {})
+    }
+
+    /// The same, letting `change` add to each part.
+    pub fn grow_with(&mut self, frames: u32, writes: usize, change: impl FnMut(&mut Part)) -> &ModelSlot {
         let frames = (0..frames).map(|frame| CHAINS.map(|(chain, _)| self.part(chain, frame, writes)).into());
         let mut next = ModelSlot { frames: frames.collect(), ..self.at(self.newest()).clone() };
+        next.frames.iter_mut().flatten().for_each(change);
         for (chain, _) in CHAINS {
             let accesses = next.accesses(chain);
             next.states[chain.index()].apply(&accesses);

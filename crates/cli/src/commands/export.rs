@@ -4,7 +4,10 @@ use crate::{cluster_dir::ClusterDir, export_dir, operator::Operator};
 use anyhow::{Context, Result, ensure};
 use flotilla_protocol::Slot;
 use flotilla_verifier::{Export, Sources};
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 /// How long to wait for the verdicts on a slot that is sealed.
 const VERDICT_PATIENCE: Duration = Duration::from_secs(30);
@@ -28,18 +31,23 @@ pub async fn run(Args { dir, slot, out }: Args) -> Result<()> {
     Ok(())
 }
 
+/// Only the wait for verdicts has a time limit. A large slot takes as long as it takes.
 pub async fn fetch(operator: &Operator, slot: Slot) -> Result<Export> {
     let sources = Sources::new(&operator.net, operator.cluster.clone());
+    let deadline = Instant::now() + VERDICT_PATIENCE;
     let once_verified = async {
         loop {
             let sealed = sources.log.status().await?.sealed;
             ensure!(slot <= sealed, "the newest sealed slot is {sealed}");
-            match Export::fetch(&sources, slot).await? {
-                Some(export) => return Ok(export),
-                None => tokio::time::sleep(Duration::from_millis(200)).await,
+            if let Some(export) = Export::fetch(&sources, slot).await? {
+                return Ok(export);
             }
+            ensure!(
+                Instant::now() < deadline,
+                "it is not verified yet; `flotilla status` says what it waits for"
+            );
+            tokio::time::sleep(Duration::from_millis(200)).await;
         }
     };
-    let fetched = tokio::time::timeout(VERDICT_PATIENCE, once_verified).await;
-    fetched.context("it is not verified yet").flatten().with_context(|| format!("cannot export slot {slot}"))
+    once_verified.await.with_context(|| format!("cannot export slot {slot}"))
 }

@@ -2,11 +2,16 @@
 //!
 //! State is spread over a chain's shards by key. History is spread too: the block of slot `s` is on shard
 //! `s mod shards`, and a transaction's index entry is on the shard that contains its hash.
+//!
+//! No answer grows with a slot: witnesses come in [`Piece`]s, blocks in [`Page`]s, and reads are limited by weight.
 
 use crate::{Chain, EncodedPart, Key, RecordHash, Shard, Slot, Totals, Value, request, rpc::Request};
 use alloy_primitives::TxHash;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
+
+/// About how much one answer holds.
+pub const PIECE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ShardError {
@@ -34,6 +39,13 @@ pub struct Read {
     pub keys: Vec<(Chain, Key)>,
 }
 request!(Read, "shard.read", Result<Values, ShardError>);
+
+impl Read {
+    /// The most KiB that a key's value takes, which is what a read's size is counted in.
+    pub fn weight((_, key): &(Chain, Key)) -> usize {
+        if matches!(key, Key::Code(_)) { 24 } else { 1 }
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Values {
@@ -69,15 +81,36 @@ impl Relayable for Progress {
     const RELAY_METHOD: &'static str = "shard.relay_progress";
 }
 
-/// One shard's witness for a sealed record, which `flotilla-trie` decodes.
-/// The node waits a little for a record that it is still working on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Names one shard's witness for a sealed record, which `flotilla-trie` decodes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Witness {
     pub shard: Shard,
     pub slot: Slot,
     pub record: RecordHash,
 }
-request!(Witness, "shard.witness", Result<bytes::Bytes, ShardError>);
+
+impl Witness {
+    pub fn piece(self, number: usize) -> WitnessPiece {
+        WitnessPiece { witness: self, number }
+    }
+}
+
+/// The node waits a little for a record that it is still working on.
+/// Copies may cut a witness differently, so all its pieces must come from one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WitnessPiece {
+    pub witness: Witness,
+    pub number: usize,
+}
+request!(WitnessPiece, "shard.witness_piece", Result<Piece, ShardError>);
+
+/// One of the pieces of some bytes. They are numbered from 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub bytes: bytes::Bytes,
+    /// How many there are in all.
+    pub count: usize,
+}
 
 /// Looks for transactions in the final blocks of any chains on this node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,14 +144,29 @@ pub struct Location {
     pub frame: u32,
 }
 
-/// The parts of one final block, or only the one from `frame`.
+/// The parts that one final block has in some frames.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Parts {
     pub chain: Chain,
     pub slot: Slot,
-    pub frame: Option<u32>,
+    pub frames: RangeInclusive<u32>,
 }
-request!(Parts, "shard.parts", Result<Vec<StoredPart>, ShardError>);
+request!(Parts, "shard.parts_page", Result<Page, ShardError>);
+
+impl Parts {
+    /// All of a block's, or only the one from `frame`.
+    pub fn of(chain: Chain, slot: Slot, frame: Option<u32>) -> Self {
+        Self { chain, slot, frames: frame.map_or(0..=u32::MAX, |frame| frame..=frame) }
+    }
+}
+
+/// The first of the parts that were asked for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub parts: Vec<StoredPart>,
+    /// The frame to go on from, if there are more.
+    pub next: Option<u32>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredPart {

@@ -1,11 +1,20 @@
-//! `flotilla status`: who leads, how far the slots have come, and which nodes answer.
+//! `flotilla status`: who leads, how far the slots have come, which nodes answer, and what holds finality up.
+
+mod stall;
 
 use crate::{
     cluster_dir::ClusterDir,
     operator::{NodeState, Operator},
 };
 use anyhow::{Context, Result, ensure};
+use flotilla_protocol::cluster::Role;
+use flotilla_verifier::{GetReport, Report};
+use futures::future::join_all;
 use serde_json::json;
+use stall::Facts;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,7 +28,8 @@ pub struct Args {
 pub async fn run(Args { dir, json }: Args) -> Result<()> {
     let operator = Operator::open(&dir)?;
     let log = operator.log();
-    let (status, full, states) = tokio::join!(log.status(), log.full_nodes(), operator.node_states());
+    let (status, full, states, reports) =
+        tokio::join!(log.status(), log.full_nodes(), operator.node_states(), reports(&operator));
     ensure!(
         states.iter().any(|(_, state)| *state != NodeState::Unreachable),
         "no node of {} answers; `flotilla up` or `flotilla node` starts them",
@@ -29,6 +39,15 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     let trouble: Vec<_> = trouble.map(|(node, state)| format!("{} is {state}", node.name)).collect();
     let status = status.with_context(|| format!("the log gives no status ({})", trouble.join(", ")))?;
     let full = full?;
+    // A reorg may have dropped the slot just now.
+    let telling = log.header(stall::telling_slot(&status)).await?;
+    let opened =
+        telling.and_then(|info| UNIX_EPOCH.checked_add(Duration::from_secs(info.header.env.timestamp)));
+    let age = opened.and_then(|opened| SystemTime::now().duration_since(opened).ok()).unwrap_or_default();
+    let cluster = &operator.cluster;
+    let stall =
+        Facts { cluster, status: &status, age, states: &states, full_log_nodes: &full, reports: &reports }
+            .stall();
 
     if json {
         let nodes =
@@ -43,6 +62,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
             "final_slot": status.finalized,
             "archived_slot": status.archived,
             "full_log_nodes": full,
+            "stall": stall,
             "nodes": nodes.collect::<Vec<_>>(),
         });
         println!("{status:#}");
@@ -62,5 +82,17 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     println!("nodes       {} of {} ready", states.len() - trouble.len(), states.len());
     trouble.iter().for_each(|line| println!("            {line}"));
     full.iter().for_each(|name| println!("            {name} has a nearly full disk"));
+    if let Some(stall) = stall {
+        println!("stalled     {}", stall.to_string().replace('\n', "\n            "));
+    }
     Ok(())
+}
+
+/// From the verifiers that answer and have work.
+async fn reports(operator: &Operator) -> Vec<(&str, Report)> {
+    let verifiers = operator.cluster.with_role(Role::Verifier);
+    let asked = verifiers.map(async |node| {
+        Some((&*node.name, operator.net.peer(node).call(&GetReport, REPORT_TIMEOUT).await.ok()??))
+    });
+    join_all(asked).await.into_iter().flatten().collect()
 }

@@ -1,0 +1,50 @@
+//! What a verifier tells the operator about the oldest record that is not verified.
+
+use crate::FetchError;
+use flotilla_protocol::{Chain, ChainSet, Shard, Slot, request};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The answer is `None` if every sealed record is verified.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetReport;
+request!(GetReport, "verifier.report", Option<Report>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub slot: Slot,
+    /// The chains that have no verdict yet.
+    pub missing: ChainSet,
+    pub disputed: bool,
+    /// Whether this verifier is at work on it.
+    pub working: bool,
+    pub obstacles: Vec<Obstacle>,
+}
+
+/// The last failure to get something that the verifier still lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Obstacle {
+    /// The shard whose witness it lacks, or `None` if it was the log that failed.
+    pub shard: Option<Shard>,
+    pub error: String,
+}
+
+/// One record's obstacles: at most one for each chain, and one for the log. Clones share them.
+#[derive(Clone, Default)]
+pub(crate) struct Obstacles(Arc<Mutex<BTreeMap<Option<Chain>, Obstacle>>>);
+
+impl Obstacles {
+    pub fn note(&self, error: &FetchError) {
+        let shard = error.shard();
+        self.0.lock().insert(shard.map(|shard| shard.chain), Obstacle { shard, error: error.to_string() });
+    }
+
+    pub fn clear(&self, chain: Option<Chain>) {
+        self.0.lock().remove(&chain);
+    }
+
+    pub fn list(&self) -> Vec<Obstacle> {
+        self.0.lock().values().cloned().collect()
+    }
+}
