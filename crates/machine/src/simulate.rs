@@ -1,6 +1,6 @@
 //! Unsigned calls: `eth_call`, `eth_estimateGas` and `eth_createAccessList`.
 
-use crate::{Env, Error, Machine, Outcome, Status, tx::Tx};
+use crate::{Env, Error, Machine, Outcome, Status, Touch, tx::Tx};
 use alloy_eips::{
     eip2930::{AccessList, AccessListItem},
     eip7702::SignedAuthorization,
@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// An estimate may be this fraction above the least gas that works, as in geth (1.5%).
 const ESTIMATE_SLACK_DIVISOR: u64 = 66;
-/// A list changes gas, and gas can change the path taken. This bounds the search for a stable one.
+/// A list changes gas, and gas can change the path taken. After this many rounds only the declaration grows.
 const ACCESS_LIST_ROUNDS: usize = 4;
 
 /// A transaction that nobody signed. As in geth, its nonce is not checked, its sender may be a contract, and
@@ -154,29 +154,31 @@ impl Machine {
                 state,
                 &Tx { access_list: &list, also_declared: env.chains, ..affordable },
             )?;
-            let wider = self.widen(env, call, &list, implied, &outcome);
-            rounds_left -= 1;
-            if wider == list || rounds_left == 0 {
+            rounds_left = rounds_left.saturating_sub(1);
+            let chains = outcome.executed.touched().difference(implied);
+            let touches = if rounds_left > 0 { &outcome.access.touches[..] } else { &[] };
+            let wider = self.widen(env, call, &list, chains, touches);
+            if wider == list {
                 return Ok((list, outcome));
             }
             list = wider;
         }
     }
 
-    /// Adds what `outcome` touched to `list`, apart from the `implied` chains and accounts that are warm anyway.
+    /// Adds `chains` and `touches` to `list`, apart from accounts that are warm anyway.
     fn widen(
         &self,
         env: &Env,
         call: &Unsigned,
         list: &AccessList,
-        implied: ChainSet,
-        outcome: &Outcome,
+        chains: ChainSet,
+        touches: &[Touch],
     ) -> AccessList {
         let mut items = BTreeMap::<Address, BTreeSet<B256>>::new();
         for item in list.iter() {
             items.entry(item.address).or_default().extend(&item.storage_keys);
         }
-        for chain in outcome.executed.touched().difference(implied).iter() {
+        for chain in chains.iter() {
             items.entry(SYSTEM_ADDRESS).or_default().insert(U256::from(chain.id()).into());
         }
         let starts_warm = |address: Address| {
@@ -184,7 +186,7 @@ impl Machine {
                 || call.to.to() == Some(&address)
                 || self.is_precompile(&address)
         };
-        for touch in outcome.access.touches.iter().filter(|touch| touch.chain == call.chain) {
+        for touch in touches.iter().filter(|touch| touch.chain == call.chain) {
             let gains_code = touch
                 .after
                 .as_ref()

@@ -106,3 +106,23 @@ fn a_trace_is_one_tree_that_shows_which_chain_failed() {
     ];
     assert_eq!(path, expected);
 }
+
+/// Each list changes the gas left, and so the slot that is read. The crossing happens only once the list is long.
+#[test]
+fn a_list_that_never_settles_still_declares_every_chain() {
+    for spent in (20_000..40_000).step_by(1_000) {
+        let (mut network, call) = three_hops();
+        let is_rich = asm().push(1_000_000 - spent).ops(&[GAS, GT]);
+        network.deploy(A, X, asm().ops(&[GAS, SLOAD]).then(is_rich).if_zero(asm().call_on(C, Z)));
+        let call = Unsigned { gas: 1_000_000, ..call };
+        let (list, outcome) =
+            network.machine.create_access_list(&network.env, &network.state, &call).unwrap();
+        let listed = Unsigned { access_list: Some(list), ..call };
+        let real = network.machine.call(&network.env, &network.state, &listed).unwrap();
+        assert_eq!(
+            (real.status, real.executed.gas_used),
+            (Status::Success, outcome.executed.gas_used),
+            "{spent}"
+        );
+    }
+}
