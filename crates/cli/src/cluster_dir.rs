@@ -79,6 +79,10 @@ impl ClusterDir {
         self.config().exists()
     }
 
+    pub fn holds_keys(&self) -> bool {
+        self.keys().read_dir().is_ok_and(|mut files| files.next().is_some())
+    }
+
     pub fn create(
         &self,
         cluster: &Cluster,
@@ -108,7 +112,7 @@ impl ClusterDir {
 
     /// The transport, speaking as the named node or as the operator.
     pub fn network(&self, name: &str) -> Result<Network> {
-        Ok(Network::new(Identity::load(&self.keys(), name)?))
+        Ok(Network::new(Identity::load(&self.keys(), name)?.with_params(&self.cluster()?.params)))
     }
 
     pub fn genesis(&self) -> Result<Genesis> {

@@ -11,7 +11,13 @@ use bytes::Bytes;
 use flotilla_protocol::cluster::NodeSpec;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use std::{collections::HashMap, io, sync::Arc, time::Duration};
+use rustls::{AlertDescription::NoApplicationProtocol, Error::AlertReceived};
+use std::{
+    collections::{BTreeSet, HashMap},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     net::TcpStream,
     sync::watch,
@@ -26,15 +32,19 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a failed attempt to connect, calls fail at once for this long.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
 
+/// The nodes that turned the last attempt to connect away because their parameters differ.
+pub(crate) type Mismatched = watch::Sender<BTreeSet<String>>;
+
 pub(crate) struct TlsTransport {
+    mismatched: Mismatched,
     connector: TlsConnector,
     isolation: Isolation,
     pools: Mutex<HashMap<(String, String, u16), Arc<Pool>>>,
 }
 
 impl TlsTransport {
-    pub fn new(identity: &Identity, isolation: Isolation) -> Self {
-        Self { connector: identity.client.clone().into(), isolation, pools: Mutex::default() }
+    pub fn new(identity: &Identity, isolation: Isolation, mismatched: Mismatched) -> Self {
+        Self { mismatched, connector: identity.client.clone().into(), isolation, pools: Mutex::default() }
     }
 }
 
@@ -43,6 +53,7 @@ impl Transport for TlsTransport {
         let new = || Pool {
             dialer: Dialer {
                 to: to.clone(),
+                mismatched: self.mismatched.clone(),
                 connector: self.connector.clone(),
                 isolation: self.isolation.clone(),
             }
@@ -118,6 +129,7 @@ impl Pool {
 
 struct Dialer {
     to: NodeSpec,
+    mismatched: Mismatched,
     connector: TlsConnector,
     isolation: Isolation,
 }
@@ -142,7 +154,14 @@ impl Dialer {
         self.isolation.wait_out().await;
         let name = Caller::node(&self.to).server_name().map_err(io::Error::other)?;
         let socket = TcpStream::connect((self.to.host.as_str(), self.to.port)).await?;
-        let mut stream = self.connector.connect(name, wire::socket(socket)?).await?;
+        let stream = self.connector.connect(name, wire::socket(socket)?).await;
+        let cause = stream.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
+        if let Some(AlertReceived(NoApplicationProtocol)) = cause {
+            self.mismatched.send_if_modified(|nodes| nodes.insert(self.to.name.clone()));
+            return Err(io::Error::other("the `params` in its config differ from those here"));
+        }
+        let mut stream = stream?;
+        self.mismatched.send_if_modified(|nodes| nodes.remove(&self.to.name));
         stream.get_mut().1.set_buffer_limit(Some(wire::WRITE_BYTES));
         Ok(Connection::start(stream, self.isolation.clone()).into())
     }

@@ -4,7 +4,10 @@
 //! `<name>.<role>.flotilla`, so a node learns a caller's role even if its own config does not list the caller.
 //! An identity file is PEM: the private key, its certificate, and then the authority's certificate.
 
-use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+use flotilla_protocol::{
+    Params, RecordHeader,
+    cluster::{Cluster, NodeSpec, Role},
+};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
@@ -35,6 +38,10 @@ pub enum KeyError {
     Name(String),
     #[error("bad key or certificate: {0}")]
     Invalid(String),
+    #[error("{0} is missing, and is needed to make a key for {1}: put it back until this command has run")]
+    NoAuthority(PathBuf, String),
+    #[error("{0} did not sign the key of {1}, so it belongs to another cluster")]
+    OtherAuthority(PathBuf, String),
 }
 
 fn invalid(cause: impl ToString) -> KeyError {
@@ -91,6 +98,12 @@ impl Authority {
         KeyPair::generate_for(&PKCS_ED25519).map(Self).map_err(invalid)
     }
 
+    fn signed(&self, identity: &str) -> Result<bool, KeyError> {
+        let [_, root] = certificates(identity)?;
+        let root = webpki::anchor_from_trusted_cert(&root).map_err(invalid)?;
+        Ok(root.subject_public_key_info.ends_with(self.0.public_key_raw()))
+    }
+
     /// A new identity, as the contents of its file.
     pub fn issue(&self, holder: &Caller) -> Result<String, KeyError> {
         let name = &*holder.name;
@@ -113,18 +126,32 @@ impl Authority {
     }
 }
 
-/// Makes sure that `dir` holds `authority.pem`, `operator.pem` and `<name>.pem` for each node, readable only
-/// by their owner. Files that exist are kept, so this also issues keys for nodes added later.
+/// Makes sure that `dir` holds `operator.pem`, and `<name>.pem` for each node, readable only by their owner.
+/// Keys that exist are kept, and new ones are signed by the same `authority.pem`. That is made only if there are none.
 pub fn write_keys(dir: &Path, cluster: &Cluster) -> Result<(), KeyError> {
-    fs::create_dir_all(dir).map_err(file_error(dir))?;
-    create_missing(dir, AUTHORITY, || Ok(Authority::generate()?.0.serialize_pem()))?;
+    let holders = cluster.nodes.iter().map(Caller::node).chain([Caller::operator()]);
+    let (kept, missing): (Vec<_>, Vec<_>) = holders.partition(|holder| path_of(dir, &holder.name).exists());
+    let Some(newcomer) = missing.first() else { return Ok(()) };
+    let authority_path = path_of(dir, AUTHORITY);
+    if !authority_path.exists() {
+        if !kept.is_empty() {
+            return Err(KeyError::NoAuthority(authority_path, newcomer.name.to_string()));
+        }
+        fs::create_dir_all(dir).map_err(file_error(dir))?;
+        create(&authority_path, &Authority::generate()?.0.serialize_pem())?;
+    }
     let authority = Authority(KeyPair::from_pem(&read(dir, AUTHORITY)?).map_err(invalid)?);
-    let mut holders = cluster.nodes.iter().map(Caller::node).chain([Caller::operator()]);
-    holders.try_for_each(|holder| {
-        let pem = authority.issue(&holder)?;
-        create_missing(dir, &holder.name, || Ok(pem))
-    })?;
+    for Caller { name, .. } in kept {
+        if !authority.signed(&read(dir, &name)?)? {
+            return Err(KeyError::OtherAuthority(authority_path, name.to_string()));
+        }
+    }
+    missing.iter().try_for_each(|holder| create(&path_of(dir, &holder.name), &authority.issue(holder)?))?;
     fs::File::open(dir).and_then(|dir| dir.sync_all()).map_err(file_error(dir))
+}
+
+fn path_of(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("{name}.pem"))
 }
 
 fn file_error(path: &Path) -> impl Fn(io::Error) -> KeyError {
@@ -132,23 +159,20 @@ fn file_error(path: &Path) -> impl Fn(io::Error) -> KeyError {
 }
 
 fn read(dir: &Path, name: &str) -> Result<String, KeyError> {
-    let path = dir.join(format!("{name}.pem"));
+    let path = path_of(dir, name);
     fs::read_to_string(&path).map_err(file_error(&path))
 }
 
-fn create_missing(
-    dir: &Path,
-    name: &str,
-    contents: impl FnOnce() -> Result<String, KeyError>,
-) -> Result<(), KeyError> {
-    let path = dir.join(format!("{name}.pem"));
-    if path.exists() {
-        return Ok(());
-    }
-    let contents = contents()?;
-    let file = fs::File::options().write(true).create_new(true).mode(0o600).open(&path);
+fn create(path: &Path, contents: &str) -> Result<(), KeyError> {
+    let file = fs::File::options().write(true).create_new(true).mode(0o600).open(path);
     file.and_then(|mut file| file.write_all(contents.as_bytes()).and_then(|()| file.sync_all()))
-        .map_err(file_error(&path))
+        .map_err(file_error(path))
+}
+
+/// An identity's own certificate, and its authority's.
+fn certificates(pem: &str) -> Result<[CertificateDer<'static>; 2], KeyError> {
+    let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+    certificates.map_err(invalid)?.try_into().map_err(|_| invalid("an identity has exactly two certificates"))
 }
 
 /// What one node, or the operator, needs to prove who it is and to recognise the rest of its cluster.
@@ -165,11 +189,17 @@ impl Identity {
         Self::from_pem(&read(dir, name)?)
     }
 
+    /// Makes it connect only with those that have the same parameters. They are offered as TLS's application protocol.
+    pub fn with_params(mut self, params: &Params) -> Self {
+        let protocol = format!("flotilla/{:x}", RecordHeader::genesis(params).hash()).into_bytes();
+        Arc::make_mut(&mut self.client).alpn_protocols = vec![protocol.clone()];
+        Arc::make_mut(&mut self.server).alpn_protocols = vec![protocol];
+        self
+    }
+
     pub fn from_pem(pem: &str) -> Result<Self, KeyError> {
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(invalid)?;
-        let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
-        let [own, root] = <[_; 2]>::try_from(certificates.map_err(invalid)?)
-            .map_err(|_| invalid("an identity has exactly two certificates"))?;
+        let [own, root] = certificates(pem)?;
         let holder =
             Caller::of_certificate(&own).ok_or_else(|| invalid("it does not name a Flotilla node"))?;
 

@@ -1,6 +1,10 @@
 //! Typed calls to other nodes.
 
-use crate::{Caller, Identity, MAX_MESSAGE_BYTES, Refusal, client::TlsTransport, isolation::Isolation};
+use crate::{
+    Caller, Identity, MAX_MESSAGE_BYTES, Refusal,
+    client::{Mismatched, TlsTransport},
+    isolation::Isolation,
+};
 use bytes::Bytes;
 use flotilla_protocol::{cluster::NodeSpec, codec, rpc::Request};
 use futures::future::BoxFuture;
@@ -56,18 +60,25 @@ pub struct Network {
     transport: Arc<dyn Transport>,
     pub(crate) identity: Option<Identity>,
     pub(crate) isolation: Isolation,
+    pub(crate) mismatched: Mismatched,
 }
 
 impl Network {
     pub fn new(identity: Identity) -> Self {
-        let isolation = Isolation::default();
-        let transport = Arc::new(TlsTransport::new(&identity, isolation.clone()));
-        Self { holder: identity.holder.clone(), transport, identity: Some(identity), isolation }
+        let (isolation, mismatched) = (Isolation::default(), Mismatched::default());
+        let transport = Arc::new(TlsTransport::new(&identity, isolation.clone(), mismatched.clone()));
+        Self { holder: identity.holder.clone(), transport, identity: Some(identity), isolation, mismatched }
     }
 
     /// A network with no sockets.
     pub fn simulated(holder: Caller, transport: Arc<dyn Transport>) -> Self {
-        Self { holder, transport, identity: None, isolation: Isolation::default() }
+        Self {
+            holder,
+            transport,
+            identity: None,
+            isolation: Isolation::default(),
+            mismatched: Mismatched::default(),
+        }
     }
 
     /// The name that other nodes see.

@@ -20,6 +20,19 @@ impl Node {
     pub async fn serve(&self, router: Router) -> Result<(), ServeError> {
         server::serve(&self.spec, &self.net, control::add_routes(router, self)).await
     }
+
+    /// Returns if most voters turn this node away for having other parameters, and names them.
+    pub async fn outvoted_on_params(&self) -> Vec<&str> {
+        let voters = || self.cluster.nodes.iter().filter(|node| node.voter).map(|node| node.name.as_str());
+        let mut mismatched = self.net.mismatched.subscribe();
+        loop {
+            let against: Vec<_> = voters().filter(|name| mismatched.borrow().contains(*name)).collect();
+            if against.len() > voters().count() / 2 {
+                return against;
+            }
+            _ = mismatched.changed().await;
+        }
+    }
 }
 
 /// Whether a node can do its job now. Starts false. Clones share the flag.

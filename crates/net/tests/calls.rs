@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use flotilla_net::{
-    CallError, Caller, Identity, Network, OPERATOR, Peer, Refusal, Router,
+    CallError, Caller, Identity, KeyError, Network, OPERATOR, Peer, Refusal, Router,
     control::{Isolate, Probe},
     testing::{TestCluster, cluster, specs},
     write_keys,
@@ -146,4 +146,25 @@ async fn isolation_needs_fault_injection() {
     let test = TestCluster::of(config);
     let _server = start(&test).await;
     assert!(!server_of(&test, &test.operator()).call(&Isolate { duration: LONG }, LONG).await.unwrap());
+}
+
+#[test]
+fn new_keys_need_the_authority_that_signed_the_others() {
+    let (ours, theirs, test) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), two_nodes());
+    let authority = ours.path().join("authority.pem");
+    [&ours, &theirs].iter().for_each(|dir| write_keys(dir.path(), &test.cluster).unwrap());
+    let offline = std::fs::read(&authority).unwrap();
+    std::fs::remove_file(&authority).unwrap();
+    write_keys(ours.path(), &test.cluster).expect("no key is needed");
+
+    let larger = cluster(Params::default(), specs(Role::Log, 2));
+    assert!(matches!(write_keys(ours.path(), &larger), Err(KeyError::NoAuthority(..))));
+    assert!(!authority.exists());
+    std::fs::copy(theirs.path().join("authority.pem"), &authority).unwrap();
+    assert!(matches!(write_keys(ours.path(), &larger), Err(KeyError::OtherAuthority(..))));
+    assert!(!ours.path().join("log-1.pem").exists());
+
+    std::fs::write(&authority, offline).unwrap();
+    write_keys(ours.path(), &larger).unwrap();
+    assert!(Identity::load(ours.path(), "log-1").is_ok());
 }

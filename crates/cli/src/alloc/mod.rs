@@ -1,8 +1,8 @@
-//! The files of `--alloc`: geth's `alloc`, alone or inside a genesis file.
+//! The files of `--alloc`: geth's `alloc`, alone or inside a genesis file, or a state dump of geth or anvil.
 
 use crate::files;
-use alloy_primitives::{Address, Bytes, U64, U256};
-use anyhow::{Context, Result, ensure};
+use alloy_primitives::{Address, B256, Bytes, U64, U256, b256, keccak256};
+use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_protocol::{
     Chain, SYSTEM_ADDRESS,
     genesis::{Alloc, Genesis, GenesisAccount},
@@ -10,6 +10,9 @@ use flotilla_protocol::{
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::Value;
 use std::{collections::BTreeMap, path::Path};
+
+/// Ethereum's root of an account with no storage.
+const EMPTY_TRIE: B256 = b256!("0x56e81f171bcc55a6ff8345e692c0f86e5b48e01b996cadc001622fb5e363b421");
 
 /// A misspelt key is refused, since the account would silently lose that field.
 #[derive(Default, Deserialize)]
@@ -19,11 +22,19 @@ struct Listed {
     nonce: Option<U64>,
     code: Option<Bytes>,
     storage: Option<BTreeMap<HexWord, HexWord>>,
+    /// A dump's hashes of the two, which show whether it left them out.
+    #[serde(rename = "codeHash")]
+    code_hash: Option<B256>,
+    root: Option<B256>,
     /// Other clients' files have these notes.
     #[serde(rename = "comment")]
     _comment: IgnoredAny,
     #[serde(rename = "privateKey", alias = "secretKey")]
     _key: IgnoredAny,
+    #[serde(rename = "address")]
+    _address: IgnoredAny,
+    #[serde(rename = "key")]
+    _path: IgnoredAny,
 }
 
 /// Hex with `0x`, or else decimal.
@@ -64,10 +75,19 @@ impl TryFrom<String> for HexWord {
     }
 }
 
-impl From<Listed> for GenesisAccount {
-    fn from(Listed { balance, nonce, code, storage, .. }: Listed) -> Self {
-        let storage = storage.into_iter().flatten().map(|(slot, word)| (slot.0, word.0)).collect();
-        Self { balance: balance.0, nonce: nonce.unwrap_or_default(), code: code.unwrap_or_default(), storage }
+impl Listed {
+    fn into_account(self) -> Result<GenesisAccount> {
+        let Self { balance, nonce, code, storage, code_hash, root, .. } = self;
+        let storage: BTreeMap<_, _> =
+            storage.into_iter().flatten().map(|(slot, word)| (slot.0, word.0)).collect();
+        let code = code.unwrap_or_default();
+        ensure!(
+            code_hash.is_none_or(|hash| hash == keccak256(&code)),
+            "`code` does not have the `codeHash`: dump the code too"
+        );
+        let lacks_storage = storage.is_empty() && root.is_some_and(|root| root != EMPTY_TRIE);
+        ensure!(!lacks_storage, "it has a `root` but no `storage`: dump the storage too");
+        Ok(GenesisAccount { balance: balance.0, nonce: nonce.unwrap_or_default(), code, storage })
     }
 }
 
@@ -86,10 +106,18 @@ pub fn add(genesis: &mut Genesis, argument: &str, chains: u8) -> Result<()> {
 }
 
 fn parse(file: &Value) -> Result<Alloc> {
-    let listed: BTreeMap<Address, Listed> =
-        serde_path_to_error::deserialize(file.get("alloc").unwrap_or(file))?;
-    ensure!(!listed.contains_key(&SYSTEM_ADDRESS), "{SYSTEM_ADDRESS} is the system contract's address");
-    Ok(listed.into_iter().map(|(address, account)| (address, account.into())).collect())
+    ensure!(file.get("next").is_none_or(Value::is_null), "this dump is one page of several: it has a `next`");
+    let accounts = file.get("alloc").or(file.get("accounts")).unwrap_or(file).as_object();
+    let accounts = accounts
+        .context("expected a JSON object of accounts by address, alone or under `alloc` or `accounts`")?;
+    let account = |(key, fields): (&String, &Value)| {
+        let address: Address = key.parse().ok().with_context(|| format!("{key:?} is not an address"))?;
+        ensure!(address != SYSTEM_ADDRESS, "{SYSTEM_ADDRESS} is the system contract's address");
+        let listed: Listed =
+            serde_path_to_error::deserialize(fields).map_err(|error| anyhow!("{key}.{error}"))?;
+        Ok((address, listed.into_account().map_err(|error| anyhow!("{key}: {error}"))?))
+    };
+    accounts.iter().map(account).collect()
 }
 
 #[cfg(test)]

@@ -46,3 +46,40 @@ fn a_balance_that_is_blank_or_inexact_is_refused() {
     assert_eq!(balance(r#""100000000000000000001""#).unwrap().balance, U256::from(10u128.pow(20) + 1));
     assert_eq!(balance("18446744073709551615").unwrap().balance, U256::from(u64::MAX));
 }
+
+#[test]
+fn state_dumps_give_their_accounts() {
+    let (code, slot) = (Bytes::from([0x5f]), B256::with_last_byte(1).to_string());
+    let expected = GenesisAccount {
+        balance: U256::from(16),
+        nonce: U64::from(1),
+        code: code.clone(),
+        storage: [(U256::from(1), U256::from(0x2a))].into(),
+    };
+    let anvil =
+        json!({"nonce": 1, "balance": "0x10", "code": code, "storage": {&slot: B256::with_last_byte(0x2a)}});
+    let geth = json!({
+        "nonce": 1, "balance": "16", "code": code, "storage": {&slot: "2a"},
+        "root": B256::repeat_byte(1), "codeHash": keccak256(&code), "address": HOLDER, "key": keccak256(HOLDER),
+    });
+    for fields in [anvil, geth] {
+        let dump =
+            json!({"root": "0x01", "block": {"number": "0x1"}, "accounts": {HOLDER.to_string(): fields}});
+        assert_eq!(parse(&dump).unwrap(), [(HOLDER, expected.clone())].into());
+    }
+    assert!(account(json!({"balance": "1", "root": EMPTY_TRIE, "codeHash": keccak256([])})).is_ok());
+}
+
+#[test]
+fn a_dump_that_is_not_whole_is_refused() {
+    for (file, cause) in [
+        (json!({"accounts": {HOLDER.to_string(): {"codeHash": keccak256([0x5f])}}}), "dump the code too"),
+        (json!({"accounts": {HOLDER.to_string(): {"root": B256::repeat_byte(1)}}}), "dump the storage too"),
+        (json!({"accounts": {}, "next": "AAE="}), "one page of several"),
+        (json!({"accounts": {"pre(0x01)": {}}}), r#""pre(0x01)" is not an address"#),
+        (json!("0x1f8b08"), "expected a JSON object of accounts"),
+    ] {
+        let error = parse(&file).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}

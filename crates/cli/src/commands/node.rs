@@ -1,7 +1,7 @@
 //! `flotilla node`: runs one role until it fails or is killed.
 
 use crate::{cluster_dir::ClusterDir, headroom, local, monitor, node_lock};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use flotilla_builder::TrialCommand;
 use flotilla_net::{Node, Ready};
 use flotilla_protocol::cluster::Role;
@@ -56,6 +56,9 @@ pub fn run(Args { dir, name, data_dir }: Args) -> Result<()> {
         let node = Node { spec, cluster: cluster.into(), data_dir, net, ready: Ready::default() };
         tokio::select! {
             stopped = monitor::serve(&node, recorder) => stopped,
+            voters = node.outvoted_on_params() => {
+                bail!("the `params` in config.toml differ from those of {}: copy theirs", voters.join(" and "))
+            }
             stopped = run_role(node.clone(), &dir) => stopped,
         }
     });

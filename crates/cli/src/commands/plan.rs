@@ -34,6 +34,10 @@ pub fn run(Args { machines, dir, port, archive, add, sharding, origin }: Args) -
     let mut machines = layout::read_machines(&machines)?;
     if add {
         let mut cluster = dir.cluster()?;
+        ensure!(
+            machines.is_empty() || dir.holds_keys(),
+            "the cluster's keys/ is missing, and new nodes need keys from its authority.pem"
+        );
         for machine in &machines {
             ensure!(
                 !machine.roles.is_empty() && !machine.roles.contains(&Role::Chain),
@@ -50,6 +54,7 @@ pub fn run(Args { machines, dir, port, archive, add, sharding, origin }: Args) -
         layout::choose_roles(&mut machines, copies);
         let blueprint = origin.blueprint()?;
         let nodes = layout::lay_out(&machines, blueprint.chains, &sharding, copies, port)?;
+        layout::check_voters_apart(&nodes)?;
         blueprint.create(&dir, nodes, archive)?;
     }
     print_plan(&dir.cluster()?);

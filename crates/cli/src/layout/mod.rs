@@ -6,8 +6,9 @@ mod shards;
 pub use machines::{Machine, choose_roles, read_machines};
 pub use shards::Sharding;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use flotilla_protocol::cluster::{NodeSpec, Role};
+use std::collections::HashSet;
 
 /// A machine's ports lie in `port..port + PORT_RANGE`: first JSON-RPC, then node-to-node, then metrics.
 pub const PORT_RANGE: u16 = 1000;
@@ -34,11 +35,29 @@ pub fn lay_out(
     for machine in machines {
         add_nodes(&mut nodes, machine);
     }
-    let voters = if nodes.iter().filter(|node| node.role == Role::Log).count() >= 5 { 5 } else { 3 };
-    nodes.iter_mut().filter(|node| node.role == Role::Log).take(voters).for_each(|node| node.voter = true);
+    choose_voters(&mut nodes);
     sharding.place(chains, copies, &mut nodes)?;
     assign_ports(&mut nodes, port)?;
     Ok(nodes)
+}
+
+/// The first log node of each of five machines, or else of three. With fewer machines, the first log nodes.
+fn choose_voters(nodes: &mut [NodeSpec]) {
+    let mut hosts = HashSet::new();
+    let logs = nodes.iter_mut().filter(|node| node.role == Role::Log);
+    let (apart, rest): (Vec<_>, Vec<_>) = logs.partition(|node| hosts.insert(node.host.clone()));
+    let candidates = if apart.len() >= 3 { apart } else { apart.into_iter().chain(rest).collect() };
+    let voters = if candidates.len() >= 5 { 5 } else { 3 };
+    candidates.into_iter().take(voters).for_each(|node| node.voter = true);
+}
+
+pub fn check_voters_apart(nodes: &[NodeSpec]) -> Result<()> {
+    let mut hosts = HashSet::new();
+    let Some(node) = nodes.iter().find(|node| node.voter && !hosts.insert(&node.host)) else { return Ok(()) };
+    bail!(
+        "two of the log's voters would be on {}, and would fail together: give the role \"log\" to three machines",
+        node.host
+    )
 }
 
 /// Appends a machine's nodes, numbering each role on from those already there. Ports are left at zero.

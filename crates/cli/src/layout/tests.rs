@@ -1,6 +1,5 @@
 use super::*;
 use flotilla_protocol::{Chain, ChainSet, Shard};
-use std::collections::HashSet;
 
 fn machines(count: usize, copies: usize) -> Vec<Machine> {
     let machine = |n| Machine { host: format!("m{n}"), cores: 2 + n % 7, memory_gib: 8, roles: Vec::new() };
@@ -69,4 +68,24 @@ fn too_few_machines_for_the_copies_is_an_error() {
     let error =
         lay_out(&machines(3, 4), 8, &Sharding { copies: None, bits: 0, hot: vec![] }, 4, 9000).unwrap_err();
     assert_eq!(error.to_string(), "4 copies need 4 separate chain machines");
+}
+
+#[test]
+fn voters_are_chosen_from_separate_machines_or_the_plan_is_refused() {
+    let voters = |logs: &[usize]| {
+        let machine = |(n, logs): (usize, &usize)| Machine {
+            host: format!("m{n}"),
+            cores: 4,
+            memory_gib: 8,
+            roles: [vec![Role::Log; *logs], vec![Role::Chain]].concat(),
+        };
+        let machines: Vec<_> = logs.iter().enumerate().map(machine).collect();
+        let nodes = lay_out(&machines, 4, &Sharding { copies: None, bits: 0, hot: vec![] }, 2, 9000)?;
+        check_voters_apart(&nodes).map(|()| hosts(nodes.iter().filter(|node| node.voter)).join(" "))
+    };
+    assert_eq!(voters(&[3, 1, 1]).unwrap(), "m0 m1 m2");
+    assert_eq!(voters(&[2, 2, 1, 1, 1]).unwrap(), "m0 m1 m2 m3 m4");
+    for logs in [[3, 0, 0], [2, 1, 0]] {
+        assert!(voters(&logs).unwrap_err().to_string().starts_with("two of the log's voters would be on m0"));
+    }
 }

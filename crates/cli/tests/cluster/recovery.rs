@@ -81,3 +81,17 @@ fn up_resumes_after_a_stop_with_every_receipt() {
     gateway.reaches("final", &new);
     assert_eq!(fees_paid(&gateway, "finalized"), 321);
 }
+
+#[test]
+fn a_node_with_other_parameters_stops_and_says_why() {
+    let cluster = Cluster::up(&["--slot-ms", "1000", "--chains", "2"]);
+    let config = cluster.dir.path().join("config.toml");
+    let edited = std::fs::read_to_string(&config).unwrap().replace("base_fee = 1000000", "base_fee = 7");
+    std::fs::write(&config, edited).unwrap();
+    for node in ["builder-1", "gateway-1", "verifier-0", "chain-0"].map(|name| cluster.node(name)) {
+        node.kill();
+        until("it has stopped", || (!node.is_running()).then_some(()));
+        let printed = exits(1, &mut cluster.command(&["node", "--name", &node.name]));
+        assert!(printed.contains("the `params` in config.toml differ from those of log-"), "{printed}");
+    }
+}
