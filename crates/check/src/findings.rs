@@ -10,6 +10,8 @@ const EXAMPLES: usize = 3;
 const EXAMPLE_CHARS: usize = 2_000;
 /// The promise that goes beyond slot order, and so is reported apart.
 const REAL_TIME_PROMISE: u8 = 15;
+/// The rule that applies to every send.
+pub(crate) const OUTCOME_RULE: &str = "outcome times";
 
 macro_rules! violations {
     ($($promise:literal $variant:ident $name:literal: $meaning:literal,)*) => {
@@ -54,9 +56,10 @@ violations! {
     7 RevocationHidden "revocation-hidden": "Clients could not learn of a revocation, or of the transaction's new outcome.",
     7 BranchWithoutReorg "branch-without-reorg": "A new branch began although nobody had caused a reorg.",
     8 RefusedExecuted "refused-executed": "A transaction is final although every send of it was refused.",
-    8 SilentlyDropped "silently-dropped": "With no fault in force, a send was neither refused nor executed.",
+    8 SilentlyDropped "silently-dropped": "A send was neither refused nor executed.",
+    8 SlowOutcome "slow-outcome": "A send had no receipt or definite refusal within 1 s, or within 10 s near a fault.",
     8 CrossChainShed "cross-chain-shed": "Overload was met by refusing cross-chain transactions first.",
-    8 SlowRefusal "slow-refusal": "Refusals for overload took over 100 ms, although the gateway answered other requests.",
+    8 SlowRefusal "slow-refusal": "Refusals for overload took over 100 ms, or over 2.1 s near a fault.",
     8 NoRetryTime "no-retry-time": "A refusal for overload did not say when to try again.",
     8 Collapsed "collapsed": "Offered more, the network served under 80% of its earlier rate, or under 25% of one class's.",
     8 NoRecovery "no-recovery": "Service had not returned 10 s after a surge, or by the end of the run.",
@@ -66,7 +69,8 @@ violations! {
     11 ConflictingAnswers "conflicting-answers": "Two answers for one position on one branch differ.",
     12 Starved "starved": "Unrelated traffic lost its rate when load on a hot pool rose.",
     12 Delayed "delayed": "Unrelated traffic waited far longer when load on a hot pool rose.",
-    13 Backlog "backlog": "Finality fell further and further behind, or a receipt's slot never became final.",
+    13 Backlog "backlog": "Verification fell further and further behind.",
+    13 NeverFinal "never-final": "A receipt had not become final when its client gave up.",
     14 AppliedTwice "applied-twice": "A transaction is in the final records more than once.",
     14 NeverSent "never-sent": "A final transaction was not sent by any client.",
     14 InvalidTransaction "invalid-transaction": "A final transaction has a wrong signer, home chain or nonce, or could not pay.",
@@ -81,11 +85,83 @@ pub struct Occurrences {
     pub examples: Vec<String>,
 }
 
+/// Which limit a rule applied to something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rigour {
+    Strict,
+    /// The limit for the time near a fault.
+    Widened,
+    /// The promise does not cover it.
+    Unjudged,
+}
+
+impl Rigour {
+    pub fn pick<T>(self, strict: T, widened: T) -> Option<T> {
+        match self {
+            Self::Strict => Some(strict),
+            Self::Widened => Some(widened),
+            Self::Unjudged => None,
+        }
+    }
+}
+
+/// How much of its subject a rule with a limit judged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage {
+    pub strict: u64,
+    /// Under the limit for the time near a fault.
+    pub widened: u64,
+    pub unjudged: u64,
+}
+
+impl Coverage {
+    pub(crate) fn of(rigour: Rigour, count: u64) -> Self {
+        let [strict, widened, unjudged] = [Rigour::Strict, Rigour::Widened, Rigour::Unjudged]
+            .map(|it| if it == rigour { count } else { 0 });
+        Self { strict, widened, unjudged }
+    }
+}
+
+impl std::iter::Sum for Coverage {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, part| Self {
+            strict: sum.strict + part.strict,
+            widened: sum.widened + part.widened,
+            unjudged: sum.unjudged + part.unjudged,
+        })
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let all = self.strict + self.widened + self.unjudged;
+        // Rounded down, so that 100% means all.
+        let percent = |part: u64| (1000 * part / all.max(1)) as f64 / 10.0;
+        write!(f, "{}% of {all}", percent(self.strict + self.widened))?;
+        if self.widened > 0 { write!(f, " ({}% near a fault)", percent(self.widened)) } else { Ok(()) }
+    }
+}
+
+/// Why a check did not pass.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// Each kind of violation, with its count.
+    #[error("a promise was broken: {0}")]
+    Broken(String),
+    #[error("part of the replay is missing")]
+    Gaps,
+    #[error("the history has no send that could be judged")]
+    NothingJudged,
+}
+
 /// The result of a check.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Findings {
     /// How many of each kind of thing were compared, so that an empty check cannot pass for a clean one.
     pub compared: BTreeMap<String, u64>,
+    /// The share of the run that each rule with a limit judged.
+    #[serde(default)]
+    pub judged: BTreeMap<String, Coverage>,
     pub found: BTreeMap<Violation, Occurrences>,
     /// What could not be checked, and why.
     pub skipped: Vec<String>,
@@ -95,6 +171,21 @@ pub struct Findings {
 }
 
 impl Findings {
+    pub fn verdict(&self) -> Result<(), Failure> {
+        let broken = self.found.iter().filter(|(violation, _)| violation.promise() != REAL_TIME_PROMISE);
+        let kinds: Vec<_> =
+            broken.map(|(violation, seen)| format!("{} ({})", violation.name(), seen.count)).collect();
+        if !kinds.is_empty() {
+            Err(Failure::Broken(kinds.join(", ")))
+        } else if self.has_gaps {
+            Err(Failure::Gaps)
+        } else if self.judged.get(OUTCOME_RULE).is_some_and(|sends| sends.strict + sends.widened == 0) {
+            Err(Failure::NothingJudged)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Breaches of promises 1 to 14.
     pub fn violations(&self) -> u64 {
         self.count(|promise| promise != REAL_TIME_PROMISE)
@@ -114,6 +205,10 @@ impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let compared: Vec<_> = self.compared.iter().map(|(what, count)| format!("{count} {what}")).collect();
         writeln!(f, "Compared {}.", compared.join(", "))?;
+        let judged: Vec<_> = self.judged.iter().map(|(rule, share)| format!("{rule} {share}")).collect();
+        if !judged.is_empty() {
+            writeln!(f, "Judged {}.", judged.join(", "))?;
+        }
         for skipped in &self.skipped {
             writeln!(f, "Not checked: {skipped}.")?;
         }
@@ -143,6 +238,12 @@ impl Tally {
 
     pub fn compared(&self, what: &str, count: usize) {
         *self.0.lock().compared.entry(what.into()).or_default() += count as u64;
+    }
+
+    pub fn judged(&self, rule: &str, more: Coverage) {
+        let mut findings = self.0.lock();
+        let so_far = findings.judged.entry(rule.into()).or_default();
+        *so_far = [*so_far, more].into_iter().sum();
     }
 
     pub fn skip(&self, what: String) {

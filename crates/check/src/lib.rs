@@ -14,13 +14,13 @@ mod signers;
 mod source;
 mod state;
 
-pub use findings::{Findings, Occurrences, Violation};
+pub use findings::{Coverage, Failure, Findings, Occurrences, Violation};
 pub use share::{Scope, Share};
 pub use source::{FinalSlot, Gateways, RecordReader, Source, SourceError};
 pub use state::ColdFormula;
 
 use flotilla_load::history::HistoryError;
-use flotilla_protocol::{Params, Slot, genesis::GenesisState};
+use flotilla_protocol::{Params, Slot, cluster::NodeSpec, genesis::GenesisState};
 use signers::Signer;
 use std::path::{Path, PathBuf};
 
@@ -29,6 +29,8 @@ pub struct Evidence<'a> {
     /// A history directory or file. With none, only the records are judged.
     pub history: Option<&'a Path>,
     pub params: &'a Params,
+    /// They tell which faults left the cluster unable to serve.
+    pub nodes: &'a [NodeSpec],
     /// Held in memory, at about 80 bytes a key.
     pub genesis: &'a dyn GenesisState,
     /// The rest of a genesis that is too big to hold. With it, state roots cannot be compared.
@@ -99,7 +101,7 @@ pub fn check(
             let history = history::History::read(path, &ledger, &tally)?;
             signers::recover(evidence, &ledger, &history.unvouched, &tally)?;
             ledger.writes.trace(history.keys_read(), &origins)?;
-            history::judge(&history, &ledger, &tally);
+            history::judge(&history, &ledger, evidence.nodes, &tally);
             Ok::<_, Error>(())
         })?,
         None if is_alone => tally.skip("what clients were told, because there is no history".into()),

@@ -42,7 +42,7 @@ impl Network {
         // 1.
         frame.pay(data_gas(input))?;
         if far == frame.chain {
-            return self.on_far_chain(frame, &crossing);
+            return self.all_or_nothing(frame, &crossing);
         }
         frame.pay(CROSSING_GAS)?;
         // 2.
@@ -56,11 +56,7 @@ impl Network {
         let request = CallRequest { kind, caller, to, value, gas, depth, origin_chain, input };
         self.journal.borrow_mut().enter(frame.chain, far, request);
 
-        let snapshot = self.snapshot(self.declared);
-        let result = self.on_far_chain(frame, &crossing);
-        if result.is_err() {
-            self.restore(snapshot);
-        }
+        let result = self.all_or_nothing(frame, &crossing);
         let failed = if self.undeclared.is_some() { CallOutcome::Undeclared } else { CallOutcome::Failure };
         let spent = gas - frame.gas.remaining();
         let (outcome, gas_used, gas_refunded, output) = match &result {
@@ -70,6 +66,12 @@ impl Network {
         };
         self.journal.borrow_mut().exit(CallResponse { outcome, gas_used, gas_refunded, output });
         result
+    }
+
+    /// Steps 4 to 7, which are undone together if one fails.
+    fn all_or_nothing(&mut self, frame: &mut Frame, crossing: &Crossing) -> Result<Bytes, Failure> {
+        let snapshot = self.snapshot(self.declared);
+        self.on_far_chain(frame, crossing).inspect_err(|_| self.restore(snapshot))
     }
 
     fn on_far_chain(&mut self, frame: &mut Frame, crossing: &Crossing) -> Result<Bytes, Failure> {

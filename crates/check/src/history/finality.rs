@@ -56,7 +56,7 @@ fn check_notice(case: Case<'_>, notice: &Finality, clock: &Clock) {
 }
 
 fn check_status(case: Case<'_>, send: usize, status: &StatusPoll, clock: &Clock) {
-    let Case { history, ledger, tally } = case;
+    let Case { history, ledger, tally, .. } = case;
     let (hash, fate) = (history.sends[send].hash, case.fate(&history.sends[send]));
     let counts_agree = |fate| status.revisions == ledger.revisions(&hash, fate);
     match (status.state, fate) {

@@ -2,7 +2,7 @@
 //!
 //! Each receipt is compared with its transaction's fate as it is read. Only those that differ are kept.
 
-use super::service::SECOND;
+use super::SECOND;
 use crate::{
     Error,
     findings::{Tally, report},
@@ -10,8 +10,8 @@ use crate::{
 };
 use alloy_primitives::{TxHash, map::HashMap};
 use flotilla_load::history::{
-    self, Answer, Asked, Class, FaultNote, Finality, Head, Item, Micros, Outcome, Places, Plan, ProbeRead,
-    Query, Reader, Receipt, ReorgNotice, SendId, Sent, StateRead, StatusPoll,
+    self, Answer, Asked, Class, FaultNote, Finality, Head, Item, Micros, NEVER, Outcome, Places, Plan,
+    ProbeRead, Query, Reader, Receipt, ReorgNotice, SendId, Sent, StateRead, StatusPoll, Wait,
 };
 use flotilla_protocol::{Chain, ChainSet, Key, Slot};
 use rayon::prelude::*;
@@ -19,7 +19,6 @@ use std::{collections::BTreeMap, path::Path};
 
 /// Stands for `None` in the fields that every send has, where an `Option` would cost gigabytes.
 const NO_PLACE: u32 = u32::MAX;
-const NEVER: Micros = Micros::MAX;
 
 /// One signed transaction. A generator may sign the same bytes twice, so it can stand for several [`Sent`].
 pub struct Send {
@@ -50,6 +49,13 @@ impl Send {
     }
 }
 
+/// One [`Sent`].
+pub struct Attempt {
+    /// An index into [`History::sends`].
+    pub send: u32,
+    pub wait: Wait,
+}
+
 pub struct Received {
     /// An index into [`History::sends`].
     pub send: usize,
@@ -60,11 +66,14 @@ pub struct Received {
 #[derive(Default)]
 pub struct History {
     pub sends: Vec<Send>,
+    pub attempts: Vec<Attempt>,
     /// The receipts that did not become final as given, ordered by send and then by time.
     pub changed: Vec<Received>,
     pub receipts: usize,
     /// How long each refusal for overload took, by the second in which it was sent.
     pub overload_refusals: BTreeMap<Micros, Vec<u32>>,
+    /// The most that a send left behind its schedule, by the second in which it left.
+    pub lateness: BTreeMap<Micros, Micros>,
     /// The final transactions that no send shows to have the signer that their record names, in ascending order.
     pub unvouched: Vec<FateId>,
     pub heads: Vec<Head>,
@@ -90,8 +99,6 @@ struct Loader<'a> {
     /// The send of each final transaction, and of each other one.
     by_fate: Vec<u32>,
     by_hash: HashMap<TxHash, u32>,
-    /// When each [`Sent`] left that is not the first with its bytes.
-    repeats: HashMap<SendId, Micros>,
     tally: &'a Tally,
 }
 
@@ -107,7 +114,7 @@ impl Loader<'_> {
         reader.stream(prepare, |(item, fate)| match item {
             Item::Sent(sent) => places.insert(sent.id, self.add_send(&sent, fate)),
             Item::Answer(answer) => match places.get(answer.id) {
-                Some(send) => self.add_answer(send, answer),
+                Some(attempt) => self.add_answer(attempt, answer),
                 None => unknown = unknown.or(Some(answer.id)),
             },
             Item::Head(head) => self.history.heads.push(head),
@@ -121,7 +128,10 @@ impl Loader<'_> {
         if let Some(id) = unknown {
             return Err(Error::UnknownSend(id));
         }
-        let send = |id: SendId| places.get(id).ok_or(Error::UnknownSend(id));
+        let attempts = &self.history.attempts;
+        let send = |id: SendId| {
+            Ok::<_, Error>(attempts[places.get(id).ok_or(Error::UnknownSend(id))?].send as usize)
+        };
         for item in about_sends {
             match item {
                 Item::Status(status) => self.history.statuses.push((send(status.id)?, status)),
@@ -132,9 +142,12 @@ impl Loader<'_> {
         Ok(ended)
     }
 
+    /// Returns its place among the attempts.
     fn add_send(&mut self, sent: &Sent, fate: Option<FateId>) -> usize {
-        let (Sent { id, hash, signer, home, declared, class, plan, sent, .. }, sends) =
-            (*sent, &mut self.history.sends);
+        let (wait, sends) = (Wait::new(sent), &mut self.history.sends);
+        let Sent { hash, signer, home, declared, class, plan, scheduled, sent, .. } = *sent;
+        let late = self.history.lateness.entry(sent - sent % SECOND).or_default();
+        *late = sent.saturating_sub(scheduled).max(*late);
         let place = match fate {
             Some(fate) => {
                 if self.ledger.fates[fate].signer != signer {
@@ -161,21 +174,22 @@ impl Loader<'_> {
                 fate,
                 receipted,
             });
-        } else {
-            self.repeats.insert(id, sent);
         }
         let send = &mut sends[*place as usize];
         (send.sent, send.unrefused) = (send.sent.min(sent), send.unrefused.saturating_add(1));
-        *place as usize
+        self.history.attempts.push(Attempt { send: *place, wait });
+        self.history.attempts.len() - 1
     }
 
-    fn add_answer(&mut self, index: usize, Answer { id, at, outcome, .. }: Answer) {
-        let Self { history, ledger, repeats, tally, .. } = self;
+    fn add_answer(&mut self, attempt: usize, Answer { at, outcome, .. }: Answer) {
+        let Self { history, ledger, tally, .. } = self;
+        let Attempt { send: index, wait } = &mut history.attempts[attempt];
+        wait.answer(at, &outcome);
+        let (index, sent) = (*index as usize, wait.sent);
         let send = &mut history.sends[index];
         if let Outcome::Refused(cause) = &outcome
             && let Some(advice) = cause.strip_prefix("overloaded")
         {
-            let sent = repeats.remove(&id).unwrap_or(send.sent);
             let time = at.saturating_sub(sent).try_into().unwrap_or(u32::MAX);
             history.overload_refusals.entry(sent - sent % SECOND).or_default().push(time);
             let retry_ms = advice.strip_prefix(": retry in ").and_then(|rest| rest.strip_suffix(" ms"));
@@ -229,16 +243,11 @@ impl History {
     pub fn read(path: &Path, ledger: &Ledger, tally: &Tally) -> Result<Self, Error> {
         let (files, finals) = (history::files(path)?, ledger.fates.all.len());
         // Memory that is never touched costs nothing, and growing would need room for two copies.
-        let history =
-            Self { sends: Vec::with_capacity(finals + finals / 2), first_slot: Slot::MAX, ..Self::default() };
-        let mut loader = Loader {
-            history,
-            ledger,
-            by_fate: vec![NO_PLACE; finals],
-            by_hash: HashMap::default(),
-            repeats: HashMap::default(),
-            tally,
-        };
+        let (sends, attempts) =
+            (Vec::with_capacity(finals + finals / 2), Vec::with_capacity(finals + finals / 2));
+        let history = Self { sends, attempts, first_slot: Slot::MAX, ..Self::default() };
+        let mut loader =
+            Loader { history, ledger, by_fate: vec![NO_PLACE; finals], by_hash: HashMap::default(), tally };
         let (mut generators, mut ended) = (1, 0);
         for file in &files {
             let (reader, this) = (Reader::open(file)?, &mut loader.history);
@@ -267,6 +276,13 @@ impl History {
     pub fn arrivals(&self) -> impl Iterator<Item = (&Send, Micros)> {
         let lasting = self.sends.iter().filter_map(|send| Some((send, send.receipted()?)));
         lasting.chain(self.changed.iter().map(|received| (&self.sends[received.send], received.at)))
+    }
+
+    /// When this send's first receipt arrived, whether or not it lasted.
+    pub fn first_receipt(&self, send: usize) -> Option<Micros> {
+        let changed = self.changed.get(self.changed.partition_point(|received| received.send < send));
+        let changed = changed.filter(|received| received.send == send).map(|received| received.at);
+        changed.into_iter().chain(self.sends[send].receipted()).min()
     }
 
     pub fn keys_read(&self) -> impl Iterator<Item = (Chain, Key)> {

@@ -1,8 +1,10 @@
 //! Judges what clients were told by what the final records say.
 
 mod clock;
+mod conditions;
 mod finality;
 mod index;
+mod outcomes;
 mod overload;
 mod reads;
 mod receipts;
@@ -15,13 +17,19 @@ use crate::{
     findings::Tally,
     ledger::{Fate, Ledger},
 };
+use conditions::Conditions;
+use flotilla_load::history::Micros;
+use flotilla_protocol::cluster::NodeSpec;
 use index::Send;
+
+const SECOND: Micros = 1_000_000;
 
 /// What every check of a history looks at.
 #[derive(Clone, Copy)]
 struct Case<'a> {
     history: &'a History,
     ledger: &'a Ledger,
+    conditions: &'a Conditions<'a>,
     tally: &'a Tally,
 }
 
@@ -31,14 +39,14 @@ impl<'a> Case<'a> {
     }
 }
 
-pub fn judge(history: &History, ledger: &Ledger, tally: &Tally) {
+pub fn judge(history: &History, ledger: &Ledger, nodes: &[NodeSpec], tally: &Tally) {
     if !history.complete {
         tally.skip(
             "that every final transaction was sent, because a generator's history is missing or cut short"
                 .into(),
         );
     }
-    let case = Case { history, ledger, tally };
+    let case = Case { history, ledger, conditions: &Conditions::new(history, nodes), tally };
     let clock = clock::Clock::new(case);
     let forks = reorgs::Forks::new(case, &clock);
     rayon::scope(|scope| {
@@ -46,6 +54,7 @@ pub fn judge(history: &History, ledger: &Ledger, tally: &Tally) {
         scope.spawn(|_| receipts::check(case, &clock, &forks));
         scope.spawn(|_| finality::check(case, &clock));
         scope.spawn(|_| reads::check(case, &clock, &forks));
+        scope.spawn(|_| outcomes::check(case));
         scope.spawn(|_| service::check(case));
         scope.spawn(|_| overload::check(case));
     });

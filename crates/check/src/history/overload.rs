@@ -1,13 +1,14 @@
 //! Whether surges and storms were met as promised. Promises 8 and 12.
 //!
 //! A slow machine must not look like a broken promise. So a window is compared only with what the same cluster did
-//! earlier in the run, and a wait only counts beyond what a trivial request took at the time.
+//! earlier in the run, and a wait only counts beyond how late the generator itself was. Near a fault, each share that
+//! must be served is halved, and each wait may be longer by a takeover's 2 s.
 
 use super::{
-    Case,
-    service::{SECOND, WINDOW, is_calm},
+    Case, SECOND,
+    service::{TAKEOVER_LIMIT, WINDOW},
 };
-use crate::findings::report;
+use crate::findings::{Coverage, Rigour, report};
 use flotilla_load::history::{Class, Micros};
 use std::collections::BTreeMap;
 
@@ -39,10 +40,11 @@ struct Traffic {
     local: Served,
     /// The 90th percentile of the wait for a receipt, without the hot class.
     unrelated_wait: Micros,
+    near_a_fault: bool,
 }
 
 pub fn check(case: Case<'_>) {
-    let windows = calm_windows(case);
+    let windows = judged_windows(case);
     for (&start, now) in &windows {
         let earlier = || windows.range(..start).map(|(_, earlier)| earlier);
         check_kinds(case, start, now);
@@ -60,7 +62,7 @@ pub fn check(case: Case<'_>) {
             [previous, Some(now)].iter().all(|it| it.is_some_and(|it| it.is_within(calm, SAME_RATE)))
         };
         let follows_surge = earlier().any(|surge| !surge.is_within(now, SAME_RATE));
-        if follows_surge && served_in_full.any(is_light) && now.all().falls_short() {
+        if follows_surge && served_in_full.any(is_light) && now.falls_short(now.all()) {
             report!(
                 case.tally,
                 NoRecovery,
@@ -73,9 +75,9 @@ pub fn check(case: Case<'_>) {
     check_refusals(case);
 }
 
-fn calm_windows(case: Case<'_>) -> BTreeMap<Micros, Traffic> {
+fn judged_windows(case: Case<'_>) -> BTreeMap<Micros, Traffic> {
     let mut windows = BTreeMap::<Micros, (Traffic, Vec<u32>)>::new();
-    for send in &case.history.sends {
+    for (index, send) in case.history.sends.iter().enumerate() {
         let (traffic, waits) = windows.entry(send.sent - send.sent % WINDOW).or_default();
         let served = match send.class {
             Class::Probe => continue,
@@ -83,19 +85,25 @@ fn calm_windows(case: Case<'_>) -> BTreeMap<Micros, Traffic> {
             Class::Cross => &mut traffic.cross,
             Class::Cold | Class::Other => &mut traffic.local,
         };
-        *served = served.plus(Served { offered: 1, executed: send.fate().is_some().into() });
-        let receipted = send.receipted().filter(|_| send.class != Class::Hot);
+        // The first receipt counts, so a later reorg changes nothing about this window.
+        let receipted = case.history.first_receipt(index);
+        let executed = receipted.is_some() || send.fate().is_some();
+        *served = served.plus(Served { offered: 1, executed: executed.into() });
+        let receipted = receipted.filter(|_| send.class != Class::Hot);
         waits.extend(receipted.map(|at| u32::try_from(at.saturating_sub(send.sent)).unwrap_or(u32::MAX)));
     }
-    windows.retain(|&start, _| is_calm(case, start..start + WINDOW));
-    let finish = |(start, (traffic, mut waits)): (_, (_, Vec<_>))| {
-        (start, Traffic { unrelated_wait: percentile(&mut waits, 90), ..traffic })
+    let finish = |(start, (traffic, mut waits)): (Micros, (Traffic, Vec<_>))| {
+        // The window's last sends are answered after its end.
+        let rigour = case.conditions.rigour(&(start..start + WINDOW + SECOND));
+        case.tally.judged("rates served", Coverage::of(rigour, traffic.all().offered));
+        let (near_a_fault, unrelated_wait) = (rigour.pick(false, true)?, percentile(&mut waits, 90));
+        Some((start, Traffic { unrelated_wait, near_a_fault, ..traffic }))
     };
-    windows.into_iter().map(finish).collect()
+    windows.into_iter().filter_map(finish).collect()
 }
 
-fn check_kinds(case: Case<'_>, start: Micros, Traffic { cross, local, .. }: &Traffic) {
-    if cross.share().zip(local.share()).is_some_and(|(cross, local)| cross < local / 2.0) {
+fn check_kinds(case: Case<'_>, start: Micros, now @ Traffic { cross, local, .. }: &Traffic) {
+    if cross.share().zip(local.share()).is_some_and(|(cross, local)| cross < now.part(local / 2.0)) {
         report!(
             case.tally,
             CrossChainShed,
@@ -117,14 +125,20 @@ fn check_isolation<'a>(
         earlier.hot.offered * 2 < hot.offered
             && earlier.unrelated().executed as f64 >= IN_FULL * unrelated.offered as f64
     };
-    let Some(wait_before) = earlier.filter(is_comparable).map(|earlier| earlier.unrelated_wait).max() else {
+    // Waits that a fault caused set no standard.
+    let usual_wait = |earlier: &Traffic| {
+        earlier.unrelated_wait.min(if earlier.near_a_fault { PROMPT } else { Micros::MAX })
+    };
+    let Some(wait_before) = earlier.filter(is_comparable).map(usual_wait).max() else {
         return;
     };
     case.tally.compared("windows with a storm", 1);
-    if unrelated.falls_short() {
+    if now.falls_short(unrelated) {
         report!(case.tally, Starved, "from {second} s: unrelated {unrelated:?}, hot {hot:?}");
     }
-    let allowed = PROMPT.max(DELAY_FACTOR * wait_before) + slowest_poll(case, start, WINDOW);
+    let allowed = PROMPT.max(DELAY_FACTOR * wait_before)
+        + if now.near_a_fault { TAKEOVER_LIMIT } else { 0 }
+        + case.conditions.lateness(&(start..start + WINDOW));
     if unrelated.offered >= SAMPLE && now.unrelated_wait > allowed {
         let [before, after] = [wait_before, now.unrelated_wait].map(|wait| wait / 1000);
         report!(
@@ -136,29 +150,17 @@ fn check_isolation<'a>(
 }
 
 /// Second by second, so that a surge's first moments count as much as the rest.
-fn check_refusals(case: Case<'_>) {
-    for (&start, times) in &case.history.overload_refusals {
-        if times.len() as u64 >= SAMPLE && is_calm(case, start..start + SECOND) {
-            case.tally.compared("refusal times", times.len());
-            let time = percentile(&mut times.clone(), 75);
-            if time > PROMPT + 2 * slowest_poll(case, start, SECOND) {
-                report!(
-                    case.tally,
-                    SlowRefusal,
-                    "from {} s, a quarter took over {} ms",
-                    start / SECOND,
-                    time / 1000
-                );
-            }
+fn check_refusals(Case { history, tally, conditions, .. }: Case<'_>) {
+    for (&start, times) in &history.overload_refusals {
+        let (span, count) = (start..start + SECOND + PROMPT, times.len() as u64);
+        let rigour = if count >= SAMPLE { conditions.rigour(&span) } else { Rigour::Unjudged };
+        tally.judged("refusal times", Coverage::of(rigour, count));
+        let Some(limit) = rigour.pick(PROMPT, PROMPT + TAKEOVER_LIMIT) else { continue };
+        let time = percentile(&mut times.clone(), 75);
+        if time > limit + conditions.lateness(&span) {
+            report!(tally, SlowRefusal, "from {} s, a quarter took over {} ms", start / SECOND, time / 1000);
         }
     }
-}
-
-/// The longest that a gateway took to say how far the network is, which waits in no queue of transactions.
-fn slowest_poll(case: Case<'_>, start: Micros, length: Micros) -> Micros {
-    let polls = case.history.heads.iter().map(|head| head.asked);
-    let during = polls.filter(|asked| asked.start < start + length + SECOND && asked.end + SECOND >= start);
-    during.map(|asked| asked.end - asked.start).max().unwrap_or(0)
 }
 
 fn percentile(times: &mut [u32], percent: usize) -> Micros {
@@ -184,9 +186,18 @@ impl Traffic {
         pairs.all(|(this, other)| this.offered as f64 <= factor * other.offered as f64)
     }
 
+    /// What a limit of this share comes to in this window.
+    fn part(&self, share: f64) -> f64 {
+        if self.near_a_fault { share / 2.0 } else { share }
+    }
+
+    fn falls_short(&self, served: Served) -> bool {
+        served.share().is_some_and(|share| share < self.part(IN_FULL))
+    }
+
     fn fell_from(&self, calm: &Self) -> bool {
         let fell = |now: Served, calm: Served, part| {
-            calm.offered >= SAMPLE && (now.executed as f64) < part * calm.executed as f64
+            calm.offered >= SAMPLE && (now.executed as f64) < self.part(part) * calm.executed as f64
         };
         let mut pairs = self.classes().into_iter().zip(calm.classes());
         fell(self.all(), calm.all(), OVERLOADED_RATE)
@@ -201,9 +212,5 @@ impl Served {
 
     fn share(self) -> Option<f64> {
         (self.offered >= SAMPLE).then(|| self.executed as f64 / self.offered as f64)
-    }
-
-    fn falls_short(self) -> bool {
-        self.share().is_some_and(|share| share < IN_FULL)
     }
 }

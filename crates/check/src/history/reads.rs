@@ -33,7 +33,7 @@ struct Window {
 }
 
 pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks) {
-    let Case { history, ledger, tally } = case;
+    let Case { history, ledger, tally, .. } = case;
     check_probes_are_whole(case, forks);
 
     let probes =

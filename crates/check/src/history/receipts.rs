@@ -8,20 +8,33 @@ use super::{
 };
 use crate::{findings::report, ledger::Fate};
 use alloy_primitives::map::HashMap;
-use flotilla_load::history::Plan;
+use flotilla_load::history::{NEVER, Plan};
 use rayon::prelude::*;
 
 pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks) {
-    let Case { history, ledger, tally } = case;
+    let Case { history, ledger, tally, .. } = case;
     let revoked: Vec<&Received> =
         history.changed.iter().filter(|received| is_revoked(case, received, forks)).collect();
     check_positions(case, &revoked);
     for receipts in revoked.chunk_by(|a, b| a.send == b.send) {
         check_revocation(case, receipts);
     }
+    // A generator waits for its receipts to become final, and ends without that only when it gives up.
+    let seen_final = clock.final_at_least.before(NEVER).filter(|_| history.complete);
     history.sends.par_iter().enumerate().for_each(|(index, send)| {
         let Some(fate) = case.fate(send) else { return };
         check_fate(case, send, fate, clock);
+        if let Some(seen) =
+            seen_final.filter(|seen| fate.slot > *seen && history.first_receipt(index).is_some())
+        {
+            report!(
+                tally,
+                NeverFinal,
+                "{} is in slot {}; its client gave up at {seen}",
+                send.hash,
+                fate.slot
+            );
+        }
         let was_revoked = || revoked.binary_search_by_key(&index, |received| received.send).is_ok();
         if send.told_revoked && ledger.revisions(&send.hash, fate) == 0 && !was_revoked() {
             report!(tally, ReceiptChanged, "{} was said to be revoked, and never was", send.hash);
@@ -34,13 +47,13 @@ pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks) {
 
 /// Whether a reorg explains a receipt that is not final as given. Reports it if not.
 fn is_revoked(case: Case<'_>, received: &Received, forks: &Forks) -> bool {
-    let Case { history, ledger, tally } = case;
+    let Case { history, ledger, tally, .. } = case;
     let (send @ Send { hash, home, sent, .. }, receipt) = (&history.sends[received.send], received.receipt);
     let fate = case.fate(send);
     if receipt.slot > ledger.newest() && fate.is_none() {
         report!(
             tally,
-            Backlog,
+            NeverFinal,
             "{hash} has a receipt in slot {}; finality stops at {}",
             receipt.slot,
             ledger.newest()
@@ -70,7 +83,7 @@ fn check_positions(Case { history, tally, .. }: Case<'_>, revoked: &[&Received])
 
 /// Takes the revoked receipts of one transaction, in the order received.
 fn check_revocation(case: Case<'_>, receipts: &[&Received]) {
-    let Case { history, ledger, tally } = case;
+    let Case { history, ledger, tally, .. } = case;
     let send = &history.sends[receipts[0].send];
     let (hash, fate) = (send.hash, case.fate(send));
     let mut blocks: Vec<_> = receipts.iter().map(|received| received.receipt.block_hash).collect();
@@ -89,6 +102,9 @@ fn check_revocation(case: Case<'_>, receipts: &[&Received]) {
         None if !dropped => report!(tally, RevocationHidden, "{hash} was revoked, and got no new outcome"),
         _ if history.complete && !send.told_revoked && !send.told_dropped => {
             report!(tally, RevocationHidden, "the sender of {hash} never learned that it was revoked");
+        }
+        Some(_) if history.complete && !send.told_dropped && send.receipted().is_none() => {
+            report!(tally, NeverFinal, "{hash} was revoked, and its client gave up on a new receipt");
         }
         _ => {}
     }

@@ -37,7 +37,7 @@ impl Forks {
         self.0.iter().filter(move |fork| time <= fork.known_by)
     }
 
-    pub fn check(&self, Case { history, ledger, tally }: Case<'_>) {
+    pub fn check(&self, Case { history, ledger, tally, .. }: Case<'_>) {
         let first_head = history.heads.iter().map(|head| head.branch).min();
         let at_start =
             first_head.or(ledger.record(history.first_slot).map(|record| record.branch)).unwrap_or(0);

@@ -2,17 +2,18 @@
 
 use crate::{
     network::{CHAINS, IChains, Network, SIGNERS, Signer, chain, funded, proxy_of},
-    programs::{CONTRACTS, Dice, contract},
+    programs::{CONTRACTS, Code, Dice, contract},
 };
-use alloy_consensus::TxEip7702;
+use alloy_consensus::{TxEip1559, TxEip7702};
 use alloy_eips::eip2930::{AccessList, AccessListItem};
-use alloy_primitives::{TxKind, U256};
-use alloy_sol_types::{Revert, SolError};
+use alloy_primitives::{Bytes, TxKind, U256};
+use alloy_sol_types::{Revert, SolCall, SolError};
 use flotilla_protocol::{
     CallOutcome, ChainSet, Executed, SYSTEM_ADDRESS, Transaction,
     genesis::{Genesis, GenesisAccount},
 };
 use rand::{SeedableRng, rngs::StdRng};
+use revm::bytecode::opcode::*;
 use std::collections::BTreeSet;
 
 /// Each of these must come up, or the programs have stopped reaching a rule.
@@ -59,6 +60,36 @@ fn both_implementations_agree_on_random_programs() {
     });
     let missed: Vec<_> = RULES.iter().filter(|rule| !reached.contains(**rule)).collect();
     assert!(missed.is_empty(), "no program reached {missed:?}");
+}
+
+#[test]
+fn a_home_leg_that_cannot_pay_for_its_output_undoes_its_crossings_before_the_earlier_legs() {
+    let read =
+        IChains::readOnCall { chainId: U256::from(chain(2).id()), to: contract(1), data: Bytes::new() };
+    let input = read.abi_encode();
+    // Passes its input to the system contract, and returns 50,000 bytes.
+    let mut code = Code::default();
+    code.ops(&[CALLDATASIZE, PUSH0, PUSH0, CALLDATACOPY, PUSH0, PUSH0, CALLDATASIZE, PUSH0]);
+    code.push(SYSTEM_ADDRESS.as_slice()).ops(&[GAS, STATICCALL]).number(50_000).ops(&[PUSH0, RETURN]);
+    let mut genesis = funded();
+    genesis.alloc.insert(contract(0), GenesisAccount::contract(code.0.into()));
+    let mut network = Network::new(genesis);
+
+    let leg = |number, to, data| IChains::Leg {
+        chainId: U256::from(chain(number).id()),
+        to,
+        value: U256::ZERO,
+        data,
+    };
+    let at_home = leg(1, contract(0), input.into());
+    let legs = vec![at_home.clone(), at_home, leg(2, contract(1), Bytes::new())];
+    let (to, input) = (SYSTEM_ADDRESS.into(), IChains::runCall { legs }.abi_encode().into());
+    let fields = TxEip1559 { to, input, gas_limit: 600_000, ..network.blank(Signer(0), chain(1)) };
+    let executed = network.frame(vec![Signer(0).sign(fields)]);
+    let undone: Vec<_> = executed[0].journal.iter().map(|call| call.undone).collect();
+    assert_eq!(undone, [Some(6), Some(5)]);
+    network.seal();
+    crate::assert_finds(&network.check(None), &[]);
 }
 
 fn compare_one_network(seed: u64) -> BTreeSet<String> {

@@ -238,26 +238,13 @@ fn a_refusal_that_executes_unless_it_was_sent_again_or_only_timed_out() {
         let findings = then(|run| {
             let (id, transaction) = run.send(0, Cross);
             run.answer(id, outcome.clone());
-            if again {
-                run.note_send(&transaction, Cross);
+            let id = if again { run.note_send(&transaction, Cross) } else { id };
+            let receipt = run.execute(&transaction);
+            if again || *outcome == timed_out {
+                run.answer(id, receipt);
             }
-            run.execute(&transaction);
         });
         assert_finds(&findings, expected);
-    }
-}
-
-#[test]
-fn a_send_that_gets_no_outcome_unless_a_fault_explains_it() {
-    for (fault, expected) in [(false, &[SilentlyDropped][..]), (true, &[])] {
-        let mut run = Run::new();
-        let (id, _) = run.send(0, Cross);
-        if fault {
-            run.fault("kill", "gateway");
-        }
-        run.answer(id, Outcome::Unknown("timeout".into()));
-        run.transact(1, Cross);
-        assert_finds(&run.judge(), expected);
     }
 }
 
@@ -311,20 +298,43 @@ fn two_receipts_for_one_position_of_an_abandoned_block() {
 }
 
 #[test]
-fn verification_that_falls_behind_or_a_receipt_that_is_never_final() {
+fn verification_that_falls_behind_by_four_slots_or_by_eight_near_a_fault() {
+    for (slots, fault, expected) in
+        [(3, false, &[][..]), (4, false, &[Backlog]), (7, true, &[]), (8, true, &[Backlog])]
+    {
+        let mut run = Run::new();
+        run.now = 15 * SECOND;
+        run.seal(1);
+        if fault {
+            run.fault("kill", "verifier");
+        }
+        run.now = 35 * SECOND;
+        (0..slots).for_each(|_| run.network.seal());
+        run.head().verified = 1;
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
+fn a_receipt_that_is_not_final_when_its_client_gives_up() {
     let mut run = Run::new();
-    run.now = 15 * SECOND;
-    run.seal(1);
-    run.now = 35 * SECOND;
-    (0..4).for_each(|_| run.network.seal());
-    run.head().verified = 1;
-    assert_finds(&run.judge(), &[Backlog]);
+    run.transact(0, Cross);
+    run.items.push(Item::End { at: run.now });
+    let seen = run.items.clone();
+    let (network, dir) = run.end();
+    let (_, header) = Writer::reopen(&file_of(dir.path(), 0)).unwrap();
+    Writer::create(dir.path(), &header).unwrap().write(&seen).unwrap();
+    assert_finds(&network.check(Some(dir.path())), &[NeverFinal]);
+
+    let no_new_receipt = |item: &Item| matches!(item, Item::Answer(Answer { id: 1, outcome: Outcome::Receipt(receipt), .. }) if receipt.index > 0);
+    assert_finds(&without(no_new_receipt), &[NeverFinal]);
+
     let stuck = Receipt { slot: 99, block_hash: B256::ZERO, index: 0, success: true, gas_used: 0, logs: 0 };
     let findings = then(|run| {
         let (id, _) = run.send(0, Cross);
         run.answer(id, Outcome::Receipt(stuck));
     });
-    assert_finds(&findings, &[Backlog]);
+    assert_finds(&findings, &[NeverFinal]);
 }
 
 #[test]
@@ -347,7 +357,7 @@ fn a_transaction_run_as_another_account_whether_or_not_a_client_sent_it() {
             // Neither account has sent anything, so the nonce suits both and the replay agrees with the record.
             let signed = crate::run::count_on(&run.network, crate::network::Signer(4), &[1, 2]);
             if was_sent {
-                run.note_send(&signed, Cross);
+                run.note_send(&signed, Probe);
             }
             let signer = crate::network::Signer(5).address();
             run.execute(&flotilla_protocol::Transaction { signer, ..signed });
@@ -364,7 +374,7 @@ fn time_that_runs_backwards_is_counted_apart() {
         run.execute(&second);
         let receipt = run.execute(&first);
         run.answer(id, receipt);
-        run.note_send(&second, Cross);
+        run.note_send(&second, Probe);
     });
     assert_finds(&overtaken, &[Reordered]);
     assert_eq!((overtaken.violations(), overtaken.real_time_breaches()), (0, 1));
@@ -374,7 +384,7 @@ fn time_that_runs_backwards_is_counted_apart() {
     assert_finds(&then(|run| run.head().sealed -= 1), &[StaleRead]);
     assert_finds(&then(|run| run.status(0, TxState::Unknown, None)), &[StaleRead]);
     let seen_and_then_unseen = |run: &mut Run| {
-        let (_, unanswered) = run.send(0, Cross);
+        let (_, unanswered) = run.send(0, Probe);
         run.execute(&unanswered);
         run.read(Level::Latest, 5);
         run.read(Level::Latest, 4);

@@ -3,6 +3,7 @@
 mod crossing;
 mod histories;
 mod network;
+mod outcomes;
 mod overload;
 mod programs;
 mod records;
@@ -23,8 +24,13 @@ fn counts(findings: &Findings) -> Vec<(Violation, u64)> {
 #[test]
 fn every_violation_is_documented_and_planted() {
     let docs = include_str!("../../../../docs/promises.md");
-    let planted =
-        [include_str!("records.rs"), include_str!("histories.rs"), include_str!("overload.rs")].concat();
+    let planted = [
+        include_str!("records.rs"),
+        include_str!("histories.rs"),
+        include_str!("outcomes.rs"),
+        include_str!("overload.rs"),
+    ]
+    .concat();
     for violation in Violation::ALL {
         let row =
             docs.lines().find(|line| line.starts_with(&format!("| {} |", violation.promise()))).unwrap();

@@ -13,6 +13,7 @@ pub use flotilla_machine::{IChains, proxy_of};
 use flotilla_protocol::{
     Batch, Chain, Executed, Included, Key, Params, Part, Record, RecordHeader, Slot, StateReader,
     Transaction, Value,
+    cluster::{NodeSpec, Role},
     genesis::{Genesis, GenesisAccount},
     recover_signer,
 };
@@ -162,7 +163,14 @@ impl Network {
     }
 
     pub fn evidence<'a>(&'a self, history: Option<&'a Path>) -> Evidence<'a> {
-        Evidence { history, params: &self.params, genesis: &self.genesis, cold: None, source: self }
+        Evidence {
+            history,
+            params: &self.params,
+            nodes: &NODES,
+            genesis: &self.genesis,
+            cold: None,
+            source: self,
+        }
     }
 
     /// Replays each frame as a piece of its own, which must find just what a serial replay does.
@@ -213,3 +221,27 @@ impl Source for Network {
         Ok(self.sealed[slot as usize - 1].clone())
     }
 }
+
+/// The smallest cluster that survives any one failure. Faults name its nodes by their targets.
+static NODES: std::sync::LazyLock<Vec<NodeSpec>> = std::sync::LazyLock::new(|| {
+    let names: [(Role, &[&str]); 4] = [
+        (Role::Builder, &["builder", "standby"]),
+        (Role::Log, &["log_leader", "log_follower", "log_spare"]),
+        (Role::Gateway, &["gateway", "gateway_spare"]),
+        (Role::Verifier, &["verifier", "verifier_spare"]),
+    ];
+    let node = |role, name: &str| NodeSpec {
+        name: name.into(),
+        role,
+        host: String::new(),
+        port: 0,
+        metrics_port: 0,
+        rpc_port: None,
+        voter: role == Role::Log,
+        shards: Vec::new(),
+        threads: 1,
+        cache_mib: 0,
+        blocks_mib: None,
+    };
+    names.into_iter().flat_map(|(role, names)| names.iter().map(move |name| node(role, name))).collect()
+});

@@ -4,7 +4,7 @@ use crate::{
     assert_finds,
     run::{Run, SECOND},
 };
-use flotilla_check::{Findings, Violation::*};
+use flotilla_check::{Findings, Violation, Violation::*};
 use flotilla_load::history::{Class::*, *};
 
 /// Ten-second windows, each with so many of each class served and refused.
@@ -62,11 +62,12 @@ fn refusals_that_outlast_a_surge_by_ten_seconds() {
     assert_finds(&traffic(&[calm, surge, lame, lame]), &[NoRecovery]);
 }
 
-/// Makes the answers in the second window later, and the gateway's answer to a poll then by `poll`.
-fn delay(mut run: Run, answers: Micros, poll: Micros) -> Findings {
+/// Makes the answers in the second window later. A poll then takes `poll`, and the generator is `late`.
+fn delay(mut run: Run, answers: Micros, poll: Micros, late: Micros) -> Findings {
     for item in &mut run.items {
         match item {
             Item::Answer(answer) if answer.at > 10 * SECOND => answer.at += answers,
+            Item::Sent(sent) if sent.sent > 10 * SECOND => sent.scheduled -= late,
             _ => {}
         }
     }
@@ -75,20 +76,64 @@ fn delay(mut run: Run, answers: Micros, poll: Micros) -> Findings {
     run.judge()
 }
 
-#[test]
-fn refusals_that_are_slow_unless_everything_was() {
-    let run = || run_of(&[&[], &[(Other, 5, 150)]]);
-    assert_finds(&delay(run(), 90_000, 0), &[]);
-    assert_finds(&delay(run(), 110_000, 0), &[SlowRefusal]);
-    assert_finds(&delay(run(), 110_000, 60_000), &[]);
+/// A slow gateway excuses nothing, a late generator as much as it was late, and a fault 2 s.
+fn assert_limit_of_100_ms(run: &Run, violation: Violation) {
+    assert_finds(&delay(run.clone(), 90_000, 0, 0), &[]);
+    assert_finds(&delay(run.clone(), 110_000, 0, 0), &[violation]);
+    assert_finds(&delay(run.clone(), 110_000, 600_000, 0), &[violation]);
+    assert_finds(&delay(run.clone(), 110_000, 0, 60_000), &[]);
+    let mut run = run.clone();
+    run.now = run.now.max(10 * SECOND);
+    run.fault("kill", "gateway");
+    let Some(Item::Fault(note)) = run.items.last_mut() else { unreachable!() };
+    note.start = 10 * SECOND;
+    assert_finds(&delay(run.clone(), 2_090_000, 0, 0), &[]);
+    assert_finds(&delay(run, 2_110_000, 0, 0), &[violation]);
 }
 
 #[test]
-fn a_storm_that_delays_unrelated_traffic_unless_everything_was_slow() {
-    let run = || run_of(&[&[(Other, 100, 0)], &[(Hot, 50, 50), (Other, 100, 0)]]);
-    assert_finds(&delay(run(), 90_000, 0), &[]);
-    assert_finds(&delay(run(), 110_000, 0), &[Delayed]);
-    assert_finds(&delay(run(), 110_000, 60_000), &[]);
+fn refusals_that_are_slow() {
+    assert_limit_of_100_ms(&run_of(&[&[], &[(Other, 5, 150)]]), SlowRefusal);
+}
+
+#[test]
+fn a_storm_that_delays_unrelated_traffic() {
+    assert_limit_of_100_ms(&run_of(&[&[(Other, 100, 0)], &[(Hot, 50, 50), (Other, 100, 0)]]), Delayed);
+}
+
+#[test]
+fn a_reorg_after_a_storm_does_not_make_its_receipts_late() {
+    let mut run = run_of(&[&[(Other, 100, 0)], &[(Hot, 50, 50)]]);
+    run.seal(1);
+    let fork = run.network.clone();
+    let revoked: Vec<_> = (0..100).map(|_| run.transact(0, Other)).collect();
+    run.now = 22 * SECOND;
+    run.reorg(fork);
+    run.network.revisions = 1;
+    for (id, transaction) in revoked {
+        run.answer(id, Outcome::Revoked);
+        let receipt = run.execute(&transaction);
+        run.answer(id, receipt);
+    }
+    let findings = run.judge();
+    assert_finds(&findings, &[]);
+    assert_eq!((findings.compared["windows with a storm"], findings.judged["rates served"].widened), (1, 0));
+}
+
+#[test]
+fn a_fault_halves_the_rate_that_must_be_served_and_an_outage_suspends_it() {
+    for (served, down, expected, unjudged) in [
+        (45, &["standby"][..], &[][..], 0),
+        (35, &["standby"], &[Collapsed], 0),
+        (35, &["log_leader", "log_follower"], &[], 300),
+    ] {
+        let mut run = run_of(&[&[(Other, 100, 0)], &[(Other, served, 300 - served)]]);
+        run.now = 15 * SECOND;
+        down.iter().for_each(|node| run.kill(node, SECOND));
+        let findings = run.judge();
+        assert_finds(&findings, expected);
+        assert_eq!(findings.judged["rates served"].unjudged, unjudged);
+    }
 }
 
 #[test]

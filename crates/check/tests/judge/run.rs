@@ -196,6 +196,13 @@ impl Run {
         self.items.push(Item::Fault(FaultNote { kind, target, node, start, applied, undone: None, reorgs }));
     }
 
+    /// Kills a node now, and notes that it was back this much later.
+    pub fn kill(&mut self, target: &str, length: Micros) {
+        self.fault("kill", target);
+        let Some(Item::Fault(note)) = self.items.last_mut() else { unreachable!() };
+        note.undone = Some(note.start + length);
+    }
+
     /// Goes back to a copy of the network that was taken when a slot had just opened.
     pub fn reorg(&mut self, fork: Network) {
         let dropped =

@@ -24,7 +24,7 @@ fn run_with(wrong_slot: Option<Slot>) -> (Network, TempDir) {
     for slot in 1..=BUSY_SLOTS {
         run.transact(0, Class::Cross);
         let transaction = count_on(&run.network, Signer(1), &[1, 2]);
-        run.note_send(&transaction, Class::Cross);
+        run.note_send(&transaction, Class::Probe);
         run.network.tampered_frame(vec![transaction], |parts| {
             if wrong_slot == Some(slot) {
                 parts[1]

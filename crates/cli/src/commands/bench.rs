@@ -5,7 +5,7 @@ use super::{
     load::{self, WorkloadArgs},
     report, up,
 };
-use crate::{cluster_dir::ClusterDir, local, operator::Operator, origin::Origin};
+use crate::{cluster_dir::ClusterDir, files, local, operator::Operator, origin::Origin};
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_check::Findings;
 use flotilla_load::{Population, Workload, report::Report};
@@ -21,7 +21,8 @@ pub struct Args {
     /// Run on the Uniswap bytecode in this node_modules directory instead of the built-in pool
     #[arg(long, value_name = "NODE_MODULES")]
     uniswap: Option<PathBuf>,
-    /// Keep the cluster, its logs and the history in this new directory [default: a temporary one]
+    /// Keep the cluster, its logs and the history in this new directory [default: a temporary one, kept
+    /// only if the run fails]
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
     /// All ports lie in PORT..PORT+999 [default: a free range]
@@ -74,20 +75,23 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let outcome = tokio::select! {
         outcome = bench => outcome,
-        () = interrupted => Err(anyhow::anyhow!("interrupted")),
+        () = interrupted => bail!("interrupted"),
     };
     drop(local);
 
-    let (figures, findings) = outcome?;
-    println!("{findings}\n");
-    report::publish(&figures, args.report.as_deref())?;
-    if findings.violations() > 0 {
-        bail!(
-            "the cluster broke its promises{}",
-            if args.dir.is_none() { "; --dir keeps its logs and the history" } else { "" }
-        );
+    let verdict = outcome.and_then(|(figures, findings)| {
+        println!("{findings}\n");
+        report::publish(&figures, args.report.as_deref())?;
+        files::write_json(&dir.path().join("findings.json"), &findings)?;
+        Ok(findings.verdict()?)
+    });
+    if verdict.is_err() {
+        if args.dir.is_none() {
+            _ = scratch.keep();
+        }
+        eprintln!("the cluster, its logs and the history are kept in {}", dir.path().display());
     }
-    Ok(())
+    verdict
 }
 
 /// Loads the running cluster in `dir`, injects the workload's faults, and checks the history.

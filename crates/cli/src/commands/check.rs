@@ -59,9 +59,7 @@ pub async fn run(args: Args) -> Result<()> {
     let findings = args.judge().await?;
     println!("{findings}");
     report.iter().try_for_each(|path| files::write_json(path, &findings))?;
-    ensure!(findings.violations() == 0, "a promise was broken");
-    ensure!(!findings.has_gaps, "part of the replay is missing");
-    Ok(())
+    Ok(findings.verdict()?)
 }
 
 /// Judges the newest load on a cluster that is still running, and shows its progress.
@@ -105,7 +103,14 @@ impl Args {
             history.display()
         );
         let (history, source) = ((!self.records_only).then_some(&*history), &Gateways::new(&urls, reader));
-        let evidence = Evidence { history, params: &cluster.params, genesis: &*genesis, cold, source };
+        let evidence = Evidence {
+            history,
+            params: &cluster.params,
+            nodes: &cluster.nodes,
+            genesis: &*genesis,
+            cold,
+            source,
+        };
         let follows = &|| self.follow_until.as_ref().is_some_and(|path| !path.exists());
         let method = Method { share: self.share, follows, ..Method::default() };
 

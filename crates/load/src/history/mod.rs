@@ -8,9 +8,11 @@
 
 mod file;
 mod places;
+mod waits;
 
 pub use file::{HistoryError, Reader, Writer, file_of, files};
 pub use places::Places;
+pub use waits::Wait;
 
 use alloy_primitives::{Address, B256, TxHash, U256};
 use flotilla_protocol::{Branch, Chain, ChainSet, RecordHash, Slot, codec};
@@ -18,6 +20,8 @@ use serde::{Deserialize, Serialize};
 
 /// Microseconds since [`Header::origin_unix_us`].
 pub type Micros = u64;
+/// Stands for a moment that never came.
+pub const NEVER: Micros = Micros::MAX;
 /// Names one signed transaction. Sending the same bytes again does not make a new one.
 pub type SendId = u64;
 /// An index into [`Header::gateways`].
@@ -73,7 +77,7 @@ pub struct Sent {
 }
 
 /// The first eight bytes of the address whose key signed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SignerDigest([u8; 8]);
 
 impl From<Address> for SignerDigest {

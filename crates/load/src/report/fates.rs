@@ -2,8 +2,8 @@
 
 use super::WINDOW;
 use crate::history::{
-    self, Answer, Class, FaultNote, GatewayId, HistoryError, Item, Micros, Outcome, Places, Plan, Reader,
-    SendId,
+    self, Answer, Class, FaultNote, GatewayId, HistoryError, Item, Micros, NEVER, Outcome, Places, Plan,
+    Reader, SendId,
 };
 use alloy_primitives::{B256, map::HashMap};
 use flotilla_protocol::{Chain, Slot};
@@ -12,9 +12,6 @@ use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
 };
-
-/// Stands for a moment that never came.
-pub const NEVER: Micros = Micros::MAX;
 
 #[derive(Clone, Copy)]
 pub struct Fate {

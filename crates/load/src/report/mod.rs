@@ -12,10 +12,10 @@ pub use recovery::FaultReport;
 pub use series::{ClassWindow, Second, SlowRequest, Window};
 
 use crate::{
-    history::{Class, HistoryError, Micros, Plan},
+    history::{Class, HistoryError, Micros, NEVER, Plan},
     run::Costs,
 };
-use fates::{Fate, Fates, NEVER, since};
+use fates::{Fate, Fates, since};
 use rayon::prelude::*;
 use serde::Serialize;
 use std::{collections::BTreeMap, path::Path};

@@ -2,10 +2,10 @@
 
 use super::{
     Percentiles, SECOND, WAIT_LIMIT_MS,
-    fates::{Fates, NEVER, Revocation, since},
+    fates::{Fates, Revocation, since},
     millis,
 };
-use crate::history::{FaultNote, Micros};
+use crate::history::{FaultNote, Micros, NEVER};
 use rayon::prelude::*;
 use serde::Serialize;
 

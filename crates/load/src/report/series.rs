@@ -2,11 +2,11 @@
 
 use super::{
     CLASSES, Percentiles, SECOND, WINDOW, count,
-    fates::{Fate, Fates, NEVER, since},
+    fates::{Fate, Fates, since},
     millis, of_class,
 };
 use crate::{
-    history::{Class, GatewayId, Micros},
+    history::{Class, GatewayId, Micros, NEVER},
     run::{Costs, Effort},
 };
 use flotilla_protocol::Slot;

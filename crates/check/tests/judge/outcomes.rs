@@ -1,0 +1,118 @@
+//! Faults planted in how long sends waited for their outcomes.
+
+use crate::{
+    assert_finds,
+    network::{Signer, chain},
+    run::{OVERLOADED, Run, SECOND},
+};
+use alloy_consensus::TxEip1559;
+use flotilla_check::{Coverage, Failure, Findings, Violation::*};
+use flotilla_load::history::{Class::*, *};
+
+const TENTH: Micros = SECOND / 10;
+
+/// One send, which gets its receipt after `wait`.
+fn answered_after(wait: Micros, before: impl FnOnce(&mut Run)) -> Findings {
+    let mut run = Run::new();
+    before(&mut run);
+    let (id, transaction) = run.send(0, Cross);
+    run.now += wait;
+    let receipt = run.execute(&transaction);
+    run.answer(id, receipt);
+    run.judge()
+}
+
+#[track_caller]
+fn assert_limit(limit: Micros, before: impl Fn(&mut Run)) -> Coverage {
+    assert_finds(&answered_after(limit - TENTH, &before), &[]);
+    let findings = answered_after(limit + TENTH, &before);
+    assert_finds(&findings, &[SlowOutcome]);
+    assert_eq!(findings.verdict(), Err(Failure::Broken("slow-outcome (1)".into())));
+    findings.judged["outcome times"]
+}
+
+#[test]
+fn an_outcome_is_due_in_one_second_and_in_ten_near_a_fault() {
+    assert_eq!(assert_limit(SECOND, |_| {}), Coverage { strict: 1, widened: 0, unjudged: 0 });
+    let long_after = |undone: bool| {
+        move |run: &mut Run| {
+            if undone {
+                run.kill("gateway", SECOND)
+            } else {
+                run.fault("kill", "gateway")
+            }
+            run.now += 12 * SECOND;
+        }
+    };
+    assert_eq!(assert_limit(10 * SECOND, long_after(false)), Coverage { strict: 0, widened: 1, unjudged: 0 });
+    assert_limit(SECOND, long_after(true));
+}
+
+#[test]
+fn the_ten_seconds_start_when_a_builder_and_a_majority_of_the_log_are_up() {
+    for (down, limit) in [
+        (["standby", "log_follower"], 10),
+        (["verifier", "verifier_spare"], 10),
+        (["standby", "builder"], 15),
+        (["log_leader", "log_follower"], 15),
+        (["all", "all"], 15),
+    ] {
+        assert_limit(limit * SECOND, |run| down.iter().for_each(|node| run.kill(node, 5 * SECOND)));
+    }
+}
+
+#[test]
+fn a_late_generator_adds_at_most_a_second() {
+    for (late, limit) in [(5 * TENTH, 15 * TENTH), (30 * SECOND, 2 * SECOND)] {
+        assert_limit(limit, |run| {
+            run.now = late;
+            run.refuse(Other);
+            let Some(Item::Sent(sent)) = run.items.iter_mut().nth_back(1) else { unreachable!() };
+            sent.scheduled = 0;
+        });
+    }
+}
+
+#[test]
+fn a_send_that_gets_no_outcome_with_or_without_a_fault() {
+    for (fault, executes, expected) in
+        [(false, false, SilentlyDropped), (true, false, SilentlyDropped), (true, true, SlowOutcome)]
+    {
+        let mut run = Run::new();
+        let (id, transaction) = run.send(0, Cross);
+        if fault {
+            run.fault("kill", "gateway");
+        }
+        run.answer(id, Outcome::Unknown("timeout".into()));
+        if executes {
+            run.execute(&transaction);
+        }
+        run.transact(1, Cross);
+        assert_finds(&run.judge(), &[expected]);
+    }
+}
+
+#[test]
+fn a_send_behind_a_refused_nonce_is_timed_from_when_that_nonce_is_sent_again() {
+    for (wait, expected) in [(9 * TENTH, &[][..]), (11 * TENTH, &[SlowOutcome])] {
+        let mut run = Run::new();
+        let (first, _) = run.send(0, Cross);
+        let second = Signer(0).sign(TxEip1559 { nonce: 1, ..run.network.blank(Signer(0), chain(1)) });
+        let id = run.note_send(&second, Other);
+        run.answer(first, Outcome::Refused(OVERLOADED.into()));
+        run.now += 4 * SECOND;
+        run.transact(0, Cross);
+        run.now += wait;
+        let receipt = run.execute(&second);
+        run.answer(id, receipt);
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
+fn a_run_that_judges_nothing_does_not_pass() {
+    assert_eq!(answered_after(0, |_| {}).verdict(), Ok(()));
+    assert_eq!(Run::new().judge().verdict(), Err(Failure::NothingJudged));
+    let never_back = answered_after(60 * SECOND, |run| run.fault("power_loss", "all"));
+    assert_eq!(never_back.verdict(), Err(Failure::NothingJudged));
+}
