@@ -5,13 +5,17 @@ use crate::{
     history::{Answer, Class, Item, Outcome, Plan, SendId},
     keys::{Secret, Signer},
     population::RESERVE,
-    run::{Answered, RpcFailure, Shared, blocking, http::Http, refusal_or_doubt},
+    run::{Answered, ReplyError, RpcFailure, Shared, WireReceipt, blocking, http::Http, refusal_or_doubt},
     traffic::{Signed, Trade, Unsigned, swap},
     workload::Pool,
 };
 use alloy_primitives::{Address, Bytes};
-use serde_json::{Value, json};
-use std::sync::Arc;
+use flotilla_protocol::Refusal;
+use serde_json::json;
+use std::{sync::Arc, time::Duration};
+
+const POISON_ATTEMPTS: u32 = 10;
+const RESEND_DELAY: Duration = Duration::from_millis(500);
 
 /// A swap as large as any of the workload's, on its first named pool. Every later swap there then pays out
 /// another amount, and hardly any more of them miss their limits.
@@ -43,24 +47,40 @@ fn sign_poison(shared: &Shared, turn: u64, to: Address) -> Result<(Http, SendId,
     sign(shared, turn, Unsigned::transfer(busiest_pool(shared).chain, to, 1))
 }
 
+/// Sends it again while its fate is in doubt, as any client should.
 pub async fn send_poison(shared: &Arc<Shared>, turn: u64, to: Address) -> Result<(), FaultError> {
     let shared = shared.clone();
     blocking(move || {
         let (http, id, signed) = sign_poison(&shared, turn, to)?;
-        let outcome =
-            match http.call::<Value>(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw])) {
-                Err(RpcFailure::Answered(error)) if refusal_or_doubt(&error) != Answered::Doubt => {
-                    Outcome::Refused(error.message)
-                }
-                Err(failure) => Outcome::Unknown(failure.to_string()),
-                Ok(_) => Outcome::Unknown("it executed".into()),
+        for attempt in 1..=POISON_ATTEMPTS {
+            // Only being set aside rules out that an earlier attempt executes.
+            let is_definite = |error: &ReplyError| match attempt {
+                1 => refusal_or_doubt(error) != Answered::Doubt,
+                _ => error.message == Refusal::Poisonous.to_string(),
             };
-        shared
-            .progress
-            .news
-            .lock()
-            .push(format!("{:6.1} s  the poison ends as {outcome:?}", shared.now() as f64 / 1e6));
-        Ok(shared.history.write(&[Item::Answer(Answer { id, at: shared.now(), gateway: 0, outcome })])?)
+            let answer = http.call::<WireReceipt>(
+                Some(signed.home),
+                "eth_sendRawTransactionSync",
+                json!([signed.raw]),
+            );
+            let outcome = match answer {
+                Ok(receipt) => Outcome::Receipt(receipt.receipt()),
+                Err(RpcFailure::Answered(error)) if is_definite(&error) => Outcome::Refused(error.message),
+                Err(failure) => Outcome::Unknown(failure.to_string()),
+            };
+            let (at, in_doubt) = (shared.now(), matches!(outcome, Outcome::Unknown(_)));
+            shared
+                .progress
+                .news
+                .lock()
+                .push(format!("{:6.1} s  the poison is answered {outcome:?}", at as f64 / 1e6));
+            shared.history.write(&[Item::Answer(Answer { id, at, gateway: 0, outcome })])?;
+            if !in_doubt {
+                break;
+            }
+            std::thread::sleep(RESEND_DELAY);
+        }
+        Ok(())
     })
     .await
 }

@@ -23,7 +23,7 @@ pub use costs::{Costs, Effort};
 pub use http::{Http, RpcFailure};
 pub use shared::Progress;
 pub(crate) use shared::Shared;
-pub(crate) use wire::{Answered, refusal_or_doubt};
+pub(crate) use wire::{Answered, ReplyError, WireReceipt, refusal_or_doubt};
 
 use crate::{
     Traffic,
