@@ -28,7 +28,7 @@ pub fn signed(frame: &Frame) -> Vec<SignedPart> {
     decode_each(frame, EncodedPart::decode_signed)
 }
 
-/// Each transaction's sender and nonce.
+/// The sender and nonce of each transaction and authorization.
 pub fn senders(frame: &Frame) -> Vec<(Sender, Option<u64>)> {
     let on = |(chain, senders): (Chain, Vec<_>)| {
         senders.into_iter().map(move |(signer, nonce)| ((chain, signer), nonce))

@@ -9,9 +9,9 @@ use crate::{
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
     Epoch, LogIndex, Refusal, Transaction,
-    rpc::builder::{Allowances, AskAllowances, NotBuilding, Refusals, Refused, Submission, Submit},
+    rpc::builder::{Allowances, AskAllowances, Greet, NotBuilding, Refusals, Refused, Submission, Submit},
 };
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use std::{
@@ -22,11 +22,14 @@ use std::{
 use tokio::{
     sync::{mpsc, watch},
     task::spawn_blocking,
-    time::timeout,
+    time::{timeout, timeout_at},
 };
 
 /// A gateway may learn of an epoch before its holder does. Its request waits this long.
 const EPOCH_WAIT: Duration = Duration::from_millis(200);
+/// How long a new epoch's first batches wait for every gateway to name its suspects. It adds to a takeover only while a
+/// gateway is down or behind.
+const GREETING_WAIT: Duration = Duration::from_millis(300);
 /// How long a request waits for its turn, for refusals or for allowances.
 const LONG_POLL: Duration = Duration::from_secs(1);
 /// A batch up to this size is decoded where it arrives, which is quicker than handing it to a thread.
@@ -48,11 +51,15 @@ pub struct Intake {
 pub struct Trials {
     pub docket: Arc<Mutex<Docket>>,
     pub court: mpsc::Sender<Summons>,
+    /// How many the cluster has.
+    pub gateways: usize,
 }
 
 /// One epoch's sessions.
 struct Desk {
     epoch: Epoch,
+    opened: tokio::time::Instant,
+    greeted: watch::Sender<HashSet<Session>>,
     lines: Mutex<HashMap<Session, (Arc<Line>, Instant)>>,
     /// With their edition.
     allowances: watch::Sender<(u64, Allowances)>,
@@ -81,6 +88,8 @@ impl Intake {
     pub fn serve(&self, epoch: Option<Epoch>) {
         let desk = |epoch| Desk {
             epoch,
+            opened: tokio::time::Instant::now(),
+            greeted: watch::Sender::default(),
             lines: Mutex::default(),
             allowances: watch::Sender::default(),
             shares: Mutex::default(),
@@ -88,9 +97,22 @@ impl Intake {
         self.desk.send_replace(epoch.map(desk).map(Arc::new));
     }
 
+    pub async fn greet(&self, Greet { epoch, session, suspects }: Greet) -> Result<(), NotBuilding> {
+        let desk = self.desk(epoch).await?;
+        if let Some(trials) = &self.trials {
+            trials.docket.lock().suspect(epoch, suspects);
+        }
+        desk.greeted.send_modify(|greeted| _ = greeted.insert(session));
+        Ok(())
+    }
+
     pub async fn submit(&self, request: Submit) -> Result<(), NotBuilding> {
         let Submit { epoch, session, sequence, transactions } = request;
-        let line = self.line(epoch, session).await?;
+        let desk = self.desk(epoch).await?;
+        if let Some(trials) = &self.trials {
+            desk.await_greetings(trials.gateways).await;
+        }
+        let line = desk.line(session);
         if *line.next_sequence.borrow() > sequence {
             return Ok(());
         }
@@ -112,9 +134,8 @@ impl Intake {
                 *next += 1;
                 if let Some((trials, court)) = self.trials.as_ref().zip(court) {
                     let mut docket = trials.docket.lock();
-                    let is_suspect = |pending: &mut Pending| {
-                        docket.enter(epoch, &pending.transaction.hash, pending.was_resent)
-                    };
+                    let is_suspect =
+                        |pending: &mut Pending| docket.needs_trial(epoch, &pending.transaction.hash);
                     let suspects: Vec<_> = transactions.extract_if(.., is_suspect).collect();
                     if !suspects.is_empty() {
                         court.send((epoch, suspects));
@@ -155,6 +176,10 @@ impl Intake {
         metrics::counter!("flotilla_builder_refusals_total").increment(refusals.len() as u64);
         let mut by_session = HashMap::<_, Vec<_>>::default();
         for (pending, refusal) in refusals {
+            if let Refusal::Overloaded { reason, .. } = refusal {
+                metrics::counter!("flotilla_builder_overloaded_total", "reason" => reason.name())
+                    .increment(1);
+            }
             for session in pending.sessions {
                 by_session.entry(session).or_default().push((pending.transaction.hash, refusal.clone()));
             }
@@ -194,6 +219,11 @@ impl Intake {
 }
 
 impl Desk {
+    async fn await_greetings(&self, gateways: usize) {
+        let mut greeted = self.greeted.subscribe();
+        _ = timeout_at(self.opened + GREETING_WAIT, greeted.wait_for(|all| all.len() >= gateways)).await;
+    }
+
     fn line(&self, session: Session) -> Arc<Line> {
         let (mut lines, now) = (self.lines.lock(), Instant::now());
         if !lines.contains_key(&session) {
@@ -220,15 +250,54 @@ impl Line {
 fn decode(submissions: Vec<Submission>, session: Session) -> (Vec<Pending>, Vec<(TxHash, Refusal)>) {
     let arrived = Instant::now();
     let (mut decoded, mut malformed) = (Vec::with_capacity(submissions.len()), Vec::new());
-    for Submission { raw, signer, hash, earlier_builders, lane } in submissions {
+    for Submission { raw, signer, hash, lane } in submissions {
         match Transaction::with_signer_and_hash(raw, signer, hash) {
             Ok(transaction) => {
                 let mut pending = Pending::new(Arc::new(transaction), session, arrived);
-                (pending.was_resent, pending.lane) = (earlier_builders > 0, lane);
+                pending.lane = lane;
                 decoded.push(pending);
             }
             Err(refusal) => malformed.push((hash, refusal)),
         }
     }
     (decoded, malformed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::sign;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_copy_that_comes_before_another_gateway_names_it_is_tried_too() {
+        let ((sequencer, mut inputs), (court, mut summonses)) = (mpsc::channel(4), mpsc::channel(4));
+        let intake = Intake::new(sequencer, Some(Trials { docket: Arc::default(), court, gateways: 3 }));
+        intake.serve(Some(1));
+        let [poison, other] = [0, 1].map(|user| sign(user, 0, Default::default(), 1));
+        let transactions = [&poison, &other]
+            .map(|it| Submission {
+                raw: it.raw.clone(),
+                signer: it.signer,
+                hash: it.hash,
+                lane: Default::default(),
+            })
+            .into();
+        let early = async {
+            intake.greet(Greet { epoch: 1, session: 1, suspects: Vec::new() }).await?;
+            intake.submit(Submit { epoch: 1, session: 1, sequence: 0, transactions }).await
+        };
+        let late = async {
+            tokio::time::sleep(GREETING_WAIT / 2).await;
+            intake.greet(Greet { epoch: 1, session: 2, suspects: vec![poison.hash] }).await
+        };
+        // The third gateway is down.
+        tokio::try_join!(early, late).unwrap();
+
+        let hashes = |all: Vec<Pending>| Vec::from_iter(all.iter().map(|pending| pending.transaction.hash));
+        let Ok(Input::Submitted { transactions, .. }) = inputs.try_recv() else {
+            panic!("no batch was taken")
+        };
+        assert_eq!(hashes(transactions), [other.hash]);
+        assert_eq!(hashes(summonses.try_recv().unwrap().1), [poison.hash]);
+    }
 }

@@ -61,7 +61,7 @@ use flotilla_log::LogClient;
 use flotilla_net::{Node, Router, ServeError};
 use flotilla_protocol::{
     cluster::Role,
-    rpc::builder::{AskAllowances, Misbehave, Refusals, Submit},
+    rpc::builder::{AskAllowances, Greet, Misbehave, Refusals, Submit},
 };
 use flotilla_view::Shards;
 use futures::StreamExt;
@@ -124,7 +124,7 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
         let batches = (spec.cache_mib as usize / 2).max(QUEUE);
         let (docket, (summons, suspects)) = (court.docket.clone(), mpsc::channel(batches));
         tasks.spawn(court.run(suspects));
-        Trials { docket, court: summons }
+        Trials { docket, court: summons, gateways: cluster.with_role(Role::Gateway).count() }
     });
     let loader = Loader { log: log.clone(), census: sequencer.census(), court };
     let intake = Arc::new(Intake::new(gateways, trials));
@@ -186,8 +186,12 @@ const STACK_BYTES: usize = 64 << 20;
 
 fn router(intake: &Arc<Intake>, faults: &Arc<Faults>, fault_injection: bool) -> Router {
     let (submissions, refusals, faults) = (intake.clone(), intake.clone(), faults.clone());
-    let allowances = intake.clone();
+    let (greetings, allowances) = (intake.clone(), intake.clone());
     Router::new()
+        .route_role(Role::Gateway, move |_, request: Greet| {
+            let intake = greetings.clone();
+            async move { intake.greet(request).await }
+        })
         .route_role(Role::Gateway, move |_, request: AskAllowances| {
             let intake = allowances.clone();
             async move { intake.allowances(request).await }

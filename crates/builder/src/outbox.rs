@@ -4,10 +4,11 @@
 //! `flotilla_protocol::rpc::builder` gives the rule.
 
 use crate::{pending::Pending, stage::Stage};
-use alloy_primitives::B256;
+use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::Refusal;
+use foldhash::HashMap;
 use std::{
-    collections::VecDeque,
+    collections::{VecDeque, hash_map::Entry},
     sync::{Arc, OnceLock},
     time::Instant,
 };
@@ -27,10 +28,12 @@ pub struct Outbox {
     steps: VecDeque<Step>,
     /// How many steps the log has confirmed.
     confirmed: u64,
-    /// Each with the number of steps that must be confirmed first.
-    refusals: VecDeque<(u64, Pending, Refusal)>,
-    /// Those whose steps are confirmed, but which a redo may yet prove wrong.
-    held: Vec<(Pending, Refusal)>,
+    /// One for each transaction, with the number of steps that must be confirmed first.
+    refusals: HashMap<TxHash, (u64, Pending, Refusal)>,
+    /// Their order. A place whose refusal has been withdrawn is skipped.
+    queue: VecDeque<(u64, TxHash)>,
+    /// The places whose steps are confirmed, but whose refusals a redo may yet prove wrong.
+    held: Vec<(u64, TxHash)>,
 }
 
 impl Outbox {
@@ -39,7 +42,7 @@ impl Outbox {
     }
 
     pub fn refusals(&self) -> usize {
-        self.refusals.len() + self.held.len()
+        self.queue.len() + self.held.len()
     }
 
     /// When the oldest unconfirmed step was issued.
@@ -53,8 +56,20 @@ impl Outbox {
         id
     }
 
-    pub fn refuse(&mut self, pending: Pending, refusal: Refusal) {
-        self.refusals.push_back((self.confirmed + self.steps.len() as u64, pending, refusal));
+    pub fn refuse(&mut self, mut pending: Pending, refusal: Refusal) {
+        self.withdraw_for(&mut pending);
+        let (after, hash) = (self.confirmed + self.steps.len() as u64, pending.transaction.hash);
+        self.refusals.insert(hash, (after, pending, refusal));
+        self.queue.push_back((after, hash));
+    }
+
+    /// If a refusal of this transaction has not gone out yet, its sessions get this copy's outcome instead.
+    pub fn withdraw_for(&mut self, copy: &mut Pending) {
+        if !self.refusals.is_empty()
+            && let Some((_, refused, _)) = self.refusals.remove(&copy.transaction.hash)
+        {
+            copy.join(&refused);
+        }
     }
 
     /// If what the log committed is the oldest unconfirmed step, returns that step's transactions.
@@ -67,11 +82,26 @@ impl Outbox {
 
     /// The refusals that rest only on confirmed steps. Those that `must_hold` picks stay until they are withdrawn.
     pub fn release(&mut self, must_hold: impl Fn(&Pending, &Refusal) -> bool) -> Vec<(Pending, Refusal)> {
-        let ready = self.refusals.partition_point(|(after, ..)| *after <= self.confirmed);
-        let mut ready =
-            Vec::from_iter(self.refusals.drain(..ready).map(|(_, pending, refusal)| (pending, refusal)));
-        self.held.extend(ready.extract_if(.., |(pending, refusal)| must_hold(pending, refusal)));
-        ready
+        let mut released = Vec::new();
+        while let Some((after, hash)) = self.queue.pop_front_if(|(after, _)| *after <= self.confirmed) {
+            match self.refusals.entry(hash) {
+                Entry::Occupied(entry) if entry.get().0 == after => {
+                    if must_hold(&entry.get().1, &entry.get().2) {
+                        self.held.push((after, hash));
+                    } else {
+                        let (_, pending, refusal) = entry.remove();
+                        released.push((pending, refusal));
+                    }
+                }
+                _ => {}
+            }
+        }
+        released
+    }
+
+    /// Has the next [`Self::release`] look at the held refusals again.
+    pub fn review_held(&mut self) {
+        self.held.drain(..).rev().for_each(|place| self.queue.push_front(place));
     }
 
     /// Gives up on the unconfirmed steps, and returns their transactions.
@@ -80,7 +110,8 @@ impl Outbox {
     }
 
     pub fn withdraw_refusals(&mut self) -> Vec<(Pending, Refusal)> {
-        let waiting = self.refusals.drain(..).map(|(_, pending, refusal)| (pending, refusal));
-        self.held.drain(..).chain(waiting).collect()
+        let places = self.held.drain(..).chain(self.queue.drain(..));
+        let refusals = places.filter_map(|(_, hash)| self.refusals.remove(&hash));
+        refusals.map(|(_, pending, refusal)| (pending, refusal)).collect()
     }
 }

@@ -31,8 +31,8 @@ pub struct Pending {
     pub sessions: SmallVec<[Session; 2]>,
     pub arrived: Instant,
     pub fetch_rounds: u8,
-    /// An earlier builder may have had it.
-    pub was_resent: bool,
+    /// Of EIP-7702, which act for other signers.
+    pub has_authorizations: bool,
     /// It did not pass its trial, so it must never reach the pool.
     pub is_set_aside: bool,
 }
@@ -44,12 +44,12 @@ impl Pending {
             nonce: transaction.nonce(),
             gas_limit: transaction.envelope.gas_limit() as u32,
             size: transaction.raw.len() as u32,
+            has_authorizations: transaction.envelope.is_eip7702(),
             lane: Lane::default(),
             transaction,
             sessions: smallvec::smallvec![session],
             arrived,
             fetch_rounds: 0,
-            was_resent: false,
             is_set_aside: false,
         }
     }
@@ -67,13 +67,18 @@ impl Pending {
         if copy.transaction.hash != self.transaction.hash {
             return Err(copy);
         }
-        for session in copy.sessions {
-            if !self.sessions.contains(&session) {
-                self.sessions.push(session);
+        self.join(&copy);
+        Ok(())
+    }
+
+    /// Takes on the sessions that sent a copy.
+    pub fn join(&mut self, copy: &Self) {
+        for session in &copy.sessions {
+            if !self.sessions.contains(session) {
+                self.sessions.push(*session);
             }
         }
         self.arrived = self.arrived.max(copy.arrived);
-        Ok(())
     }
 }
 

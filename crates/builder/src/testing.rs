@@ -1,9 +1,9 @@
 //! Signed transactions for this crate's tests.
 
 use crate::pending::{Pending, Session};
-use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
-use alloy_eips::Encodable2718;
-use alloy_primitives::{Address, Signature, U256};
+use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEip7702, TxEnvelope};
+use alloy_eips::{Encodable2718, eip7702::Authorization};
+use alloy_primitives::{Address, B256, Signature, U256};
 use flotilla_protocol::{Chain, Params, Transaction};
 use secp256k1::{Message, SecretKey, ecdsa::RecoverableSignature};
 use std::{sync::Arc, time::Instant};
@@ -26,12 +26,44 @@ pub fn sign(user: u8, nonce: u64, to: Address, value: u64) -> Arc<Transaction> {
         value: U256::from(value),
         ..TxEip1559::default()
     };
-    let key = SecretKey::from_secret_bytes([user + 1; 32]).unwrap();
-    let digest = Message::from_digest(unsigned.signature_hash().0);
-    let (parity, signature) = RecoverableSignature::sign_ecdsa_recoverable(digest, &key).serialize_compact();
-    let signature = Signature::from_bytes_and_parity(&signature, u8::from(parity) == 1);
+    seal(user, unsigned)
+}
+
+/// A payment to nobody, on another chain than the user's own.
+pub fn sign_abroad(user: u8, nonce: u64) -> Arc<Transaction> {
+    let usual = sign(user, nonce, Address::ZERO, 0).envelope.as_eip1559().unwrap().tx().clone();
+    seal(user, TxEip1559 { chain_id: home(user + 1).id(), ..usual })
+}
+
+/// Carries `authority`'s EIP-7702 authorization, for its nonce 0.
+pub fn sign_sponsored(user: u8, nonce: u64, authority: u8) -> Arc<Transaction> {
+    let authorization = Authorization { chain_id: U256::ZERO, address: Address::repeat_byte(7), nonce: 0 };
+    let signature = signature(authority, authorization.signature_hash());
+    let unsigned = TxEip7702 {
+        chain_id: home(user).id(),
+        nonce,
+        gas_limit: 100_000,
+        max_fee_per_gas: Params::default().base_fee.into(),
+        authorization_list: vec![authorization.into_signed(signature)],
+        ..TxEip7702::default()
+    };
+    seal(user, unsigned)
+}
+
+fn seal<T: SignableTransaction<Signature>>(user: u8, unsigned: T) -> Arc<Transaction>
+where
+    TxEnvelope: From<Signed<T>>,
+{
+    let signature = signature(user, unsigned.signature_hash());
     let envelope = TxEnvelope::from(unsigned.into_signed(signature));
     Transaction::recover(envelope.encoded_2718().into()).unwrap().into()
+}
+
+fn signature(user: u8, hash: B256) -> Signature {
+    let key = SecretKey::from_secret_bytes([user + 1; 32]).unwrap();
+    let (parity, signature) =
+        RecoverableSignature::sign_ecdsa_recoverable(Message::from_digest(hash.0), &key).serialize_compact();
+    Signature::from_bytes_and_parity(&signature, u8::from(parity) == 1)
 }
 
 pub fn pending(user: u8, nonce: u64, session: Session, now: Instant) -> Pending {

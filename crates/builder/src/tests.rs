@@ -120,7 +120,6 @@ impl Rig {
             raw: tx.raw.clone(),
             signer: tx.signer,
             hash: tx.hash,
-            earlier_builders: 0,
         };
         let request =
             Submit { epoch, session, sequence, transactions: transactions.iter().map(submission).collect() };

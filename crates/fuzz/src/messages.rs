@@ -28,6 +28,7 @@ const LOG: &str = "the log's leader";
 const ROUTES: &[(&str, &str, &str)] = &[
     ("log.put", "builder-0", LOG),
     ("builder.submit", "gateway-0", "builder-0"),
+    ("builder.greet", "gateway-0", "builder-0"),
     ("log.put_piece", "builder-0", LOG),
     ("log.piece", "log-0", LOG),
     ("log.propose", "builder-0", LOG),
@@ -101,7 +102,6 @@ fn message_seeds() -> Vec<Vec<u8>> {
         raw: signed.raw,
         hash: signed.hash,
         signer: signed.signer,
-        earlier_builders: 0,
         lane: Lane(0),
     };
     let transactions = cluster::traffic().lane(0, 1).take(2).map(submission).collect();

@@ -6,7 +6,10 @@ use crate::{
     Chain, Changes, EncodedPart,
     codec::DecodeError,
     packing::{Reader, Table, decompress},
+    recover_signer,
 };
+use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
+use alloy_eips::{Decodable2718, eip7702::SignedAuthorization};
 use alloy_primitives::{Address, Bytes, TxHash};
 use alloy_rlp::{Decodable, EMPTY_STRING_CODE, Header};
 
@@ -40,7 +43,8 @@ impl EncodedPart {
         reader.finish().map(|()| part)
     }
 
-    /// The signer and nonce of each transaction whose home this chain is. Bytes that are no transaction may have no nonce.
+    /// The signer and nonce of each transaction whose home this chain is, and of each EIP-7702 authorization in those.
+    /// Bytes that are no transaction may have no nonce.
     pub fn decode_senders(&self) -> Result<(Chain, Vec<SenderEntry>), DecodeError> {
         let packed = decompress(&self.0)?;
         let (table, rest) = Table::read(&packed)?;
@@ -48,6 +52,16 @@ impl EncodedPart {
         reader.skim(Reader::changes)?;
         Ok((table.chain, reader.senders()?))
     }
+}
+
+/// Who signed a transaction's authorizations.
+pub(crate) fn authorities(raw: &[u8]) -> Vec<SenderEntry> {
+    let has_some = raw.first() == Some(&(TxType::Eip7702 as u8));
+    let Some(Ok(envelope)) = has_some.then(|| TxEnvelope::decode_2718_exact(raw)) else { return Vec::new() };
+    let authority = |signed: &SignedAuthorization| {
+        Some((recover_signer(&signed.signature().ok()?, signed.signature_hash())?, Some(signed.nonce)))
+    };
+    envelope.authorization_list().into_iter().flatten().filter_map(authority).collect()
 }
 
 /// Reads no further than the nonce. In a typed transaction it follows the chain id.

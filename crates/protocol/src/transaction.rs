@@ -1,6 +1,6 @@
 //! Signed Ethereum transactions, and the reasons to refuse one.
 
-use crate::{Chain, TX_GAS_CAP};
+use crate::{Chain, Overload, TX_GAS_CAP};
 use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
 use alloy_eips::Decodable2718;
 use alloy_primitives::{Address, B256, Bytes, Signature, TxHash, U256, keccak256};
@@ -118,7 +118,7 @@ pub enum Refusal {
     #[error("{0}")]
     Invalid(String),
     #[error("overloaded: retry in {retry_after_ms} ms")]
-    Overloaded { retry_after_ms: u32 },
+    Overloaded { retry_after_ms: u32, reason: Overload },
     #[error("transaction set aside: executing it stops the builder")]
     Poisonous,
 }

@@ -8,7 +8,7 @@ use crate::{
     pool::{Fit, Pool, SENDER_LIMIT},
 };
 use flotilla_protocol::{
-    Refusal,
+    Overload, Refusal,
     rpc::builder::{Allowances, LineId},
 };
 use foldhash::HashMap;
@@ -25,10 +25,6 @@ pub const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// How long the pool's transactions wait for a log that takes no frames. That is over a slot, whose seal may open it.
 const CLOSED_PATIENCE: Duration = Duration::from_secs(3);
 
-pub fn overloaded(retry_after: Duration) -> Refusal {
-    Refusal::Overloaded { retry_after_ms: retry_after.as_millis() as u32 }
-}
-
 pub struct Admission {
     memory_bytes: usize,
     /// Each sender's lowest nonce that was shed since `aged`, and in the period before.
@@ -44,19 +40,19 @@ impl Admission {
 
     /// `closed` means that the log takes no frames for now.
     pub fn check(&mut self, pending: &Pending, pool: &Pool, closed: bool) -> Result<(), Refusal> {
-        let admitted = match pool.fit(pending) {
+        let reason = match pool.fit(pending) {
             // The pool merges a copy. Refusing it here would call a waiting transaction refused.
-            Fit::Occupied => true,
+            Fit::Occupied => None,
             // Refusing it would strand the ones that were taken, so it may use the spare memory.
-            Fit::FillsGap => pool.bytes() < 2 * self.memory_bytes,
-            Fit::Last { ahead } => {
-                let has_room = ahead < SENDER_LIMIT && pool.bytes() < self.memory_bytes;
-                has_room && !closed && !self.follows_shed_nonce(pending)
-            }
+            Fit::FillsGap => (pool.bytes() >= 2 * self.memory_bytes).then_some(Overload::PoolFull),
+            Fit::Last { ahead } if ahead >= SENDER_LIMIT => Some(Overload::SenderLimit),
+            Fit::Last { .. } if pool.bytes() >= self.memory_bytes => Some(Overload::PoolFull),
+            Fit::Last { .. } if closed => Some(Overload::LogFull),
+            Fit::Last { .. } => self.follows_shed_nonce(pending).then_some(Overload::EarlierNonceRefused),
         };
-        if !admitted {
+        if let Some(reason) = reason {
             self.note_shed(pending);
-            return Err(overloaded(RETRY_AFTER));
+            return Err(reason.retry_in(RETRY_AFTER));
         }
         for shed in self.shed.iter_mut().filter(|shed| !shed.is_empty()) {
             if shed.get(&pending.sender()) == Some(&pending.nonce) {

@@ -1,4 +1,4 @@
-//! Keeping a sender's new transactions behind its revoked ones.
+//! Keeping a signer's new transactions behind its revoked ones.
 
 use super::{Pool, Ticket, Wait};
 use crate::{pending::Pending, redo::Claims};
@@ -36,10 +36,20 @@ impl Pool {
         }
     }
 
+    /// Removes the transactions of the senders that wait for the redo.
+    pub fn evict_claimed(&mut self) -> Vec<Pending> {
+        let parked = std::mem::take(&mut self.claimed.parked);
+        parked.into_iter().flat_map(|Reverse((_, ticket))| self.evict(ticket)).collect()
+    }
+
+    pub(super) fn waits_for_redo(&self, pending: &Pending) -> bool {
+        self.claimed.claims.until(pending) > self.claimed.cursor
+    }
+
     /// The transactions of a sender whose turn has come, unless it must wait for the redo.
     pub(super) fn take_turn(&mut self, ticket: Ticket) -> Option<VecDeque<Pending>> {
         let transactions = self.unseat(ticket)?;
-        let until = self.claimed.claims.until(&ticket.sender);
+        let until = self.claimed.claims.until(&transactions[0]);
         if until <= self.claimed.cursor {
             return Some(transactions);
         }

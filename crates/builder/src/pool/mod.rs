@@ -5,6 +5,7 @@
 //! Every change of state gives the sender a new [`Ticket`], so stale places in line are simply skipped.
 
 mod claims;
+mod early;
 #[cfg(test)]
 mod load_tests;
 mod offer;
@@ -25,7 +26,7 @@ use std::{
 
 /// The most transactions that one sender may have waiting.
 pub const SENDER_LIMIT: usize = 16_384;
-/// How long a nonce that came early waits for the ones before it.
+/// How long a nonce that came early waits for the ones before it. A gateway may then offer it again.
 pub const EARLY_NONCE_WAIT: Duration = Duration::from_secs(5);
 /// How long a line may grow before gateways are told to refuse its excess.
 const OVERLOAD_GRACE: Duration = Duration::from_millis(400);
@@ -42,7 +43,8 @@ enum Wait {
     Turn(LineId),
     /// For this many keys.
     Keys(usize),
-    Nonce,
+    /// With the bytes that the queue takes.
+    Nonce(usize),
     Redo,
 }
 
@@ -72,6 +74,7 @@ pub struct Pool {
     /// When to stop waiting for a missing nonce.
     deadlines: BinaryHeap<Reverse<(Instant, Ticket)>>,
     claimed: claims::Claimed,
+    early: early::Early,
     /// Emptied queues. The allocator would give memory that another core has just freed.
     spare: Vec<VecDeque<Pending>>,
     tickets: u64,
@@ -86,6 +89,7 @@ impl Default for Pool {
             lines: Lines::new(OVERLOAD_GRACE),
             deadlines: BinaryHeap::new(),
             claimed: Default::default(),
+            early: Default::default(),
             spare: Vec::new(),
             tickets: 0,
             len: 0,
@@ -148,6 +152,9 @@ impl Pool {
                 Ok(place) => return queue.transactions[place].merge(pending),
                 Err(place) => {
                     queue.transactions.insert(place, pending);
+                    if let Wait::Nonce(held) = &mut queue.wait {
+                        self.early.resize(sender, held, *held + bytes);
+                    }
                     if let Wait::Turn(line) = queue.wait {
                         self.lines.join(line, 1);
                     } else if place == 0 {
@@ -223,8 +230,10 @@ impl Pool {
             return None;
         };
         let queue = (entry.get().ticket == ticket.number).then(|| entry.remove())?;
-        if let Wait::Turn(line) = queue.wait {
-            self.lines.leave(line, queue.transactions.len());
+        match queue.wait {
+            Wait::Turn(line) => self.lines.leave(line, queue.transactions.len()),
+            Wait::Nonce(bytes) => self.early.remove(ticket.sender, bytes),
+            Wait::Keys(_) | Wait::Redo => {}
         }
         Some(queue.transactions)
     }

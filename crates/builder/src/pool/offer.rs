@@ -2,11 +2,11 @@
 
 use super::{EARLY_NONCE_WAIT, Pool, Senders, Ticket, Wait};
 use crate::{
-    admission::{RETRY_AFTER, overloaded},
+    admission::RETRY_AFTER,
     pending::{Pending, Sender},
 };
 use flotilla_engine::LeftOut;
-use flotilla_protocol::{Refusal, Transaction, rpc::builder::LineId};
+use flotilla_protocol::{Overload, Refusal, Transaction, rpc::builder::LineId};
 use flotilla_view::ChainKey;
 use std::{
     cmp::Reverse,
@@ -112,7 +112,8 @@ impl Pool {
             let follows = pending.nonce - queue[0].nonce == offered as u64;
             // A storm gets no ride in another line behind its senders' other transactions.
             let is_stowaway = || line != LineId::Own(pending.lane) && self.lines.is_storm(pending.lane);
-            if !follows || (offered > 0 && (offer.is_full() || is_stowaway())) {
+            if !follows || (offered > 0 && (offer.is_full() || is_stowaway() || self.waits_for_redo(pending)))
+            {
                 break;
             }
             offer.bytes += pending.size as usize;
@@ -192,7 +193,9 @@ impl Pool {
                 let ticket = self.seat(sender, queue, Wait::Keys(keys.len()));
                 if exhausted {
                     let evicted = self.evict(ticket).into_iter();
-                    settled.refused.extend(evicted.map(|pending| (pending, overloaded(Duration::ZERO))));
+                    settled.refused.extend(
+                        evicted.map(|pending| (pending, Overload::ColdReads.retry_in(Duration::ZERO))),
+                    );
                 } else {
                     settled.missing.push((ticket, keys));
                 }
@@ -200,7 +203,9 @@ impl Pool {
             // With no line left for it, it could wait only in the way of others.
             Some(LeftOut::Throttled { .. }) if !self.lines.separate(queue[0].lane) => {
                 queue.iter().for_each(|pending| self.forget(pending));
-                settled.refused.extend(queue.into_iter().map(|pending| (pending, overloaded(RETRY_AFTER))));
+                settled.refused.extend(
+                    queue.into_iter().map(|pending| (pending, Overload::BusyContracts.retry_in(RETRY_AFTER))),
+                );
             }
             Some(LeftOut::Refused(Refusal::NonceTooHigh { expected, .. })) => {
                 self.await_nonce(sender, queue, expected, now, settled);
@@ -230,7 +235,9 @@ impl Pool {
             settled.refused.push((pending, refusal));
         }
         if let Some(first) = waiting.iter().map(deadline).min() {
-            let ticket = self.seat(sender, waiting, Wait::Nonce);
+            let bytes = waiting.iter().map(Pending::bytes).sum();
+            let ticket = self.seat(sender, waiting, Wait::Nonce(bytes));
+            self.early.add(sender, bytes);
             self.deadlines.push(Reverse((first, ticket)));
         }
     }

@@ -140,3 +140,24 @@ fn a_long_queue_and_a_long_line_both_move() {
         assert!((1..=included.len() / 2).contains(&share), "{share} of {}", included.len());
     }
 }
+
+#[test]
+fn early_nonces_have_a_bounded_room_and_the_greediest_sender_gives_way() {
+    let now = Instant::now();
+    let mut pool = fill((1..=4096).map(|nonce| (1, nonce)).chain([(2, 1)]), now);
+    turn(&mut pool, now, gap);
+    for nonce in 2..1000 {
+        let mut large = pending(2, nonce, 0, now);
+        large.size = 100_000;
+        pool.insert(large).unwrap();
+    }
+    let evicted = pool.evict_early_excess();
+    assert!((early::EARLY_BYTES - 300_000..=early::EARLY_BYTES).contains(&pool.bytes()));
+    assert!(evicted.iter().all(|pending| pending.size == 100_000));
+    assert!(evicted.iter().map(|pending| pending.nonce).eq((1000 - evicted.len() as u64..1000).rev()));
+
+    [1, 2].into_iter().for_each(|user| pool.insert(pending(user, 0, 0, now)).unwrap());
+    assert!(pool.evict_early_excess().is_empty());
+    while !turn(&mut pool, now, |_| None).included.is_empty() {}
+    assert_eq!((pool.len(), pool.bytes()), (0, 0));
+}

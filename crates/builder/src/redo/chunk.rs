@@ -30,7 +30,7 @@ impl Source {
         }
     }
 
-    /// One for each of its transactions.
+    /// One for each of its transactions and authorizations.
     pub fn claims(&self) -> Vec<(Sender, Claim)> {
         let (senders, count) = match &self.content {
             Content::Competing(raw) => {

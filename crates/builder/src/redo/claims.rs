@@ -1,7 +1,13 @@
-//! What a redo has yet to execute, sender by sender. No I/O.
+//! What a redo has yet to execute, signer by signer. No I/O.
+//!
+//! One key spends on every chain, through `run` or by delegating its account. So a claim holds back all that a signer
+//! signs, whatever its home chain and whoever carries it.
 
 use crate::pending::{Pending, Sender};
+use alloy_primitives::Address;
+use flotilla_protocol::Chain;
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
 /// One sender's transactions in a redo, or some of them.
 #[derive(Clone, Copy, Debug)]
@@ -12,29 +18,48 @@ pub struct Claim {
 }
 
 #[derive(Default)]
-pub struct Claims(HashMap<Sender, Claim>);
+pub struct Claims {
+    signers: HashMap<Address, SmallVec<[(Chain, Claim); 1]>>,
+    /// The cursor at which the last claim ends.
+    end: u64,
+}
 
 impl Claims {
-    pub fn reserve(&mut self, senders: usize) {
-        self.0.reserve(senders);
+    pub fn reserve(&mut self, signers: usize) {
+        self.signers.reserve(signers);
     }
 
     pub fn extend(&mut self, claims: Vec<(Sender, Claim)>) {
-        for (sender, claim) in claims {
-            let known = self.0.entry(sender).or_insert(claim);
-            known.until = known.until.max(claim.until);
-            known.highest_nonce = known.highest_nonce.max(claim.highest_nonce);
+        for ((home, signer), claim) in claims {
+            self.end = self.end.max(claim.until);
+            let homes = self.signers.entry(signer).or_default();
+            match homes.iter_mut().find(|(chain, _)| *chain == home) {
+                Some((_, known)) => {
+                    known.until = known.until.max(claim.until);
+                    known.highest_nonce = known.highest_nonce.max(claim.highest_nonce);
+                }
+                None => homes.push((home, claim)),
+            }
         }
     }
 
-    /// The cursor that this sender's new transactions wait for.
-    pub fn until(&self, sender: &Sender) -> u64 {
-        self.0.get(sender).map_or(0, |claim| claim.until)
+    /// The cursor that a new transaction waits for. One with authorizations waits for every claim, because finding
+    /// out who signed those would take the execution thread too long.
+    pub fn until(&self, pending: &Pending) -> u64 {
+        if pending.has_authorizations {
+            return self.end;
+        }
+        self.of(pending).map(|(_, claim)| claim.until).max().unwrap_or(0)
     }
 
     /// Whether the redo may have this very transaction.
     pub fn may_include(&self, pending: &Pending) -> bool {
-        self.0.get(&pending.sender()).is_some_and(|claim| pending.nonce <= claim.highest_nonce)
+        self.of(pending)
+            .any(|(home, claim)| *home == pending.sender().0 && pending.nonce <= claim.highest_nonce)
+    }
+
+    fn of(&self, pending: &Pending) -> impl Iterator<Item = &(Chain, Claim)> {
+        self.signers.get(&pending.sender().1).into_iter().flatten()
     }
 }
 

@@ -4,8 +4,8 @@
 //! loses frames to a second reorg, simply starts a new queue from the committed cursor.
 //!
 //! New transactions wait for the redo, but not for long. Once the competing transactions are done and the
-//! redo's senders are known, the others' transactions get frames of their own between the redo's. So no sender's
-//! new transaction takes the nonce of its revoked one, and a long redo does not stop the network.
+//! redo's senders are known, the others' transactions get frames of their own between the redo's. So nobody
+//! can cancel their own revoked transaction with a new one, and a long redo does not stop the network.
 
 mod chunk;
 mod claims;

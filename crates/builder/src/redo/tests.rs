@@ -6,11 +6,12 @@ use crate::{
     executor::Executor,
     pending::Pending,
     sequencer::{Input, RunNews, Sequencer},
-    testing::{address, sign},
+    testing::{address, home, sign, sign_abroad, sign_sponsored},
 };
-use alloy_primitives::{B256, TxHash, U256};
+use alloy_primitives::{B256, Bytes, TxHash, U256};
 use flotilla_protocol::{
-    Account, Chain, Event, Key, Lease, Params, RecordHeader, Redo, RedoSource, Reorg, Transaction, Value,
+    Account, Chain, ChainSet, Entry, EntryKind, Event, Key, Lease, Overload, Params, Part, RecordHeader,
+    Redo, RedoSource, Refusal, Reorg, Transaction, TxContext, Value,
 };
 use flotilla_view::Fetched;
 use std::{
@@ -29,15 +30,26 @@ struct Bench {
     start: Option<RedoStart>,
     executed: Vec<TxHash>,
     refused: Vec<TxHash>,
+    refusals: Vec<Refusal>,
+    /// Its shard never answers for this account.
+    unreadable: Option<Key>,
 }
 
 impl Bench {
     /// A standby that has caught up.
     fn new() -> Self {
-        let (params, now) = (Params::default(), Instant::now());
+        let (params, now) = (Params { slot_ms: 3_600_000, ..Params::default() }, Instant::now());
         let sequencer = Sequencer::new("this".into(), params.clone(), 1, Executor::serial(&params), now);
-        let mut bench =
-            Self { sequencer, now, branch: 0, start: None, executed: Vec::new(), refused: Vec::new() };
+        let mut bench = Self {
+            sequencer,
+            now,
+            branch: 0,
+            start: None,
+            executed: Vec::new(),
+            refused: Vec::new(),
+            refusals: Vec::new(),
+            unreadable: None,
+        };
         bench.follow(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 });
         bench
     }
@@ -47,10 +59,13 @@ impl Bench {
     }
 
     fn reorg(&mut self, transactions: u64) {
+        self.reorg_with(RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: transactions });
+    }
+
+    fn reorg_with(&mut self, source: RedoSource) {
         self.branch += 1;
         let fork = Arc::new(RecordHeader::genesis(&Params::default()));
-        let sources = vec![RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: transactions }];
-        let redo = Redo { sources, after_invalid_record: false }.into();
+        let redo = Redo { sources: vec![source], after_invalid_record: false }.into();
         self.follow(Event::Reorg(
             Reorg { open: fork.child(self.branch, 0), fork, dropped: Vec::new(), redo }.into(),
         ));
@@ -79,8 +94,10 @@ impl Bench {
             }
             Effect::Refuse { refusals, .. } => {
                 self.refused.extend(refusals.iter().map(|(pending, _)| pending.transaction.hash));
+                self.refusals.extend(refusals.into_iter().map(|(_, refusal)| refusal));
             }
-            Effect::Fetch { keys, .. } => {
+            Effect::Fetch { mut keys, .. } => {
+                keys.retain(|(_, key)| Some(*key) != self.unreadable);
                 let rich = Value::account(Account { balance: U256::from(u64::MAX), ..Account::default() });
                 let is_rich = |key| USERS[..2].iter().any(|user| key == Key::Account(address(*user)));
                 let value =
@@ -92,16 +109,37 @@ impl Bench {
         }
     }
 
+    fn submit<const N: usize>(&mut self, transactions: [&Arc<Transaction>; N]) {
+        let transactions = transactions.map(|it| Pending::new(it.clone(), 0, self.now)).into();
+        self.handle(Input::Submitted { epoch: 1, transactions });
+    }
+
+    fn survey(&mut self, owed: &Transaction) {
+        self.handle(Input::Run(RunNews::Surveyed(source(owed).claims().into_iter().collect())));
+    }
+
+    fn load(&mut self, owed: &Transaction) {
+        self.handle(Input::Run(RunNews::Redo(source(owed).into_chunk(false))));
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        self.now += Duration::from_secs(seconds);
+        self.submit([]);
+    }
+
     fn suspects(&self) -> u64 {
         self.start.as_ref().unwrap().suspects
     }
+}
+
+fn source(owed: &Transaction) -> Source {
+    Source { start: 0, content: Content::Competing(owed.raw.clone()) }
 }
 
 #[test]
 fn only_other_senders_pass_a_redo_and_one_that_lacks_its_payment_is_tried_again() {
     let [payer, bystander, payee] = USERS;
     let owed = sign(payer, 0, address(payee), PLENTY);
-    let source = || Source { start: 0, content: Content::Competing(owed.raw.clone()) };
     let (usurper, next) = (sign(payer, 0, address(payer), 1), sign(payer, 1, address(payer), 1));
     let (passing, spending) = (sign(bystander, 0, address(payer), 1), sign(payee, 0, address(payer), 1));
 
@@ -113,9 +151,9 @@ fn only_other_senders_pass_a_redo_and_one_that_lacks_its_payment_is_tried_again(
     bench.handle(Input::Submitted { epoch: 1, transactions });
     assert!(bench.executed.is_empty());
 
-    bench.handle(Input::Run(RunNews::Surveyed(source().claims().into_iter().collect())));
+    bench.survey(&owed);
     assert_eq!(bench.executed, [passing.hash]);
-    bench.handle(Input::Run(RunNews::Redo(source().into_chunk(false))));
+    bench.load(&owed);
     assert_eq!(bench.executed[1..], [owed.hash, next.hash, spending.hash]);
 }
 
@@ -123,7 +161,6 @@ fn only_other_senders_pass_a_redo_and_one_that_lacks_its_payment_is_tried_again(
 fn a_refusal_for_load_waits_for_a_redo_only_if_it_may_be_of_a_revoked_transaction() {
     let [payer, bystander, payee] = USERS;
     let owed = sign(payer, 0, address(payee), PLENTY);
-    let source = || Source { start: 0, content: Content::Competing(owed.raw.clone()) };
     let (next, unrelated) = (sign(payer, 1, address(payee), 1), sign(bystander, 0, address(payee), 1));
 
     let mut bench = Bench::new();
@@ -134,10 +171,10 @@ fn a_refusal_for_load_waits_for_a_redo_only_if_it_may_be_of_a_revoked_transactio
     bench.handle(Input::Submitted { epoch: 1, transactions });
     assert!(bench.refused.is_empty());
 
-    bench.handle(Input::Run(RunNews::Surveyed(source().claims().into_iter().collect())));
+    bench.survey(&owed);
     assert_eq!(bench.refused, [next.hash, unrelated.hash]);
     bench.handle(Input::Run(RunNews::LogHasRoom(true)));
-    bench.handle(Input::Run(RunNews::Redo(source().into_chunk(false))));
+    bench.load(&owed);
     assert_eq!((bench.executed, bench.refused), (vec![owed.hash], vec![next.hash, unrelated.hash]));
 }
 
@@ -156,4 +193,110 @@ fn a_builder_suspects_what_its_predecessor_could_have_reached() {
     assert_eq!(bench.suspects(), RUN_AHEAD + 5);
     bench.reorg(3 * RUN_AHEAD + 12);
     assert_eq!(bench.suspects(), RUN_AHEAD + 12);
+}
+
+#[test]
+fn a_signer_passes_its_revoked_transaction_neither_on_another_chain_nor_by_an_authorization() {
+    let [payer, sponsor, payee] = USERS;
+    let (owed, abroad) = (sign(payer, 0, address(payee), PLENTY), sign_abroad(payer, 0));
+    let (passing, sponsored) = (sign(sponsor, 0, address(payee), 1), sign_sponsored(sponsor, 1, payer));
+
+    let mut bench = Bench::new();
+    bench.take_over();
+    bench.reorg(1);
+    bench.survey(&owed);
+    bench.submit([&abroad, &passing, &sponsored]);
+    assert_eq!(bench.executed, [passing.hash]);
+    bench.load(&owed);
+    assert_eq!(bench.executed[1], owed.hash);
+    assert!([abroad, sponsored].iter().all(|later| bench.executed[2..].contains(&later.hash)));
+}
+
+#[test]
+fn a_survey_finds_the_signers_of_revoked_authorizations() {
+    let [authority, sponsor, _] = USERS;
+    let (revoked, chain) = (sign_sponsored(sponsor, 5, authority), home(sponsor));
+    let (hash, signer, declared) = (revoked.hash, revoked.signer, ChainSet::only(chain));
+    let entry = Entry {
+        rank: 0,
+        context: TxContext { hash, signer, home: chain, declared, gas_price: 1, success: true },
+        kind: EntryKind::Home { raw: revoked.raw.clone(), gas_used: 1, output: Bytes::new(), revisions: 0 },
+        logs: Vec::new(),
+        calls: Vec::new(),
+    };
+    let part =
+        Part { chain, frame: 0, changes: Default::default(), entries: vec![entry], dropped: Vec::new() };
+    let signers = vec![(signer, Some(5)), (address(authority), Some(0))];
+    assert_eq!(part.encode().1.decode_senders(), Ok((chain, signers)));
+}
+
+#[test]
+fn sends_are_refused_while_a_competing_transaction_waits_for_a_dead_shard() {
+    let [rival, bystander, payee] = USERS;
+    let (first, send) = (sign(rival, 0, address(payee), 1), sign(bystander, 0, address(bystander), 1));
+
+    let mut bench = Bench::new();
+    bench.unreadable = Some(Key::Account(address(rival)));
+    bench.take_over();
+    bench.reorg_with(RedoSource::Competing(first.raw.clone()));
+    bench.survey(&first);
+    bench.load(&first);
+    bench.submit([&send, &first]);
+    bench.wait(3);
+    assert_eq!((bench.executed, bench.refused), (vec![], vec![send.hash]), "`first` will yet execute");
+    assert!(matches!(bench.refusals[0], Refusal::Overloaded { reason: Overload::RedoStalled, .. }));
+}
+
+#[test]
+fn whatever_waits_for_a_stalled_redo_is_refused_and_the_rest_is_served() {
+    let [payer, bystander, payee] = USERS;
+    let (owed, next) = (sign(payer, 0, address(payee), PLENTY), sign(payer, 1, address(payee), 1));
+    let (spending, passing) = (sign(payee, 0, address(payee), 1), sign(bystander, 0, address(bystander), 1));
+
+    let mut bench = Bench::new();
+    bench.unreadable = Some(Key::Account(address(payer)));
+    bench.take_over();
+    bench.reorg(1);
+    bench.survey(&owed);
+    bench.load(&owed);
+    bench.submit([&next, &spending]);
+    assert!(bench.refused.is_empty());
+    bench.wait(3);
+    bench.submit([&passing]);
+    assert_eq!((bench.executed, bench.refused), (vec![passing.hash], vec![spending.hash, next.hash]));
+    assert!(bench.refusals.iter().all(|refusal| matches!(refusal, Refusal::Overloaded { .. })));
+}
+
+#[test]
+fn a_copy_that_missed_its_trial_is_not_refused_while_another_is_in_the_pool() {
+    let [user, ..] = USERS;
+    let (first, early) = (sign(user, 0, address(user), 1), sign(user, 1, address(user), 1));
+
+    let mut bench = Bench::new();
+    bench.take_over();
+    bench.submit([&early]);
+    let transactions = vec![Pending::new(early.clone(), 1, bench.now)];
+    bench.handle(Input::SetAside {
+        epoch: 1,
+        transactions,
+        refusal: Overload::Untried.retry_in(Duration::ZERO),
+    });
+    bench.submit([&first]);
+    assert_eq!((bench.executed, bench.refused), (vec![first.hash, early.hash], vec![]));
+}
+
+#[test]
+fn a_refusal_that_has_not_gone_out_is_withdrawn_when_a_copy_is_taken() {
+    let [payer, user, _] = USERS;
+    let (owed, send) = (sign(payer, 0, address(user), 1), sign(user, 0, address(user), 1));
+
+    let mut bench = Bench::new();
+    bench.take_over();
+    bench.reorg(1);
+    bench.handle(Input::Run(RunNews::LogHasRoom(false)));
+    bench.submit([&send]);
+    bench.handle(Input::Run(RunNews::LogHasRoom(true)));
+    bench.submit([&send]);
+    bench.survey(&owed);
+    assert_eq!((bench.executed, bench.refused), (vec![send.hash], vec![]));
 }

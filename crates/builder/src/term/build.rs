@@ -1,8 +1,7 @@
 //! When to execute a frame and when to seal.
 
-use super::{SHARDS_RETRY, Term, redo::Redoing};
+use super::{Term, redo::Redoing};
 use crate::{
-    admission::overloaded,
     effect::{Effect, Job},
     executor::Executor,
     head::Head,
@@ -11,7 +10,7 @@ use crate::{
     stage::Stage,
 };
 use flotilla_engine::{Limits, Order, Outcome};
-use flotilla_protocol::{Batch, Chain, Changes, SlotEnv};
+use flotilla_protocol::{Batch, Chain, Changes, Overload, SlotEnv};
 use std::time::{Duration, Instant};
 
 /// How long one frame may execute.
@@ -69,13 +68,7 @@ impl Term {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
-        self.admission.tick(self.is_closed(head), now);
-        if self.admission.has_given_up(now) && self.run.redo.is_none() {
-            self.pool
-                .evict_all()
-                .into_iter()
-                .for_each(|pending| self.shed(pending, overloaded(SHARDS_RETRY)));
-        }
+        self.give_up_waits(head, now);
         if self.run.redo.is_some() {
             self.pool.lines.excuse();
         }
@@ -88,11 +81,28 @@ impl Term {
         self.allow(now, effects);
         let refusals = match head.redo {
             None => self.outbox.release(|_, _| false),
-            Some(_) => self.release_during_redo(),
+            Some(_) => self.release_during_redo(now),
         };
         if !refusals.is_empty() {
             effects.push(Effect::Refuse { epoch: self.epoch, through: head.index, refusals });
         }
+    }
+
+    /// Refuses the transactions that have no room, and those whose wait has no end in sight.
+    fn give_up_waits(&mut self, head: &Head, now: Instant) {
+        let stalled = self.run.redo.as_ref().filter(|redo| redo.is_stalled(now));
+        let is_closed = self.is_closed(head);
+        let blocks_all = stalled.is_some_and(|redo| is_closed || !redo.lets_others_pass());
+        self.admission.tick(is_closed || blocks_all, now);
+        if stalled.is_some() {
+            let evicted = if blocks_all { self.pool.evict_all() } else { self.pool.evict_claimed() };
+            self.shed(evicted, Overload::RedoStalled);
+        } else if self.admission.has_given_up(now) && self.run.redo.is_none() {
+            let evicted = self.pool.evict_all();
+            self.shed(evicted, Overload::LogFull);
+        }
+        let evicted = self.pool.evict_early_excess();
+        self.shed(evicted, Overload::EarlyNonces);
     }
 
     pub fn report(&self) {
@@ -185,10 +195,7 @@ impl Term {
             if head.cold.is_full() || keys.iter().any(|key| head.cold.is_hopeless(key, now)) {
                 // These show when the shards are back.
                 head.cold.warm(&head.view, keys, now);
-                self.pool
-                    .evict(waiter)
-                    .into_iter()
-                    .for_each(|pending| self.shed(pending, overloaded(SHARDS_RETRY)));
+                self.key_failed(waiter);
             } else {
                 keys.into_iter().for_each(|key| head.cold.want(key, Some(waiter), now));
             }

@@ -7,24 +7,24 @@ mod build;
 mod redo;
 
 use crate::{
-    admission::{Admission, overloaded},
+    admission::Admission,
     effect::{Effect, RunStart},
     head::Head,
     outbox::Outbox,
     pending::Pending,
-    pool::{Pool, Ticket},
+    pool::{Fit, Pool, Ticket},
     redo::{Claims, RedoStart, patience},
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{Epoch, Refusal, SlotEnv, rpc::builder::LineId};
+use flotilla_protocol::{Epoch, Overload, Refusal, SlotEnv, rpc::builder::LineId};
 use flotilla_view::Fetched;
 use redo::Redoing;
 use std::time::{Duration, Instant};
 
 /// With this many refusals waiting for the log, no more transactions are read from gateways.
 const MAX_HELD_REFUSALS: usize = 1 << 17;
-/// What clients are told to wait when chain nodes cannot be read.
-const SHARDS_RETRY: Duration = Duration::from_secs(1);
+/// What clients are told to wait when the pool has given up on their transactions.
+const SHED_RETRY: Duration = Duration::from_secs(1);
 
 pub struct Term {
     pub epoch: Epoch,
@@ -73,7 +73,7 @@ impl Run {
         let run = Self {
             env: Some(head.tip.env().clone()),
             gas_used: head.tip.gas_used(),
-            redo: redo.as_ref().map(Redoing::new),
+            redo: redo.as_ref().map(|start| Redoing::new(start, now)),
             redo_cursor: head.redo_cursor,
             seal_at: head.opened + Duration::from_millis(head.params.slot_ms),
             frame_at: now,
@@ -141,7 +141,8 @@ impl Term {
         }
     }
 
-    fn admit(&mut self, pending: Pending) {
+    fn admit(&mut self, mut pending: Pending) {
+        self.outbox.withdraw_for(&mut pending);
         if let Err(pending) = self.pool.insert(pending) {
             self.outbox.refuse(pending, Refusal::NonceTaken);
         }
@@ -157,19 +158,27 @@ impl Term {
     }
 
     pub fn key_failed(&mut self, waiter: Ticket) {
-        for pending in self.pool.evict(waiter) {
-            self.shed(pending, overloaded(SHARDS_RETRY));
-        }
+        let evicted = self.pool.evict(waiter);
+        self.shed(evicted, Overload::ShardUnavailable);
     }
 
+    /// Refuses a transaction that did not pass its trial, unless a copy that did is in the pool.
     pub fn set_aside(&mut self, mut pending: Pending, refusal: Refusal) {
+        if self.pool.fit(&pending) == Fit::Occupied {
+            match self.pool.insert(pending) {
+                Ok(()) => return,
+                Err(rival) => pending = rival,
+            }
+        }
         pending.is_set_aside = true;
         self.outbox.refuse(pending, refusal);
     }
 
-    fn shed(&mut self, pending: Pending, refusal: Refusal) {
-        self.admission.note_shed(&pending);
-        self.outbox.refuse(pending, refusal);
+    fn shed(&mut self, evicted: impl IntoIterator<Item = Pending>, reason: Overload) {
+        for pending in evicted {
+            self.admission.note_shed(&pending);
+            self.outbox.refuse(pending, reason.retry_in(SHED_RETRY));
+        }
     }
 
     pub fn slot_opened(&mut self, env: SlotEnv) {
@@ -194,7 +203,7 @@ impl Term {
     fn reconsider_refusals(&mut self, head: &Head) {
         for (pending, refusal) in self.outbox.withdraw_refusals() {
             if pending.is_set_aside {
-                self.outbox.refuse(pending, refusal)
+                self.set_aside(pending, refusal)
             } else {
                 self.consider(pending, self.is_closed(head), head.params.slot_gas_limit)
             }

@@ -1,7 +1,7 @@
 //! A term's part in a redo: its frames, and when new transactions may pass it.
 
 use super::{
-    Term,
+    SHED_RETRY, Term,
     build::{RETRY_GAP, changes},
 };
 use crate::{
@@ -12,13 +12,15 @@ use crate::{
     redo::{Chunk, Claims, RedoQueue, RedoStart},
 };
 use flotilla_engine::Order;
-use flotilla_protocol::{RedoSource, Refusal, SlotEnv};
+use flotilla_protocol::{Overload, RedoSource, Refusal, SlotEnv};
 use std::time::{Duration, Instant};
 
 /// How long one of a redo's frames may execute.
 const FRAME_TIME: Duration = Duration::from_millis(25);
 /// How many frames of new transactions may come between two of the redo's. That is about half the time.
 const PASSING_FRAMES: u32 = 3;
+/// A redo that has not moved for this long is stalled, as by a shard that is down. Nothing new waits for it then.
+const STALL: Duration = Duration::from_secs(3);
 
 pub struct Redoing {
     queue: RedoQueue,
@@ -30,10 +32,11 @@ pub struct Redoing {
     pub passed: u32,
     /// When to try again, after an attempt that got nowhere.
     retry_at: Option<Instant>,
+    moved_at: Instant,
 }
 
 impl Redoing {
-    pub fn new(start: &RedoStart) -> Self {
+    pub fn new(start: &RedoStart, now: Instant) -> Self {
         let is_competing = |source: &&RedoSource| matches!(source, RedoSource::Competing(_));
         Self {
             leading: start.redo.sources.iter().take_while(is_competing).count() as u64,
@@ -41,11 +44,16 @@ impl Redoing {
             is_surveyed: false,
             passed: 0,
             retry_at: None,
+            moved_at: now,
         }
     }
 
     pub fn lets_others_pass(&self) -> bool {
         self.is_surveyed && self.queue.cursor() >= self.leading
+    }
+
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        now >= self.moved_at + STALL
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -78,15 +86,26 @@ impl Term {
     }
 
     /// A refusal for load need not wait for the redo, once its transaction is known not to be in it. Any other may
-    /// rest on what the redo has yet to write. After an invalid record, the signers in the survey may be false.
-    pub(super) fn release_during_redo(&mut self) -> Vec<(Pending, Refusal)> {
-        if !self.run.redo.as_ref().is_some_and(|redo| redo.is_surveyed && !redo.queue.after_invalid_record) {
-            return Vec::new();
+    /// rest on what the redo has yet to write, so it becomes one for load if the redo stalls. After an invalid record,
+    /// the signers in the survey may be false.
+    pub(super) fn release_during_redo(&mut self, now: Instant) -> Vec<(Pending, Refusal)> {
+        let is_known = |redo: &&Redoing| redo.is_surveyed && !redo.queue.after_invalid_record;
+        let Some(redo) = self.run.redo.as_ref().filter(is_known) else { return Vec::new() };
+        let (claims, is_stalled) = (self.pool.claims(), redo.is_stalled(now));
+        if is_stalled {
+            self.outbox.review_held();
         }
-        let claims = self.pool.claims();
-        self.outbox.release(|pending, refusal| {
-            !matches!(refusal, Refusal::Overloaded { .. }) || claims.may_include(pending)
-        })
+        let is_for_load = |refusal: &Refusal| matches!(refusal, Refusal::Overloaded { .. });
+        let mut released = self
+            .outbox
+            .release(|pending, refusal| !(is_stalled || is_for_load(refusal)) || claims.may_include(pending));
+        for (_, refusal) in &mut released {
+            // No redo frees a nonce, and the gateway must find out what used it.
+            if !is_for_load(refusal) && !matches!(refusal, Refusal::NonceTooLow { .. }) {
+                *refusal = Overload::RedoStalled.retry_in(SHED_RETRY);
+            }
+        }
+        released
     }
 
     pub(super) fn build_redo(
@@ -98,7 +117,7 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         let limits = self.limits(head, FRAME_TIME, Order::Strict);
-        let Some(Redoing { queue, passed, retry_at, .. }) = &mut self.run.redo else { return };
+        let Some(Redoing { queue, passed, retry_at, moved_at, .. }) = &mut self.run.redo else { return };
         let mut offer = queue.offer();
         let outcome = executor.execute(&head.view, env, &offer, limits, queue.after_invalid_record);
         let (batch, missing) = queue.settle(&mut offer, outcome);
@@ -109,6 +128,7 @@ impl Term {
         (*passed, *retry_at) = (0, (moved == 0).then(|| now + RETRY_GAP));
         self.run.redo_cursor = queue.cursor();
         if moved > 0 {
+            *moved_at = now;
             metrics::counter!("flotilla_builder_redone_total").increment(moved);
             head.view.apply(changes(&batch));
             self.issue(batch, Vec::new(), now, effects);

@@ -2,7 +2,8 @@
 //!
 //! A builder cannot tell why its predecessor fell silent. So the transactions that the predecessor was
 //! given and did not publish are first executed in a child process, on a copy of the values that they need.
-//! New transactions go straight to the pool meanwhile. If the child dies or hangs, the suspects are halved
+//! Gateways name them before any transaction is taken, so no copy gets past. Others go to the pool meanwhile.
+//! If the child dies or hangs, the suspects are halved
 //! until one is left, and that one is refused. The part of a redo that the predecessor may have reached is tried
 //! in the same way, and its culprit is dropped.
 
@@ -12,10 +13,10 @@ mod sitting;
 pub use child::serve_trials;
 pub use sitting::{Hearing, Ruling, Sitting};
 
-use crate::{admission::overloaded, faults::Faults, pending::Pending, sequencer::Input};
+use crate::{faults::Faults, pending::Pending, sequencer::Input};
 use alloy_primitives::TxHash;
 use flotilla_engine::Order;
-use flotilla_protocol::{Epoch, Params, Refusal, SlotEnv, Transaction, Value};
+use flotilla_protocol::{Epoch, Overload, Params, Refusal, SlotEnv, Transaction, Value};
 use flotilla_view::ChainKey;
 use foldhash::HashSet;
 use parking_lot::Mutex;
@@ -56,20 +57,28 @@ pub struct Evidence {
 /// Transactions of which any copy is suspect, whichever gateway sends it.
 #[derive(Default)]
 pub struct Docket {
-    /// The newest in which a transaction was submitted.
+    /// The newest that a gateway has named.
     epoch: Epoch,
-    on_trial: HashSet<TxHash>,
+    /// Each stays until it passes a trial.
+    suspects: HashSet<TxHash>,
     convicted: HashSet<TxHash>,
 }
 
 impl Docket {
-    /// Whether the transaction needs a trial.
-    pub fn enter(&mut self, epoch: Epoch, hash: &TxHash, was_resent: bool) -> bool {
-        self.epoch = self.epoch.max(epoch);
-        if was_resent {
-            self.on_trial.insert(*hash);
+    pub fn suspect(&mut self, epoch: Epoch, hashes: Vec<TxHash>) {
+        self.advance(epoch);
+        self.suspects.extend(hashes);
+    }
+
+    pub fn needs_trial(&mut self, epoch: Epoch, hash: &TxHash) -> bool {
+        self.advance(epoch);
+        self.suspects.contains(hash) || self.convicted.contains(hash)
+    }
+
+    fn advance(&mut self, epoch: Epoch) {
+        if epoch > self.epoch {
+            (self.epoch, self.suspects) = (epoch, HashSet::default());
         }
-        self.on_trial.contains(hash) || self.convicted.contains(hash)
     }
 }
 
@@ -109,9 +118,7 @@ impl Court {
             }
             // The sequencer drops what was meant for an earlier epoch, so that needs no trial.
             let epoch = self.docket.lock().epoch;
-            for (earlier, stale) in batches.extract_if(.., |batch| batch.0 < epoch).collect::<Vec<_>>() {
-                self.discharge(earlier, stale, None).await;
-            }
+            batches.retain(|batch| batch.0 == epoch);
             let mut waiting: Vec<_> = batches.into_iter().flat_map(|(_, suspects)| suspects).collect();
             metrics::counter!("flotilla_builder_suspects_total").increment(waiting.len() as u64);
             let convicted =
@@ -133,7 +140,7 @@ impl Court {
             let refusal = match ruling {
                 Ruling::Innocent => None,
                 Ruling::Guilty => Some(Refusal::Poisonous),
-                Ruling::Untried => Some(overloaded(IDLE)),
+                Ruling::Untried => Some(Overload::Untried.retry_in(IDLE)),
             };
             self.discharge(epoch, transactions, refusal).await;
         }
@@ -160,9 +167,10 @@ impl Court {
         if transactions.is_empty() {
             return;
         }
-        transactions
-            .iter()
-            .for_each(|pending| _ = self.docket.lock().on_trial.remove(&pending.transaction.hash));
+        if refusal.is_none() {
+            let suspects = &mut self.docket.lock().suspects;
+            transactions.iter().for_each(|pending| _ = suspects.remove(&pending.transaction.hash));
+        }
         let input = match refusal {
             None => Input::Submitted { epoch, transactions },
             Some(refusal) => Input::SetAside { epoch, transactions, refusal },

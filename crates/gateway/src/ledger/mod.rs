@@ -92,11 +92,11 @@ impl Ledger {
     /// Takes up a redo that began before this ledger did and is not finished.
     pub fn inherit(&mut self, inherited: Inherited, redo: Arc<Redo>, cursor: u64) {
         self.inherited = inherited;
-        self.owe(redo, cursor);
+        self.owe(Owed::new(&redo, cursor));
     }
 
-    fn owe(&mut self, redo: Arc<Redo>, cursor: u64) {
-        self.owed = Some(Owed { redo, cursor }).filter(|owed| !owed.is_paid());
+    fn owe(&mut self, owed: Owed) {
+        self.owed = Some(owed).filter(|owed| !owed.is_paid());
         if self.owed.is_none() {
             self.inherited = Inherited::default();
         }
@@ -107,8 +107,9 @@ impl Ledger {
         let before = self.tip.record().blocks.clone();
         self.tip.extend(&frame.header)?;
         self.open.frames.push(self.tip.position().previous);
-        if let Some(owed) = self.owed.take() {
-            self.owe(owed.redo, frame.header.redo_cursor);
+        if let Some(mut owed) = self.owed.take() {
+            owed.cursor = frame.header.redo_cursor;
+            self.owe(owed);
         }
         self.open.index.add_frame(&parts);
         let place = |(part, encoded): (Outline, &EncodedPart)| {
@@ -167,7 +168,7 @@ impl Ledger {
         let mut dropped = self.sealed.split_off(kept);
         dropped.push_back((open, self.reopen(reorg.open.clone())));
         self.verified = self.verified.min(fork);
-        self.owe(reorg.redo.clone(), 0);
+        self.owe(Owed::new(&reorg.redo, 0));
         let revoked = dropped.iter().map(|(header, _)| header.record.transactions()).sum();
         self.abandoned.extend(dropped.into_iter().map(|(header, held)| Abandoned {
             header,

@@ -5,7 +5,7 @@
 
 use alloy_primitives::{TxHash, map::B256Map};
 use flotilla_protocol::{Chain, ChainSet, FrameHash, Outline, Redo, RedoSource};
-use std::sync::Arc;
+use std::ops::Range;
 
 /// One mention of a transaction in an abandoned frame.
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +26,9 @@ pub struct Inherited(B256Map<Vec<Mention>>);
 
 /// An unfinished redo.
 pub(super) struct Owed {
-    pub redo: Arc<Redo>,
+    /// Each abandoned frame's places in the redo, and the first of its own that they stand for.
+    frames: B256Map<(Range<u64>, u64)>,
+    total: u64,
     pub cursor: u64,
 }
 
@@ -62,16 +64,26 @@ impl Inherited {
 }
 
 impl Owed {
-    pub fn includes(&self, mention: &Mention) -> bool {
-        self.redo.remaining(self.cursor).any(|source| match source {
-            RedoSource::Abandoned { frame, skip, .. } => {
-                frame == mention.frame && skip <= mention.place.into()
+    pub fn new(redo: &Redo, cursor: u64) -> Self {
+        let (mut frames, mut total) = (B256Map::default(), 0);
+        for source in &redo.sources {
+            let start = total;
+            total += source.transactions();
+            if let RedoSource::Abandoned { frame, skip, .. } = source {
+                frames.insert(*frame, (start..total, *skip));
             }
-            RedoSource::Competing(_) => false,
+        }
+        Self { frames, total, cursor }
+    }
+
+    pub fn includes(&self, mention: &Mention) -> bool {
+        self.frames.get(&mention.frame).is_some_and(|(places, skip)| {
+            let next = self.cursor.max(places.start);
+            next < places.end && skip + (next - places.start) <= mention.place.into()
         })
     }
 
     pub fn is_paid(&self) -> bool {
-        self.cursor >= self.redo.transactions()
+        self.cursor >= self.total
     }
 }

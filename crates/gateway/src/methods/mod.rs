@@ -23,7 +23,7 @@ use crate::{
     send::Sender,
     workers::Workers,
 };
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, Refusal};
 use flotilla_view::sized_cache;
 use std::sync::{
     Arc,
@@ -103,7 +103,11 @@ impl Client {
             (method, _) => self.read(method, raw_params).await,
         };
         reply.inspect_err(|error| match error {
-            error if error.is_overload() => api.overloaded_total.increment(1),
+            RpcError::Refused(Refusal::Overloaded { reason, .. }) => {
+                api.overloaded_total.increment(1);
+                metrics::counter!("flotilla_gateway_overloaded_total", "reason" => reason.name())
+                    .increment(1);
+            }
             error => errors_total(error).increment(1),
         })
     }

@@ -8,7 +8,7 @@ use crate::{
     rpc::{Params, RpcError},
 };
 use alloy_primitives::{B256, Bytes, U64};
-use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainSet, StorageAccess, codec};
+use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainSet, Refusal, StorageAccess, codec};
 use serde_json::{Value, json};
 
 impl Api {
@@ -86,6 +86,7 @@ impl Api {
         let hash = params.required(0)?;
         // Asked first: one that leaves the pending set is in the ledger by then.
         let pending = self.sender.home_of(&hash);
+        let (refused, mut reason) = (self.sender.refusal(&hash), None);
         self.mirror.catch_up().await?;
         let (state, slot, chains, revisions) = match (self.mirror.fate(pending.or(url), hash).await?, pending)
         {
@@ -97,10 +98,23 @@ impl Api {
                 (if pending.is_some() { "pending" } else { "dropped" }, None, ChainSet::only(home), revisions)
             }
             (None, Some(home)) => ("pending", None, ChainSet::only(home), 0),
-            (None, None) => ("unknown", None, ChainSet::EMPTY, 0),
+            (None, None) => match refused {
+                Some((home, refusal)) => {
+                    reason = Some(match refusal {
+                        Refusal::Overloaded { reason, .. } => format!("overloaded: {}", reason.name()),
+                        refusal => refusal.to_string(),
+                    });
+                    ("refused", None, ChainSet::only(home), 0)
+                }
+                None => ("unknown", None, ChainSet::EMPTY, 0),
+            },
         };
         let chains: Vec<_> = chains.iter().map(Chain::id).collect();
-        Ok(Json::of(&json!({ "state": state, "slot": slot, "chains": chains, "revisions": revisions })))
+        let mut status = json!({ "state": state, "slot": slot, "chains": chains, "revisions": revisions });
+        if let Some(reason) = reason {
+            status["reason"] = reason.into();
+        }
+        Ok(Json::of(&status))
     }
 
     pub(super) async fn journal(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {

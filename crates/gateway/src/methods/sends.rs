@@ -89,29 +89,49 @@ impl Api {
         {
             return Err(RpcError::AlreadyKnown);
         }
-        let sent = self.sender.send(transaction, false).map_err(|error| self.refuse(hash, error))?;
+        let refuse = |error| match self.refuse(hash, error) {
+            RpcError::OutcomeUnknown { .. } => RpcError::AlreadyKnown,
+            error => error,
+        };
+        let mut sent = self.sender.send(transaction, false).map_err(refuse)?;
         if sent.is_repeat {
+            self.sender.acknowledge(&hash);
             return Err(RpcError::AlreadyKnown);
         }
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
-            outcome = sent.outcome => if let Ok(Outcome::Refused(refusal)) = outcome {
-                return Err(self.refuse(hash, refusal.into()));
-            },
-            _ = timeout(VERDICT_WAIT, self.found_early(hash)) => self.sender.acknowledge(&hash),
+            outcome = &mut sent.outcome => outcome.ok(),
+            _ = timeout(VERDICT_WAIT, self.found_early(hash)) => {
+                self.sender.acknowledge(&hash);
+                // A refusal that came just before that has not been kept for its status.
+                sent.outcome.try_recv().ok()
+            }
+        };
+        match outcome {
+            Some(Outcome::Refused(refusal)) => Err(refuse(refusal.into())),
+            Some(Outcome::Unknown(cause)) => Err(RpcError::OutcomeUnknown { hash, cause }),
+            _ => Ok(Json::of(&hash)),
         }
-        Ok(Json::of(&hash))
     }
 
-    /// The builder executes a revoked transaction again by itself, whatever happens to a client's resend of it.
+    /// Every refusal of a decoded transaction passes here, so that none is given for one that the gateway knows.
     fn refuse(&self, hash: TxHash, refusal: RpcError) -> RpcError {
-        if self.mirror.ledger().is_ok_and(|ledger| ledger.awaits_redo(&hash)) {
-            return RpcError::OutcomeUnknown {
-                hash,
-                cause: "a reorg revoked it, and it is being redone".into(),
-            };
+        let in_ledger = self.mirror.ledger().ok().and_then(|ledger| {
+            // The builder executes a revoked transaction again by itself, whatever happens to a resend of it.
+            let revoked =
+                || ledger.awaits_redo(&hash).then_some("a reorg revoked it, and it is being redone");
+            ledger.executed(&hash).map(|_| "it has just executed").or_else(revoked)
+        });
+        // Any other refusal says that the transaction was looked at.
+        let is_blind = refusal.is_overload() || matches!(refusal, RpcError::NotReady(_));
+        let earlier = || {
+            (is_blind && self.sender.may_have_executed(&hash))
+                .then_some("it was sent before, and the gateway cannot look it up now")
+        };
+        match in_ledger.or_else(earlier) {
+            Some(cause) => RpcError::OutcomeUnknown { hash, cause: cause.into() },
+            None => refusal,
         }
-        refusal
     }
 
     /// Returns only if the pending transaction's nonce is ahead of its sender's.
@@ -149,6 +169,13 @@ fn sync_timeout(params: &Params) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_refusal_for_load_says_when_to_retry_and_why() {
+        let error = RpcError::overloaded(flotilla_protocol::Overload::GatewayBehind).to_json();
+        let error: serde_json::Value = serde_json::from_str(error.as_str()).unwrap();
+        assert_eq!(error["data"], serde_json::json!({"retryAfterMs": 200, "reason": "gateway_behind"}));
+    }
 
     #[test]
     fn an_invalid_timeout_means_the_default() {

@@ -4,7 +4,7 @@ use crate::render::Json;
 use alloy_primitives::{Bytes, TxHash, U64};
 use alloy_sol_types::{Panic, Revert, SolError};
 use flotilla_machine::IChains;
-use flotilla_protocol::{Chain, Refusal, Slot, codec::DecodeError, rpc::shard::ShardError};
+use flotilla_protocol::{Chain, Overload, Refusal, Slot, codec::DecodeError, rpc::shard::ShardError};
 use flotilla_view::FetchError;
 use serde::Serialize;
 
@@ -70,8 +70,12 @@ pub enum RpcError {
 }
 
 impl RpcError {
-    pub const OVERLOADED: Self =
-        Self::Refused(Refusal::Overloaded { retry_after_ms: crate::limits::RETRY_AFTER_MS });
+    /// The gateway has no room for a read.
+    pub const OVERLOADED: Self = Self::overloaded(Overload::Reads);
+
+    pub const fn overloaded(reason: Overload) -> Self {
+        Self::Refused(Refusal::Overloaded { retry_after_ms: crate::limits::RETRY_AFTER_MS, reason })
+    }
 
     pub fn unavailable(cause: impl ToString) -> Self {
         Self::Unavailable(cause.to_string())
@@ -107,7 +111,9 @@ impl RpcError {
             Self::Reverted(output) => Some(Data::Output(output)),
             Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) => Some(Data::Hash(hash)),
             Self::NonceGap { expected, .. } => Some(Data::Nonce(U64::from(*expected))),
-            &Self::Refused(Refusal::Overloaded { retry_after_ms }) => Some(Data::Retry { retry_after_ms }),
+            &Self::Refused(Refusal::Overloaded { retry_after_ms, reason }) => {
+                Some(Data::Retry { retry_after_ms, reason: reason.name() })
+            }
             _ => None,
         };
         Json::of(&Object { code: self.code(), data, message: self.to_string() })
@@ -128,7 +134,7 @@ enum Data<'a> {
     Output(&'a Bytes),
     Hash(&'a TxHash),
     Nonce(U64),
-    Retry { retry_after_ms: u32 },
+    Retry { retry_after_ms: u32, reason: &'static str },
 }
 
 impl From<DecodeError> for RpcError {

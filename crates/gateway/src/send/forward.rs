@@ -1,19 +1,19 @@
 //! The conversation with the builder: batches go one way and refusals and allowances come back.
 //!
-//! It lasts for one route. The follower starts a new one only after applying every frame of the old builder,
+//! It lasts for one epoch. The follower starts a new one only after applying every frame of the old builder,
 //! so what is still pending then is exactly what that builder did not publish.
 
-use super::{Outcome, Route, Sender, pending::Generation};
+use super::{Outcome, Sender};
 use alloy_primitives::TxHash;
 use flotilla_net::Peer;
 use flotilla_protocol::{
-    Chain, Epoch, Refusal,
+    Chain, Epoch, Lease, Refusal,
     rpc::{
         Request,
-        builder::{AskAllowances, NotBuilding, Refusals, Submit},
+        builder::{AskAllowances, Greet, NotBuilding, Refusals, Submit},
     },
 };
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream, stream::FuturesUnordered};
 use std::{
     convert::Infallible,
     future::pending,
@@ -44,13 +44,14 @@ impl Sender {
         }
     }
 
-    async fn converse(&self, Route { lease, generation }: Route) -> Infallible {
+    async fn converse(&self, lease: Lease) -> Infallible {
         let Some(builder) = lease.holder.as_ref().and_then(|name| self.node.cluster.node(name)) else {
             return pending().await;
         };
         let (peer, epoch, session) = (self.node.net.peer(builder), lease.epoch, rand::random());
         // Nothing counts as forwarded until this builder has shown that it is there.
-        insist(&peer, &Submit { epoch, session, sequence: 0, transactions: Vec::new() }).await;
+        let suspects = self.pending().forwarded().into_iter().map(|(_, hash)| hash).collect();
+        insist(&peer, &Greet { epoch, session, suspects }).await;
         tracing::info!(builder = builder.name, epoch, "forwarding");
         self.has_reached_builder.store(true, Relaxed);
         self.node.ready.set(true);
@@ -62,13 +63,13 @@ impl Sender {
                 let (now, sequence_before) = (tokio::time::Instant::now(), sequence);
                 while now >= due
                     && in_flight.len() < BATCHES_IN_FLIGHT
-                    && let transactions = self.pending().take_batch(generation, BATCH_BYTES)
+                    && let transactions = self.pending().take_batch(epoch, BATCH_BYTES)
                     && !transactions.is_empty()
                 {
-                    sequence += 1;
                     metrics::counter!("flotilla_gateway_forwarded_total")
                         .increment(transactions.len() as u64);
                     let (peer, batch) = (&peer, Submit { epoch, session, sequence, transactions });
+                    sequence += 1;
                     in_flight.push(async move { insist(peer, &batch).await });
                 }
                 if sequence > sequence_before && in_flight.len() < BATCHES_IN_FLIGHT {
@@ -82,7 +83,8 @@ impl Sender {
         };
         tokio::select! {
             never = submit => never,
-            never = self.collect_refusals(&peer, Refusals { epoch, session, seen: 0 }, generation) => never,
+            never = self.collect_refusals(&peer, Refusals { epoch, session, seen: 0 }) => never,
+            never = self.recover_missed_receipts() => never,
             never = self.follow_allowances(&peer, epoch, session) => never,
         }
     }
@@ -98,13 +100,9 @@ impl Sender {
         }
     }
 
-    async fn collect_refusals(
-        &self,
-        peer: &Peer,
-        mut request: Refusals,
-        generation: Generation,
-    ) -> Infallible {
+    async fn collect_refusals(&self, peer: &Peer, mut request: Refusals) -> Infallible {
         let (lookups, mut to_look_up) = tokio::sync::mpsc::channel(crate::limits::PENDING_TRANSACTIONS);
+        let epoch = request.epoch;
         let collect = async {
             loop {
                 let refused = insist(peer, &request).await;
@@ -114,11 +112,13 @@ impl Sender {
                 // If another copy of one of these executed, its frame resolves it first.
                 self.mirror.reach(refused.through).await;
                 for (hash, refusal) in refused.refusals {
-                    let used = self.pending().refused(generation, hash, refusal.clone());
+                    let used = self.pending().refused(epoch, hash, refusal.clone(), Instant::now());
                     if let Some(nonce) = used {
                         _ = lookups.send((nonce.home, hash, refusal)).await;
                     }
                 }
+                // Early nonces may be back in the outbox.
+                self.queued.notify_one();
             }
         };
         let look_up = async {
@@ -128,7 +128,7 @@ impl Sender {
                     Some((home, hash, refusal)) = to_look_up.recv(), if running.len() < LOOKUPS_AT_ONCE => {
                         running.push(self.explain_used_nonce(home, hash, refusal).map(move |outcome| (hash, outcome)));
                     }
-                    Some((hash, outcome)) = running.next() => self.pending().settle(generation, hash, outcome),
+                    Some((hash, outcome)) = running.next() => self.pending().settle(epoch, hash, outcome),
                 }
             }
         };
@@ -138,12 +138,29 @@ impl Sender {
         }
     }
 
+    /// After the follower has skipped frames, looks for what was forwarded in the history. The builder still has the rest.
+    async fn recover_missed_receipts(&self) -> Infallible {
+        loop {
+            self.resumed.notified().await;
+            let forwarded = self.pending().forwarded();
+            let look_up = |(home, hash)| async move {
+                let outcome = self.look_up(home, hash).await;
+                outcome.into_iter().for_each(|outcome| self.pending().conclude(&hash, outcome));
+            };
+            stream::iter(forwarded).for_each_concurrent(LOOKUPS_AT_ONCE, look_up).await;
+        }
+    }
+
     /// A transaction's nonce may have been used by that very transaction, at any time in the past.
     async fn explain_used_nonce(&self, home: Chain, hash: TxHash, refusal: Refusal) -> Outcome {
+        self.look_up(home, hash).await.unwrap_or(Outcome::Refused(refusal))
+    }
+
+    /// `None` if the transaction has not executed.
+    async fn look_up(&self, home: Chain, hash: TxHash) -> Option<Outcome> {
         match self.mirror.transaction(home, hash).await {
-            Ok(Some(transaction)) => Outcome::Executed(transaction.into()),
-            Ok(None) => Outcome::Refused(refusal),
-            Err(error) => Outcome::Unknown(format!("its nonce is used, and the history is {error}")),
+            Ok(found) => found.map(|transaction| Outcome::Executed(transaction.into())),
+            Err(error) => Some(Outcome::Unknown(format!("the history is {error}"))),
         }
     }
 }

@@ -11,20 +11,23 @@ mod forward;
 mod label;
 #[cfg(test)]
 mod label_tests;
+mod lag;
+mod outcome;
 mod pending;
-#[cfg(test)]
-mod pending_tests;
+mod recent;
 mod recover;
 
-pub use pending::{Nonce, Outcome};
+pub use outcome::Outcome;
+pub use pending::Nonce;
 
 use crate::{block::PlacedPart, limits, mirror::Mirror, rpc::RpcError};
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use flotilla_net::Node;
-use flotilla_protocol::{Chain, Event, Lease, Transaction};
+use flotilla_protocol::{Chain, Event, Lease, Overload, Refusal, Transaction};
 use label::Marks;
+use lag::Lag;
 use parking_lot::Mutex;
-use pending::{Generation, Pending};
+use pending::Pending;
 use recover::Recoverer;
 use std::{
     convert::Infallible,
@@ -48,24 +51,17 @@ pub struct Sender {
     pending: std::sync::Mutex<Pending>,
     /// There are transactions to forward.
     queued: Notify,
-    route: watch::Sender<Route>,
+    /// Where transactions go.
+    route: watch::Sender<Lease>,
+    /// The follower has started again, and may have skipped frames of the same builder.
+    resumed: Notify,
     /// Whether any builder has taken a batch from this gateway yet.
     has_reached_builder: AtomicBool,
-    /// Whether the follower is far behind the log, so that receipts would be late.
-    is_lagging: AtomicBool,
-    /// The follower has applied everything that the log had committed at this time.
-    current_at: Mutex<Instant>,
+    lag: Lag,
     /// Sweeps since the log's last event.
     silent_sweeps: AtomicU32,
     /// The longest wait for a receipt in each of the last few sweeps.
     waits: Mutex<[Duration; 4]>,
-}
-
-/// Where transactions go.
-#[derive(Clone, Debug, Default)]
-struct Route {
-    lease: Lease,
-    generation: Generation,
 }
 
 pub struct Sent {
@@ -82,9 +78,9 @@ impl Sender {
             pending: Default::default(),
             queued: Notify::new(),
             route: watch::Sender::default(),
+            resumed: Notify::new(),
             has_reached_builder: AtomicBool::new(false),
-            is_lagging: AtomicBool::new(false),
-            current_at: Instant::now().into(),
+            lag: Lag::default(),
             silent_sweeps: AtomicU32::new(0),
             waits: Mutex::default(),
         }
@@ -112,10 +108,13 @@ impl Sender {
         if !self.is_ready() {
             return Err(RpcError::NotReady(hash));
         }
-        if is_backlogged || self.is_lagging.load(Relaxed) {
-            return Err(RpcError::OVERLOADED);
+        if is_backlogged {
+            return Err(RpcError::overloaded(Overload::SlowConnection));
         }
-        let outcome = pending.admit(transaction, &marks, Instant::now()).ok_or(RpcError::OVERLOADED)?;
+        if self.lag.is_long() {
+            return Err(RpcError::overloaded(Overload::GatewayBehind));
+        }
+        let outcome = pending.admit(transaction, &marks, Instant::now()).map_err(RpcError::overloaded)?;
         let recoverer = Recoverer::enlist(self, &mut pending);
         drop(pending);
         recoverer.into_iter().for_each(Recoverer::start);
@@ -135,8 +134,7 @@ impl Sender {
         let (mut pending, now) = (self.pending(), Instant::now());
         let waiters: Vec<_> = receipts.iter().map(|receipt| pending.executed(&receipt.hash(), now)).collect();
         drop(pending);
-        let is_behind = now.saturating_duration_since(*self.current_at.lock()) > limits::FOLLOWER_LAG;
-        let outcome = if is_behind { Outcome::ExecutedEarlier } else { Outcome::Executed };
+        let outcome = if self.lag.is_short() { Outcome::Executed } else { Outcome::ExecutedEarlier };
         // Waking all waiters at once lets each connection send its receipts in one write.
         for (waiters, receipt) in waiters.into_iter().zip(receipts) {
             waiters.tell(outcome(receipt.into()));
@@ -147,13 +145,15 @@ impl Sender {
     pub fn observe(&self, event: &Event) {
         self.silent_sweeps.store(0, Relaxed);
         let lease = match event {
-            Event::Start { .. } => Lease::default(),
             Event::Epoch(_) if self.mirror.ledger().is_err() => return,
             Event::CaughtUp { lease, .. } | Event::Epoch(lease) => lease.clone(),
             _ => return,
         };
-        let generation = self.pending().reroute();
-        self.route.send_replace(Route { lease, generation });
+        if self.pending().reroute(lease.epoch) {
+            self.route.send_replace(lease);
+        } else {
+            self.resumed.notify_one();
+        }
     }
 
     fn pending(&self) -> MutexGuard<'_, Pending> {
@@ -166,18 +166,8 @@ impl Sender {
     }
 
     async fn watch_lag(self: Arc<Self>) -> Infallible {
-        loop {
-            let asked = Instant::now();
-            if let Ok(index) = self.mirror.log().committed().await {
-                let is_late =
-                    tokio::time::timeout(limits::FOLLOWER_LAG, self.mirror.reach(index)).await.is_err();
-                self.is_lagging.store(is_late, Relaxed);
-                if !is_late {
-                    *self.current_at.lock() = asked;
-                }
-            }
-            tokio::time::sleep(SWEEP_INTERVAL).await;
-        }
+        let mirror = &self.mirror;
+        self.lag.watch(|| async { Some(mirror.reach(mirror.log().committed().await.ok()?)) }).await
     }
 
     async fn sweep(self: Arc<Self>) -> Infallible {
@@ -219,7 +209,17 @@ impl Sender {
 
     /// Notes that the sender was told the hash, and so counts on the nonce being taken.
     pub fn acknowledge(&self, hash: &TxHash) {
-        self.pending().acknowledge(hash);
+        self.pending().acknowledge(hash, Instant::now());
+    }
+
+    /// Whether this gateway lately gave the transaction a receipt, or gave up waiting for one.
+    pub fn may_have_executed(&self, hash: &TxHash) -> bool {
+        self.pending().may_have_executed(hash)
+    }
+
+    /// The home chain of a transaction that was refused after its sender was told the hash, and why it was.
+    pub fn refusal(&self, hash: &TxHash) -> Option<(Chain, Refusal)> {
+        self.pending().refusal(hash)
     }
 
     pub fn acknowledged_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {

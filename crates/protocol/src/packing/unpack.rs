@@ -7,7 +7,7 @@ use super::{
 use crate::{
     Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Entry,
     EntryKind, Key, Log, SignedEntry, StorageAccess, TxContext, Value,
-    signed::{SenderEntry, nonce_of},
+    signed::{SenderEntry, authorities, nonce_of},
 };
 use alloy_primitives::{Bytes, TxHash, keccak256};
 
@@ -73,7 +73,7 @@ impl Reader<'_, '_> {
         Ok(signed)
     }
 
-    /// Skims all entries, and returns the signer and nonce of those at home.
+    /// Skims all entries, and returns the signers and nonces of those at home.
     pub fn senders(&mut self) -> Read<Vec<SenderEntry>> {
         let (mut senders, mut raw) = (Vec::new(), Vec::new());
         for _ in 0..self.count()? {
@@ -82,6 +82,7 @@ impl Reader<'_, '_> {
             self.skim(Self::calls)?;
             if let EntryKind::Home { .. } = entry.kind {
                 senders.push((entry.context.signer, nonce_of(&raw)));
+                senders.extend(authorities(&raw));
             }
         }
         Ok(senders)

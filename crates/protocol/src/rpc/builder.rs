@@ -5,7 +5,8 @@
 //! The same transaction can reach a builder twice: from two gateways, after a takeover, or while a reorg
 //! has revoked it. So a refusal is ordered against the log, as a receipt is.
 //!
-//! - A copy of a transaction that is waiting joins it, whatever the load, and shares its outcome.
+//! - A copy of a transaction that is waiting joins it, whatever the load, and shares its outcome. So does a copy of
+//!   one whose refusal has not gone out yet, which is then decided again.
 //! - The builder holds a refusal back until every frame that it executed earlier is committed and no redo
 //!   is unfinished. If those frames are abandoned instead, it takes the transaction up again.
 //! - A refusal for load does not wait for a redo that has none of its sender's transactions with that nonce or a higher.
@@ -14,17 +15,29 @@
 //!
 //! A gateway may therefore report a refusal once it has followed the log to `through` without seeing the
 //! transaction in a frame, provided that it has not since sent the transaction to a later builder.
+//! A refusal for [`Overload::Untried`](crate::Overload::Untried) is never definite, since a copy may be on trial.
 
 use crate::{Epoch, LogIndex, Refusal, request};
 use alloy_primitives::{Address, Bytes, TxHash};
 use serde::{Deserialize, Serialize};
+
+/// A gateway's first request to the holder of `epoch`, which takes no batch until every gateway has made it or is late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Greet {
+    pub epoch: Epoch,
+    pub session: u64,
+    /// What earlier builders may have received, and did not publish. One of these may be what stopped them, so the
+    /// builder first tries each out, whichever gateway submits it. That is slow: list only real attempts.
+    pub suspects: Vec<TxHash>,
+}
+request!(Greet, "builder.greet", Result<(), NotBuilding>);
 
 /// Hands transactions to the holder of `epoch`. Each ends in a frame or among the session's [`Refusals`],
 /// unless the epoch ends first. After any failure, send the same batch again: a repeat is harmless.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit {
     pub epoch: Epoch,
-    /// Drawn at random when the gateway starts. Names its queue of [`Refusals`].
+    /// Drawn at random for each epoch. Names its queue of [`Refusals`].
     pub session: u64,
     /// Counts the session's batches in this epoch from 0. The builder takes them in this order, once each.
     pub sequence: u64,
@@ -38,9 +51,6 @@ pub struct Submission {
     /// The builder takes the gateway's word for these two. Verifiers don't.
     pub signer: Address,
     pub hash: TxHash,
-    /// How many earlier builders may have received this transaction, and did not publish it. It may be
-    /// what stopped them, so the builder tries it out first. That is slow: count only real attempts.
-    pub earlier_builders: u8,
     pub lane: Lane,
 }
 

@@ -1,17 +1,14 @@
-use super::{
-    label::Marks,
-    pending::{Outcome, Pending},
-};
+use super::{Marks, Outcome, Pending, ending::ACKNOWLEDGED_NONCE_WAIT};
 use crate::{
-    fixtures::{HOME, SIGNER, Story, crossing, transaction},
+    fixtures::{HOME, SIGNER, Story, TARGET, call, crossing, transaction},
     limits,
 };
 use alloy_primitives::TxHash;
-use flotilla_protocol::{Refusal, rpc::builder::LineId};
+use flotilla_protocol::{Overload, Refusal, rpc::builder::LineId};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot::Receiver;
 
-const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 1 };
+const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 1, reason: Overload::PoolFull };
 const USED: Refusal = Refusal::NonceTooLow { expected: 1, got: 0 };
 
 fn hash(nonce: u64) -> TxHash {
@@ -19,7 +16,7 @@ fn hash(nonce: u64) -> TxHash {
 }
 
 fn admit(pending: &mut Pending, nonce: u64, now: Instant) -> Option<Receiver<Outcome>> {
-    pending.admit(transaction(nonce), &Marks::of(&transaction(nonce)), now)
+    pending.admit(transaction(nonce), &Marks::of(&transaction(nonce)), now).ok()
 }
 
 fn queue(pending: &mut Pending, nonce: u64, now: Instant) -> Receiver<Outcome> {
@@ -29,13 +26,14 @@ fn queue(pending: &mut Pending, nonce: u64, now: Instant) -> Receiver<Outcome> {
     outcome
 }
 
-/// A pending set whose one transaction has gone to `builders` builders, the last in generation `builders`.
+/// A pending set whose one transaction has gone to `builders` builders, the last in epoch `builders`.
 fn forwarded(builders: u8) -> (Pending, Receiver<Outcome>) {
     let mut pending = Pending::default();
     let outcome = queue(&mut pending, 0, Instant::now());
-    for earlier in 0..builders {
-        let generation = pending.reroute();
-        assert_eq!(pending.take_batch(generation, 1)[0].earlier_builders, earlier);
+    for epoch in 1..=builders.into() {
+        pending.reroute(epoch);
+        assert_eq!(pending.forwarded().is_empty(), epoch == 1);
+        assert_eq!(pending.take_batch(epoch, 1).len(), 1);
     }
     (pending, outcome)
 }
@@ -43,7 +41,7 @@ fn forwarded(builders: u8) -> (Pending, Receiver<Outcome>) {
 #[test]
 fn the_only_builders_refusal_is_definite() {
     let (mut pending, mut outcome) = forwarded(1);
-    pending.refused(1, hash(0), OVERLOADED);
+    pending.refused(1, hash(0), OVERLOADED, Instant::now());
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(OVERLOADED))));
     assert_eq!(pending.len(), 0);
 }
@@ -51,17 +49,18 @@ fn the_only_builders_refusal_is_definite() {
 #[test]
 fn a_second_builders_refusal_is_not() {
     let (mut pending, mut outcome) = forwarded(2);
-    pending.refused(2, hash(0), Refusal::FeeCapTooLow);
+    pending.refused(2, hash(0), Refusal::FeeCapTooLow, Instant::now());
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
 }
 
 #[test]
 fn overload_after_a_takeover_is_retried_without_counting_another_builder() {
     let (mut pending, mut outcome) = forwarded(2);
-    pending.refused(2, hash(0), OVERLOADED);
+    pending.refused(2, hash(0), OVERLOADED, Instant::now());
     assert!(outcome.try_recv().is_err() && pending.take_batch(2, 1).is_empty());
     pending.sweep(Instant::now());
-    assert_eq!(pending.take_batch(2, 1)[0].earlier_builders, 1);
+    assert_eq!(pending.take_batch(2, 1).len(), 1);
+    assert_eq!(pending.waiting[&hash(0)].builders, 2);
 }
 
 #[test]
@@ -69,7 +68,7 @@ fn those_retries_end() {
     let (mut pending, mut outcome) = forwarded(2);
     for _ in 0..=limits::DEFERRALS {
         assert!(outcome.try_recv().is_err());
-        pending.refused(2, hash(0), OVERLOADED);
+        pending.refused(2, hash(0), OVERLOADED, Instant::now());
         pending.sweep(Instant::now());
         pending.take_batch(2, 1);
     }
@@ -93,10 +92,10 @@ fn while_no_builder_takes_anything_new_sends_and_then_waiting_ones_are_refused()
 #[test]
 fn an_old_route_can_neither_take_nor_refuse() {
     let (mut pending, mut outcome) = forwarded(1);
-    let generation = pending.reroute();
+    pending.reroute(2);
     assert!(pending.take_batch(1, 1).is_empty());
-    assert_eq!(pending.take_batch(generation, 1).len(), 1);
-    pending.refused(1, hash(0), Refusal::FeeCapTooLow);
+    assert_eq!(pending.take_batch(2, 1).len(), 1);
+    pending.refused(1, hash(0), Refusal::FeeCapTooLow, Instant::now());
     assert!(outcome.try_recv().is_err());
 }
 
@@ -110,18 +109,18 @@ fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
 
     let part = Story::new(0).execute(vec![crossing(0, true)]).remove(0);
     pending.executed(&hash(0), start).tell(Outcome::Executed(part.find(&hash(0)).unwrap().unwrap().into()));
-    let generation = pending.reroute();
+    pending.reroute(2);
 
     assert!(matches!(outcomes[0].try_recv(), Ok(Outcome::Executed(_))));
     assert!(matches!(repeat.try_recv(), Ok(Outcome::Executed(_))));
-    let resent = pending.take_batch(generation, usize::MAX).into_iter().map(|submission| submission.raw);
+    let resent = pending.take_batch(2, usize::MAX).into_iter().map(|submission| submission.raw);
     assert!(resent.eq((1..20).map(|nonce| transaction(nonce).raw)));
 }
 
 #[test]
 fn a_used_nonce_is_no_refusal_until_the_history_has_been_searched() {
     let (mut pending, mut outcome) = forwarded(1);
-    assert_eq!(pending.refused(1, hash(0), USED).unwrap().home, HOME);
+    assert_eq!(pending.refused(1, hash(0), USED, Instant::now()).unwrap().home, HOME);
     assert!(outcome.try_recv().is_err());
     pending.settle(1, hash(0), Outcome::Refused(USED));
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(USED))));
@@ -130,8 +129,8 @@ fn a_used_nonce_is_no_refusal_until_the_history_has_been_searched() {
 #[test]
 fn a_search_that_a_takeover_overtook_settles_nothing() {
     let (mut pending, mut outcome) = forwarded(1);
-    pending.refused(1, hash(0), USED);
-    pending.reroute();
+    pending.refused(1, hash(0), USED, Instant::now());
+    pending.reroute(2);
     pending.settle(1, hash(0), Outcome::Refused(USED));
     assert!(outcome.try_recv().is_err());
 }
@@ -139,7 +138,7 @@ fn a_search_that_a_takeover_overtook_settles_nothing() {
 #[test]
 fn expiry_is_not_a_refusal() {
     let (mut pending, mut outcome) = forwarded(1);
-    pending.acknowledge(&hash(0));
+    pending.acknowledge(&hash(0), Instant::now());
     assert_eq!(pending.acknowledged_nonces(HOME, SIGNER), [0]);
     pending.sweep(Instant::now() + 2 * limits::PENDING_LIFETIME);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
@@ -206,4 +205,71 @@ fn one_that_is_refused_for_its_age_leaves_the_intake() {
     assert!(matches!(old.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
     assert_eq!(pending.unrecovered(), 1);
     assert_eq!(pending.take_unrecovered(2)[0].hash, hash(1));
+}
+
+#[test]
+fn a_follower_that_restarts_finds_the_same_builder() {
+    let (mut pending, mut outcome) = forwarded(1);
+    assert!(!pending.reroute(1));
+    assert!(pending.take_batch(1, 1).is_empty());
+    pending.refused(1, hash(0), Refusal::FeeCapTooLow, Instant::now());
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::FeeCapTooLow))));
+}
+
+#[test]
+fn a_missed_trial_is_never_a_definite_refusal() {
+    let (mut pending, mut outcome) = forwarded(1);
+    for _ in 0..=limits::DEFERRALS {
+        pending.refused(1, hash(0), Overload::Untried.retry_in(Duration::ZERO), Instant::now());
+        pending.sweep(Instant::now());
+        pending.take_batch(1, 1);
+    }
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
+}
+
+#[test]
+fn a_refused_rival_leaves_the_nonce_listed() {
+    let ((mut pending, _), now) = (forwarded(1), Instant::now());
+    let rival = call(HOME, TARGET, vec![1]);
+    pending.admit(rival.clone(), &Marks::of(&rival), now).unwrap();
+    // The hash may be given before the signer is known.
+    pending.acknowledge(&rival.hash, now);
+    pending.recovered(rival.hash, Some(SIGNER));
+    assert_eq!(pending.acknowledged_nonces(HOME, SIGNER), [0]);
+    pending.acknowledge(&hash(0), now);
+    pending.take_batch(1, 1);
+    pending.refused(1, rival.hash, Refusal::NonceTaken, now).unwrap();
+    pending.settle(1, rival.hash, Outcome::Refused(Refusal::NonceTaken));
+    assert_eq!((pending.len(), pending.acknowledged_nonces(HOME, SIGNER)), (1, vec![0]));
+}
+
+#[test]
+fn an_early_nonce_whose_hash_was_given_waits_a_minute_and_then_its_refusal_is_kept() {
+    const GAP: Refusal = Refusal::NonceTooHigh { expected: 0, got: 1 };
+    let ((mut pending, mut outcome), start) = (forwarded(1), Instant::now());
+    pending.refused(1, hash(0), GAP, start);
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(GAP))), "a sync send does not");
+    assert_eq!(pending.refusal(&hash(0)), None);
+
+    queue(&mut pending, 1, start);
+    pending.acknowledge(&hash(1), start);
+    for wait in [5, 30, 59].map(Duration::from_secs).into_iter().chain([ACKNOWLEDGED_NONCE_WAIT]) {
+        pending.sweep(start + wait);
+        assert_eq!(pending.take_batch(1, 1).len(), 1);
+        pending.refused(1, hash(1), GAP, start + wait);
+    }
+    assert_eq!((pending.len(), pending.refusal(&hash(1))), (0, Some((HOME, GAP))));
+    queue(&mut pending, 1, start);
+    assert_eq!(pending.refusal(&hash(1)), None);
+}
+
+#[test]
+fn what_has_executed_is_remembered_and_what_was_refused_is_not() {
+    let ((mut pending, _), now) = (forwarded(1), Instant::now());
+    queue(&mut pending, 1, now);
+    pending.take_batch(1, 1);
+    drop(pending.executed(&hash(0), now));
+    pending.refused(1, hash(1), OVERLOADED, now);
+    assert_eq!([0, 1].map(|nonce| pending.may_have_executed(&hash(nonce))), [true, false]);
+    assert!(pending.deadlines.is_empty());
 }

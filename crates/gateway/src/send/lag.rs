@@ -1,0 +1,85 @@
+//! How far the gateway's follower is behind the log.
+
+use crate::limits::FOLLOWER_LAG;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use std::{
+    convert::Infallible,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+/// Probes overlap, so the lag is overestimated by this much at most.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const PROBES_AT_ONCE: usize = 2 + (FOLLOWER_LAG.as_millis() / PROBE_INTERVAL.as_millis()) as usize;
+
+pub struct Lag {
+    is_long: AtomicBool,
+    /// The follower has applied everything that the log had committed at this time.
+    current_at: Mutex<Instant>,
+}
+
+impl Default for Lag {
+    fn default() -> Self {
+        Self { is_long: AtomicBool::new(false), current_at: Instant::now().into() }
+    }
+}
+
+impl Lag {
+    /// Whether it is known to be over [`FOLLOWER_LAG`].
+    pub fn is_long(&self) -> bool {
+        self.is_long.load(Relaxed)
+    }
+
+    /// Whether it is known to be under that. While the log does not answer, neither is known.
+    pub fn is_short(&self) -> bool {
+        self.current_at.lock().elapsed() <= FOLLOWER_LAG
+    }
+
+    /// `ask` asks the log for its position, and gives a future that ends when the follower has reached it.
+    pub async fn watch<Asked, Reached>(&self, ask: impl Fn() -> Asked) -> Infallible
+    where
+        Asked: Future<Output = Option<Reached>>,
+        Reached: Future<Output = ()>,
+    {
+        let probe = |()| {
+            let (started, asked) = (Instant::now(), ask());
+            async move { Some((started, timeout(FOLLOWER_LAG, asked.await?).await.is_err())) }
+        };
+        let ticks = stream::repeat(PROBE_INTERVAL).then(sleep);
+        let mut probes = pin!(ticks.map(probe).buffered(PROBES_AT_ONCE));
+        loop {
+            if let Some((started, is_late)) = probes.next().await.flatten() {
+                self.is_long.store(is_late, Relaxed);
+                if !is_late {
+                    *self.current_at.lock() = started;
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lag_counts_as_short_until_it_nears_the_limit() {
+        for (millis, is_short) in [(10, true), (850, true), (1_100, false)] {
+            let lag = Lag::default();
+            let check = async {
+                sleep(2 * FOLLOWER_LAG).await;
+                for _ in 0..500 {
+                    assert_eq!((lag.is_short(), lag.is_long()), (is_short, !is_short), "{millis} ms");
+                    sleep(Duration::from_millis(7)).await;
+                }
+            };
+            tokio::select! {
+                never = lag.watch(|| async { Some(sleep(Duration::from_millis(millis))) }) => match never {},
+                () = check => {}
+            }
+        }
+    }
+}

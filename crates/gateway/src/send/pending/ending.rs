@@ -1,0 +1,134 @@
+//! How transactions leave the pending set, and what is remembered of them.
+//!
+//! A refusal is definite only if the transaction was never forwarded, or went to one builder and that one
+//! rejected it. Any other rejection is reported as [`Outcome::Unknown`].
+
+use super::{Nonce, Outcome, Pending, Stage, Waiters, Waiting};
+use crate::limits;
+use alloy_primitives::{B64, TxHash};
+use flotilla_protocol::{Chain, Epoch, Overload, Refusal};
+use std::time::{Duration, Instant};
+
+/// How long an early nonce waits once its sender has the hash. The builder's own wait is shorter, so it is repeated.
+pub const ACKNOWLEDGED_NONCE_WAIT: Duration = Duration::from_secs(60);
+
+impl Pending {
+    pub fn executed(&mut self, hash: &TxHash, now: Instant) -> Waiters {
+        let Some(waiting) = self.remove(hash) else { return Waiters::default() };
+        self.known.insert(prefix(hash), ());
+        self.longest_wait = self.longest_wait.max(now - waiting.since);
+        waiting.waiters
+    }
+
+    /// Takes a builder's refusal. Returns the nonce if the builder found it used or taken: the caller must then find
+    /// out whether this very transaction has executed, and call [`Self::settle`].
+    pub fn refused(&mut self, epoch: Epoch, hash: TxHash, refusal: Refusal, now: Instant) -> Option<Nonce> {
+        let waiting = self.at_stage(epoch, &hash, Stage::Forwarded)?;
+        match refusal {
+            Refusal::NonceTooLow { .. } | Refusal::NonceTaken => {
+                waiting.stage = Stage::Suspended;
+                return Some(waiting.nonce);
+            }
+            Refusal::NonceTooHigh { .. }
+                if waiting.acknowledged.is_some_and(|since| now < since + ACKNOWLEDGED_NONCE_WAIT) =>
+            {
+                (waiting.stage, waiting.deferrals) = (Stage::Queued, 0);
+                let (lane, gas_limit) = (waiting.lane, waiting.gas_limit);
+                self.outbox.push(lane, gas_limit, hash);
+            }
+            Refusal::Overloaded { reason, .. }
+                if (waiting.acknowledged.is_some() || !waiting.is_definite(&refusal))
+                    && reason != Overload::EarlyNonces
+                    && waiting.deferrals < limits::DEFERRALS =>
+            {
+                waiting.deferrals += 1;
+                waiting.stage = Stage::Deferred;
+                self.deferred.push(hash);
+            }
+            _ => self.conclude(&hash, Outcome::Refused(refusal)),
+        }
+        None
+    }
+
+    /// Ends the suspension that [`Self::refused`] began, unless a receipt or a new route already has.
+    pub fn settle(&mut self, epoch: Epoch, hash: TxHash, outcome: Outcome) {
+        if self.at_stage(epoch, &hash, Stage::Suspended).is_some() {
+            self.conclude(&hash, outcome);
+        }
+    }
+
+    fn at_stage(&mut self, epoch: Epoch, hash: &TxHash, stage: Stage) -> Option<&mut Waiting> {
+        self.waiting.get_mut(hash).filter(|waiting| epoch == self.epoch && waiting.stage == stage)
+    }
+
+    pub fn conclude(&mut self, hash: &TxHash, mut outcome: Outcome) {
+        let Some(waiting) = self.remove(hash) else { return };
+        if let Outcome::Refused(refusal) = &outcome {
+            // A status shows this only if the log does not have the transaction, so it need not be definite.
+            if waiting.acknowledged.is_some() {
+                self.refused.insert(*hash, (waiting.nonce.home, refusal.clone()));
+            }
+            if !waiting.is_definite(refusal) {
+                outcome =
+                    Outcome::Unknown(format!("it went to several builders, and the last said: {refusal}"));
+            }
+        } else {
+            self.known.insert(prefix(hash), ());
+        }
+        waiting.waiters.tell(outcome);
+    }
+
+    fn remove(&mut self, hash: &TxHash) -> Option<Waiting> {
+        let waiting = self.waiting.remove(hash)?;
+        self.bytes -= waiting.raw.len();
+        self.deadlines.remove(&(waiting.deadline, *hash));
+        if waiting.acknowledged.is_some() {
+            self.acknowledged.remove(&(waiting.nonce, *hash));
+        }
+        Some(waiting)
+    }
+
+    /// Gives up on the transactions that have waited too long. It looks at each twice at most.
+    pub(super) fn expire(&mut self, now: Instant) {
+        let before = self.waiting.len();
+        while let Some(&(deadline, hash)) = self.deadlines.first().filter(|(deadline, _)| *deadline < now) {
+            let waiting = self.waiting.get_mut(&hash).expect("a deadline goes with its transaction");
+            let last = waiting.since + limits::PENDING_LIFETIME;
+            if waiting.builders == 0 && (waiting.acknowledged.is_none() || deadline == last) {
+                let retry_after = Duration::from_millis(limits::RETRY_AFTER_MS.into());
+                self.conclude(&hash, Outcome::Refused(Overload::NoBuilder.retry_in(retry_after)));
+            } else if deadline == last {
+                self.conclude(&hash, Outcome::Unknown("no builder published it in time".into()));
+            } else {
+                waiting.deadline = last;
+                self.deadlines.pop_first();
+                self.deadlines.insert((last, hash));
+            }
+        }
+        if self.waiting.len() < before {
+            // They would keep their line full, and have their signatures checked for nothing.
+            self.intake.retain(|transaction| self.waiting.contains_key(&transaction.hash));
+        }
+    }
+
+    /// Whether this gateway lately gave the transaction a receipt, or gave up waiting for one.
+    pub fn may_have_executed(&self, hash: &TxHash) -> bool {
+        self.known.get(&prefix(hash)).is_some()
+    }
+
+    /// The home chain of an acknowledged transaction that was lately refused, and why it was.
+    pub fn refusal(&self, hash: &TxHash) -> Option<(Chain, Refusal)> {
+        self.refused.get(hash).cloned()
+    }
+}
+
+impl Waiting {
+    fn is_definite(&self, refusal: &Refusal) -> bool {
+        // Only what another gateway had sent to an earlier builder is tried, and that gateway is still offering it.
+        self.builders <= 1 && !matches!(refusal, Refusal::Overloaded { reason: Overload::Untried, .. })
+    }
+}
+
+fn prefix(hash: &TxHash) -> B64 {
+    B64::from_slice(&hash[..8])
+}

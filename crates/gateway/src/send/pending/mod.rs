@@ -1,0 +1,313 @@
+//! The transactions that a gateway has taken in and has no outcome for. No I/O.
+//!
+//! ```text
+//! admit ─► Recovering ─► Queued ─► Forwarded ─► (Suspended) ─► executed, refused or unknown
+//!                          ▲────────────┴────────────┘ a new route
+//! ```
+//!
+//! [`ending`] says which refusals are definite.
+
+mod ending;
+#[cfg(test)]
+mod tests;
+
+use super::{
+    allowance::Allowance,
+    label::{Labeller, Marks},
+    outcome::{Outcome, Waiters},
+    recent::Recent,
+};
+use crate::limits;
+use alloy_consensus::Transaction as _;
+use alloy_primitives::{Address, B64, Bytes, TxHash, map::B256Map};
+use flotilla_lanes::FairQueue;
+use flotilla_protocol::{
+    Chain, Epoch, Overload, Refusal, Transaction,
+    rpc::builder::{Lane, Submission},
+};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
+use tokio::sync::oneshot;
+
+/// How many transactions that it has finished with a gateway [knows](Pending::may_have_executed) at least: 18 MiB.
+const KNOWN_TRANSACTIONS: usize = 900_000;
+/// Likewise for the refusals that came after it gave a hash.
+const KEPT_REFUSALS: usize = 50_000;
+
+/// A place in one sender's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Nonce {
+    pub home: Chain,
+    pub signer: Address,
+    pub nonce: u64,
+}
+
+pub struct Pending {
+    waiting: B256Map<Waiting>,
+    bytes: usize,
+    labeller: Labeller,
+    pub allowance: Allowance,
+    /// Those whose signatures are yet to be checked.
+    intake: FairQueue<Transaction>,
+    /// How many threads are emptying the intake.
+    pub recoverers: usize,
+    outbox: FairQueue<TxHash>,
+    /// When a sweep found the outbox in use, if it has not emptied since.
+    backed_up_since: Option<Instant>,
+    /// What the next sweep offers again.
+    deferred: Vec<TxHash>,
+    /// When a sweep must next look at each transaction.
+    deadlines: BTreeSet<(Instant, TxHash)>,
+    /// The transactions whose senders were told a hash, and so count on their nonces. Two may have the same.
+    acknowledged: BTreeSet<(Nonce, TxHash)>,
+    /// Why those that are gone were refused.
+    refused: Recent<TxHash, (Chain, Refusal)>,
+    /// By the start of its hash, each transaction that has executed or was left with a builder.
+    known: Recent<B64, ()>,
+    epoch: Epoch,
+    /// The longest that a receipt has taken since [`Self::take_longest_wait`].
+    longest_wait: Duration,
+}
+
+struct Waiting {
+    raw: Bytes,
+    /// Its signer is zero while the stage is `Recovering`.
+    nonce: Nonce,
+    lane: Lane,
+    gas_limit: u64,
+    stage: Stage,
+    since: Instant,
+    deadline: Instant,
+    /// In how many epochs it was forwarded, and the last of them.
+    builders: u8,
+    forwarded_in: Option<Epoch>,
+    deferrals: u8,
+    /// When its sender was first told the hash.
+    acknowledged: Option<Instant>,
+    waiters: Waiters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Recovering,
+    Queued,
+    Forwarded,
+    /// A builder found its nonce used, perhaps by this very transaction.
+    Suspended,
+    /// A builder had no room for it, and its sender cannot be told so. The gateway will offer it again.
+    Deferred,
+}
+
+impl Default for Pending {
+    fn default() -> Self {
+        Self {
+            waiting: B256Map::default(),
+            bytes: 0,
+            labeller: Labeller::default(),
+            allowance: Allowance::default(),
+            intake: FairQueue::new(limits::OVERLOAD_GRACE),
+            recoverers: 0,
+            outbox: FairQueue::new(limits::OVERLOAD_GRACE),
+            backed_up_since: None,
+            deferred: Vec::new(),
+            deadlines: BTreeSet::new(),
+            acknowledged: BTreeSet::new(),
+            refused: Recent::new(KEPT_REFUSALS),
+            known: Recent::new(KNOWN_TRANSACTIONS),
+            epoch: 0,
+            longest_wait: Duration::ZERO,
+        }
+    }
+}
+
+impl Pending {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// Waits for a transaction that is already here.
+    pub fn watch(&mut self, hash: &TxHash) -> Option<oneshot::Receiver<Outcome>> {
+        Some(self.waiting.get_mut(hash)?.waiters.add())
+    }
+
+    /// Takes in a transaction that is not here yet and whose signer is not yet known, if there is room.
+    pub fn admit(
+        &mut self,
+        transaction: Transaction,
+        marks: &Marks,
+        now: Instant,
+    ) -> Result<oneshot::Receiver<Outcome>, Overload> {
+        let (lane, gas_limit) = (self.labeller.label(marks), transaction.envelope.gas_limit());
+        self.take_room(lane, transaction.raw.len(), now)?;
+        let (mut waiters, deadline) = (Waiters::default(), now + limits::UNFORWARDED_LIFETIME);
+        let receiver = waiters.add();
+        let waiting = Waiting {
+            raw: transaction.raw.clone(),
+            nonce: Nonce { home: transaction.home, signer: Address::ZERO, nonce: transaction.nonce() },
+            lane,
+            gas_limit,
+            stage: Stage::Recovering,
+            since: now,
+            deadline,
+            builders: 0,
+            forwarded_in: None,
+            deferrals: 0,
+            acknowledged: None,
+            waiters,
+        };
+        self.bytes += waiting.raw.len();
+        self.waiting.insert(transaction.hash, waiting);
+        self.deadlines.insert((deadline, transaction.hash));
+        self.refused.remove(&transaction.hash);
+        self.intake.push(lane, gas_limit, transaction);
+        Ok(receiver)
+    }
+
+    fn take_room(&mut self, lane: Lane, bytes: usize, now: Instant) -> Result<(), Overload> {
+        if self.waiting.len() >= limits::PENDING_TRANSACTIONS || self.bytes + bytes > limits::PENDING_BYTES {
+            Err(Overload::GatewayFull)
+        } else if !self.intake.admits(lane, limits::INTAKE_TRANSACTIONS, now) {
+            Err(Overload::Signatures)
+        } else if !self.outbox.admits(lane, limits::PENDING_TRANSACTIONS / 2, now) {
+            Err(Overload::Forwarding)
+        } else if self.backed_up_since.is_some_and(|since| now - since > limits::OUTBOX_STALL) {
+            Err(Overload::NoBuilder)
+        } else if !self.allowance.spend(lane, now) {
+            Err(Overload::Execution)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn unrecovered(&self) -> usize {
+        self.intake.len()
+    }
+
+    pub fn take_unrecovered(&mut self, most: usize) -> Vec<Transaction> {
+        let mut taken = Vec::new();
+        self.intake.serve(|transaction| {
+            taken.push(transaction);
+            taken.len() < most
+        });
+        taken
+    }
+
+    /// Queues a transaction for the builder, or refuses it if it has no signer.
+    pub fn recovered(&mut self, hash: TxHash, signer: Option<Address>) {
+        let Some(waiting) = self.waiting.get_mut(&hash).filter(|it| it.stage == Stage::Recovering) else {
+            return;
+        };
+        match signer {
+            Some(signer) => {
+                (waiting.nonce.signer, waiting.stage) = (signer, Stage::Queued);
+                self.outbox.push(waiting.lane, waiting.gas_limit, hash);
+                if waiting.acknowledged.is_some() {
+                    self.acknowledged.insert((waiting.nonce, hash));
+                }
+            }
+            None => self.conclude(&hash, Outcome::Refused(Refusal::InvalidSender)),
+        }
+    }
+
+    /// The next transactions for the builder of `epoch`. From now on they count as forwarded.
+    pub fn take_batch(&mut self, epoch: Epoch, most_bytes: usize) -> Vec<Submission> {
+        let (mut batch, mut bytes, mut oldest) = (Vec::new(), 0, None::<Instant>);
+        if epoch != self.epoch {
+            return batch;
+        }
+        self.outbox.serve(|hash| {
+            let Some(waiting) = self.waiting.get_mut(&hash).filter(|it| it.stage == Stage::Queued) else {
+                return true;
+            };
+            if waiting.forwarded_in.replace(epoch) != Some(epoch) {
+                waiting.builders = waiting.builders.saturating_add(1);
+            }
+            waiting.stage = Stage::Forwarded;
+            oldest = Some(oldest.map_or(waiting.since, |oldest| waiting.since.min(oldest)));
+            bytes += waiting.raw.len();
+            let (raw, signer) = (waiting.raw.clone(), waiting.nonce.signer);
+            batch.push(Submission { raw, signer, hash, lane: waiting.lane });
+            bytes < most_bytes
+        });
+        self.backed_up_since.take_if(|_| self.outbox.is_empty());
+        if let Some(oldest) = oldest {
+            metrics::histogram!("flotilla_gateway_stage_seconds", "stage" => "before_builder")
+                .record(oldest.elapsed());
+        }
+        batch
+    }
+
+    /// Starts over with the builder of `epoch`, and says whether that is a new one. Every frame of the last one must
+    /// have been applied.
+    pub fn reroute(&mut self, epoch: Epoch) -> bool {
+        let is_new = std::mem::replace(&mut self.epoch, epoch) != epoch;
+        if is_new {
+            self.outbox = FairQueue::new(limits::OVERLOAD_GRACE);
+            self.allowance = Allowance::default();
+            self.requeue(self.waiting.keys().copied().collect(), |stage| stage != Stage::Recovering);
+        }
+        is_new
+    }
+
+    /// The transactions that a builder may have received, with their home chains.
+    pub fn forwarded(&self) -> Vec<(Chain, TxHash)> {
+        let forwarded = self.waiting.iter().filter(|(_, waiting)| waiting.builders > 0);
+        forwarded.map(|(hash, waiting)| (waiting.nonce.home, *hash)).collect()
+    }
+
+    fn requeue(&mut self, hashes: Vec<TxHash>, chosen: impl Fn(Stage) -> bool) {
+        let mut queued = Vec::new();
+        for hash in hashes {
+            if let Some(waiting) = self.waiting.get_mut(&hash).filter(|waiting| chosen(waiting.stage)) {
+                waiting.stage = Stage::Queued;
+                queued.push((waiting.since, waiting.lane, waiting.gas_limit, hash));
+            }
+        }
+        queued.sort_unstable_by_key(|(since, ..)| *since);
+        queued.into_iter().for_each(|(_, lane, gas_limit, hash)| self.outbox.push(lane, gas_limit, hash));
+    }
+
+    /// Offers deferred transactions again, and gives up on those that have waited too long.
+    pub fn sweep(&mut self, now: Instant) {
+        let deferred = std::mem::take(&mut self.deferred);
+        self.requeue(deferred, |stage| stage == Stage::Deferred);
+        if self.outbox.is_empty() {
+            self.backed_up_since = None;
+        } else {
+            self.backed_up_since.get_or_insert(now);
+        }
+        self.expire(now);
+    }
+
+    pub fn take_longest_wait(&mut self) -> Duration {
+        std::mem::take(&mut self.longest_wait)
+    }
+
+    pub fn home_of(&self, hash: &TxHash) -> Option<Chain> {
+        Some(self.waiting.get(hash)?.nonce.home)
+    }
+
+    /// A transaction's bytes and nonce, once its signer is known.
+    pub fn get(&self, hash: &TxHash) -> Option<(Bytes, Nonce)> {
+        let waiting = self.waiting.get(hash).filter(|waiting| waiting.stage != Stage::Recovering)?;
+        Some((waiting.raw.clone(), waiting.nonce))
+    }
+
+    /// Notes that the sender is told the hash. Then its nonce is listed, waits longer if it is early, and a refusal is kept.
+    pub fn acknowledge(&mut self, hash: &TxHash, now: Instant) {
+        if let Some(waiting) = self.waiting.get_mut(hash) {
+            waiting.acknowledged.get_or_insert(now);
+            if waiting.stage != Stage::Recovering {
+                self.acknowledged.insert((waiting.nonce, *hash));
+            }
+        }
+    }
+
+    /// The nonces of one sender's acknowledged transactions, in order.
+    pub fn acknowledged_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
+        let at = |nonce, byte| (Nonce { home, signer, nonce }, TxHash::repeat_byte(byte));
+        self.acknowledged.range(at(0, 0)..=at(u64::MAX, u8::MAX)).map(|(held, _)| held.nonce).collect()
+    }
+}
