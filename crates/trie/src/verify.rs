@@ -22,13 +22,21 @@ pub struct Transition {
 }
 
 /// Reads one shard's witness for the block that made `accesses`, in time linear in their sizes.
+/// It hashes as it goes, so beside its result it needs only a fixed amount of memory.
 ///
 /// The result is true **if** the `before` roots of the chain's shards [`combine`](crate::combine) into a
 /// root that the caller trusts. A changed witness gives either an error or another `before`.
 pub fn verify(shard: Shard, witness: &[u8], accesses: &Accesses) -> Result<Transition, WitnessError> {
     let accesses = accesses.of(shard);
     let old = Vec::with_capacity(accesses.len());
-    let mut walk = Walk { shard, reader: Reader::new(witness)?, plan: Plan::default(), old, leaves: vec![] };
+    let mut walk = Walk {
+        shard,
+        reader: Reader::new(witness)?,
+        plan: Plan::default(),
+        old,
+        leaves: vec![],
+        waiting: vec![],
+    };
     let Subtree { before, after, .. } = walk.visit(shard.bits.into(), accesses)?;
     walk.reader.finish()?;
     Ok(walk.plan.run(|hash| Transition { old: walk.old, before: hash(before), after: hash(after) }))
@@ -40,6 +48,8 @@ struct Walk<'a> {
     plan: Plan,
     old: Vec<(Key, Value)>,
     leaves: Vec<Placed>,
+    /// The subtrees that are read, and whose parents are not.
+    waiting: Vec<Subtree>,
 }
 
 #[derive(Clone, Copy)]
@@ -97,6 +107,15 @@ impl Walk<'_> {
         Ok(Subtree { before, after: self.plan.subtree(depth, &self.leaves), written: true })
     }
 
+    /// Runs the plan, and starts the next with the nodes that are still needed.
+    fn hash_waiting(&mut self) {
+        let nodes = self.waiting.iter().map(|subtree| [subtree.before, subtree.after]);
+        let hashes = self.plan.run(|hash| Vec::from_iter(nodes.map(|nodes| nodes.map(hash))));
+        for (subtree, hashes) in self.waiting.iter_mut().zip(hashes) {
+            [subtree.before, subtree.after] = hashes.map(|hash| self.plan.known(hash));
+        }
+    }
+
     fn sibling(&mut self, at_root: bool) -> Result<Subtree, WitnessError> {
         let node = self.plan.known(self.reader.hash()?);
         require(node.kind != Kind::Empty, "an empty subtree is given by its hash")?;
@@ -107,7 +126,13 @@ impl Walk<'_> {
     fn branch(&mut self, depth: usize, accesses: &[Access]) -> Result<Subtree, WitnessError> {
         require(depth < PATH_BITS, "a branch is below the end of a path")?;
         let [left, right] = split(accesses, depth, |access| &access.path);
-        let children = [self.visit(depth + 1, left)?, self.visit(depth + 1, right)?];
+        let left = self.visit(depth + 1, left)?;
+        self.waiting.push(left);
+        if self.plan.is_full() {
+            self.hash_waiting();
+        }
+        let right = self.visit(depth + 1, right)?;
+        let children = [self.waiting.pop().expect("the left child waits"), right];
         // Such a branch would hash like its leaf, wherever the witness chose to put that leaf.
         let too_few = Kind::collapse(children.map(|child| child.before.kind)).is_some();
         require(!too_few, "a branch has fewer than two leaves")?;

@@ -88,7 +88,8 @@ impl Export {
         let record = Arc::new(sources.log.read_record(slot, header.hash(), chains).await?);
         let witnesses = try_join_all(chains.iter().map(async |chain| {
             let previous = previous.as_ref().filter(|_| slot > 1).map(|roots| roots[chain.index()].clone());
-            let (offers, record) = (sources.offers(slot, header.hash(), chain).await?, record.clone());
+            let (offers, record) =
+                (sources.offers(slot, header.hash(), chain, |_| false).await?, record.clone());
             // The record is verified, so a block that does not decode is not the one that was.
             let block =
                 compute(move || Block::decode(&record, chain)).await.map_err(|_| LogError::Corrupt)?;

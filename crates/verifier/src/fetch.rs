@@ -67,17 +67,8 @@ impl Sources {
     }
 
     /// Asks for a block's witnesses, which chain nodes take a while to make. They are not checked yet.
+    /// A shard is asked again for as long as `retry` says so of its failures.
     pub(crate) async fn offers(
-        &self,
-        slot: Slot,
-        record: RecordHash,
-        chain: Chain,
-    ) -> Result<Vec<Offer>, FetchError> {
-        self.offers_with_retries(slot, record, chain, |_| false).await
-    }
-
-    /// The same, but a shard is asked again for as long as `retry` says so of its failures.
-    pub(crate) async fn offers_with_retries(
         &self,
         slot: Slot,
         record: RecordHash,

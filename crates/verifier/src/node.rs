@@ -4,7 +4,8 @@ use crate::{
     FetchError, GetReport, Report, Signers, Sources, assignment,
     fetch::RETRY_DELAY,
     report::Obstacles,
-    task::{Task, judge},
+    room::Room,
+    task::{Shared, Task, judge},
 };
 use flotilla_log::{Unverified, Work};
 use flotilla_net::{Node, Router, ServeError};
@@ -16,7 +17,7 @@ use std::{
 };
 use tokio::{sync::watch, task::JoinSet};
 
-/// How many of the oldest unverified records are worked on at once. It bounds memory.
+/// How many of the oldest unverified records are worked on at once. With the [`Room`], it bounds memory.
 const RECORDS_AT_ONCE: usize = 3;
 
 pub async fn run(node: Node) -> Result<(), ServeError> {
@@ -41,11 +42,12 @@ struct Job {
 async fn take_work(node: &Node, reporter: watch::Sender<Option<Report>>) -> ! {
     let sources = Sources::new(&node.net, node.cluster.clone());
     let signers = Arc::new(Signers::new((node.spec.cache_mib as usize) << 19));
+    let shared = Arc::new(Shared { sources, signers, room: Room::new() });
     let least_round = Duration::from_millis(node.cluster.params.slot_ms * 3 / 2).max(Duration::from_secs(2));
     let mut jobs = HashMap::<RecordHash, Job>::new();
     let mut last: Option<Work> = None;
     loop {
-        let work = sources.log.work(last.as_ref()).await;
+        let work = shared.sources.log.work(last.as_ref()).await;
         node.ready.set(work.is_ok());
         let Ok(work) = work else {
             tokio::time::sleep(RETRY_DELAY).await;
@@ -76,7 +78,7 @@ async fn take_work(node: &Node, reporter: watch::Sender<Option<Report>>) -> ! {
                 (!chains.is_empty()).then_some(Task::Chains(chains))
             };
             if let Some(task) = task {
-                job.start(task, sources.clone(), signers.clone(), record.clone());
+                job.start(task, shared.clone(), record.clone());
             }
         }
         reporter.send_replace(records.first().map(|oldest| jobs[&oldest.hash].report(oldest)));
@@ -95,14 +97,14 @@ impl Job {
         }
     }
 
-    fn start(&mut self, task: Task, sources: Sources, signers: Arc<Signers>, record: Unverified) {
+    fn start(&mut self, task: Task, shared: Arc<Shared>, record: Unverified) {
         match task {
             Task::Chains(chains) => self.taken = self.taken.union(chains),
             Task::Whole => self.replaying_whole = true,
         }
         let obstacles = self.obstacles.clone();
         self.tasks.spawn(async move {
-            let outcome = judge(&sources, &signers, &record, task, &obstacles).await;
+            let outcome = judge(&shared, &record, task, &obstacles).await;
             if let Err(error) = &outcome {
                 obstacles.note(error);
                 tracing::warn!(slot = record.header.slot(), ?task, %error, "cannot verify yet");

@@ -3,8 +3,12 @@
 //! No step has a time limit but single requests, so a slow replay ends in the same finding as a quick one.
 
 use crate::{
-    Block, Claim, FetchError, Invalid, Signers, Sources, Witnessed, check_claims, fetch::compute,
-    replay_chain, replay_record, report::Obstacles, signers::MOST_IN_BATCH,
+    Block, Claim, FetchError, Invalid, Signers, Sources, Witnessed, check_claims,
+    fetch::compute,
+    replay_chain, replay_record,
+    report::Obstacles,
+    room::{Room, footprint},
+    signers::MOST_IN_BATCH,
 };
 use flotilla_log::Unverified;
 use flotilla_protocol::{Chain, ChainSet, Links, Record, Verdict};
@@ -23,9 +27,15 @@ pub(crate) enum Task {
 /// What the record itself shows, as against a [`FetchError`], which shows nothing.
 type Finding<T> = Result<T, Invalid>;
 
+/// What all of a verifier's tasks use.
+pub(crate) struct Shared {
+    pub sources: Sources,
+    pub signers: Arc<Signers>,
+    pub room: Room,
+}
+
 pub(crate) async fn judge(
-    sources: &Sources,
-    signers: &Arc<Signers>,
+    Shared { sources, signers, room }: &Shared,
     unverified: &Unverified,
     task: Task,
     obstacles: &Obstacles,
@@ -37,7 +47,7 @@ pub(crate) async fn judge(
     };
     let record = sources.log.read_record(slot, unverified.hash, chains).await?.into();
     obstacles.clear(None);
-    let case = Case { sources, unverified, record, obstacles };
+    let case = Case { sources, room, unverified, record, obstacles };
     let finding = match task {
         Task::Chains(chains) => case.verify_chains(chains, signers).await?,
         Task::Whole => case.verify_whole(chains).await?,
@@ -57,6 +67,7 @@ struct Pending {
 
 struct Case<'a> {
     sources: &'a Sources,
+    room: &'a Room,
     unverified: &'a Unverified,
     record: Arc<Record>,
     obstacles: &'a Obstacles,
@@ -99,8 +110,14 @@ impl Case<'_> {
         signers: Arc<Signers>,
     ) -> Result<Finding<Pending>, FetchError> {
         let (params, header) = (self.sources.cluster.params.clone(), self.record.header.clone());
-        let prepared = self.prepare(chain, Some(signers)).await?;
+        let block = match self.decode(chain).await {
+            Ok(block) => block,
+            Err(invalid) => return Ok(Err(invalid)),
+        };
+        let room = self.room.take(footprint(&block)).await;
+        let prepared = self.prepare(block, Some(signers)).await?;
         let replay = move || {
+            let _room = room;
             let (witnessed, pending) = prepared?;
             replay_chain(&params, &header, &witnessed).map(|()| pending)
         };
@@ -110,7 +127,14 @@ impl Case<'_> {
     /// Recovers every signature, and so leaves no claims.
     async fn verify_whole(&self, chains: ChainSet) -> Result<Finding<()>, FetchError> {
         let (params, header) = (self.sources.cluster.params.clone(), self.record.header.clone());
-        let preparing = stream::iter(chains.iter()).map(|chain| self.prepare(chain, None));
+        // It holds every block at once.
+        let _room = self.room.take(usize::MAX).await;
+        let preparing = stream::iter(chains.iter()).map(|chain| async move {
+            match self.decode(chain).await {
+                Ok(block) => self.prepare(block, None).await,
+                Err(invalid) => Ok(Err(invalid)),
+            }
+        });
         let prepared: Vec<_> = preparing.buffered(BLOCKS_AT_ONCE).try_collect().await?;
         let replay = move || {
             let (chains, pending): (Vec<_>, Vec<_>) = prepared.into_iter().collect::<Finding<_>>()?;
@@ -123,16 +147,20 @@ impl Case<'_> {
         })
     }
 
+    async fn decode(&self, chain: Chain) -> Finding<Block> {
+        let record = self.record.clone();
+        compute(move || Block::decode(&record, chain)).await
+    }
+
     /// Gets a block ready to replay. All that needs no witness is done
     /// while the chain nodes are making those.
     async fn prepare(
         &self,
-        chain: Chain,
+        mut block: Block,
         known: Option<Arc<Signers>>,
     ) -> Result<Finding<(Witnessed, Pending)>, FetchError> {
-        let (slot, hash, record) = (self.record.header.slot(), self.unverified.hash, self.record.clone());
+        let (slot, hash, chain) = (self.record.header.slot(), self.unverified.hash, block.chain);
         let read = compute(move || {
-            let mut block = Block::decode(&record, chain)?;
             let mut claims = block.check_signers(known.as_deref())?;
             // Fewer are cheaper to check together with other chains'.
             if claims.len() >= MOST_IN_BATCH {
@@ -146,7 +174,7 @@ impl Case<'_> {
             error.is_early()
         };
         // A finding stands even if no witness comes.
-        let offers = async { Ok(self.sources.offers_with_retries(slot, hash, chain, retry).await) };
+        let offers = async { Ok(self.sources.offers(slot, hash, chain, retry).await) };
         let ((links, claims, block), offers) = match try_join(read, offers).await {
             Ok(both) => both,
             Err(invalid) => return Ok(Err(invalid)),

@@ -5,6 +5,8 @@ use flotilla_protocol::rpc::shard::{Page, Parts, Piece, StoredPart};
 use futures::{StreamExt, TryStreamExt, stream};
 
 const PIECES_AT_ONCE: usize = 4;
+/// Room for more pieces than this is not set aside on a node's word.
+const MOST_RESERVED: usize = 256;
 
 /// Joins `first` to the pieces after it, which `ask` fetches by number.
 pub async fn join_pieces<E, F: Future<Output = Result<Piece, E>>>(
@@ -16,6 +18,7 @@ pub async fn join_pieces<E, F: Future<Output = Result<Piece, E>>>(
     }
     let mut rest = stream::iter(1..first.count).map(ask).buffered(PIECES_AT_ONCE);
     let mut whole = Vec::from(first.bytes);
+    whole.reserve_exact(whole.len() * (first.count - 1).min(MOST_RESERVED));
     while let Some(piece) = rest.try_next().await? {
         whole.extend_from_slice(&piece.bytes);
     }

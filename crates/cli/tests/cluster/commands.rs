@@ -49,6 +49,10 @@ fn an_export_verifies_offline_until_it_is_changed() {
         .filter(|n| *n != 12)
         .for_each(|n| fs::remove_file(export.join(format!("witness/{n}.bin"))).unwrap());
     verify(0, &["--chain", "12"]);
+    for flags in [&[][..], &["--chain", "7"]] {
+        let printed = verify(1, flags);
+        assert!(printed.starts_with("error: not checked: cannot read "), "{printed}");
+    }
     let mut roots = read_json(&export.join("roots.json"));
     roots["roots"]["12"]["after"] = roots["roots"]["12"]["before"].clone();
     fs::write(export.join("roots.json"), roots.to_string()).unwrap();

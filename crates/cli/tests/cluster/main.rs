@@ -7,6 +7,7 @@ mod harness;
 mod load;
 mod recovery;
 mod signers;
+mod stalls;
 
 use alloy_primitives::U256;
 use flotilla_load::{
