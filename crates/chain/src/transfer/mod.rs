@@ -48,4 +48,4 @@ struct Slice {
     /// A slice has several only if someone has crowded it, by choosing keys for their paths.
     piece: usize,
 }
-request!(Slice, "chain.slice_piece", Reply<Piece>);
+request!(Slice, "chain.slice", Reply<Piece>);

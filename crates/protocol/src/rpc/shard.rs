@@ -102,7 +102,7 @@ pub struct WitnessPiece {
     pub witness: Witness,
     pub number: usize,
 }
-request!(WitnessPiece, "shard.witness_piece", Result<Piece, ShardError>);
+request!(WitnessPiece, "shard.witness", Result<Piece, ShardError>);
 
 /// One of the pieces of some bytes. They are numbered from 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,7 +151,7 @@ pub struct Parts {
     pub slot: Slot,
     pub frames: RangeInclusive<u32>,
 }
-request!(Parts, "shard.parts_page", Result<Page, ShardError>);
+request!(Parts, "shard.parts", Result<Page, ShardError>);
 
 impl Parts {
     /// All of a block's, or only the one from `frame`.
