@@ -136,7 +136,7 @@ impl Machine {
         let world = World {
             env,
             fork: &self.fork,
-            source: Source::new(reader),
+            source: Source::new(reader, env.rules),
             state: &mut self.state,
             codes: &mut self.codes,
             hashes: &mut self.hashes,

@@ -1,10 +1,21 @@
 //! Versions of the execution rules. Every slot names its own, so a record replays the same in any later release.
 
+use alloy_primitives::{Address, Bytes, address, bytes};
 use serde::{Deserialize, Serialize};
 use std::{fmt, num::NonZeroU16};
 
 /// How many low bits of a [packed](Rules::pack) integer are left for its own value.
 const VALUE_BITS: u32 = 48;
+
+/// Where EIP-2935 puts the contract that gives past block hashes.
+pub const HISTORY_ADDRESS: Address = address!("0x0000F90827F1C53a10cb7A02335B175320002935");
+
+/// It keeps no storage, so it sees as far back as BLOCKHASH does. `journal/execution-rules.md` says why.
+///
+/// ```text
+/// h = blockhash(calldataload(0)); if h == 0 || calldatasize != 32 { revert(0, 0) }; mstore(0, h); return(0, 32)
+/// ```
+const HISTORY_CODE: Bytes = bytes!("0x5f3540801536602018176013575f5260205ff35b5f5ffd");
 
 /// A version of everything that decides a transaction's results. Test for a change with `rules >= Rules::V2`.
 ///
@@ -34,6 +45,12 @@ impl Rules {
     /// Nothing may execute or judge a slot whose rules fail this.
     pub fn check(self) -> Result<(), UnknownRules> {
         if self <= Self::NEWEST { Ok(()) } else { Err(UnknownRules(self)) }
+    }
+
+    /// The code that an address has on every chain, whatever the state holds for it.
+    #[inline]
+    pub fn built_in_code(self, address: &Address) -> Option<Bytes> {
+        (*address == HISTORY_ADDRESS && self >= Self::V2).then_some(HISTORY_CODE)
     }
 
     /// Puts the version in the top 16 bits of an integer that never needs them. They are zero for [`Self::V1`],

@@ -83,7 +83,8 @@ pub struct CoinFlow {
 /// Ends the transaction on this chain and writes its changes to the state.
 pub fn commit(context: &mut ChainContext, flow: &mut CoinFlow) {
     let accounts = context.journaled_state.finalize();
-    let state = &mut context.journaled_state.database.state;
+    let Store { state, slot, .. } = &mut context.journaled_state.database;
+    let rules = slot.rules;
     for (address, account) in accounts.into_iter().filter(|(_, account)| account.is_touched()) {
         let mut after = Account::default();
         if account.is_selfdestructed() {
@@ -92,6 +93,9 @@ pub fn commit(context: &mut ChainContext, flow: &mut CoinFlow) {
             let AccountInfo { nonce, balance, code_hash, .. } = account.info;
             after =
                 Account { nonce, balance, code_hash: (code_hash != KECCAK256_EMPTY).then_some(code_hash) };
+            if rules.built_in_code(&address).is_some() {
+                after.code_hash = state.get(Key::Account(address)).as_account().code_hash;
+            }
             for (slot, word) in account.changed_storage_slots() {
                 state.set(Key::Storage(address, *slot), Value::word(word.present_value));
             }
@@ -110,6 +114,10 @@ impl Database for Store {
     type Error = Infallible;
 
     fn basic(&mut self, address: Address) -> Result<Option<AccountInfo>, Infallible> {
+        if let Some(code) = self.slot.rules.built_in_code(&address).map(Bytecode::new_legacy) {
+            let Account { balance, nonce, .. } = self.state.get(Key::Account(address)).as_account();
+            return Ok(Some(AccountInfo::new(balance, nonce, code.hash_slow(), code)));
+        }
         let Value::Account(account) = *self.state.get(Key::Account(address)) else { return Ok(None) };
         let code = account.code_hash.map_or(Ok(Bytecode::default()), |hash| self.code_by_hash(hash))?;
         Ok(Some(AccountInfo::new(account.balance, account.nonce, account.evm_code_hash(), code)))

@@ -3,7 +3,7 @@
 use crate::network::{CHAINS, IChains, SIGNERS, Signer, chain, proxy_of};
 use alloy_primitives::{Address, Bytes, U256};
 use alloy_sol_types::SolCall;
-use flotilla_protocol::{CHAIN_ID_BASE, Chain, Params, SYSTEM_ADDRESS};
+use flotilla_protocol::{CHAIN_ID_BASE, Chain, HISTORY_ADDRESS, Params, SYSTEM_ADDRESS};
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use revm::bytecode::opcode::*;
 
@@ -101,6 +101,7 @@ impl Dice {
                 Address::with_last_byte(4),
                 Address::with_last_byte(6),
                 Params::default().coinbase,
+                HISTORY_ADDRESS,
             ]),
             _ => Address::left_padding_from(&[0xe0, self.below(200) as u8]),
         }
@@ -117,6 +118,7 @@ impl Dice {
     pub fn input_for(&mut self, target: Address) -> Bytes {
         match self.below(16) {
             _ if target == SYSTEM_ADDRESS => self.system_input(),
+            1.. if target == HISTORY_ADDRESS => U256::from(self.below(2)).to_be_bytes_vec().into(),
             0 => vec![0; 1000 + self.below(400)].into(),
             _ => vec![7; self.below(40)].into(),
         }

@@ -40,6 +40,8 @@ pub(crate) struct AccountCell {
     /// By this transaction.
     pub created: bool,
     pub destroyed: bool,
+    /// Its code comes from the rules, and is never stored.
+    built_in: bool,
 }
 
 pub(crate) struct SlotCell {
@@ -79,7 +81,11 @@ impl AccountCell {
         if self.destroyed {
             return Account::default();
         }
-        let code_hash = self.has_code().then_some(self.info.code_hash);
+        let code_hash = if self.built_in {
+            self.before.code_hash
+        } else {
+            self.has_code().then_some(self.info.code_hash)
+        };
         Account { nonce: self.info.nonce, balance: self.info.balance, code_hash }
     }
 }
@@ -127,9 +133,11 @@ impl State {
         self.accounts.find_or_add((chain, address), || {
             let before = source.get(chain, Key::Account(address)).as_account();
             let Account { nonce, balance, .. } = before;
-            let code_hash = before.evm_code_hash();
-            let info = AccountInfo { balance, nonce, code_hash, account_id: None, code: None };
-            AccountCell { before, info, warm: false, created: false, destroyed: false }
+            let code = source.rules.built_in_code(&address).map(Bytecode::new_legacy);
+            let (built_in, code_hash) =
+                (code.is_some(), code.as_ref().map_or(before.evm_code_hash(), Bytecode::hash_slow));
+            let info = AccountInfo { balance, nonce, code_hash, account_id: None, code };
+            AccountCell { before, info, warm: false, created: false, destroyed: false, built_in }
         })
     }
 

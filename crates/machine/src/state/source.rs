@@ -4,7 +4,7 @@
 //! Such a run never gives a result, so placeholders affect only how many attempts a transaction takes.
 
 use alloy_primitives::U256;
-use flotilla_protocol::{Account, Chain, Key, StateReader, Value};
+use flotilla_protocol::{Account, Chain, Key, Rules, StateReader, Value};
 
 /// The most missing keys that one attempt reports.
 const MAX_MISSING: usize = 1_024;
@@ -14,12 +14,13 @@ pub(crate) const PLACEHOLDER: U256 = U256::from_limbs([0, 1 << 36, 0, 0]);
 
 pub(crate) struct Source<'a> {
     reader: &'a dyn StateReader,
+    pub rules: Rules,
     missing: Vec<(Chain, Key)>,
 }
 
 impl<'a> Source<'a> {
-    pub fn new(reader: &'a dyn StateReader) -> Self {
-        Self { reader, missing: Vec::new() }
+    pub fn new(reader: &'a dyn StateReader, rules: Rules) -> Self {
+        Self { reader, rules, missing: Vec::new() }
     }
 
     pub fn get(&mut self, chain: Chain, key: Key) -> Value {

@@ -8,6 +8,7 @@ mod admission;
 mod crossing;
 mod declaration;
 mod gas;
+mod history;
 mod legs;
 mod properties;
 mod proxies;
