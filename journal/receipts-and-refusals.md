@@ -5,7 +5,7 @@
 A client that is told "refused" will reuse the nonce, or tell its own user that nothing happened. If the transaction then
 executes, the network has lied. Timeouts, takeovers, reorgs and resends each give a way to tell that lie, and none shows in a
 test without faults. This entry is reasoning about those races, not measurement. The tests that pin each rule are in
-`crates/gateway/src/send/pending_tests.rs` and `tests/clients`.
+`crates/gateway/src/send/pending/tests.rs` and `tests/clients`.
 
 ## Receipts come from the log alone
 
