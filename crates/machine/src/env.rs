@@ -2,7 +2,7 @@
 
 use alloy_primitives::{Address, B256, U256};
 use flotilla_protocol::{CHAIN_ID_BASE, Chain, ChainSet, Params, Rules, Slot, SlotEnv};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// The block environment of every chain in one slot. Make it once a slot.
 #[derive(Clone)]
@@ -18,6 +18,8 @@ pub struct Env {
     /// Added to a chain's number to give CHAINID. Only Ethereum's own tests need to change it.
     pub chain_id_base: u64,
     pub ancestor_hash: Arc<dyn Fn(Chain, Slot) -> B256 + Send + Sync>,
+    /// Accounts whose code a simulation has replaced. That code runs even in place of a precompile or the system contract.
+    pub overridden_code: BTreeSet<(Chain, Address)>,
 }
 
 impl Env {
@@ -40,6 +42,7 @@ impl Env {
             gas_limit: params.slot_gas_limit,
             chain_id_base: CHAIN_ID_BASE,
             ancestor_hash: Arc::new(move |chain, slot| history.ancestor_hash(chain, slot)),
+            overridden_code: BTreeSet::new(),
         }
     }
 

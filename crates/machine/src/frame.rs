@@ -42,6 +42,8 @@ pub enum Scheme {
     CallCode,
     Create,
     Create2,
+    /// Only in a trace.
+    SelfDestruct,
 }
 
 pub(crate) struct Message {
@@ -194,10 +196,14 @@ impl Run<'_> {
     }
 
     fn dispatch(&mut self, message: &Message) -> Exit {
-        if message.code_address == SYSTEM_ADDRESS {
+        let is_built_in =
+            || !self.world.env.overridden_code.contains(&(self.world.chain, message.code_address));
+        if message.code_address == SYSTEM_ADDRESS && is_built_in() {
             return self.system_frame(message);
         }
-        if let Some(precompile) = self.world.fork.precompiles.get(&message.code_address) {
+        if let Some(precompile) =
+            self.world.fork.precompiles.get(&message.code_address).filter(|_| is_built_in())
+        {
             return match self.with_input(&message.input, |input| precompile.execute(input, message.gas, 0)) {
                 Ok(output) => precompile_output_to_interpreter_result(output, message.gas).into(),
                 Err(_) => Exit::halt(InstructionResult::PrecompileError),
@@ -301,7 +307,12 @@ impl Run<'_> {
         };
         let exit = loop {
             match instructions::run(&mut interpreter, &mut self.world) {
-                InterpreterAction::Return(result) => break result.into(),
+                InterpreterAction::Return(result) => {
+                    if result.result == InstructionResult::SelfDestruct {
+                        self.trace_selfdestruct(message);
+                    }
+                    break result.into();
+                }
                 InterpreterAction::NewFrame(input) => {
                     if let Err(abort) = self.run_child(&mut interpreter, input, message.depth + 1) {
                         break abort;

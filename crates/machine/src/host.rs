@@ -38,6 +38,8 @@ pub(crate) struct World<'a> {
     pub origin_chain: Chain,
     /// The signer's proxy for one origin chain, because ORIGIN is too cheap to hash each time.
     pub origin_proxy: Cell<Option<(Chain, Address)>>,
+    /// The heir and the amount, for traces.
+    pub last_selfdestruct: (Address, U256),
 }
 
 impl World<'_> {
@@ -188,6 +190,7 @@ impl Host for World<'_> {
         let (heir, cold) = self.access(target, skip_cold)?;
         let account = self.account(address);
         let balance = self.state.balance(account);
+        self.last_selfdestruct = (target, balance);
         let result = SelfDestructResult {
             had_value: !balance.is_zero(),
             target_exists: !self.state.accounts[heir].info.is_empty(),

@@ -41,5 +41,5 @@ pub use proxy::proxy_of;
 pub use replay::ReplayError;
 pub use revm::primitives::hardfork::SpecId;
 pub use simulate::{Estimate, Unsigned};
-pub use trace::CallFrame;
+pub use trace::{CallFrame, MAX_TRACE_BYTES, TracedLog};
 pub use tx::declared_chains;

@@ -145,6 +145,7 @@ impl Machine {
             chain: context.home,
             origin_chain: context.home,
             origin_proxy: Cell::new(None),
+            last_selfdestruct: Default::default(),
         };
         let memory = Rc::new(std::mem::take(&mut self.memory).into());
         Run {

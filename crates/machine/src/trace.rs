@@ -6,12 +6,12 @@ use crate::{
     tx::Tx,
 };
 use alloy_primitives::{Address, Bytes, U256};
-use flotilla_protocol::{Chain, StateReader, Transaction};
-use revm::interpreter::InstructionResult;
-use std::fmt;
+use flotilla_protocol::{Chain, Log, StateReader, Transaction};
+use revm::interpreter::{CallInput, InstructionResult};
+use std::{collections::BTreeMap, fmt};
 
-/// A trace holds at most this much input and output. Frames after that have theirs left out.
-const MAX_TRACE_BYTES: usize = 32 << 20;
+/// Below its first frame, a trace holds at most this much input and output.
+pub const MAX_TRACE_BYTES: usize = 32 << 20;
 
 /// A crossing shows as a call to the system contract or a proxy, whose child is on another chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,17 +29,63 @@ pub struct CallFrame {
     pub output: Bytes,
     pub status: Status,
     pub calls: Vec<CallFrame>,
+    /// Those that it emitted itself and that no failure undid.
+    pub logs: Vec<TracedLog>,
+    /// Its input or output is left out, because of [`MAX_TRACE_BYTES`].
+    pub is_abridged: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TracedLog {
+    pub log: Log,
+    /// Its place among the transaction's logs on its chain.
+    pub index: usize,
+    /// How many of its frame's calls came before it.
+    pub position: usize,
 }
 
 pub(crate) struct Tracer {
     /// The live frames. The first one stays when it ends.
     open: Vec<CallFrame>,
     bytes_left: usize,
+    /// How many of the transaction's logs have been given to their frames.
+    logs_placed: usize,
 }
 
 impl Tracer {
     fn has_room(&mut self, bytes: usize) -> bool {
-        self.bytes_left.checked_sub(bytes).map(|left| self.bytes_left = left).is_some()
+        self.open.is_empty()
+            || self.bytes_left.checked_sub(bytes).map(|left| self.bytes_left = left).is_some()
+    }
+
+    /// Gives the running frame the logs since a frame last began or ended. Their indexes span all chains for now.
+    fn place_logs(&mut self, logs: &[(Chain, Log)]) {
+        if let Some(frame) = self.open.last_mut() {
+            let position = frame.calls.len();
+            let new = logs.iter().enumerate().skip(self.logs_placed);
+            frame.logs.extend(new.map(|(index, (_, log))| TracedLog { log: log.clone(), index, position }));
+        }
+        self.logs_placed = logs.len();
+    }
+}
+
+impl CallFrame {
+    /// Drops the logs that a failure undid, and numbers the rest within their chains. `kept` is the outcome's list.
+    fn settle_logs(&mut self, kept: &[(Chain, Log)]) {
+        let mut counts = BTreeMap::<Chain, usize>::new();
+        let on_chain = Vec::from_iter(kept.iter().map(|(chain, _)| {
+            let count = counts.entry(*chain).or_default();
+            std::mem::replace(count, *count + 1)
+        }));
+        let mut frames = vec![(self, false)];
+        while let Some((frame, is_undone)) = frames.pop() {
+            let is_undone = is_undone || frame.status != Status::Success;
+            if is_undone {
+                frame.logs.clear();
+            }
+            frame.logs.iter_mut().for_each(|traced| traced.index = on_chain[traced.index]);
+            frames.extend(frame.calls.iter_mut().map(|inner| (inner, is_undone)));
+        }
     }
 }
 
@@ -71,10 +117,11 @@ impl Machine {
         tx: &Tx,
     ) -> Result<(Outcome, CallFrame), Error> {
         let mut run = self.start(env, state, tx.context(env), tx.base_fee);
-        run.tracer = Some(Tracer { open: Vec::new(), bytes_left: MAX_TRACE_BYTES });
+        run.tracer = Some(Tracer { open: Vec::new(), bytes_left: MAX_TRACE_BYTES, logs_placed: 0 });
         let outcome = run.transact(tx)?;
         let root = run.tracer.take().and_then(|mut tracer| tracer.open.pop()).expect("the first frame ran");
-        let root = CallFrame { gas: tx.gas_limit, gas_used: outcome.executed.gas_used, ..root };
+        let mut root = CallFrame { gas: tx.gas_limit, gas_used: outcome.executed.gas_used, ..root };
+        root.settle_logs(&outcome.executed.logs);
         Ok((outcome, root))
     }
 }
@@ -83,8 +130,9 @@ impl Run<'_> {
     #[inline]
     pub fn trace_enter(&mut self, message: &Message) {
         let Some(mut tracer) = self.tracer.take() else { return };
-        let input =
-            if tracer.has_room(message.input.len()) { self.copy_input(&message.input) } else { Bytes::new() };
+        tracer.place_logs(&self.world.state.logs);
+        let is_abridged = !tracer.has_room(message.input.len());
+        let input = if is_abridged { Bytes::new() } else { self.copy_input(&message.input) };
         tracer.open.push(CallFrame {
             chain: self.world.chain,
             scheme: message.scheme,
@@ -97,6 +145,8 @@ impl Run<'_> {
             output: Bytes::new(),
             status: Status::Success,
             calls: Vec::new(),
+            logs: Vec::new(),
+            is_abridged,
         });
         self.tracer = Some(tracer);
     }
@@ -104,15 +154,36 @@ impl Run<'_> {
     #[inline]
     pub fn trace_exit(&mut self, exit: &Exit) {
         let Some(tracer) = &mut self.tracer else { return };
+        tracer.place_logs(&self.world.state.logs);
         let mut frame = tracer.open.pop().expect("every exit follows an entry");
         (frame.status, frame.gas_used) = (exit.status, frame.gas - exit.gas_left);
         if tracer.has_room(exit.output.len()) {
             frame.output = exit.output.clone();
+        } else {
+            frame.is_abridged = true;
         }
         match tracer.open.last_mut() {
             Some(parent) => parent.calls.push(frame),
             None => tracer.open.push(frame),
         }
+    }
+
+    /// The running frame has ended in SELFDESTRUCT. That moves coin, so it gets a frame of its own, as in geth.
+    #[cold]
+    pub fn trace_selfdestruct(&mut self, message: &Message) {
+        let (heir, value) = self.world.last_selfdestruct;
+        self.trace_enter(&Message {
+            scheme: Scheme::SelfDestruct,
+            caller: message.to,
+            to: heir,
+            code_address: heir,
+            code: None,
+            value,
+            input: CallInput::default(),
+            gas: 0,
+            ..*message
+        });
+        self.trace_exit(&Exit::new(Status::Success, 0, Bytes::new()));
     }
 }
 
@@ -126,6 +197,7 @@ impl Scheme {
             Self::CallCode => "CALLCODE",
             Self::Create => "CREATE",
             Self::Create2 => "CREATE2",
+            Self::SelfDestruct => "SELFDESTRUCT",
         }
     }
 }

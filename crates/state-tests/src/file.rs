@@ -150,6 +150,7 @@ impl Block {
             gas_limit: self.current_gas_limit.to(),
             chain_id_base: 0,
             // The tests' convention.
+            overridden_code: Default::default(),
             ancestor_hash: Arc::new(|_, number| keccak256(number.to_string())),
         }
     }

@@ -88,6 +88,10 @@ impl Api {
 
     pub(super) async fn code(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let (address, block) = (params.required(0)?, params.or_default(1)?);
-        Ok(Json::of(&self.mirror.state(chain, block).await?.code(chain, address).await?))
+        let mut state = self.mirror.state(chain, block).await?;
+        Ok(Json::of(&match self.mirror.env(state.slot).await?.rules.built_in_code(&address) {
+            Some(code) => code,
+            None => state.code(chain, address).await?,
+        }))
     }
 }

@@ -1,5 +1,7 @@
 //! `eth_call`, `eth_estimateGas` and `eth_createAccessList`, which follow calls across chains on one snapshot.
 
+pub(super) mod overrides;
+
 use super::{Api, Reply};
 use crate::{
     limits,
@@ -7,15 +9,16 @@ use crate::{
     render::Json,
     rpc::{Params, RpcError},
 };
-use alloy_primitives::{Bytes, TxKind, U64, keccak256};
-use alloy_rpc_types_eth::{TransactionRequest, state::StateOverride};
+use alloy_primitives::{Bytes, TxKind, U64};
+use alloy_rpc_types_eth::TransactionRequest;
 use flotilla_machine::{Env, Error, Estimate, Machine, Status, Unsigned};
-use flotilla_protocol::{Chain, Key, TX_GAS_CAP, Value};
+use flotilla_protocol::{Chain, TX_GAS_CAP};
+use overrides::Overrides;
 use serde_json::json;
 
 impl Api {
     pub(super) async fn call(&self, chain: Chain, params: &Params<'_>) -> Reply {
-        let (call, env, state) = self.prepare(chain, params, params.optional(2)?).await?;
+        let (call, env, state) = self.prepare(chain, params, overrides(params)?).await?;
         let outcome = self.simulate(state, move |machine, state| machine.call(&env, state, &call)).await?;
         match outcome.status {
             Status::Success => Ok(Json::of(&outcome.executed.output)),
@@ -24,7 +27,7 @@ impl Api {
     }
 
     pub(super) async fn estimate_gas(&self, chain: Chain, params: &Params<'_>) -> Reply {
-        let (call, env, state) = self.prepare(chain, params, params.optional(2)?).await?;
+        let (call, env, state) = self.prepare(chain, params, overrides(params)?).await?;
         match self.simulate(state, move |machine, state| machine.estimate_gas(&env, state, &call)).await? {
             Estimate::Gas(gas) => Ok(Json::quantity(gas)),
             Estimate::Fails { status, allowance, .. } if status.to_string() == "out of gas" => {
@@ -35,7 +38,7 @@ impl Api {
     }
 
     pub(super) async fn create_access_list(&self, chain: Chain, params: &Params<'_>) -> Reply {
-        let (call, env, state) = self.prepare(chain, params, params.optional(2)?).await?;
+        let (call, env, state) = self.prepare(chain, params, overrides(params)?).await?;
         let create =
             move |machine: &mut Machine, state: &mut State| machine.create_access_list(&env, state, &call);
         let (list, outcome) = self.simulate(state, create).await?;
@@ -51,30 +54,36 @@ impl Api {
         &self,
         chain: Chain,
         params: &Params<'_>,
-        overrides: Option<StateOverride>,
+        overrides: Overrides,
     ) -> Result<(Unsigned, Env, State), RpcError> {
-        let call = unsigned(chain, params.required(0)?)?;
-        if params.optional::<serde_json::Map<_, _>>(3)?.is_some_and(|overrides| !overrides.is_empty()) {
-            return Err(RpcError::invalid_params("block overrides are not supported"));
-        }
+        let request = params.required(0)?;
         let mut state = self.mirror.state(chain, params.or_default(1)?).await?;
-        let env = Env::new(&self.mirror.params, &self.mirror.env(state.slot).await?);
-        apply_overrides(&mut state, chain, overrides.unwrap_or_default()).await?;
+        let mut env = Env::new(&self.mirror.params, &self.mirror.env(state.slot).await?);
+        overrides.apply(chain, &mut env, &mut state).await?;
+        let call = unsigned(chain, request, env.base_fee)?;
         Ok((call, env, state))
     }
 
-    /// Runs `attempt` on a worker, fetching the keys that it misses, until it misses none.
     pub(super) async fn simulate<T: Send + 'static>(
         &self,
         state: State,
         attempt: impl FnMut(&mut Machine, &mut State) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, RpcError> {
+        Ok(self.run_until_complete(state, attempt).await?.0)
+    }
+
+    /// Runs `attempt` on a worker, fetching the keys that it misses, until it misses none.
+    pub(super) async fn run_until_complete<T: Send + 'static>(
+        &self,
+        state: State,
+        attempt: impl FnMut(&mut Machine, &mut State) -> Result<T, Error> + Send + 'static,
+    ) -> Result<(T, State), RpcError> {
         let mut job = (state, attempt);
         for _ in 0..limits::FETCH_ROUNDS {
             let result;
             (result, job) = self.workers.execute(move |machine| (job.1(machine, &mut job.0), job)).await?;
             match result {
-                Ok(value) => return Ok(value),
+                Ok(value) => return Ok((value, job.0)),
                 Err(Error::Missing(keys)) => job.0.load(keys).await?,
                 Err(Error::Refused(refusal)) => return Err(RpcError::Execution(refusal.to_string())),
             }
@@ -86,6 +95,10 @@ impl Api {
     }
 }
 
+fn overrides(params: &Params) -> Result<Overrides, RpcError> {
+    Ok(Overrides { state: params.or_default(2)?, block: params.or_default(3)? })
+}
+
 fn failure(status: Status, output: Bytes) -> RpcError {
     match status {
         Status::Revert | Status::Undeclared => RpcError::Reverted(output),
@@ -94,7 +107,7 @@ fn failure(status: Status, output: Bytes) -> RpcError {
 }
 
 /// The nonce is ignored, so a client may estimate a transaction that has to wait for others.
-fn unsigned(chain: Chain, request: TransactionRequest) -> Result<Unsigned, RpcError> {
+fn unsigned(chain: Chain, request: TransactionRequest, base_fee: u64) -> Result<Unsigned, RpcError> {
     let invalid = |message: String| Err(RpcError::Execution(message));
     if let Some(id) = request.chain_id.filter(|id| *id != chain.id()) {
         return invalid(format!("chainId does not match node's (have={id}, want={})", chain.id()));
@@ -102,11 +115,14 @@ fn unsigned(chain: Chain, request: TransactionRequest) -> Result<Unsigned, RpcEr
     if request.gas_price.is_some() && request.has_eip1559_fields() {
         return invalid("both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified".into());
     }
-    if request.blob_versioned_hashes.as_ref().is_some_and(|hashes| !hashes.is_empty()) {
+    if request.sidecar.is_some()
+        || request.blob_versioned_hashes.as_ref().is_some_and(|hashes| !hashes.is_empty())
+    {
         return invalid("transaction type not supported".into());
     }
     let tip = request.gas_price.or(request.max_priority_fee_per_gas).unwrap_or(0);
-    let fee_cap = request.gas_price.or(request.max_fee_per_gas);
+    // A tip with no cap is paid in full.
+    let uncapped = if tip > 0 { tip.saturating_add(base_fee.into()) } else { 0 };
     Ok(Unsigned {
         chain,
         from: request.from.unwrap_or_default(),
@@ -114,41 +130,9 @@ fn unsigned(chain: Chain, request: TransactionRequest) -> Result<Unsigned, RpcEr
         value: request.value.unwrap_or_default(),
         input: request.input.try_into_unique_input().map_err(RpcError::invalid_params)?.unwrap_or_default(),
         gas: request.gas.filter(|gas| *gas > 0).unwrap_or(TX_GAS_CAP),
-        max_fee_per_gas: fee_cap.unwrap_or(0),
-        max_priority_fee_per_gas: if fee_cap.is_some() { tip } else { 0 },
+        max_fee_per_gas: request.gas_price.or(request.max_fee_per_gas).unwrap_or(uncapped),
+        max_priority_fee_per_gas: tip,
         access_list: request.access_list,
         authorizations: request.authorization_list.filter(|list| !list.is_empty()),
     })
-}
-
-/// Geth's state overrides. They apply on the URL's chain.
-async fn apply_overrides(state: &mut State, chain: Chain, overrides: StateOverride) -> Result<(), RpcError> {
-    for (address, changes) in overrides {
-        if changes.move_precompile_to.is_some() {
-            return Err(RpcError::invalid_params("movePrecompileToAddress is not supported"));
-        }
-        let mut account = state.account(chain, address).await?;
-        account.balance = changes.balance.unwrap_or(account.balance);
-        account.nonce = changes.nonce.unwrap_or(account.nonce);
-        if let Some(code) = changes.code {
-            account.code_hash = (!code.is_empty()).then(|| keccak256(&code));
-            if let Some(hash) = account.code_hash {
-                state.set(chain, Key::Code(hash), Value::Code(code));
-            }
-        }
-        state.set(chain, Key::Account(address), Value::account(account));
-        match (&changes.state, &changes.state_diff) {
-            (Some(_), Some(_)) => {
-                return Err(RpcError::Execution(format!(
-                    "account {address} has both 'state' and 'stateDiff'"
-                )));
-            }
-            (Some(_), None) => state.clear_storage(chain, address),
-            (None, _) => {}
-        }
-        for (slot, word) in changes.state.or(changes.state_diff).unwrap_or_default() {
-            state.set(chain, Key::Storage(address, slot.into()), Value::word(word.into()));
-        }
-    }
-    Ok(())
 }

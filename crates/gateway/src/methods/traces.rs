@@ -1,6 +1,9 @@
 //! `debug_traceTransaction` and `debug_traceCall`, with geth's call tracer: one tree across all chains.
 
-use super::{Api, Reply};
+use super::{
+    Api, Reply,
+    calls::overrides::{BlockOverrides, Overrides},
+};
 use crate::{
     mirror::State,
     render::Json,
@@ -21,6 +24,7 @@ struct Options {
     tracer: Option<String>,
     tracer_config: Option<TracerConfig>,
     state_overrides: Option<StateOverride>,
+    block_overrides: Option<BlockOverrides>,
 }
 
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -52,7 +56,11 @@ impl Api {
     pub(super) async fn trace_call(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let options: Options = params.or_default(2)?;
         let config = options.config()?;
-        let (call, env, state) = self.prepare(chain, params, options.state_overrides).await?;
+        let overrides = Overrides {
+            state: options.state_overrides.unwrap_or_default(),
+            block: options.block_overrides.unwrap_or_default(),
+        };
+        let (call, env, state) = self.prepare(chain, params, overrides).await?;
         self.simulate(state, move |machine, state| {
             Ok(render(&machine.trace_call(&env, state, &call)?.1, config))
         })
