@@ -9,7 +9,7 @@
 #[path = "../tests/engine/market.rs"]
 mod market;
 
-use clap::{Parser, ValueEnum};
+use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
 use flotilla_engine::{Engine, Limits, Options};
 use flotilla_load::Workload;
@@ -29,7 +29,8 @@ const TRANSACTIONS_PER_SLOT: usize = 100_000;
 
 #[derive(Parser)]
 struct Args {
-    row: Row,
+    /// `mix`, `v2`, `v3`, `erc20`, or a workload's file, whose busiest phase is run.
+    row: String,
     #[arg(long, default_value_t = 1_000_000)]
     transactions: usize,
     #[arg(long, default_value_t = 2_000_000)]
@@ -53,18 +54,6 @@ struct Args {
     no_merging: bool,
 }
 
-#[derive(Clone, Copy, Debug, ValueEnum)]
-enum Row {
-    /// workloads/tidewater.toml
-    Mix,
-    /// One Uniswap V2 pool, with a 1% slippage limit.
-    V2,
-    /// One Uniswap V3 pool, with a 1% slippage limit.
-    V3,
-    /// ERC-20 transfers between uniformly drawn users of one chain.
-    Erc20,
-}
-
 fn workload(args: &Args, seed: u32) -> Workload {
     let one_chain = |skew: f64, mix: &str| {
         let phase = format!("seconds = 1\nrate = 1\nuser_skew = {skew}\nmix = [{{ share = 1, {mix} }}]");
@@ -72,13 +61,15 @@ fn workload(args: &Args, seed: u32) -> Workload {
     };
     let pool =
         |version| format!("kind = 'swap', slippage_bps = 100, pool = {{ chain = 1, version = '{version}' }}");
-    let text = match args.row {
-        Row::Mix => include_str!("../../../workloads/tidewater.toml").into(),
-        Row::V2 => one_chain(0.8, &pool("v2")),
-        Row::V3 => one_chain(0.8, &pool("v3")),
-        Row::Erc20 => one_chain(0.0, "kind = 'token_transfer'"),
+    let text = match &args.row[..] {
+        "mix" => include_str!("../../../workloads/tidewater.toml").into(),
+        version @ ("v2" | "v3") => one_chain(0.8, &pool(version)),
+        "erc20" => one_chain(0.0, "kind = 'token_transfer'"),
+        file => std::fs::read_to_string(file).expect("cannot read the workload"),
     };
     let mut workload = Workload { seed: seed.into(), users: args.users, ..Workload::parse(&text).unwrap() };
+    workload.phases.sort_by(|a, b| b.rate.total_cmp(&a.rate));
+    workload.phases.truncate(1);
     workload.set_rate(args.transactions as f64);
     workload.set_seconds(1.0);
     workload
@@ -173,7 +164,7 @@ fn main() {
     }
     let included = frames.iter().flat_map(|(_, batch)| &batch.transactions);
     let reverted = included.filter(|included| !included.executed.context.success).count();
-    println!("{:?}, seed {seed}: {} transactions, {reverted} reverted", args.row, serial.transactions);
+    println!("{}, seed {seed}: {} transactions, {reverted} reverted", args.row, serial.transactions);
     serial.finish("serial", &mut market);
 
     let options = Options {
