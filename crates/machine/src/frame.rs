@@ -1,6 +1,6 @@
 //! Call and create frames, which are the same on every chain.
 
-use crate::{host::World, instructions, proxy, replay::Script, trace::Tracer};
+use crate::{Budget, host::World, instructions, proxy, replay::Script, trace::Tracer};
 use alloy_primitives::{Address, Bytes, U256};
 use flotilla_protocol::{SYSTEM_ADDRESS, genesis::SYSTEM_CODE};
 use revm::{
@@ -12,6 +12,7 @@ use revm::{
         interpreter::{EthInterpreter, ExtBytecode, ReturnDataImpl, RuntimeFlags},
         interpreter_types::StackTr as _,
     },
+    precompile::Precompile,
     primitives::{CALL_STACK_LIMIT, eip170::MAX_CODE_SIZE},
 };
 use std::{cell::RefCell, rc::Rc};
@@ -28,6 +29,8 @@ pub(crate) struct Run<'a> {
     /// The machine's buffers. They are kept apart from revm's types so that a machine is `Send`.
     pub spare_memory: &'a mut Vec<u8>,
     pub spare_stacks: &'a mut Vec<Stack>,
+    pub budget: Budget<'a>,
+    pub is_stopped: bool,
     /// Present when one chain is replayed alone.
     pub script: Option<Script<'a>>,
     pub tracer: Option<Tracer>,
@@ -204,10 +207,7 @@ impl Run<'_> {
         if let Some(precompile) =
             self.world.fork.precompiles.get(&message.code_address).filter(|_| is_built_in())
         {
-            return match self.with_input(&message.input, |input| precompile.execute(input, message.gas, 0)) {
-                Ok(output) => precompile_output_to_interpreter_result(output, message.gas).into(),
-                Err(_) => Exit::halt(InstructionResult::PrecompileError),
-            };
+            return self.run_precompile(precompile, message);
         }
         let Some(code) = message.code.as_ref().filter(|code| !code.is_empty()) else {
             return Exit::new(Status::Success, message.gas, Bytes::new());
@@ -221,6 +221,20 @@ impl Run<'_> {
             return self.system_frame(message);
         }
         self.interpret(message, code.clone(), message.input.clone())
+    }
+
+    fn run_precompile(&mut self, precompile: &Precompile, message: &Message) -> Exit {
+        if self.must_stop() {
+            return Exit::OUT_OF_GAS;
+        }
+        // A precompile compares its cost with its gas before it does the work, and looks at its gas for nothing else.
+        let gas = message.gas.min(self.budget.precompile_gas);
+        let Ok(output) = self.with_input(&message.input, |input| precompile.execute(input, gas, 0)) else {
+            return Exit::halt(InstructionResult::PrecompileError);
+        };
+        let result = precompile_output_to_interpreter_result(output, message.gas);
+        self.is_stopped = gas < message.gas && result.result == InstructionResult::PrecompileOOG;
+        result.into()
     }
 
     pub fn delegate_of(&mut self, message: &Message) -> Option<Address> {
@@ -306,14 +320,18 @@ impl Run<'_> {
             extend: (),
         };
         let exit = loop {
+            if self.must_stop() {
+                break Exit::OUT_OF_GAS;
+            }
             match instructions::run(&mut interpreter, &mut self.world) {
-                InterpreterAction::Return(result) => {
+                None => {}
+                Some(InterpreterAction::Return(result)) => {
                     if result.result == InstructionResult::SelfDestruct {
                         self.trace_selfdestruct(message);
                     }
                     break result.into();
                 }
-                InterpreterAction::NewFrame(input) => {
+                Some(InterpreterAction::NewFrame(input)) => {
                     if let Err(abort) = self.run_child(&mut interpreter, input, message.depth + 1) {
                         break abort;
                     }

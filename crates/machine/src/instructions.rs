@@ -3,7 +3,7 @@
 //! The instructions are revm's own. Its loop calls each through a pointer; this one names the common ones, so
 //! that they are compiled in place. Only KECCAK256 is replaced, by one that remembers.
 
-use crate::host::World;
+use crate::{budget::POLL_GAS, host::World};
 use revm::{
     bytecode::opcode::*,
     interpreter::{
@@ -17,9 +17,13 @@ use revm::{
 /// The same in every fork from Berlin to Osaka.
 const STATIC_GAS: GasTable = gas_table_spec(SpecId::OSAKA);
 
-/// Runs until the frame ends, or starts another.
-pub(crate) fn run(interpreter: &mut Interpreter, world: &mut World) -> InterpreterAction {
+/// Runs until the frame ends, or starts another. `None` if it has first spent [`POLL_GAS`].
+pub(crate) fn run(interpreter: &mut Interpreter, world: &mut World) -> Option<InterpreterAction> {
+    let floor = interpreter.gas.remaining().saturating_sub(POLL_GAS);
     let result = loop {
+        if interpreter.gas.remaining() < floor {
+            return None;
+        }
         if let Err(result) = step(interpreter, world) {
             break result;
         }
@@ -27,7 +31,7 @@ pub(crate) fn run(interpreter: &mut Interpreter, world: &mut World) -> Interpret
     if interpreter.bytecode.action.is_none() {
         interpreter.halt(result);
     }
-    interpreter.take_next_action()
+    Some(interpreter.take_next_action())
 }
 
 #[inline(always)]

@@ -13,6 +13,7 @@ pub mod gas;
 pub mod proxy;
 
 mod access;
+mod budget;
 mod code;
 mod crossing;
 mod env;
@@ -32,6 +33,7 @@ mod tx;
 
 pub use abi::IChains;
 pub use access::{Access, Tip, Touch};
+pub use budget::Budget;
 pub use env::Env;
 pub use frame::{Scheme, Status};
 pub use hashes::Hashes;

@@ -1,7 +1,7 @@
 //! The machine, and its plain use: executing a signed transaction.
 
 use crate::{
-    Access, Env, Hashes, Status,
+    Access, Budget, Env, Hashes, Status,
     code::CodeCache,
     frame::Run,
     host::World,
@@ -153,6 +153,8 @@ impl Machine {
             memory,
             spare_memory: &mut self.memory,
             spare_stacks: &mut self.stacks,
+            budget: Budget::UNLIMITED,
+            is_stopped: false,
             script: None,
             tracer: None,
         }

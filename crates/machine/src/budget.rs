@@ -1,0 +1,50 @@
+//! Runs that can be cut short. Gas says little about time, so whoever cares about time has to watch it.
+
+use crate::{Env, Error, Machine, Outcome, frame::Run, tx::Tx};
+use flotilla_protocol::{StateReader, Transaction};
+
+/// A budget is consulted at every frame, and otherwise after this much gas.
+pub(crate) const POLL_GAS: u64 = 16_000;
+/// Recovering an authorization's signer is the work of the precompile that costs this much.
+const RECOVERY_GAS: u64 = 3_000;
+
+#[derive(Clone, Copy)]
+pub struct Budget<'a> {
+    /// The run stops once this says so.
+    pub is_spent: &'a dyn Fn() -> bool,
+    /// It also stops before a call to a precompile that would cost more, since that could not be cut short.
+    pub precompile_gas: u64,
+}
+
+impl Budget<'_> {
+    pub(crate) const UNLIMITED: Self = Self { is_spent: &|| false, precompile_gas: u64::MAX };
+}
+
+impl Machine {
+    /// Gives what [`Self::execute`] would, or `None` if the budget did not last. A run that has missed keys by then
+    /// reports those.
+    pub fn execute_within(
+        &mut self,
+        env: &Env,
+        state: &impl StateReader,
+        transaction: &Transaction,
+        budget: Budget,
+    ) -> Result<Option<Outcome>, Error> {
+        let tx = Tx::signed(env, transaction);
+        if tx.authorizations.unwrap_or_default().len() as u64 * RECOVERY_GAS > budget.precompile_gas {
+            return Ok(None);
+        }
+        let mut run = self.start(env, state, tx.context(env), tx.base_fee);
+        run.budget = budget;
+        let outcome = run.transact(&tx)?;
+        Ok((!run.is_stopped).then_some(outcome))
+    }
+}
+
+impl Run<'_> {
+    /// Once this is true, every frame ends as if out of gas, and the result is thrown away.
+    pub(crate) fn must_stop(&mut self) -> bool {
+        self.is_stopped = self.is_stopped || (self.budget.is_spent)();
+        self.is_stopped
+    }
+}
