@@ -31,7 +31,7 @@ pub struct StoreDir(PathBuf);
 
 impl StoreDir {
     pub fn of(data_dir: &Path) -> Self {
-        Self(data_dir.join("store"))
+        Self(crate::store_folder(data_dir))
     }
 
     /// An empty store, in place of any half-built one.

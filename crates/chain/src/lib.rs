@@ -43,11 +43,14 @@ pub use witnesses::{MAX_WITNESS_SLOTS, MIN_WITNESS_SLOTS, WITNESS_BYTES};
 use budget::Budget;
 use error::Result;
 use files::StoreDir;
-use flotilla_log::LogClient;
+use flotilla_log::{GetFinalSlot, LogClient};
 use flotilla_net::Node;
-use flotilla_protocol::{RecordHeader, Shard, cluster::NodeSpec, genesis::GenesisState};
+use flotilla_protocol::{RecordHash, RecordHeader, Shard, Slot, cluster::NodeSpec, genesis::GenesisState};
 use service::Service;
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 
 /// How many slots before its newest final one a node can read state at.
@@ -60,6 +63,7 @@ const DEFAULT_BLOCKS_MIB: u64 = 2048;
 /// Runs a chain node. Returns only on a fatal error.
 pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
     let (publisher, published) = watch::channel(None);
+    let newest: service::Published = published.clone();
     let (failures, mut failed) = mpsc::channel(1);
     let log = LogClient::new(&node.net, node.cluster.clone());
     let budget = budget::Budget::new(node.spec.cache_mib, node.spec.shards.len());
@@ -67,8 +71,14 @@ pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
     let service = Service::new(published, failures, recall, node.spec.threads)?;
     let router = transfer::add_routes(service.clone().router(), service);
     let router = flotilla_view::add_relay_routes(router, &node.net, &node.cluster);
+    let settings = Settings::new(&node.spec, node.data_dir.clone());
+    // The log starts only once it knows that this node is not ahead of it, so the answer waits for nothing else.
+    let on_disk = settings.clone();
+    let started_at = in_thread(move || final_on_disk(&on_disk)).await?.map_or(0, |(slot, _)| slot);
+    let router = router.route(move |GetFinalSlot| {
+        std::future::ready(newest.borrow().as_ref().map_or(started_at, |stored| stored.slot))
+    });
     let work = async {
-        let settings = Settings::new(&node.spec, node.data_dir.clone());
         let chains = settings.shards.iter().map(|shard| shard.chain).collect();
         if !StoreDir::of(&node.data_dir).exists()? {
             create_store(&node, &log, &settings, genesis).await?;
@@ -84,6 +94,18 @@ pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
     };
     node.ready.set(false);
     stopped
+}
+
+/// The folder that holds a node's store.
+pub fn store_folder(data_dir: &Path) -> PathBuf {
+    data_dir.join("store")
+}
+
+/// The newest final slot and record in a store that is not open, if there is a store.
+pub fn final_on_disk(settings: &Settings) -> Result<Option<(Slot, RecordHash)>> {
+    let dir = StoreDir::of(&settings.data_dir);
+    let head = dir.exists()?.then(|| history::History::open(&dir, settings.budget)?.head()).transpose()?;
+    Ok(head.map(|head| (head.slot, head.record)))
 }
 
 async fn create_store(

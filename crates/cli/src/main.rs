@@ -43,6 +43,8 @@ enum Command {
     Status(status::Args),
     /// Drop the newest sealed records and the open slot
     Reorg(reorg::Args),
+    /// Rebuild a stopped cluster whose disks are lost or old from its archive
+    Restore(restore::Args),
     /// Write one record with its roots and witnesses
     Export(export::Args),
     /// Replay an export, with no network and no state
@@ -75,6 +77,7 @@ fn main() {
         Command::Node(args) => node::run(args),
         Command::Status(args) => block_on(status::run(args)),
         Command::Reorg(args) => block_on(reorg::run(args)),
+        Command::Restore(args) => block_on(restore::run(args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::Verify(args) => verify::run(args),
         Command::Check(args) => block_on(check::run(args)),

@@ -17,7 +17,7 @@ mod messages;
 pub use body::MAX_FRAME_BYTES;
 pub use client::{AppendError, Appender, Follower, LogClient, LogError, Select};
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
-pub use messages::Work;
+pub use messages::{GetFinalSlot, Work};
 pub use server::{Error, run};
 
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
@@ -30,4 +30,8 @@ const SYNCED_COPIES: usize = 2;
 /// A voter's place in this order is its Raft id, so the order must never change.
 fn voters(cluster: &Cluster) -> impl Iterator<Item = &NodeSpec> {
     cluster.with_role(Role::Log).filter(|node| node.voter)
+}
+
+fn genesis(cluster: &Cluster) -> ledger::Ledger {
+    ledger::Ledger::genesis(cluster.params.clone(), voters(cluster).map(Into::into).collect())
 }

@@ -5,7 +5,7 @@ use crate::{
     ledger::{Command, FrameRef, Listing, Notice, Outcome, Status, StoreAddress, StoreId, Unverified},
 };
 use bytes::Bytes;
-use flotilla_protocol::{ChainSet, EncodedPart, Epoch, FrameHash, LogIndex, Record, Slot, request};
+use flotilla_protocol::{ChainSet, EncodedPart, Epoch, FrameHash, LogIndex, RecordHash, Slot, request};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ pub const BODIES_POLL: Duration = Duration::from_millis(500);
 pub const PIECE_WAIT: Duration = Duration::from_millis(250);
 /// The longest that the leader holds any other request while waiting for news.
 pub const IDLE_POLL: Duration = Duration::from_millis(250);
+/// The most that one [`ReadArchive`] gives.
+pub const ARCHIVE_PAGE_BYTES: u64 = 16 << 20;
 /// The most frames that one request may name.
 pub const MAX_FRAMES_ASKED: usize = 4096;
 
@@ -124,6 +126,28 @@ pub struct Duties {
     pub to_archive: Vec<Slot>,
 }
 
+/// Linearizable, and answered by Raft's leader even while it refuses everything else.
+#[derive(Serialize, Deserialize)]
+pub struct GetReach;
+request!(GetReach, "log.reach", Result<Reach, NotLeader>);
+
+/// How far the log's history goes.
+#[derive(Serialize, Deserialize)]
+pub struct Reach {
+    pub finalized: Slot,
+    /// The oldest final record that does not count as archived.
+    pub unarchived: Option<(Slot, RecordHash)>,
+    /// No builder has ever held an epoch.
+    pub is_new: bool,
+    /// The leader has found nobody ahead of the log, and serves.
+    pub is_trusted: bool,
+}
+
+/// A voter asks a chain node for the newest final slot on its disk, which is 0 if that is empty.
+#[derive(Serialize, Deserialize)]
+pub struct GetFinalSlot;
+request!(GetFinalSlot, "chain.final_slot", Slot);
+
 // Requests for any voter.
 
 /// Only the leader says that a slot is not sealed.
@@ -221,12 +245,20 @@ pub struct GetParts {
 }
 request!(GetParts, "log.parts", Result<Vec<Option<Vec<EncodedPart>>>, StoreError>);
 
+/// Gives a piece of each chain's encoded list of parts: what falls in the [`ARCHIVE_PAGE_BYTES`] from `offset`, were
+/// the lists joined. So only the last page is short.
 #[derive(Serialize, Deserialize)]
 pub struct ReadArchive {
     pub slot: Slot,
     pub chains: ChainSet,
+    pub offset: u64,
 }
-request!(ReadArchive, "log.archive", Result<Record, StoreError>);
+request!(ReadArchive, "log.archive_page", Result<Vec<Bytes>, StoreError>);
+
+/// Answered once the node has read all of this record from the archive.
+#[derive(Serialize, Deserialize)]
+pub struct CheckArchived(pub Slot, pub RecordHash);
+request!(CheckArchived, "log.check_archived", Result<(), StoreError>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum StoreError {

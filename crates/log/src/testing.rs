@@ -1,5 +1,9 @@
 //! A real log inside a test's process. Everything here panics on failure.
 
+mod s3;
+
+pub use s3::S3Server;
+
 use crate::{
     Error, LogClient,
     body::Body,
@@ -88,7 +92,8 @@ impl TestLog {
         let (node, tuning, archive) = (self.nodes.node(name), self.tuning.clone(), self.archive.clone());
         let run = async move {
             let usual = Host::of(&node).await?;
-            let host = Host { tuning, archive: archive.or(usual.archive), disk: usual.disk };
+            let host =
+                Host { tuning, archive: archive.or(usual.archive), disk: usual.disk, has_chain_nodes: false };
             run_on(&node, host, |router| node.serve(router)).await
         };
         assert!(self.running.insert(name.into(), tokio::spawn(run)).is_none(), "{name} is already running");

@@ -11,8 +11,9 @@ use crate::{
     history::{Head, History},
     in_thread,
 };
-use flotilla_log::LogClient;
+use flotilla_log::{GetFinalSlot, LogClient};
 use flotilla_net::Node;
+use futures::future::join_all;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -23,11 +24,11 @@ const MAX_COPIES: usize = 4;
 
 /// Gives the node a store copied from others. Returns false, leaving it with none, if they cannot supply one.
 pub async fn copy(node: &Node, log: &LogClient, settings: &Settings) -> Result<bool> {
-    if settings.shards.iter().any(|&shard| node.cluster.holders(shard).count() < 2) {
-        return Ok(false);
-    }
     let (mut copies, mut failed, mut deadline) = (0, Vec::new(), Instant::now() + PATIENCE);
     while copies < MAX_COPIES && Instant::now() < deadline {
+        if has_shard_without_copy(node).await {
+            return Ok(false);
+        }
         if let Some(sources) = Sources::choose(node, &settings.shards, &failed).await {
             let outcome = tokio::select! {
                 outcome = attempt(node, log, settings, &sources) => outcome,
@@ -50,6 +51,17 @@ pub async fn copy(node: &Node, log: &LogClient, settings: &Settings) -> Result<b
         sleep(RETRY_PAUSE).await;
     }
     Ok(false)
+}
+
+/// Whether every other holder of some shard says that it has nothing, as after the loss of all disks.
+async fn has_shard_without_copy(node: &Node) -> bool {
+    let others = node.cluster.nodes.iter().filter(|other| other.name != node.spec.name);
+    let sharers = others.filter(|other| other.shards.iter().any(|shard| node.spec.shards.contains(shard)));
+    let ask = async |other| (other, node.net.peer(other).call(&GetFinalSlot, RETRY_PAUSE).await.ok());
+    let finals = join_all(sharers.map(ask)).await;
+    let may_have =
+        |shard| finals.iter().any(|(other, slot)| *slot != Some(0) && other.shards.contains(shard));
+    !node.spec.shards.iter().all(may_have)
 }
 
 async fn attempt(

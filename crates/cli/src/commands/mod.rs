@@ -10,6 +10,7 @@ pub mod node;
 pub mod plan;
 pub mod reorg;
 pub mod report;
+pub mod restore;
 pub mod status;
 pub mod up;
 pub mod verify;

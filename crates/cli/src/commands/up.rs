@@ -49,6 +49,9 @@ pub struct Size {
     /// They replay each record; at least 2
     #[arg(long, value_name = "N", default_value_t = 3)]
     verifiers: usize,
+    /// Where the log nodes move final records: an s3:// or file:// URL [default: DIR/archive]
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
     #[command(flatten)]
     sharding: Sharding,
 }
@@ -78,11 +81,15 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
         let origin = Origin { dev_accounts: true, ..origin.clone() };
         let blueprint = origin.blueprint()?;
         let nodes = size.lay_out(blueprint.chains, port.unwrap_or(DEFAULT_PORT))?;
-        let archive = Some(crate::origin::file_url(&dir.path().join("archive"))?);
-        blueprint.create(&dir, nodes, archive)?;
+        let archive = size.archive.clone().map_or_else(|| own_archive(&dir), Ok)?;
+        blueprint.create(&dir, nodes, Some(archive))?;
     }
     let mut cluster = dir.cluster()?;
     origin.check_matches(&dir, &cluster)?;
+    ensure!(
+        size.archive.is_none() || size.archive == cluster.archive,
+        "this cluster has another archive; to move it, copy its records and edit `archive` in config.toml"
+    );
     ensure!(
         cluster.nodes.iter().all(|node| node.host == LOOPBACK),
         "this cluster is planned for other machines; start its nodes there with `flotilla node`"
@@ -98,6 +105,13 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
         eprintln!("resuming: the genesis and nodes are those that the cluster was made with");
     }
     Ok((local, cluster))
+}
+
+/// Creates `DIR/archive`, and gives its URL.
+fn own_archive(dir: &ClusterDir) -> Result<String> {
+    let path = dir.path().join("archive");
+    std::fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    crate::origin::file_url(&path)
 }
 
 impl Default for Size {

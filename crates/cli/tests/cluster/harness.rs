@@ -2,6 +2,7 @@
 
 use alloy_primitives::{Address, U256};
 use flotilla_load::{run::Http, traffic::Signed};
+use flotilla_log::testing::S3Server;
 use flotilla_net::{Identity, Network, Peer, control::Isolate};
 use flotilla_protocol::Chain;
 use rustix::process::{Pid, Signal, kill_process};
@@ -20,7 +21,12 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 pub fn flotilla(arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_flotilla"));
-    command.args(arguments);
+    let keys = S3Server::keys();
+    command
+        .args(arguments)
+        .env("AWS_ACCESS_KEY_ID", keys.id)
+        .env("AWS_SECRET_ACCESS_KEY", keys.secret)
+        .env_remove("AWS_SESSION_TOKEN");
     command
 }
 

@@ -78,7 +78,12 @@ async fn on_links(options: Options, nodes: Vec<NodeSpec>) {
         let node =
             Node { spec, cluster: cluster.clone(), data_dir: "".into(), net, ready: Default::default() };
         tokio::spawn(async move {
-            let host = Host { disk: Arc::new(SlowDisk), archive: None, tuning: Tuning::default() };
+            let host = Host {
+                disk: Arc::new(SlowDisk),
+                archive: None,
+                has_chain_nodes: false,
+                tuning: Tuning::default(),
+            };
             let serve = |router| {
                 links.listen(&node.spec.name, router);
                 std::future::pending()

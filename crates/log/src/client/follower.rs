@@ -192,7 +192,7 @@ impl Feed {
         if base > newest.slot() {
             tracing::error!(
                 base,
-                "this node holds a slot that the log does not have as final; it cannot follow"
+                "this node holds a slot that the log does not have as final; stop it and run `flotilla restore`"
             );
             return std::future::pending().await;
         }

@@ -4,12 +4,16 @@ use super::{LogClient, LogError};
 use crate::{
     body::Body,
     ledger::{FrameRef, Listing, SlotInfo},
-    messages::{Found, GetBody, GetParts, ListUnfinal, Lookup, MAX_FRAMES_ASKED, ReadArchive, StoreError},
+    messages::{
+        ARCHIVE_PAGE_BYTES, Found, GetBody, GetParts, ListUnfinal, Lookup, MAX_FRAMES_ASKED, ReadArchive,
+        StoreError,
+    },
 };
+use bytes::Bytes;
 use flotilla_net::{CallError, Peer};
 use flotilla_protocol::{
     BlockSummary, Chain, ChainSet, EncodedPart, Frame, FrameHash, PartInfo, Record, RecordHash, RecordHeader,
-    Slot,
+    Slot, codec,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -22,6 +26,8 @@ const LISTING_PATIENCE: Duration = Duration::from_millis(100);
 const BULK_PATIENCE: Duration = Duration::from_secs(1);
 /// About how much one request asks for. A frame may have to wait behind the answer.
 const BULK_BYTES: u64 = 256 << 10;
+/// The most that it asks for if the largest frames come together, unless one alone is more.
+const MAX_BULK_BYTES: u64 = 64 << 20;
 const ARCHIVE_BYTES: u64 = 8 << 20;
 
 type Blocks = BTreeMap<Chain, Vec<EncodedPart>>;
@@ -140,7 +146,9 @@ impl LogClient {
         let wanted = |frame: &&FrameRef| !frame.chains.intersection(chains).is_empty();
         let frames: Vec<_> = listing.frames.iter().filter(wanted).cloned().collect();
         let bytes: u64 = chains.iter().map(|chain| listing.info.header.blocks[chain.index()].bytes).sum();
-        let batch = (frames.len() as u64 * BULK_BYTES / bytes.max(1)).clamp(1, MAX_FRAMES_ASKED as u64);
+        let largest = frames.iter().map(|frame| frame.bytes).fold(1, u64::max);
+        let batch = (frames.len() as u64 * BULK_BYTES / bytes.max(1)).min(MAX_BULK_BYTES / largest);
+        let batch = batch.clamp(1, MAX_FRAMES_ASKED as u64);
         let ask =
             |peer: Peer, frames| async move { peer.call(&GetParts { frames, chains }, READ_TIMEOUT).await };
         let parts = self.gather(&frames, batch as usize, || BULK_PATIENCE, ask).await?;
@@ -168,20 +176,35 @@ impl LogClient {
         }
         let slot = header.slot();
         let read = |(turn, chains): (usize, ChainSet)| async move {
-            let mut stores = self.0.stores.all().to_vec();
-            let first = (self.0.stores.salt + turn) % stores.len();
-            stores.rotate_left(first);
-            stores.sort_by_cached_key(|store| store.is_suspect());
-            for store in stores {
-                match store.peer.call(&ReadArchive { slot, chains }, ARCHIVE_TIMEOUT).await {
-                    Ok(Ok(record)) => return Ok(record.blocks),
-                    _ => store.shun(),
+            let mut blocks = vec![Vec::new(); chains.len()];
+            for offset in (0..).step_by(ARCHIVE_PAGE_BYTES as usize) {
+                let pieces = self.read_archive_page(ReadArchive { slot, chains, offset }, turn).await?;
+                blocks.iter_mut().zip(&pieces).for_each(|(block, piece)| block.extend_from_slice(piece));
+                if pieces.iter().map(|piece| piece.len() as u64).sum::<u64>() < ARCHIVE_PAGE_BYTES {
+                    break;
                 }
             }
-            Err(LogError::Unavailable)
+            let decode = |(chain, block): (Chain, Vec<u8>)| {
+                Ok((chain, codec::decode(&block).map_err(|_| LogError::Corrupt)?))
+            };
+            chains.iter().zip(blocks).map(decode).collect::<Result<Blocks, LogError>>()
         };
         let groups: Vec<_> = stream::iter(groups).enumerate().map(read).buffered(8).try_collect().await?;
         Ok(groups.into_iter().flatten().collect())
+    }
+
+    async fn read_archive_page(&self, request: ReadArchive, turn: usize) -> Result<Vec<Bytes>, LogError> {
+        let mut stores = self.0.stores.all().to_vec();
+        let first = (self.0.stores.salt + turn) % stores.len();
+        stores.rotate_left(first);
+        stores.sort_by_cached_key(|store| store.is_suspect());
+        for store in stores {
+            match store.peer.call(&request, ARCHIVE_TIMEOUT).await {
+                Ok(Ok(pieces)) => return Ok(pieces),
+                _ => store.shun(),
+            }
+        }
+        Err(LogError::Unavailable)
     }
 }
 

@@ -6,9 +6,11 @@
 mod append;
 mod command;
 mod reorg;
+mod restore;
 mod review;
 
 pub use command::*;
+pub(crate) use restore::RESTORE_STRIDE;
 pub use review::Unverified;
 
 use flotilla_protocol::{

@@ -5,12 +5,16 @@
 //! final ones that are not yet archived at its start and whenever a node dies, returns, fills or gains room.
 //! So the same audit completes third copies, refills a wiped or old disk, and makes up for a dead node.
 
-use super::{Error, routes::Shelves};
+use super::{
+    ArchiveError, Error,
+    archiver::{Archiver, Failure},
+    routes::Shelves,
+};
 use crate::{
     COPIES, LogClient, LogError,
     body::Body,
     client::ask_for_body,
-    ledger::{Command, FrameRef, Listing},
+    ledger::{FrameRef, Listing},
     messages::{Duties, Found, ListUnfinal, Lookup, Report},
 };
 use flotilla_net::Node;
@@ -183,6 +187,7 @@ impl Keeper {
 
     async fn archive(&self) -> Result<(), Error> {
         let Some(archive) = &self.shelves.archive else { return Ok(()) };
+        let archiver = Archiver { node: &self.node, log: &self.log, archive };
         let mut done = Vec::new();
         loop {
             let duties = self.fresh_duties().await;
@@ -190,22 +195,16 @@ impl Keeper {
             let pending: Vec<_> =
                 duties.to_archive.iter().copied().filter(|slot| !done.contains(slot)).collect();
             for slot in pending {
-                let attempt = async {
-                    let info = self.log.header(slot).await?.ok_or(LogError::NotFound)?;
-                    let all = self.node.cluster.params.all_chains();
-                    archive
-                        .write(info.clone(), self.log.read_record(slot, info.header.hash(), all).await?)
-                        .await?;
-                    self.log.propose(Command::Archived(slot)).await?;
-                    Ok::<_, Box<dyn std::error::Error + Send + Sync>>(())
-                };
-                if let Err(error) = attempt.await {
-                    metrics::counter!("flotilla_log_archive_failures_total").increment(1);
-                    tracing::error!(slot, %error, "cannot archive a record; it stays on the log");
-                    sleep(AUDIT_INTERVAL).await;
-                    break;
+                match archiver.archive(slot, &duties).await {
+                    Ok(()) => done.push(slot),
+                    Err(Failure::Archive(error @ ArchiveError::OtherRecord(_))) => return Err(error.into()),
+                    Err(error) => {
+                        metrics::counter!("flotilla_log_archive_failures_total").increment(1);
+                        tracing::error!(slot, %error, "cannot archive a record; it stays on the log");
+                        sleep(AUDIT_INTERVAL).await;
+                        break;
+                    }
                 }
-                done.push(slot);
             }
         }
     }

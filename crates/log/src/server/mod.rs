@@ -1,8 +1,12 @@
 //! A log node. Every one keeps frame bodies; voters also run Raft.
 
+pub mod restore;
+
 mod archive;
+mod archiver;
 mod arrivals;
 mod feed;
+mod guard;
 mod keeper;
 mod pacer;
 mod pieces;
@@ -12,7 +16,7 @@ mod routes;
 mod store;
 mod voter;
 
-pub use archive::{Archive, ArchiveError, S3Keys};
+pub use archive::{Archive, ArchiveError, S3Keys, Survey};
 
 use crate::{
     LogClient,
@@ -48,6 +52,18 @@ pub enum Error {
     Window,
     #[error("every copy of frame {frame} of slot {slot} is lost; restore a log node's disk that has it")]
     BodyLost { slot: Slot, frame: FrameHash },
+    #[error(
+        "the log's last final slot is {finalized}, but {holder} has slot {slot}: the voters' disks are empty or old. \
+         Put their newest disks back, or stop every node and run `flotilla restore`"
+    )]
+    Behind { finalized: Slot, holder: String, slot: Slot },
+    #[error("an empty log does not start a history without checking its archive: {0}")]
+    Unchecked(ArchiveError),
+    #[error(
+        "the voters are not all from one `flotilla restore`; stop every node and run it for each voter, or empty \
+         the directory of the one that missed it"
+    )]
+    MixedRestores,
     #[error(transparent)]
     Archive(#[from] ArchiveError),
     #[error("Raft stopped: {0}")]
@@ -94,16 +110,18 @@ impl Default for Tuning {
 pub struct Host {
     pub disk: Arc<dyn Disk>,
     pub archive: Option<Archive>,
+    /// False where the config's chain nodes are stand-ins, which voters must not wait for.
+    pub has_chain_nodes: bool,
     pub tuning: Tuning,
 }
 
 impl Host {
     /// The node's data directory and the cluster's archive.
     pub async fn of(node: &Node) -> Result<Self, Error> {
-        let open = |url: &String| Archive::open(url, S3Keys::from_env(), &node.cluster.params);
         Ok(Self {
-            archive: node.cluster.archive.as_ref().map(open).transpose()?,
-            disk: Arc::new(FileDisk::open(&node.data_dir.join("log")).await?),
+            archive: Archive::of(&node.cluster)?,
+            has_chain_nodes: true,
+            disk: Arc::new(FileDisk::open(&restore::folder(&node.data_dir)).await?),
             tuning: Tuning::default(),
         })
     }

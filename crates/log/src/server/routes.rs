@@ -1,8 +1,10 @@
 //! Answers the requests in [`crate::messages`].
 
 use super::{
-    Archive, Voter,
+    Archive, ArchiveError, Voter,
+    archive::ARCHIVE_AHEAD,
     arrivals::{Arrival, Arrivals},
+    guard,
     pacer::Pacer,
     pieces::Pieces,
     store::Store,
@@ -19,9 +21,10 @@ use flotilla_protocol::{EncodedPart, Event, RecordHeader, cluster::Role, rpc::Re
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
-/// How many records verifiers are shown, and how many slots may be on their way to the archive.
+/// How many records verifiers are shown.
 const WORK_AHEAD: usize = 8;
-const ARCHIVE_AHEAD: usize = 32;
+/// A final slot passes to the next node whenever it has waited this many more slots for the archive.
+const ARCHIVE_TURN: u64 = 8;
 /// A reader hears of a seal from the leader, up to about this long before other voters do.
 const SEAL_DELAY: Duration = Duration::from_millis(40);
 /// About the size of a notice of a seal or of roots.
@@ -53,6 +56,18 @@ pub(super) struct Shelves {
     pub log: LogClient,
 }
 
+impl Shelves {
+    fn archive(&self) -> Result<&Archive, StoreError> {
+        self.archive.as_ref().ok_or(StoreError::Invalid("there is no archive".into()))
+    }
+}
+
+impl From<ArchiveError> for StoreError {
+    fn from(error: ArchiveError) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
 pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
     Routes(router, shelves)
         .add(Some(Role::Builder), put)
@@ -72,12 +87,14 @@ pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
             node.pacer.pace(bytes_of(parts.iter().flatten())).await;
             Ok(parts)
         })
-        .add(None, |node, _, ReadArchive { slot, chains }| async move {
-            let archive = node.archive.as_ref().ok_or(StoreError::Invalid("there is no archive".into()))?;
-            let record =
-                archive.read(slot, chains).await.map_err(|error| StoreError::Failed(error.to_string()))?;
-            node.pacer.pace(bytes_of(record.blocks.values())).await;
-            Ok(record)
+        .add(None, |node, _, ReadArchive { slot, chains, offset }| async move {
+            let page = offset..offset.saturating_add(ARCHIVE_PAGE_BYTES);
+            let pieces = node.archive()?.read(slot, chains, page).await?;
+            node.pacer.pace(pieces.iter().map(Bytes::len).sum()).await;
+            Ok(pieces)
+        })
+        .add(Some(Role::Log), |node, _, CheckArchived(slot, hash)| async move {
+            Ok(node.archive()?.check(slot, hash).await?)
         })
         .0
 }
@@ -151,6 +168,7 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
         .0;
     Routes(router, Arc::new((voter, shelves)))
         .add(None, |node, _, request| async move { poll(&node.0, &node.1.pacer, request).await })
+        .add(Some(Role::Log), |node, _, GetReach| async move { guard::reach(&node.0, &node.1.store).await })
         .add(None, |node, _, request| async move { lookup(&node.0, &node.1, request).await })
         .0
 }
@@ -233,9 +251,10 @@ async fn report(voter: Arc<Voter>, caller: Caller, report: Report) -> Result<Dut
     let you = stores.iter().position(|store| store.address == address).ok_or(NotLeader)?;
     // Live nodes take slots to the archive in turn.
     let live: Vec<_> = (0..stores.len()).filter(|&id| stores[id].alive || id == you).collect();
-    let is_yours = |slot: &u64| live[(slot % live.len() as u64) as usize] == you;
     Ok(voter.feed.read(|ledger| {
         let status = ledger.status(String::new());
+        let turn = |slot: u64| slot + (status.finalized - slot) / ARCHIVE_TURN;
+        let is_yours = |slot: &u64| live[(turn(*slot) % live.len() as u64) as usize] == you;
         Duties {
             you: you as u16,
             finalized: status.finalized,
@@ -263,6 +282,8 @@ async fn lookup(
             Ledger::status(ledger, String::new()),
         )
     });
+    // The slot that a restore began from has its frames in the archive only.
+    let held = held.filter(|held| held.frames.len() == held.info.header.frames as usize);
     let trim =
         |listing: Listing| if with_frames { listing } else { Listing { frames: [].into(), ..listing } };
     // An unfinal slot may have changed, and only the leader would know. A reader of frames checks the hash.

@@ -1,15 +1,16 @@
 //! A voting log node: runs Raft, and knows whether it leads.
 
 use super::{
-    Error, Halt, Host, Tuning,
+    Error, Halt, Host,
     feed::Feed,
+    guard::Guard,
     raft::{self, LEAD_EXPIRY, Machine, Raft, Rejoin, Wal},
     roster::Roster,
     store::Store,
 };
 use crate::{ledger::Ledger, messages::NotLeader};
 use flotilla_net::{Node, Peer};
-use flotilla_protocol::{cluster::Role, codec};
+use flotilla_protocol::cluster::Role;
 use openraft::{Instant as _, ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use std::{
@@ -37,6 +38,8 @@ pub(super) struct Voter {
     /// Kept only while this voter leads.
     roster: Mutex<Option<Roster>>,
     last_term_led: AtomicU64,
+    /// Whether the [`Guard`] lets this voter act as leader.
+    pub trusted: watch::Sender<bool>,
     pub leading: watch::Sender<bool>,
     /// Those of the config, with their cores.
     verifiers: Vec<(Arc<str>, u16)>,
@@ -55,10 +58,8 @@ impl Voter {
         else {
             return Ok(None);
         };
-        let genesis =
-            Ledger::genesis(node.cluster.params.clone(), voters.iter().map(|&voter| voter.into()).collect());
-        let wal =
-            Wal::open(host.disk.clone(), voters.len() as u64, codec::encode(&genesis).into(), halt).await?;
+        let genesis = crate::genesis(&node.cluster);
+        let wal = Wal::open(host.disk.clone(), voters.len() as u64, &genesis, halt).await?;
         let machine = Machine::new(wal.clone(), store, &genesis)?;
         let peers: Vec<_> = voters.iter().map(|voter| node.net.peer(voter)).collect();
         let voter = Arc::new(Self {
@@ -69,6 +70,7 @@ impl Voter {
             raft: OnceLock::new(),
             roster: Mutex::default(),
             last_term_led: 0.into(),
+            trusted: watch::Sender::new(false),
             leading: watch::Sender::new(false),
             verifiers: node
                 .cluster
@@ -76,27 +78,23 @@ impl Voter {
                 .map(|node| (node.name.as_str().into(), node.threads as u16))
                 .collect(),
         });
-        Ok(Some((voter.clone(), voter.run(wal, machine, host.tuning.clone(), node.ready.clone()))))
+        Ok(Some((voter.clone(), voter.run(wal, machine, host.clone(), node.clone()))))
     }
 
-    async fn run(
-        self: Arc<Self>,
-        wal: Wal,
-        machine: Machine,
-        tuning: Tuning,
-        ready: flotilla_net::Ready,
-    ) -> Result<(), Error> {
+    async fn run(self: Arc<Self>, wal: Wal, machine: Machine, host: Host, node: Node) -> Result<(), Error> {
         self.rejoin.prepare().await?;
-        let raft = StopOnDrop(raft::start(self.id, self.peers.clone(), wal, machine, &tuning).await?);
+        let raft = StopOnDrop(raft::start(self.id, self.peers.clone(), wal, machine, &host.tuning).await?);
         let raft = self.raft.get_or_init(|| raft.0.clone());
         let catch_up = async {
             self.rejoin.catch_up(raft).await;
             tracing::info!("caught up with the other voters");
             _ = raft.wait(None).metrics(|metrics| metrics.current_leader.is_some(), "a leader").await;
-            ready.set(true);
+            _ = self.trusted.subscribe().wait_for(|trusted| *trusted).await;
+            node.ready.set(true);
             Ok(())
         };
-        futures::future::try_join(catch_up, self.watch_lead(raft)).await.map(drop)
+        let guard = Guard::new(&node, &self, &host).run();
+        futures::future::try_join3(catch_up, guard, self.watch_lead(raft)).await.map(drop)
     }
 
     async fn watch_lead(&self, raft: &Raft) -> Result<(), Error> {
@@ -135,7 +133,7 @@ impl Voter {
     /// If this voter leads, runs `act` on the roster and the time at which a quorum last followed it.
     pub fn lead<T>(&self, act: impl FnOnce(&mut Roster, Instant) -> T) -> Result<T, NotLeader> {
         let mut roster = self.roster.lock();
-        let mandate = self.mandate();
+        let mandate = self.mandate().filter(|_| *self.trusted.borrow());
         roster.take_if(|roster| mandate.is_none_or(|(term, _)| term != roster.term));
         if self.leading.send_if_modified(|leading| std::mem::replace(leading, mandate.is_some()) != *leading)
         {
@@ -156,7 +154,14 @@ impl Voter {
 
     /// Reads a ledger that has everything committed before this call, as a quorum has just confirmed.
     pub async fn read_confirmed<T>(&self, query: impl FnOnce(&Ledger) -> T) -> Result<T, NotLeader> {
-        self.leading_raft()?.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| NotLeader)?;
+        self.lead(|_, _| ())?;
+        self.read_untrusted(query).await
+    }
+
+    /// The same, even if the log may be behind its archive or its chain nodes.
+    pub async fn read_untrusted<T>(&self, query: impl FnOnce(&Ledger) -> T) -> Result<T, NotLeader> {
+        let raft = self.mandate().and(self.raft.get()).ok_or(NotLeader)?;
+        raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| NotLeader)?;
         Ok(self.feed.read(query))
     }
 }

@@ -1,16 +1,16 @@
 use crate::support::*;
 use flotilla_log::{
-    Select,
-    server::{Archive, ArchiveError, S3Keys, Tuning},
-    testing::TestLog,
+    Error, Select, SlotInfo,
+    server::{Archive, ArchiveError, S3Keys, Tuning, restore},
+    testing::{S3Server, TestLog, made_up_frame},
 };
-use flotilla_net::testing::{TestCluster, specs};
-use flotilla_protocol::{Chain, ChainSet, Event, Params, cluster::Role};
-use std::{path::Path, process::Stdio, time::Duration};
+use flotilla_net::testing::TestCluster;
+use flotilla_protocol::{Chain, ChainSet, Event, Params, Record, RecordHeader, Tip, cluster::Cluster};
+use object_store::{ObjectStore, PutMode, aws::AmazonS3Builder};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    process::{Child, Command},
+    io::{AsyncBufReadExt, BufReader},
+    net::TcpListener,
 };
 
 /// Old records must leave the log's disks and still be readable in every way.
@@ -47,10 +47,9 @@ async fn records_stay_on_the_log_until_a_directory_has_them() {
     let (dir, mut config) = (tempfile::tempdir().unwrap(), config(3));
     config.archive = Some(format!("file://{}", dir.path().display()));
     // A file where the records' directory should be makes every write fail.
-    let obstacle =
-        dir.path().join(format!("{:x}", flotilla_protocol::RecordHeader::genesis(&config.params).hash()));
-    std::fs::write(&obstacle, "").unwrap();
+    let obstacle = dir.path().join(format!("{:x}", RecordHeader::genesis(&config.params).hash()));
     let log = start(config).await;
+    std::fs::write(&obstacle, "").unwrap();
     let mut builder = Builder::take_over(log.client("builder-0")).await;
     builder.verified_slots(&log, 16).await;
     tokio::time::sleep(Duration::from_secs(2)).await;
@@ -66,66 +65,213 @@ fn unusable_urls_are_named() {
     let open = |url, keys| Archive::open(url, keys, &Params::default()).err();
     assert!(matches!(open("s3://bucket", None), Some(ArchiveError::Credentials)));
     for url in ["archive", "ftp://host/x", "file://host/x", "s3://bucket?colour=red"] {
-        assert!(matches!(open(url, Some(keys())), Some(ArchiveError::Url(message)) if message.contains(url)));
+        assert!(
+            matches!(open(url, Some(S3Server::keys())), Some(ArchiveError::Url(message)) if message.contains(url))
+        );
     }
-}
-
-fn keys() -> S3Keys {
-    S3Keys { id: "flotilla".into(), secret: "only-for-this-test".into() }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn records_move_to_an_s3_server() {
-    let dir = tempfile::tempdir().unwrap();
-    let ports = TestCluster::new(Params::default(), specs(Role::Log, 8));
-    let ports: Vec<_> = ports.cluster.nodes.iter().map(|node| node.port).collect();
-    let Some(_server) = start_seaweed(dir.path(), &ports).await else {
-        return eprintln!("skipped: SeaweedFS's `weed` is not on PATH");
-    };
-    let config = config(3);
-    let url = format!("s3://records/under/here?endpoint=http://127.0.0.1:{}&region=local", ports[0]);
-    let archive = Archive::open(&url, Some(keys()), &config.params).unwrap();
+    let (server, config) = (S3Server::start(), config(3));
+    let archive =
+        Archive::open(&server.url("under/my%20records"), Some(S3Server::keys()), &config.params).unwrap();
+    let first =
+        format!("under/my records/{:x}/000000000001.record", RecordHeader::genesis(&config.params).hash());
     let mut log =
         TestLog::stopped(TestCluster::of(config), Tuning { segment_bytes: 8 << 10, ..Tuning::default() });
-    log.archive = Some(archive);
+    log.archive = Some(archive.clone());
     log.start_all().await;
     records_move_and_stay_readable(&log, Builder::take_over(log.client("builder-0")).await).await;
+    records_are_written_once(&log, &archive).await;
+
+    // Two writers can both find a slot missing. Then only the server's own check protects the first.
+    let S3Keys { id, secret, .. } = S3Server::keys();
+    let store = AmazonS3Builder::new().with_endpoint(server.endpoint()).with_allow_http(true);
+    let store = store.with_bucket_name("records").with_access_key_id(id).with_secret_access_key(secret);
+    let put = store.build().unwrap().put_opts(&first.into(), "other".into(), PutMode::Create.into()).await;
+    assert!(matches!(put, Err(object_store::Error::AlreadyExists { .. })), "{put:?}");
 }
 
-/// Serves S3 on the first port, with a bucket named `records` that only [`keys`] may use.
-async fn start_seaweed(dir: &Path, ports: &[u16]) -> Option<Child> {
-    let S3Keys { id, secret } = keys();
-    let users = format!(
-        r#"{{"identities": [{{"name": "log", "actions": ["Read", "Write"],
-            "credentials": [{{"accessKey": "{id}", "secretKey": "{secret}"}}]}}]}}"#
-    );
-    std::fs::write(dir.join("users.json"), users).unwrap();
-    let services = ["s3", "filer", "master", "volume"]
-        .iter()
-        .flat_map(|name| [format!("-{name}.port"), format!("-{name}.port.grpc")]);
-    let server = Command::new("weed")
-        .args(["server", "-s3", "-s3.config=users.json", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"])
-        .args([
-            "-master.telemetry=false",
-            "-master.volumeSizeLimitMB=16",
-            "-volume.max=32",
-            "-volume.minFreeSpace=0",
-        ])
-        .args(["-s3.port.iceberg=0", "-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"])
-        .args(services.zip(ports).map(|(flag, port)| format!("{flag}={port}")))
-        .current_dir(dir)
-        .stderr(Stdio::null())
-        .kill_on_drop(true)
-        .spawn()
-        .ok()?;
-    let make_bucket = async || {
-        TcpStream::connect(("127.0.0.1", ports[0])).await.ok()?;
-        let (mut filer, mut answer) =
-            (TcpStream::connect(("127.0.0.1", ports[2])).await.ok()?, String::new());
-        filer.write_all(b"POST /buckets/records/ HTTP/1.0\r\nContent-Length: 0\r\n\r\n").await.ok()?;
-        filer.read_to_string(&mut answer).await.ok()?;
-        answer.starts_with("HTTP/1.0 201").then_some(())
+#[tokio::test]
+async fn a_session_token_goes_with_requests() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("s3://records?endpoint=http://{}", listener.local_addr().unwrap());
+    let keys = S3Keys { token: Some("for-an-hour".into()), ..S3Server::keys() };
+    let archive = Archive::open(&url, Some(keys), &Params::default()).unwrap();
+    tokio::spawn(async move { archive.hash_of(1).await });
+    let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+    while let Some(line) =
+        lines.next_line().await.unwrap().filter(|line| line != "x-amz-security-token: for-an-hour")
+    {
+        assert!(!line.is_empty(), "the headers ended with no token");
+    }
+}
+
+async fn records_are_written_once(log: &TestLog, archive: &Archive) {
+    let reader = log.client("gateway-0");
+    let info = reader.header(1).await.unwrap().unwrap();
+    let record = reader.read_record(1, info.header.hash(), ALL).await.unwrap();
+    archive.write(info.clone(), record.clone()).await.unwrap();
+    let header = RecordHeader { frames: 77, ..(*info.header).clone() }.into();
+    let refusal = archive.write(SlotInfo { header, ..info.clone() }, record.clone()).await;
+    assert!(matches!(refusal, Err(ArchiveError::OtherRecord(1))), "{refusal:?}");
+    assert_eq!(reader.read_record(1, info.header.hash(), ALL).await.unwrap(), record);
+}
+
+fn in_folder(path: &Path, config: &Cluster) -> Archive {
+    Archive::open(&format!("file://{}", path.display()), None, &config.params).unwrap()
+}
+
+fn stopped_with_archive(path: &Path, config: Cluster) -> TestLog {
+    let archive = in_folder(path, &config);
+    let mut log = TestLog::stopped(TestCluster::of(config), Tuning::default());
+    log.archive = Some(archive);
+    log
+}
+
+async fn archive_slots(log: &TestLog, builder: &mut Builder, count: usize) -> u64 {
+    builder.verified_slots(log, count).await;
+    let caught_up =
+        async || builder.log.status().await.ok().filter(|status| status.archived == status.finalized);
+    eventually("the archive catch up", caught_up).await.archived
+}
+
+const VOTERS: [&str; 3] = ["log-0", "log-1", "log-2"];
+
+async fn stop_all(log: &mut TestLog) {
+    for voter in VOTERS {
+        log.stop_node(voter).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_in_one_nodes_local_folder_does_not_count_as_archived() {
+    let [shared, local] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut log = stopped_with_archive(shared.path(), config(3));
+    let archive = log.archive.replace(in_folder(local.path(), &log.nodes.cluster)).unwrap();
+    log.start_node("log-0");
+    log.archive = Some(archive.clone());
+    log.start_node("log-1");
+    log.start_node("log-2");
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    let archived = loop {
+        builder.verified_slots(&log, 1).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        match builder.log.status().await.unwrap().archived {
+            archived @ 6.. => break archived,
+            _ => assert!(builder.records.len() < 600, "no other node took over log-0's slots"),
+        }
     };
-    eventually("SeaweedFS start", make_bucket).await;
-    Some(server)
+    assert!(archive.survey(true, |_, _| ()).await.unwrap().newest.header.slot() >= archived);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_directory_is_not_created_and_stops_only_a_new_log() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mount, away) = (dir.path().join("mount"), dir.path().join("away"));
+    let mut log = stopped_with_archive(&mount, config(3));
+    VOTERS.iter().for_each(|voter| log.start_node(voter));
+    for _ in VOTERS {
+        assert!(matches!(log.first_failure().await.1, Error::Unchecked(ArchiveError::NoDirectory(_))));
+    }
+    std::fs::create_dir(&mount).unwrap();
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    let archived = archive_slots(&log, &mut builder, 6).await;
+
+    stop_all(&mut log).await;
+    std::fs::rename(&mount, &away).unwrap();
+    log.start_all().await;
+    builder.verified_slots(&log, 4).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(!mount.exists() && builder.log.status().await.unwrap().archived == archived);
+    std::fs::rename(&away, &mount).unwrap();
+    assert_eq!(archive_slots(&log, &mut builder, 1).await, archived + 5);
+    records_are_written_once(&log, log.archive.as_ref().unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_log_that_forked_while_its_archive_was_away_stops_and_changes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mount, away) = (dir.path().join("mount"), dir.path().join("away"));
+    std::fs::create_dir(&mount).unwrap();
+    let mut log = stopped_with_archive(&mount, config(3));
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    let journals = VOTERS.iter().flat_map(|voter| files(&log, voter, "raft"));
+    let backup: Vec<_> = journals.map(|path| (std::fs::read(&path).unwrap(), path)).collect();
+    let archived = archive_slots(&log, &mut builder, 6).await;
+    for voter in VOTERS {
+        wipe(&mut log, voter).await;
+    }
+    for (bytes, path) in backup {
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, bytes).unwrap();
+    }
+    std::fs::rename(&mount, &away).unwrap();
+    log.start_all().await;
+    let mut forker = Builder::take_over(log.client("builder-1")).await;
+    log.verify_all(forker.slot(1).await).await;
+    forker.verified_slots(&log, 8).await;
+
+    std::fs::rename(&away, &mount).unwrap();
+    for _ in 0..2 {
+        let (_, error) = log.first_failure().await;
+        assert!(matches!(error, Error::Archive(ArchiveError::OtherRecord(_))), "{error}");
+    }
+    let survey = log.archive.as_ref().unwrap().survey(true, |_, _| ()).await.unwrap();
+    assert_eq!(*survey.newest.header, builder.records[archived as usize - 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_voter_takes_empty_ones_along_but_never_replaces_an_unrestored_log() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = stopped_with_archive(dir.path(), config(3));
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    let archived = archive_slots(&log, &mut builder, 8).await;
+    let before = builder.log.status().await.unwrap();
+    wipe(&mut log, "log-2").await;
+    let newest = log.archive.as_ref().unwrap().survey(true, |_, _| ()).await.unwrap().newest;
+    restore::write_voter(&log.nodes.cluster, &log.nodes.node("log-2").data_dir, newest).await.unwrap();
+    log.start_node("log-2");
+    assert!(matches!(log.first_failure().await, (name, Error::MixedRestores) if name == "log-2"));
+    assert_eq!(builder.log.status().await.unwrap().sealed, before.sealed);
+
+    wipe(&mut log, "log-0").await;
+    wipe(&mut log, "log-1").await;
+    log.start_all().await;
+    let mut next = Builder::take_over(log.client("builder-1")).await;
+    let after = next.log.status().await.unwrap();
+    assert_eq!((after.sealed, after.finalized), (archived, archived));
+    assert!(after.branch > before.branch && next.epoch > builder.epoch + 1 && after.index > before.index);
+    builder.records.truncate(archived as usize);
+    builder.assert_readable(&log.client("gateway-0"), ALL).await;
+    assert_eq!(archive_slots(&log, &mut next, 6).await, archived + 2);
+    stop_all(&mut log).await;
+    log.start_all().await;
+    next.assert_readable(&log.client("gateway-0"), ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archived_block_may_be_larger_than_a_message() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = stopped_with_archive(dir.path(), config(3));
+    let mut tip = Tip::open(RecordHeader::genesis(&log.nodes.cluster.params).child(0, 0), CHAINS);
+    let (large, mut blocks) = (Chain::new(2).unwrap(), BTreeMap::<_, Vec<_>>::new());
+    for byte in 0..30 {
+        let parts =
+            ALL.iter().map(|chain| (chain, vec![byte; if chain == large { 9 << 20 } else { 9 }].into()));
+        let frame = made_up_frame(&mut tip, 1, 0, parts);
+        ALL.iter()
+            .zip(&frame.body)
+            .for_each(|(chain, part)| blocks.entry(chain).or_default().push(part.clone()));
+    }
+    let record = Record { header: tip.seal(0).into(), blocks };
+    let info = SlotInfo { header: record.header.clone(), roots: None, is_final: true };
+    log.archive.as_ref().unwrap().write(info.clone(), record.clone()).await.unwrap();
+    restore::write_voter(&log.nodes.cluster, &log.nodes.node("log-0").data_dir, info).await.unwrap();
+    log.start_all().await;
+    assert!(log.client("gateway-0").read_record(1, record.header.hash(), ALL).await.unwrap() == record);
 }

@@ -252,7 +252,7 @@ async fn a_nearly_full_disk_refuses_only_frames_and_a_full_one_stops_the_node() 
     let (node, free) = (nodes.node("log-0"), tokio::sync::watch::Sender::new(1));
     let disk =
         Arc::new(SmallDisk { disk: FileDisk::open(&node.data_dir).await.unwrap(), free: free.subscribe() });
-    let host = Host { disk, archive: None, tuning: Default::default() };
+    let host = Host { disk, archive: None, has_chain_nodes: false, tuning: Default::default() };
     let running = tokio::spawn(async move { run_on(&node, host, |router| node.serve(router)).await });
     let mut builder =
         Builder::take_over(LogClient::new(&nodes.node("builder-0").net, nodes.cluster.clone())).await;

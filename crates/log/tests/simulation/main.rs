@@ -80,8 +80,8 @@ fn promises_hold_through_storms_of_faults() {
     assert!(runs.len() < 100 || rare.iter().all(|path| reached.contains_key(path)));
 }
 
-#[cfg(tokio_unstable)]
 #[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs --cfg tokio_unstable in RUSTFLAGS, as in CI")]
 fn a_seed_repeats_its_run_exactly() {
     assert_eq!(for_seeds(0..4, storms), for_seeds(0..4, storms));
 }

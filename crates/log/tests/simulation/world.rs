@@ -59,7 +59,7 @@ impl World {
         nodes.iter_mut().for_each(|node| node.cache_mib = cache_mib);
         let params = Params { chains: CHAINS, max_unfinal_slots: 10, ..Params::default() };
         let memory = Arc::new(object_store::memory::InMemory::new());
-        let archive = dice.chance(0.6).then(|| Archive::new(memory, "", &params));
+        let archive = dice.chance(0.6).then(|| Archive::new(memory, "".into(), &params));
         let (cluster, net) = (Arc::new(cluster(params, nodes)), SimNet::new(dice.clone()));
         let mut world = Self {
             disks: cluster
@@ -102,6 +102,7 @@ impl World {
         let host = self.disks.get(name).map(|platter| Host {
             disk: Arc::new(SimDisk::mount(platter.clone(), self.dice.clone())),
             archive: self.archive.clone(),
+            has_chain_nodes: false,
             tuning: self.tuning.clone(),
         });
         let node =

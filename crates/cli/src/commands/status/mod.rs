@@ -78,7 +78,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
         "slots       {} sealed, {} verified, {} final",
         status.sealed, status.verified, status.finalized
     );
-    println!("reorgs      {}", status.branch);
+    println!("branch      {}", status.branch);
     println!("nodes       {} of {} ready", states.len() - trouble.len(), states.len());
     trouble.iter().for_each(|line| println!("            {line}"));
     full.iter().for_each(|name| println!("            {name} has a nearly full disk"));

@@ -34,8 +34,9 @@ const HEARTBEAT_MS: u64 = 50;
 const ELECTION_TIMEOUT_MS: u64 = 225;
 /// Each voter waits a little longer than the one before, which avoids split votes without randomness.
 const ELECTION_STAGGER_MS: u64 = 20;
-/// A leader that has not heard from a quorum for this long stops answering. No other can be elected sooner.
-pub(super) const LEAD_EXPIRY: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS + 2 * HEARTBEAT_MS);
+/// A leader that has not heard from a quorum for this long stops answering. No other can be elected sooner:
+/// openraft's followers refuse candidates for their `election_timeout_max`, which is longer on every voter.
+pub(super) const LEAD_EXPIRY: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS);
 
 /// Starts with elections off, until [`Rejoin`] allows them.
 pub(super) async fn start(

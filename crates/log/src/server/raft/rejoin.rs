@@ -11,13 +11,17 @@
 //! also leave out a candidate that holds a forgotten vote, which [`super::ballot`] deals with.
 
 use super::{LogId, Raft, Types, Vote, Wal};
+use crate::{ledger::RESTORE_STRIDE, server::Error};
 use flotilla_net::Peer;
 use flotilla_protocol::request;
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use openraft::{storage::RaftLogStorage, type_config::alias::LeaderIdOf};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use tokio::{
     sync::RwLock,
     time::{Instant, sleep, timeout_at},
@@ -102,10 +106,16 @@ impl Rejoin {
     }
 
     /// Must finish before Raft starts.
-    pub async fn prepare(&self) -> io::Result<()> {
+    pub async fn prepare(&self) -> Result<(), Error> {
         let answers = self.survey().await;
+        let (own, last) = self.wal.standing();
+        // Logs that began at different restores share no entry, and Raft would overwrite one with the other.
+        let logs =
+            answers.values().map(|peer| peer.last).chain([last]).flatten().filter(|last| last.index > 0);
+        if logs.map(|last| last.leader_id.term / RESTORE_STRIDE).collect::<BTreeSet<_>>().len() > 1 {
+            return Err(Error::MixedRestores);
+        }
         *self.floor.lock() = self.floor_of(&answers);
-        let (own, _) = self.wal.standing();
         let leader_id = answers.values().map(|peer| peer.vote.leader_id).fold(own.leader_id, Ord::max);
         // A leader must be elected again: it may have forgotten entries that it sent in its term.
         if leader_id > own.leader_id || leader_id.node_id == self.id {

@@ -9,12 +9,13 @@ use crate::{
         Disk,
         journal::{Journal, Label, Place, Write},
     },
+    ledger::{Effects, Ledger, RESTORE_STRIDE},
     server::{Error, Halt},
 };
 use bytes::Bytes;
 use flotilla_protocol::codec;
 use openraft::{
-    LogState, Membership, RaftLogReader, StoredMembership,
+    EntryPayload, LogState, Membership, RaftLogReader, StoredMembership,
     storage::{IOFlushed, RaftLogStorage},
     type_config::alias::LeaderIdOf,
 };
@@ -40,15 +41,17 @@ struct State {
 }
 
 impl State {
-    /// Every voter starts from the same snapshot, so a cluster needs no step to initialise it.
-    fn genesis(voters: u64, ledger: Bytes) -> Self {
-        let nobody = LeaderIdOf::<Types> { term: 0, node_id: 0 };
-        let first = Some(LogId::new(nobody, 0));
+    /// Every voter starts from the same snapshot, so a cluster needs no step to initialise it. A restored one comes
+    /// after genesis, so that a voter with an empty disk is sent it.
+    fn first(voters: u64, ledger: &Ledger) -> Self {
+        let slot = ledger.sealed_slot();
+        let nobody = LeaderIdOf::<Types> { term: slot * RESTORE_STRIDE, node_id: 0 };
+        let first = Some(LogId::new(nobody, slot));
         let members = Membership::new_with_defaults(vec![(0..voters).collect()], []);
         let meta =
             SnapshotMeta { last_log_id: first, last_membership: StoredMembership::new(first, members) };
         let vote = Vote { leader_id: nobody, committed: false };
-        Self { vote, snapshot: (meta, ledger), purged: first, entries: BTreeMap::new() }
+        Self { vote, snapshot: (meta, codec::encode(ledger).into()), purged: first, entries: BTreeMap::new() }
     }
 
     fn apply(&mut self, change: Change) {
@@ -83,10 +86,10 @@ pub(in crate::server) struct Wal {
 }
 
 impl Wal {
-    /// `genesis` is the encoded ledger to start from if the disk is empty.
-    pub async fn open(disk: Arc<dyn Disk>, voters: u64, genesis: Bytes, halt: Halt) -> Result<Self, Error> {
+    /// `first` is the ledger to start from if the disk is empty.
+    pub async fn open(disk: Arc<dyn Disk>, voters: u64, first: &Ledger, halt: Halt) -> Result<Self, Error> {
         let (journal, records) = Journal::open(disk, "raft", u64::MAX, halt).await?;
-        let mut state = State::genesis(voters, genesis);
+        let mut state = State::first(voters, first);
         for (_, place) in &records {
             state.apply(codec::decode(&journal.read(*place).await?)?);
         }
@@ -95,6 +98,18 @@ impl Wal {
             wal.checkpoint(wal.snapshot()).await?;
         }
         Ok(wal)
+    }
+
+    /// The ledger after every entry held, committed or not.
+    pub fn replay(&self) -> Result<Ledger, Error> {
+        let State { snapshot: (_, snapshot), entries, .. } = self.state.lock().compacted();
+        let mut ledger: Ledger = codec::decode(&snapshot)?;
+        for entry in entries.into_values() {
+            if let EntryPayload::Normal(proposal) = entry.payload {
+                _ = ledger.apply(proposal, &mut Effects::default());
+            }
+        }
+        Ok(ledger)
     }
 
     /// The vote, and the newest entry held as such or in the snapshot.

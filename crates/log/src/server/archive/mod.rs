@@ -1,0 +1,223 @@
+//! Final records in a directory or an S3-compatible store.
+//!
+//! Each slot is one object, `<genesis hash>/<slot>.record`: the index's length and CRC-32 (`u32` each,
+//! little-endian), the encoded [`Index`], and then each chain's encoded list of parts. So one chain can be read
+//! alone. Readers check the parts against the record's hash. An object is created once and never replaced.
+
+mod open;
+mod survey;
+
+pub use open::S3Keys;
+pub use survey::Survey;
+
+use crate::ledger::SlotInfo;
+use bytes::{Buf, Bytes};
+use flotilla_protocol::{
+    Chain, ChainSet, EncodedPart, Record, RecordHash, Slot,
+    codec::{self, DecodeError},
+};
+use futures::future::try_join_all;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
+use serde::{Deserialize, Serialize};
+use std::{ops::Range, path::PathBuf, sync::Arc};
+
+/// How many slots may be on their way to the archive. So fewer than this are missing below its newest.
+pub(super) const ARCHIVE_AHEAD: usize = 32;
+/// A check reads neighbouring blocks together, up to about this much.
+const CHECK_BYTES: u64 = 16 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("the archive's URL is not usable: {0}")]
+    Url(String),
+    #[error(
+        "an s3:// archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the log nodes' environment"
+    )]
+    Credentials,
+    #[error("the archive's directory {} does not exist; mount it, or create it for a new cluster", .0.display())]
+    NoDirectory(PathBuf),
+    #[error("the archive failed: {0}")]
+    Store(#[from] object_store::Error),
+    #[error("the archive does not answer")]
+    Silent,
+    #[error("the archived record of slot {slot} is damaged: {cause}")]
+    Damaged { slot: Slot, cause: DecodeError },
+    #[error(
+        "the archive has another record for slot {0} than the log, whose disks must be old copies; \
+         stop every node and run `flotilla restore --force`"
+    )]
+    OtherRecord(Slot),
+    #[error(
+        "the archive holds the records of another network, in {0}; give a new cluster an empty archive, or \
+         run `flotilla restore` with that network's config and genesis"
+    )]
+    OtherNetwork(String),
+    #[error("the archive holds no record of slot 1 of this network, which would be in {0}")]
+    NoRecords(String),
+}
+
+impl ArchiveError {
+    fn is_not_found(&self) -> bool {
+        matches!(self, Self::Store(object_store::Error::NotFound { .. }))
+    }
+}
+
+fn damaged(slot: Slot) -> impl Fn(DecodeError) -> ArchiveError {
+    move |cause| ArchiveError::Damaged { slot, cause }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Index {
+    info: SlotInfo,
+    /// The length of each chain's encoded parts.
+    lengths: Vec<u32>,
+}
+
+/// Where each chain's encoded parts are in an object.
+type Layout = Vec<(Chain, Range<u64>)>;
+
+#[derive(Clone)]
+pub struct Archive {
+    store: Arc<dyn ObjectStore>,
+    /// What the URL names.
+    root: Path,
+    /// This network's folder in `root`.
+    prefix: Path,
+    /// That of a `file://` archive. It may be a mount, so it is never created.
+    directory: Option<PathBuf>,
+    /// Whether long work leaves the async threads. Encoding and signing a record takes tens of milliseconds.
+    own_thread: bool,
+}
+
+impl Archive {
+    fn path(&self, slot: Slot) -> Path {
+        self.prefix.clone().join(format!("{slot:012}.record"))
+    }
+
+    async fn check_directory(&self) -> Result<(), ArchiveError> {
+        match &self.directory {
+            Some(directory) if !tokio::fs::metadata(directory).await.is_ok_and(|found| found.is_dir()) => {
+                Err(ArchiveError::NoDirectory(directory.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn run(
+        &self,
+        job: impl Future<Output = Result<(), ArchiveError>> + Send + 'static,
+    ) -> Result<(), ArchiveError> {
+        if !self.own_thread {
+            return job.await;
+        }
+        let runtime = tokio::runtime::Handle::current();
+        tokio::task::spawn_blocking(move || runtime.block_on(job)).await.map_err(object_store::Error::from)?
+    }
+
+    /// `record` must have all its chains. If the slot has an object, that stays, and must be the same record.
+    pub async fn write(&self, info: SlotInfo, record: Record) -> Result<(), ArchiveError> {
+        let (archive, slot, hash) = (self.clone(), info.header.slot(), info.header.hash());
+        self.check_directory().await?;
+        self.run(async move {
+            // Looking first spares an upload, and protects objects on a server that ignores conditions.
+            let exists = archive.store.head(&archive.path(slot)).await.is_ok();
+            if !exists && archive.create(&archive.path(slot), encode(info, record)).await? {
+                return Ok(());
+            }
+            archive.check(slot, hash).await
+        })
+        .await
+    }
+
+    /// False if the object exists.
+    async fn create(&self, path: &Path, contents: PutPayload) -> Result<bool, ArchiveError> {
+        match self.store.put_opts(path, contents, PutMode::Create.into()).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Reads all of a slot's object, which must be the record with this hash.
+    pub(super) async fn check(&self, slot: Slot, hash: RecordHash) -> Result<(), ArchiveError> {
+        let archive = self.clone();
+        self.run(async move {
+            let (info, layout) = archive.index(slot).await?;
+            if info.header.hash() != hash {
+                return Err(ArchiveError::OtherRecord(slot));
+            }
+            for group in layout.chunk_by(|(_, a), (_, b)| a.start / CHECK_BYTES == b.start / CHECK_BYTES) {
+                let whole = group[0].1.start..group[group.len() - 1].1.end;
+                let mut bytes = archive.read_range(slot, whole).await?;
+                for (chain, range) in group {
+                    let block = bytes.split_to((range.end - range.start) as usize);
+                    let parts: Vec<EncodedPart> = codec::decode(&block).map_err(damaged(slot))?;
+                    if !info.header.blocks[chain.index()].commits_to(&parts) {
+                        return Err(damaged(slot)(DecodeError::malformed("a block does not match its hash")));
+                    }
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn read_range(&self, slot: Slot, range: Range<u64>) -> Result<Bytes, ArchiveError> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let bytes = self.store.get_range(&self.path(slot), range.clone()).await?;
+        if bytes.len() as u64 != range.end - range.start {
+            return Err(damaged(slot)(DecodeError::malformed("it is cut short")));
+        }
+        Ok(bytes)
+    }
+
+    async fn index(&self, slot: Slot) -> Result<(SlotInfo, Layout), ArchiveError> {
+        let mut prefix = self.read_range(slot, 0..8).await?;
+        let mut end = 8 + u64::from(prefix.get_u32_le());
+        let index = self.read_range(slot, 8..end).await?;
+        if prefix.get_u32_le() != crc32fast::hash(&index) {
+            return Err(damaged(slot)(DecodeError::malformed("its index fails its checksum")));
+        }
+        let Index { info, lengths } = codec::decode(&index).map_err(damaged(slot))?;
+        if info.header.slot() != slot || lengths.len() != info.header.blocks.len() {
+            return Err(damaged(slot)(DecodeError::malformed("its index is of another slot")));
+        }
+        let place = |(chain, length)| {
+            end += u64::from(length);
+            (chain, end - u64::from(length)..end)
+        };
+        Ok((info, ChainSet::first(u8::MAX).iter().zip(lengths).map(place).collect()))
+    }
+
+    pub(super) async fn info(&self, slot: Slot) -> Result<SlotInfo, ArchiveError> {
+        Ok(self.index(slot).await?.0)
+    }
+
+    /// For each of the chains, the piece of its encoded parts that is in `page`, were they all joined.
+    pub(super) async fn read(
+        &self,
+        slot: Slot,
+        chains: ChainSet,
+        page: Range<u64>,
+    ) -> Result<Vec<Bytes>, ArchiveError> {
+        let (mut reads, mut joined) = (Vec::new(), 0);
+        for (_, block) in self.index(slot).await?.1.into_iter().filter(|(chain, _)| chains.contains(*chain)) {
+            let length = block.end - block.start;
+            let [start, end] =
+                [page.start, page.end].map(|at| block.start + at.saturating_sub(joined).min(length));
+            joined += length;
+            reads.push(self.read_range(slot, start..end));
+        }
+        try_join_all(reads).await
+    }
+}
+
+fn encode(info: SlotInfo, record: Record) -> PutPayload {
+    let blocks: Vec<Bytes> = record.blocks.into_values().map(|parts| codec::encode(&parts).into()).collect();
+    let index =
+        codec::encode(&Index { info, lengths: blocks.iter().map(|block| block.len() as u32).collect() });
+    let prefix = [index.len() as u32, crc32fast::hash(&index)].map(u32::to_le_bytes).concat();
+    PutPayload::from_iter([prefix.into(), index.into()].into_iter().chain(blocks))
+}

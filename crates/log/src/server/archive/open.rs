@@ -1,0 +1,77 @@
+//! From an archive's URL to its store.
+
+use super::{Archive, ArchiveError};
+use flotilla_protocol::{Params, RecordHeader, cluster::Cluster};
+use object_store::{ObjectStore, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, path::Path};
+use std::{env, sync::Arc};
+use url::Url;
+
+/// The keys to an S3-compatible store.
+pub struct S3Keys {
+    pub id: String,
+    pub secret: String,
+    /// Comes with temporary keys.
+    pub token: Option<String>,
+}
+
+impl S3Keys {
+    fn from_env() -> Option<Self> {
+        Some(Self {
+            id: env::var("AWS_ACCESS_KEY_ID").ok()?,
+            secret: env::var("AWS_SECRET_ACCESS_KEY").ok()?,
+            token: env::var("AWS_SESSION_TOKEN").ok().filter(|token| !token.is_empty()),
+        })
+    }
+}
+
+impl Archive {
+    /// The one in the cluster's config, with the keys in the environment.
+    pub fn of(cluster: &Cluster) -> Result<Option<Self>, ArchiveError> {
+        cluster.archive.as_ref().map(|url| Self::open(url, S3Keys::from_env(), &cluster.params)).transpose()
+    }
+
+    /// `url` is `file:///DIR` or `s3://BUCKET/PREFIX`, with optional `?endpoint=URL&region=NAME`.
+    /// S3 is used with the given keys only: nothing looks for others. The store need not be reachable yet.
+    pub fn open(url: &str, keys: Option<S3Keys>, params: &Params) -> Result<Self, ArchiveError> {
+        let unusable = |cause: &dyn std::fmt::Display| ArchiveError::Url(format!("{url}: {cause}"));
+        let parsed = Url::parse(url).map_err(|error| unusable(&error))?;
+        let (store, directory): (Arc<dyn ObjectStore>, _) = match parsed.scheme() {
+            "file" => {
+                let directory = parsed.to_file_path().map_err(|()| unusable(&"it must be file:///DIR"))?;
+                (Arc::new(LocalFileSystem::new().with_fsync(true)), Some(directory))
+            }
+            "s3" => {
+                let keys = keys.ok_or(ArchiveError::Credentials)?;
+                let mut builder = AmazonS3Builder::new()
+                    .with_bucket_name(parsed.host_str().ok_or_else(|| unusable(&"it names no bucket"))?)
+                    .with_access_key_id(keys.id)
+                    .with_secret_access_key(keys.secret)
+                    .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() });
+                builder = keys.token.into_iter().fold(builder, AmazonS3Builder::with_token);
+                for (option, value) in parsed.query_pairs() {
+                    builder = match &*option {
+                        "endpoint" => {
+                            builder.with_allow_http(value.starts_with("http:")).with_endpoint(value)
+                        }
+                        "region" => builder.with_region(value),
+                        _ => return Err(unusable(&"its only options are endpoint and region")),
+                    };
+                }
+                // The HTTP client takes its cryptography from here. Failure means that it is already set.
+                #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
+                drop(rustls::crypto::ring::default_provider().install_default());
+                (Arc::new(builder.build()?), None)
+            }
+            _ => return Err(unusable(&"it must start with file:// or s3://")),
+        };
+        let folders: Vec<_> = parsed.path().split('/').filter(|folder| !folder.is_empty()).collect();
+        let root = Path::from_url_path(folders.join("/")).map_err(|error| unusable(&error))?;
+        Ok(Self { directory, own_thread: true, ..Self::new(store, root, params) })
+    }
+
+    /// Uses no thread of its own, which suits a simulation.
+    pub fn new(store: Arc<dyn ObjectStore>, root: Path, params: &Params) -> Self {
+        let prefix = root.clone().join(format!("{:x}", RecordHeader::genesis(params).hash()));
+        Self { store, root, prefix, directory: None, own_thread: false }
+    }
+}

@@ -1,0 +1,95 @@
+//! Takes one final record to the archive.
+//!
+//! The writer's word is not enough: its archive may be a local folder where a mount should be. So the log lets go of
+//! a record only once another machine has read all of it back.
+
+use super::{Archive, ArchiveError};
+use crate::{
+    LogClient, LogError,
+    ledger::Command,
+    messages::{CheckArchived, Duties},
+};
+use flotilla_net::Node;
+use flotilla_protocol::{RecordHeader, Slot};
+use std::time::Duration;
+
+/// A check may take this long, and a second more for each [`CHECK_RATE`] bytes.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+const CHECK_RATE: u64 = 5 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Failure {
+    #[error(transparent)]
+    Log(#[from] LogError),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error("no other machine can read it back, so this node may not share their archive: {0:?}")]
+    Unconfirmed(Vec<String>),
+}
+
+pub(super) struct Archiver<'a> {
+    pub node: &'a Node,
+    pub log: &'a LogClient,
+    pub archive: &'a Archive,
+}
+
+impl Archiver<'_> {
+    pub async fn archive(&self, slot: Slot, duties: &Duties) -> Result<(), Failure> {
+        let info = self.log.header(slot).await?.ok_or(LogError::NotFound)?;
+        let header = info.header.clone();
+        let record = self.log.read_record(slot, header.hash(), self.node.cluster.params.all_chains()).await?;
+        self.archive.write(info, record).await?;
+        self.confirm(&header, duties).await?;
+        self.log.propose(Command::Archived(slot)).await?;
+        Ok(())
+    }
+
+    async fn confirm(&self, header: &RecordHeader, duties: &Duties) -> Result<(), Failure> {
+        let bytes: u64 = header.blocks.iter().map(|block| block.bytes).sum();
+        let timeout = CHECK_TIMEOUT + Duration::from_secs(bytes / CHECK_RATE);
+        let (request, stores) = (CheckArchived(header.slot(), header.hash()), self.log.0.stores.all());
+        let mut refusals = Vec::new();
+        for store in readers(duties).filter_map(|id| stores.get(id)) {
+            let cause = match store.peer.call(&request, timeout).await {
+                Ok(Ok(())) => return Ok(()),
+                Ok(Err(error)) => error.to_string(),
+                Err(error) => error.to_string(),
+            };
+            refusals.push(format!("{}: {cause}", store.peer.name()));
+        }
+        Err(Failure::Unconfirmed(refusals))
+    }
+}
+
+/// The live nodes whose reading counts: those on other hosts or, if the log has only one host, all others.
+fn readers(Duties { you, stores, .. }: &Duties) -> impl Iterator<Item = usize> {
+    let you = usize::from(*you);
+    let is_elsewhere = move |id: usize| stores[id].address.host != stores[you].address.host;
+    let has_one_host = !(0..stores.len()).any(is_elsewhere);
+    (you + 1..stores.len())
+        .chain(0..you)
+        .filter(move |&id| stores[id].alive && (has_one_host || is_elsewhere(id)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ledger::StoreAddress, messages::StoreInfo};
+
+    fn readers_for_second(nodes: &[(&str, bool)]) -> Vec<usize> {
+        let store = |&(host, alive): &(&str, bool)| {
+            let address = StoreAddress { name: String::new(), host: host.into(), port: 0 };
+            StoreInfo { address, alive, has_room: true }
+        };
+        let stores = nodes.iter().map(store).collect();
+        readers(&Duties { you: 1, stores, finalized: 0, archived: 0, keep_from: 0, to_archive: vec![] })
+            .collect()
+    }
+
+    #[test]
+    fn a_neighbour_on_the_writers_machine_counts_only_if_there_is_no_other_machine() {
+        assert_eq!(readers_for_second(&[("a", true), ("a", true), ("a", true)]), [2, 0]);
+        assert_eq!(readers_for_second(&[("b", true), ("a", true), ("a", true)]), [0]);
+        assert!(readers_for_second(&[("b", false), ("a", true), ("a", true)]).is_empty());
+    }
+}
