@@ -12,6 +12,7 @@
 
 mod admission;
 mod assembler;
+mod budget;
 mod cold;
 mod digest;
 mod driver;

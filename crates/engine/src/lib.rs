@@ -10,6 +10,7 @@
 mod cells;
 mod facts;
 mod library;
+mod load;
 mod options;
 mod outcome;
 mod parallel;
@@ -26,6 +27,7 @@ extern crate self as flotilla_engine;
 #[cfg(test)]
 mod guard_tests;
 
+pub use load::Load;
 pub use options::{Options, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
 pub use scout::Scout;

@@ -38,6 +38,8 @@ impl Fork {
 pub struct Path {
     pub program: Program,
     pub slice: Slice,
+    /// That of the program's effects.
+    pub weight: u64,
     /// The first path under the same entry.
     root: PathId,
     depth: u8,
@@ -162,7 +164,7 @@ impl Library {
         let (root, depth) = self.lineage(fork).unwrap_or((id, 0));
         // Scouts keep a copy of the program.
         self.bytes += 2 * program.bytes() + slice.len() * size_of::<crate::program::Op>();
-        self.paths.push(Path { program, slice, root, depth, family: 0 });
+        self.paths.push(Path { weight: program.effects.weight(), program, slice, root, depth, family: 0 });
         self.paths[root as usize].family += 1;
         self.routes.insert(fork, id);
         self.gaps.remove(&fork);

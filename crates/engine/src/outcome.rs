@@ -1,5 +1,6 @@
 //! What a caller asks of one call to the engine, and what it gets back.
 
+use crate::Load;
 use alloy_primitives::Address;
 use flotilla_protocol::{Batch, Chain, Key, Refusal};
 use std::time::Duration;
@@ -9,6 +10,10 @@ use std::time::Duration;
 pub struct Limits {
     /// A transaction is included only if its gas limit fits in what the batch has left of this.
     pub gas: u64,
+    /// Nor is one whose gas limit is above this.
+    pub transaction_gas: u64,
+    /// No transaction is included once the batch has reached either part of this. So it ends at most one above.
+    pub load: Load,
     /// No transaction starts to execute after this long, except that the first always does. One contended
     /// contract may take a third of it, and finishing what workers have run may overrun it by as much.
     /// With `Duration::MAX`, nothing is throttled or run aside.
@@ -17,7 +22,13 @@ pub struct Limits {
 }
 
 impl Limits {
-    pub const NONE: Self = Self { gas: u64::MAX, time: Duration::MAX, order: Order::Free };
+    pub const NONE: Self = Self {
+        gas: u64::MAX,
+        transaction_gas: u64::MAX,
+        load: Load::MAX,
+        time: Duration::MAX,
+        order: Order::Free,
+    };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +46,7 @@ pub struct Outcome {
     pub batch: Batch,
     /// Every transaction that is not in the batch, by its place in the offer, ascending.
     pub left_out: Vec<(usize, LeftOut)>,
+    pub load: Load,
 }
 
 /// Why a transaction is not in the batch. It has had no effect.
@@ -47,7 +59,7 @@ pub enum LeftOut {
     Missing(Vec<(Chain, Key)>),
     /// It must follow an earlier transaction that has to wait: its sender's, or any in strict order.
     Behind,
-    /// The call ran out of gas or time.
+    /// The call ran out of gas, load or time.
     NoRoom,
     /// It is long, and is executing off to the side. Offer it again in each call.
     Running,

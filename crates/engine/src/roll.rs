@@ -1,9 +1,9 @@
 //! Who gets a turn in one call: its limits, and the order among transactions that wait.
 
-use crate::{LeftOut, Limits, Order};
+use crate::{LeftOut, Limits, Load, Order, Outcome};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
-use flotilla_protocol::{Chain, TX_GAS_CAP, Transaction};
+use flotilla_protocol::{Batch, Chain, TX_GAS_CAP, Transaction};
 use foldhash::HashSet;
 use std::time::Instant;
 
@@ -33,6 +33,10 @@ pub struct Roll {
     /// Senders that have a transaction waiting.
     waiting: HashSet<(Chain, Address)>,
     left_out: Vec<(usize, LeftOut)>,
+    /// Of the included transactions' entries.
+    weight: u64,
+    /// Of their keys.
+    keys: Load,
 }
 
 impl Roll {
@@ -45,6 +49,8 @@ impl Roll {
             deadlines: Deadlines { new_work, all_work },
             waiting: HashSet::default(),
             left_out: Vec::new(),
+            weight: 0,
+            keys: Load::default(),
         }
     }
 
@@ -59,14 +65,22 @@ impl Roll {
         if !self.waiting.is_empty() && follows() {
             Some(LeftOut::Behind)
         } else {
+            let gas = self.limits.gas.min(self.limits.transaction_gas);
             // The first test spares the committer a read of the transaction, which is not in its cache.
-            (self.limits.gas < TX_GAS_CAP && transaction.envelope.gas_limit() > self.limits.gas)
-                .then_some(LeftOut::NoRoom)
+            let is_too_long = gas < TX_GAS_CAP && transaction.envelope.gas_limit() > gas;
+            (is_too_long || self.load().reaches(self.limits.load)).then_some(LeftOut::NoRoom)
         }
     }
 
-    pub fn include(&mut self, gas_used: u64) {
+    /// `keys` covers every transaction so far.
+    pub fn include(&mut self, gas_used: u64, weight: u64, keys: Load) {
         self.limits.gas -= gas_used;
+        self.weight += weight;
+        self.keys = keys;
+    }
+
+    fn load(&self) -> Load {
+        Load { weight: self.weight + self.keys.weight, ..self.keys }
     }
 
     pub fn leave_out(&mut self, index: usize, transaction: &Transaction, why: LeftOut) {
@@ -76,8 +90,8 @@ impl Roll {
         self.left_out.push((index, why));
     }
 
-    pub fn into_left_out(self) -> Vec<(usize, LeftOut)> {
-        self.left_out
+    pub fn into_outcome(self, batch: Batch) -> Outcome {
+        Outcome { batch, load: self.load(), left_out: self.left_out }
     }
 }
 

@@ -1,12 +1,12 @@
 //! Plain serial execution, which defines the right answer.
 
 use crate::{
-    LeftOut, Limits, Outcome,
+    LeftOut, Limits, Load, Outcome,
     plain::{self, AsIfNext},
     roll::Roll,
 };
 use flotilla_machine::{Env, Machine, Overlay};
-use flotilla_protocol::{Batch, Included, StateReader, Transaction};
+use flotilla_protocol::{Batch, Included, StateReader, Transaction, weight};
 use std::sync::Arc;
 
 pub fn execute(
@@ -18,6 +18,7 @@ pub fn execute(
 ) -> Outcome {
     let mut roll = Roll::new(limits);
     let mut overlay = Overlay::new(state);
+    let mut keys = Load::default();
     let mut included = Vec::with_capacity(transactions.len());
     for (index, transaction) in transactions.iter().enumerate() {
         let result = match roll.obstacle(transaction) {
@@ -35,7 +36,12 @@ pub fn execute(
         };
         match result {
             Ok(outcome) => {
-                roll.include(outcome.executed.gas_used);
+                keys = keys + Load::of_access(&outcome.access);
+                roll.include(
+                    outcome.executed.gas_used,
+                    weight::entries(transaction, &outcome.executed),
+                    keys,
+                );
                 overlay.commit(&outcome.access);
                 included.push(Included {
                     transaction: transaction.clone(),
@@ -47,5 +53,5 @@ pub fn execute(
         }
     }
     let batch = Batch { transactions: included, changes: overlay.into_changes(), dropped: Vec::new() };
-    Outcome { batch, left_out: roll.into_left_out() }
+    roll.into_outcome(batch)
 }

@@ -99,7 +99,7 @@ impl Run<'_> {
         };
         let mut exit = self.call(&message);
         meter.left += std::mem::take(&mut exit.gas_left);
-        meter.pay(gas::data(exit.output.len()))?;
+        meter.pay(gas::data(self.world.env.rules, exit.output.len()))?;
         meter.settle(exit)
     }
 }

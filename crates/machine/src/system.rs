@@ -112,7 +112,7 @@ impl Run<'_> {
         for (leg, value) in legs {
             let chain = self.known_chain(meter, leg.chain_id)?;
             let crossing = if chain == self.world.chain { 0 } else { gas::CROSSING };
-            meter.pay(crossing + gas::data(leg.data.len()))?;
+            meter.pay(crossing + gas::data(self.world.env.rules, leg.data.len()))?;
             let request = self.request(meter, message, CallKind::Leg, leg);
             let exit = self.send(chain, CallRequest { value, origin_chain: chain, ..request });
             match meter.settle(exit) {
@@ -137,7 +137,7 @@ impl Run<'_> {
             let revert = meter.revert(IChains::UndeclaredChain { chainId: target.chain_id });
             return Err(Exit { status: Status::Undeclared, ..revert });
         }
-        meter.pay(gas::CROSSING + gas::data(target.data.len()))?;
+        meter.pay(gas::CROSSING + gas::data(self.world.env.rules, target.data.len()))?;
         let own_account = self.world.account(message.to);
         self.world.state.debit(own_account, message.value).expect("the frame was just paid this value");
         let request =

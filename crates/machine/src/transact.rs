@@ -8,7 +8,7 @@ use crate::{
 };
 use alloy_eips::eip7702::{SignedAuthorization, constants::EIP7702_DELEGATION_DESIGNATOR};
 use alloy_primitives::{Bytes, Signature, TxKind, U256};
-use flotilla_protocol::{Executed, Key, Refusal, SYSTEM_ADDRESS, TxContext, recover_signer};
+use flotilla_protocol::{Executed, Key, Refusal, SYSTEM_ADDRESS, TxContext, kept_output, recover_signer};
 use revm::interpreter::{CallInput, CreateInputs, CreateScheme};
 use std::mem::take;
 
@@ -45,8 +45,10 @@ impl Run<'_> {
         let state = &mut *self.world.state;
         let context = TxContext { success: exit.succeeded(), ..self.world.context };
         let (logs, journal) = (take(&mut state.logs), take(&mut state.journal.calls));
+        let is_signed = tx.nonce.is_some();
+        let output = if is_signed { kept_output(self.world.env.rules, exit.output) } else { exit.output };
         Ok(Outcome {
-            executed: Executed { context, gas_used, output: exit.output, logs, journal },
+            executed: Executed { context, gas_used, output, logs, journal },
             access: Access { touches: state.touches(), tip },
             status: exit.status,
             gas_spent,

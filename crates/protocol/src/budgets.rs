@@ -4,10 +4,12 @@
 //! budgets [weight](crate::weight), which bounds them, as it executes. A budget only decides where a frame or a
 //! slot ends. It never changes a result, and no reader checks one: older records may exceed the slot's.
 
-use crate::{MAX_CHAINS, MAX_TX_BYTES, TX_GAS_CAP, weight};
+use crate::{MAX_CHAINS, TX_GAS_CAP, weight};
 
 // What readers refuse.
 
+/// A signed transaction, as in geth.
+pub const MAX_TX_BYTES: usize = 128 << 10;
 /// A part once it is decompressed, and again once it is unpacked, counting 32 bytes for each item of a list.
 pub const MAX_PART_BYTES: usize = 64 << 20;
 /// A frame's header, its length included.
@@ -27,6 +29,9 @@ pub const MAX_TX_WEIGHT: u64 = 34 << 20;
 pub const MAX_TX_CHAIN_WEIGHT: u64 = 20 << 20;
 /// The code that it reads or writes.
 pub const MAX_TX_CODE_BYTES: u64 = 160 << 20;
+/// The same for each unit of gas that its receipt shows, under the newest rules.
+pub const MAX_WEIGHT_PER_GAS: u64 = 3;
+pub const MAX_CODE_BYTES_PER_GAS: u64 = 12;
 
 // A frame takes no further transaction once it has this much, so it ends at most one transaction above.
 
@@ -72,6 +77,9 @@ const _: () = {
     assert!(crossings + rest <= MAX_TX_WEIGHT);
     assert!(crossings / 2 + rest <= MAX_TX_CHAIN_WEIGHT);
     assert!(TX_GAS_CAP / COLD_ACCOUNT_GAS * MAX_CODE_BYTES <= MAX_TX_CODE_BYTES);
+    // Refunds return at most a fifth of the gas.
+    assert!(MAX_TX_WEIGHT <= TX_GAS_CAP * 4 / 5 * MAX_WEIGHT_PER_GAS);
+    assert!(MAX_CODE_BYTES <= COLD_ACCOUNT_GAS * 4 / 5 * MAX_CODE_BYTES_PER_GAS);
     assert!(TX_GAS_CAP <= MAX_FRAME_GAS);
 
     let before_last = FRAME_WEIGHT + MAX_FRAME_OVERHEAD;

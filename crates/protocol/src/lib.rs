@@ -9,7 +9,9 @@ pub mod cluster;
 pub mod codec;
 pub mod genesis;
 pub mod rpc;
+pub mod weight;
 
+mod budgets;
 mod chain;
 mod event;
 mod executed;
@@ -30,6 +32,7 @@ mod tip;
 mod transaction;
 mod verdict;
 
+pub use budgets::*;
 pub use chain::*;
 pub use event::*;
 pub use executed::*;

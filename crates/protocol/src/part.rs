@@ -9,12 +9,6 @@ use alloy_primitives::{Address, B256, Bytes, TxHash};
 use serde::{Deserialize, Serialize};
 use std::ops::AddAssign;
 
-#[path = "budgets.rs"]
-mod budgets;
-#[path = "weight.rs"]
-pub mod weight;
-pub use budgets::*;
-
 /// The first byte of an [`EncodedPart`].
 pub const PART_VERSION: u8 = 2;
 

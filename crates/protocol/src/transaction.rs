@@ -1,14 +1,11 @@
 //! Signed Ethereum transactions, and the reasons to refuse one.
 
-use crate::{Chain, Overload, TX_GAS_CAP};
+use crate::{Chain, MAX_TX_BYTES, Overload, TX_GAS_CAP};
 use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
 use alloy_eips::Decodable2718;
 use alloy_primitives::{Address, B256, Bytes, Signature, TxHash, U256, keccak256};
 use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
 use serde::{Deserialize, Serialize};
-
-/// The largest signed transaction, as in geth.
-pub const MAX_TX_BYTES: usize = 128 * 1024;
 
 /// A decoded transaction and its signer.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -20,7 +20,7 @@ pub use load::Loader;
 use alloy_primitives::TxHash;
 use chunk::Item;
 use flotilla_engine::{LeftOut, Outcome};
-use flotilla_protocol::{Batch, Chain, Redo, RedoSource, Transaction};
+use flotilla_protocol::{Batch, Chain, FRAME_DROPPED, Redo, RedoSource, Transaction};
 use flotilla_view::ChainKey;
 use std::{collections::VecDeque, hint::black_box, sync::Arc, time::Duration};
 
@@ -114,9 +114,19 @@ impl RedoQueue {
         }));
     }
 
+    /// How many items one frame may deal with, given that all of them may be dropped.
+    fn room(&self) -> usize {
+        let mut hashes = 0;
+        let fits = |item: &&Item| {
+            hashes += item.listed.len() + usize::from(item.revisions);
+            hashes <= FRAME_DROPPED
+        };
+        self.items.iter().take(FRAME_TRANSACTIONS).take_while(fits).count().max(1)
+    }
+
     /// The next transactions, to be executed in strict order.
     pub fn offer(&mut self) -> Vec<Arc<Transaction>> {
-        let mut room = FRAME_TRANSACTIONS;
+        let mut room = self.room();
         while let Some(invalid) = self.items.pop_front_if(|item| room > 0 && item.transaction.is_none()) {
             invalid.drop_into(&mut self.dropped);
             (self.cursor, room) = (self.cursor + 1, room - 1);
@@ -140,7 +150,7 @@ impl RedoQueue {
     /// Moves the cursor past what the engine dealt with. Returns the frame, and the keys to fetch. The included
     /// transactions are added to `offer`, so that another thread can free them all.
     pub fn settle(&mut self, offer: &mut Vec<Arc<Transaction>>, outcome: Outcome) -> (Batch, Vec<ChainKey>) {
-        let (Outcome { mut batch, left_out }, offered) = (outcome, offer.len());
+        let (Outcome { mut batch, left_out, .. }, offered) = (outcome, offer.len());
         let waiting = left_out.iter().find(|(_, verdict)| verdict.will_return());
         let dealt_with = waiting.map_or(offered, |(place, _)| *place);
         self.blocked_on = match waiting {

@@ -9,7 +9,7 @@ use crate::{
     pool::FRAME_TRANSACTIONS,
     stage::Stage,
 };
-use flotilla_engine::{Limits, Order, Outcome};
+use flotilla_engine::{Limits, Load, Order, Outcome};
 use flotilla_protocol::{Batch, Chain, Changes, Overload, SlotEnv};
 use std::time::{Duration, Instant};
 
@@ -136,7 +136,8 @@ impl Term {
 
     fn seal(&mut self, head: &mut Head, now: Instant, effects: &mut Vec<Effect>) {
         head.view.seal();
-        (self.run.env, self.run.gas_used) = (None, 0);
+        self.run.env = None;
+        self.run.budget.next_slot();
         // Slots keep to the clock, but one that follows a long stall is not cut short by much.
         let slot = Duration::from_millis(head.params.slot_ms);
         self.run.seal_at = (self.run.seal_at + slot).max(now + slot * 9 / 10);
@@ -168,11 +169,11 @@ impl Term {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) -> usize {
+        let Some(limits) = self.limits(head, FRAME_TIME, Order::Free, now) else { return 0 };
         let mut offer = self.pool.offer();
-        let limits = self.limits(head, FRAME_TIME, Order::Free);
         let outcome = executor.execute(&head.view, env, &offer.transactions, limits, false);
         effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));
-        let Outcome { batch, left_out } = outcome;
+        let Outcome { batch, left_out, load } = outcome;
         let settle = || self.pool.settle(offer, left_out, now);
         let settled = if batch.transactions.is_empty() {
             settle()
@@ -186,7 +187,7 @@ impl Term {
             Stage::BeforeExecution.record(now - pending.arrived);
         }
         if !settled.included.is_empty() {
-            self.issue(batch, settled.included, now, effects);
+            self.issue(head, (batch, load), settled.included, now, effects);
         }
         for (pending, refusal) in settled.refused {
             self.outbox.refuse(pending, refusal);
@@ -204,20 +205,22 @@ impl Term {
         dealt_with
     }
 
-    pub(super) fn limits(&self, head: &Head, time: Duration, order: Order) -> Limits {
-        Limits { gas: head.params.slot_gas_limit.saturating_sub(self.run.gas_used), time, order }
+    /// `None` while the slot has no room for a frame.
+    pub(super) fn limits(&self, head: &Head, time: Duration, order: Order, now: Instant) -> Option<Limits> {
+        let until_seal = self.run.seal_at.saturating_duration_since(now);
+        Some(Limits { time, order, ..self.run.budget.limits(&head.params, head.tip.record(), until_seal)? })
     }
 
     /// The view must have the batch's changes.
     pub(super) fn issue(
         &mut self,
-        batch: Batch,
+        head: &Head,
+        (batch, load): (Batch, Load),
         included: Vec<Pending>,
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
-        self.run.gas_used +=
-            batch.transactions.iter().map(|included| included.executed.gas_used).sum::<u64>();
+        self.run.budget.spend(&batch, load, &head.view);
         let id = self.outbox.issue(included, now);
         effects.push(Effect::Publish(Job::Frame { id, batch, redo_cursor: self.run.redo_cursor }));
     }

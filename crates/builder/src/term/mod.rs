@@ -8,6 +8,7 @@ mod redo;
 
 use crate::{
     admission::Admission,
+    budget::Budget,
     effect::{Effect, RunStart},
     head::Head,
     outbox::Outbox,
@@ -44,7 +45,7 @@ pub struct Term {
 struct Run {
     /// `None` between a seal and the publisher's word on which slot that opened.
     env: Option<SlotEnv>,
-    gas_used: u64,
+    budget: Budget,
     redo: Option<Redoing>,
     redo_cursor: u64,
     seal_at: Instant,
@@ -70,12 +71,19 @@ impl Run {
             cursor: head.redo_cursor,
             redo,
         });
+        let budget = Budget::after(head.tip.record());
+        // A slot that another builder may have filled ends now, so that nobody waits for room.
+        let may_continue = budget.is_ample(&head.params, head.tip.record());
         let run = Self {
             env: Some(head.tip.env().clone()),
-            gas_used: head.tip.gas_used(),
+            budget,
             redo: redo.as_ref().map(|start| Redoing::new(start, now)),
             redo_cursor: head.redo_cursor,
-            seal_at: head.opened + Duration::from_millis(head.params.slot_ms),
+            seal_at: if may_continue {
+                head.opened + Duration::from_millis(head.params.slot_ms)
+            } else {
+                now
+            },
             frame_at: now,
             rested_at: now,
             stalled: false,

@@ -116,10 +116,15 @@ impl Term {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
-        let limits = self.limits(head, FRAME_TIME, Order::Strict);
+        let limits = self.limits(head, FRAME_TIME, Order::Strict, now);
         let Some(Redoing { queue, passed, retry_at, moved_at, .. }) = &mut self.run.redo else { return };
+        let Some(limits) = limits else {
+            (*passed, *retry_at) = (0, Some(now + RETRY_GAP));
+            return;
+        };
         let mut offer = queue.offer();
         let outcome = executor.execute(&head.view, env, &offer, limits, queue.after_invalid_record);
+        let load = outcome.load;
         let (batch, missing) = queue.settle(&mut offer, outcome);
         effects.push(Effect::Free(Box::new(offer)));
         missing.into_iter().for_each(|key| head.cold.want(key, None, now));
@@ -131,7 +136,7 @@ impl Term {
             *moved_at = now;
             metrics::counter!("flotilla_builder_redone_total").increment(moved);
             head.view.apply(changes(&batch));
-            self.issue(batch, Vec::new(), now, effects);
+            self.issue(head, (batch, load), Vec::new(), now, effects);
             self.pool.redo_reached(self.run.redo_cursor);
         }
         if is_finished {

@@ -5,7 +5,7 @@ use super::{
     system::{Failure, Frame},
 };
 use alloy_primitives::{Address, Bytes, U256};
-use flotilla_protocol::{CallKind, CallOutcome, CallRequest, CallResponse, Chain};
+use flotilla_protocol::{CallKind, CallOutcome, CallRequest, CallResponse, Chain, Rules};
 use revm::{
     bytecode::Bytecode,
     context::JournalTr,
@@ -32,15 +32,16 @@ pub struct Crossing {
     pub input: Bytes,
 }
 
-fn data_gas(data: &[u8]) -> u64 {
-    8 * data.len().saturating_sub(1024) as u64
+fn data_gas(rules: Rules, data: &[u8]) -> u64 {
+    let length = data.len() as u64;
+    if rules == Rules::V1 { 8 * length.saturating_sub(1024) } else { 16 * length.saturating_sub(132) }
 }
 
 impl Network {
     pub(super) fn cross(&mut self, frame: &mut Frame, crossing: Crossing) -> Result<Bytes, Failure> {
         let Crossing { far, kind, caller, to, value, ref input } = crossing;
         // 1.
-        frame.pay(data_gas(input))?;
+        frame.pay(data_gas(self.rules, input))?;
         if far == frame.chain {
             return self.all_or_nothing(frame, &crossing);
         }
@@ -131,7 +132,7 @@ impl Network {
             frame.gas.erase_cost(result.gas.remaining());
         }
         // 7.
-        frame.pay(data_gas(&output))?;
+        frame.pay(data_gas(self.rules, &output))?;
         if !result.result.is_ok() {
             return Err(Failure::Revert(output));
         }

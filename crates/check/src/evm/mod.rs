@@ -12,10 +12,10 @@ mod system;
 
 use crate::state::ChainState;
 use alloy_consensus::Transaction as _;
-use alloy_primitives::{Address, U256};
+use alloy_primitives::{Address, Bytes, U256};
 use chain::{ChainContext, ChainEvm, CoinFlow, Common, SharedJournal};
 use flotilla_protocol::{
-    Chain, ChainSet, Executed, Log, Params, SYSTEM_ADDRESS, SlotEnv, Transaction, TxContext,
+    Chain, ChainSet, Executed, Log, Params, Rules, SYSTEM_ADDRESS, SlotEnv, Transaction, TxContext, codec,
 };
 use revm::{
     context::{
@@ -35,6 +35,7 @@ type Invalid = EVMError<Infallible>;
 /// Every chain of the network.
 pub struct Network {
     params: Params,
+    rules: Rules,
     chains: Vec<ChainEvm>,
     journal: SharedJournal,
     /// Interpreters to use again.
@@ -69,6 +70,7 @@ impl Network {
         let common = Common::default();
         Self {
             params: params.clone(),
+            rules: slot.rules,
             chains: states
                 .map(|state| chain::new_evm(state, slot.clone(), block.clone(), common.clone()))
                 .collect(),
@@ -123,7 +125,7 @@ impl Network {
         let executed = Executed {
             context: TxContext { hash, signer, home, declared, gas_price, success },
             gas_used,
-            output: result.into_output().unwrap_or_default(),
+            output: self.recorded(result.into_output().unwrap_or_default()),
             logs,
             journal: self.journal.borrow_mut().take(),
         };
@@ -131,6 +133,17 @@ impl Network {
             executed,
             destroyed: if flow.self_destructed { flow.removed - fee } else { U256::ZERO },
         })
+    }
+
+    /// A transaction's output as "Records" in `docs/formats.md` has it.
+    fn recorded(&self, output: Bytes) -> Bytes {
+        if self.rules == Rules::V1 || output.len() < 1_024 {
+            return output;
+        }
+        let mut kept = output[..984].to_vec();
+        kept.extend((output.len() as u64).to_be_bytes());
+        kept.extend(codec::hash_bytes(&output));
+        kept.into()
     }
 
     /// revm's own steps at home, with [`Self::run_frame`] in place of its frame loop.

@@ -9,7 +9,7 @@ use alloy_eips::eip2930::{AccessList, AccessListItem};
 use alloy_primitives::{Bytes, TxKind, U256};
 use alloy_sol_types::{Revert, SolCall, SolError};
 use flotilla_protocol::{
-    CallOutcome, ChainSet, Executed, SYSTEM_ADDRESS, Transaction,
+    CallOutcome, ChainSet, Executed, Rules, SYSTEM_ADDRESS, Transaction,
     genesis::{Genesis, GenesisAccount},
 };
 use rand::{SeedableRng, rngs::StdRng};
@@ -36,6 +36,7 @@ const RULES: &[&str] = &[
     "a refund that crosses",
     "input over 1,024 bytes",
     "output over 1,024 bytes",
+    "an output that is abridged",
     "too little gas for the far chain",
     "far reads and writes",
     "far logs",
@@ -84,7 +85,7 @@ fn a_home_leg_that_cannot_pay_for_its_output_undoes_its_crossings_before_the_ear
     let at_home = leg(1, contract(0), input.into());
     let legs = vec![at_home.clone(), at_home, leg(2, contract(1), Bytes::new())];
     let (to, input) = (SYSTEM_ADDRESS.into(), IChains::runCall { legs }.abi_encode().into());
-    let fields = TxEip1559 { to, input, gas_limit: 600_000, ..network.blank(Signer(0), chain(1)) };
+    let fields = TxEip1559 { to, input, gas_limit: 1_200_000, ..network.blank(Signer(0), chain(1)) };
     let executed = network.frame(vec![Signer(0).sign(fields)]);
     let undone: Vec<_> = executed[0].journal.iter().map(|call| call.undone).collect();
     assert_eq!(undone, [Some(6), Some(5)]);
@@ -92,9 +93,13 @@ fn a_home_leg_that_cannot_pay_for_its_output_undoes_its_crossings_before_the_ear
     crate::assert_finds(&network.check(None), &[]);
 }
 
-fn compare_one_network(seed: u64) -> BTreeSet<String> {
+fn compare_one_network(seed: u64) -> impl Iterator<Item = String> {
+    [Rules::V1, Rules::V2].into_iter().flat_map(move |rules| compare_under(rules, seed))
+}
+
+fn compare_under(rules: Rules, seed: u64) -> BTreeSet<String> {
     let mut dice = Dice(StdRng::seed_from_u64(seed));
-    let mut network = Network::new(genesis(&mut dice));
+    let mut network = Network::under(rules, genesis(&mut dice));
     let mut reached = BTreeSet::new();
     for _ in 0..4 {
         for _ in 0..5 {
@@ -176,6 +181,7 @@ fn note_rules(executed: &Executed, reached: &mut BTreeSet<String>) {
         reached.extend(IChains::UnknownChain::abi_decode(output).map(|_| "UnknownChain".into()));
         reached.extend(IChains::UndeclaredChain::abi_decode(output).map(|_| "UndeclaredChain".into()));
     }
+    reached.extend((executed.output.len() == 1024).then(|| "an output that is abridged".into()));
     for call in &executed.journal {
         let (request, response) = (&call.request, &call.response);
         let succeeded = response.outcome == CallOutcome::Success;

@@ -11,7 +11,7 @@ use flotilla_check::{Evidence, FinalSlot, Findings, Method, Source, SourceError}
 use flotilla_machine::{Env, Machine, Overlay};
 pub use flotilla_machine::{IChains, proxy_of};
 use flotilla_protocol::{
-    Batch, Chain, Executed, Included, Key, Params, Part, Record, RecordHeader, Slot, StateReader,
+    Batch, Chain, Executed, Included, Key, Params, Part, Record, RecordHeader, Rules, Slot, StateReader,
     Transaction, Value,
     cluster::{NodeSpec, Role},
     genesis::{Genesis, GenesisAccount},
@@ -84,7 +84,11 @@ pub struct Network {
 
 impl Network {
     pub fn new(genesis: Genesis) -> Self {
-        let params = Params { chains: CHAINS, ..Params::default() };
+        Self::under(Rules::NEWEST, genesis)
+    }
+
+    pub fn under(rules: Rules, genesis: Genesis) -> Self {
+        let params = Params { chains: CHAINS, rules, ..Params::default() };
         let state = params.all_chains().iter().map(|chain| (chain, genesis.state(chain))).collect();
         let open = Self::open_after(&RecordHeader::genesis(&params));
         let mut this =

@@ -5,13 +5,14 @@
 mod changes;
 
 use crate::{
+    Load,
     facts::Facts,
     place::{Mark, Place},
-    program::{Field, Found, Program, Registers},
+    program::{self, Field, Found, Program, Registers},
 };
 use alloy_primitives::{U256, keccak256};
 use flotilla_machine::{Access, Tip};
-use flotilla_protocol::{Account, Chain, Key, MAX_CHAINS, StateReader, Value};
+use flotilla_protocol::{Account, Chain, Key, MAX_CHAINS, StateReader, Value, weight};
 use hashbrown::HashTable;
 
 /// A worker's, or a place among the cells' own.
@@ -52,6 +53,8 @@ pub struct Cells<'c> {
     found: Vec<Found>,
     values: Vec<Value>,
     by_chain: Vec<Vec<u32>>,
+    /// What code adds to the load of the cells themselves.
+    code: Load,
 }
 
 /// The cells over the state from before the call.
@@ -72,7 +75,14 @@ impl<'c> Cells<'c> {
             found: Vec::new(),
             values: Vec::with_capacity(cells / 4),
             by_chain: vec![Vec::new(); MAX_CHAINS.into()],
+            code: Load::default(),
         }
+    }
+
+    /// Of the changes so far.
+    #[inline]
+    pub fn load(&self) -> Load {
+        Load { weight: self.cells.len() as u64 * weight::KEY, code_bytes: 0 } + self.code
     }
 
     #[inline]
@@ -103,7 +113,9 @@ impl<'c> Cells<'c> {
     /// Applies a transaction that the machine ran, apart from its tip.
     pub fn commit_plain(&mut self, access: &Access) {
         for touch in &access.touches {
+            let known = self.cells.len();
             let cell = self.open(&Place::new(touch.chain, touch.key), &touch.before);
+            self.code = self.code + Load::of_code(touch, self.cells.len() > known);
             touch.after.iter().for_each(|after| self.set(cell, after.clone()));
         }
     }
@@ -112,7 +124,7 @@ impl<'c> Cells<'c> {
     pub fn borrow(&mut self, program: &Program, found: &'c [Found], marks: &[Mark], slots: &mut [Slot]) {
         for (((found, mark), slot), access) in found.iter().zip(marks).zip(slots).zip(&program.accesses) {
             let cell = *slot.get_or_insert_with(|| self.add(*mark, Held::Lent(found)));
-            self.cells[cell as usize].with_code |= access.with_code;
+            self.note_code(cell, access);
         }
     }
 
@@ -120,7 +132,7 @@ impl<'c> Cells<'c> {
     pub fn copy(&mut self, program: &Program, found: &[Found], slots: &mut [Slot]) {
         for ((found, slot), access) in found.iter().zip(slots).zip(&program.accesses) {
             let cell = *slot.insert(self.open(&found.place, &found.value));
-            self.cells[cell as usize].with_code |= access.with_code;
+            self.note_code(cell, access);
         }
     }
 
@@ -157,6 +169,14 @@ impl<'c> Cells<'c> {
         self.set(cell, tip.credit(self.now(cell)));
     }
 
+    /// Code that a program stands for has no cell, but the changes list it.
+    #[inline]
+    fn note_code(&mut self, cell: u32, access: &program::Access) {
+        if access.with_code && !std::mem::replace(&mut self.cells[cell as usize].with_code, true) {
+            self.code = self.code + Load { weight: weight::KEY, code_bytes: access.code_bytes.into() };
+        }
+    }
+
     #[inline]
     fn first(&self, cell: u32) -> &Found {
         self.cells[cell as usize].first.get(&self.found)
@@ -179,6 +199,7 @@ impl<'c> Cells<'c> {
         if account.code_hash.is_none() {
             let code = code.to_be_bytes_trimmed_vec();
             let hash = keccak256(&code);
+            self.code = self.code + Load { weight: code.len() as u64, code_bytes: code.len() as u64 };
             self.set(cell, Value::account(Account { nonce: 1, code_hash: Some(hash), ..account }));
             let cell = self.open(&Place::new(self.first(cell).place.chain, Key::Code(hash)), &Value::Absent);
             self.set(cell, Value::Code(code.into()));

@@ -13,7 +13,7 @@ use crate::{
 use alloy_consensus::Transaction as _;
 use alloy_primitives::U256;
 use flotilla_machine::{Env, Machine, Outcome};
-use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction, Value};
+use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction, Value, weight};
 use std::{
     hint::black_box,
     mem::take,
@@ -79,6 +79,8 @@ pub enum Guess<'a> {
 #[repr(C)]
 pub struct Run<'a> {
     pub path: PathId,
+    /// Of its entries.
+    pub weight: u64,
     /// Its part of [`Findings::found`].
     pub found: Range<usize>,
     /// `None` if the sender may not send it yet, or if it opens a proxy.
@@ -171,7 +173,8 @@ impl<'a, S: StateReader> Setting<'a, S> {
             .or(Err(None))?
         {
             Walk::Arrived(path) => {
-                let Path { program, slice, .. } = self.library.path(path);
+                let Path { program, slice, weight: effects, .. } = self.library.path(path);
+                let weight = effects + weight::signed(transaction.raw.len());
                 let (mut carried, own, values) =
                     (spare_carried.pop().unwrap_or_default(), &found[start..], drafted.len());
                 slice.save(regs, &mut carried);
@@ -180,7 +183,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
                     .then(|| program.effects.draft(&facts, regs, own, drafted))
                     .flatten()
                     .map(|gas_used| Draft { values, gas_used, tip: facts.tip(gas_used) });
-                Ok(Guess::Program(Run { path, found: start..found.len(), draft, carried, facts }))
+                Ok(Guess::Program(Run { path, weight, found: start..found.len(), draft, carried, facts }))
             }
             Walk::Missing(keys) => Ok(Guess::Missing(keys)),
             Walk::DeadEnd(fork) => Err(Some(fork)),

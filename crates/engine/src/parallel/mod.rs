@@ -21,7 +21,7 @@ use call::{Call, Chunk};
 use commit::{Buffers, Committer, Notes};
 use crew::Crew;
 use flotilla_machine::Env;
-use flotilla_protocol::{Batch, ChainSet, StateReader, Transaction};
+use flotilla_protocol::{Batch, ChainSet, Rules, StateReader, Transaction};
 use guess::{Scratch, Setting};
 use learner::{Failure, Learned, Learner, Lesson};
 use parking_lot::Mutex;
@@ -51,7 +51,7 @@ pub struct Parallel {
     pub stats: Stats,
 }
 
-type Constants = (ChainSet, Address, [u64; 3]);
+type Constants = (Rules, ChainSet, Address, [u64; 3]);
 
 impl Parallel {
     pub fn start(options: Options) -> io::Result<Self> {
@@ -101,7 +101,8 @@ impl Parallel {
         limits: Limits,
     ) -> Outcome {
         let roll = Roll::new(limits);
-        let constants = Some((env.chains, env.coinbase, [env.base_fee, env.gas_limit, env.chain_id_base]));
+        let constants =
+            Some((env.rules, env.chains, env.coinbase, [env.base_fee, env.gas_limit, env.chain_id_base]));
         if std::mem::replace(&mut self.constants, constants) != constants {
             self.library.clear();
         }
@@ -143,6 +144,6 @@ impl Parallel {
                 });
             }
         }
-        Outcome { batch, left_out: roll.into_left_out() }
+        roll.into_outcome(batch)
     }
 }

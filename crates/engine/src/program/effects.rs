@@ -4,7 +4,7 @@ use super::{Arena, Field, Found, Reg, Registers, Template};
 use crate::facts::Facts;
 use flotilla_protocol::{
     Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, Executed, Log,
-    StorageAccess, Tick, TxContext, Value,
+    StorageAccess, Tick, TxContext, Value, kept_output, weight,
 };
 
 #[derive(Clone)]
@@ -158,8 +158,19 @@ impl Effects {
         facts.gas_used(self.ending.spent(regs), self.ending.refund(regs))
     }
 
+    /// At least [`weight::entries`] of what [`Self::executed`] gives, apart from the signed bytes.
+    pub fn weight(&self) -> u64 {
+        let logs = self.logs.iter().map(|log| weight::log(log.topics.len(), log.data.len()));
+        let calls = self.journal.iter().map(|CallShape { input, ending, reads, writes, .. }| {
+            weight::call(input.len() + ending.output.len(), reads.len() + writes.len())
+        });
+        weight::home(self.ending.output.len())
+            + weight::guests(self.journal.len())
+            + logs.chain(calls).sum::<u64>()
+    }
+
     pub fn executed(&self, facts: &Facts, regs: &Registers, arena: &mut Arena) -> Executed {
-        let output = self.ending.output.to_bytes(regs, facts.calldata, arena);
+        let output = kept_output(facts.env.rules, self.ending.output.to_bytes(regs, facts.calldata, arena));
         let mut log = |log: &LogShape| Log {
             address: regs.address(log.address),
             topics: log.topics.iter().map(|topic| regs[*topic].into()).collect(),

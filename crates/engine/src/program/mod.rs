@@ -61,6 +61,8 @@ pub struct Access {
     pub slot: Option<Reg>,
     /// Whether the account's code is read too.
     pub with_code: bool,
+    /// How long that code is. A guard pins its hash.
+    pub code_bytes: u32,
 }
 
 impl Access {

@@ -76,6 +76,10 @@ impl Template {
         self.patches.is_empty().then_some(&self.base)
     }
 
+    pub fn len(&self) -> usize {
+        self.base.len()
+    }
+
     /// How much memory it takes.
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + self.base.len() + size_of_val(&self.patches[..])

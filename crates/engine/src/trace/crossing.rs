@@ -138,7 +138,7 @@ impl Tracer<'_> {
         kind: CallKind,
         target: &Target,
     ) -> RequestShape {
-        meter.charge(gas::data(target.data.len()));
+        meter.charge(gas::data(self.facts.env.rules, target.data.len()));
         RequestShape {
             kind,
             from_chain: message.chain,
@@ -195,7 +195,7 @@ impl Tracer<'_> {
             let ending = tracer.call(&message, &callee)?;
             meter.absorb(&mut tracer.graph, &ending.meter);
             meter.discount(callee.stipend);
-            meter.charge(gas::data(ending.output.len()));
+            meter.charge(gas::data(tracer.facts.env.rules, ending.output.len()));
             tracer.end(ending.outcome, ending.output, meter)
         })
     }

@@ -64,7 +64,7 @@ impl Tracer<'_> {
     }
 
     pub(super) fn account(&mut self, chain: Reg, address: Reg) -> Result<AccessId, Unsupported> {
-        self.access(Access { chain, address, slot: None, with_code: false })
+        self.access(Access { chain, address, slot: None, with_code: false, code_bytes: 0 })
     }
 
     /// Reads an account and warms it at no cost.
@@ -112,8 +112,10 @@ impl Tracer<'_> {
             };
         }
         let accessed = &mut self.accessed[usize::from(account)];
-        accessed.access.with_code = true;
-        Ok(self.state.get(accessed.chain, &Key::Code(hash.into())).ok_or(Unsupported::Unread)?.as_code())
+        let code =
+            self.state.get(accessed.chain, &Key::Code(hash.into())).ok_or(Unsupported::Unread)?.as_code();
+        (accessed.access.with_code, accessed.access.code_bytes) = (true, code.len() as u32);
+        Ok(code)
     }
 
     fn observe(&mut self, id: AccessId, field: Field) -> Reg {
@@ -250,6 +252,7 @@ impl Tracer<'_> {
             address: message.target,
             slot: Some(slot),
             with_code: false,
+            code_bytes: 0,
         })
     }
 

@@ -9,8 +9,8 @@ use alloy_primitives::{Address, Signature, TxKind, U256, keccak256};
 use flotilla_engine::{Engine, Limits, Options, Outcome};
 use flotilla_machine::MemoryState;
 use flotilla_protocol::{
-    Account, Batch, Chain, Key, Params, RecordHeader, SYSTEM_ADDRESS, SlotEnv, Transaction, Value,
-    genesis::Genesis,
+    Account, Batch, Chain, EntryKind, Key, Params, Part, RecordHeader, SYSTEM_ADDRESS, SlotEnv, Transaction,
+    Value, genesis::Genesis, weight,
 };
 use std::{collections::HashMap, num::NonZeroUsize, sync::Arc};
 
@@ -85,6 +85,39 @@ fn assert_encodes_like_its_parts(batch: &Batch) {
     );
 }
 
+/// What a reader counts against its limit on a part.
+pub fn unpacked_bytes(Part { changes, entries, .. }: &Part) -> u64 {
+    let mut items = entries.len() + changes.keys().count();
+    let mut bytes: usize = changes.writes.iter().map(|(_, value)| value.as_code().len()).sum();
+    for entry in entries {
+        if let EntryKind::Home { raw, output, .. } = &entry.kind {
+            bytes += raw.len() + output.len();
+        }
+        for log in &entry.logs {
+            (items, bytes) = (items + 1 + log.topics.len(), bytes + log.data.len());
+        }
+        for call in &entry.calls {
+            items += 1 + call.effects.reads.len() + call.effects.writes.len();
+            bytes += call.request.input.len() + call.response.output.len();
+        }
+    }
+    (bytes + 32 * items) as u64
+}
+
+/// `state` must have the batch's changes.
+fn assert_load_covers_parts(Outcome { batch, load, .. }: &Outcome, state: &MemoryState) {
+    let (mut stored, mut unpacked, mut keys, mut code) = (0, 0, 0, 0);
+    for part in batch.clone().into_parts(0) {
+        stored += u64::from(part.encode().0.bytes);
+        unpacked += unpacked_bytes(&part);
+        keys += part.changes.keys().count() as u64;
+        let codes = part.changes.keys().filter(|key| matches!(key, Key::Code(_)));
+        code += codes.map(|key| state.value(part.chain, key).as_code().len() as u64).sum::<u64>();
+    }
+    assert!(stored.max(unpacked) <= weight::most_bytes(load.weight), "{stored} and {unpacked} for {load:?}");
+    assert!(keys * weight::KEY <= load.weight && code <= load.code_bytes, "{keys} and {code} for {load:?}");
+}
+
 impl Duel {
     /// Sixteen users are rich on every chain.
     pub fn new() -> Self {
@@ -132,7 +165,9 @@ impl Duel {
         }
         assert_encodes_like_its_parts(&parallel.batch);
         self.apply(&serial.batch);
-        difference(&parallel, &serial).map_or(Ok(serial), Err)
+        difference(&parallel, &serial).map_or(Ok(()), Err)?;
+        [&parallel, &serial].into_iter().for_each(|outcome| assert_load_covers_parts(outcome, &self.state));
+        Ok(serial)
     }
 
     pub fn frame(&mut self, offer: &[Arc<Transaction>]) -> Outcome {

@@ -4,9 +4,11 @@
 #[path = "../../../machine/tests/machine/asm.rs"]
 mod asm;
 mod duel;
+mod heavy;
 mod market;
 mod random;
 
+mod budgets;
 mod ethereum;
 mod isolation;
 mod leaving_out;

@@ -6,7 +6,7 @@ use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{B256, U256};
 use alloy_sol_types::SolCall;
 use flotilla_machine::{CallFrame, IChains};
-use flotilla_protocol::SYSTEM_ADDRESS;
+use flotilla_protocol::{Rules, SYSTEM_ADDRESS, codec};
 
 /// The frames of a contract that makes these calls to the system contract.
 fn frames(network: &mut Network, calls: &[(u64, Vec<u8>)]) -> Vec<CallFrame> {
@@ -35,8 +35,8 @@ fn each_function_costs_what_is_documented() {
         ((0, call_on(B, Y, &[])), 2_600 + 100),
         ((1, call_on(B, Y, &[])), 2_600 + 100 + 9_000 + 25_000 - 2_300),
         ((1, call_on(B, Y, &[])), 2_600 + 100 + 9_000 - 2_300),
-        ((0, call_on(B, Y, &[0; 1_024])), 2_600 + 100),
-        ((0, call_on(B, Y, &[0; 1_034])), 2_600 + 100 + 80),
+        ((0, call_on(B, Y, &[0; 132])), 2_600 + 100),
+        ((0, call_on(B, Y, &[0; 142])), 2_600 + 100 + 160),
     ];
     let (calls, costs): (Vec<_>, Vec<u64>) = cases.into_iter().unzip();
     assert_eq!(Vec::from_iter(frames(&mut Network::new(), &calls).iter().map(|frame| frame.gas_used)), costs);
@@ -60,7 +60,34 @@ fn long_output_is_paid_for_or_the_call_fails() {
     let starved = network.send(TxEip1559 { gas_limit: 400_000, ..tx.clone() });
     assert!(!starved.context.success && starved.journal[0].response.output.is_empty());
     let paid = network.send(TxEip1559 { nonce: 1, ..tx });
-    assert!(paid.context.success && paid.gas_used > 8 * (50_000 - 1_024));
+    assert!(paid.context.success && paid.gas_used > 16 * (50_000 - 132));
+}
+
+#[test]
+fn the_first_rules_keep_their_data_cost() {
+    let mut network = Network::new();
+    network.env.rules = Rules::V1;
+    let calls = [0, 1_024, 1_034].map(|bytes| (0, read_on(B, Y, &vec![0; bytes])));
+    let costs = Vec::from_iter(frames(&mut network, &calls).iter().map(|frame| frame.gas_used));
+    assert_eq!(costs[1..], [2_600 + 100, 2_600 + 100 + 80]);
+}
+
+#[test]
+fn a_record_keeps_only_the_start_length_and_hash_of_a_long_output() {
+    for (ending, bytes) in [(RETURN, 1_023), (RETURN, 1_024), (RETURN, 60_000), (REVERT, 60_000)] {
+        let mut whole = vec![0; bytes];
+        (whole[0], whole[bytes - 1]) = (7, 9);
+        let mark = |at: usize| asm().push(whole[at].into()).push(at as u64).ops(&[MSTORE8]);
+        let [old, new] = [Rules::V1, Rules::V2].map(|rules| {
+            let mut network = Network::new();
+            network.env.rules = rules;
+            network.deploy(A, X, mark(0).then(mark(bytes - 1)).push(bytes as u64).ops(&[PUSH0, ending]));
+            network.call(X, &[], &[])
+        });
+        assert_eq!((&old.output[..], old.gas_used), (&whole[..], new.gas_used));
+        let abridged = [&whole[..984], &(bytes as u64).to_be_bytes(), &codec::hash_bytes(&whole).0].concat();
+        assert_eq!(new.output, if bytes < 1_024 { whole } else { abridged });
+    }
 }
 
 #[test]

@@ -87,7 +87,8 @@ proptest! {
             let executed = network.include(&transaction).executed;
             prop_assert_eq!(executed.context.success, expected.is_success());
             prop_assert_eq!(executed.gas_used, expected.tx_gas_used());
-            prop_assert_eq!(&executed.output, &expected.output().cloned().unwrap_or_default());
+            let output = expected.output().cloned().unwrap_or_default();
+            prop_assert_eq!(&executed.output, &flotilla_protocol::kept_output(network.env.rules, output));
             let logs = executed.logs.iter().map(|(_, log)| (log.address, &log.topics[..], &log.data));
             let expected_logs = expected.logs().iter().map(|log| (log.address, log.topics(), &log.data.data));
             prop_assert_eq!(Vec::from_iter(logs), Vec::from_iter(expected_logs));

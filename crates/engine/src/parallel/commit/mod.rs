@@ -20,7 +20,7 @@ use crate::{
     roll::Roll,
 };
 use flotilla_machine::{Access, Outcome, Tip};
-use flotilla_protocol::{Key, MAX_CHAINS, StateReader, Transaction};
+use flotilla_protocol::{Key, MAX_CHAINS, StateReader, Transaction, weight};
 use foldhash::{HashMap, HashSet};
 use std::{sync::Arc, time::Instant};
 
@@ -132,7 +132,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
             Guess::Plain(outcome, _) => {
                 if self.stale_places(outcome).next().is_none() && self.nonce_is_next(transaction) {
                     self.stats.speculated += 1;
-                    return self.commit_plain(outcome);
+                    return self.commit_plain(transaction, outcome);
                 }
                 contended(self.stale_places(outcome))
             }
@@ -232,7 +232,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         let state = Current(&self.cells, self.setting.state);
         let outcome = plain::execute(&mut scratch.machine, self.setting.env, &state, transaction)?;
         self.stats.serial += 1;
-        self.commit_plain(&outcome)?;
+        self.commit_plain(transaction, &outcome)?;
         *guess = Guess::Plain(Box::new(outcome), fork);
         Ok(())
     }
@@ -248,7 +248,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         match self.aside.advance(self.setting.env, &state, transaction) {
             Progress::Done(outcome) => {
                 self.stats.aside += 1;
-                self.commit_plain(&outcome)?;
+                self.commit_plain(transaction, &outcome)?;
                 *guess = Guess::Plain(outcome, fork);
                 Ok(true)
             }
@@ -271,8 +271,9 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         sender.is_none_or(|sender| sender.as_account().nonce == transaction.nonce())
     }
 
-    fn commit_plain(&mut self, outcome: &Outcome) -> Result<(), LeftOut> {
-        self.commit(outcome.executed.gas_used, outcome.access.tip, |cells, _| {
+    fn commit_plain(&mut self, transaction: &Transaction, outcome: &Outcome) -> Result<(), LeftOut> {
+        let weight = weight::entries(transaction, &outcome.executed);
+        self.commit(outcome.executed.gas_used, weight, outcome.access.tip, |cells, _| {
             cells.commit_plain(&outcome.access)
         })
     }
@@ -280,6 +281,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
     fn commit(
         &mut self,
         gas_used: u64,
+        weight: u64,
         tip: Option<Tip>,
         write: impl FnOnce(&mut Cells<'c>, &mut [Slot]),
     ) -> Result<(), LeftOut> {
@@ -298,7 +300,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         } else {
             write(&mut self.cells, slots);
         }
-        self.roll.include(gas_used);
+        self.roll.include(gas_used, weight, self.cells.load());
         Ok(())
     }
 }

@@ -100,7 +100,7 @@ impl<'c, S: StateReader> Committer<'c, '_, S> {
     ) -> Result<(), LeftOut> {
         let program = &self.setting.library.path(run.path).program;
         let marks = &findings.marks[run.found.clone()];
-        self.commit(draft.gas_used, self.tip(marks[0].chain(), draft.tip), |cells, slots| {
+        self.commit(draft.gas_used, run.weight, self.tip(marks[0].chain(), draft.tip), |cells, slots| {
             cells.borrow(program, &findings.found[run.found.clone()], marks, slots);
             cells.commit_draft(program, &findings.drafted[draft.values..], slots);
         })
@@ -115,10 +115,15 @@ impl<'c, S: StateReader> Committer<'c, '_, S> {
     ) -> Result<(), LeftOut> {
         let program = &self.setting.library.path(run.path).program;
         let gas_used = program.effects.gas_used(&run.facts, &scratch.regs);
-        self.commit(gas_used, self.tip(run.facts.context.home, run.facts.tip(gas_used)), |cells, slots| {
-            open(cells, program, slots);
-            cells.commit_program(program, &run.facts, &scratch.regs, gas_used, slots);
-        })
+        self.commit(
+            gas_used,
+            run.weight,
+            self.tip(run.facts.context.home, run.facts.tip(gas_used)),
+            |cells, slots| {
+                open(cells, program, slots);
+                cells.commit_program(program, &run.facts, &scratch.regs, gas_used, slots);
+            },
+        )
     }
 
     fn tip(&self, chain: Chain, amount: U256) -> Option<Tip> {

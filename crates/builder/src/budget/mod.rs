@@ -1,0 +1,115 @@
+//! What the open slot has room for. Every frame, of new work or of a redo, gets its limits here. No I/O.
+//!
+//! Half of each budget is open from the start of a slot, and the rest opens evenly until its seal. So traffic that
+//! could fill a slot at once is slowed, and the pool's other lines keep their turns.
+
+use flotilla_engine::{Limits, Load, Order};
+use flotilla_protocol::{
+    Batch, Chain, FRAME_CODE_BYTES, FRAME_WEIGHT, Key, MAX_BLOCK_BYTES, MAX_CODE_BYTES_PER_GAS,
+    MAX_FRAME_GAS, MAX_FRAME_OVERHEAD, MAX_SLOT_CODE_BYTES, MAX_SLOT_WEIGHT, MAX_TX_CHAIN_WEIGHT,
+    MAX_TX_CODE_BYTES, MAX_TX_WEIGHT, MAX_WEIGHT_PER_GAS, Params, RecordHeader, Slot, StateReader, weight,
+};
+use foldhash::HashSet;
+use std::time::Duration;
+
+/// Everyone waits while a budget is overdrawn. So when the heaviest transaction would overdraw one, those that ask
+/// for more gas than this wait instead.
+const LIGHT_GAS: u64 = 1_000_000;
+
+/// What the slot's frames have used, committed or not.
+#[derive(Default)]
+pub struct Budget {
+    slot: Slot,
+    gas: u64,
+    load: Load,
+    /// The slot's weight before each frame.
+    weights: Vec<u64>,
+    codes: HashSet<(Chain, Key)>,
+}
+
+impl Budget {
+    /// The log does not say what another builder's frames have used, so they count as the most that they could.
+    pub fn after(committed: &RecordHeader) -> Self {
+        let gas = committed.gas_used();
+        let frames = u64::from(committed.frames) * MAX_FRAME_OVERHEAD;
+        let weight = gas.saturating_mul(MAX_WEIGHT_PER_GAS).saturating_add(frames);
+        let load = Load { weight, code_bytes: gas.saturating_mul(MAX_CODE_BYTES_PER_GAS) };
+        Self {
+            slot: committed.slot(),
+            gas,
+            load,
+            weights: vec![0; committed.frames as usize],
+            ..Self::default()
+        }
+    }
+
+    pub fn next_slot(&mut self) {
+        *self = Self { slot: self.slot + 1, ..Self::default() };
+    }
+
+    /// Whether any transaction could start a frame, however early in the slot.
+    pub fn is_ample(&self, params: &Params, committed: &RecordHeader) -> bool {
+        self.limits(params, committed, Duration::MAX).is_some_and(|limits| limits.transaction_gas > LIGHT_GAS)
+    }
+
+    /// The next frame's limits, or `None` if there is no room for one yet. `committed` is the log's open slot.
+    pub fn limits(&self, params: &Params, committed: &RecordHeader, until_seal: Duration) -> Option<Limits> {
+        let left = until_seal.as_millis().min(params.slot_ms.into()) as u64;
+        let open = |most: u64, last_transaction: u64, used: u64| {
+            let usable = most - last_transaction;
+            let held_back = u128::from(usable / 2) * u128::from(left) / u128::from(params.slot_ms.max(1));
+            (usable - held_back as u64).saturating_sub(used)
+        };
+        let slot = open(MAX_SLOT_WEIGHT, MAX_TX_WEIGHT + MAX_FRAME_OVERHEAD, self.load.weight);
+        let code = open(MAX_SLOT_CODE_BYTES, MAX_TX_CODE_BYTES, self.load.code_bytes);
+        let last_in_block = weight::most_bytes(MAX_TX_CHAIN_WEIGHT + MAX_FRAME_OVERHEAD);
+        let block = weight::within(open(MAX_BLOCK_BYTES, last_in_block, self.largest_block(committed)));
+
+        let fits_any = slot >= MAX_TX_WEIGHT && block >= MAX_TX_CHAIN_WEIGHT && code >= MAX_TX_CODE_BYTES;
+        let load = Load { weight: FRAME_WEIGHT.min(slot).min(block), code_bytes: FRAME_CODE_BYTES.min(code) };
+        (load.weight > 0 && load.code_bytes > 0).then(|| Limits {
+            gas: params.slot_gas_limit.saturating_sub(self.gas).min(MAX_FRAME_GAS),
+            transaction_gas: if fits_any { u64::MAX } else { LIGHT_GAS },
+            load,
+            time: Duration::MAX,
+            order: Order::Free,
+        })
+    }
+
+    /// The most that any chain's block can hold. A frame's weight stands for its bytes until the log has it.
+    fn largest_block(&self, committed: &RecordHeader) -> u64 {
+        let (bytes, frames) = match committed.slot() == self.slot {
+            true => (committed.blocks.iter().map(|block| block.bytes).max().unwrap_or(0), committed.frames),
+            false => (0, 0),
+        };
+        let uncommitted = self.weights.get(frames as usize).map_or(0, |before| self.load.weight - before);
+        bytes + weight::most_bytes(uncommitted)
+    }
+
+    /// Counts a frame. `state` must have its changes.
+    pub fn spend(&mut self, batch: &Batch, load: Load, state: &impl StateReader) {
+        self.gas += batch.transactions.iter().map(|included| included.executed.gas_used).sum::<u64>();
+        self.weights.push(self.load.weight);
+        self.load.weight += load.weight + weight::frame(batch.dropped.len());
+
+        // Nearly every frame runs the same few contracts, and a witness holds each once.
+        let mut added = Some(0);
+        for (chain, changes) in &batch.changes {
+            // Code sorts last.
+            let is_code = |key: &&Key| matches!(key, Key::Code(_));
+            let written = changes.writes.iter().rev().map(|(key, _)| key).take_while(is_code);
+            for key in changes.reads.iter().rev().take_while(is_code).chain(written) {
+                if self.codes.insert((*chain, *key)) {
+                    added = added
+                        .zip(state.get(*chain, key))
+                        .map(|(sum, code)| sum + code.as_code().len() as u64);
+                }
+            }
+        }
+        // If the view has let some of it go, the engine's count is no less.
+        self.load.code_bytes += added.unwrap_or(load.code_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,95 @@
+//! A slot whose every frame ends in the heaviest transaction that it may.
+
+use super::*;
+use alloy_primitives::B256;
+use flotilla_machine::MemoryState;
+use flotilla_protocol::{Changes, TX_GAS_CAP, Value};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::collections::VecDeque;
+
+const CHAIN: Chain = Chain::new(1).unwrap();
+const SLOT: Duration = Duration::from_millis(2_500);
+
+fn empty_slot() -> (Params, Budget, RecordHeader) {
+    let params = Params { slot_ms: SLOT.as_millis() as u64, ..Params::default() };
+    let committed = RecordHeader::genesis(&params);
+    (params, Budget::after(&committed), committed)
+}
+
+/// Reads the contracts with these numbers, each a mebibyte long.
+fn reading(numbers: impl Iterator<Item = u64>, state: &mut MemoryState) -> Batch {
+    static CODE: [u8; 1 << 20] = [0; _];
+    let reads =
+        Vec::from_iter(numbers.map(|number| Key::Code(B256::left_padding_from(&number.to_be_bytes()))));
+    reads.iter().for_each(|key| state.set(CHAIN, *key, Value::Code((&CODE).into())));
+    Batch { changes: [(CHAIN, Changes { reads, writes: Vec::new() })].into(), ..Batch::default() }
+}
+
+#[test]
+fn no_run_of_frames_exceeds_a_budget_however_late_the_log_commits_them() {
+    for seed in 0..200 {
+        let (rng, mut state) = (&mut StdRng::seed_from_u64(seed), MemoryState::default());
+        let (params, mut budget, mut committed) = empty_slot();
+        let (compresses, reads_code, lag) = (seed % 2 == 0, seed % 3 == 0, rng.random_range(0..8));
+        let (mut in_flight, mut total, mut block, mut code) = (VecDeque::new(), 0, 0, 0);
+        for until_seal in (0..=500).rev().map(|step| SLOT * step / 500) {
+            if let Some(Limits { load: room, .. }) = budget.limits(&params, &committed, until_seal) {
+                let mut near = |most: u64| rng.random_range(most / 2..=most);
+                let last = if compresses { MAX_TX_WEIGHT } else { MAX_TX_CHAIN_WEIGHT };
+                let weight = near(room.weight + last);
+                let mib = if reads_code { near(room.code_bytes + MAX_TX_CODE_BYTES) >> 20 } else { 0 };
+                let batch = reading(code..code + mib, &mut state);
+                budget.spend(&batch, Load { weight, code_bytes: mib << 20 }, &state);
+                let bytes = if compresses { 100 } else { weight::most_bytes(weight) };
+                (total, block, code) = (total + weight, block + bytes, code + mib);
+                in_flight.push_back(bytes);
+            }
+            if rng.random_range(0..=lag) == 0
+                && let Some(bytes) = in_flight.pop_front()
+            {
+                committed.frames += 1;
+                committed.blocks[0].bytes += bytes;
+            }
+        }
+        let used = [(total, MAX_SLOT_WEIGHT), (block, MAX_BLOCK_BYTES), (code << 20, MAX_SLOT_CODE_BYTES)];
+        assert!(used.iter().all(|(used, most)| used <= most), "seed {seed}: {used:?}");
+        assert!(used.iter().any(|(used, most)| *used > most / 2), "seed {seed} was held back: {used:?}");
+    }
+}
+
+#[test]
+fn a_burst_takes_half_of_a_slot_and_then_short_transactions_go_first() {
+    let (params, mut budget, mut committed) = empty_slot();
+    let limits = |budget: &Budget, committed: &_, until_seal| budget.limits(&params, committed, until_seal);
+    assert_eq!(limits(&budget, &committed, SLOT).unwrap().transaction_gas, u64::MAX);
+    while let Some(Limits { load, .. }) = limits(&budget, &committed, SLOT) {
+        budget.spend(&Batch::default(), load, &MemoryState::default());
+        committed.frames += 1;
+    }
+    assert!(budget.load.weight <= MAX_SLOT_WEIGHT / 2);
+    let gas_after = |budget: &Budget, millis| {
+        limits(budget, &committed, SLOT - Duration::from_millis(millis)).map(|limits| limits.transaction_gas)
+    };
+    assert_eq!([1, 200].map(|millis| gas_after(&budget, millis)), [Some(LIGHT_GAS), Some(u64::MAX)]);
+    budget.next_slot();
+    assert_eq!(gas_after(&budget, 0), Some(u64::MAX));
+}
+
+#[test]
+fn code_that_every_frame_runs_counts_once_a_slot() {
+    let ((_, mut budget, _), mut state) = (empty_slot(), MemoryState::default());
+    for _ in 0..1_000 {
+        budget.spend(&reading(0..8, &mut state), Load { weight: 0, code_bytes: 8 << 20 }, &state);
+    }
+    assert_eq!(budget.load.code_bytes, 8 << 20);
+}
+
+#[test]
+fn a_successor_assumes_the_worst_of_its_predecessors_frames() {
+    let (params, _, mut committed) = empty_slot();
+    let is_ample = |gas_used| {
+        (committed.frames, committed.blocks[0].totals.gas_used) = (3, gas_used);
+        Budget::after(&committed).is_ample(&params, &committed)
+    };
+    assert_eq!([63_000, TX_GAS_CAP].map(is_ample), [true, false]);
+}
