@@ -6,6 +6,7 @@ mod gateways;
 mod harness;
 mod load;
 mod recovery;
+mod restore;
 mod signers;
 mod stalls;
 
