@@ -101,7 +101,7 @@ pub fn check(
             let history = history::History::read(path, &ledger, &tally)?;
             signers::recover(evidence, &ledger, &history.unvouched, &tally)?;
             ledger.writes.trace(history.keys_read(), &origins)?;
-            history::judge(&history, &ledger, evidence.nodes, &tally);
+            history::judge(&history, &ledger, evidence, &tally);
             Ok::<_, Error>(())
         })?,
         None if is_alone => tally.skip("what clients were told, because there is no history".into()),

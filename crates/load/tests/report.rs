@@ -1,7 +1,11 @@
 //! Histories on disk, and the figures that made-up ones must give.
 
 use alloy_primitives::{Address, B256};
-use flotilla_load::{history::*, report::Report, run::Costs};
+use flotilla_load::{
+    history::*,
+    report::{Bystanders, Report},
+    run::Costs,
+};
 use flotilla_protocol::{Chain, ChainSet};
 use std::path::Path;
 
@@ -88,6 +92,58 @@ fn waits_run_from_the_schedule_and_a_send_with_no_receipt_is_infinitely_slow() {
     assert!(report.chart().contains('▒'));
 }
 
+/// Each row is a signer, a nonce, a class, and how soon and with what the send is answered. They go 10 ms apart.
+fn report_of(rows: &[(u8, u64, Class, Micros, Outcome)], heavy: &[SendId]) -> Report {
+    let mut items = Vec::new();
+    for (id, (signer, nonce, class, wait, outcome)) in (0..).zip(rows.iter().cloned()) {
+        let Item::Sent(base) = sent(id, class, Plan::Succeed) else { unreachable!() };
+        items.push(Item::Sent(Sent { signer: Address::repeat_byte(signer).into(), nonce, ..base }));
+        items.push(answer(id, base.scheduled + wait * MS, outcome));
+    }
+    items.extend(heavy.iter().copied().map(Item::Heavy));
+    let dir = tempfile::tempdir().unwrap();
+    write(dir.path(), 0, &items);
+    Report::new(dir.path(), &Costs::default()).unwrap()
+}
+
+#[test]
+fn an_outcome_is_a_receipt_or_a_refusal_and_a_send_behind_a_refused_nonce_is_left_out() {
+    let refused = |cause: &str| Outcome::Refused(cause.into());
+    let rows = [
+        (1, 0, Class::Other, 30, refused("overloaded: retry in 9 ms (pool)")),
+        (1, 1, Class::Other, 4000, receipt(1, true)),
+        (2, 0, Class::Other, 5, refused("overloaded: retry in 9 ms")),
+        (1, 0, Class::Other, 5, receipt(1, true)),
+        (1, 2, Class::Other, 20, receipt(1, true)),
+    ];
+    let report = report_of(&rows, &[]);
+    assert_eq!((report.outcome_ms.p50, report.outcome_ms.max), (5.0, 30.0));
+    assert_eq!(report.refusal_reasons, [("pool".into(), 1), ("unnamed".into(), 1)].into());
+    assert_eq!(report.refusals, [("overloaded".into(), 2)].into());
+}
+
+#[test]
+fn bystanders_are_neither_hot_nor_heavy_nor_behind_such_a_send_of_their_own() {
+    let rows = [
+        (1, 0, Class::Hot, 25, receipt(1, true)),
+        (2, 0, Class::Other, 900, receipt(1, true)),
+        (1, 1, Class::Other, 800, receipt(1, true)),
+        (1, 2, Class::Cross, 7, receipt(1, true)),
+        (2, 1, Class::Other, 700, receipt(1, true)),
+        (3, 0, Class::Cold, 6, receipt(1, true)),
+    ];
+    let bystanders = report_of(&rows, &[1]).bystanders;
+    assert_eq!(bystanders, Some(Bystanders { sent: 2, worst_window_p99_ms: 7.0, refused: 0 }));
+}
+
+#[test]
+fn a_history_from_the_first_release_opens() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/version-3.history");
+    let report = Report::new(&path, &Costs::default()).unwrap();
+    assert_eq!((report.sent, report.succeeded, report.bystanders), (20, 20, None));
+    assert_eq!(report.outcome_ms, report.receipt_ms);
+}
+
 #[test]
 fn a_backlog_lowers_the_final_rate() {
     let slow_receipts =
@@ -99,7 +155,12 @@ fn a_backlog_lowers_the_final_rate() {
 
 #[test]
 fn recovery_counts_from_the_fault_to_prompt_receipts_and_new_outcomes() {
-    let common = [finality(1, 30_000 * MS), fault("kill", 2_000 * MS), fault("reorg", 10_000 * MS)];
+    let common = [
+        finality(1, 30_000 * MS),
+        fault("kill", 2_000 * MS),
+        fault("reorg", 10_000 * MS),
+        Item::Redone { began: 10_005 * MS, at: 11_200 * MS },
+    ];
     let report = report(&common, |id, at| match id {
         // Receipts stop from 2.0 s to 2.7 s.
         200..270 => vec![answer(id, 2_700 * MS, receipt(1, true))],
@@ -113,6 +174,7 @@ fn recovery_counts_from_the_fault_to_prompt_receipts_and_new_outcomes() {
     let figures: Vec<_> =
         report.faults.iter().map(|fault| (fault.receipt_gap_ms, fault.recovered_ms, fault.revoked)).collect();
     assert_eq!(figures, [(700.0, 700.0, 0), (5.0, 1500.0, 100)]);
+    assert_eq!([report.faults[0].redone_ms, report.faults[1].redone_ms], [0.0, 1200.0]);
     assert_eq!((report.succeeded, report.revoked), (2000, 100));
     assert!(report.missed_conditions().is_empty());
 }

@@ -10,8 +10,8 @@ use crate::{
 };
 use alloy_primitives::{TxHash, map::HashMap};
 use flotilla_load::history::{
-    self, Answer, Asked, Class, FaultNote, Finality, Head, Item, Micros, NEVER, Outcome, Places, Plan,
-    ProbeRead, Query, Reader, Receipt, ReorgNotice, SendId, Sent, StateRead, StatusPoll, Wait,
+    self, Answer, Asked, Class, FaultNote, Finality, Head, Item, Micros, NEVER, Outcome, Overload, Places,
+    Plan, ProbeRead, Query, Reader, Receipt, ReorgNotice, Resend, SendId, Sent, StateRead, StatusPoll, Wait,
 };
 use flotilla_protocol::{Chain, ChainSet, Key, Slot};
 use rayon::prelude::*;
@@ -34,6 +34,8 @@ pub struct Send {
     /// The client learned that a receipt was revoked.
     pub told_revoked: bool,
     pub told_dropped: bool,
+    /// One of its sends was definitely refused.
+    pub was_refused: bool,
     fate: FateId,
     receipted: Micros,
 }
@@ -82,10 +84,12 @@ pub struct History {
     /// Each with the index of its send.
     pub statuses: Vec<(usize, StatusPoll)>,
     pub probes: Vec<(usize, ProbeRead)>,
+    pub resends: Vec<(usize, Resend)>,
     pub reads: Vec<StateRead>,
     pub faults: Vec<FaultNote>,
     /// Every generator's file is here, to its end.
     pub complete: bool,
+    pub origin_unix_us: u64,
     pub first_slot: Slot,
     last_slot: Slot,
     /// How long load was offered.
@@ -123,7 +127,8 @@ impl Loader<'_> {
             Item::Read(read) => self.history.reads.push(read),
             Item::Fault(fault) => self.history.faults.push(fault),
             Item::End { .. } => ended = true,
-            item @ (Item::Status(_) | Item::Probe(_)) => about_sends.push(item),
+            item @ (Item::Status(_) | Item::Probe(_) | Item::Resend(_)) => about_sends.push(item),
+            Item::Heavy(_) | Item::Redone { .. } => {}
         })?;
         if let Some(id) = unknown {
             return Err(Error::UnknownSend(id));
@@ -136,6 +141,13 @@ impl Loader<'_> {
             match item {
                 Item::Status(status) => self.history.statuses.push((send(status.id)?, status)),
                 Item::Probe(probe) => self.history.probes.push((send(probe.id)?, probe)),
+                Item::Resend(resend) => {
+                    let index = send(resend.id)?;
+                    let unrefused = &mut self.history.sends[index].unrefused;
+                    *unrefused =
+                        unrefused.saturating_add((!matches!(resend.outcome, Outcome::Refused(_))).into());
+                    self.history.resends.push((index, resend));
+                }
                 _ => {}
             }
         }
@@ -171,6 +183,7 @@ impl Loader<'_> {
                 unrefused,
                 told_revoked,
                 told_dropped,
+                was_refused: false,
                 fate,
                 receipted,
             });
@@ -188,14 +201,23 @@ impl Loader<'_> {
         let (index, sent) = (*index as usize, wait.sent);
         let send = &mut history.sends[index];
         if let Outcome::Refused(cause) = &outcome
-            && let Some(advice) = cause.strip_prefix("overloaded")
+            && let Some(overload) = Overload::parse(cause)
         {
             let time = at.saturating_sub(sent).try_into().unwrap_or(u32::MAX);
             history.overload_refusals.entry(sent - sent % SECOND).or_default().push(time);
-            let retry_ms = advice.strip_prefix(": retry in ").and_then(|rest| rest.strip_suffix(" ms"));
-            if retry_ms.is_none_or(|ms| ms.parse::<u32>().is_err()) {
+            if overload.retry_after_ms.is_none() {
                 report!(tally, NoRetryTime, "{}: {cause}", send.hash);
             }
+        }
+        send.was_refused |= matches!(outcome, Outcome::Refused(_));
+        // A definite refusal of that kind is `refused-executed`.
+        if matches!(outcome, Outcome::Unknown(_)) && outcome.says_nonce_is_used() && send.fate().is_some() {
+            report!(
+                tally,
+                KnownRefused,
+                "{} was told that its nonce is used, and had used it itself",
+                send.hash
+            );
         }
         match outcome {
             Outcome::Receipt(receipt) => {
@@ -254,6 +276,7 @@ impl History {
             let header = &reader.header;
             generators = header.generators.max(generators);
             this.first_slot = header.first_slot.min(this.first_slot);
+            this.origin_unix_us = header.origin_unix_us;
             this.duration = header.duration_us.max(this.duration);
             let clock_error = if files.len() > 1 { header.clock_error_us } else { 0 };
             ended += u16::from(loader.add_file(reader, clock_error)?);
@@ -278,11 +301,15 @@ impl History {
         lasting.chain(self.changed.iter().map(|received| (&self.sends[received.send], received.at)))
     }
 
-    /// When this send's first receipt arrived, whether or not it lasted.
-    pub fn first_receipt(&self, send: usize) -> Option<Micros> {
+    /// When this send's first receipt arrived that did not last.
+    pub fn first_changed(&self, send: usize) -> Option<Micros> {
         let changed = self.changed.get(self.changed.partition_point(|received| received.send < send));
-        let changed = changed.filter(|received| received.send == send).map(|received| received.at);
-        changed.into_iter().chain(self.sends[send].receipted()).min()
+        changed.filter(|received| received.send == send).map(|received| received.at)
+    }
+
+    /// When its first receipt arrived, whether or not it lasted.
+    pub fn first_receipt(&self, send: usize) -> Option<Micros> {
+        self.first_changed(send).into_iter().chain(self.sends[send].receipted()).min()
     }
 
     pub fn keys_read(&self) -> impl Iterator<Item = (Chain, Key)> {
@@ -307,13 +334,14 @@ fn widen(mut item: Item, error: Micros) -> Item {
         Item::Head(Head { asked: Asked { start, end, .. }, .. })
         | Item::Finality(Finality { asked: Asked { start, end, .. }, .. })
         | Item::Status(StatusPoll { asked: Asked { start, end, .. }, .. })
+        | Item::Resend(Resend { asked: Asked { start, end, .. }, .. })
         | Item::Read(StateRead { asked: Asked { start, end, .. }, .. })
         | Item::Probe(ProbeRead { asked: Asked { start, end, .. }, .. })
         | Item::Fault(FaultNote { start, applied: end, .. }) => {
             earlier(start);
             later(end);
         }
-        Item::End { .. } => {}
+        Item::End { .. } | Item::Heavy(_) | Item::Redone { .. } => {}
     }
     item
 }

@@ -8,18 +8,21 @@ mod outcomes;
 mod overload;
 mod reads;
 mod receipts;
+mod redo;
 mod reorgs;
+mod resends;
 mod service;
+mod timestamps;
 
 pub use index::{History, last_slot_with_a_receipt};
 
 use crate::{
+    Evidence,
     findings::Tally,
     ledger::{Fate, Ledger},
 };
 use conditions::Conditions;
 use flotilla_load::history::Micros;
-use flotilla_protocol::cluster::NodeSpec;
 use index::Send;
 
 const SECOND: Micros = 1_000_000;
@@ -39,14 +42,14 @@ impl<'a> Case<'a> {
     }
 }
 
-pub fn judge(history: &History, ledger: &Ledger, nodes: &[NodeSpec], tally: &Tally) {
+pub fn judge(history: &History, ledger: &Ledger, evidence: &Evidence<'_>, tally: &Tally) {
     if !history.complete {
         tally.skip(
             "that every final transaction was sent, because a generator's history is missing or cut short"
                 .into(),
         );
     }
-    let case = Case { history, ledger, conditions: &Conditions::new(history, nodes), tally };
+    let case = Case { history, ledger, conditions: &Conditions::new(history, evidence.nodes), tally };
     let clock = clock::Clock::new(case);
     let forks = reorgs::Forks::new(case, &clock);
     rayon::scope(|scope| {
@@ -54,6 +57,9 @@ pub fn judge(history: &History, ledger: &Ledger, nodes: &[NodeSpec], tally: &Tal
         scope.spawn(|_| receipts::check(case, &clock, &forks));
         scope.spawn(|_| finality::check(case, &clock));
         scope.spawn(|_| reads::check(case, &clock, &forks));
+        scope.spawn(|_| timestamps::check(case, &clock, evidence.params.slot_ms));
+        scope.spawn(|_| redo::check(case));
+        scope.spawn(|_| resends::check(case));
         scope.spawn(|_| outcomes::check(case));
         scope.spawn(|_| service::check(case));
         scope.spawn(|_| overload::check(case));

@@ -33,7 +33,7 @@ pub struct Fate {
     pub success: bool,
     gas_used: u32,
     logs: u64,
-    pub(super) revisions: u16,
+    pub revisions: u16,
 }
 
 #[derive(Default)]

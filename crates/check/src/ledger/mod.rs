@@ -19,13 +19,20 @@ pub struct Ledger {
     pub slots: Vec<FinalRecord>,
     pub fates: Fates,
     pub writes: Writes,
-    /// Revoked transactions that a final record says are no longer valid, with the receipts that each lost.
-    pub dropped: HashMap<TxHash, u16>,
+    /// Revoked transactions that a final record says are no longer valid.
+    pub dropped: HashMap<TxHash, Dropped>,
+}
+
+pub struct Dropped {
+    /// The last point before the first frame that says so.
+    pub first_at: Point,
+    receipts_lost: u16,
 }
 
 pub struct FinalRecord {
     pub hash: RecordHash,
     pub branch: Branch,
+    pub timestamp: u64,
     /// Each chain's block hash and published state root, by chain index.
     pub blocks: Vec<(B256, Option<B256>)>,
     pub end: Point,
@@ -44,9 +51,11 @@ impl Ledger {
     /// Adds the next slot.
     pub fn enter(&mut self, Staged { header, roots, frames, .. }: &Staged) -> io::Result<()> {
         let (slot, start) = (self.newest() + 1, self.end());
-        for hash in frames.iter().flat_map(|frame| &frame.dropped) {
-            let lost = self.dropped.entry(*hash).or_default();
-            *lost = lost.saturating_add(1);
+        for (first_at, frame) in (start..).zip(frames) {
+            for hash in &frame.dropped {
+                let dropped = self.dropped.entry(*hash).or_insert(Dropped { first_at, receipts_lost: 0 });
+                dropped.receipts_lost = dropped.receipts_lost.saturating_add(1);
+            }
         }
         self.slots.push(FinalRecord::new(slot, header, roots, start + frames.len() as Point));
         rayon::join(|| self.writes.enter(frames), || self.fates.enter(slot, start, frames)).0
@@ -54,7 +63,9 @@ impl Ledger {
 
     /// How many revoked receipts the final records admit to.
     pub fn revisions(&self, hash: &TxHash, fate: &Fate) -> u16 {
-        self.dropped.get(hash).map_or(fate.revisions, |lost| lost.saturating_add(fate.revisions))
+        self.dropped
+            .get(hash)
+            .map_or(fate.revisions, |dropped| dropped.receipts_lost.saturating_add(fate.revisions))
     }
 
     pub fn newest(&self) -> Slot {
@@ -84,6 +95,6 @@ impl FinalRecord {
             )
         };
         let blocks = (1..=u8::MAX).map_while(Chain::new).take(header.blocks.len()).map(block).collect();
-        Self { hash: header.hash(), branch: header.env.branch, blocks, end }
+        Self { hash: header.hash(), branch: header.env.branch, timestamp: header.env.timestamp, blocks, end }
     }
 }

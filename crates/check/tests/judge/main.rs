@@ -9,6 +9,7 @@ mod programs;
 mod records;
 mod run;
 mod shares;
+mod signers;
 
 use flotilla_check::{Findings, Violation};
 
@@ -28,6 +29,7 @@ fn every_violation_is_documented_and_planted() {
         include_str!("records.rs"),
         include_str!("histories.rs"),
         include_str!("outcomes.rs"),
+        include_str!("signers.rs"),
         include_str!("overload.rs"),
     ]
     .concat();

@@ -75,6 +75,9 @@ impl Run {
     }
 
     pub fn note_send(&mut self, transaction: &Transaction, class: Class) -> SendId {
+        if self.now / SECOND > self.network.header().env.timestamp.saturating_add(12) {
+            self.seal(1);
+        }
         let (id, sent, Transaction { hash, signer, home, .. }) =
             (self.sends, self.tick(), transaction.clone());
         let (nonce, declared, plan) = (transaction.nonce(), ChainSet::first(2), Plan::Succeed);
@@ -181,7 +184,9 @@ impl Run {
 
     pub fn seal(&mut self, slots: u64) {
         for _ in 0..slots {
+            let last = self.network.header().env.timestamp;
             self.network.seal();
+            self.network.header().env.timestamp = last.max(self.now / SECOND);
             if self.network.sealed.len() as Slot > self.finalized + FINALITY_DEPTH {
                 self.finalized += 1;
                 self.announce_final(self.finalized);

@@ -2,6 +2,7 @@
 
 mod process;
 mod random;
+mod redo;
 mod rival;
 mod rolling;
 

@@ -65,7 +65,7 @@ pub async fn send_poison(shared: &Arc<Shared>, turn: u64, to: Address) -> Result
             );
             let outcome = match answer {
                 Ok(receipt) => Outcome::Receipt(receipt.receipt()),
-                Err(RpcFailure::Answered(error)) if is_definite(&error) => Outcome::Refused(error.message),
+                Err(RpcFailure::Answered(error)) if is_definite(&error) => Outcome::Refused(error.cause()),
                 Err(failure) => Outcome::Unknown(failure.to_string()),
             };
             let (at, in_doubt) = (shared.now(), matches!(outcome, Outcome::Unknown(_)));

@@ -17,7 +17,9 @@ use std::{
 use zstd::bulk::{Compressor, Decompressor};
 
 const MAGIC: &[u8; 8] = b"FLOTHIST";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
+/// Version 4 only added kinds of item.
+const OLDEST_VERSION: u8 = 3;
 const EXTENSION: &str = "history";
 const MAX_BLOCK_BYTES: usize = 64 << 20;
 const MAX_BLOCK_ITEMS: usize = 8192;
@@ -111,6 +113,8 @@ fn block<T: Serialize + ?Sized>(value: &T) -> io::Result<Vec<u8>> {
 /// Streams one file's items.
 pub struct Reader {
     pub header: Header,
+    /// Whether its version has [`Item::Heavy`].
+    pub marks_heavy_sends: bool,
     path: PathBuf,
     file: BufReader<File>,
 }
@@ -122,15 +126,17 @@ impl Reader {
             let mut start = [0; MAGIC.len() + 1];
             file.read_exact(&mut start)?;
             match start.strip_prefix(MAGIC) {
-                Some([VERSION]) => Ok((decode_frame(&read_frame(&mut file)?)?, file)),
+                Some(&[version @ OLDEST_VERSION..=VERSION]) => {
+                    Ok((decode_frame(&read_frame(&mut file)?)?, version, file))
+                }
                 Some([version]) => Err(io::Error::other(format!(
-                    "history version {version} is not supported; this release reads version {VERSION}"
+                    "history version {version} is not supported; this release reads {OLDEST_VERSION} to {VERSION}"
                 ))),
                 _ => Err(io::Error::other("this is not a history file")),
             }
         };
-        let (header, file) = open().map_err(at(path))?;
-        Ok(Self { header, path: path.to_owned(), file })
+        let (header, version, file) = open().map_err(at(path))?;
+        Ok(Self { header, marks_heavy_sends: version > OLDEST_VERSION, path: path.to_owned(), file })
     }
 
     /// Decodes the items and passes them through `prepare` on all cores, while `take` gets the results in order.

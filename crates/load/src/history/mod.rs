@@ -4,13 +4,15 @@
 //! several machines, copy their files into one directory. Times count from an origin that all files of a
 //! run share, and a [`SendId`] is unique across them.
 //!
-//! Items are in no particular order, except that a [`Sent`] precedes every [`Answer`] to it.
+//! Items are in no particular order, except that a [`Sent`] precedes every [`Answer`] to it, and its [`Item::Heavy`].
 
 mod file;
+mod overload;
 mod places;
 mod waits;
 
 pub use file::{HistoryError, Reader, Writer, file_of, files};
+pub use overload::Overload;
 pub use places::Places;
 pub use waits::Wait;
 
@@ -58,7 +60,17 @@ pub enum Item {
     End {
         at: Micros,
     },
+    /// This send's gas limit is over [`HEAVY_GAS`].
+    Heavy(SendId),
+    Resend(Resend),
+    /// The log showed a reorg at `began`, and had committed the last of its redo by `at`.
+    Redone {
+        began: Micros,
+        at: Micros,
+    },
 }
+
+pub const HEAVY_GAS: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sent {
@@ -129,6 +141,23 @@ pub enum Outcome {
     Revoked,
     /// Revoked, and the gateway says that it is no longer valid.
     Dropped,
+}
+
+impl Outcome {
+    /// Whether the gateway said that another transaction has used the nonce.
+    pub fn says_nonce_is_used(&self) -> bool {
+        matches!(self, Self::Refused(cause) | Self::Unknown(cause) if cause.starts_with("nonce too low"))
+    }
+}
+
+/// A send's bytes went again to a gateway that had just given their status.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resend {
+    pub asked: Asked,
+    pub id: SendId,
+    pub known_as: TxState,
+    /// Of this request alone.
+    pub outcome: Outcome,
 }
 
 /// The cause in an [`Outcome::Unknown`] for a transaction that the generator held back, and so cannot execute.
@@ -226,6 +255,7 @@ pub enum TxState {
     Revoked,
     Dropped,
     Final,
+    Refused,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -40,9 +40,7 @@ impl Wait {
         let (is_definite, spends_nonce) = match outcome {
             Outcome::Receipt(_) => (true, true),
             // This ends any doubt too, since no attempt can execute any more.
-            Outcome::Refused(cause) | Outcome::Unknown(cause) if cause.starts_with("nonce too low") => {
-                (true, true)
-            }
+            _ if outcome.says_nonce_is_used() => (true, true),
             Outcome::Refused(_) | Outcome::Dropped => (true, false),
             Outcome::Unknown(_) | Outcome::Revoked => (false, self.spends_nonce),
         };

@@ -2,11 +2,11 @@
 
 use super::WINDOW;
 use crate::history::{
-    self, Answer, Class, FaultNote, GatewayId, HistoryError, Item, Micros, NEVER, Outcome, Places, Plan,
-    Reader, SendId,
+    self, Answer, Class, FaultNote, GatewayId, HistoryError, Item, Micros, NEVER, Outcome, Overload, Places,
+    Plan, Reader, SendId, Wait,
 };
 use alloy_primitives::{B256, map::HashMap};
-use flotilla_protocol::{Chain, Slot};
+use flotilla_protocol::Slot;
 use rayon::prelude::*;
 use std::{
     collections::BTreeMap,
@@ -17,9 +17,9 @@ use std::{
 pub struct Fate {
     pub class: Class,
     pub plan: Plan,
-    pub home: Chain,
+    pub is_heavy: bool,
     pub scheduled: Micros,
-    pub sent: Micros,
+    pub wait: Wait,
     /// When the first receipt arrived.
     pub receipt: Micros,
     /// Which gateway gave it, and for which slot.
@@ -36,7 +36,7 @@ pub struct Fate {
 }
 
 impl Fate {
-    pub fn wait(&self) -> Micros {
+    pub fn receipt_wait(&self) -> Micros {
         since(self.scheduled, self.receipt)
     }
 
@@ -71,6 +71,11 @@ pub struct Fates {
     pub verifier_lag: BTreeMap<Micros, Slot>,
     /// How often each cause of refusal came up.
     pub refusals: BTreeMap<String, u64>,
+    /// The same for each reason that refusals for load gave.
+    pub refusal_reasons: BTreeMap<String, u64>,
+    /// When each reorg began at the log, and when its redo had ended.
+    pub redos: Vec<(Micros, Micros)>,
+    pub marks_heavy_sends: bool,
 }
 
 /// Enough of a block's hash to tell it from every other in a run.
@@ -95,11 +100,15 @@ impl Fates {
         self.sends.par_extend(other.sends);
         self.revocations.extend(other.revocations);
         self.faults.extend(other.faults);
+        self.redos.extend(other.redos);
+        self.marks_heavy_sends &= other.marks_heavy_sends;
         for (window, lag) in other.verifier_lag {
             self.note_lag(window, lag);
         }
-        for (cause, count) in other.refusals {
-            *self.refusals.entry(cause).or_default() += count;
+        for (counts, more) in
+            [(&mut self.refusals, other.refusals), (&mut self.refusal_reasons, other.refusal_reasons)]
+        {
+            more.into_iter().for_each(|(name, count)| *counts.entry(name).or_default() += count);
         }
     }
 
@@ -110,7 +119,8 @@ impl Fates {
 
     fn of_file(reader: Reader) -> Result<Self, HistoryError> {
         let (workload, duration) = (reader.header.workload.clone(), reader.header.duration_us);
-        let mut fates = Self { workload, duration, ..Self::default() };
+        let mut fates =
+            Self { workload, duration, marks_heavy_sends: reader.marks_heavy_sends, ..Self::default() };
         let mut places = Places::default();
         let mut unresolved = HashMap::<SendId, usize>::default();
         let mut final_blocks = HashMap::<u64, Micros>::default();
@@ -120,11 +130,11 @@ impl Fates {
                 fates.sends.push(Fate {
                     class: sent.class,
                     plan: sent.plan,
-                    home: sent.home,
+                    is_heavy: false,
                     gateway: 0,
                     slot: 0,
                     scheduled: sent.scheduled,
-                    sent: sent.sent,
+                    wait: Wait::new(&sent),
                     receipt: NEVER,
                     finalized: NEVER,
                     refusal: NEVER,
@@ -145,6 +155,10 @@ impl Fates {
                 }
             }
             Item::Head(head) => fates.note_lag(head.asked.end, head.sealed.saturating_sub(head.verified)),
+            Item::Heavy(id) => {
+                places.get(id).into_iter().for_each(|place| fates.sends[place].is_heavy = true)
+            }
+            Item::Redone { began, at } => fates.redos.push((began, at)),
             Item::Fault(note) => fates.faults.push(note),
             _ => {}
         })?;
@@ -162,6 +176,7 @@ impl Fates {
         unresolved: &mut HashMap<SendId, usize>,
     ) {
         let fate = &mut self.sends[place];
+        fate.wait.answer(at, &outcome);
         if let (Outcome::Receipt(_) | Outcome::Dropped, false) = (&outcome, unresolved.is_empty())
             && let Some(revocation) = unresolved.remove(&id)
         {
@@ -177,6 +192,9 @@ impl Fates {
             }
             Outcome::Refused(cause) => {
                 fate.refusal = at;
+                if let Some(Overload { reason, .. }) = Overload::parse(&cause) {
+                    *self.refusal_reasons.entry(reason.unwrap_or_else(|| "unnamed".into())).or_default() += 1;
+                }
                 *self.refusals.entry(cause.split(':').next().unwrap_or_default().to_owned()).or_default() +=
                     1;
             }

@@ -4,10 +4,12 @@
 
 mod chart;
 mod fates;
+mod outcomes;
 mod recovery;
 mod series;
 mod summary;
 
+pub use outcomes::Bystanders;
 pub use recovery::FaultReport;
 pub use series::{ClassWindow, Second, SlowRequest, Window};
 
@@ -52,9 +54,15 @@ pub struct Report {
     /// Receipts that were revoked. A transaction counts once for each.
     pub revoked: u64,
     pub refusals: BTreeMap<String, u64>,
+    /// Of the refusals for load.
+    pub refusal_reasons: BTreeMap<String, u64>,
     /// Among those that were refused.
     pub refusal_ms: Percentiles,
     pub receipt_ms: Percentiles,
+    /// Until a receipt or a definite refusal.
+    pub outcome_ms: Percentiles,
+    /// `None` for a history of version 3, which has no gas limits.
+    pub bystanders: Option<Bystanders>,
     /// The worst p99 of any 10 s window.
     pub worst_window_p99_ms: f64,
     /// The worst p99 of any one class in any window after the warm-up.
@@ -114,7 +122,7 @@ impl Percentiles {
     }
 
     fn of_waits<'a>(fates: impl IntoParallelIterator<Item = &'a Fate>) -> Self {
-        Self::of(fates.into_par_iter().map(Fate::wait))
+        Self::of(fates.into_par_iter().map(Fate::receipt_wait))
     }
 
     fn of_refusals<'a>(fates: impl IntoParallelIterator<Item = &'a Fate>) -> Self {
@@ -127,7 +135,7 @@ impl Percentiles {
     }
 
     fn of_send_lag(fates: &[Fate]) -> Self {
-        Self::of(fates.par_iter().map(|fate| since(fate.scheduled, fate.sent)))
+        Self::of(fates.par_iter().map(|fate| since(fate.scheduled, fate.wait.sent)))
     }
 }
 
@@ -175,6 +183,9 @@ impl Report {
             unfinal: count(sends, |fate| fate.receipt != NEVER && !fate.is_final()),
             revoked: fates.revocations.len() as u64,
             refusals: fates.refusals.clone(),
+            refusal_reasons: fates.refusal_reasons.clone(),
+            outcome_ms: outcomes::percentiles(sends),
+            bystanders: fates.marks_heavy_sends.then(|| Bystanders::of(&fates)),
             refusal_ms: Percentiles::of_refusals(sends),
             receipt_ms: Percentiles::of_waits(sends),
             worst_window_p99_ms: windows.iter().map(|window| window.p99_ms).fold(0.0, f64::max),

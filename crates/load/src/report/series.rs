@@ -141,16 +141,16 @@ pub fn windows(fates: &Fates, costs: &Costs) -> Vec<Window> {
 pub fn slowest(fates: &Fates) -> Vec<SlowRequest> {
     let of_second = |start: Micros| {
         let answered = fates.between(start, start + SECOND).iter().filter(|fate| fate.receipt != NEVER);
-        answered.max_by_key(|fate| fate.wait())
+        answered.max_by_key(|fate| fate.receipt_wait())
     };
     let mut slowest: Vec<&Fate> = starts(fates.duration, SECOND).filter_map(of_second).collect();
-    slowest.sort_by_key(|fate| Reverse(fate.wait()));
+    slowest.sort_by_key(|fate| Reverse(fate.receipt_wait()));
     let describe = |fate: &Fate| SlowRequest {
         scheduled_s: fate.scheduled as f64 / 1e6,
-        wait_ms: millis(fate.wait()),
-        send_lag_ms: millis(since(fate.scheduled, fate.sent)),
+        wait_ms: millis(fate.receipt_wait()),
+        send_lag_ms: millis(since(fate.scheduled, fate.wait.sent)),
         class: fate.class,
-        chain: fate.home.number(),
+        chain: fate.wait.home.number(),
         gateway: fate.gateway,
         slot: fate.slot.into(),
     };

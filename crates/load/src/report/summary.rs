@@ -1,7 +1,10 @@
 //! The report for a reader. The headline comes last.
 
-use super::{Percentiles, Report, SlowRequest, Window};
-use std::fmt::{self, Display, Formatter};
+use super::{Bystanders, Percentiles, Report, SlowRequest, Window};
+use std::{
+    collections::BTreeMap,
+    fmt::{self, Display, Formatter},
+};
 
 /// A run of at least this many windows gets a table, in which neighbours are merged to at most `TABLE_ROWS`.
 const TABLE_FROM: usize = 6;
@@ -27,6 +30,10 @@ impl Display for Percentiles {
     }
 }
 
+fn counts(by_name: &BTreeMap<String, u64>) -> String {
+    by_name.iter().map(|(name, count)| format!("{count} {name}")).collect::<Vec<_>>().join(", ")
+}
+
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.write_windows(f)?;
@@ -49,16 +56,21 @@ impl Display for Report {
             "sent        {sent}: {succeeded} succeeded, {reverted} reverted ({unplanned_reverts} unplanned), {revoked} revoked"
         )?;
         if refused + unanswered + unfinal > 0 {
-            let causes: Vec<_> =
-                self.refusals.iter().map(|(cause, count)| format!("{count} {cause}")).collect();
             writeln!(
                 f,
                 "not served  {unanswered} unanswered, {unfinal} not final, {refused} refused [{}]",
-                causes.join(", ")
+                counts(&self.refusals)
             )?;
         }
         if *refused > 0 {
             writeln!(f, "refusal     {}", self.refusal_ms)?;
+        }
+        if !self.refusal_reasons.is_empty() {
+            writeln!(f, "overloaded  {}", counts(&self.refusal_reasons))?;
+        }
+        writeln!(f, "outcome     {}", self.outcome_ms)?;
+        if let Some(Bystanders { sent, worst_window_p99_ms, refused }) = self.bystanders {
+            writeln!(f, "bystanders  {sent}: {refused} refused, worst p99 {}", Millis(worst_window_p99_ms))?;
         }
         writeln!(f, "send lag    {}", self.send_lag_ms)?;
         writeln!(f, "receipt     {}", self.receipt_ms)?;
@@ -135,7 +147,11 @@ impl Report {
             let what = format!("{} {}", fault.kind, fault.target);
             let (gap, recovered) = (Millis(fault.receipt_gap_ms), Millis(fault.recovered_ms));
             write!(f, "fault {mark}     {} at {:.1} s: ", what.trim_end(), fault.at_s)?;
-            writeln!(f, "first receipt {gap}, recovered {recovered}, {} revoked", fault.revoked)
+            write!(f, "first receipt {gap}, ")?;
+            if fault.redone_ms > 0.0 {
+                write!(f, "redone {}, ", Millis(fault.redone_ms))?;
+            }
+            writeln!(f, "recovered {recovered}, {} revoked", fault.revoked)
         })
     }
 

@@ -11,6 +11,7 @@ mod prepare;
 mod probes;
 mod reads;
 mod receipts;
+mod resends;
 mod scrape;
 mod session;
 mod shared;
@@ -31,7 +32,7 @@ use crate::{
     history::{Header, HistoryError, Item, Writer},
     population::MAX_GENERATORS,
 };
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use std::{
     path::PathBuf,
     sync::Arc,
@@ -161,21 +162,25 @@ pub async fn run(
         blocking(move || lane::drive(shared, lane, thread == 0))
     }));
     let observers = try_join_all(shared.gateway_ids().flat_map(|gateway| {
-        [watch::watch, reads::sample].map(|observe| {
+        [watch::watch, reads::sample, resends::sample].map(|observe| {
             let shared = shared.clone();
             blocking(move || observe(&shared, gateway))
         })
     }));
     let operator = options.operator.as_ref();
+    let injector = operator.filter(|_| !faults.is_empty()).map(|operator| Injector::new(operator, &shared));
     let load = async {
         let inject = async {
-            if let Some(operator) = operator {
-                Injector::new(operator, &shared).inject(&faults).await?;
+            if let Some(injector) = &injector {
+                injector.inject(&faults).await?;
             }
             shared.faults_are_over();
             Ok(())
         };
-        let outcome = tokio::try_join!(lanes, inject);
+        let outcome = tokio::select! {
+            outcome = async { tokio::try_join!(lanes, inject) } => outcome,
+            Some(Err(error)) = OptionFuture::from(injector.as_ref().map(Injector::time_redos)) => Err(error.into()),
+        };
         shared.stop();
         outcome
     };

@@ -1,6 +1,6 @@
 //! Samples one gateway's answers throughout a run: state at every level, statuses, and the probes' marks.
 
-use super::{Shared, watch::Observer, wire::TxStatus};
+use super::{Shared, watch::Observer};
 use crate::{
     contracts::{Contract, balance_slot, lookCall},
     history::{GatewayId, Head, HistoryError, Item, Level, ProbeRead, Query, StateRead, StatusPoll},
@@ -8,7 +8,7 @@ use crate::{
 };
 use alloy_primitives::{Bytes, U64, U256};
 use alloy_sol_types::SolCall;
-use flotilla_protocol::{CHAIN_ID_BASE, Chain};
+use flotilla_protocol::CHAIN_ID_BASE;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IteratorRandom};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -113,19 +113,6 @@ impl Reader<'_> {
 
     fn status(&mut self) -> Option<StatusPoll> {
         let (id, sample) = self.observer.shared.samples.pick(self.random.random())?;
-        let (asked, status) = self.observer.ask::<TxStatus>(
-            Some(sample.home),
-            "flotilla_getTransactionStatus",
-            json!([sample.hash]),
-        )?;
-        let chains = status.chains.into_iter().filter_map(Chain::from_id).collect();
-        Some(StatusPoll {
-            asked,
-            id,
-            state: status.state,
-            slot: status.slot,
-            chains,
-            revisions: status.revisions,
-        })
+        self.observer.status(id, &sample)
     }
 }

@@ -11,12 +11,12 @@ use super::{
     wire::{Answered, Receipted, ReorgEvent, Reply, ReplyError, TxStatus, WireReceipt, refusal_or_doubt},
 };
 use crate::{
-    history::{Answer, GatewayId, Item, Micros, Outcome, ReorgNotice, SendId, TxState},
+    history::{Answer, GatewayId, HEAVY_GAS, Item, Micros, Outcome, ReorgNotice, SendId, TxState},
     traffic::{Generated, Lane},
 };
 use alloy_primitives::{Bytes, hex, map::HashMap};
 use serde::de::DeserializeOwned;
-use serde_json::value::RawValue;
+use serde_json::{Value, value::RawValue};
 use std::{
     collections::VecDeque,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -82,6 +82,7 @@ impl Session {
 
     pub fn send(&mut self, now: Micros, Generated { id, scheduled, user, class, plan, signed }: Generated) {
         self.items.push(signed.sent(id, class, plan, scheduled, now));
+        self.items.extend((signed.gas_limit > HEAVY_GAS).then_some(Item::Heavy(id)));
         let tracked = Tracked { id, hash: signed.hash, account: (user, signed.home), nonce: signed.nonce };
         if self.in_flight.len() >= MAX_IN_FLIGHT {
             self.answer(id, now, 0, Outcome::Unknown(crate::history::NOT_SENT.into()));
@@ -170,9 +171,12 @@ impl Session {
         let id = request >> 2;
         match (request & 3, reply.error) {
             (SEND, Some(error)) => self.failed(at, gateway, id, error),
-            (SEND, None) => {
-                self.failed(at, gateway, id, ReplyError { code: 0, message: "not a receipt".into() })
-            }
+            (SEND, None) => self.failed(
+                at,
+                gateway,
+                id,
+                ReplyError { code: 0, message: "not a receipt".into(), data: Value::Null },
+            ),
             (OWN, _) => {}
             (kind, _) => self.sought(at, gateway, id, kind, reply.result),
         }
@@ -226,7 +230,7 @@ impl Session {
             id,
             at,
             gateway,
-            if in_doubt { Outcome::Unknown } else { Outcome::Refused }(error.message),
+            if in_doubt { Outcome::Unknown } else { Outcome::Refused }(error.cause()),
         );
     }
 

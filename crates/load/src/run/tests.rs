@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Population, Traffic, Workload,
-    history::{GatewayId, Header, Item, Micros, Outcome, SendId, Writer},
+    history::{Answer, GatewayId, Header, Item, Micros, Outcome, Overload, SendId, Writer},
 };
 use alloy_primitives::B256;
 use flotilla_protocol::Chain;
@@ -138,6 +138,24 @@ fn a_refusal_is_definite_and_frees_the_nonce() {
     assert!(script.session.is_settled());
     let (nonce, again) = script.send();
     assert_eq!((nonce, again.gateway), (0, request.gateway));
+}
+
+#[test]
+fn a_refusal_for_load_is_recorded_with_the_advice_in_its_data() {
+    let mut script = Script::new();
+    for (data, retry_after_ms, reason) in [
+        (json!({"retryAfterMs": 50, "reason": "verifiers"}), Some(50), Some("verifiers".into())),
+        (Value::Null, None, None),
+    ] {
+        let (_, request) = script.send();
+        let error = json!({"code": -32005, "message": "overloaded: retry in 200 ms", "data": data});
+        script.deliver(request.gateway, json!({"id": request.body["id"], "error": error}));
+        let Some(Item::Answer(Answer { outcome: Outcome::Refused(cause), .. })) = script.session.items.last()
+        else {
+            panic!("it was not refused")
+        };
+        assert_eq!(Overload::parse(cause), Some(Overload { retry_after_ms, reason }));
+    }
 }
 
 #[test]

@@ -1,9 +1,17 @@
 //! Follows one gateway's head, and fetches each slot that it shows as final.
 
-use super::{Shared, http::Http, shared::FinalSlot, wire::SlotInfo};
-use crate::history::{Asked, Finality, GatewayId, Head, HistoryError, Item};
+use super::{
+    Shared,
+    http::{Http, RpcFailure},
+    shared::FinalSlot,
+    wire::{SlotInfo, TxStatus},
+};
+use crate::{
+    history::{Asked, Finality, GatewayId, Head, HistoryError, Item, SendId, StatusPoll},
+    traffic::Signed,
+};
 use alloy_primitives::U64;
-use flotilla_protocol::Slot;
+use flotilla_protocol::{Chain, Slot};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -39,14 +47,30 @@ impl<'a> Observer<'a> {
     /// A failure is no answer, and so promises nothing.
     pub fn ask<T: DeserializeOwned>(
         &self,
-        chain: Option<flotilla_protocol::Chain>,
+        chain: Option<Chain>,
         method: &str,
         params: Value,
     ) -> Option<(Asked, T)> {
+        let (asked, answer) = self.try_ask(chain, method, params);
+        Some((asked, answer.inspect_err(|error| tracing::debug!(method, %error, "a read failed")).ok()?))
+    }
+
+    pub fn try_ask<T: DeserializeOwned>(
+        &self,
+        chain: Option<Chain>,
+        method: &str,
+        params: Value,
+    ) -> (Asked, Result<T, RpcFailure>) {
         let start = self.shared.now();
         let answer = self.http.call(chain, method, params);
-        let answer = answer.inspect_err(|error| tracing::debug!(method, %error, "a read failed")).ok()?;
-        Some((Asked { gateway: self.gateway, start, end: self.shared.now() }, answer))
+        (Asked { gateway: self.gateway, start, end: self.shared.now() }, answer)
+    }
+
+    pub fn status(&self, id: SendId, signed: &Signed) -> Option<StatusPoll> {
+        let (asked, TxStatus { state, slot, chains, revisions }) =
+            self.ask(Some(signed.home), "flotilla_getTransactionStatus", json!([signed.hash]))?;
+        let chains = chains.into_iter().filter_map(Chain::from_id).collect();
+        Some(StatusPoll { asked, id, state, slot, chains, revisions })
     }
 
     pub fn head(&self) -> Option<Head> {

@@ -1,10 +1,10 @@
 //! The JSON that gateways answer with.
 
-use crate::history::{LogsDigest, Receipt, TxState};
+use crate::history::{LogsDigest, Overload, Receipt, TxState};
 use alloy_primitives::{Address, B256, Bytes, U8, U32, U64};
 use flotilla_protocol::{Branch, RecordHash, Slot};
 use serde::Deserialize;
-use serde_json::value::RawValue;
+use serde_json::{Value, value::RawValue};
 
 /// The usual reply, which is worth parsing in one pass.
 #[derive(Deserialize)]
@@ -28,6 +28,18 @@ pub struct Reply<'a> {
 pub struct ReplyError {
     pub code: i64,
     pub message: String,
+    #[serde(default)]
+    pub data: Value,
+}
+
+impl ReplyError {
+    /// As a history has it. What a refusal for load advises is taken from its data, which is what clients read.
+    pub fn cause(self) -> String {
+        match Overload::parse(&self.message) {
+            Some(_) => Overload::deserialize(self.data).unwrap_or_default().to_string(),
+            None => self.message,
+        }
+    }
 }
 
 #[derive(Deserialize)]

@@ -36,6 +36,7 @@ pub struct Signed {
     pub home: Chain,
     pub nonce: u64,
     pub declared: ChainSet,
+    pub gas_limit: u64,
 }
 
 impl Signed {
@@ -149,6 +150,7 @@ impl Unsigned {
             home: self.home,
             nonce,
             declared,
+            gas_limit: transaction.gas_limit,
         }
     }
 }

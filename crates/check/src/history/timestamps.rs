@@ -1,0 +1,46 @@
+//! The slots' timestamps against the clients' clock. Promise 11.
+
+use super::{Case, SECOND, clock::Clock};
+use crate::findings::report;
+use flotilla_load::history::{Micros, NEVER};
+use rayon::prelude::*;
+
+/// How far a timestamp may be ahead of the moment at which a client first saw its slot.
+const MAX_AHEAD: Micros = 5 * SECOND;
+/// How old a timestamp may be when a transaction that runs under it is first sent.
+const MAX_AGE: Micros = 15 * SECOND;
+/// The least by which that age may exceed a slot's length.
+const SEAL_GRACE: Micros = 5 * SECOND;
+
+pub fn check(case: Case<'_>, clock: &Clock, slot_ms: u64) {
+    let Case { history, ledger, tally, .. } = case;
+    let unix = |at: Micros| history.origin_unix_us.saturating_add(at);
+    for (slot, pair) in (1..).zip(ledger.slots.windows(2)) {
+        let (start, record) = (pair[0].end, &pair[1]);
+        let signs = [clock.sealed.reached((record.branch, slot)), clock.receipted.reached((start, 0))];
+        // In an empty slot, the next receipt is of a later one, which is as good a sign.
+        let seen = signs.into_iter().flatten().min().unwrap_or(NEVER);
+        let ahead = record.timestamp.saturating_mul(SECOND).saturating_sub(unix(seen));
+        if ahead > MAX_AHEAD {
+            report!(
+                tally,
+                WrongTimestamp,
+                "slot {slot} was {} s ahead of the clients' clock",
+                ahead / SECOND
+            );
+        }
+    }
+    tally.compared("timestamps", ledger.slots.len() - 1);
+
+    let max_age = MAX_AGE.max(slot_ms * 1000 + SEAL_GRACE);
+    history.sends.par_iter().for_each(|send| {
+        let Some(fate) = case.fate(send) else { return };
+        // Timestamps are rounded down. A transaction that is redone is not new.
+        let latest = ledger.slots[fate.slot as usize].timestamp.saturating_add(1).saturating_mul(SECOND);
+        let age = unix(send.sent).saturating_sub(latest);
+        if age > max_age && ledger.revisions(&send.hash, fate) == 0 {
+            let (hash, slot) = (send.hash, fate.slot);
+            report!(tally, WrongTimestamp, "slot {slot} was {} s old when {hash} was sent", age / SECOND);
+        }
+    });
+}

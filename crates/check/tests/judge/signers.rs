@@ -1,0 +1,131 @@
+//! Faults planted in what a signer may rely on: the time, the order of a redo, and the answer to a resend.
+
+use crate::{
+    assert_finds,
+    network::{Signer, chain},
+    run::{OVERLOADED, Run, SECOND},
+};
+use flotilla_check::{Findings, Violation::*};
+use flotilla_load::history::{Class::*, *};
+
+#[test]
+fn a_timestamp_that_is_ahead_with_or_without_transactions() {
+    for (timestamp, expected) in [(5, &[][..]), (6, &[WrongTimestamp]), (u64::MAX / 2, &[WrongTimestamp])] {
+        for is_busy in [false, true] {
+            let mut run = Run::new();
+            run.network.header().env.timestamp = timestamp;
+            if is_busy {
+                run.transact(0, Cross);
+                run.now += 10 * SECOND;
+            }
+            assert_finds(&run.judge(), expected);
+        }
+    }
+}
+
+#[test]
+fn a_timestamp_that_decreases() {
+    let mut run = Run::new();
+    run.seal(1);
+    run.network.header().env.timestamp -= 1;
+    assert_finds(&run.judge(), &[BrokenRecord]);
+}
+
+#[test]
+fn a_new_transaction_under_an_old_timestamp() {
+    for (age, expected) in [(15, &[][..]), (17, &[WrongTimestamp])] {
+        let mut run = Run::new();
+        run.now = 60 * SECOND;
+        run.seal(1);
+        let (id, transaction) = run.send(0, Cross);
+        run.network.header().env.timestamp -= age;
+        let receipt = run.execute(&transaction);
+        run.answer(id, receipt);
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+/// Signer 0's transaction on chain 1 is revoked. Then `signer` sends one on chain 2.
+fn passing(signer: u8, goes_first: bool, is_dropped: bool) -> Findings {
+    let mut run = Run::new();
+    let fork = run.network.clone();
+    let (revoked_id, revoked) = run.transact(0, Cross);
+    run.reorg(fork);
+    run.answer(revoked_id, Outcome::Revoked);
+    let new = Signer(signer).sign(run.network.blank(Signer(signer), chain(2)));
+    let new_id = run.note_send(&new, Other);
+    let redo = |run: &mut Run| {
+        if is_dropped {
+            let filler = Signer(3).sign(run.network.blank(Signer(3), chain(1)));
+            run.note_send(&filler, Probe);
+            run.network.tampered_frame(vec![filler], |parts| parts[0].dropped.push(revoked.hash));
+            return run.answer(revoked_id, Outcome::Dropped);
+        }
+        run.network.revisions = 1;
+        let receipt = run.execute(&revoked);
+        run.answer(revoked_id, receipt);
+        run.network.revisions = 0;
+    };
+    let pass = |run: &mut Run| {
+        let receipt = run.execute(&new);
+        run.answer(new_id, receipt);
+    };
+    let steps: [&dyn Fn(&mut Run); 2] = if goes_first { [&pass, &redo] } else { [&redo, &pass] };
+    steps.into_iter().for_each(|step| step(&mut run));
+    run.judge()
+}
+
+#[test]
+fn a_signer_that_passes_its_own_redo_from_another_chain() {
+    for is_dropped in [false, true] {
+        assert_finds(&passing(0, false, is_dropped), &[]);
+        assert_finds(&passing(1, true, is_dropped), &[]);
+        assert_finds(&passing(0, true, is_dropped), &[RedoOvertaken]);
+    }
+}
+
+fn resend(run: &mut Run, id: SendId, known_as: TxState, outcome: Outcome) {
+    let asked = run.asked();
+    run.items.push(Item::Resend(Resend { asked, id, known_as, outcome }));
+}
+
+#[test]
+fn a_gateway_that_refuses_or_misreports_what_it_knows() {
+    let resent = |change: &dyn Fn(Receipt) -> Outcome| {
+        let mut run = Run::new();
+        let (id, transaction) = run.send(0, Cross);
+        let Outcome::Receipt(receipt) = run.execute(&transaction) else { unreachable!() };
+        run.answer(id, Outcome::Receipt(receipt));
+        resend(&mut run, id, TxState::Executed, change(receipt));
+        run.judge()
+    };
+    assert_finds(&resent(&Outcome::Receipt), &[]);
+    assert_finds(&resent(&|_| Outcome::Unknown("timeout".into())), &[]);
+    assert_finds(&resent(&|_| Outcome::Refused(OVERLOADED.into())), &[KnownRefused]);
+    assert_finds(&resent(&|receipt| Outcome::Receipt(Receipt { index: 7, ..receipt })), &[ReceiptChanged]);
+}
+
+#[test]
+fn a_transaction_that_is_told_that_its_own_nonce_is_used() {
+    let mut run = Run::new();
+    let (id, transaction) = run.send(0, Cross);
+    run.answer(id, Outcome::Unknown("the connection was lost".into()));
+    run.execute(&transaction);
+    run.answer(id, Outcome::Unknown("nonce too low: next nonce 1, tx nonce 0".into()));
+    assert_finds(&run.judge(), &[KnownRefused]);
+}
+
+#[test]
+fn a_refused_transaction_may_execute_only_through_a_resend_that_was_not_refused() {
+    let refused = Outcome::Refused(OVERLOADED.into());
+    for (second, expected) in
+        [(Outcome::Unknown("timeout".into()), &[][..]), (refused.clone(), &[RefusedExecuted])]
+    {
+        let mut run = Run::new();
+        let (id, transaction) = run.send(0, Cross);
+        run.answer(id, refused.clone());
+        resend(&mut run, id, TxState::Pending, second);
+        run.execute(&transaction);
+        assert_finds(&run.judge(), expected);
+    }
+}

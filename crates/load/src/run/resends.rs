@@ -1,0 +1,41 @@
+//! Sends transactions again to a gateway that has just said that it knows them. It must not refuse them.
+
+use super::{
+    Shared,
+    http::RpcFailure,
+    watch::Observer,
+    wire::{Answered, WireReceipt, refusal_or_doubt},
+};
+use crate::history::{GatewayId, HistoryError, Item, Outcome, Resend, TxState};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use serde_json::json;
+use std::time::Duration;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+
+/// The samples are from all senders, so most were first sent through another gateway.
+pub fn sample(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(!shared.header.origin_unix_us ^ u64::from(gateway));
+    let mut observer = Observer::new(shared, gateway);
+    while shared.pause(INTERVAL) && shared.now() < shared.header.duration_us {
+        let Some((id, signed)) = shared.samples.pick(random.random()) else { continue };
+        let Some(status) = observer.status(id, &signed) else { continue };
+        if !matches!(status.state, TxState::Pending | TxState::Executed | TxState::Revoked | TxState::Final) {
+            continue;
+        }
+        let (asked, answer) = observer.try_ask::<WireReceipt>(
+            Some(signed.home),
+            "eth_sendRawTransactionSync",
+            json!([signed.raw]),
+        );
+        let outcome = match answer {
+            Ok(receipt) => Outcome::Receipt(receipt.receipt()),
+            Err(RpcFailure::Answered(error)) if refusal_or_doubt(&error) != Answered::Doubt => {
+                Outcome::Refused(error.cause())
+            }
+            Err(failure) => Outcome::Unknown(failure.to_string()),
+        };
+        observer.record(vec![Item::Resend(Resend { asked, id, known_as: status.state, outcome })])?;
+    }
+    observer.flush()
+}
