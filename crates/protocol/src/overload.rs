@@ -24,6 +24,8 @@ pub enum Overload {
     NoBuilder,
     /// The builder allows no more for this contract, or for the network.
     Execution,
+    /// The builder allows nothing for now: the log is full, a redo has stalled, or its backlog is far too long.
+    Halted,
     /// The builder's pool is out of memory.
     PoolFull,
     /// The sender has its most transactions waiting.
@@ -63,6 +65,7 @@ impl Overload {
             Self::Forwarding => "forwarding",
             Self::NoBuilder => "no_builder",
             Self::Execution => "execution",
+            Self::Halted => "halted",
             Self::PoolFull => "pool_full",
             Self::SenderLimit => "sender_limit",
             Self::EarlierNonceRefused => "earlier_nonce_refused",

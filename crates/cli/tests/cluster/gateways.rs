@@ -8,6 +8,7 @@ use crate::{
 use flotilla_load::{
     dev_accounts,
     keys::Signer,
+    run::{Http, RpcFailure},
     traffic::{Signed, Unsigned},
 };
 use flotilla_protocol::Chain;
@@ -158,4 +159,27 @@ fn early_nonces_outlast_the_builders_wait_and_a_late_refusal_shows() {
     let refused = gateway.reaches("refused", &unaffordable);
     assert!(refused["reason"].as_str().unwrap().starts_with("insufficient funds"), "{refused}");
     assert_eq!(gateway.receipt(SWAP_ON, &early)["status"], "0x1");
+}
+
+#[test]
+fn a_gateway_that_takes_nothing_does_not_refuse_what_it_gave_a_receipt_long_ago() {
+    let cluster = Cluster::up(&["--slot-ms", "250"]);
+    let old = payment(0, 0, 1, 1);
+    let slot = slot_of(&cluster.gateway(0).send(&old));
+    // Past the 16 final slots that a gateway holds.
+    until("the slot is old", || (cluster.status()["final_slot"].as_u64()? > slot + 18).then_some(()));
+    cluster.nodes().iter().filter(|node| node.role == "builder").for_each(|builder| builder.kill());
+
+    let http = Http::new(&cluster.url(0), Duration::from_secs(60));
+    let code = |signed: &Signed| match http.call::<Value>(
+        Some(SWAP_ON),
+        "eth_sendRawTransactionSync",
+        json!([signed.raw, 100]),
+    ) {
+        Err(RpcFailure::Answered(error)) => error.code,
+        other => panic!("{other:?}"),
+    };
+    let mut nonces = 0..;
+    until("the gateway is out of touch", || (code(&payment(1, nonces.next()?, 2, 1)) == 5).then_some(()));
+    assert_eq!(code(&old), 4);
 }

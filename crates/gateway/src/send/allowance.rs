@@ -1,7 +1,10 @@
 //! How fast the builder lets this gateway take transactions in: a token bucket for each line. No I/O.
 
 use crate::limits;
-use flotilla_protocol::rpc::builder::{Allowances, Lane, LineId};
+use flotilla_protocol::{
+    Overload,
+    rpc::builder::{Allowances, Lane, LineId},
+};
 use std::time::Instant;
 
 #[derive(Default)]
@@ -43,15 +46,19 @@ impl Allowance {
     }
 
     /// Takes one from the lane's allowance, or says that there is none left.
-    pub fn spend(&mut self, lane: Lane, now: Instant) -> bool {
+    pub fn spend(&mut self, lane: Lane, now: Instant) -> Result<(), Overload> {
         let is_current = self.renewed.is_some_and(|renewed| now < renewed + limits::ALLOWANCE_LIFETIME);
         let line = if self.bucket(LineId::Own(lane)).is_some() { LineId::Own(lane) } else { LineId::Common };
-        let Some(bucket) = self.bucket(line).filter(|_| is_current) else { return true };
+        let Some(bucket) = self.bucket(line).filter(|_| is_current) else { return Ok(()) };
         bucket.fill(now);
         let has_token = bucket.tokens >= 1.0;
         bucket.tokens -= f64::from(has_token);
         bucket.is_pressed |= !has_token;
-        has_token
+        match has_token {
+            true => Ok(()),
+            false if line == LineId::Common && bucket.per_second == 0.0 => Err(Overload::Halted),
+            false => Err(Overload::Execution),
+        }
     }
 
     /// The lines for which something was refused since the last call.

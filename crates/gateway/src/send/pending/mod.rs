@@ -174,10 +174,8 @@ impl Pending {
             Err(Overload::Forwarding)
         } else if self.backed_up_since.is_some_and(|since| now - since > limits::OUTBOX_STALL) {
             Err(Overload::NoBuilder)
-        } else if !self.allowance.spend(lane, now) {
-            Err(Overload::Execution)
         } else {
-            Ok(())
+            self.allowance.spend(lane, now)
         }
     }
 

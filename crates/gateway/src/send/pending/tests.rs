@@ -273,3 +273,13 @@ fn what_has_executed_is_remembered_and_what_was_refused_is_not() {
     assert_eq!([0, 1].map(|nonce| pending.may_have_executed(&hash(nonce))), [true, false]);
     assert!(pending.deadlines.is_empty());
 }
+
+#[test]
+fn a_spent_allowance_and_a_halted_builder_have_their_own_reasons() {
+    for (rate, reason) in [(1, Overload::Execution), (0, Overload::Halted)] {
+        let (mut pending, now) = (Pending::default(), Instant::now());
+        pending.allowance.renew(vec![(LineId::Common, rate)], now);
+        admit(&mut pending, 0, now);
+        assert_eq!(pending.admit(transaction(1), &Marks::of(&transaction(1)), now).err(), Some(reason));
+    }
+}
