@@ -41,3 +41,7 @@ Each method was read beside geth's source at 02b73d4ea7.
 | Pending-transaction feeds ignored the request for whole transactions | Applied |
 | Surplus arguments, such as `eth_blockNumber("finalized")` | Refused |
 | `eth_createAccessList` stopped after four rounds, and could leave out a chain that only the fourth reached | Hints stop there, and the declaration grows until it is complete |
+| Traces had no SELFDESTRUCT frame, and dropped inputs and outputs past 32 MiB without a sign | The frame is there; refused |
+| `withLog`, `timeout`, `txIndex`, `debug_traceCall`'s block overrides, code overrides of precompiles, a tip with no fee cap | Applied, apart from `txIndex`, which is refused |
+
+One difference is left, and documented: a `null` at the end of `topics` does not require the topic, because alloy's filter type does not keep the list's length.

@@ -89,16 +89,16 @@ export async function newUser(chain, key = generatePrivateKey()) {
   return { key, account, address: account.address, client: connect(chain, account), sign };
 }
 
-/** @returns {{ abi: import("viem").Abi, bytecode: Hex }} */
-function compile() {
-  const content = readFileSync(new URL("contracts/Counter.sol", import.meta.url), "utf8");
+/** A contract from its file in `contracts/`. @param {string} name @returns {{ abi: import("viem").Abi, bytecode: Hex }} */
+export function compile(name) {
+  const content = readFileSync(new URL(`contracts/${name}.sol`, import.meta.url), "utf8");
   const settings = { optimizer: { enabled: true }, outputSelection: { "*": { "*": ["abi", "evm.bytecode.object"] } } };
-  const input = { language: "Solidity", sources: { "Counter.sol": { content } }, settings };
-  const { abi, evm } = JSON.parse(solc.compile(JSON.stringify(input))).contracts["Counter.sol"].Counter;
+  const input = { language: "Solidity", sources: { source: { content } }, settings };
+  const { abi, evm } = JSON.parse(solc.compile(JSON.stringify(input))).contracts.source[name];
   return { abi, bytecode: `0x${evm.bytecode.object}` };
 }
 
-export const Counter = compile();
+export const Counter = compile("Counter");
 
 /** @param {string} functionName @param {unknown[]} args */
 export const calldata = (functionName, ...args) => encodeFunctionData({ abi: Counter.abi, functionName, args });

@@ -1,183 +1,196 @@
-//! `debug_traceTransaction` and `debug_traceCall`, with geth's call tracer: one tree across all chains.
+//! The `debug_trace` methods, with geth's call tracer: one tree across all chains.
+
+mod replay;
+mod tree;
 
 use super::{
     Api, Reply,
     calls::overrides::{BlockOverrides, Overrides},
 };
 use crate::{
+    block::BlockRef,
+    limits,
     mirror::State,
     render::Json,
-    rpc::{Params, RpcError, revert_reason},
+    rpc::{Params, RpcError},
 };
-use alloy_primitives::{TxHash, U64};
+use alloy_primitives::TxHash;
 use alloy_rpc_types_eth::state::StateOverride;
-use flotilla_machine::{CallFrame, Env, Error, Machine, Scheme, Status};
-use flotilla_protocol::{Chain, ChainSet, EntryKind, Part, Record, StateReader, Transaction};
-use flotilla_view::ChainKey;
+use flotilla_machine::{Env, Machine};
+use flotilla_protocol::{Chain, StateReader};
+use replay::{Plan, Replay, Undo};
 use serde::Deserialize;
-use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem::take, time::Duration};
+use tokio::time::timeout;
+use tree::TracerConfig;
+
+const BLOCK_TRACE_BYTES: usize = 64 << 20;
 
 #[derive(Default, Deserialize)]
-#[serde(default, rename_all = "camelCase")]
+#[serde(default, rename_all = "camelCase", deny_unknown_fields)]
 struct Options {
     tracer: Option<String>,
     tracer_config: Option<TracerConfig>,
+    timeout: Option<String>,
     state_overrides: Option<StateOverride>,
     block_overrides: Option<BlockOverrides>,
+    enable_memory: bool,
+    enable_return_data: bool,
+    // Clients send these whatever the tracer. Each forbids something that is never done here.
+    #[serde(rename = "disableMemory")]
+    _disable_memory: bool,
+    #[serde(rename = "disableStack")]
+    _disable_stack: bool,
+    #[serde(rename = "disableStorage")]
+    _disable_storage: bool,
+    #[serde(rename = "reexec")]
+    _reexec: u64,
 }
 
-#[derive(Clone, Copy, Default, Deserialize)]
-#[serde(default, rename_all = "camelCase")]
-struct TracerConfig {
-    only_top_call: bool,
+#[derive(Clone, Copy)]
+struct Tracing {
+    config: TracerConfig,
+    timeout: Duration,
 }
 
 impl Options {
-    fn config(&self) -> Result<TracerConfig, RpcError> {
-        match self.tracer.as_deref() {
-            Some("callTracer") => Ok(self.tracer_config.unwrap_or_default()),
-            _ => Err(RpcError::invalid_params(
+    fn for_call(self) -> Result<(Tracing, Overrides), RpcError> {
+        if self.tracer.as_deref() != Some("callTracer") || self.enable_memory || self.enable_return_data {
+            return Err(RpcError::invalid_params(
                 r#"the only tracer is the call tracer: pass {"tracer": "callTracer"}"#,
-            )),
+            ));
+        }
+        let timeout = self.timeout.map_or(Some(limits::READ_TIMEOUT), |text| go_duration(&text));
+        let timeout =
+            timeout.ok_or_else(|| RpcError::invalid_params(r#"invalid timeout: write it like "1m30s""#))?;
+        let (state, block) =
+            (self.state_overrides.unwrap_or_default(), self.block_overrides.unwrap_or_default());
+        Ok((Tracing { config: self.tracer_config.unwrap_or_default(), timeout }, Overrides { state, block }))
+    }
+
+    fn for_replay(self) -> Result<Tracing, RpcError> {
+        if self.state_overrides.is_some() || self.block_overrides.is_some() {
+            return Err(RpcError::invalid_params("only debug_traceCall takes overrides"));
+        }
+        Ok(self.for_call()?.0)
+    }
+}
+
+/// Go's notation: numbers, each with a unit.
+fn go_duration(text: &str) -> Option<Duration> {
+    let is_numeric = |c: char| c.is_ascii_digit() || c == '.';
+    let (mut rest, mut seconds) = (text, 0.0);
+    loop {
+        let (number, tail) = rest.split_at(rest.find(|c| !is_numeric(c))?);
+        let unit;
+        (unit, rest) = tail.split_at(tail.find(is_numeric).unwrap_or(tail.len()));
+        let units =
+            [("h", 3600.0), ("m", 60.0), ("s", 1.0), ("ms", 1e-3), ("us", 1e-6), ("µs", 1e-6), ("ns", 1e-9)];
+        seconds += number.parse::<f64>().ok()? * units.iter().find(|(name, _)| *name == unit)?.1;
+        if rest.is_empty() {
+            return Duration::try_from_secs_f64(seconds).ok();
         }
     }
 }
 
-/// What must run again to reach a transaction, given the state before its frame.
-struct Replay {
-    /// The transaction itself, then the earlier ones that could have affected it, newest first.
-    stack: Vec<Transaction>,
-    /// Keys that the frame used on their chains, to be fetched together.
-    keys: Vec<ChainKey>,
+impl Tracing {
+    async fn in_time<T>(self, work: impl Future<Output = Result<T, RpcError>>) -> Result<T, RpcError> {
+        timeout(self.timeout, work).await.map_err(|_| RpcError::Execution("execution timeout".into()))?
+    }
 }
 
 impl Api {
     pub(super) async fn trace_call(&self, chain: Chain, params: &Params<'_>) -> Reply {
-        let options: Options = params.or_default(2)?;
-        let config = options.config()?;
-        let overrides = Overrides {
-            state: options.state_overrides.unwrap_or_default(),
-            block: options.block_overrides.unwrap_or_default(),
-        };
+        let (tracing, overrides) = params.or_default::<Options>(2)?.for_call()?;
         let (call, env, state) = self.prepare(chain, params, overrides).await?;
-        self.simulate(state, move |machine, state| {
-            Ok(render(&machine.trace_call(&env, state, &call)?.1, config))
-        })
-        .await
+        let trace = self.simulate(state, move |machine, state| {
+            Ok(tree::render(&machine.trace_call(&env, state, &call)?.1, tracing.config, &BTreeMap::new()))
+        });
+        tracing.in_time(trace).await?
     }
 
     pub(super) async fn trace_transaction(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
-        let (hash, config) = (params.required(0)?, params.or_default::<Options>(1)?.config()?);
+        let (hash, tracing) = (params.required(0)?, params.or_default::<Options>(1)?.for_replay()?);
         self.mirror.catch_up().await?;
         let entry = self.mirror.entries(url, hash).await?.pop().ok_or(RpcError::UnknownTransaction)?;
-        let (block, frame) = (*entry.block(), entry.frame());
+        let mut traces = self.replay(*entry.block(), Some((entry.frame(), hash)), tracing).await?;
+        Ok(traces.pop().ok_or(RpcError::UnknownTransaction)?.1)
+    }
+
+    /// Traces the transactions that a block lists, or `only` the one in this frame with this hash.
+    async fn replay(
+        &self,
+        block: BlockRef,
+        only: Option<(u32, TxHash)>,
+        tracing: Tracing,
+    ) -> Result<Vec<(TxHash, Json)>, RpcError> {
         let mut state = self.mirror.state_after(Some(block.slot - 1))?;
         let record = self.mirror.record(block.slot, self.mirror.params.all_chains()).await?;
-        let record =
-            record.map(|(record, _)| record).filter(|record| record.header.env.branch == block.branch);
-        let record = record.ok_or(RpcError::Superseded)?;
+        let record = record.filter(|(record, _)| record.header.env.branch == block.branch);
+        let (record, _) = record.ok_or(RpcError::Superseded)?;
         let env = Env::new(&self.mirror.params, &record.header.env);
-
-        let rewind = move || Ok((advance_to_frame(&mut state, &record, frame, hash)?, state));
-        let (Replay { mut stack, mut keys }, mut state) = self.workers.run(rewind).await?;
-        keys.retain(|(chain, key)| state.get(*chain, key).is_none());
-        state.load(keys).await?;
-        // An attempt that misses a key keeps the transactions that it got through.
-        let replay = move |machine: &mut Machine, state: &mut State| -> Result<Json, Error> {
-            while let [_, .., earlier] = &stack[..] {
-                let outcome = machine.execute(&env, state, earlier)?;
-                state.commit(&outcome.access);
-                stack.pop();
+        let (mut replay, frames) = match only {
+            Some((frame, _)) => (Replay::new(record), vec![frame]),
+            None => {
+                let replay = Replay::new(record);
+                self.workers.run(move || replay.frames(block.chain).map(|frames| (replay, frames))).await?
             }
-            Ok(render(&machine.trace(&env, state, &stack[0])?.1, config))
         };
-        self.simulate(state, replay).await
+
+        let mut traces = Traces::default();
+        for frame in frames {
+            let only = only.map(|(_, hash)| hash);
+            let plan = move || Ok((replay.plan(&mut state, block.chain, frame, only)?, replay, state));
+            let (mut stack, mut keys);
+            (Plan { stack, keys }, replay, state) = self.workers.run(plan).await?;
+            keys.retain(|(chain, key)| state.get(*chain, key).is_none());
+            state.load(keys).await?;
+            let (env, mut undo) = (env.clone(), Undo::default());
+            // An attempt that misses a key keeps the transactions that it got through.
+            let attempt = move |machine: &mut Machine, state: &mut State| {
+                while let Some(next) = stack.last() {
+                    let outcome = if next.is_traced {
+                        let (outcome, root) = machine.trace(&env, state, &next.transaction)?;
+                        let trace = tree::render(&root, tracing.config, &next.earlier_logs);
+                        if let Err(error) = trace.and_then(|trace| traces.push(next.transaction.hash, trace))
+                        {
+                            return Ok(Err(error));
+                        }
+                        outcome
+                    } else {
+                        machine.execute(&env, state, &next.transaction)?
+                    };
+                    undo.commit(state, &outcome.access);
+                    stack.pop();
+                }
+                take(&mut undo).roll_back(state);
+                Ok(Ok(take(&mut traces)))
+            };
+            let result;
+            (result, state) = tracing.in_time(self.run_until_complete(state, attempt)).await?;
+            traces = result?;
+        }
+        Ok(traces.items)
     }
 }
 
-/// Moves `state` from the start of the slot to the start of `frame`, on the chains that matter to `hash`.
-fn advance_to_frame(
-    state: &mut State,
-    record: &Record,
-    frame: u32,
-    hash: TxHash,
-) -> Result<Replay, RpcError> {
-    let mut parts = Vec::new();
-    for block in record.blocks.values() {
-        // Frame numbers ascend, and are inside the parts.
-        let count = block.partition_point(|part| part.decode().is_ok_and(|part| part.frame < frame));
-        parts.extend(
-            block.get(count).map(|part| part.decode()).transpose()?.filter(|part| part.frame == frame),
-        );
-    }
-    let (stack, chains) = predecessors(&parts, hash)?;
-    for chain in chains.iter() {
-        for part in &record.blocks[&chain] {
-            let part = part.decode()?;
-            if part.frame >= frame {
-                break;
-            }
-            part.changes.writes.into_iter().for_each(|(key, value)| state.set(chain, key, value));
-        }
-    }
-    let relevant = parts.iter().filter(|part| chains.contains(part.chain));
-    let keys = relevant.flat_map(|part| part.changes.keys().map(|key| (part.chain, *key))).collect();
-    Ok(Replay { stack, keys })
+#[derive(Default)]
+struct Traces {
+    items: Vec<(TxHash, Json)>,
+    bytes: usize,
 }
 
-/// Walks back through one frame, collecting each transaction that shares a chain with those collected so far.
-fn predecessors(frame: &[Part], hash: TxHash) -> Result<(Vec<Transaction>, ChainSet), RpcError> {
-    let mut order = BTreeMap::<_, (ChainSet, Option<_>)>::new();
-    for part in frame {
-        for entry in &part.entries {
-            let (touched, home) = order.entry(entry.order()).or_default();
-            touched.insert(part.chain);
-            if let EntryKind::Home { raw, .. } = &entry.kind {
-                *home = Some((raw, &entry.context));
-            }
+impl Traces {
+    /// One trace has a limit of its own.
+    fn push(&mut self, hash: TxHash, trace: Json) -> Result<(), RpcError> {
+        self.bytes += trace.as_str().len();
+        if self.bytes > BLOCK_TRACE_BYTES && !self.items.is_empty() {
+            let limit = BLOCK_TRACE_BYTES >> 20;
+            return Err(RpcError::Limit(format!(
+                "the block's traces pass {limit} MiB: trace each transaction"
+            )));
         }
+        self.items.push((hash, trace));
+        Ok(())
     }
-    let (mut stack, mut chains) = (Vec::new(), ChainSet::EMPTY);
-    for (touched, home) in order.into_values().rev() {
-        if let Some((raw, context)) = home
-            && (context.hash == hash || !touched.intersection(chains).is_empty())
-        {
-            chains = chains.union(touched);
-            stack.push(Transaction::with_signer(raw.clone(), context.signer)?);
-        }
-    }
-    if stack.is_empty() { Err(RpcError::UnknownTransaction) } else { Ok((stack, chains)) }
-}
-
-fn render(root: &CallFrame, config: TracerConfig) -> Json {
-    Json::of(&tree(root, config))
-}
-
-fn tree(frame: &CallFrame, config: TracerConfig) -> Value {
-    let mut call = json!({
-        "type": frame.scheme.name(),
-        "chainId": U64::from(frame.chain.id()),
-        "from": frame.from,
-        "to": frame.to,
-        "gas": U64::from(frame.gas),
-        "gasUsed": U64::from(frame.gas_used),
-        "input": frame.input,
-    });
-    if frame.scheme != Scheme::StaticCall {
-        call["value"] = json!(frame.value);
-    }
-    if !frame.output.is_empty() {
-        call["output"] = json!(frame.output);
-    }
-    if frame.status != Status::Success {
-        call["error"] = json!(frame.status.to_string());
-        if let Some(reason) = revert_reason(&frame.output) {
-            call["revertReason"] = json!(reason);
-        }
-    }
-    if !config.only_top_call && !frame.calls.is_empty() {
-        call["calls"] = frame.calls.iter().map(|inner| tree(inner, config)).collect();
-    }
-    call
 }

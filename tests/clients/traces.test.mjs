@@ -1,0 +1,90 @@
+// The call tracer and overrides, against what geth's source says of them.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { concat, encodeFunctionData, toHex } from "viem";
+import { SYSTEM, chainId, compile, failure, newUser, rpc } from "./support.mjs";
+
+const { abi, bytecode } = compile("Probe");
+const tracer = "callTracer";
+const HEIR = "0x00000000000000000000000000000000000dead1";
+const { client, address: from } = await newUser(1);
+const to = (await client.sendTransactionSync({ data: bytecode })).contractAddress;
+
+/** @param {string} functionName @param {unknown[]} args */
+const probe = (functionName, ...args) => ({ to, data: encodeFunctionData({ abi, functionName, args }) });
+/** @param {any} frame @returns {any[]} */
+const flatten = (frame) => [frame, ...(frame.calls ?? []).flatMap(flatten)];
+/** @param {bigint | number} value */
+const word = (value) => toHex(value, { size: 32 });
+
+test("a trace shows SELFDESTRUCT, no address for a failed CREATE, and the logs that were kept", async () => {
+  await client.sendTransactionSync(probe("step", 9n, false));
+  const { transactionHash, logs } = await client.sendTransactionSync({ ...probe("wander", HEIR), value: 777n });
+  /** @param {object} tracerConfig */
+  const trace = async (tracerConfig) => flatten(await rpc(1, "debug_traceTransaction", transactionHash, { tracer, tracerConfig }));
+
+  const frames = await trace({ withLog: true });
+
+  assert.equal(frames.map((frame) => frame.type).join(" "), "CALL CALL CALL CALL CREATE CREATE SELFDESTRUCT");
+  const [stillborn, forwarder, sweep] = frames.slice(4);
+  assert.deepEqual([stillborn.to, stillborn.revertReason], [undefined, "never"]);
+  assert.deepEqual(sweep, {
+    type: "SELFDESTRUCT", chainId: toHex(chainId(1)), from: forwarder.to, to: HEIR, value: toHex(777), gas: "0x0", gasUsed: "0x0", input: "0x",
+  });
+  /** @param {number} nth @param {string} position */
+  const shown = (nth, position) => ({ address: to, topics: logs[nth].topics, data: logs[nth].data, index: toHex(logs[nth].logIndex), position });
+  const none = undefined;
+  assert.deepEqual(frames.map((frame) => frame.logs), [[shown(0, "0x0"), shown(2, "0x2")], none, none, [shown(1, "0x0")], none, none, none]);
+  assert.deepEqual((await trace({ withLog: true, onlyTopCall: true })).map((frame) => frame.logs), [[shown(0, "0x0"), shown(2, "0x0")]]);
+  assert.ok((await trace({})).every((frame) => !frame.logs));
+});
+
+test("a trace too large to be whole is refused", async () => {
+  const call = probe("shout", 40n);
+  assert.equal((await failure(1, "debug_traceCall", call, "latest", { tracer })).code, -32005);
+  assert.equal((await rpc(1, "debug_traceCall", call, "latest", { tracer, tracerConfig: { onlyTopCall: true } })).input, call.data);
+});
+
+test("block overrides apply to calls, estimates and traces", async () => {
+  const blockOverrides = { number: "0x1000", time: "0xffffffffff", gasLimit: "0x200000", feeRecipient: HEIR, prevRandao: word(5), baseFeePerGas: "0x6" };
+  const expected = concat(Object.values(blockOverrides).map((value) => word(BigInt(value))));
+  for (const fee of [{ gasPrice: "0x7" }, { maxPriorityFeePerGas: "0x1" }]) {
+    const call = { ...probe("context"), from, ...fee };
+    assert.equal(await rpc(1, "eth_call", call, "latest", null, blockOverrides), expected);
+    assert.equal((await rpc(1, "debug_traceCall", call, "latest", { tracer, blockOverrides })).output, expected);
+  }
+  assert.match((await failure(1, "eth_estimateGas", probe("expires", 2n ** 39n), "latest", {}, blockOverrides)).message, /expired/);
+});
+
+test("overridden code runs in place of a precompile or the system contract", async () => {
+  const returnsSeven = "0x60075f5260205ff3";
+  for (const to of [toHex(1, { size: 20 }), SYSTEM]) {
+    assert.equal(await rpc(1, "eth_call", { to }, "latest", { [to]: { code: returnsSeven } }), word(7));
+  }
+});
+
+test("EIP-2935's contract shows the code that it runs, which cannot be overridden", async () => {
+  const history = "0x0000F90827F1C53a10cb7A02335B175320002935";
+  const [code, { number, hash }] = [await rpc(1, "eth_getCode", history, "latest"), await rpc(1, "eth_getBlockByNumber", "latest", false)];
+  assert.equal(await rpc(1, "eth_call", { to: HEIR, data: word(BigInt(number)) }, "latest", { [HEIR]: { code } }), hash);
+  assert.equal((await failure(1, "eth_call", { to: history }, "latest", { [history]: { code: "0x00" } })).code, -32602);
+});
+
+test("an option that would have no effect is refused", async () => {
+  const call = probe("context");
+  const { transactionHash } = await client.sendTransactionSync(call);
+  const blocks = [{ blobBaseFee: "0x2" }, { difficulty: "0x1" }, { withdrawals: [] }, { tyme: "0x1" }];
+  const options = [
+    ...blocks.map((blockOverrides) => ({ blockOverrides })),
+    { txIndex: "0x0" }, { enableMemory: true }, { timeout: "soon" }, { tracerConfig: { diffMode: true } }, { tracer: "prestateTracer" },
+  ];
+  for (const option of options) {
+    assert.equal((await failure(1, "debug_traceCall", call, "latest", { tracer, ...option })).code, -32602, JSON.stringify(option));
+  }
+  assert.equal((await failure(1, "debug_traceTransaction", transactionHash, { tracer, stateOverrides: {} })).code, -32602);
+  await rpc(1, "debug_traceTransaction", transactionHash, { tracer, disableStack: true, enableMemory: false, reexec: 128 });
+  const spins = { data: "0x5b5f56" };
+  assert.equal((await failure(1, "debug_traceCall", spins, "latest", { tracer, timeout: "1ns" })).message, "execution timeout");
+});
