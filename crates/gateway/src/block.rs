@@ -83,16 +83,25 @@ pub struct Block {
 }
 
 impl Block {
-    /// Visits the transactions that the block lists, in order, decoding one part at a time.
-    pub fn for_each_listed(&self, mut visit: impl FnMut(Placed)) -> Result<(), DecodeError> {
-        let block = self.header.block(self.chain);
-        for stored in &self.parts {
-            let part = PlacedPart::decode(block, stored)?;
-            for transaction in part.select(|entry, _| entry.totals.listed > 0) {
-                visit(transaction?);
-            }
-        }
-        Ok(())
+    /// The transactions that the block lists, in order, decoding one part at a time.
+    pub fn try_for_each_listed<E: From<DecodeError>>(
+        &self,
+        mut visit: impl FnMut(Placed) -> Result<(), E>,
+    ) -> Result<(), E> {
+        (0..self.parts.len()).try_for_each(|part| self.try_for_each_in_part(part, &mut visit))
+    }
+
+    pub fn try_for_each_in_part<E: From<DecodeError>>(
+        &self,
+        part: usize,
+        mut visit: impl FnMut(Placed) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let part = PlacedPart::decode(self.header.block(self.chain), &self.parts[part])?;
+        part.select(|entry, _| entry.totals.listed > 0).try_for_each(|transaction| visit(transaction?))
+    }
+
+    pub fn stored_bytes(&self) -> usize {
+        self.parts.iter().map(|stored| stored.part.0.len()).sum()
     }
 }
 

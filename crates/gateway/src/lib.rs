@@ -4,10 +4,12 @@
 //!   and asks the log and the chain nodes for anything older.
 //! - `send` recovers signatures, batches transactions to the builder and holds them until they have an outcome.
 //! - `rpc` is the transport, `methods` the API, and `render` the JSON.
+//! - `clients` and `workers` share the gateway's memory and threads among connections.
 //!
 //! A gateway stores nothing. Receipts come only from frames that the log has committed.
 
 mod block;
+mod clients;
 #[cfg(test)]
 mod fixtures;
 mod follow;

@@ -4,7 +4,19 @@ use std::time::Duration;
 
 /// Open HTTP and WebSocket connections together.
 pub const CONNECTIONS: usize = 16_384;
-/// Connections past that which are being told so, and for how long. Any more are closed without a word.
+/// All that connections may have the gateway hold: their requests, work in progress and unwritten replies.
+pub const CLIENTS_BYTES: usize = 1 << 30;
+/// What a connection's buffers, and a call's bookkeeping, count as at least.
+pub const CONNECTION_BYTES: usize = 24 << 10;
+pub const CALL_BYTES: usize = 2 << 10;
+/// A new connection that says nothing for this long is closed. So is one between requests, or in the middle of a body.
+pub const FIRST_BYTE_WAIT: Duration = Duration::from_secs(10);
+pub const HTTP_IDLE: Duration = Duration::from_secs(120);
+pub const BODY_WAIT: Duration = Duration::from_secs(30);
+/// A WebSocket that was silent for a whole interval is pinged, and closed if it stays so for another.
+pub const PING_INTERVAL: Duration = Duration::from_secs(30);
+pub const HEADER_BYTES: usize = 64 << 10;
+/// Connections past the limit which are being told so, and for how long. Any more are closed without a word.
 pub const REFUSED_CONNECTIONS: usize = 1_024;
 pub const REFUSAL_LINGER: Duration = Duration::from_secs(1);
 /// One HTTP body or WebSocket message.
@@ -13,8 +25,6 @@ pub const BATCH_CALLS: usize = 10_000;
 /// Once a batch's replies pass this, its remaining calls are answered with an error.
 pub const BATCH_REPLY_BYTES: usize = 64 << 20;
 /// Unanswered calls on one WebSocket. Past this the gateway stops reading from it.
-pub const SOCKET_CALLS: usize = 1 << 17;
-/// Likewise for the size of those calls.
 pub const SOCKET_BYTES: usize = 256 << 20;
 /// Replies that one WebSocket has yet to write. At this its calls wait, and at half of it in receipts its sends are refused.
 pub const BACKLOG_BYTES: usize = 64 << 20;
@@ -22,8 +32,10 @@ pub const BACKLOG_BYTES: usize = 64 << 20;
 pub const BACKLOG_GRACE: Duration = Duration::from_secs(1);
 /// What the kernel may hold unsent for one connection. Nothing can overtake that.
 pub const UNSENT_BYTES: u32 = 128 << 10;
-/// A WebSocket that takes no data for this long is closed.
-pub const SOCKET_STALL: Duration = Duration::from_secs(30);
+/// A connection's reads and subscriptions wait while it has this much to write.
+pub const UNWRITTEN_BYTES: usize = 16 << 20;
+/// A connection that takes no data for this long is closed.
+pub const WRITE_STALL: Duration = Duration::from_secs(30);
 pub const SOCKET_SUBSCRIPTIONS: usize = 256;
 pub const SUBSCRIPTIONS: usize = 8_192;
 
@@ -59,6 +71,8 @@ pub const LOG_SILENCE: Duration = Duration::from_secs(5);
 pub const CONCURRENT_READS: usize = 16_384;
 /// Likewise for one WebSocket or batch.
 pub const CLIENT_READS: usize = 1_024;
+/// Those of them that may be with the workers at once.
+pub const CLIENT_JOBS: usize = 16;
 pub const READ_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a read waits for the gateway to reach the log's committed position.
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -72,5 +86,9 @@ pub const BLOCKS_FETCHED_AT_ONCE: usize = 16;
 /// The logs in one reply.
 pub const LOG_REPLY_BYTES: usize = 64 << 20;
 pub const FEE_HISTORY_BLOCKS: u64 = 1_024;
-pub const FILTERS: usize = 8_192;
+/// Addresses and topics in one log query, filter or subscription.
+pub const FILTER_TERMS: usize = 10_000;
+/// What a filter or a subscription counts as before its terms.
+pub const WATCH_BYTES: usize = 8 << 10;
+pub const FILTERS_BYTES: usize = 64 << 20;
 pub const FILTER_IDLE: Duration = Duration::from_secs(300);

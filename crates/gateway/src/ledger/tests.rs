@@ -15,7 +15,10 @@ fn indexes_run_on_across_frames_and_skip_failed_guests() {
         let mut seen = Vec::new();
         let block = story.ledger.block(chain, 1).unwrap();
         block
-            .for_each_listed(|tx| seen.push((tx.before.listed, tx.before.logs, tx.before.gas_used)))
+            .try_for_each_listed(|tx| {
+                seen.push((tx.before.listed, tx.before.logs, tx.before.gas_used));
+                Ok::<_, crate::rpc::RpcError>(())
+            })
             .unwrap();
         seen
     };

@@ -3,15 +3,16 @@
 use super::{Api, Reply};
 use crate::{
     block::{Block, Placed, PlacedPart, Stage},
+    clients::Connection,
     limits,
-    render::{self, Contents, Json},
+    render::{self, Array, Contents, Json},
     rpc::{Params, RpcError},
 };
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{B256, TxHash, U64};
 use flotilla_protocol::{Chain, EntryKind, EntryOutline, Totals, Transaction};
 use flotilla_view::SizedCache;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 const MOST_PERCENTILES: usize = 100;
@@ -37,22 +38,34 @@ impl Api {
     pub(super) async fn render_block(&self, block: Block, contents: Contents) -> Reply {
         let (header, params) = (&block.header, self.mirror.params.clone());
         let (key, stage) = ((header.block(block.chain).hash, header.roots.is_some(), contents), header.stage);
-        let render = self.workers.run(move || Ok(render::block(&block, &params, contents)?));
-        if stage == Stage::Open {
-            return render.await;
+        let (cache, mut charge) = (self.rendered.clone(), Connection::current().charge(0));
+        if let Some((json, _)) = cache.get(&key).filter(|_| stage != Stage::Open) {
+            return Ok(json);
         }
-        let sized = render.map_ok(|json| (json.clone(), json.as_str().len()));
-        Ok(self.rendered.get_or_insert_async(&key, sized).await?.0)
+        let render = move || {
+            let mut render = || render::block(&block, &params, contents, |bytes| charge.try_grow(bytes));
+            if stage == Stage::Open {
+                return render();
+            }
+            // Other requests wait for this one only while it runs, and never while it waits for its client's turn.
+            let sized = || render().map(|json| (json.clone(), json.as_str().len()));
+            Ok(cache.get_or_insert_with(&key, sized)?.0)
+        };
+        self.workers.run(render).await
     }
 
     pub(super) async fn block_receipts(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let Some(block) = self.mirror.block_by_id(chain, params.required(0)?).await? else {
             return Ok(Json::null());
         };
+        let mut charge = Connection::current().charge(0);
         let render = move || {
-            let mut receipts = Vec::new();
-            block.for_each_listed(|transaction| receipts.push(render::receipt(&transaction)))?;
-            Ok(Json::array(receipts))
+            let mut receipts = Array::new();
+            block.try_for_each_listed(|transaction| {
+                receipts.push(&render::receipt(&transaction));
+                charge.try_grow(receipts.bytes() - charge.bytes())
+            })?;
+            Ok(receipts.finish())
         };
         self.workers.run(render).await
     }

@@ -1,44 +1,91 @@
 //! Polled filters. They live in one gateway's memory.
 
-use super::{Api, Reply, logs::Watch};
+use super::{Api, Reply, watch::Watch};
 use crate::{
+    clients::{ClientId, Connection, heaviest},
     limits,
     mirror::Cursor,
-    render::Json,
+    render::{Array, Json},
     rpc::{Params, RpcError},
 };
 use alloy_primitives::U128;
 use flotilla_protocol::Chain;
+use indexmap::IndexMap;
 use parking_lot::Mutex;
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-#[derive(Default)]
-pub struct Filters(Mutex<HashMap<U128, (Instant, Arc<Installed>)>>);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
-struct Installed {
+pub type Filters = Mutex<Table<Arc<Installed>>>;
+
+pub struct Installed {
     chain: Chain,
     watch: Watch,
     cursor: tokio::sync::Mutex<Cursor>,
 }
 
-impl Filters {
-    fn install(&self, filter: Installed) -> Result<U128, RpcError> {
-        let mut filters = self.0.lock();
-        filters.retain(|_, (polled, _)| polled.elapsed() < limits::FILTER_IDLE);
-        if filters.len() >= limits::FILTERS {
-            return Err(RpcError::Limit(format!("too many filters: a gateway holds {}", limits::FILTERS)));
+/// Places for filters are shared by push-out, among the sockets and the HTTP requests that made them.
+pub struct Table<T> {
+    entries: IndexMap<U128, Entry<T>>,
+    bytes_by_owner: HashMap<ClientId, usize>,
+    bytes: usize,
+    swept: Instant,
+}
+
+struct Entry<T> {
+    filter: T,
+    owner: ClientId,
+    bytes: usize,
+    polled: Instant,
+}
+
+impl<T> Default for Table<T> {
+    fn default() -> Self {
+        Self { entries: IndexMap::new(), bytes_by_owner: HashMap::new(), bytes: 0, swept: Instant::now() }
+    }
+}
+
+impl<T: Clone> Table<T> {
+    fn install(&mut self, owner: ClientId, filter: T, bytes: usize, now: Instant) -> Result<U128, RpcError> {
+        if now - self.swept > SWEEP_INTERVAL {
+            self.swept = now;
+            let idle = self.entries.iter().filter(|(_, entry)| now - entry.polled >= limits::FILTER_IDLE);
+            idle.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| _ = self.remove(id));
+        }
+        while self.bytes + bytes > limits::FILTERS_BYTES {
+            let shares = self.bytes_by_owner.iter().map(|(owner, bytes)| (*owner, *bytes));
+            let too_many = || RpcError::Limit("too many filters: uninstall some".into());
+            let victim = heaviest(shares, owner, bytes).ok_or_else(too_many)?;
+            let theirs = self.entries.iter().filter(|(_, entry)| entry.owner == victim);
+            let (&stalest, _) = theirs.min_by_key(|(_, entry)| entry.polled).expect("an owner has a filter");
+            self.remove(stalest);
         }
         let id = random_id();
-        filters.insert(id, (Instant::now(), Arc::new(filter)));
+        self.entries.insert(id, Entry { filter, owner, bytes, polled: now });
+        *self.bytes_by_owner.entry(owner).or_default() += bytes;
+        self.bytes += bytes;
         Ok(id)
     }
 
-    fn touch(&self, id: U128) -> Result<Arc<Installed>, RpcError> {
-        let mut filters = self.0.lock();
-        let live = filters.get_mut(&id).filter(|(polled, _)| polled.elapsed() < limits::FILTER_IDLE);
-        let (polled, filter) = live.ok_or(RpcError::UnknownFilter)?;
-        *polled = Instant::now();
-        Ok(filter.clone())
+    fn touch(&mut self, id: U128, now: Instant) -> Result<T, RpcError> {
+        let live = self.entries.get_mut(&id).filter(|entry| now - entry.polled < limits::FILTER_IDLE);
+        let entry = live.ok_or(RpcError::UnknownFilter)?;
+        entry.polled = now;
+        Ok(entry.filter.clone())
+    }
+
+    fn remove(&mut self, id: U128) -> bool {
+        let Some(Entry { owner, bytes, .. }) = self.entries.swap_remove(&id) else { return false };
+        self.bytes -= bytes;
+        match self.bytes_by_owner[&owner] - bytes {
+            0 => self.bytes_by_owner.remove(&owner),
+            left => self.bytes_by_owner.insert(owner, left),
+        };
+        true
     }
 }
 
@@ -50,33 +97,62 @@ pub fn random_id() -> U128 {
 impl Api {
     pub(super) async fn new_filter(&self, chain: Chain, watch: Watch) -> Reply {
         let cursor = Cursor::now(&self.mirror, chain).await?.into();
-        Ok(Json::of(&self.filters.install(Installed { chain, watch, cursor })?))
+        let (owner, bytes) = (Connection::current().requester(), watch.bytes());
+        let filter = Arc::new(Installed { chain, watch, cursor });
+        Ok(Json::of(&self.filters.lock().install(owner, filter, bytes, Instant::now())?))
     }
 
     /// A poll that fails moves nothing. One that fills its reply leaves the rest for the next.
     pub(super) async fn filter_changes(&self, params: &Params<'_>) -> Reply {
-        let filter = self.filters.touch(params.required(0)?)?;
+        let filter = self.filters.lock().touch(params.required(0)?, Instant::now())?;
         self.mirror.catch_up().await?;
         let mut saved = filter.cursor.lock().await;
-        let (mut cursor, mut changes, mut bytes) = (*saved, Vec::new(), 0);
-        while bytes < limits::LOG_REPLY_BYTES
+        let (mut cursor, mut changes) = (*saved, Array::new());
+        while changes.bytes() < limits::LOG_REPLY_BYTES
             && let Some(step) = cursor.step(&self.mirror).await?
         {
-            let found = self.report(&filter.watch, step).await?;
-            bytes += found.iter().map(|item| item.as_str().len()).sum::<usize>();
-            changes.extend(found);
+            self.add_report(&filter.watch, step, &mut changes, usize::MAX).await?;
         }
         *saved = cursor;
-        Ok(Json::array(changes))
+        Ok(changes.finish())
     }
 
     pub(super) async fn filter_logs(&self, params: &Params<'_>) -> Reply {
-        let filter = self.filters.touch(params.required(0)?)?;
+        let filter = self.filters.lock().touch(params.required(0)?, Instant::now())?;
         let Watch::Logs(criteria) = &filter.watch else { return Err(RpcError::UnknownFilter) };
         self.logs(filter.chain, criteria.as_ref().clone()).await
     }
 
     pub(super) fn uninstall_filter(&self, params: &Params) -> Reply {
-        Ok(Json::of(&self.filters.0.lock().remove(&params.required::<U128>(0)?).is_some()))
+        Ok(Json::of(&self.filters.lock().remove(params.required(0)?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const QUARTER: usize = limits::FILTERS_BYTES / 4;
+
+    fn owner(connection: u64) -> ClientId {
+        ClientId { address: [10, 0, 0, 1].into(), connection }
+    }
+
+    #[test]
+    fn a_client_that_took_every_place_loses_its_stalest_filter_to_a_newcomer() {
+        let (mut table, now) = (Table::default(), Instant::now());
+        let ids: Vec<_> = (0..9).map_while(|_| table.install(owner(0), (), QUARTER, now).ok()).collect();
+        assert_eq!(ids.len(), 4);
+        [0, 1, 3].into_iter().for_each(|at| table.touch(ids[at], now + SWEEP_INTERVAL).unwrap());
+
+        let now = now + SWEEP_INTERVAL;
+        table.install(owner(1), (), QUARTER, now).unwrap();
+
+        assert_eq!(
+            Vec::from_iter(ids.iter().map(|id| table.touch(*id, now).is_ok())),
+            [true, true, false, true]
+        );
+        assert!(table.install(owner(0), (), QUARTER, now).is_err());
+        assert!(table.install(owner(0), (), 4 * QUARTER, now + limits::FILTER_IDLE).is_ok());
     }
 }

@@ -12,10 +12,12 @@ mod sends;
 mod subscriptions;
 mod traces;
 mod turns;
+mod watch;
 
 pub use subscriptions::{Push, Subscriptions};
 
 use crate::{
+    clients::Connection,
     limits,
     mirror::Mirror,
     render::Json,
@@ -44,16 +46,16 @@ pub struct Api {
     reads: Arc<Semaphore>,
     reads_total: metrics::Counter,
     overloaded_total: metrics::Counter,
-    subscriptions: Arc<Semaphore>,
     filters: filters::Filters,
-    rendered: blocks::Rendered,
-    logged: Arc<logs::Logged>,
+    rendered: Arc<blocks::Rendered>,
+    logged: Arc<watch::Logged>,
     fetched: logs::Fetched,
 }
 
 /// One connection, or one HTTP request.
 pub struct Client {
     api: Arc<Api>,
+    pub connection: Connection,
     /// `None` at `/any`.
     chain: Option<Chain>,
     /// Only a WebSocket has these.
@@ -64,9 +66,15 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(api: Arc<Api>, chain: Option<Chain>, subscriptions: Option<Subscriptions>) -> Self {
+    pub fn new(
+        api: Arc<Api>,
+        connection: Connection,
+        chain: Option<Chain>,
+        subscriptions: Option<Subscriptions>,
+    ) -> Self {
         Self {
             api,
+            connection,
             chain,
             reads: turns::Turns::new(subscriptions.is_some()),
             subscriptions,
@@ -95,7 +103,7 @@ impl Client {
                 }
             }
             ("eth_sendRawTransaction", _) => Box::pin(api.send(chain, &params()?)).await,
-            ("eth_subscribe", Some(open)) => Box::pin(open.subscribe(api, chain, &params()?)).await,
+            ("eth_subscribe", Some(open)) => Box::pin(open.subscribe(self, &params()?)).await,
             ("eth_unsubscribe", Some(open)) => open.unsubscribe(&params()?),
             ("eth_subscribe" | "eth_unsubscribe", None) => {
                 Err(RpcError::InvalidRequest("notifications not supported: use a WebSocket".into()))
@@ -126,9 +134,8 @@ impl Api {
             reads: Arc::new(Semaphore::new(limits::CONCURRENT_READS)),
             reads_total: metrics::counter!("flotilla_gateway_reads_total"),
             overloaded_total: errors_total(&RpcError::OVERLOADED),
-            subscriptions: Arc::new(Semaphore::new(limits::SUBSCRIPTIONS)),
             filters: filters::Filters::default(),
-            rendered: sized_cache(RENDERED_BYTES),
+            rendered: Arc::new(sized_cache(RENDERED_BYTES)),
             logged: Arc::new(sized_cache(LOGGED_BYTES)),
             fetched: sized_cache(FETCHED_BYTES),
         }

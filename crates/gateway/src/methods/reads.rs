@@ -1,16 +1,18 @@
 //! Every method that only reads: which does what, and the bounds that they share.
 
-use super::{Api, Client, Reply, accounts::Lookup, logs};
+use super::{Api, Client, Reply, accounts::Lookup, watch::Watch};
 use crate::{
+    clients::hold,
     limits,
     render::Json,
     rpc::{Params, RpcError},
 };
 use alloy_primitives::{Bytes, keccak256};
 use flotilla_protocol::Chain;
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use std::time::Duration;
 use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
 /// A reorg can take away the state that a read began on. It then starts again, up to this many times in all.
 const ATTEMPTS: usize = 3;
@@ -47,6 +49,14 @@ pub(super) fn arity(method: &str) -> Option<usize> {
     })
 }
 
+fn size_of_reply(reply: &Reply) -> usize {
+    match reply {
+        Ok(json) => json.as_str().len(),
+        Err(RpcError::Reverted(output)) => 2 * output.len(),
+        Err(_) => 0,
+    }
+}
+
 impl Client {
     pub(super) async fn read(&self, method: &str, params: Option<&str>) -> Reply {
         self.api.reads_total.increment(1);
@@ -80,10 +90,13 @@ impl Client {
     }
 
     async fn read_in_turn(&self, method: &str, params: Option<&str>) -> Reply {
+        self.connection.room_for_replies().await;
         let [_own_turn, turn] = self.reads.take(&self.api.reads, weight(method)).await?;
         let (api, url, method, params) =
             (self.api.clone(), self.chain, method.to_owned(), params.map(String::from));
         let read = async move {
+            // The copy, and what is parsed from it.
+            hold(3 * params.as_ref().map_or(0, String::len))?;
             let (_turn, params) = (turn, Params::parse(params.as_deref())?);
             for _ in 0..ATTEMPTS {
                 match api.read(url, &method, &params).await {
@@ -93,13 +106,17 @@ impl Client {
             }
             Err(RpcError::Superseded)
         };
-        let read = timeout(limits::READ_TIMEOUT, read)
+        // Boxed, so that a read takes little memory while it waits for its turn.
+        let read = Box::pin(self.connection.scope(timeout(limits::READ_TIMEOUT, read)))
             .unwrap_or_else(|_| Err(RpcError::unavailable("request timed out")));
         if self.subscriptions.is_none() {
             return read.await;
         }
-        // A socket's task stops polling once its backlog is full, and the read must not hold its turn then.
-        tokio::spawn(read).await.map_err(|panic| RpcError::Internal(panic.to_string()))?
+        // A socket's task stops polling once its backlog is full. The read must not hold its turn then, nor go uncounted.
+        let connection = self.connection.clone();
+        let counted = read.map(move |reply| connection.outgoing(size_of_reply(&reply), reply));
+        let finished = AbortOnDropHandle::new(tokio::spawn(counted)).await;
+        finished.map_err(|panic| RpcError::Internal(panic.to_string()))?.reply
     }
 }
 
@@ -154,10 +171,10 @@ impl Api {
             "eth_getTransactionReceipt" => self.receipt(url, params).await,
 
             "eth_getLogs" => self.logs(chain?, params.required(0)?).await,
-            "eth_newFilter" => self.new_filter(chain?, logs::Watch::new_logs(params.required(0)?)?).await,
-            "eth_newBlockFilter" => self.new_filter(chain?, logs::Watch::BlockHashes).await,
+            "eth_newFilter" => self.new_filter(chain?, Watch::new_logs(params.required(0)?)?).await,
+            "eth_newBlockFilter" => self.new_filter(chain?, Watch::BlockHashes).await,
             "eth_newPendingTransactionFilter" => {
-                self.new_filter(chain?, logs::Watch::Transactions { in_full: params.or_default(0)? }).await
+                self.new_filter(chain?, Watch::Transactions { in_full: params.or_default(0)? }).await
             }
             "eth_getFilterChanges" => self.filter_changes(params).await,
             "eth_getFilterLogs" => self.filter_logs(params).await,

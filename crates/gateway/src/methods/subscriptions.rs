@@ -1,14 +1,19 @@
 //! `eth_subscribe`. A subscription misses nothing: if it cannot go on, its socket is closed.
 
-use super::{Api, Reply, filters::random_id, logs::Watch};
+use super::{
+    Api, Client, Reply,
+    filters::random_id,
+    watch::{Report, Watch},
+};
 use crate::{
+    clients::Connection,
     limits,
     mirror::{Cursor, Upheaval},
     render::Json,
     rpc::{Params, RpcError, notification},
 };
 use alloy_primitives::{U64, U128};
-use flotilla_protocol::Chain;
+use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -20,7 +25,7 @@ use tokio::{
 
 /// What a subscription tells its socket.
 pub enum Push {
-    Notification(String),
+    Notification(Bytes),
     /// Close, giving this reason.
     Broken(&'static str),
 }
@@ -29,19 +34,26 @@ pub enum Push {
 pub struct Subscriptions {
     socket: mpsc::Sender<Push>,
     tasks: Mutex<HashMap<U128, AbortHandle>>,
+    turn: Turn,
 }
 
+/// A socket's subscriptions take turns to send a block, so many of them cost no more memory than one.
+type Turn = Arc<tokio::sync::Mutex<()>>;
+
 struct Subscriber {
+    connection: Connection,
+    turn: Turn,
     id: Json,
     socket: mpsc::Sender<Push>,
 }
 
 impl Subscriptions {
     pub fn new(socket: mpsc::Sender<Push>) -> Self {
-        Self { socket, tasks: Mutex::default() }
+        Self { socket, tasks: Mutex::default(), turn: Turn::default() }
     }
 
-    pub(super) async fn subscribe(&self, api: &Arc<Api>, chain: Option<Chain>, params: &Params<'_>) -> Reply {
+    pub(super) async fn subscribe(&self, client: &Client, params: &Params<'_>) -> Reply {
+        let Client { api, chain, connection, .. } = client;
         let (watch, arity) = match params.required::<&str>(0)? {
             "logs" => (Some(Watch::new_logs(params.or_default(1)?)?), 2),
             "newHeads" => (Some(Watch::Headers), 1),
@@ -50,10 +62,10 @@ impl Subscriptions {
             _ => return Err(RpcError::invalid_params("no such subscription")),
         };
         params.at_most(arity)?;
-        let too_many = || RpcError::Limit("too many subscriptions".into());
-        let turn = api.subscriptions.clone().try_acquire_owned().map_err(|_| too_many())?;
-        let id = random_id();
-        let subscriber = Subscriber { id: Json::of(&id), socket: self.socket.clone() };
+        let (id, mut charge) = (random_id(), connection.charge(0));
+        charge.try_grow(watch.as_ref().map_or(limits::WATCH_BYTES, Watch::bytes))?;
+        let (socket, turn) = (self.socket.clone(), self.turn.clone());
+        let subscriber = Subscriber { connection: connection.clone(), turn, id: Json::of(&id), socket };
         let feed = match watch {
             Some(watch) => {
                 let cursor = Cursor::now(&api.mirror, chain.ok_or(RpcError::NoChain)?).await?;
@@ -66,10 +78,10 @@ impl Subscriptions {
             }
         };
         let mut tasks = self.tasks.lock();
-        if tasks.len() >= limits::SOCKET_SUBSCRIPTIONS {
-            return Err(too_many());
-        }
-        tasks.insert(id, tokio::spawn(feed.map(move |()| drop(turn))).abort_handle());
+        let place = (tasks.len() < limits::SOCKET_SUBSCRIPTIONS).then(|| connection.subscribe()).flatten();
+        let place = place.ok_or_else(|| RpcError::Limit("too many subscriptions".into()))?;
+        let feed = feed.map(move |()| drop((place, charge)));
+        tasks.insert(id, tokio::spawn(feed).abort_handle());
         Ok(Json::of(&id))
     }
 
@@ -87,26 +99,38 @@ impl Drop for Subscriptions {
 
 impl Subscriber {
     async fn follow_blocks(self, api: Arc<Api>, watch: Watch, mut cursor: Cursor) {
-        let mut sealed = api.mirror.watch_sealed();
+        let (mut sealed, mut report) = (api.mirror.watch_sealed(), None);
         loop {
-            match self.step(&api, &watch, &mut cursor).await {
+            match self.connection.scope(self.step(&api, &watch, &mut cursor, &mut report)).await {
                 Ok(true) => {}
                 Err(RpcError::UnknownFilter) => {
                     return self.break_off("a subscription fell too far behind").await;
                 }
-                // Any other failure is tried again with the next slot.
+                // Any other failure is tried again with the next slot, from the same page.
                 Ok(false) | Err(_) => _ = sealed.changed().await,
             }
         }
     }
 
-    async fn step(&self, api: &Api, watch: &Watch, cursor: &mut Cursor) -> Result<bool, RpcError> {
-        let mut moved = *cursor;
-        let Some(step) = moved.step(&api.mirror).await? else { return Ok(false) };
-        for item in api.report(watch, step).await? {
-            self.notify(&item).await;
+    /// Sends the rest of a block, or else the next one. False if there is none yet.
+    async fn step(
+        &self,
+        api: &Api,
+        watch: &Watch,
+        cursor: &mut Cursor,
+        report: &mut Option<Report>,
+    ) -> Result<bool, RpcError> {
+        let _turn = self.turn.lock().await;
+        if report.is_none() {
+            *report = cursor.step(&api.mirror).await?.map(|step| watch.report(step));
         }
-        *cursor = moved;
+        let Some(pages) = report else { return Ok(false) };
+        while let Some(items) = api.next_page(pages).await? {
+            for item in &items.list {
+                self.notify(item).await;
+            }
+        }
+        *report = None;
         Ok(true)
     }
 
@@ -125,7 +149,8 @@ impl Subscriber {
     }
 
     async fn notify(&self, item: &Json) {
-        _ = self.socket.send(Push::Notification(notification(&self.id, item))).await;
+        self.connection.room_for_replies().await;
+        _ = self.socket.send(Push::Notification(self.connection.send(notification(&self.id, item)))).await;
     }
 
     async fn break_off(&self, reason: &'static str) {

@@ -28,7 +28,11 @@ impl Turns {
         weight: u32,
     ) -> Result<[OwnedSemaphorePermit; 2], RpcError> {
         let own = self.own.clone().acquire_many_owned(weight).await.expect("it is never closed");
-        if let Ok(shared) = gateway.clone().try_acquire_many_owned(weight) {
+        // The last quarter is kept for clients that have no other read in progress.
+        let is_only_read = self.own.available_permits() + weight as usize == limits::CLIENT_READS;
+        if (is_only_read || gateway.available_permits() > limits::CONCURRENT_READS / 4)
+            && let Ok(shared) = gateway.clone().try_acquire_many_owned(weight)
+        {
             return Ok([own, shared]);
         }
         if self.is_socket {
@@ -59,5 +63,17 @@ mod tests {
         assert_eq!(time_for(true, limits::CLIENT_READS).await, 0);
         assert_eq!(time_for(true, 4 * limits::CLIENT_READS).await, 3);
         assert_eq!(time_for(false, 4 * limits::CLIENT_READS).await, 0);
+    }
+
+    #[tokio::test]
+    async fn clients_with_many_reads_leave_room_for_one_with_a_single_read() {
+        let (gateway, mut taken) = (Arc::new(Semaphore::new(limits::CONCURRENT_READS)), Vec::new());
+        for turns in (0..64).map(|_| Turns::new(false)) {
+            for _ in 0..limits::CLIENT_READS / 2 {
+                taken.extend(turns.take(&gateway, 2).await);
+            }
+        }
+        assert!(taken.len() < limits::CONCURRENT_READS / 2);
+        assert!(Turns::new(false).take(&gateway, 256).await.is_ok());
     }
 }

@@ -3,6 +3,7 @@
 use super::Mirror;
 use crate::{
     block::{Block, SlotHeader, Stage},
+    clients::hold,
     ledger::Heights,
     limits::BLOCKS_FETCHED_AT_ONCE,
     rpc::RpcError,
@@ -121,7 +122,10 @@ impl Mirror {
         let header = self.final_header(slot).await?;
         let parts = match header.record.blocks[chain.index()].bytes {
             0 => Vec::new(),
-            _ => self.view.shards().parts(chain, slot, None).await?,
+            bytes => {
+                hold(bytes as usize)?;
+                self.view.shards().parts(chain, slot, None).await?
+            }
         };
         Ok(Some(Block { chain, header, parts }))
     }
@@ -167,6 +171,7 @@ impl Mirror {
         let record = if header.record.frames == 0 {
             Record { header: header.record, blocks: chains.iter().map(|chain| (chain, Vec::new())).collect() }
         } else {
+            hold(chains.iter().map(|chain| header.record.blocks[chain.index()].bytes as usize).sum())?;
             self.log.read_record(slot, header.hash, chains).await.map_err(RpcError::unavailable)?
         };
         Ok(Some((record, Stage::Final)))

@@ -1,7 +1,7 @@
 //! The state of all chains at one point, with cold keys fetched on demand.
 
 use super::{Mirror, history::only_as_pending};
-use crate::{limits, rpc::RpcError};
+use crate::{clients::hold, limits, rpc::RpcError};
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, Bytes};
 use flotilla_machine::{Access, Overlay};
@@ -76,6 +76,8 @@ impl State {
         metrics::counter!("flotilla_gateway_cold_keys_total").increment(keys.len() as u64);
         let Some(held) = &self.held else {
             let values = self.view.shards().read_at(self.slot, &keys).await?;
+            let code = |value: &Value| if let Value::Code(code) = value { code.len() } else { 0 };
+            hold(values.iter().map(|value| size_of::<(ChainKey, Value)>() + code(value)).sum())?;
             self.fetched.extend(keys.into_iter().zip(values));
             return Ok(());
         };

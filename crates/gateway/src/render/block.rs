@@ -16,9 +16,16 @@ pub enum Contents {
     Transactions,
 }
 
-pub fn block(block: &Block, params: &Params, contents: Contents) -> Result<Json, DecodeError> {
+/// `grew` hears how many bytes each transaction adds, and may stop it.
+pub fn block<E: From<DecodeError>>(
+    block: &Block,
+    params: &Params,
+    contents: Contents,
+    mut grew: impl FnMut(usize) -> Result<(), E>,
+) -> Result<Json, E> {
     let (mut bloom, mut transactions) = (Bloom::ZERO, Json("[".into()));
-    block.for_each_listed(|transaction| {
+    block.try_for_each_listed(|transaction| {
+        let before = transactions.0.len();
         // A busy block fills its bloom within the first few thousand logs.
         if bloom != Bloom::repeat_byte(0xff) {
             accrue(&mut bloom, &transaction.entry().logs);
@@ -30,6 +37,7 @@ pub fn block(block: &Block, params: &Params, contents: Contents) -> Result<Json,
                 transactions.next_item().text(&placed_transaction(&transaction).to_string());
             }
         }
+        grew(transactions.0.len() - before)
     })?;
 
     let (chain, env) = (block.chain, &block.header.record.env);

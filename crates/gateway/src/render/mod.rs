@@ -19,6 +19,28 @@ use serde::Serialize;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Json(String);
 
+/// An array being written.
+pub struct Array(Json);
+
+impl Array {
+    pub fn new() -> Self {
+        Self(Json("[".into()))
+    }
+
+    pub fn push(&mut self, item: &Json) {
+        self.0.next_item().text(item.as_str());
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.0.len()
+    }
+
+    pub fn finish(mut self) -> Json {
+        self.0.text("]");
+        self.0
+    }
+}
+
 impl Json {
     pub fn of(value: &impl Serialize) -> Self {
         Self(serde_json::to_string(value).expect("replies have string keys"))
@@ -35,12 +57,9 @@ impl Json {
     }
 
     pub fn array(items: impl IntoIterator<Item = Self>) -> Self {
-        let mut json = Self("[".into());
-        for item in items {
-            json.next_item().text(item.as_str());
-        }
-        json.text("]");
-        json
+        let mut array = Array::new();
+        items.into_iter().for_each(|item| array.push(&item));
+        array.finish()
     }
 
     pub fn as_str(&self) -> &str {

@@ -56,9 +56,15 @@ fn blocks_link_to_their_parents_and_list_what_succeeded() {
     let mut story = Story::new(0);
     story.seal();
     story.execute(vec![crossing(0, false), crossing(1, true)]);
+    story.seal();
     let read = |slot, contents| -> Block {
         let held = story.ledger.block(FAR, slot).unwrap();
-        from_str(block(&held, &Params::default(), contents).unwrap().as_str()).unwrap()
+        from_str(
+            block(&held, &Params::default(), contents, |_| Ok::<_, crate::rpc::RpcError>(()))
+                .unwrap()
+                .as_str(),
+        )
+        .unwrap()
     };
 
     let (parent, child) = (read(1, Contents::HeaderOnly), read(2, Contents::Transactions));

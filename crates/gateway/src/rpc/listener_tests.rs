@@ -1,23 +1,59 @@
-use super::listener::CappedListener;
-use axum::{Router, routing::get, serve::Listener};
-use std::net::{Ipv4Addr, SocketAddr};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+use super::{
+    listener,
+    wire::{Ended, Wire},
 };
+use crate::{
+    clients::{Capacity, Clients},
+    limits,
+};
+use axum::{Router, routing::get};
+use futures::StreamExt;
+use std::{
+    future::poll_fn,
+    net::{Ipv4Addr, SocketAddr},
+    sync::Arc,
+    task::Poll,
+    time::Duration,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, DuplexStream},
+    net::TcpStream,
+    task::JoinHandle,
+    time::{Instant, sleep, timeout},
+};
+use tokio_tungstenite::{WebSocketStream, tungstenite::protocol::Role};
 
-async fn ask(mut stream: TcpStream) -> String {
-    stream.write_all(b"GET / HTTP/1.1\r\nhost: gateway\r\nconnection: close\r\n\r\n").await.unwrap();
+const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nhost: gateway\r\nconnection: close\r\n\r\n";
+
+fn two_places() -> Arc<Clients> {
+    Clients::new(Capacity { connections: 2, bytes: 1 << 20, subscriptions: 0 })
+}
+
+fn serve() -> SocketAddr {
+    let listener = listener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).unwrap();
+    let address = listener.local_addr().unwrap();
+    let slowly = async || {
+        sleep(Duration::from_millis(20)).await;
+        "served"
+    };
+    tokio::spawn(listener::serve(listener, two_places(), Router::new().route("/", get(slowly))));
+    address
+}
+
+async fn response(mut stream: TcpStream) -> String {
     let mut response = String::new();
     stream.read_to_string(&mut response).await.unwrap();
     response
 }
 
+async fn ask(mut stream: TcpStream) -> String {
+    stream.write_all(REQUEST).await.unwrap();
+    response(stream).await
+}
+
 #[tokio::test]
 async fn a_connection_past_the_limit_is_refused_until_another_closes() {
-    let listener = CappedListener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)), 2).unwrap();
-    let address = listener.local_addr().unwrap();
-    tokio::spawn(axum::serve(listener, Router::new().route("/", get("served"))).into_future());
+    let address = serve();
     let connect = async || TcpStream::connect(address).await.unwrap();
     let (first, _second) = (connect().await, connect().await);
 
@@ -28,4 +64,47 @@ async fn a_connection_past_the_limit_is_refused_until_another_closes() {
 
     assert!(ask(first).await.ends_with("served"));
     assert!(ask(connect().await).await.ends_with("served"));
+}
+
+#[tokio::test]
+async fn a_client_that_has_closed_its_sending_half_gets_its_reply() {
+    let mut stream = TcpStream::connect(serve()).await.unwrap();
+    stream.write_all(REQUEST).await.unwrap();
+    stream.shutdown().await.unwrap();
+    assert!(response(stream).await.ends_with("served"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_connection_is_closed() {
+    let stream = TcpStream::connect(serve()).await.unwrap();
+    assert_eq!(response(stream).await, "");
+}
+
+/// The gateway's end of a socket on which it is asked nothing, and the client's.
+async fn idle_socket() -> (JoinHandle<Result<(), Ended>>, WebSocketStream<DuplexStream>) {
+    let (ours, theirs) = tokio::io::duplex(1 << 10);
+    let mut wire = Wire::open(ours, &two_places().admit(Ipv4Addr::LOCALHOST.into()).unwrap()).await;
+    let served = poll_fn(move |cx| {
+        assert!(wire.poll_request(cx)?.is_pending());
+        wire.write(cx)?;
+        Poll::Pending
+    });
+    (tokio::spawn(served), WebSocketStream::from_raw_socket(theirs, Role::Client, None).await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_socket_lasts_for_as_long_as_it_answers_pings() {
+    let (served, mut client) = idle_socket().await;
+    let mut pings = 0;
+    let listen = async {
+        while client.next().await.unwrap().unwrap().is_ping() {
+            pings += 1;
+        }
+    };
+    assert!(timeout(21 * limits::PING_INTERVAL, listen).await.is_err());
+    assert!(pings == 10 && !served.is_finished(), "{pings}");
+
+    let deaf_since = Instant::now();
+    assert!(served.await.unwrap().is_err());
+    assert!(deaf_since.elapsed() <= 3 * limits::PING_INTERVAL);
 }

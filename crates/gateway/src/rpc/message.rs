@@ -36,34 +36,64 @@ fn present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<&'de Raw
     Deserialize::deserialize(deserializer).map(Some)
 }
 
+/// What is not a request, with its id if that could be read.
+pub struct Invalid<'a> {
+    id: &'a RawValue,
+    error: RpcError,
+}
+
+impl Invalid<'_> {
+    pub fn reply(self) -> String {
+        reply(self.id, Err(self.error))
+    }
+}
+
+impl From<RpcError> for Invalid<'_> {
+    fn from(error: RpcError) -> Self {
+        Self { id: RawValue::NULL, error }
+    }
+}
+
 impl<'a> Message<'a> {
-    pub fn parse(bytes: &'a [u8]) -> Result<Self, RpcError> {
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, Invalid<'a>> {
         let text = str::from_utf8(bytes).map_err(|_| RpcError::Parse)?;
         if !text.trim_start().starts_with('[') {
             return Call::parse(text).map(Self::Single);
         }
         let calls: Vec<&RawValue> = serde_json::from_str(text).map_err(|_| RpcError::Parse)?;
-        match calls.len() {
-            0 => Err(RpcError::InvalidRequest("empty batch".into())),
-            1..=limits::BATCH_CALLS => Ok(Self::Batch(calls.into_iter().map(RawValue::get).collect())),
-            _ => Err(RpcError::InvalidRequest(format!(
-                "batch too large: at most {} calls",
-                limits::BATCH_CALLS
-            ))),
-        }
+        let cause = match calls.len() {
+            0 => "empty batch".into(),
+            1..=limits::BATCH_CALLS => {
+                return Ok(Self::Batch(calls.into_iter().map(RawValue::get).collect()));
+            }
+            _ => format!("batch too large: at most {} calls", limits::BATCH_CALLS),
+        };
+        Err(RpcError::InvalidRequest(cause).into())
     }
 }
 
 impl<'a> Call<'a> {
-    pub fn parse(text: &'a str) -> Result<Self, RpcError> {
-        let invalid = || RpcError::InvalidRequest("invalid request".into());
-        let call: Self = serde_json::from_str(text)
-            .map_err(|_| serde_json::from_str::<&RawValue>(text).map_or(RpcError::Parse, |_| invalid()))?;
-        // An id is a string, a number or null.
-        if text.starts_with('[') || call.id.is_some_and(|id| id.get().starts_with(['[', '{', 't', 'f'])) {
-            return Err(invalid());
+    pub fn parse(text: &'a str) -> Result<Self, Invalid<'a>> {
+        #[derive(Deserialize)]
+        struct OnlyId<'a> {
+            #[serde(borrow)]
+            id: &'a RawValue,
         }
-        Ok(call)
+        // Serde would also fill a struct from an array.
+        let is_object = text.trim_start().starts_with('{');
+        let is_id = |id: &RawValue| !id.get().starts_with(['[', '{', 't', 'f']);
+        if let Ok(call) = serde_json::from_str::<Self>(text)
+            && is_object
+            && call.id.is_none_or(is_id)
+        {
+            return Ok(call);
+        }
+        serde_json::from_str::<&RawValue>(text).map_err(|_| RpcError::Parse)?;
+        let id = serde_json::from_str(text).ok().map(|OnlyId { id }| id).filter(|id| is_object && is_id(id));
+        Err(Invalid {
+            id: id.unwrap_or(RawValue::NULL),
+            error: RpcError::InvalidRequest("invalid request".into()),
+        })
     }
 }
 
@@ -134,7 +164,25 @@ mod tests {
             (r#"{"jsonrpc":"2.0","method":1,"#, Some(-32700)),
             ("", Some(-32700)),
         ] {
-            assert_eq!(Message::parse(text.as_bytes()).err().map(|error| error.code()), code, "{text}");
+            assert_eq!(
+                Message::parse(text.as_bytes()).err().map(|invalid| invalid.error.code()),
+                code,
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
+    fn an_invalid_request_keeps_an_id_that_can_be_read() {
+        for (text, id) in [
+            (r#"{"jsonrpc":"1.0","id":7,"method":"m"}"#, "7"),
+            (r#"{"id":"a"}"#, r#""a""#),
+            (r#"{"id":2.5,"method":1}"#, "2.5"),
+            (r#"{"id":{},"method":"m"}"#, "null"),
+            (r#"{"id":7,"method":"#, "null"),
+            ("[7]", "null"),
+        ] {
+            assert_eq!(Call::parse(text).err().unwrap().id.get(), id, "{text}");
         }
     }
 }

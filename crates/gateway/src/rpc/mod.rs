@@ -13,60 +13,99 @@ mod listener;
 mod listener_tests;
 mod message;
 mod socket;
+mod wire;
 
 pub use error::{RpcError, revert_reason};
 pub use message::{Call, Params, notification};
 
 use crate::{
+    clients::{Capacity, Clients, Connection},
     limits,
     methods::{Api, Client},
 };
 use axum::{
-    Router,
-    body::Bytes,
-    extract::{DefaultBodyLimit, Path, State, WebSocketUpgrade},
+    Extension, Router,
+    body::Body,
+    extract::{Path, Request, State},
     http::{StatusCode, header::CONTENT_TYPE},
     response::{Html, IntoResponse, Response},
     routing::{get, post},
 };
 use backlog::Kind;
+use bytes::Bytes;
 use flotilla_protocol::Chain;
 use futures::{StreamExt, stream::FuturesUnordered};
-use listener::CappedListener;
 use message::{Message, rejection, reply};
 use std::{io, net::SocketAddr, sync::Arc};
-use tokio::task::coop::unconstrained;
+use tokio::{task::coop::unconstrained, time::timeout};
+use tokio_util::sync::CancellationToken;
 use tower_http::cors::CorsLayer;
 
 type Shared = State<Arc<Api>>;
+type Origin = Extension<Connection>;
 type ChainPath = Option<Path<String>>;
 
 pub async fn serve(address: SocketAddr, api: Arc<Api>) -> io::Result<()> {
-    let listener = CappedListener::bind(address, limits::CONNECTIONS)?;
+    let listener = listener::bind(address)?;
+    let clients = Clients::new(Capacity {
+        connections: limits::CONNECTIONS,
+        bytes: limits::CLIENTS_BYTES,
+        subscriptions: limits::SUBSCRIPTIONS,
+    });
     let rpc = post(over_http).get(over_socket);
     let router = Router::new()
         .route("/", get(Html(include_str!("status.html"))).post(async || no_such_chain("")))
         .route("/any", rpc.clone())
         .route("/chain/{number}", rpc.clone())
         .route("/chain/{number}/", rpc)
-        .layer(DefaultBodyLimit::max(limits::REQUEST_BYTES))
         .layer(CorsLayer::permissive())
         .with_state(api);
     tracing::info!(%address, "serving JSON-RPC");
-    axum::serve(listener, router).await
+    match listener::serve(listener, clients, router).await {}
 }
 
-async fn over_http(State(api): Shared, path: ChainPath, body: Bytes) -> Response {
+async fn over_http(
+    State(api): Shared,
+    Extension(connection): Origin,
+    path: ChainPath,
+    body: Body,
+) -> Response {
+    let body = timeout(limits::BODY_WAIT, receive(body, &connection)).await;
+    let body = match body.unwrap_or(Err(StatusCode::REQUEST_TIMEOUT)) {
+        Ok(body) => body,
+        Err(status) => return status.into_response(),
+    };
     let chain = match chain_in(&api, &path) {
         Ok(chain) => chain,
         Err(number) => return no_such_chain(number),
     };
-    json(answer(&Client::new(api, chain, None), &body).await.map_or_else(String::new, |answer| answer.text))
+    connection.begin_request();
+    let _request = connection.charge(body.capacity());
+    let client = Client::new(api, connection, chain, None);
+    json(answer(&client, &body).await.map_or_else(Bytes::new, |answer| answer.text))
 }
 
-async fn over_socket(State(api): Shared, path: ChainPath, upgrade: WebSocketUpgrade) -> Response {
+/// Reads a request's body, counting it as it comes.
+async fn receive(body: Body, connection: &Connection) -> Result<Vec<u8>, StatusCode> {
+    let (mut chunks, mut body, mut charge) = (body.into_data_stream(), Vec::new(), connection.charge(0));
+    while let Some(chunk) = chunks.next().await {
+        body.extend_from_slice(&chunk.map_err(|_| StatusCode::BAD_REQUEST)?);
+        if body.len() > limits::REQUEST_BYTES {
+            return Err(StatusCode::PAYLOAD_TOO_LARGE);
+        }
+        charge.resize(body.capacity());
+    }
+    Ok(body)
+}
+
+async fn over_socket(
+    State(api): Shared,
+    Extension(connection): Origin,
+    path: ChainPath,
+    request: Request,
+) -> Response {
     match chain_in(&api, &path) {
-        Ok(chain) => socket::accept(upgrade, api, chain),
+        Ok(chain) => socket::accept(request, api, connection, chain),
         Err(number) => no_such_chain(number),
     }
 }
@@ -78,58 +117,78 @@ fn chain_in<'a>(api: &Api, path: &'a ChainPath) -> Result<Option<Chain>, &'a str
 
 fn no_such_chain(number: &str) -> Response {
     let message = format!("no chain is numbered {number:?}: JSON-RPC is at /chain/<n>, counting from 1");
-    (StatusCode::NOT_FOUND, json(rejection(RpcError::InvalidRequest(message)))).into_response()
+    (StatusCode::NOT_FOUND, json(rejection(RpcError::InvalidRequest(message)).into())).into_response()
 }
 
-fn json(body: String) -> Response {
+fn json(body: Bytes) -> Response {
     ([(CONTENT_TYPE, "application/json")], body).into_response()
 }
 
 struct Answer {
-    text: String,
+    text: Bytes,
     kind: Kind,
     is_overloaded: bool,
 }
 
 /// Answers one message. Notifications get no reply.
 async fn answer(client: &Client, message: &[u8]) -> Option<Answer> {
-    match Message::parse(message) {
+    let (text, kind, is_overloaded) = match Message::parse(message) {
         Ok(Message::Single(call)) => {
             let result = client.call(&call).await;
             let (kind, is_overloaded) = match &result {
                 Err(error) => (Kind::Error, error.is_overload()),
                 Ok(_) => (if Client::is_send(&call) { Kind::Receipt } else { Kind::Other }, false),
             };
-            Some(Answer { text: reply(call.id?, result), kind, is_overloaded })
+            (reply(call.id?, result), kind, is_overloaded)
         }
-        Ok(Message::Batch(calls)) => Box::pin(answer_batch(client, calls)).await,
-        Err(error) => Some(Answer { text: rejection(error), kind: Kind::Error, is_overloaded: false }),
-    }
+        Ok(Message::Batch(calls)) => {
+            let (text, kind) = Box::pin(answer_batch(client, calls)).await?;
+            (text, kind, false)
+        }
+        Err(invalid) => (invalid.reply(), Kind::Error, false),
+    };
+    Some(Answer { text: client.connection.send(text), kind, is_overloaded })
 }
 
 /// Runs a batch's calls concurrently, starting them in order, and replies in order.
-async fn answer_batch(client: &Client, calls: Vec<&str>) -> Option<Answer> {
+async fn answer_batch(client: &Client, calls: Vec<&str>) -> Option<(String, Kind)> {
     let mut replies = vec![None; calls.len()];
+    let calls_bytes = calls.len() * limits::CALL_BYTES;
+    let (mut charge, too_large) = (client.connection.charge(calls_bytes), CancellationToken::new());
+    // A send has happened whether or not its reply fits, and must not look refused. Reads stop at the limit.
+    let run = async |index, call| {
+        let result = match Client::is_send(&call) {
+            true => Some(client.call(&call).await),
+            false => too_large.run_until_cancelled(client.call(&call)).await,
+        };
+        (index, result, call)
+    };
     let mut running = FuturesUnordered::new();
     for (index, call) in calls.into_iter().enumerate() {
         match Call::parse(call) {
-            Ok(call) => running.push(async move { (index, unconstrained(client.call(&call)).await, call) }),
-            Err(error) => replies[index] = Some(rejection(error)),
+            Ok(call) => running.push(unconstrained(run(index, call))),
+            Err(invalid) => replies[index] = Some(invalid.reply()),
         }
     }
     let (mut bytes, mut kind) = (0, Kind::Other);
     while let Some((index, result, call)) = running.next().await {
-        bytes += result.as_ref().map_or(0, |json| json.as_str().len());
-        kind = if Client::is_send(&call) { Kind::Receipt } else { kind };
-        // A send has happened whether or not its reply fits, and must not look refused.
-        let fits = bytes <= limits::BATCH_REPLY_BYTES || Client::is_send(&call);
-        let result = if fits { result } else { Err(RpcError::Limit("response too large".into())) };
-        replies[index] = call.id.map(|id| reply(id, result));
+        let is_send = Client::is_send(&call);
+        kind = if is_send { Kind::Receipt } else { kind };
+        let Some(id) = call.id else { continue };
+        let text = result.map(|result| reply(id, result));
+        let text = text.filter(|text| is_send || bytes + text.len() <= limits::BATCH_REPLY_BYTES);
+        let text = text.unwrap_or_else(|| {
+            too_large.cancel();
+            reply(id, Err(RpcError::Limit("response too large".into())))
+        });
+        bytes += text.len();
+        charge.resize(calls_bytes + bytes);
+        replies[index] = Some(text);
     }
-    let replies: Vec<_> = replies.into_iter().flatten().collect();
-    (!replies.is_empty()).then(|| Answer {
-        text: format!("[{}]", replies.join(",")),
-        kind,
-        is_overloaded: false,
-    })
+    let mut text = String::with_capacity(bytes + replies.len() + 1);
+    for reply in replies.into_iter().flatten() {
+        text.push(if text.is_empty() { '[' } else { ',' });
+        text.push_str(&reply);
+    }
+    (!text.is_empty()).then(|| (text + "]", kind))
 }

@@ -1,0 +1,138 @@
+//! Counting the requests, the work in progress and the unwritten replies of each connection.
+//!
+//! A connection's reads wait while its replies pile up, so one that reads slowly is only served slowly.
+//! Eviction is for what waiting cannot bound, such as many connections that each hold a little.
+
+use super::{CURRENT, Connection, Holdings, Open, evict};
+use crate::{limits, rpc::RpcError};
+use bytes::Bytes;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Memory that is counted against a connection until this is dropped.
+pub struct Charge {
+    pub(super) connection: Connection,
+    bytes: usize,
+}
+
+/// A finished reply, or its size, which is counted until it has been written.
+pub struct Outgoing<T> {
+    pub reply: T,
+    _unwritten: Unwritten,
+}
+
+struct Unwritten(Charge);
+
+/// Counts memory against the current [scope](Connection::scope) until that ends.
+pub fn hold(bytes: usize) -> Result<(), RpcError> {
+    CURRENT.with(|charge| charge.borrow_mut().try_grow(bytes))
+}
+
+impl Connection {
+    pub fn charge(&self, bytes: usize) -> Charge {
+        let mut charge = Charge { connection: self.clone(), bytes: 0 };
+        charge.resize(bytes);
+        charge
+    }
+
+    pub fn outgoing<T>(&self, bytes: usize, reply: T) -> Outgoing<T> {
+        self.0.holdings.unwritten.fetch_add(bytes, Relaxed);
+        Outgoing { reply, _unwritten: Unwritten(self.charge(bytes)) }
+    }
+
+    /// Text for the transport, which lets go of it once it is written.
+    pub fn send(&self, text: String) -> Bytes {
+        Bytes::from_owner(self.outgoing(text.capacity(), text))
+    }
+
+    /// Whether it holds less than is free. So the fuller the gateway is, the sooner each connection has to wait,
+    /// and some room is always left for a newcomer.
+    pub fn is_within_share(&self) -> bool {
+        let Open { clients, holdings, .. } = &*self.0;
+        holdings.bytes.load(Relaxed) + clients.bytes.load(Relaxed) < clients.capacity.bytes
+    }
+
+    pub fn has_room_for_replies(&self) -> bool {
+        match self.0.holdings.unwritten.load(Relaxed) {
+            0 => true,
+            bytes => bytes < limits::UNWRITTEN_BYTES && self.is_within_share(),
+        }
+    }
+
+    pub async fn room_for_replies(&self) {
+        while !self.has_room_for_replies() {
+            let written = self.0.holdings.written.notified();
+            if !self.has_room_for_replies() {
+                written.await;
+            }
+        }
+    }
+
+    /// Evicts heavier connections until it could have `wanted` more.
+    fn make_room(&self, wanted: usize) -> bool {
+        let Open { id, clients, holdings, .. } = &*self.0;
+        let most = clients.capacity.bytes;
+        clients.bytes.load(Relaxed) + wanted <= most
+            || !holdings.evicted.is_cancelled()
+                && clients.make_room("memory", most, |of| of.bytes.load(Relaxed), *id, wanted)
+    }
+}
+
+impl Charge {
+    /// For memory that is already taken. If the gateway is then over its capacity, the heaviest connection is closed.
+    pub fn resize(&mut self, bytes: usize) {
+        let Open { id, clients, holdings, .. } = &*self.connection.0;
+        let before = std::mem::replace(&mut self.bytes, bytes);
+        if bytes != before {
+            // These wrap, so a smaller size subtracts.
+            clients.bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+            holdings.bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+        }
+        if bytes > before && !self.connection.make_room(0) {
+            evict(&mut clients.open.lock(), *id, "memory");
+        }
+    }
+
+    /// For work that can stop instead. It must leave room to double, since a reply is copied as it is finished.
+    /// That also has equals refuse themselves before they could evict each other.
+    pub fn try_grow(&mut self, bytes: usize) -> Result<(), RpcError> {
+        let (total, most) = (self.bytes + bytes, self.connection.0.clients.capacity.bytes / 2);
+        if total > most {
+            return Err(RpcError::Limit(format!(
+                "the request needs more than {} MiB: ask for less",
+                most >> 20
+            )));
+        }
+        if !self.connection.make_room(total + bytes) {
+            return Err(RpcError::OVERLOADED);
+        }
+        self.resize(total);
+        Ok(())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+impl Drop for Unwritten {
+    fn drop(&mut self) {
+        let bytes = self.0.bytes;
+        self.0.resize(0);
+        let Holdings { unwritten, written, .. } = &*self.0.connection.0.holdings;
+        if unwritten.fetch_sub(bytes, Relaxed) - bytes < limits::UNWRITTEN_BYTES {
+            written.notify_waiters();
+        }
+    }
+}
+
+impl AsRef<[u8]> for Outgoing<String> {
+    fn as_ref(&self) -> &[u8] {
+        self.reply.as_bytes()
+    }
+}

@@ -1,0 +1,187 @@
+//! The open connections, and the memory that the gateway holds for each.
+//!
+//! Connections and memory are shared by push-out, as in a switch's buffer: anyone may use what is free, and when
+//! nothing is, whoever holds the most gives way. So a client that holds little is served whatever the others do.
+
+mod memory;
+mod push_out;
+#[cfg(test)]
+mod tests;
+
+pub use memory::{Charge, hold};
+pub use push_out::{ClientId, heaviest};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use std::{
+    cell::RefCell,
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+};
+use tokio::sync::{Notify, Semaphore};
+use tokio_util::sync::CancellationToken;
+
+tokio::task_local! {
+    /// What the running read or subscription holds, and for whom.
+    static CURRENT: RefCell<Charge>;
+}
+
+/// What all connections together may hold.
+#[derive(Clone, Copy)]
+pub struct Capacity {
+    pub connections: usize,
+    pub bytes: usize,
+    pub subscriptions: usize,
+}
+
+pub struct Clients {
+    capacity: Capacity,
+    open: Mutex<HashMap<ClientId, Arc<Holdings>>>,
+    serials: AtomicU64,
+    bytes: AtomicUsize,
+    subscriptions: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Holdings {
+    bytes: AtomicUsize,
+    /// The part of `bytes` that is finished replies.
+    unwritten: AtomicUsize,
+    subscriptions: AtomicUsize,
+    written: Notify,
+    evicted: CancellationToken,
+}
+
+/// One HTTP or WebSocket connection. It keeps its place until the last clone is dropped.
+#[derive(Clone)]
+pub struct Connection(Arc<Open>);
+
+struct Open {
+    id: ClientId,
+    clients: Arc<Clients>,
+    holdings: Arc<Holdings>,
+    jobs: Semaphore,
+    /// Numbers the HTTP request that it is serving, or the upgrade that made it a WebSocket.
+    request: AtomicU64,
+}
+
+/// A subscription's place.
+pub struct Subscription(Connection);
+
+impl Clients {
+    pub fn new(capacity: Capacity) -> Arc<Self> {
+        let (open, serials, bytes, subscriptions) = Default::default();
+        Arc::new(Self { capacity, open, serials, bytes, subscriptions })
+    }
+
+    /// `None` if the gateway is full and no other address has more connections.
+    pub fn admit(self: &Arc<Self>, address: IpAddr) -> Option<Connection> {
+        let id = ClientId { address, connection: self.serials.fetch_add(1, Relaxed) };
+        let is_full = self.open.lock().len() >= self.capacity.connections;
+        if is_full && !self.make_room("connections", self.capacity.connections, |_| 1, id, 1) {
+            return None;
+        }
+        let holdings = Arc::<Holdings>::default();
+        self.open.lock().insert(id, holdings.clone());
+        let jobs = Semaphore::new(crate::limits::CLIENT_JOBS);
+        Some(Connection(Arc::new(Open {
+            id,
+            clients: self.clone(),
+            holdings,
+            jobs,
+            request: id.connection.into(),
+        })))
+    }
+
+    /// Closes the heaviest connections until `asker` can have `wanted` more. False once it is the heaviest itself.
+    fn make_room(
+        &self,
+        resource: &'static str,
+        capacity: usize,
+        held: impl Fn(&Holdings) -> usize,
+        asker: ClientId,
+        wanted: usize,
+    ) -> bool {
+        let mut open = self.open.lock();
+        // Those already evicted are left out, since what they hold is being freed.
+        while open.values().map(|holdings| held(holdings)).sum::<usize>() + wanted > capacity {
+            let shares = open.iter().map(|(id, holdings)| (*id, held(holdings)));
+            let Some(victim) = heaviest(shares, asker, wanted) else { return false };
+            evict(&mut open, victim, resource);
+        }
+        true
+    }
+}
+
+fn evict(open: &mut HashMap<ClientId, Arc<Holdings>>, id: ClientId, resource: &'static str) {
+    if let Some(holdings) = open.remove(&id) {
+        metrics::counter!("flotilla_gateway_evictions_total", "resource" => resource).increment(1);
+        holdings.evicted.cancel();
+    }
+}
+
+impl Connection {
+    /// The one whose [`Self::scope`] this task is in.
+    pub fn current() -> Self {
+        CURRENT.with(|charge| charge.borrow().connection.clone())
+    }
+
+    /// Runs `work` on this connection's behalf, so that the memory and the threads that it uses are counted here.
+    pub fn scope<F: Future>(&self, work: F) -> impl Future<Output = F::Output> + use<F> {
+        CURRENT.scope(self.charge(0).into(), work)
+    }
+
+    pub fn id(&self) -> ClientId {
+        self.0.id
+    }
+
+    pub fn begin_request(&self) {
+        self.0.request.store(self.0.clients.serials.fetch_add(1, Relaxed), Relaxed);
+    }
+
+    /// Owns what outlasts the connection. A proxy sends many clients' requests down one, so each counts apart.
+    pub fn requester(&self) -> ClientId {
+        ClientId { connection: self.0.request.load(Relaxed), ..self.0.id }
+    }
+
+    /// Limits the jobs that it has with the workers, and so the replies that it can have made but not yet counted.
+    pub fn jobs(&self) -> &Semaphore {
+        &self.0.jobs
+    }
+
+    /// Drives the connection's I/O, and drops it if the connection has to give way.
+    pub async fn until_evicted(&self, io: impl Future) {
+        self.0.holdings.evicted.run_until_cancelled(io).await;
+    }
+
+    /// `None` if the gateway has no place left, and this connection has the most.
+    pub fn subscribe(&self) -> Option<Subscription> {
+        let Open { id, clients, holdings, .. } = &*self.0;
+        let (most, held) = (clients.capacity.subscriptions, |of: &Holdings| of.subscriptions.load(Relaxed));
+        if clients.subscriptions.load(Relaxed) >= most
+            && !clients.make_room("subscriptions", most, held, *id, 1)
+        {
+            return None;
+        }
+        clients.subscriptions.fetch_add(1, Relaxed);
+        holdings.subscriptions.fetch_add(1, Relaxed);
+        Some(Subscription(self.clone()))
+    }
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.clients.open.lock().remove(&self.id);
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        let Open { clients, holdings, .. } = &*self.0.0;
+        clients.subscriptions.fetch_sub(1, Relaxed);
+        holdings.subscriptions.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,182 @@
+//! What filters, subscriptions and log queries report of each block, a page at a time.
+
+use super::{
+    Api,
+    logs::{ends, reversed_range},
+};
+use crate::{
+    block::{Block, LogPlace, Placed},
+    clients::{Charge, Connection},
+    limits,
+    mirror::Step,
+    render::{self, Contents, Json},
+    rpc::RpcError,
+};
+use alloy_eips::BlockNumberOrTag;
+use alloy_primitives::B256;
+use alloy_rpc_types_eth::Filter;
+use flotilla_protocol::Log;
+use flotilla_view::SizedCache;
+use std::sync::Arc;
+
+/// A page is whole parts, and ends with the one that takes it past this.
+const PAGE_BYTES: usize = 4 << 20;
+
+/// Pages of sealed blocks' logs, by block hash and first part. Every filter and subscription of a chain reads the same ones.
+pub type Logged = SizedCache<(B256, usize), Arc<LogPage>>;
+
+pub struct LogPage {
+    logs: Vec<(LogPlace, Log)>,
+    next_part: usize,
+}
+
+/// What one block, added or removed, means to a watcher.
+pub struct Report {
+    watch: Watch,
+    step: Arc<Step>,
+    /// `None` once all is told.
+    next_part: Option<usize>,
+}
+
+/// What a filter or a subscription is after.
+#[derive(Clone)]
+pub enum Watch {
+    Logs(Arc<Filter>),
+    BlockHashes,
+    Headers,
+    /// There is no public pool, so transactions are reported when their block is sealed.
+    Transactions {
+        in_full: bool,
+    },
+}
+
+impl Watch {
+    /// The logs of blocks yet to be sealed. Refuses a range that it could not keep to.
+    pub fn new_logs(filter: Filter) -> Result<Self, RpcError> {
+        use BlockNumberOrTag::{Earliest, Finalized, Number, Safe};
+        match ends(&filter)? {
+            (_, Earliest | Safe | Finalized) => Err(RpcError::invalid_params(
+                "a filter reports blocks as they are sealed: end it at a number or latest",
+            )),
+            (Number(first), Number(last)) if first > last => Err(reversed_range()),
+            _ => Self::logs(filter),
+        }
+    }
+
+    pub fn logs(filter: Filter) -> Result<Self, RpcError> {
+        let watch = Self::Logs(Arc::new(filter));
+        if watch.terms() > limits::FILTER_TERMS {
+            let most = limits::FILTER_TERMS;
+            return Err(RpcError::InvalidParams(format!("exceed max addresses and topics: {most} in all")));
+        }
+        Ok(watch)
+    }
+
+    fn terms(&self) -> usize {
+        let Self::Logs(filter) = self else { return 0 };
+        filter.address.len() + filter.topics.iter().map(|topics| topics.len()).sum::<usize>()
+    }
+
+    /// What it takes to keep one, with its cursor and its task or entry.
+    pub fn bytes(&self) -> usize {
+        limits::WATCH_BYTES + self.terms() * 2 * size_of::<B256>()
+    }
+
+    pub fn report(&self, step: Step) -> Report {
+        Report { watch: self.clone(), step: step.into(), next_part: Some(0) }
+    }
+}
+
+/// A page's items, counted against the client from the moment that they are made.
+pub struct Items {
+    pub list: Vec<Json>,
+    charge: Charge,
+}
+
+impl Items {
+    fn push(&mut self, item: Json) -> Result<(), RpcError> {
+        self.charge.try_grow(size_of::<Json>() + item.as_str().len())?;
+        self.list.push(item);
+        Ok(())
+    }
+}
+
+impl Api {
+    /// `None` at the end. After an error, it gives the same page again.
+    pub(super) async fn next_page(&self, report: &mut Report) -> Result<Option<Items>, RpcError> {
+        let (Some(first), step) = (report.next_part, report.step.clone()) else { return Ok(None) };
+        let Step { block, removed } = &*report.step;
+        let (hash, totals) = (block.header.block(block.chain).hash, block.header.totals(block.chain));
+        let mut items = Items { list: Vec::new(), charge: Connection::current().charge(0) };
+        let mut next_part = block.parts.len();
+        match report.watch.clone() {
+            Watch::Logs(filter) if totals.logs > 0 && covers(&filter, block) => {
+                let cache = self.logged.clone();
+                let select = move || {
+                    let (page, _) =
+                        cache.get_or_insert_with(&(hash, first), || logs_from(&step.block, first))?;
+                    for (place, log) in &page.logs {
+                        if filter.matches_address(log.address) && filter.matches_topics(&log.topics) {
+                            items.push(render::log(place, log, step.removed))?;
+                        }
+                    }
+                    Ok((items, page.next_part))
+                };
+                (items, next_part) = self.workers.run(select).await?;
+            }
+            Watch::Transactions { in_full } if totals.listed > 0 && !removed => {
+                let select = move || {
+                    let next_part = visit_page(&step.block, first, |transaction| {
+                        items.push(match in_full {
+                            true => Json::of(&render::placed_transaction(&transaction)),
+                            false => Json::of(&transaction.hash()),
+                        })?;
+                        Ok(items.charge.bytes())
+                    })?;
+                    Ok((items, next_part))
+                };
+                (items, next_part) = self.workers.run(select).await?;
+            }
+            Watch::BlockHashes if !removed => items.push(Json::of(&hash))?,
+            Watch::Headers if !removed => {
+                items.push(self.render_block(block.clone(), Contents::HeaderOnly).await?)?
+            }
+            _ => {}
+        }
+        report.next_part = Some(next_part).filter(|next| *next < block.parts.len());
+        Ok(Some(items))
+    }
+}
+
+/// Visits the page that starts at `part`, and says where the next one starts. `visit` gives the page's size so far.
+fn visit_page(
+    block: &Block,
+    mut part: usize,
+    mut visit: impl FnMut(Placed) -> Result<usize, RpcError>,
+) -> Result<usize, RpcError> {
+    let mut bytes = 0;
+    while bytes < PAGE_BYTES && part < block.parts.len() {
+        block.try_for_each_in_part(part, |transaction| visit(transaction).map(|so_far| bytes = so_far))?;
+        part += 1;
+    }
+    Ok(part)
+}
+
+fn logs_from(block: &Block, first: usize) -> Result<(Arc<LogPage>, usize), RpcError> {
+    let (mut logs, mut bytes) = (Vec::new(), 0);
+    let next_part = visit_page(block, first, |transaction| {
+        for (place, log) in transaction.logs() {
+            bytes += size_of::<(LogPlace, Log)>() + size_of_val(&log.topics[..]) + log.data.len();
+            logs.push((place, log.clone()));
+        }
+        Ok(bytes)
+    })?;
+    Ok((LogPage { logs, next_part }.into(), bytes))
+}
+
+fn covers(filter: &Filter, block: &Block) -> bool {
+    let slot = block.header.slot();
+    filter.get_from_block().is_none_or(|from| from <= slot)
+        && filter.get_to_block().is_none_or(|to| slot <= to)
+        && filter.get_block_hash().is_none_or(|hash| hash == block.header.block(block.chain).hash)
+}

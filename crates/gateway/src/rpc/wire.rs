@@ -1,0 +1,193 @@
+//! The frames of one WebSocket: whole requests in, and replies out in the [`Backlog`]'s order.
+
+use super::backlog::{Backlog, Kind};
+use crate::{clients::Connection, limits, methods::Push};
+use bytes::Bytes;
+use futures::{SinkExt, StreamExt};
+use parking_lot::Mutex;
+use std::{
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    time::{Instant, Interval, MissedTickBehavior, interval_at},
+};
+use tokio_tungstenite::{
+    WebSocketStream,
+    tungstenite::{
+        self, Message,
+        protocol::{
+            CloseFrame, Role, WebSocketConfig,
+            frame::{
+                Frame,
+                coding::{CloseCode, Data, OpCode},
+            },
+        },
+    },
+};
+use tokio_util::io::InspectReader;
+
+/// The whole buffer is zeroed before every read, so it is kept small.
+const READ_BUFFER_BYTES: usize = 16 << 10;
+/// Longer replies go in fragments. The library copies a frame into a buffer that never shrinks, and moves the
+/// rest of it after every partial write.
+const FRAGMENT_BYTES: usize = 128 << 10;
+
+/// The socket has closed or failed, or its client no longer answers pings.
+pub struct Ended;
+
+impl From<tungstenite::Error> for Ended {
+    fn from(_: tungstenite::Error) -> Self {
+        Self
+    }
+}
+
+pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
+
+pub struct Wire {
+    writer: Writer,
+    /// Each message with whether a subscription pushed it.
+    pub backlog: Backlog<(Out, bool)>,
+    /// How many of those there are. The rest wait in their subscriptions.
+    pub pushed: usize,
+    /// Bytes read since the last whole request.
+    unparsed: Arc<Mutex<usize>>,
+    pings: Interval,
+    /// Intervals in a row in which nothing was read or written.
+    quiet: u8,
+}
+
+pub enum Out {
+    Text(Bytes),
+    Control(Message),
+}
+
+struct Writer {
+    socket: WebSocketStream<Box<dyn Stream>>,
+    /// What is left of a reply in fragments. No other may come between those.
+    rest: Bytes,
+}
+
+impl Wire {
+    pub async fn open(stream: impl Stream + 'static, connection: &Connection) -> Self {
+        // The library keeps room for the longest request that it has read, and reads one whole before handing it over.
+        let (unparsed, mut buffers) = (Arc::new(Mutex::new(0)), connection.charge(limits::CONNECTION_BYTES));
+        let read = unparsed.clone();
+        let stream = InspectReader::new(stream, move |bytes: &[u8]| {
+            let mut read = read.lock();
+            *read += bytes.len();
+            buffers.resize(buffers.bytes().max(*read));
+        });
+        let config = WebSocketConfig::default()
+            .max_message_size(Some(limits::REQUEST_BYTES))
+            .max_frame_size(Some(limits::REQUEST_BYTES))
+            .read_buffer_size(READ_BUFFER_BYTES);
+        let socket =
+            WebSocketStream::from_raw_socket(Box::new(stream) as _, Role::Server, Some(config)).await;
+        let mut pings = interval_at(Instant::now() + limits::PING_INTERVAL, limits::PING_INTERVAL);
+        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let writer = Writer { socket, rest: Bytes::new() };
+        Self { writer, backlog: Backlog::new(), pushed: 0, unparsed, pings, quiet: 0 }
+    }
+
+    /// A client's silence counts only while this is being polled.
+    pub fn poll_request(&mut self, cx: &mut Context) -> Poll<Result<Bytes, Ended>> {
+        while let Poll::Ready(message) = self.writer.socket.poll_next_unpin(cx) {
+            self.quiet = 0;
+            let request = match message.ok_or(Ended)?? {
+                Message::Text(text) => text.into(),
+                Message::Binary(bytes) => bytes,
+                // It came whole, so the count goes down by its payload and a short header.
+                control => {
+                    let mut unparsed = self.unparsed.lock();
+                    *unparsed = unparsed.saturating_sub(control.len() + 6);
+                    continue;
+                }
+            };
+            *self.unparsed.lock() = 0;
+            return Poll::Ready(Ok(request));
+        }
+        loop {
+            ready!(self.pings.poll_tick(cx));
+            self.quiet += 1;
+            match self.quiet {
+                1 => {}
+                2 => self.backlog.push((Out::Control(Message::Ping(Bytes::new())), false), 0, Kind::Error),
+                _ => return Poll::Ready(Err(Ended)),
+            }
+        }
+    }
+
+    pub fn queue(&mut self, text: Bytes, kind: Kind) {
+        let bytes = text.len();
+        self.backlog.push((Out::Text(text), false), bytes, kind);
+    }
+
+    pub fn push(&mut self, push: Push) {
+        let (bytes, out) = match push {
+            Push::Notification(text) => (text.len(), Out::Text(text)),
+            Push::Broken(reason) => {
+                let frame = CloseFrame { code: CloseCode::Again, reason: reason.into() };
+                (reason.len(), Out::Control(Message::Close(Some(frame))))
+            }
+        };
+        self.pushed += 1;
+        self.backlog.push((out, true), bytes, Kind::Other);
+    }
+
+    /// Writes as much as the socket takes without waiting, and says how many messages that was.
+    pub fn write(&mut self, cx: &mut Context) -> Result<usize, Ended> {
+        let (mut written, mut room) = (0, self.writer.poll_ready(cx));
+        if matches!(room, Poll::Ready(Ok(()))) && !self.backlog.is_empty() {
+            self.backlog.serve(|(out, is_pushed)| {
+                self.pushed -= usize::from(is_pushed);
+                written += 1;
+                // A peer that has vanished is found by these writes timing out.
+                if matches!(out, Out::Text(_)) {
+                    self.quiet = 0;
+                }
+                room = self
+                    .writer
+                    .start(out)
+                    .map_or_else(|e| Poll::Ready(Err(e)), |()| self.writer.poll_ready(cx));
+                matches!(room, Poll::Ready(Ok(())))
+            });
+        }
+        if room?.is_ready() {
+            _ = self.writer.socket.poll_flush_unpin(cx)?;
+        }
+        Ok(written)
+    }
+}
+
+impl Writer {
+    fn start(&mut self, out: Out) -> tungstenite::Result<()> {
+        match out {
+            Out::Control(message) => self.socket.start_send_unpin(message),
+            Out::Text(text) => {
+                self.rest = text;
+                self.send_fragment(Data::Text)
+            }
+        }
+    }
+
+    /// Ready once the last message is wholly with the library, and that has room for another.
+    fn poll_ready(&mut self, cx: &mut Context) -> Poll<tungstenite::Result<()>> {
+        loop {
+            ready!(self.socket.poll_ready_unpin(cx))?;
+            if self.rest.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            self.send_fragment(Data::Continue)?;
+        }
+    }
+
+    fn send_fragment(&mut self, kind: Data) -> tungstenite::Result<()> {
+        let is_last = self.rest.len() <= FRAGMENT_BYTES;
+        let fragment =
+            if is_last { std::mem::take(&mut self.rest) } else { self.rest.split_to(FRAGMENT_BYTES) };
+        self.socket.start_send_unpin(Message::Frame(Frame::message(fragment, OpCode::Data(kind), is_last)))
+    }
+}
