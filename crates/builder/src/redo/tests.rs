@@ -1,6 +1,6 @@
 //! A sequencer on its own, with the log and the shards played by hand.
 
-use super::{Content, RUN_AHEAD, RedoStart, Source};
+use super::{Chunk, Content, RUN_AHEAD, RedoQueue, RedoStart, Source};
 use crate::{
     effect::{Effect, Job},
     executor::Executor,
@@ -10,8 +10,8 @@ use crate::{
 };
 use alloy_primitives::{B256, Bytes, TxHash, U256};
 use flotilla_protocol::{
-    Account, Chain, ChainSet, Entry, EntryKind, Event, Key, Lease, Overload, Params, Part, RecordHeader,
-    Redo, RedoSource, Refusal, Reorg, Transaction, TxContext, Value,
+    Account, Chain, ChainSet, Entry, EntryKind, Event, FRAME_DROPPED, Key, Lease, Overload, Params, Part,
+    RecordHeader, Redo, RedoSource, Refusal, Reorg, Transaction, TxContext, Value,
 };
 use flotilla_view::Fetched;
 use std::{
@@ -299,4 +299,23 @@ fn a_refusal_that_has_not_gone_out_is_withdrawn_when_a_copy_is_taken() {
     bench.submit([&send]);
     bench.survey(&owed);
     assert_eq!((bench.executed, bench.refused), (vec![send.hash], vec![]));
+}
+
+#[test]
+fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
+    // Frames that only listed dropped transactions. Each takes one place in a redo, and is listed again.
+    let (frames, each) = (100, FRAME_DROPPED / 2);
+    let sources = vec![RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: 1 }; frames];
+    let mut queue = RedoQueue::new(&Redo { sources, after_invalid_record: false }, 0);
+    let mut chunk = Chunk::default();
+    chunk.items.resize_with(frames, Default::default);
+    chunk.items.iter_mut().for_each(|item| item.listed = vec![(home(0), B256::ZERO); each]);
+    queue.extend(chunk, u64::MAX);
+    let mut listed = 0;
+    while !queue.is_finished() {
+        let mut offer = queue.offer();
+        let part = queue.settle(&mut offer, Default::default()).0.into_parts(0).remove(0);
+        listed += part.encode().1.decode().unwrap().dropped.len();
+    }
+    assert_eq!(listed, frames * each);
 }
