@@ -24,13 +24,14 @@ slot. Now it assumes the worst from the slot's gas, which seals all but nearly e
 
 ## What bytes cost
 
-Gas for each stored byte, from `every_byte_that_is_stored_costs_gas`, which pays about 1.7 gas a byte to make its data:
+Gas for each stored byte, from `every_byte_that_is_stored_costs_gas`. Its first far contract echoed its input, which a part stores once,
+and so made crossings look twice as dear as they are.
 
 | | Rules 1 | Rules 2 |
 |---|---|---|
-| Output or revert data, at the gas cap | 5.5 | 13,056 |
-| Crossings with 1,024 bytes each way | 2.2 | 14.6 |
-| Crossings with 128 bytes each way | 10.3 | 10.3 |
+| Output or revert data, at the gas cap | 5.5 | 13,046 |
+| Crossings with 1,024 bytes each way | 1.5 | 7.6 |
+| Crossings with 128 bytes each way | 5.7 | 5.7 |
 | Logs | 8.6 | 8.6 |
 
 Outputs were the reported fault, but crossings were cheaper still: 1,024 bytes each way were free, and both chains store them. They cannot be

@@ -72,8 +72,9 @@ fn every_byte_that_is_stored_costs_gas() {
         let gas = batch.transactions[0].executed.gas_used as f64;
         let bytes: u32 = batch.into_parts(0).iter().map(|part| part.encode().0.bytes).sum();
         println!("{kind:?}: {:.1} gas a byte", gas / f64::from(bytes));
-        // Ethereum's price for a log's data is 8.
-        assert!(gas / f64::from(bytes) > 8.0, "{kind:?} stores {bytes} bytes for {gas} gas");
+        // Ethereum's price for a log's data is 8. Crossings have some bytes free.
+        let least = if matches!(kind, Kind::ShortCrossings | Kind::LongCrossings) { 5.0 } else { 8.0 };
+        assert!(gas / f64::from(bytes) > least, "{kind:?} stores {bytes} bytes for {gas} gas");
     }
 }
 

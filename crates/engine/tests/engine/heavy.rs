@@ -9,8 +9,9 @@ use alloy_primitives::{Address, B256, U256, keccak256};
 use flotilla_protocol::{Chain, MAX_TX_BYTES, SYSTEM_ADDRESS};
 use rand::{Rng, RngExt};
 
-/// Returns its input.
-const ECHO: Address = Address::repeat_byte(0xe0);
+/// Each returns as many bytes as it is given, but other ones, since a part stores a repeated word once.
+const SHORT_ANSWER: Address = Address::repeat_byte(0xe0);
+const LONG_ANSWER: Address = Address::repeat_byte(0xe2);
 /// Reads the same hundred slots, which are warm after its first call.
 const READER: Address = Address::repeat_byte(0xe1);
 
@@ -51,10 +52,15 @@ pub const KINDS: [Kind; 13] = [
 
 /// What every chain must hold. Crossings go to `far`.
 pub fn contracts(far: Chain) -> Vec<(Address, Vec<u8>)> {
-    let echo = asm().ops(&[CALLDATASIZE, PUSH0, PUSH0, CALLDATACOPY, CALLDATASIZE, PUSH0, RETURN]);
+    let answer = |bytes| {
+        asm().ops(&[PUSH0, CALLDATALOAD, NOT]).then(fill(0, bytes)).push(bytes).ops(&[PUSH0, RETURN]).0
+    };
     let reader = (0..100).fold(asm(), |code, slot| code.load(slot).ops(&[POP]));
     let kinds = KINDS.map(|kind| (kind.address(), kind.code(far).0));
-    [(ECHO, echo.0), (READER, reader.0)].into_iter().chain(kinds).collect()
+    [(SHORT_ANSWER, answer(128)), (LONG_ANSWER, answer(1_024)), (READER, reader.0)]
+        .into_iter()
+        .chain(kinds)
+        .collect()
 }
 
 impl Kind {
@@ -88,8 +94,8 @@ impl Kind {
                 let topics = (0..4).fold(asm(), |code, _| code.ops(&[DUP1]).then(next()));
                 until_gas(3_000, topics.ops(&[DUP1, SWAP5, POP, PUSH0, PUSH0, LOG4]))
             }
-            ShortCrossings => crossings(far, ECHO, 128),
-            LongCrossings => crossings(far, ECHO, 1_024),
+            ShortCrossings => crossings(far, SHORT_ANSWER, 128),
+            LongCrossings => crossings(far, LONG_ANSWER, 1_024),
             FarReads => crossings(far, READER, 32),
             Reads => until_gas(3_000, next().ops(&[DUP1, SLOAD, POP])),
             Writes => until_gas(25_000, next().ops(&[DUP1, DUP1, SSTORE])),
