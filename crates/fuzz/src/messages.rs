@@ -40,7 +40,7 @@ const ROUTES: &[(&str, &str, &str)] = &[
     ("log.lookup", "gateway-0", LOG),
     ("log.body", "gateway-0", LOG),
     ("log.parts", "gateway-0", LOG),
-    ("log.archive", "gateway-0", LOG),
+    ("log.archive_page", "gateway-0", LOG),
     ("builder.refusals", "gateway-0", "builder-0"),
     ("builder.allowances", "gateway-0", "builder-0"),
     ("shard.read", "gateway-0", "chain-0"),
