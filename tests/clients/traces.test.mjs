@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { concat, encodeFunctionData, toHex } from "viem";
-import { SYSTEM, chainId, compile, failure, newUser, rpc } from "./support.mjs";
+import { SYSTEM, calldata, chainId, compile, failure, newCounter, newUser, rpc } from "./support.mjs";
 
 const { abi, bytecode } = compile("Probe");
 const tracer = "callTracer";
@@ -39,6 +39,34 @@ test("a trace shows SELFDESTRUCT, no address for a failed CREATE, and the logs t
   assert.deepEqual(frames.map((frame) => frame.logs), [[shown(0, "0x0"), shown(2, "0x2")], none, none, [shown(1, "0x0")], none, none, none]);
   assert.deepEqual((await trace({ withLog: true, onlyTopCall: true })).map((frame) => frame.logs), [[shown(0, "0x0"), shown(2, "0x0")]]);
   assert.ok((await trace({})).every((frame) => !frame.logs));
+});
+
+test("a block's trace is that of each transaction it lists, with logs as in each chain's receipts", async () => {
+  const [near, far] = [await newCounter(1), await newCounter(2)];
+  const [crossing, local] = [await newUser(1), await newUser(2)];
+  const accessList = [{ address: SYSTEM, storageKeys: [word(chainId(2))] }];
+  const both = { to: near, data: calldata("addBoth", BigInt(chainId(2)), far, 1n, 2n), accessList };
+  const blocks = new Set();
+  for (let first = 0; first < 16; first += 4) {
+    const signed = [0, 1, 2, 3].flatMap((step) => [
+      crossing.sign(first + step, both).then((raw) => rpc(1, "eth_sendRawTransactionSync", raw)),
+      local.sign(first + step, { to: far, data: calldata("add", step === 2 ? 13n : 5n) }).then((raw) => rpc(2, "eth_sendRawTransactionSync", raw)),
+    ]);
+    for (const { blockNumber } of await Promise.all(signed)) blocks.add(blockNumber);
+  }
+
+  const options = { tracer, tracerConfig: { withLog: true }, timeout: "1m30s" };
+  for (const [chain, block] of [1, 2].flatMap((chain) => [...blocks].map((block) => [chain, block]))) {
+    const [traces, receipts] = await Promise.all([rpc(chain, "debug_traceBlockByNumber", block, options), rpc(chain, "eth_getBlockReceipts", block)]);
+    assert.equal(traces.length, receipts.length);
+    for (const [index, { transactionHash: txHash, logs, blockHash }] of receipts.entries()) {
+      assert.deepEqual(traces[index], { txHash, result: await rpc(chain, "debug_traceTransaction", txHash, options) });
+      const traced = flatten(traces[index].result).filter((frame) => Number(frame.chainId) === chainId(chain)).flatMap((frame) => frame.logs ?? []);
+      assert.deepEqual(traced.map((log) => [log.index, log.data]), logs.map((/** @type {any} */ log) => [log.logIndex, log.data]));
+      if (index === 0) assert.deepEqual(await rpc(chain, "debug_traceBlockByHash", blockHash, options), traces);
+    }
+  }
+  assert.equal((await failure(1, "debug_traceBlockByNumber", "0xffffff", options)).message, "header not found");
 });
 
 test("a trace too large to be whole is refused", async () => {

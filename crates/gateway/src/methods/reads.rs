@@ -21,6 +21,7 @@ const ATTEMPTS: usize = 3;
 fn weight(method: &str) -> u32 {
     match method {
         "flotilla_getRecord" | "debug_traceTransaction" => 256,
+        "debug_traceBlockByNumber" | "debug_traceBlockByHash" => 256,
         "eth_getBlockReceipts" | "debug_traceCall" | "flotilla_getBusiestContracts" => 64,
         "eth_getLogs" | "eth_getFilterLogs" | "eth_getFilterChanges" => 32,
         "eth_getBlockByNumber" | "eth_getBlockByHash" => 8,
@@ -149,6 +150,7 @@ impl Api {
             "eth_estimateGas" => self.estimate_gas(chain?, params).await,
             "eth_createAccessList" => self.create_access_list(chain?, params).await,
             "debug_traceCall" => self.trace_call(chain?, params).await,
+            "debug_traceBlockByNumber" | "debug_traceBlockByHash" => self.trace_block(chain?, params).await,
             "debug_traceTransaction" => self.trace_transaction(url, params).await,
 
             "eth_blockNumber" => self.block_number().await,

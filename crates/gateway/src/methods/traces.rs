@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     block::BlockRef,
+    clients::hold,
     limits,
     mirror::State,
     render::Json,
@@ -19,7 +20,8 @@ use alloy_rpc_types_eth::state::StateOverride;
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Chain, StateReader};
 use replay::{Plan, Replay, Undo};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use std::{collections::BTreeMap, mem::take, time::Duration};
 use tokio::time::timeout;
 use tree::TracerConfig;
@@ -117,6 +119,23 @@ impl Api {
         Ok(traces.pop().ok_or(RpcError::UnknownTransaction)?.1)
     }
 
+    pub(super) async fn trace_block(&self, chain: Chain, params: &Params<'_>) -> Reply {
+        let tracing = params.or_default::<Options>(1)?.for_replay()?;
+        let block =
+            self.mirror.block_by_id(chain, params.required(0)?).await?.ok_or(RpcError::UnknownBlock)?;
+        if block.header.totals(chain).listed == 0 {
+            return Ok(Json::array([]));
+        }
+        let traces = self.replay(block.header.block(chain), None, tracing).await?;
+        let item = |tx_hash, trace: Json| {
+            Json::of(&TracedTransaction {
+                tx_hash,
+                result: serde_json::from_str(trace.as_str()).expect("it is JSON"),
+            })
+        };
+        Ok(Json::array(traces.into_iter().map(|(hash, trace)| item(hash, trace))))
+    }
+
     /// Traces the transactions that a block lists, or `only` the one in this frame with this hash.
     async fn replay(
         &self,
@@ -145,6 +164,7 @@ impl Api {
             (Plan { stack, keys }, replay, state) = self.workers.run(plan).await?;
             keys.retain(|(chain, key)| state.get(*chain, key).is_none());
             state.load(keys).await?;
+            let earlier_bytes = traces.bytes;
             let (env, mut undo) = (env.clone(), Undo::default());
             // An attempt that misses a key keeps the transactions that it got through.
             let attempt = move |machine: &mut Machine, state: &mut State| {
@@ -169,9 +189,17 @@ impl Api {
             let result;
             (result, state) = tracing.in_time(self.run_until_complete(state, attempt)).await?;
             traces = result?;
+            hold(traces.bytes - earlier_bytes)?;
         }
         Ok(traces.items)
     }
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct TracedTransaction<'a> {
+    tx_hash: TxHash,
+    result: &'a RawValue,
 }
 
 #[derive(Default)]
