@@ -13,7 +13,7 @@ use alloy_primitives::{
     map::{HashMap, HashSet},
 };
 use flotilla_machine::gas;
-use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, Value};
+use flotilla_protocol::{Chain, HISTORY_ADDRESS, Key, SYSTEM_ADDRESS, Value};
 use revm::{
     bytecode::opcode::BALANCE,
     precompile::{PrecompileSpecId, Precompiles},
@@ -102,6 +102,11 @@ impl Tracer<'_> {
 
     /// Guards which code an account has.
     pub(super) fn code(&mut self, account: AccessId) -> Result<Bytes, Unsupported> {
+        // The state does not show this contract's code, so its address needs a guard of its own.
+        let history = self.graph.constant(HISTORY_ADDRESS.into_word().into());
+        if self.same(self.accessed[usize::from(account)].access.address, history) {
+            return Err(Unsupported::Native);
+        }
         let hash = self.observe(account, Field::CodeHash);
         let hash = self.graph.pin(hash);
         if hash.is_zero() {

@@ -10,6 +10,7 @@ mod random;
 
 mod budgets;
 mod ethereum;
+mod history;
 mod isolation;
 mod leaving_out;
 mod programs;
