@@ -70,6 +70,8 @@ pub enum Error {
     UnknownSend(u64),
     #[error("cannot fetch the final records: {0}")]
     Source(#[from] SourceError),
+    #[error("cannot judge the records: {0}")]
+    Rules(#[from] flotilla_protocol::UnknownRules),
     #[error("cannot keep the digest of the writes: {0}")]
     Scratch(#[from] std::io::Error),
     #[error("{}: {cause}", path.display())]

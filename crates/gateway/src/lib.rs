@@ -41,6 +41,8 @@ pub enum Error {
     Serve(#[from] ServeError),
     #[error("the log gave a frame of slot {slot} that cannot be applied: {cause}")]
     Frame { slot: Slot, cause: ExtendError },
+    #[error(transparent)]
+    Rules(#[from] flotilla_protocol::UnknownRules),
     #[error("cannot start threads: {0}")]
     Threads(io::Error),
     #[error("the thread that follows the log panicked")]

@@ -1,6 +1,6 @@
 //! Which nodes a cluster has, where they listen, and what each holds.
 
-use crate::{Chain, MAX_CHAINS, MAX_SHARD_BITS, Params, Shard, TX_GAS_CAP};
+use crate::{Chain, MAX_CHAINS, MAX_SHARD_BITS, Params, Shard, TX_GAS_CAP, UnknownRules};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashSet, fmt};
 
@@ -75,6 +75,8 @@ impl fmt::Display for Role {
 pub enum ConfigError {
     #[error("`params.{0}` must be {1}")]
     Param(&'static str, String),
+    #[error(transparent)]
+    Rules(#[from] UnknownRules),
     #[error("node {0:?}: {1}")]
     Node(String, &'static str),
     #[error("a cluster needs at least {1} {0} nodes")]
@@ -98,6 +100,7 @@ impl Cluster {
         if let Some((key, _, range)) = ranges.iter().find(|(_, value, range)| !range.contains(value)) {
             return Err(ConfigError::Param(key, format!("from {} to {}", range.start(), range.end())));
         }
+        self.params.rules.check()?;
         // Two verifiers are needed to settle a dispute.
         let least = [(Role::Log, 3), (Role::Builder, 1), (Role::Verifier, 2), (Role::Gateway, 1)];
         if let Some((role, count)) =

@@ -1,6 +1,6 @@
 //! What a follower of the settlement log sees, in the order committed.
 
-use crate::{ChainRoots, Epoch, Frame, FrameHash, RecordHash, RecordHeader, Slot, SlotEnv};
+use crate::{ChainRoots, Epoch, Frame, FrameHash, RecordHash, RecordHeader, Slot, SlotEnv, UnknownRules};
 use alloy_primitives::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -42,6 +42,17 @@ pub enum Event {
         slot: Slot,
     },
     Reorg(Arc<Reorg>),
+}
+
+impl Event {
+    /// Fails if it opens a slot whose rules this release does not know.
+    pub fn check_rules(&self) -> Result<(), UnknownRules> {
+        match self {
+            Self::Start { open, .. } | Self::Sealed { next: open, .. } => open.rules.check(),
+            Self::Reorg(reorg) => reorg.open.rules.check(),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// The right to append frames and seals.

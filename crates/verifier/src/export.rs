@@ -7,7 +7,8 @@ use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_log::LogError;
 use flotilla_protocol::{
-    Chain, Links, MAX_CHAINS, MAX_SHARD_BITS, Params, Record, RecordHash, Shard, Slot, broken_link,
+    Chain, Links, MAX_CHAINS, MAX_SHARD_BITS, Params, Record, RecordHash, Shard, Slot, UnknownRules,
+    broken_link,
 };
 use flotilla_trie::WitnessError;
 use futures::future::try_join_all;
@@ -50,6 +51,8 @@ pub enum ExportError {
     Version(u32),
     #[error("the record is not the one that the roots name")]
     OtherRecord,
+    #[error("cannot judge the record: {0}")]
+    Rules(#[from] UnknownRules),
     #[error("the record and the roots do not have exactly one block and one pair of roots for each chain")]
     Chains,
     #[error("the network has no chain {0}")]
@@ -136,6 +139,7 @@ impl Export {
         if (header.slot(), header.hash()) != (*slot, *record_hash) {
             return Err(ExportError::OtherRecord);
         }
+        header.env.rules.check()?;
         let chains: Vec<_> = params.all_chains().iter().collect();
         let counted = (1..=MAX_CHAINS).contains(&params.chains) && header.blocks.len() == chains.len();
         if !counted || !roots.keys().eq(&chains) || self.record.blocks.len() > chains.len() {

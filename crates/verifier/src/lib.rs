@@ -27,7 +27,7 @@ pub use chain_replay::replay_chain;
 pub use export::{Export, ExportError, RootPair, Trusted};
 pub use fetch::{FetchError, Sources};
 pub use invalid::{Fault, Invalid};
-pub use node::run;
+pub use node::{Error, run};
 pub use record_replay::replay_record;
 pub use report::{GetReport, Obstacle, Report};
 pub use room::footprint;

@@ -9,7 +9,7 @@ use crate::{
 };
 use flotilla_log::{Unverified, Work};
 use flotilla_net::{Node, Router, ServeError};
-use flotilla_protocol::{ChainSet, RecordHash};
+use flotilla_protocol::{ChainSet, RecordHash, UnknownRules};
 use std::{
     collections::HashMap,
     sync::Arc,
@@ -20,12 +20,20 @@ use tokio::{sync::watch, task::JoinSet};
 /// How many of the oldest unverified records are worked on at once. With the [`Room`], it bounds memory.
 const RECORDS_AT_ONCE: usize = 3;
 
-pub async fn run(node: Node) -> Result<(), ServeError> {
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Serve(#[from] ServeError),
+    #[error(transparent)]
+    Rules(#[from] UnknownRules),
+}
+
+pub async fn run(node: Node) -> Result<(), Error> {
     let (reporter, report) = watch::channel(None);
     let router = Router::new().route_operator(move |GetReport| std::future::ready(report.borrow().clone()));
     tokio::select! {
-        stopped = node.serve(router) => stopped,
-        never = take_work(&node, reporter) => never,
+        stopped = node.serve(router) => Ok(stopped?),
+        unknown = take_work(&node, reporter) => Err(unknown.into()),
     }
 }
 
@@ -39,7 +47,8 @@ struct Job {
     tasks: JoinSet<(Task, Result<(), FetchError>)>,
 }
 
-async fn take_work(node: &Node, reporter: watch::Sender<Option<Report>>) -> ! {
+/// Ends only at a record whose rules this release lacks, since it would call that invalid.
+async fn take_work(node: &Node, reporter: watch::Sender<Option<Report>>) -> UnknownRules {
     let sources = Sources::new(&node.net, node.cluster.clone());
     let signers = Arc::new(Signers::new((node.spec.cache_mib as usize) << 19));
     let shared = Arc::new(Shared { sources, signers, room: Room::new() });
@@ -55,6 +64,9 @@ async fn take_work(node: &Node, reporter: watch::Sender<Option<Report>>) -> ! {
         };
         metrics::gauge!("flotilla_verifier_unverified_slots").set(work.records.len() as f64);
         let records = &work.records[..work.records.len().min(RECORDS_AT_ONCE)];
+        if let Err(unknown) = records.iter().try_for_each(|record| record.header.env.rules.check()) {
+            return unknown;
+        }
         jobs.retain(|hash, _| records.iter().any(|record| record.hash == *hash));
         jobs.values_mut().for_each(Job::release_failed);
 

@@ -61,6 +61,7 @@ impl Replay<'_> {
             let unpacker = scope.spawn(move || {
                 for (number, (fetch, newest_final)) in (1..).zip(to_unpack) {
                     let FinalSlot { record, roots } = fetch.join().expect("fetching does not panic")?;
+                    record.header.env.rules.check()?;
                     let frames = pool.install(|| self.unpack(number, &parent, &record));
                     parent = record.header;
                     if unpacked

@@ -75,6 +75,7 @@ async fn apply_all(
             frame_seconds.record(arrived.elapsed());
             state.write(index, parts)?;
         } else {
+            event.check_rules()?;
             if let Event::CaughtUp { redo: Some(redo), redo_cursor, .. } = &event {
                 mirror.inherit(
                     revoked_by(redo, *redo_cursor, mirror.log(), outliners).await?,

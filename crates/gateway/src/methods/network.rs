@@ -55,6 +55,7 @@ impl Api {
             "parentHash": env.parent,
             "branch": U64::from(env.branch),
             "timestamp": U64::from(env.timestamp),
+            "rules": env.rules,
             "transactions": U64::from(header.record.transactions()),
             "gasUsed": U64::from(blocks.iter().fold(0u64, |sum, block| sum.saturating_add(block.totals.gas_used))),
             "recordBytes": U64::from(blocks.iter().map(|block| block.bytes).sum::<u64>()),

@@ -133,6 +133,15 @@ fn a_changed_header_is_rejected() {
     assert!(matches!(error, ExportError::OtherRecord));
 }
 
+#[test]
+fn a_record_of_a_later_release_is_neither_valid_nor_invalid() {
+    let error = rejection(|export| {
+        Arc::make_mut(&mut export.record.header).env.rules = flotilla_protocol::Rules::NEWEST.next();
+        export.trusted.record_hash = export.record.header.hash();
+    });
+    assert!(matches!(error, ExportError::Rules(_)), "{error}");
+}
+
 proptest! {
     #[test]
     fn a_flipped_bit_in_the_record_is_rejected(at: Index, bit in 0..8u8) {
