@@ -5,8 +5,8 @@
 
 use crate::faults::Faults;
 use flotilla_protocol::{
-    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Part, PartInfo, Position, SlotEnv,
-    Tip,
+    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Part, PartInfo, Position, Rules,
+    SlotEnv, Tip,
 };
 use foldhash::HashSet;
 use std::{
@@ -112,10 +112,10 @@ impl Linker {
         Frame { header, body }
     }
 
-    /// Returns the seal's place, and the slot that it opens.
+    /// Returns the seal's place, and the slot that it opens under the newest rules.
     pub fn seal(&mut self, timestamp: u64) -> (Position, SlotEnv) {
         let position = self.tip.position();
-        self.tip.seal(timestamp);
+        self.tip.seal_and_upgrade(timestamp, Rules::NEWEST);
         (position, self.tip.env().clone())
     }
 }

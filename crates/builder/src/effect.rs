@@ -35,5 +35,5 @@ pub struct RunStart {
 
 pub enum Job {
     Frame { id: StepId, batch: Batch, redo_cursor: u64 },
-    Seal { id: StepId },
+    Seal { id: StepId, next_timestamp: u64 },
 }

@@ -1,13 +1,14 @@
 //! Feeds the log's events to the sequencer, and takes the next epoch when the builder falls silent.
 
 use crate::{
+    clock::Clock,
     digest::Digest,
     failover::Failover,
     offload::offload,
     sequencer::{Input, Standing},
 };
 use flotilla_log::{Follower, LogClient, LogError, Select};
-use flotilla_protocol::{Epoch, Event, Lease, LogIndex};
+use flotilla_protocol::{Epoch, Event, Lease, LogIndex, UnknownRules};
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, OptionFuture},
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
-    time::{MissedTickBehavior, interval, timeout},
+    time::{MissedTickBehavior, interval, sleep, timeout},
 };
 
 /// How many frames are decoded at once.
@@ -29,6 +30,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const CATCH_UP: Duration = Duration::from_millis(100);
 /// How long to wait for the event of an epoch that this node has taken.
 const EPOCH_EVENT_WAIT: Duration = Duration::from_secs(2);
+const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Following {
     pub log: LogClient,
@@ -40,15 +42,33 @@ pub struct Following {
 }
 
 impl Following {
-    pub async fn run(mut self) {
+    /// Ends only if the network has moved to rules that this release lacks.
+    pub async fn run(self) -> UnknownRules {
+        let (log, sequencer) = (self.log.clone(), self.sequencer.clone());
+        tell_time(&log, &sequencer).await;
+        let keep_time = async {
+            loop {
+                sleep(CLOCK_INTERVAL).await;
+                tell_time(&log, &sequencer).await;
+            }
+        };
+        tokio::select! {
+            never = keep_time => never,
+            unknown = self.follow() => unknown,
+        }
+    }
+
+    async fn follow(mut self) -> UnknownRules {
         loop {
-            self.follow_until_fence().await;
+            if let Err(unknown) = self.follow_until_fence().await {
+                return unknown;
+            }
             tracing::warn!("verifiers found a record invalid, so the view is rebuilt from the log");
             _ = self.sequencer.send(Input::Distrust).await;
         }
     }
 
-    async fn follow_until_fence(&mut self) {
+    async fn follow_until_fence(&mut self) -> Result<(), UnknownRules> {
         let mut follower = self.log.follow(Select::Frames);
         let mut lease = None;
         let (mut inputs, mut takeover) = (FuturesOrdered::new(), JoinSet::new());
@@ -58,9 +78,11 @@ impl Following {
             tokio::select! {
                 Some(input) = inputs.next() => self.sequencer.send(input).await.unwrap_or_default(),
                 (index, event) = follower.next(), if inputs.len() < DECODING => {
+                    event.check_rules()?;
                     match (&event, &lease) {
                         (Event::Epoch(Lease { epoch, holder: None }), Some(previous)) => {
-                            return self.failover.fenced(previous, *epoch);
+                            self.failover.fenced(previous, *epoch);
+                            return Ok(());
                         }
                         (Event::CaughtUp { lease: current, .. } | Event::Epoch(current), _) => {
                             lease = Some(current.clone());
@@ -101,6 +123,17 @@ impl Following {
         let silence = follower.builder_silence().filter(|_| standing.lease.as_ref() == lease);
         self.failover.epoch_to_succeed(&standing, silence, Instant::now())
     }
+}
+
+/// Waits until enough voters answer.
+async fn tell_time(log: &LogClient, sequencer: &mpsc::Sender<Input>) {
+    let time = loop {
+        match log.time().await {
+            Ok(time) => break time,
+            Err(_) => sleep(CHECK_INTERVAL).await,
+        }
+    };
+    _ = sequencer.send(Input::Time(Clock { time, read_at: Instant::now() })).await;
 }
 
 async fn take_over(log: LogClient, current: Epoch, mut standing: watch::Receiver<Standing>) {

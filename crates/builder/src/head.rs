@@ -1,11 +1,14 @@
 //! What a builder knows whether or not it is building: the committed tip, and a warm view. No I/O.
 
-use crate::{cold::ColdKeys, redo::RUN_AHEAD};
+use crate::{clock::Clock, cold::ColdKeys, redo::RUN_AHEAD};
 use flotilla_protocol::{
     Chain, Changes, Event, FrameHeader, LogIndex, Params, RecordHeader, Redo, SlotEnv, Tip,
 };
 use flotilla_view::View;
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 pub struct Head {
     pub params: Params,
@@ -16,6 +19,8 @@ pub struct Head {
     pub tip: Tip,
     /// When the tip's slot was seen to open.
     pub opened: Instant,
+    /// It is set before the first event comes.
+    pub clock: Clock,
     /// The index of the newest event.
     pub index: LogIndex,
     /// The branch's redo, until the frame that finishes it is committed.
@@ -38,6 +43,7 @@ impl Head {
             cold,
             tip,
             opened: now,
+            clock: Clock { time: Duration::ZERO, read_at: now },
             index: 0,
             redo: None,
             redo_cursor: 0,

@@ -13,6 +13,7 @@
 mod admission;
 mod assembler;
 mod budget;
+mod clock;
 mod cold;
 mod digest;
 mod driver;
@@ -81,6 +82,8 @@ const THREADS_FOR_VIEW_HELPERS: usize = 4;
 pub enum Error {
     #[error(transparent)]
     Serve(#[from] ServeError),
+    #[error(transparent)]
+    Rules(#[from] flotilla_protocol::UnknownRules),
     #[error("cannot start a thread: {0}")]
     Thread(#[from] std::io::Error),
     #[error("the execution thread or the prefetcher panicked")]
@@ -157,7 +160,8 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
 
     tokio::select! {
         served = node.serve(router) => Ok(served?),
-        _ = futures::future::join(following.run(), report_progress(shards, stored)) => unreachable!("neither ends"),
+        unknown = following.run() => Err(unknown.into()),
+        () = report_progress(shards, stored) => unreachable!("it never ends"),
         _ = tokio::spawn(prefetching) => Err(Error::Panicked),
         _ = stopped => Err(Error::Panicked),
     }

@@ -15,10 +15,7 @@ use futures::{
     future::{join_all, ready},
     stream,
 };
-use std::{
-    sync::Arc,
-    time::{Instant, SystemTime},
-};
+use std::{sync::Arc, time::Instant};
 use tokio::{
     runtime::Handle,
     sync::{mpsc, oneshot, watch},
@@ -50,6 +47,12 @@ pub struct Run {
     pub news: mpsc::Receiver<RunNews>,
     pub redo: mpsc::Receiver<Chunk>,
     _tasks: JoinSet<()>,
+}
+
+/// A [`Job`] whose encoding is done.
+enum Step {
+    Frame { body: Body, redo_cursor: u64 },
+    Seal { next_timestamp: u64 },
 }
 
 impl Runner {
@@ -92,17 +95,17 @@ impl Runner {
         let prepare = |job| match job {
             Job::Frame { id, batch, redo_cursor } => {
                 let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
-                encode(shares).map(move |body| (id, Some((body, redo_cursor)))).left_future()
+                encode(shares).map(move |body| (id, Step::Frame { body, redo_cursor })).left_future()
             }
-            Job::Seal { id } => {
+            Job::Seal { id, next_timestamp } => {
                 lister.next_slot();
-                ready((id, None)).right_future()
+                ready((id, Step::Seal { next_timestamp })).right_future()
             }
         };
         let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(prepare).buffered(ENCODING);
-        while let Some((id, frame)) = encoded.next().await {
-            match frame {
-                Some((body, redo_cursor)) => {
+        while let Some((id, step)) = encoded.next().await {
+            match step {
+                Step::Frame { body, redo_cursor } => {
                     let frame = linker.frame(body, redo_cursor);
                     _ = id.set(frame.header.hash());
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
@@ -110,12 +113,18 @@ impl Runner {
                         .increment(frame.header.body_bytes());
                     appender.frame(frame.into()).await?;
                 }
-                None => {
-                    let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
-                    let (position, next) = linker.seal(now);
+                Step::Seal { next_timestamp } => {
+                    let old_rules = linker.tip.env().rules;
+                    let (position, next) = linker.seal(next_timestamp);
+                    let (slot, rules) = (next.slot, next.rules);
                     _ = id.set(seal_id(&next));
                     _ = reporter.send(RunNews::SlotOpened(next)).await;
-                    appender.seal(position, now).await?;
+                    if rules == old_rules {
+                        appender.seal(position, next_timestamp).await?;
+                    } else {
+                        tracing::info!(slot, %rules, "moving to newer execution rules");
+                        appender.upgrade(position, next_timestamp, rules).await?;
+                    }
                 }
             }
         }

@@ -4,6 +4,7 @@
 //! [`Term`]. Losing the epoch drops the term and the uncommitted layers, and keeps the view warm.
 
 use crate::{
+    clock::Clock,
     digest::Digest,
     effect::Effect,
     executor::Executor,
@@ -40,6 +41,7 @@ pub enum Input {
     },
     /// The cache may be wrong. An [`Event::Start`] follows.
     Distrust,
+    Time(Clock),
     Submitted {
         epoch: Epoch,
         transactions: Vec<Pending>,
@@ -204,6 +206,7 @@ impl Sequencer {
                 self.lease = None;
                 self.head.view.forget(self.head.view.final_slot());
             }
+            Input::Time(clock) => head.clock = clock,
             Input::Submitted { epoch, transactions } => {
                 if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch) {
                     term.submit(head, transactions, self.prefetched.pop_front());

@@ -1,11 +1,14 @@
 //! Whole builders, on a real log and real sockets. Nothing is verified, so genesis stays the final slot.
 
+mod time;
+
 use crate::testing;
 use alloy_primitives::{Address, TxHash, U256};
 use flotilla_log::{Follower, Select, testing::TestLog};
 use flotilla_net::{Network, Peer, Router, testing::specs};
 use flotilla_protocol::{
-    Account, Chain, Epoch, Event, Key, Lease, LogIndex, Params, Position, Refusal, Shard, Transaction, Value,
+    Account, Chain, Epoch, Event, Key, Lease, LogIndex, Params, Position, Refusal, Shard, SlotEnv,
+    Transaction, Value,
     cluster::{NodeSpec, Role},
     rpc::{
         builder::{NotBuilding, Refusals, Refused, Submission, Submit},
@@ -37,6 +40,8 @@ struct Rig {
     /// Each executed transaction, with its frame's place and index.
     receipts: Vec<(TxHash, Position, LogIndex)>,
     sealed: u64,
+    /// Every slot that was seen to open.
+    opened: Vec<SlotEnv>,
 }
 
 fn payment(user: u8, nonce: u64) -> Arc<Transaction> {
@@ -84,6 +89,7 @@ impl Rig {
             lease: Lease::default(),
             receipts: Vec::new(),
             sealed: 0,
+            opened: Vec::new(),
             log,
         };
         rig.follow_until(|rig| rig.lease.holder.is_some()).await;
@@ -95,7 +101,12 @@ impl Rig {
             while !done(self) {
                 match self.follower.next().await {
                     (_, Event::Epoch(lease) | Event::CaughtUp { lease, .. }) => self.lease = lease,
-                    (_, Event::Sealed { record, .. }) => self.sealed = record.slot(),
+                    (_, Event::Sealed { record, next }) => {
+                        self.sealed = record.slot();
+                        self.opened.push(next);
+                    }
+                    (_, Event::Start { open, .. }) => self.opened.push(open),
+                    (_, Event::Reorg(reorg)) => self.opened.push(reorg.open.clone()),
                     (index, Event::Frame(frame)) => {
                         let entries = frame.body.iter().flat_map(|part| part.decode().unwrap().entries);
                         self.receipts
@@ -166,7 +177,7 @@ async fn a_standby_continues_the_same_slot() {
     assert_ne!(rig.lease.holder, old.holder);
     rig.submit(0, 0, &[payment(1, 1)]).await;
     rig.follow_until(|rig| rig.receipts.len() == 2).await;
-    assert!(rig.receipts.iter().map(|(_, place, _)| (place.slot, place.index)).eq([(1, 0), (1, 1)]));
+    assert!(rig.receipts.iter().map(|(_, place, _)| (place.slot, place.index)).eq([(2, 0), (2, 1)]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,4 +1,4 @@
-//! What every node answers for the operator, whatever its role.
+//! What every node answers, whatever its role.
 
 use crate::{Node, Router};
 use flotilla_protocol::request;
@@ -28,10 +28,31 @@ pub struct Isolate {
 }
 request!(Isolate, "node.isolate", bool);
 
+/// The node's wall clock, as the time since the Unix epoch. Any node may ask.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadClock;
+request!(ReadClock, "node.read_clock", Duration);
+
+/// Sets the node's wall clock wrong by this much. The answer is false in a cluster without `fault_injection`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkewClock {
+    pub seconds: i64,
+}
+request!(SkewClock, "node.skew_clock", bool);
+
 pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     let (readiness, isolation) = (node.ready.clone(), node.net.isolation.clone());
     let allowed = node.cluster.fault_injection;
+    let (clock, skewed) = (node.net.clock.clone(), node.net.clock.clone());
     router
+        .route_if(|_| true, move |_, ReadClock| ready(clock.now()))
+        .route_operator(move |SkewClock { seconds }| {
+            if allowed {
+                tracing::warn!(seconds, "the operator has skewed the clock");
+                skewed.skew(seconds);
+            }
+            ready(allowed)
+        })
         .route_operator(move |Probe| {
             let cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
             let memory_bytes = memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64);

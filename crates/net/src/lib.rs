@@ -8,6 +8,7 @@ pub mod control;
 pub mod testing;
 
 mod client;
+mod clock;
 mod connection;
 mod identity;
 mod isolation;
@@ -17,6 +18,7 @@ mod router;
 mod server;
 mod wire;
 
+pub use clock::WallClock;
 pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys};
 pub use network::{CallError, Channel, Network, Peer, Transport};
 pub use node::{Node, Ready};

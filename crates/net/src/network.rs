@@ -1,7 +1,7 @@
 //! Typed calls to other nodes.
 
 use crate::{
-    Caller, Identity, MAX_MESSAGE_BYTES, Refusal,
+    Caller, Identity, MAX_MESSAGE_BYTES, Refusal, WallClock,
     client::{Mismatched, TlsTransport},
     isolation::Isolation,
 };
@@ -61,13 +61,21 @@ pub struct Network {
     pub(crate) identity: Option<Identity>,
     pub(crate) isolation: Isolation,
     pub(crate) mismatched: Mismatched,
+    pub clock: WallClock,
 }
 
 impl Network {
     pub fn new(identity: Identity) -> Self {
         let (isolation, mismatched) = (Isolation::default(), Mismatched::default());
         let transport = Arc::new(TlsTransport::new(&identity, isolation.clone(), mismatched.clone()));
-        Self { holder: identity.holder.clone(), transport, identity: Some(identity), isolation, mismatched }
+        Self {
+            holder: identity.holder.clone(),
+            transport,
+            identity: Some(identity),
+            isolation,
+            mismatched,
+            clock: WallClock::default(),
+        }
     }
 
     /// A network with no sockets.
@@ -78,6 +86,7 @@ impl Network {
             identity: None,
             isolation: Isolation::default(),
             mismatched: Mismatched::default(),
+            clock: WallClock::default(),
         }
     }
 

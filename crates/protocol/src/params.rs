@@ -15,7 +15,7 @@ pub struct Params {
     /// The network has chains 1 to `chains`.
     pub chains: u8,
     pub slot_ms: u64,
-    /// Slot 0's timestamp, in seconds since the Unix epoch.
+    /// When the network was planned, in seconds since the Unix epoch. It tells networks apart.
     pub timestamp: u64,
     /// In wei. It never changes, and is burned as on Ethereum.
     pub base_fee: u64,

@@ -112,7 +112,8 @@ impl RecordHeader {
     /// Slot 0. Its parent is the hash of the parameters, so networks that differ in them share no record.
     pub fn genesis(params: &Params) -> Self {
         let parent = codec::digest("params", params);
-        let Params { rules, timestamp, .. } = *params;
+        // Timestamps never decrease, so the clock of the one machine that planned the network must not set the first.
+        let (rules, timestamp) = (params.rules, if params.rules >= Rules::V2 { 0 } else { params.timestamp });
         let env = SlotEnv { slot: 0, rules, branch: 0, timestamp, parent, ancestors: [].into() };
         Self { env, frames: 0, blocks: vec![BlockSummary::default(); params.chains.into()] }
     }

@@ -30,6 +30,8 @@ pub struct Log {
     pub wires: Vec<Wire>,
     /// When the lease's holder was last heard.
     pub heard: Instant,
+    /// When the time was zero.
+    pub began: Instant,
     /// The state at the end of each final slot.
     pub finals: Vec<MemoryState>,
     /// Where each transaction first got a receipt, on any branch.
@@ -56,6 +58,7 @@ impl Log {
             bodies: HashMap::new(),
             wires: Vec::new(),
             heard: now,
+            began: now,
             finals: vec![clients::genesis()],
             first_receipts: HashMap::new(),
             redo_total: 0,

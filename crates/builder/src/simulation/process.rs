@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     assembler::{Linker, Lister},
+    clock::Clock,
     effect::{Effect, Job, RunStart},
     executor::Executor,
     failover::Failover,
@@ -19,7 +20,12 @@ use flotilla_log::ledger::Item;
 use flotilla_protocol::{Event, Lease, RedoSource, Slot};
 use flotilla_view::{ChainKey, Fetched};
 use rand::{RngExt, rngs::StdRng};
-use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Instant};
+use std::{
+    collections::VecDeque,
+    ops::RangeInclusive,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 pub struct Process {
     pub name: &'static str,
@@ -57,6 +63,7 @@ impl Process {
             run: None,
             fetches: Vec::new(),
         };
+        process.sequencer.handle(Input::Time(Clock { time: Duration::ZERO, read_at: log.began }), now);
         process.subscribe(log);
         process
     }
@@ -203,12 +210,12 @@ impl Run {
                 log.bodies.insert(header.hash(), frame.into());
                 Item::Frame { header, holders: vec![0] }
             }
-            Job::Seal { id } => {
+            Job::Seal { id, next_timestamp } => {
                 self.lister.next_slot();
-                let (position, next) = self.linker.seal(0);
+                let (position, next) = self.linker.seal(next_timestamp);
                 id.set(seal_id(&next)).unwrap();
                 self.news.push_back(RunNews::SlotOpened(next));
-                Item::Seal { position, next_timestamp: 0 }
+                Item::Seal { position, next_timestamp }
             }
         };
         log.wires[self.wire].items.push_back(item);

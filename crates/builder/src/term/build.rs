@@ -33,16 +33,16 @@ impl Term {
     /// When [`Self::step`] next has work that no new input brings, apart from expiring waits.
     pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let frames = self.redo_due(head, now).into_iter().chain(self.new_due(head, now));
-        frames.chain(self.can_seal(head).then_some(self.run.seal_at)).min()
+        frames.chain(self.seal_due(head, now)).min()
     }
 
     fn redo_due(&self, head: &Head, now: Instant) -> Option<Instant> {
-        self.run.redo.as_ref()?.due(head, now).filter(|_| self.can_build(head))
+        self.run.redo.as_ref()?.due(head, now).filter(|_| self.can_build(head, now))
     }
 
     fn new_due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let may_pass = self.run.redo.as_ref().is_none_or(Redoing::lets_others_pass);
-        (may_pass && self.pool.has_work() && self.can_build(head))
+        (may_pass && self.pool.has_work() && self.can_build(head, now))
             .then(|| if self.has_full_frame() && !self.run.stalled { now } else { self.run.frame_at })
     }
 
@@ -73,7 +73,7 @@ impl Term {
             self.pool.lines.excuse();
         }
         self.pool.expire(now);
-        if self.can_seal(head) && self.run.seal_at <= now {
+        if self.seal_due(head, now).is_some_and(|due| due <= now) {
             self.seal(head, now, effects);
         } else {
             self.build(head, executor, now, effects);
@@ -126,12 +126,17 @@ impl Term {
     }
 
     /// Seals don't pile up while the log is stalled: each waits for the one before it.
-    fn can_seal(&self, head: &Head) -> bool {
-        self.run.env.as_ref().is_some_and(|env| env.slot == head.tip.env().slot)
+    /// A slot in which nothing may run any more ends early, at once if anything is waiting.
+    fn seal_due(&self, head: &Head, now: Instant) -> Option<Instant> {
+        let env = self.run.env.as_ref().filter(|env| env.slot == head.tip.env().slot)?;
+        let is_idle = !self.pool.has_work() && self.run.redo.is_none();
+        let grace = Duration::from_millis(if is_idle { head.params.slot_ms } else { 0 });
+        Some(if head.clock.is_overdue(env, grace, now) { now } else { self.run.seal_at })
     }
 
-    fn can_build(&self, head: &Head) -> bool {
-        self.run.env.is_some() && self.outbox.steps() < MAX_UNCONFIRMED && !self.is_closed(head)
+    fn can_build(&self, head: &Head, now: Instant) -> bool {
+        let is_current = self.run.env.as_ref().is_some_and(|env| head.clock.is_current(env, now));
+        is_current && self.outbox.steps() < MAX_UNCONFIRMED && !self.is_closed(head)
     }
 
     fn seal(&mut self, head: &mut Head, now: Instant, effects: &mut Vec<Effect>) {
@@ -140,8 +145,11 @@ impl Term {
         self.run.budget.next_slot();
         // Slots keep to the clock, but one that follows a long stall is not cut short by much.
         let slot = Duration::from_millis(head.params.slot_ms);
-        self.run.seal_at = (self.run.seal_at + slot).max(now + slot * 9 / 10);
-        effects.push(Effect::Publish(Job::Seal { id: self.outbox.issue(Vec::new(), now) }));
+        self.run.seal_at = (self.run.seal_at.min(now) + slot).max(now + slot * 9 / 10);
+        effects.push(Effect::Publish(Job::Seal {
+            id: self.outbox.issue(Vec::new(), now),
+            next_timestamp: head.clock.timestamp(now),
+        }));
     }
 
     fn build(&mut self, head: &mut Head, executor: &mut Executor, now: Instant, effects: &mut Vec<Effect>) {

@@ -10,7 +10,7 @@ use crate::{
     body::Body,
     ledger::{Applied, Command, Item, Rejection},
 };
-use flotilla_protocol::{Branch, Epoch, Frame, Lease, Position};
+use flotilla_protocol::{Branch, Epoch, Frame, Lease, Position, Rules};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, FuturesOrdered, FuturesUnordered},
@@ -123,6 +123,16 @@ impl Appender {
     /// Queues the seal of the slot that ends at `position`. The next slot opens at `next_timestamp`.
     pub async fn seal(&self, position: Position, next_timestamp: u64) -> Result<(), AppendError> {
         self.queue(Input::Append(Unstored::Seal(Item::Seal { position, next_timestamp }))).await
+    }
+
+    /// The same, and the next slot opens under `rules`.
+    pub async fn upgrade(
+        &self,
+        position: Position,
+        next_timestamp: u64,
+        rules: Rules,
+    ) -> Result<(), AppendError> {
+        self.queue(Input::Append(Unstored::Seal(Item::Upgrade { position, next_timestamp, rules }))).await
     }
 
     /// Tells the log that the builder is alive, ahead of anything queued.

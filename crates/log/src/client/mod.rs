@@ -6,6 +6,7 @@ mod follower;
 mod leader;
 mod read;
 mod stores;
+mod time;
 mod upload;
 
 pub use appender::{AppendError, Appender};
@@ -18,7 +19,7 @@ use crate::{
     messages::{GetBody, GetStatus, GetWork, IDLE_POLL, ListStores, Propose, Work},
 };
 use alloy_primitives::Bytes;
-use flotilla_net::{Network, Refusal, Router};
+use flotilla_net::{Network, Refusal, Router, WallClock};
 use flotilla_protocol::{
     Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
     cluster::{Cluster, Role},
@@ -53,6 +54,7 @@ pub(crate) struct Inner {
     pub stores: stores::Stores,
     /// This node's, as its config gives them.
     cores: u16,
+    clock: WallClock,
     /// On a builder, the bodies that it has appended or fetched and that are not final. Elsewhere, none.
     unfinal: parking_lot::Mutex<BodyCache>,
     /// A read of the committed index that has not been sent yet, so that new callers may share it.
@@ -75,6 +77,7 @@ impl LogClient {
             leader: leader::Leader::new(voters),
             stores: stores::Stores::new(network.clone(), crate::voters(&cluster).map(Into::into)),
             cores: own.map_or(1, |node| node.threads as u16),
+            clock: network.clock.clone(),
             next_read: None.into(),
             reading: Mutex::default(),
         }))

@@ -131,7 +131,7 @@ impl Ledger {
     pub fn genesis(params: Params, voters: Vec<StoreAddress>) -> Self {
         let genesis = RecordHeader::genesis(&params);
         Self {
-            tip: Tip::open(genesis.child(0, params.timestamp), params.chains),
+            tip: Tip::open(genesis.child(0, 0), params.chains),
             sealed: [Sealed::new(genesis.into(), Vec::new())].into(),
             params,
             stores: voters,
@@ -244,6 +244,11 @@ impl Ledger {
 
     pub fn sealed_slot(&self) -> Slot {
         self.tip.env().slot - 1
+    }
+
+    /// The open slot's.
+    pub fn timestamp(&self) -> u64 {
+        self.tip.env().timestamp
     }
 
     pub fn work_version(&self) -> u64 {

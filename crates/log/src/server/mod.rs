@@ -13,6 +13,7 @@ mod pieces;
 mod raft;
 mod roster;
 mod routes;
+mod seals;
 mod store;
 mod voter;
 

@@ -7,6 +7,7 @@ use super::{
     guard,
     pacer::Pacer,
     pieces::Pieces,
+    seals,
     store::Store,
 };
 use crate::{
@@ -191,6 +192,11 @@ async fn propose(voter: &Voter, caller: &Caller, command: Command) -> Result<Out
         && voter.feed.read(|ledger| ledger.is_holder(&caller.name, epoch))
     {
         voter.lead(|roster, _| roster.hear_builder(epoch))?;
+    }
+    if let Command::Append { items, .. } = &command
+        && let Err(rejection) = seals::vet(voter, items).await?
+    {
+        return Ok(Err(rejection));
     }
     let written =
         voter.leading_raft()?.client_write(Proposal { author: caller.name.to_string(), command }).await;

@@ -1,6 +1,6 @@
 use crate::support::*;
 use flotilla_log::{AppendError, LogError, Rejection, Select};
-use flotilla_protocol::{Chain, ChainSet, Event, RedoSource, Tip};
+use flotilla_protocol::{Chain, ChainSet, Event, RedoSource, Rules, Tip};
 use std::time::Duration;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -140,4 +140,19 @@ async fn each_role_may_do_only_its_own_job() {
     assert!(matches!(gateway.work(None).await, Err(LogError::Denied(_))));
     let oversized = log.operator().reorg(0, vec![vec![0; 2 << 20].into()]).await;
     assert!(matches!(oversized, Err(LogError::Refused(Rejection::Invalid(_)))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seal_into_the_future_or_into_unknown_rules_is_refused() {
+    let log = start(config(3)).await;
+    let now = flotilla_net::WallClock::default().now().as_secs();
+    let seals = [(now + 3_600, Rules::NEWEST), (u64::MAX, Rules::NEWEST), (now, Rules::NEWEST.next())];
+    for (timestamp, rules) in seals {
+        let Builder { appender, tip, .. } = Builder::take_over(log.client("builder-0")).await;
+        appender.upgrade(tip.position(), timestamp, rules).await.unwrap();
+        assert!(matches!(appender.flush().await, Err(AppendError::Invalid(_))), "{timestamp}, {rules}");
+    }
+    let Builder { appender, tip, .. } = Builder::take_over(log.client("builder-0")).await;
+    appender.seal(tip.position(), now).await.unwrap();
+    assert_eq!((tip.env().slot, appender.flush().await), (1, Ok(())));
 }

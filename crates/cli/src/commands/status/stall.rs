@@ -54,8 +54,8 @@ impl Facts<'_> {
     pub fn stall(&self) -> Option<Stall> {
         let (status, params) = (self.status, &self.cluster.params);
         let due = Duration::from_millis(params.slot_ms * (FINALITY_DEPTH + 2)) + GRACE;
-        // Genesis may be of any age.
-        if self.age <= due || (status.sealed == 0 && self.ready_builder().is_some()) {
+        // Genesis and the slot that opens with it may be of any age.
+        if self.age <= due || (status.sealed <= 1 && self.ready_builder().is_some()) {
             return None;
         }
         let (role, cause) = self.why_unsealed();

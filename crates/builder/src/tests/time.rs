@@ -1,0 +1,99 @@
+//! Timestamps and rules, with clocks that are wrong.
+
+use super::*;
+use flotilla_net::{WallClock, control::SkewClock};
+use flotilla_protocol::Rules;
+
+const YEAR: i64 = 365 * 24 * 3600;
+const VOTERS: [&str; 3] = ["log-0", "log-1", "log-2"];
+
+fn now() -> u64 {
+    WallClock::default().now().as_secs()
+}
+
+impl Rig {
+    async fn skew(&self, node: &str, seconds: i64) {
+        let peer = self.log.nodes.operator().peer(self.log.nodes.cluster.node(node).unwrap());
+        assert!(peer.call(&SkewClock { seconds }, PATIENCE).await.unwrap());
+    }
+
+    /// Long enough for the builder to have read the clocks again.
+    async fn settle(&self) {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+
+    /// Executes the next payment, and gives its slot.
+    async fn pay(&mut self, user: u8) -> SlotEnv {
+        let payment = [payment(user, 0)];
+        self.submit(user.into(), 0, &payment).await;
+        self.follow_until(|rig| rig.receipts.iter().any(|(hash, ..)| *hash == payment[0].hash)).await;
+        self.opened.last().unwrap().clone()
+    }
+
+    /// The slots that open with `node`'s clock wrong keep to the true time.
+    async fn assert_unmoved_by(&mut self, node: &str) {
+        for seconds in [YEAR, -YEAR] {
+            self.skew(node, seconds).await;
+            let later = now() + 2;
+            self.follow_until(|rig| rig.opened.last().unwrap().timestamp >= later).await;
+            assert!(self.opened.last().unwrap().timestamp <= now(), "{node} was {seconds} s off");
+        }
+        self.skew(node, 0).await;
+    }
+}
+
+fn slots_of(slot_ms: u64) -> Params {
+    Params { slot_ms, max_unfinal_slots: 1024, ..Params::default() }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_one_clock_moves_or_stops_the_timestamp() {
+    let mut rig = Rig::start(Params { timestamp: now() + YEAR as u64, ..slots_of(200) }, 1).await;
+    let leader = rig.log.leader().await;
+    for node in ["builder-0", &leader] {
+        rig.assert_unmoved_by(node).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_the_leaders_while_another_voter_is_down() {
+    let mut rig = Rig::start(slots_of(200), 1).await;
+    let leader = rig.log.leader().await;
+    rig.log.stop_node(VOTERS.into_iter().find(|voter| *voter != leader).unwrap()).await;
+    rig.assert_unmoved_by(&leader).await;
+}
+
+/// To the builder, a jump of every voter's clock is the same as a stop.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_gets_a_new_slot_if_the_open_one_is_old() {
+    let mut rig = Rig::start(slots_of(3_600_000), 1).await;
+    for (user, stopped) in [(1, 0), (2, 30), (3, 60)] {
+        for voter in VOTERS {
+            rig.skew(voter, stopped).await;
+        }
+        rig.settle().await;
+        if user == 3 {
+            rig.log.operator().reorg(1, Vec::new()).await.unwrap();
+        }
+        let sent = now() + stopped as u64;
+        assert!(rig.pay(user).await.timestamp + 15 >= sent, "after {stopped} s");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_network_with_a_future_timestamp_moves_to_the_newest_rules_and_runs() {
+    let timestamp = now() + YEAR as u64;
+    let mut rig = Rig::start(Params { rules: Rules::V1, timestamp, ..slots_of(200) }, 1).await;
+    let slot = rig.pay(1).await;
+    assert_eq!((rig.opened[0].rules, slot.rules, slot.timestamp), (Rules::V1, Rules::NEWEST, timestamp));
+    rig.follow_until(|rig| rig.sealed > slot.slot + 2).await;
+    assert_eq!(rig.lease.epoch, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_builder_stops_at_rules_that_it_does_not_know() {
+    let rules = Rules::NEWEST.next();
+    let log = TestLog::start(Params { rules, ..Params::default() }, specs(Role::Builder, 1)).await;
+    let stopped = timeout(PATIENCE, crate::run(log.nodes.node("builder-0"))).await.unwrap().unwrap_err();
+    assert!(matches!(stopped, crate::Error::Rules(unknown) if unknown.0 == rules), "{stopped}");
+}

@@ -1,0 +1,32 @@
+# Whose clock sets the timestamp
+
+## The problem
+
+In 0.1.0 the builder read its own clock at each seal. Timestamps never decrease, so three seconds of a clock that was a year ahead froze time on every chain.
+A builder also went on with whatever slot was open, so after a stop of 30 s new transactions ran under a timestamp 32 s old.
+
+## Options
+
+None but the last was built. Each of the others fails on one wrong clock.
+
+| Option | Fails when |
+|---|---|
+| The ledger limits each step, say to a slot's length and a bit | The network was stopped for a day and must jump. A fast clock also still gains a little each slot. |
+| The leader stamps each seal | The leader's clock is wrong. The builder would also wait a commit before it could run anything in the new slot. |
+| The leader checks the builder's stamp against its own clock | The leader's clock is behind, which stops all seals. A builder that is behind is not caught. |
+| The builder takes the median of three voters' clocks, four times a second | Two clocks are wrong. |
+
+The builder's own clock is left out, because it often shares a machine with a voter and would give that machine two votes. It only breaks the tie when
+just two voters answer. Between readings it counts on with the monotonic clock, so the sequencer still reads no clock and its simulation has time.
+
+The leader also refuses a seal that is 5 s ahead of every voter that answers. That is for a builder's bug, not for its clock. It is outside the ledger, so old entries apply as before.
+A seal whose timestamp is behind the open slot's changes nothing and passes, which is how a network that 0.1.0 left in the future goes on running.
+
+I nearly missed a third clock: `plan` wrote its machine's time into genesis. Slot 0 now has timestamp 0, as on Ethereum, and slot 1 is sealed empty at once.
+
+## Old slots
+
+The builder runs nothing under a timestamp over 10 s old, and seals first. The log has no lower bound, so a redo that keeps its old slots' timestamps stays possible.
+With slots longer than 10 s, a transaction that arrives late in one ends it early.
+
+One gap is known. If a whole machine is suspended, its monotonic clock stops, and a builder that still holds the epoch on waking has the old time until its next reading, 250 ms at most.
