@@ -71,8 +71,13 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// With an empty directory.
+    pub fn stopped() -> Self {
+        Self { dir: tempfile::tempdir().unwrap(), ports: ports(), up: None }
+    }
+
     pub fn up(flags: &[&str]) -> Self {
-        let mut cluster = Self { dir: tempfile::tempdir().unwrap(), ports: ports(), up: None };
+        let mut cluster = Self::stopped();
         cluster.resume(flags);
         cluster
     }

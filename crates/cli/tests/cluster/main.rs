@@ -9,6 +9,7 @@ mod recovery;
 mod restore;
 mod signers;
 mod stalls;
+mod upgrade;
 
 use alloy_primitives::U256;
 use flotilla_load::{

@@ -1,0 +1,98 @@
+//! What a released version stored opens whole, and the network goes on under the newest rules.
+//!
+//! `tests/clients/record-release.mjs` made the fixture with the released binary. It has a Raft snapshot and later entries,
+//! archived slots, reorgs, slots that nobody has verified, and an open one with transactions. Never make it again.
+
+use crate::harness::{Cluster, Gateway, exits, flotilla, read_json, slot_of, until};
+use alloy_primitives::Address;
+use flotilla_load::{dev_accounts, keys::Signer, traffic::Unsigned};
+use flotilla_protocol::{Chain, HISTORY_ADDRESS, Rules, cluster};
+use serde_json::{Value, json};
+use std::{fs, path::Path};
+
+const RELEASE: &[u8] = include_bytes!("releases/0.1.0.tar.zst");
+const HOME: Chain = Chain::new(1).unwrap();
+
+fn unpack(dir: &Path) {
+    tar::Archive::new(zstd::Decoder::new(RELEASE).unwrap()).unpack(dir).unwrap();
+}
+
+/// Gives the cluster new keys, and tells it where its archive is now.
+fn settle_in(dir: &Path) {
+    let path = dir.join("config.toml");
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    config["archive"] = format!("file://{}/archive", dir.display()).into();
+    fs::write(&path, config.to_string()).unwrap();
+    flotilla_net::write_keys(&dir.join("keys"), &config.try_into::<cluster::Cluster>().unwrap()).unwrap();
+}
+
+/// A later release may add fields.
+fn includes(new: &Value, old: &Value) -> bool {
+    match (new, old) {
+        (Value::Object(_), Value::Object(old)) => old.iter().all(|(key, old)| includes(&new[key], old)),
+        (Value::Array(new), Value::Array(old)) => {
+            new.len() == old.len() && new.iter().zip(old).all(|(new, old)| includes(new, old))
+        }
+        _ => new == old,
+    }
+}
+
+fn assert_answers_as_before(dir: &Path, gateway: &Gateway) {
+    let answers = read_json(&dir.join("answers.json"));
+    assert!(answers.as_array().unwrap().len() > 100);
+    for old in answers.as_array().unwrap() {
+        let chain = serde_json::from_value(old["chain"].clone()).unwrap();
+        let new = gateway.call(chain, old["method"].as_str().unwrap(), old["params"].clone());
+        assert!(includes(&new, &old["result"]), "it was {old}\nand is {new}");
+    }
+}
+
+#[test]
+fn an_old_export_verifies_and_an_old_history_reads() {
+    let dir = tempfile::tempdir().unwrap();
+    unpack(dir.path());
+    for flags in [&[][..], &["--chain", "1"], &["--chain", "2"], &["--chain", "3"]] {
+        exits(0, flotilla(&["verify"]).arg(dir.path().join("export")).args(flags));
+    }
+    exits(0, flotilla(&["report"]).arg(dir.path().join("history")));
+}
+
+#[test]
+fn an_old_cluster_keeps_its_answers_and_moves_to_the_newest_rules() {
+    let mut cluster = Cluster::stopped();
+    let dir = cluster.dir.path().to_owned();
+    unpack(&dir);
+    settle_in(&dir);
+    cluster.resume(&[]);
+    let gateway = cluster.gateway(0);
+    assert_answers_as_before(&dir, &gateway);
+
+    let old = read_json(&dir.join("export/roots.json"))["slot"].as_u64().unwrap();
+    let at = format!("{old:#x}");
+    let call = json!({"to": HISTORY_ADDRESS, "data": format!("0x{old:064x}")});
+    let payment = Unsigned::transfer(HOME, Address::repeat_byte(7), 1);
+    let payment = payment.sign(dev_accounts()[1], 0, &mut Signer::new(0));
+    let new = slot_of(&gateway.send(&payment));
+    let hash = &gateway.call(HOME, "eth_getBlockByNumber", json!([at, false]))["hash"];
+    assert_eq!(&gateway.call(HOME, "eth_call", json!([call, "latest"])), hash);
+
+    gateway.reaches("final", &payment);
+    assert_eq!(cluster.status()["branch"], 2, "an old slot was rejected");
+    for (slot, rules) in [(old, Rules::V1), (new, Rules::NEWEST)] {
+        let out = dir.join(format!("export-{slot}"));
+        exits(0, cluster.command(&["export", "--slot", &slot.to_string()]).arg("--out").arg(&out));
+        exits(0, flotilla(&["verify"]).arg(&out));
+        assert_eq!(
+            gateway.call(HOME, "flotilla_getSlot", json!([format!("{slot:#x}")]))["rules"],
+            json!(rules)
+        );
+    }
+    assert_eq!(
+        read_json(&dir.join(format!("export-{old}/roots.json"))),
+        read_json(&dir.join("export/roots.json"))
+    );
+    until("the new slot is archived", || {
+        (cluster.status()["archived_slot"].as_u64() >= Some(new)).then_some(())
+    });
+    exits(0, &mut cluster.command(&["check", "--records-only"]));
+}

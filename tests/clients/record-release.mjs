@@ -1,0 +1,120 @@
+// Makes a fixture for crates/cli/tests/cluster/upgrade.rs, in about four minutes:
+//   FLOTILLA_GATEWAY=http://127.0.0.1:8545 node record-release.mjs RELEASED_BINARY OUT.tar.zst
+// It holds a stopped cluster without its keys, its archive, a load's history, an export, and what its gateway answered.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { setTimeout as sleep } from "node:timers/promises";
+import { encodeFunctionData, parseAbi, toHex } from "viem";
+import { FAUCET, GATEWAY, SYSTEM, chainId, rpc } from "./support.mjs";
+
+/** @typedef {import("viem").Hex} Hex */
+
+const HISTORY = "0x0000F90827F1C53a10cb7A02335B175320002935";
+const IDENTITY = "0x0000000000000000000000000000000000000004";
+const CHAINS = [1, 2, 3];
+const WORKLOAD = `name = "upgrade"
+seed = 1
+chains = 3
+users = 8
+fault = [{ at = 3, kind = "reorg", depth = 2 }]
+[[phase]]
+seconds = 4
+rate = 8
+mix = [
+  { kind = "transfer", share = 0.2 },
+  { kind = "cross_payment", share = 0.4, span = [2, 3], fail_share = 0.2, undeclared_share = 0.2 },
+  { kind = "cross_swap", share = 0.3, span = [2, 3], pool = { chain = 2 } },
+  { kind = "deploy", share = 0.1 },
+]`;
+
+const [binary, out] = process.argv.slice(2);
+const dir = mkdtempSync(`${tmpdir()}/flotilla-`);
+const flotilla = (/** @type {string[]} */ ...args) => execFileSync(binary, [...args, "--dir", dir], { encoding: "utf8" });
+const status = () => JSON.parse(flotilla("status", "--json"));
+
+/** @param {() => boolean} holds */
+async function until(holds) {
+  while (!holds()) await sleep(50);
+}
+
+let nonce = 0;
+
+/** Sends what later rules may treat differently, at the start of a slot, and gives that slot. */
+async function sendEdgeCases() {
+  const sealed = status().sealed_slot;
+  await until(() => status().sealed_slot > sealed);
+  const abi = parseAbi(["function run((uint256 chainId, address to, uint256 value, bytes data)[] legs)"]);
+  const leg = (/** @type {number} */ chain, /** @type {Hex} */ to, /** @type {Hex} */ data) => ({ chainId: BigInt(chainId(chain)), to, value: 1n, data });
+  const legs = [leg(2, HISTORY, toHex(sealed, { size: 32 })), leg(3, IDENTITY, `0x${"07".repeat(20_000)}`)];
+  /** @type {{ to?: Hex, data: Hex }[]} */
+  const calls = [
+    { to: HISTORY, data: toHex(sealed, { size: 32 }) },
+    { to: SYSTEM, data: encodeFunctionData({ abi, args: [legs] }) },
+    { data: "0x620100005ffd" }, // Reverts with 64 KiB.
+  ];
+  const slots = new Set();
+  for (const call of calls) {
+    const fees = { gas: 2_000_000n, maxFeePerGas: 10_000_000n, maxPriorityFeePerGas: 1_000n };
+    const raw = await FAUCET.signTransaction({ chainId: chainId(1), nonce: nonce++, ...fees, ...call });
+    slots.add(Number((await rpc(1, "eth_sendRawTransactionSync", raw)).blockNumber));
+  }
+  assert.equal(slots.size, 1);
+  return [...slots][0];
+}
+
+/** @param {number} exported */
+async function recordAnswers(exported) {
+  /** @type {unknown[]} */
+  const answers = [];
+  const note = async (/** @type {number} */ chain, /** @type {string} */ method, /** @type {unknown[]} */ ...params) => {
+    const result = await rpc(chain, method, ...params);
+    answers.push({ chain, method, params, result });
+    return result;
+  };
+  await note(1, "flotilla_getSlot", toHex(exported));
+  const open = status().sealed_slot + 1;
+  for (const chain of CHAINS) {
+    for (let slot = 1; slot <= open; slot++) {
+      for (const hash of (await rpc(chain, "eth_getBlockByNumber", toHex(slot), false)).transactions) {
+        const { from } = await note(chain, "eth_getTransactionReceipt", hash);
+        await note(chain, "eth_getBalance", from, "latest");
+      }
+    }
+  }
+  writeFileSync(`${dir}/answers.json`, JSON.stringify(answers));
+}
+
+writeFileSync(`${dir}/workload.toml`, WORKLOAD);
+const size = ["--chain-nodes", "2", "--verifiers", "2", "--gateways", "1", "--builders", "1", "--builder-threads", "2"];
+const flags = ["--dir", dir, "--port", new URL(GATEWAY).port, "--workload", `${dir}/workload.toml`, "--slot-ms", "1500"];
+const up = spawn(binary, ["up", ...flags, ...size], { stdio: ["ignore", "pipe", "inherit"] });
+try {
+  await once(up.stdout, "data");
+  // Raft's first snapshot begins a new segment. The entries of all that follows come after it.
+  await until(() => !readdirSync(`${dir}/data/log-0/log`).includes("raft-0000000001"));
+  flotilla("load", `${dir}/workload.toml`);
+  const exported = await sendEdgeCases();
+  await until(() => status().final_slot > exported + 1);
+  flotilla("export", "--slot", `${exported}`, "--out", `${dir}/export`);
+
+  // The next release must verify a redone slot, and seal an open one.
+  for (const { role, pid } of JSON.parse(readFileSync(`${dir}/cluster.json`, "utf8")).nodes) {
+    if (role === "verifier") process.kill(pid);
+  }
+  await sendEdgeCases();
+  flotilla("reorg", "--depth", "1");
+  await sendEdgeCases();
+  process.kill(Number(readFileSync(`${dir}/run/builder-0.pid`, "utf8")));
+  await recordAnswers(exported);
+} finally {
+  up.kill();
+  await once(up, "exit");
+}
+const kept = ["answers.json", "archive", "config.toml", "data", "export", "genesis.json", "history", "population.json"];
+execFileSync("tar", ["-c", "-I", "zstd -19 --long", "--owner=0", "--group=0", "-f", out, "-C", dir, ...kept]);
+rmSync(dir, { recursive: true });
