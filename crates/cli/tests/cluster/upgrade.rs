@@ -96,3 +96,29 @@ fn an_old_cluster_keeps_its_answers_and_moves_to_the_newest_rules() {
     });
     exits(0, &mut cluster.command(&["check", "--records-only"]));
 }
+
+#[test]
+fn an_old_archive_alone_restores_its_cluster() {
+    let mut cluster = Cluster::stopped();
+    let dir = cluster.dir.path().to_owned();
+    unpack(&dir);
+    settle_in(&dir);
+    fs::remove_dir_all(dir.join("data")).unwrap();
+    assert!(exits(0, &mut cluster.command(&["restore"])).contains("restored to slot 155"));
+    cluster.resume(&[]);
+
+    let (gateway, answers) = (cluster.gateway(0), read_json(&dir.join("answers.json")));
+    let is_receipt = |old: &&Value| old["method"] == "eth_getTransactionReceipt";
+    let receipts: Vec<_> = answers.as_array().unwrap().iter().filter(is_receipt).collect();
+    assert!(receipts.len() > 100);
+    for old in receipts {
+        let chain = serde_json::from_value(old["chain"].clone()).unwrap();
+        let new = gateway.call(chain, "eth_getTransactionReceipt", old["params"].clone());
+        let expected = if slot_of(&old["result"]) <= 155 { &old["result"] } else { &Value::Null };
+        assert!(includes(&new, expected), "it was {old}\nand is {new}");
+    }
+    until("a new slot is archived", || {
+        (cluster.status()["archived_slot"].as_u64() > Some(156)).then_some(())
+    });
+    exits(0, &mut cluster.command(&["check", "--records-only"]));
+}
