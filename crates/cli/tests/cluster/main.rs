@@ -1,5 +1,6 @@
 //! The binary, end to end, on clusters of separate processes.
 
+mod budgets;
 mod commands;
 mod examples;
 mod gateways;
