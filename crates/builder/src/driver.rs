@@ -2,11 +2,13 @@
 
 use crate::{
     effect::Effect,
+    failover::HEARTBEAT_INTERVAL,
     fetch::Fetcher,
     intake::Intake,
     run::{Run, Runner},
     sequencer::{Input, RunNews, Sequencer, Standing},
 };
+use flotilla_engine::Pulse;
 use flotilla_net::Ready;
 use flotilla_protocol::Slot;
 use futures::FutureExt;
@@ -17,7 +19,8 @@ use std::{
 };
 use tokio::{
     sync::{mpsc, watch},
-    time::timeout_at,
+    task::JoinSet,
+    time::{sleep, timeout_at},
 };
 
 /// The loop comes round at least this often, to expire waits and to show that it is alive.
@@ -49,6 +52,8 @@ impl Driver {
         let mut reported = Instant::now();
         let [on_inputs, on_steps] = ["inputs", "steps"]
             .map(|work| metrics::counter!("flotilla_builder_busy_microseconds_total", "on" => work));
+        let mut watchers = JoinSet::new();
+        watchers.spawn_on(note_progress(self.sequencer.pulse(), self.standing.clone()), &self.runner.runtime);
         while !self.events.is_closed() {
             // Waking a thread costs more than handling most inputs, so they wait for the next frame.
             if let Some(until) = self.sequencer.resting_until() {
@@ -134,6 +139,17 @@ impl Driver {
                     }
                 }
             }
+        }
+    }
+}
+
+/// A loop that is held up by a transaction which is still spending its gas is not wedged, however long that takes.
+async fn note_progress(pulse: Pulse, standing: watch::Sender<Standing>) {
+    loop {
+        let before = pulse.count();
+        sleep(HEARTBEAT_INTERVAL).await;
+        if pulse.count() > before {
+            standing.send_modify(|standing| standing.stepped = Instant::now());
         }
     }
 }

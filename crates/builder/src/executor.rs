@@ -4,7 +4,7 @@ use crate::{
     faults::{self, Faults},
     stage::Stage,
 };
-use flotilla_engine::{Engine, Limits, Options, Outcome, Scout, Stats};
+use flotilla_engine::{Engine, Limits, Options, Outcome, Pulse, Scout, Stats};
 use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
 
 use std::{
@@ -21,26 +21,31 @@ pub struct Executor {
     /// Rebuilds a record that verifiers found invalid, in case the fast engine was the cause.
     serial: Engine,
     faults: Arc<Faults>,
+    pulse: Pulse,
 }
 
 impl Executor {
     pub fn new(params: &Params, threads: usize, faults: Arc<Faults>) -> io::Result<Self> {
         let options = Options::new(NonZeroUsize::new(threads).unwrap_or(NonZeroUsize::MIN));
+        let pulse = Pulse::default();
         Ok(Self {
-            fast: Engine::parallel(params.clone(), options)?,
-            serial: Engine::serial(params.clone()),
+            fast: Engine::parallel(params.clone(), options)?.with_pulse(pulse.clone()),
+            serial: Engine::serial(params.clone()).with_pulse(pulse.clone()),
             faults,
+            pulse,
         })
     }
 
-    /// Has no threads of its own, so that a simulation repeats itself.
+    /// Has no threads of its own, and a clock that counts work, so that a simulation repeats itself.
     #[cfg(test)]
     pub fn serial(params: &Params) -> Self {
-        Self {
-            fast: Engine::serial(params.clone()),
-            serial: Engine::serial(params.clone()),
-            faults: Arc::default(),
-        }
+        let clock = flotilla_engine::Clock::stepping(Duration::from_micros(50));
+        let engine = || Engine::serial(params.clone()).with_clock(clock.clone());
+        Self { fast: engine(), serial: engine(), faults: Arc::default(), pulse: Pulse::default() }
+    }
+
+    pub fn pulse(&self) -> Pulse {
+        self.pulse.clone()
     }
 
     pub fn scout(&self) -> Scout {

@@ -15,6 +15,7 @@ use crate::{
     trial::Evidence,
 };
 use alloy_primitives::B256;
+use flotilla_engine::Pulse;
 use flotilla_protocol::{
     Epoch, Event, Lease, LogIndex, Params, Refusal, Slot, SlotEnv, StateReader, codec, rpc::builder::LineId,
 };
@@ -140,6 +141,10 @@ impl Sequencer {
 
     pub fn start_helpers(&mut self) -> std::io::Result<()> {
         self.head.view.start_helpers()
+    }
+
+    pub fn pulse(&self) -> Pulse {
+        self.executor.pulse()
     }
 
     pub fn census(&self) -> Census {

@@ -8,6 +8,7 @@
 //! stale state, and one committer redoes only the operations that depend on contended values.
 
 mod cells;
+mod clock;
 mod facts;
 mod library;
 mod load;
@@ -27,6 +28,7 @@ extern crate self as flotilla_engine;
 #[cfg(test)]
 mod guard_tests;
 
+pub use clock::{Clock, Pulse};
 pub use load::Load;
 pub use options::{Options, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
@@ -35,11 +37,14 @@ pub use scout::Scout;
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
 use parallel::Parallel;
+use plain::Plain;
 use std::{io, sync::Arc};
 
 pub struct Engine {
     params: Params,
     kind: Kind,
+    clock: Clock,
+    pulse: Pulse,
 }
 
 enum Kind {
@@ -50,12 +55,26 @@ enum Kind {
 impl Engine {
     /// Runs every transaction in the machine, one after another, on the calling thread.
     pub fn serial(params: Params) -> Self {
-        Self { params, kind: Kind::Serial(Box::default()) }
+        Self::new(params, Kind::Serial(Box::default()))
     }
 
     /// Fails if its threads cannot start.
     pub fn parallel(params: Params, options: Options) -> io::Result<Self> {
-        Ok(Self { params, kind: Kind::Parallel(Box::new(Parallel::start(options)?)) })
+        Ok(Self::new(params, Kind::Parallel(Box::new(Parallel::start(options)?))))
+    }
+
+    fn new(params: Params, kind: Kind) -> Self {
+        Self { params, kind, clock: Clock::default(), pulse: Pulse::default() }
+    }
+
+    /// Replaces the wall clock, before the first call.
+    pub fn with_clock(self, clock: Clock) -> Self {
+        Self { clock, ..self }
+    }
+
+    /// Replaces its own pulse with one that the caller watches.
+    pub fn with_pulse(self, pulse: Pulse) -> Self {
+        Self { pulse, ..self }
     }
 
     /// Executes as many of `transactions` as it can, in order. Each sender's must be in nonce order.
@@ -79,9 +98,10 @@ impl Engine {
         transactions: &[Arc<Transaction>],
         limits: Limits,
     ) -> Outcome {
+        let plain = Plain { env, clock: &self.clock, pulse: &self.pulse };
         match &mut self.kind {
-            Kind::Serial(machine) => serial::execute(machine, env, state, transactions, limits),
-            Kind::Parallel(parallel) => parallel.execute(env, state, transactions, limits),
+            Kind::Serial(machine) => serial::execute(machine, plain, state, transactions, limits),
+            Kind::Parallel(parallel) => parallel.execute(plain, state, transactions, limits),
         }
     }
 
@@ -96,7 +116,7 @@ impl Engine {
     /// Waits for the traces and long transactions that earlier calls started. Only timing depends on it.
     pub fn wait_for_background(&mut self) {
         if let Kind::Parallel(parallel) = &mut self.kind {
-            parallel.collect(true);
+            parallel.wait_for_background();
         }
     }
 

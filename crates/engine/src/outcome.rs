@@ -16,7 +16,7 @@ pub struct Limits {
     pub load: Load,
     /// No transaction starts to execute after this long, except that the first always does. One contended
     /// contract may take a third of it, and finishing what workers have run may overrun it by as much.
-    /// With `Duration::MAX`, nothing is throttled or run aside.
+    /// A transaction that takes a quarter of it runs aside. With `Duration::MAX`, nothing is throttled or run aside.
     pub time: Duration,
     pub order: Order,
 }
@@ -35,7 +35,7 @@ impl Limits {
 pub enum Order {
     /// Other senders pass a transaction that has to wait.
     Free,
-    /// Nothing passes a transaction that has to wait, and nothing is throttled or run aside.
+    /// Nothing passes a transaction that has to wait, and nothing is throttled.
     /// Later transactions still report their missing keys. Work that has begun may overrun the time limit tenfold.
     Strict,
 }

@@ -1,29 +1,30 @@
 //! Who gets a turn in one call: its limits, and the order among transactions that wait.
 
-use crate::{LeftOut, Limits, Load, Order, Outcome};
+use crate::{Clock, LeftOut, Limits, Load, Order, Outcome};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
 use flotilla_protocol::{Batch, Chain, TX_GAS_CAP, Transaction};
 use foldhash::HashSet;
-use std::time::Instant;
+use std::time::Duration;
 
 /// In strict order one transaction without a result wastes all the work done on later ones. So work that has
 /// begun may go on for this many times the limit.
 const STRICT_GRACE: u32 = 10;
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Deadlines {
-    new_work: Option<Instant>,
-    all_work: Option<Instant>,
+    clock: Clock,
+    new_work: Duration,
+    all_work: Duration,
 }
 
 impl Deadlines {
-    pub fn stops_new_work(self) -> bool {
-        self.new_work.is_some_and(|deadline| Instant::now() >= deadline)
+    pub fn stops_new_work(&self) -> bool {
+        self.clock.has_reached(self.new_work)
     }
 
-    pub fn stops_all_work(self) -> bool {
-        self.all_work.is_some_and(|deadline| Instant::now() >= deadline)
+    pub fn stops_all_work(&self) -> bool {
+        self.clock.has_reached(self.all_work)
     }
 }
 
@@ -40,13 +41,13 @@ pub struct Roll {
 }
 
 impl Roll {
-    pub fn new(limits: Limits) -> Self {
+    pub fn new(limits: Limits, clock: &Clock) -> Self {
         let grace = if limits.order == Order::Strict { STRICT_GRACE } else { 1 };
         let [new_work, all_work] =
-            [1, grace].map(|times| Instant::now().checked_add(limits.time.saturating_mul(times)));
+            [1, grace].map(|times| clock.now().saturating_add(limits.time.saturating_mul(times)));
         Self {
             limits,
-            deadlines: Deadlines { new_work, all_work },
+            deadlines: Deadlines { clock: clock.clone(), new_work, all_work },
             waiting: HashSet::default(),
             left_out: Vec::new(),
             weight: 0,

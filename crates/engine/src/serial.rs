@@ -2,21 +2,21 @@
 
 use crate::{
     LeftOut, Limits, Load, Outcome,
-    plain::{self, AsIfNext},
+    plain::{AsIfNext, Plain},
     roll::Roll,
 };
-use flotilla_machine::{Env, Machine, Overlay};
+use flotilla_machine::{Machine, Overlay};
 use flotilla_protocol::{Batch, Included, StateReader, Transaction, weight};
 use std::sync::Arc;
 
 pub fn execute(
     machine: &mut Machine,
-    env: &Env,
+    plain: Plain,
     state: &impl StateReader,
     transactions: &[Arc<Transaction>],
     limits: Limits,
 ) -> Outcome {
-    let mut roll = Roll::new(limits);
+    let mut roll = Roll::new(limits, plain.clock);
     let mut overlay = Overlay::new(state);
     let mut keys = Load::default();
     let mut included = Vec::with_capacity(transactions.len());
@@ -25,9 +25,9 @@ pub fn execute(
             obstacle if index > 0 && roll.deadlines.stops_new_work() => {
                 Err(obstacle.unwrap_or(LeftOut::NoRoom))
             }
-            None => plain::execute(machine, env, &overlay, transaction),
+            None => plain.execute(machine, &overlay, transaction),
             Some(LeftOut::Behind) => {
-                match plain::execute(machine, env, &AsIfNext(&overlay, transaction), transaction) {
+                match plain.execute(machine, &AsIfNext(&overlay, transaction), transaction) {
                     Err(missing @ LeftOut::Missing(_)) => Err(missing),
                     _ => Err(LeftOut::Behind),
                 }

@@ -15,7 +15,10 @@ use log::Log;
 use process::Process;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 const TICK: Duration = Duration::from_millis(5);
 const TICKS_WITH_FAULTS: u32 = 3_000;
@@ -39,7 +42,8 @@ fn params() -> Params {
     Params { chains: 2, slot_ms: 200, max_unfinal_slots: 12, slot_gas_limit: 2_000_000, ..Params::default() }
 }
 
-fn simulate(seed: u64) -> Coverage {
+/// Gives the log as the run leaves it.
+fn simulate(seed: u64) -> Log {
     let (mut rng, mut now) = (StdRng::seed_from_u64(seed), Instant::now());
     let mut log = Log::new(now);
     let mut clients = Clients::new();
@@ -71,14 +75,16 @@ fn simulate(seed: u64) -> Coverage {
         clients.send(&log, &mut processes, &mut rng, now);
     }
     judge::check(&log, &clients);
-    Coverage { refused_copies: clients.refused_copies, ..log.coverage }
+    log.coverage.refused_copies = clients.refused_copies;
+    log
 }
 
 #[test]
 fn every_transaction_gets_one_right_outcome() {
     let seeds = std::env::var("FLOTILLA_SEEDS").map_or(64, |seeds| seeds.parse().unwrap());
-    let run =
-        |seed| std::panic::catch_unwind(|| simulate(seed)).unwrap_or_else(|_| panic!("seed {seed} failed"));
+    let run = |seed| {
+        std::panic::catch_unwind(|| simulate(seed).coverage).unwrap_or_else(|_| panic!("seed {seed} failed"))
+    };
     let runs: Vec<_> = (0..seeds).into_par_iter().map(run).collect();
     let met = |count: fn(&Coverage) -> u32| runs.iter().map(count).sum::<u32>();
     let counts = [
@@ -93,4 +99,19 @@ fn every_transaction_gets_one_right_outcome() {
     ];
     println!("{counts:?}");
     assert!(counts.iter().all(|(_, count)| *count > 0));
+}
+
+/// Each seed runs alone, and then among many more threads than there are cores to run them.
+#[test]
+fn a_seed_repeats_its_run_exactly_on_a_busy_machine() {
+    const SEEDS: u64 = 4;
+    let frames = |seed| BTreeSet::from_iter(simulate(seed).bodies.into_keys());
+    let alone = Vec::from_iter((0..SEEDS).map(frames));
+    let copies = 2 * std::thread::available_parallelism().unwrap().get() as u64;
+    std::thread::scope(|scope| {
+        for seed in (0..SEEDS).cycle().take(copies.max(SEEDS) as usize) {
+            let expected = &alone[seed as usize];
+            scope.spawn(move || assert!(frames(seed) == *expected, "seed {seed} made other frames"));
+        }
+    });
 }

@@ -4,12 +4,10 @@
 //! are committed. It builds the receipts of the chunks that it guessed, which are still in its cache.
 
 use super::{
-    aside::LONG_GAS,
     commit::{Committer, Notes},
     guess::{Findings, Guess, Scratch, Setting},
 };
 use crate::{cells::Cells, roll::Roll};
-use alloy_consensus::Transaction as _;
 use flotilla_protocol::{Chain, Changes, Included, StateReader, Transaction};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
@@ -19,7 +17,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 /// Transactions that a worker takes at a time.
@@ -43,15 +41,14 @@ pub struct Chunk<'a> {
 }
 
 impl<'a> Chunk<'a> {
-    pub fn split(transactions: &'a [Arc<Transaction>], isolate: bool) -> Vec<Self> {
+    pub fn split(transactions: &'a [Arc<Transaction>]) -> Vec<Self> {
         let chunk = |transactions| Self {
             transactions,
             guesses: OnceLock::new(),
             findings: OnceLock::new(),
             included: OnceLock::new(),
         };
-        let stretches = transactions.split_inclusive(|transaction| takes_a_thread(transaction, isolate));
-        stretches.flat_map(|stretch| stretch.chunks(CHUNK)).map(chunk).collect()
+        transactions.chunks(CHUNK).map(chunk).collect()
     }
 
     /// Puts together the receipts of a call that has run, and gives each thread its buffers back.
@@ -98,12 +95,10 @@ impl<T: Default> Drop for Release<'_, T> {
 
 impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     pub fn new(setting: &'c Setting<'a, S>, pool: &'c ThreadPool, chunks: &'c [Chunk<'a>]) -> Self {
-        let is_long = |transaction: &Arc<Transaction>| takes_a_thread(transaction, setting.isolate);
-        let long = chunks.iter().filter(|chunk| chunk.transactions.last().is_some_and(is_long)).count();
         Self {
             setting,
             pool,
-            threads: long + threads_for(chunks.len() - long, USUAL_CHUNK_TIME),
+            threads: threads_for(chunks.len(), USUAL_CHUNK_TIME),
             chunks,
             next: AtomicUsize::new(0),
             committed: AtomicUsize::new(0),
@@ -190,7 +185,8 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         let chunk = self.chunks.get(number)?;
         let _release = Release(&chunk.guesses);
         own.push_back(number);
-        let (started, deadlines) = (Instant::now(), self.setting.deadlines);
+        let (clock, deadlines) = (self.setting.plain.clock, &self.setting.deadlines);
+        let started = clock.now();
         let is_late = deadlines.stops_new_work();
         if !is_late {
             self.setting.prefetch(chunk.transactions);
@@ -200,12 +196,17 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             if is_late || deadlines.stops_all_work() {
                 return Guess::None;
             }
-            self.setting.guess(transaction, || started.elapsed() > CHUNK_TIME, &mut findings, scratch)
+            self.setting.guess(
+                transaction,
+                || clock.has_reached(started + CHUNK_TIME),
+                &mut findings,
+                scratch,
+            )
         };
         let guesses = Mutex::new(chunk.transactions.iter().map(guess).collect());
         chunk.findings.get_or_init(|| (thread, findings));
         chunk.guesses.get_or_init(|| guesses);
-        Some(started.elapsed())
+        Some(clock.now() - started)
     }
 
     fn finish(&self, own: VecDeque<usize>, scratch: &mut Scratch) {
@@ -230,11 +231,6 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         }
         chunk.included.get_or_init(|| included);
     }
-}
-
-/// Unless they are run aside, long transactions each end a chunk, and are each worth a thread.
-fn takes_a_thread(transaction: &Transaction, isolate: bool) -> bool {
-    !isolate && transaction.envelope.gas_limit() > LONG_GAS
 }
 
 fn threads_for(chunks: usize, each: Duration) -> usize {

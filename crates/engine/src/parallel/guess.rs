@@ -1,27 +1,35 @@
 //! A worker's part: running a transaction on the state from before the call.
 
-use super::{aside::LONG_GAS, shares::Futile};
+use super::shares::{Marked, target};
 use crate::{
     LeftOut,
     facts::Facts,
     library::{Fork, Library, Path, PathId, Walk},
     place::Mark,
-    plain::{self, AsIfNext},
+    plain::{AsIfNext, Plain, Stopped},
     program::{Arena, Found, Registers},
     roll::Deadlines,
 };
 use alloy_consensus::Transaction as _;
-use alloy_primitives::U256;
-use flotilla_machine::{Env, Machine, Outcome};
+use alloy_primitives::{TxHash, U256};
+use flotilla_machine::{Machine, Outcome};
 use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction, Value, weight};
+use foldhash::HashSet;
 use std::{
     hint::black_box,
     mem::take,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
+    time::Duration,
 };
 
+/// A run in the machine is long once it has taken one part in this many of a call's time limit.
+pub const RUN_SHARE: u32 = 4;
+/// The same where the target has lately had long ones, so that little time goes on finding that out again.
+const SUSPECT_RUN_SHARE: u32 = 40;
+/// A call with hardly any time does not make every transaction long.
+const LEAST_RUN_TIME: Duration = Duration::from_micros(250);
 const MAX_SPARE_RUNS: usize = 4096;
 const MAX_SPARE_FINDINGS: usize = 256;
 
@@ -68,8 +76,10 @@ pub enum Guess<'a> {
     #[default]
     None,
     Missing(Vec<(Chain, Key)>),
-    /// No program covers it, and it may take too long to run within a call.
-    Long(Option<Fork>),
+    /// It ran out of time in the machine, having read these keys.
+    Long(Vec<(Chain, Key)>),
+    /// It did so in an earlier call.
+    Aside,
     Program(Run<'a>),
     /// The machine's result, and where a program was lacking.
     Plain(Box<Outcome>, Option<Fork>),
@@ -99,13 +109,20 @@ pub struct Draft {
 
 /// All that is fixed during a call.
 pub struct Setting<'a, S> {
-    pub env: &'a Env,
+    pub plain: Plain<'a>,
     pub state: &'a S,
     pub library: &'a Library,
-    pub futile: &'a Futile,
+    /// Targets that are being throttled because the machine's results for them go stale.
+    pub futile: &'a Marked,
+    /// Targets that have had long transactions.
+    pub long: &'a Marked,
+    /// Transactions that have gone aside.
+    pub aside: HashSet<TxHash>,
+    /// The call's limit.
+    pub time: Duration,
     pub deadlines: Deadlines,
     pub use_programs: bool,
-    /// Whether others may pass a transaction that is long or throttled.
+    /// Whether others may pass a transaction that is throttled.
     pub isolate: bool,
 }
 
@@ -131,26 +148,29 @@ impl<'a, S: StateReader> Setting<'a, S> {
         findings: &mut Findings,
         scratch: &mut Scratch,
     ) -> Guess<'a> {
+        if !self.aside.is_empty() && self.aside.contains(&transaction.hash) {
+            return Guess::Aside;
+        }
         let fork = match self.by_program(self.state, transaction, None, findings, scratch) {
             Ok(guess) => return guess,
             Err(fork) => fork,
         };
-        if self.is_long(transaction) {
-            return Guess::Long(fork);
-        }
         if self.isolate && (hurried() || self.futile.contains(&target(transaction))) {
             return Guess::None;
         }
-        match plain::execute(&mut scratch.machine, self.env, &AsIfNext(self.state, transaction), transaction)
-        {
+        let (state, time) = (AsIfNext(self.state, transaction), self.run_time(transaction));
+        match self.plain.execute_within(&mut scratch.machine, &state, transaction, time) {
             Ok(outcome) => Guess::Plain(Box::new(outcome), fork),
-            Err(LeftOut::Missing(keys)) => Guess::Missing(keys),
-            Err(_) => Guess::None,
+            Err(Stopped::Long(keys)) => Guess::Long(keys),
+            Err(Stopped::LeftOut(LeftOut::Missing(keys))) => Guess::Missing(keys),
+            Err(Stopped::LeftOut(_)) => Guess::None,
         }
     }
 
-    pub fn is_long(&self, transaction: &Transaction) -> bool {
-        self.isolate && transaction.envelope.gas_limit() > LONG_GAS
+    /// How long a transaction may run in the machine before it goes aside.
+    pub fn run_time(&self, transaction: &Transaction) -> Duration {
+        let share = if self.long.contains(&target(transaction)) { SUSPECT_RUN_SHARE } else { RUN_SHARE };
+        if self.time == Duration::MAX { self.time } else { (self.time / share).max(LEAST_RUN_TIME) }
     }
 
     /// Gives a run, whose results are also in the registers, or missing keys, or else where a program is lacking.
@@ -163,8 +183,11 @@ impl<'a, S: StateReader> Setting<'a, S> {
         scratch: &mut Scratch,
     ) -> Result<Guess<'a>, Option<Fork>> {
         let Scratch { machine, regs, spare_carried, .. } = scratch;
-        let facts =
-            self.use_programs.then(|| Facts::new(machine, self.env, transaction)).flatten().ok_or(None)?;
+        let facts = self
+            .use_programs
+            .then(|| Facts::new(machine, self.plain.env, transaction))
+            .flatten()
+            .ok_or(None)?;
         let Findings { found, marks, drafted } = findings;
         let start = marks.len();
         // A run that panicked may have left some behind.
@@ -207,8 +230,4 @@ impl<'a, S: StateReader> Setting<'a, S> {
             },
         }
     }
-}
-
-pub fn target(transaction: &Transaction) -> super::shares::Contract {
-    (transaction.home, transaction.envelope.to().unwrap_or_default())
 }

@@ -13,20 +13,20 @@ mod learner;
 mod shares;
 
 use crate::{
-    Limits, Options, Order, Outcome, Stats, cells::Cells, library::Library, roll::Roll, scout::Guide,
+    Limits, Options, Order, Outcome, Stats, cells::Cells, library::Library, plain::Plain, roll::Roll,
+    scout::Guide,
 };
 use alloy_primitives::Address;
 use aside::Aside;
 use call::{Call, Chunk};
 use commit::{Buffers, Committer, Notes};
 use crew::Crew;
-use flotilla_machine::Env;
 use flotilla_protocol::{Batch, ChainSet, Rules, StateReader, Transaction};
 use guess::{Scratch, Setting};
 use learner::{Failure, Learned, Learner, Lesson};
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use shares::{Futile, Shares};
+use shares::{Marked, Shares};
 use std::{io, sync::Arc, time::Duration};
 
 /// One contended contract may take one part in this many of a call's time limit.
@@ -47,7 +47,8 @@ pub struct Parallel {
     pub guide: Guide,
     aside: Aside,
     shares: Shares,
-    futile: Futile,
+    futile: Marked,
+    long: Marked,
     pub stats: Stats,
 }
 
@@ -66,16 +67,21 @@ impl Parallel {
             constants: None,
             learner: Crew::start("engine-learner", 1, MAX_LESSONS, Learner::learn)?,
             guide: Guide::default(),
-            aside: Aside::start()?,
+            aside: Aside::start(options.threads.get())?,
             shares: Shares::default(),
-            futile: Futile::default(),
+            futile: Marked::default(),
+            long: Marked::default(),
             stats: Stats::default(),
         })
     }
 
-    /// Takes in what background threads have finished. With `wait`, that is everything that they were given.
-    pub fn collect(&mut self, wait: bool) {
-        self.aside.collect(wait);
+    pub fn wait_for_background(&mut self) {
+        self.aside.wait();
+        self.collect(true);
+    }
+
+    /// Takes in what the learner has finished. With `wait`, that is everything that it was given.
+    fn collect(&mut self, wait: bool) {
         while let Some(Learned { edition, fork, result }) = self.learner.collect(wait) {
             match result {
                 Ok((program, slice, sketch)) if edition == self.library.edition => {
@@ -95,12 +101,12 @@ impl Parallel {
 
     pub fn execute<S: StateReader + Sync>(
         &mut self,
-        env: &Env,
+        plain: Plain,
         state: &S,
         transactions: &[Arc<Transaction>],
         limits: Limits,
     ) -> Outcome {
-        let roll = Roll::new(limits);
+        let (env, roll) = (plain.env, Roll::new(limits, plain.clock));
         let constants =
             Some((env.rules, env.chains, env.coinbase, [env.base_fee, env.gas_limit, env.chain_id_base]));
         if std::mem::replace(&mut self.constants, constants) != constants {
@@ -111,24 +117,28 @@ impl Parallel {
         let isolate = limits.order == Order::Free && limits.time != Duration::MAX;
         self.shares.start_call(isolate.then(|| limits.time / SHARES_OF_A_CALL));
 
-        let Self { options, pool, scratch, library, aside, shares, futile, stats, .. } = self;
+        let Self { options, pool, scratch, library, aside, shares, futile, long, stats, .. } = self;
         let setting = Setting {
-            env,
+            plain,
             state,
             library,
             futile,
-            deadlines: roll.deadlines,
+            aside: aside.start_call(plain, state, limits, long),
+            long,
+            time: limits.time,
+            deadlines: roll.deadlines.clone(),
             use_programs: options.use_programs,
             isolate,
         };
         let (notes, buffers) = (Notes::default(), Buffers::default());
         let (chunks, cells) =
-            (Chunk::split(transactions, isolate), Cells::with_capacity(USUAL_KEYS * transactions.len()));
+            (Chunk::split(transactions), Cells::with_capacity(USUAL_KEYS * transactions.len()));
         let committer = Committer { setting: &setting, cells, shares, aside, stats, roll, notes, buffers };
         let (changes, roll, notes) = Call::new(&setting, pool, &chunks).run(scratch, committer);
         let batch = Batch { transactions: Chunk::join(chunks, scratch), changes, dropped: Vec::new() };
 
         self.futile.next_call(notes.futile);
+        self.long.next_call(notes.long);
         notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));
         for (fork, position, access) in notes.unlearned {
             if self.learner.has_room() && self.library.wants(fork, self.options.patience) {

@@ -1,14 +1,19 @@
 //! Bounds the committer's time that any one contended contract can take in a call.
 
+use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, Transaction};
 use foldhash::HashMap;
 use std::time::Duration;
 
 pub type Contract = (Chain, Address);
 
-/// For how many calls workers don't run a throttled target in the machine.
-const FUTILE_CALLS: u8 = 64;
+/// For how many calls a target stays marked.
+const MARKED_CALLS: u8 = 64;
+
+pub fn target(transaction: &Transaction) -> Contract {
+    (transaction.home, transaction.envelope.to().unwrap_or_default())
+}
 
 #[derive(Default)]
 pub struct Shares {
@@ -49,17 +54,21 @@ impl Shares {
     }
 }
 
-/// Targets whose transactions are being throttled because the machine's results for them go stale.
+/// Targets of which something has lately been seen.
 #[derive(Default)]
-pub struct Futile(HashMap<Contract, u8>);
+pub struct Marked(HashMap<Contract, u8>);
 
-impl Futile {
+impl Marked {
     pub fn next_call(&mut self, newly: impl IntoIterator<Item = Contract>) {
         self.0.retain(|_, calls| {
             *calls -= 1;
             *calls > 0
         });
-        self.0.extend(newly.into_iter().map(|target| (target, FUTILE_CALLS)));
+        self.0.extend(newly.into_iter().map(|target| (target, MARKED_CALLS)));
+    }
+
+    pub fn remove(&mut self, target: &Contract) {
+        self.0.remove(target);
     }
 
     pub fn contains(&self, target: &Contract) -> bool {

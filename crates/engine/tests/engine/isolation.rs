@@ -1,30 +1,46 @@
 //! Long and contended transactions wait while others go on, and still get the serial result.
+//!
+//! The engine here has one thread and a clock that counts work, so nothing depends on the machine's speed.
 
 use crate::{
     asm::*,
     duel::{CHAINS, Duel, call, user},
 };
 use alloy_consensus::TxEip1559;
-use alloy_primitives::{Address, U256};
-use flotilla_engine::{LeftOut, Limits};
-use flotilla_protocol::{Chain, Key, TX_GAS_CAP, Transaction, Value};
-use std::{sync::Arc, time::Duration};
+use alloy_primitives::{Address, U256, keccak256};
+use flotilla_engine::{Clock, Engine, LeftOut, Limits, Options, Order, Pulse};
+use flotilla_machine::MemoryState;
+use flotilla_protocol::{Chain, Key, Params, StateReader, TX_GAS_CAP, Transaction, Value};
+use std::{collections::HashSet, num::NonZeroUsize, sync::Arc, time::Duration};
 
 const HOME: Chain = CHAINS[0];
 /// Rehashes slot 0 until its gas is nearly spent. No program covers it.
 const GRINDER: Address = Address::repeat_byte(0xc0);
+const OTHER: Address = Address::repeat_byte(0xc1);
+/// The engine reads its clock about once in 16,000 gas, so the gas cap takes 100 ms.
+const STEP: Duration = Duration::from_micros(100);
+const FREE: Limits = Limits { time: Duration::from_millis(10), ..Limits::NONE };
+const STRICT: Limits = Limits { order: Order::Strict, ..FREE };
+
+/// Repeats `round` until less than 30,000 gas is left. The stack stays as it is.
+fn until_spent(start: Asm, round: Asm) -> Asm {
+    let at = start.0.len() as u64;
+    start.ops(&[JUMPDEST]).then(round).push(30_000).ops(&[GAS, GT]).push(at).ops(&[JUMPI])
+}
 
 fn duel() -> Duel {
     let mut duel = Duel::new();
-    let start = asm().ops(&[PUSH0, BLOCKHASH, POP]).load(0).ops(&[PUSH0, MSTORE, PC, JUMPDEST]);
+    let params = Params { chains: CHAINS.len() as u8, base_fee: 7, ..Params::default() };
+    duel.parallel =
+        Engine::parallel(params, Options::new(NonZeroUsize::MIN)).unwrap().with_clock(Clock::stepping(STEP));
+    let start = asm().ops(&[PUSH0, BLOCKHASH, POP]).load(0).ops(&[PUSH0, MSTORE]);
     let round = asm().push(32).ops(&[PUSH0, KECCAK256, PUSH0, MSTORE]);
-    let repeat = asm().push(30_000).ops(&[GAS, GT, DUP2]).push(1).ops(&[ADD, JUMPI]);
-    duel.install(HOME, GRINDER, &start.then(round).then(repeat).ops(&[PUSH0, MLOAD]).save(0).0, 0);
+    duel.install(HOME, GRINDER, &until_spent(start, round).ops(&[PUSH0, MLOAD]).save(0).0, 0);
     duel
 }
 
-fn grind(duel: &mut Duel, sender: u8, gas_limit: u64) -> Arc<Transaction> {
-    duel.sign(user(sender), TxEip1559 { gas_limit, ..call(HOME, GRINDER, Vec::new()) })
+fn send(duel: &mut Duel, sender: u8, to: Address, gas_limit: u64) -> Arc<Transaction> {
+    duel.sign(user(sender), TxEip1559 { gas_limit, ..call(HOME, to, Vec::new()) })
 }
 
 fn payment(duel: &mut Duel) -> Arc<Transaction> {
@@ -32,8 +48,8 @@ fn payment(duel: &mut Duel) -> Arc<Transaction> {
 }
 
 /// Runs one call, checks its batch against serial execution of what it included, and applies it.
-fn frame(duel: &mut Duel, offer: &[Arc<Transaction>], time: Duration) -> Vec<(usize, LeftOut)> {
-    let outcome = duel.parallel.execute(&duel.state, &duel.slot, offer, Limits { time, ..Limits::NONE });
+fn frame(duel: &mut Duel, offer: &[Arc<Transaction>], limits: Limits) -> Vec<(usize, LeftOut)> {
+    let outcome = duel.parallel.execute(&duel.state, &duel.slot, offer, limits);
     let published: Vec<_> =
         outcome.batch.transactions.iter().map(|included| included.transaction.clone()).collect();
     assert_eq!(outcome.batch, duel.serial.execute(&duel.state, &duel.slot, &published, Limits::NONE).batch);
@@ -42,58 +58,170 @@ fn frame(duel: &mut Duel, offer: &[Arc<Transaction>], time: Duration) -> Vec<(us
     outcome.left_out
 }
 
-/// Offers a long transaction ahead of a payment until it is included, and gives the number of calls.
-fn calls_to_include(duel: &mut Duel, between_calls: impl Fn(&mut Duel, u64)) -> u64 {
-    let long = grind(duel, 0, TX_GAS_CAP);
+/// Offers a transaction ahead of a payment, which must always pass. Gives the number of calls until it was included.
+fn calls_to_include(duel: &mut Duel, long: Arc<Transaction>, mut between: impl FnMut(&mut Duel, u64)) -> u64 {
     let is_included = |number: &u64| {
         let offer = [long.clone(), payment(duel)];
-        let left_out = frame(duel, &offer, Duration::from_secs(600));
-        assert!(left_out.is_empty() || left_out == [(0, LeftOut::Running)], "{left_out:?}");
-        between_calls(duel, *number);
+        let left_out = frame(duel, &offer, FREE);
+        assert!(
+            matches!(&left_out[..], [] | [(0, LeftOut::Running | LeftOut::Throttled { .. })]),
+            "{left_out:?}"
+        );
+        between(duel, *number);
         left_out.is_empty()
     };
-    (1..20).find(is_included).expect("it must not starve")
+    (1..600).find(is_included).expect("it must not starve")
 }
 
 #[test]
-fn a_transaction_at_the_gas_cap_runs_aside_while_others_pass() {
+fn a_long_transaction_runs_aside_while_others_pass() {
     let duel = &mut duel();
-    assert!(calls_to_include(duel, |_, _| {}) > 1);
+    let long = send(duel, 0, GRINDER, TX_GAS_CAP);
+    assert_eq!(calls_to_include(duel, long, |_, _| {}), 2);
+    assert_eq!(duel.parallel.stats().aside, 1);
+}
+
+#[test]
+fn a_short_transaction_with_the_highest_gas_limit_does_not() {
+    let duel = &mut duel();
+    duel.install(HOME, OTHER, &asm().ops(&[PUSH0, BLOCKHASH]).save(0).0, 0);
+    let padded = send(duel, 0, OTHER, TX_GAS_CAP);
+    assert_eq!(calls_to_include(duel, padded, |_, _| {}), 1);
+}
+
+#[test]
+fn one_costly_call_to_a_precompile_runs_aside() {
+    let duel = &mut duel();
+    let mut rounds = vec![0; 213];
+    rounds[..4].copy_from_slice(&500_000u32.to_be_bytes());
+    let blake2 = duel.sign(user(0), call(HOME, Address::with_last_byte(9), rounds));
+    assert_eq!(calls_to_include(duel, blake2, |_, _| {}), 2);
     assert_eq!(duel.parallel.stats().aside, 1);
 }
 
 #[test]
 fn a_result_from_aside_is_dropped_if_its_state_or_slot_has_changed() {
-    let undisturbed = calls_to_include(&mut duel(), |_, _| {});
-    let overwrite = |duel: &mut Duel, number| {
-        duel.state.set(HOME, Key::Storage(GRINDER, U256::ZERO), Value::word(U256::from(number)))
-    };
-    let disturbances: [fn(&mut Duel, u64); 2] = [overwrite, |duel, _| duel.next_slot()];
-    for disturb in disturbances {
+    let overwrite =
+        |duel: &mut Duel| duel.state.set(HOME, Key::Storage(GRINDER, U256::ZERO), Value::word(U256::ONE));
+    for disturb in [overwrite, Duel::next_slot] {
         let duel = &mut duel();
-        assert!(calls_to_include(duel, disturb) > undisturbed);
-        assert_eq!(duel.parallel.stats().aside, 0);
+        let long = send(duel, 0, GRINDER, TX_GAS_CAP);
+        assert_eq!(
+            calls_to_include(duel, long, |duel, call| if call == 1 {
+                disturb(duel)
+            }),
+            3
+        );
+        assert_eq!(duel.parallel.stats().aside, 1);
     }
 }
 
-/// The storm is far more than its share on any machine. A slow one may also run out of time, which the test allows.
+#[test]
+fn a_long_transaction_on_busy_state_reserves_it_and_never_takes_the_committer() {
+    let duel = &mut duel();
+    // Calls the grinder with too little gas for more than one round.
+    duel.install(HOME, OTHER, &asm().ops(&[PUSH0; 5]).address(GRINDER).push(30_000).ops(&[CALL]).0, 0);
+    let (long, mut short) = (send(duel, 0, GRINDER, TX_GAS_CAP), send(duel, 1, OTHER, 100_000));
+    let mut held_up = 0;
+    calls_to_include(duel, long, |duel, _| match &frame(duel, std::slice::from_ref(&short), FREE)[..] {
+        [] => short = send(duel, 1, OTHER, 100_000),
+        left_out => {
+            assert_eq!(left_out, [(0, LeftOut::Throttled { chain: HOME, contract: GRINDER })]);
+            held_up += 1;
+        }
+    });
+    assert_eq!((held_up, duel.parallel.stats().aside), (1, 1));
+}
+
+#[test]
+fn in_strict_order_long_transactions_run_aside_too() {
+    let duel = &mut duel();
+    let mut offer = Vec::from_iter((0..4).map(|sender| send(duel, sender, GRINDER, TX_GAS_CAP)));
+    for _ in 0..100 {
+        offer = frame(duel, &offer, STRICT).iter().map(|(index, _)| offer[*index].clone()).collect();
+    }
+    assert_eq!((offer.len(), duel.parallel.stats().aside), (0, 4));
+}
+
+#[test]
+fn an_engine_that_is_held_up_by_a_long_transaction_has_a_pulse() {
+    let (duel, pulse) = (&mut duel(), Pulse::default());
+    let long = send(duel, 0, GRINDER, TX_GAS_CAP);
+    let params = Params { chains: CHAINS.len() as u8, base_fee: 7, ..Params::default() };
+    let outcome =
+        Engine::serial(params).with_pulse(pulse.clone()).execute(&duel.state, &duel.slot, &[long], STRICT);
+    assert!(outcome.left_out.is_empty() && pulse.count() > 500);
+}
+
+/// Each key is the hash of the last key and its value.
+fn chaser() -> Asm {
+    let round = asm().ops(&[DUP1, SLOAD, ADD, PUSH0, MSTORE]).push(32).ops(&[PUSH0, KECCAK256]);
+    until_spent(asm().ops(&[PUSH0]), round)
+}
+
+#[test]
+fn a_long_walk_through_keys_in_memory_runs_once() {
+    let duel = &mut duel();
+    duel.install(HOME, OTHER, &chaser().0, 0);
+    let walk = send(duel, 0, OTHER, 1_000_000);
+    calls_to_include(duel, walk, |_, _| {});
+    assert_eq!(duel.parallel.stats().aside, 1);
+}
+
+/// Of [`OTHER`]'s storage it has only what has been fetched.
+struct Cold<'a>(&'a MemoryState, &'a HashSet<(Chain, Key)>);
+
+impl StateReader for Cold<'_> {
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        let is_cold = matches!(key, Key::Storage(OTHER, _)) && !self.1.contains(&(chain, *key));
+        (!is_cold).then(|| self.0.value(chain, key))
+    }
+}
+
+/// How many keys each round of fetching asks for, up to `most` rounds.
+fn fetches(code: Asm, most: usize) -> Vec<usize> {
+    let duel = &mut duel();
+    duel.install(HOME, OTHER, &code.0, 0);
+    let offer = [send(duel, 0, OTHER, TX_GAS_CAP)];
+    let (mut fetched, mut rounds) = (HashSet::new(), Vec::new());
+    let limits = Limits { time: Duration::from_secs(1), ..FREE };
+    while rounds.len() < most
+        && let Some((_, why)) =
+            duel.parallel.execute(&Cold(&duel.state, &fetched), &duel.slot, &offer, limits).left_out.pop()
+    {
+        let LeftOut::Missing(keys) = why else { panic!("{why:?}") };
+        rounds.push(keys.len());
+        fetched.extend(keys);
+    }
+    rounds
+}
+
+#[test]
+fn rounds_of_dependent_cold_keys_stay_small_and_those_of_independent_ones_grow() {
+    let dependent = fetches(chaser(), 64);
+    assert!(dependent.iter().all(|keys| *keys < 128), "{dependent:?}");
+
+    let first = asm().ops(&[PUSH32]).ops(&keccak256([]).0);
+    let independent = fetches(until_spent(first, asm().ops(&[DUP1, SLOAD, POP]).push(1).ops(&[ADD])), 64);
+    assert!(independent.len() < 16 && independent.iter().sum::<usize>() > 7000, "{independent:?}");
+}
+
 #[test]
 fn only_a_storms_excess_is_throttled() {
     let duel = &mut duel();
-    let mut storm: Vec<_> = (0..600).map(|number| grind(duel, number as u8 % 12, 500_000)).collect();
+    let mut storm: Vec<_> = (0..60).map(|number| send(duel, number as u8 % 12, GRINDER, 300_000)).collect();
     let mut throttled = 0;
     while !storm.is_empty() {
         let offer = [&storm[..], &[payment(duel)]].concat();
-        let mut left_out = frame(duel, &offer, Duration::from_millis(60));
-        if let Some((_, why)) = left_out.pop_if(|(index, _)| *index == storm.len()) {
-            assert_eq!(why, LeftOut::NoRoom);
-            assert_eq!(frame(duel, &offer[storm.len()..], Duration::MAX), []);
-        }
+        let left_out = frame(duel, &offer, Limits { time: Duration::from_millis(200), ..FREE });
+        assert!(
+            left_out.iter().all(|(index, why)| *index < storm.len() && why.will_return()),
+            "{left_out:?}"
+        );
         throttled += left_out
             .iter()
             .filter(|(_, why)| *why == LeftOut::Throttled { chain: HOME, contract: GRINDER })
             .count();
-        assert!(left_out.iter().all(|(_, why)| why.will_return()));
         storm = left_out.iter().map(|(index, _)| offer[*index].clone()).collect();
     }
     assert!(throttled > 0);

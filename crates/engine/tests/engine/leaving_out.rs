@@ -6,7 +6,7 @@ use crate::{
 };
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
-use flotilla_engine::{LeftOut, Limits, Order};
+use flotilla_engine::{Clock, LeftOut, Limits, Order};
 use flotilla_machine::MemoryState;
 use flotilla_protocol::{Chain, Key, Refusal, StateReader, Transaction, Value};
 use std::{sync::Arc, time::Duration};
@@ -43,6 +43,7 @@ fn assert_left_out(
     expected: &[(usize, LeftOut)],
 ) {
     let mut duel = Duel::new();
+    duel.parallel = duel.parallel.with_clock(Clock::stepping(Duration::from_micros(1)));
     let bump = |step| {
         asm()
             .ops(&[PUSH0, CALLDATALOAD])

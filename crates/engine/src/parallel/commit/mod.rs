@@ -6,26 +6,28 @@
 mod runs;
 
 use super::{
-    aside::{Aside, LONG_GAS, Progress},
-    guess::{Findings, Guess, Scratch, Setting, target},
-    shares::{Contract, Shares},
+    aside::{Aside, Progress},
+    guess::{Findings, Guess, Scratch, Setting},
+    shares::{Contract, Shares, target},
 };
 use crate::{
     LeftOut, Stats,
     cells::{Cells, Current, Slot},
     library::{Fork, PathId},
     place::Place,
-    plain,
+    plain::Stopped,
     program::{Found, Program, Reg},
     roll::Roll,
 };
 use flotilla_machine::{Access, Outcome, Tip};
-use flotilla_protocol::{Key, MAX_CHAINS, StateReader, Transaction, weight};
+use flotilla_protocol::{Chain, Key, MAX_CHAINS, StateReader, Transaction, weight};
 use foldhash::{HashMap, HashSet};
-use std::{sync::Arc, time::Instant};
+use std::{sync::Arc, time::Duration};
 
 /// A slice shorter than this costs little more than any commit, so it is neither timed nor throttled.
 const FREE_SLICE_OPS: usize = 64;
+/// A program cannot be interrupted, so only a path that has spent no more than this gets one.
+const MAX_TRACED_GAS: u64 = 1_000_000;
 
 pub struct Committer<'c, 'a, S> {
     pub setting: &'c Setting<'a, S>,
@@ -43,6 +45,7 @@ pub struct Committer<'c, 'a, S> {
 pub struct Notes {
     pub contended: HashSet<(PathId, Reg)>,
     pub futile: HashSet<Contract>,
+    pub long: HashSet<Contract>,
     /// Short transactions that found no program: where, their places in the batch, and what the machine read and wrote.
     pub unlearned: Vec<(Fork, usize, Access)>,
 }
@@ -80,16 +83,37 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         scratch: &mut Scratch,
     ) {
         (self.buffers.is_first, self.buffers.diverged) = (index == 0, None);
+        let was_aside = matches!(guess, Guess::Aside);
+        if let Guess::Long(keys) = guess {
+            self.send_aside(transaction, std::mem::take(keys));
+            *guess = Guess::Aside;
+        }
         let result = match (&mut *guess, self.roll.obstacle(transaction)) {
             (Guess::Missing(keys), _) => Err(LeftOut::Missing(std::mem::take(keys))),
+            // In strict order they would otherwise run one at a time.
+            (Guess::Aside, Some(LeftOut::Behind))
+                if !self.setting.isolate && self.nonce_is_next(transaction) =>
+            {
+                match self.aside.run(
+                    self.setting.plain,
+                    &Current(&self.cells, self.setting.state),
+                    transaction,
+                ) {
+                    missing @ LeftOut::Missing(_) => Err(missing),
+                    _ => Err(LeftOut::Behind),
+                }
+            }
             (_, Some(obstacle)) => Err(obstacle),
             _ => self.settle(transaction, guess, findings, scratch),
         };
+        if was_aside && !result.as_ref().is_err_and(LeftOut::will_return) {
+            self.aside.forget(transaction.hash);
+        }
         if let Err(why) = result {
             self.roll.leave_out(index, transaction, why);
             *guess = Guess::None;
         } else if let Guess::Plain(outcome, Some(fork)) = guess
-            && outcome.gas_spent <= LONG_GAS
+            && outcome.gas_spent <= MAX_TRACED_GAS
         {
             self.notes.unlearned.push((
                 *fork,
@@ -108,13 +132,19 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
     ) -> Result<(), LeftOut> {
         let contract = match guess {
             Guess::Program(run) => {
+                if self.aside.reservation.holder().is_some() {
+                    let (program, found) =
+                        (&self.setting.library.path(run.path).program, &findings.found[run.found.clone()]);
+                    let places = program.effects.drafted().map(|access| found[usize::from(access)].place);
+                    self.yield_to_reservation(transaction, places.map(|place| (place.chain, place.key)))?;
+                }
                 let is_stale = self.locate(run, findings);
                 if !is_stale && let Some(draft) = &run.draft {
                     self.stats.redone += 1;
                     return self.commit_draft(run, draft, findings);
                 }
                 if !self.is_admissible(run, findings) {
-                    return self.by_machine(transaction, guess, None, scratch);
+                    return self.by_machine(transaction, guess, None, None, scratch);
                 }
                 let is_short = self.setting.library.path(run.path).slice.len() < FREE_SLICE_OPS;
                 if is_short && self.redo(run, findings, scratch)? {
@@ -131,22 +161,16 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
             }
             Guess::Plain(outcome, _) => {
                 if self.stale_places(outcome).next().is_none() && self.nonce_is_next(transaction) {
-                    self.stats.speculated += 1;
-                    return self.commit_plain(transaction, outcome);
+                    return self.commit_plain(transaction, outcome).map(|()| self.stats.speculated += 1);
                 }
                 contended(self.stale_places(outcome))
             }
-            Guess::Long(_) if !self.nonce_is_next(transaction) => {
-                return self.by_machine(transaction, guess, None, scratch);
+            Guess::Aside if !self.nonce_is_next(transaction) => {
+                return self.by_machine(transaction, guess, None, None, scratch);
             }
-            Guess::Long(_) | Guess::None | Guess::Missing(_) => None,
+            Guess::Aside | Guess::Long(_) | Guess::None | Guess::Missing(_) => None,
         };
-        if let Guess::Long(fork) = *guess
-            && self.try_aside(transaction, guess, fork)?
-        {
-            return Ok(());
-        }
-        let deadlines = self.setting.deadlines;
+        let deadlines = &self.setting.deadlines;
         let is_late = match guess {
             Guess::None => deadlines.stops_new_work(),
             // A call that is late for want of a core would only fall further behind by wasting its guesses.
@@ -164,10 +188,11 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
             return Err(LeftOut::Throttled { chain: contract.0, contract: contract.1 });
         }
 
-        let started = self.shares.is_enforced().then(Instant::now);
+        let clock = self.setting.plain.clock;
+        let started = self.shares.is_enforced().then(|| clock.now());
         let result = self.work_out(transaction, guess, findings, scratch);
         if let Some(started) = started {
-            self.shares.charge(contract, started.elapsed());
+            self.shares.charge(contract, clock.now() - started);
         }
         result
     }
@@ -186,7 +211,9 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         {
             return Ok(());
         }
-        let was_aside = matches!(guess, Guess::Long(_));
+        if matches!(guess, Guess::Aside) {
+            return self.by_aside(transaction, guess, scratch);
+        }
         let hint = self.buffers.diverged.and_then(|place| self.buffers.detours.get(&place).copied());
         let mut fresh = scratch.take_findings();
         let rerun = self.setting.by_program(
@@ -209,52 +236,79 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
                 result
             }
             Ok(Guess::Missing(keys)) => Err(LeftOut::Missing(keys)),
-            Ok(_) => self.by_machine(transaction, guess, None, scratch),
-            Err(fork) if !was_aside && self.setting.is_long(transaction) => {
-                match self.try_aside(transaction, guess, fork) {
-                    Ok(false) => self.by_machine(transaction, guess, fork, scratch),
-                    other => other.map(drop),
-                }
-            }
-            Err(fork) => self.by_machine(transaction, guess, fork, scratch),
+            Ok(_) => self.by_machine(transaction, guess, None, None, scratch),
+            Err(fork) => self.by_machine(transaction, guess, fork, None, scratch),
         };
         scratch.give_back(fresh);
         result
     }
 
+    /// It goes aside if it takes longer than `time`, or else than a worker would give it.
     fn by_machine(
-        &mut self,
-        transaction: &Transaction,
-        guess: &mut Guess,
-        fork: Option<Fork>,
-        scratch: &mut Scratch,
-    ) -> Result<(), LeftOut> {
-        let state = Current(&self.cells, self.setting.state);
-        let outcome = plain::execute(&mut scratch.machine, self.setting.env, &state, transaction)?;
-        self.stats.serial += 1;
-        self.commit_plain(transaction, &outcome)?;
-        *guess = Guess::Plain(Box::new(outcome), fork);
-        Ok(())
-    }
-
-    /// Says whether the transaction is now committed. If not, it is to run on the serial path.
-    fn try_aside(
         &mut self,
         transaction: &Arc<Transaction>,
         guess: &mut Guess,
         fork: Option<Fork>,
-    ) -> Result<bool, LeftOut> {
-        let state = Current(&self.cells, self.setting.state);
-        match self.aside.advance(self.setting.env, &state, transaction) {
-            Progress::Done(outcome) => {
-                self.stats.aside += 1;
+        time: Option<Duration>,
+        scratch: &mut Scratch,
+    ) -> Result<(), LeftOut> {
+        let (plain, state) = (self.setting.plain, Current(&self.cells, self.setting.state));
+        let time = time.unwrap_or_else(|| self.setting.run_time(transaction));
+        match plain.execute_within(&mut scratch.machine, &state, transaction, time) {
+            Ok(outcome) => {
                 self.commit_plain(transaction, &outcome)?;
-                *guess = Guess::Plain(outcome, fork);
-                Ok(true)
+                self.stats.serial += 1;
+                *guess = Guess::Plain(Box::new(outcome), fork);
+                Ok(())
             }
-            Progress::Inline => Ok(false),
+            Err(Stopped::LeftOut(why)) => Err(why),
+            Err(Stopped::Long(keys)) => {
+                self.send_aside(transaction, keys);
+                Err(self.aside.run(plain, &Current(&self.cells, self.setting.state), transaction))
+            }
+        }
+    }
+
+    fn send_aside(&mut self, transaction: &Transaction, keys: Vec<(Chain, Key)>) {
+        // A run that was only given a suspect's time shows nothing.
+        if !self.setting.long.contains(&target(transaction)) {
+            self.notes.long.insert(target(transaction));
+        }
+        self.aside.admit(self.setting.plain, transaction, keys);
+    }
+
+    fn by_aside(
+        &mut self,
+        transaction: &Arc<Transaction>,
+        guess: &mut Guess,
+        scratch: &mut Scratch,
+    ) -> Result<(), LeftOut> {
+        match self.aside.advance(self.setting.plain, &Current(&self.cells, self.setting.state), transaction) {
+            Progress::Done(outcome) => {
+                if let Err(why) = self.commit_plain(transaction, &outcome) {
+                    let keys = outcome.access.touches.iter().map(|touch| (touch.chain, touch.key));
+                    self.aside.admit(self.setting.plain, transaction, keys.collect());
+                    return Err(why);
+                }
+                self.stats.aside += 1;
+                *guess = Guess::Plain(outcome, None);
+                Ok(())
+            }
+            Progress::Inline(time) => self.by_machine(transaction, guess, None, Some(time), scratch),
             Progress::Waiting(why) => Err(why),
         }
+    }
+
+    /// A transaction may not write what a long one has reserved. In strict order it may, since that one could be behind it.
+    fn yield_to_reservation(
+        &mut self,
+        transaction: &Transaction,
+        writes: impl Iterator<Item = (Chain, Key)>,
+    ) -> Result<(), LeftOut> {
+        let is_long = self.setting.aside.contains(&transaction.hash);
+        let blocked =
+            self.setting.isolate.then(|| self.aside.reservation.blocks(transaction.hash, is_long, writes));
+        blocked.flatten().map_or(Ok(()), |(chain, contract)| Err(LeftOut::Throttled { chain, contract }))
     }
 
     fn stale_places(&self, outcome: &Outcome) -> impl Iterator<Item = Place> {
@@ -272,6 +326,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
     }
 
     fn commit_plain(&mut self, transaction: &Transaction, outcome: &Outcome) -> Result<(), LeftOut> {
+        self.yield_to_reservation(transaction, outcome.access.writes().map(|(chain, key, _)| (chain, *key)))?;
         let weight = weight::entries(transaction, &outcome.executed);
         self.commit(outcome.executed.gas_used, weight, outcome.access.tip, |cells, _| {
             cells.commit_plain(&outcome.access)

@@ -127,6 +127,6 @@ impl<'c, S: StateReader> Committer<'c, '_, S> {
     }
 
     fn tip(&self, chain: Chain, amount: U256) -> Option<Tip> {
-        (!amount.is_zero()).then_some(Tip { chain, coinbase: self.setting.env.coinbase, amount })
+        (!amount.is_zero()).then_some(Tip { chain, coinbase: self.setting.plain.env.coinbase, amount })
     }
 }
