@@ -74,7 +74,7 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
     // Each gets a frame of its own. The last ones run so fast that a redo has time for more than a part holds.
     let mut kinds = [KINDS, KINDS].concat();
     kinds.shuffle(rng);
-    kinds.extend([Kind::LoggedZeros; 40]);
+    kinds.extend([Kind::LoggedZeros; 100]);
     let (payee, signer) = (Address::repeat_byte(9), &mut Signer::new(seed));
     let (mut sent, mut first_slot) = (Vec::new(), None);
     for (nonce, kind) in (0..).zip(&kinds) {
