@@ -39,3 +39,10 @@ In the second, the outcome rule judged 66.5% of the sends. Its other sends were 
 - The replay undid a failed crossing at once, but left a home leg that could not pay for its output to the enclosing frame. The
   journal then had one undo tick where the nodes have two. The random programs never returned enough data from a second home leg.
 - `delayed` timed the receipt that lasted, so a reorg made the window before it slow. It now times the first receipt.
+
+## An unexplained violation
+
+One `bench tidewater.toml --rate 70000 --seconds 30` at e3bcd87 had reported a violation whose kind was not kept. It did not recur in
+three runs of e3bcd87 and three of 91293f7, on 32 idle cores with Uniswap's bytecode. Verifiers were at most 6, 3 and 3 slots behind
+in the former, and 2 in each of the latter. `backlog` needs the least lag to grow by 4, so it remains the likely kind, unconfirmed.
+The first run of e3bcd87 had a wait of 1.95 s, which the judge would now report.
