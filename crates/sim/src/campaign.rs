@@ -1,0 +1,96 @@
+//! The command line: runs many seeds side by side, and sums up.
+
+use super::{
+    os,
+    run::{self, Summary},
+};
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use rayon::prelude::*;
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    os::unix::process::CommandExt,
+    process::{Command, Output},
+    time::{Duration, Instant},
+};
+
+/// Holds the seed, in the process that simulates it.
+const SEED_VARIABLE: &str = "FLOTILLA_SIM_SEED";
+/// On a file system in memory, the order of a directory and the hits of the page cache repeat.
+const SCRATCH: &str = "/dev/shm";
+
+/// Simulates a cluster under load and faults, once for each seed
+#[derive(Parser)]
+struct Args {
+    /// One seed, whose whole transcript is shown, or a range such as 0..200
+    #[arg(value_parser = seeds)]
+    seeds: Range<u64>,
+    /// Start no further seed after this long
+    #[arg(long, value_name = "S")]
+    seconds: Option<u64>,
+    /// How many seeds run at once [default: one for each core]
+    #[arg(long, value_name = "N")]
+    jobs: Option<usize>,
+    /// Also fail a seed that only misses a limit on rates or waits
+    #[arg(long)]
+    strict: bool,
+}
+
+fn seeds(text: &str) -> Result<Range<u64>> {
+    Ok(match text.split_once("..") {
+        Some((start, end)) => start.parse()?..end.parse()?,
+        None => text.parse()?..text.parse::<u64>()?.checked_add(1).context("too large")?,
+    })
+}
+
+pub fn main() -> Result<()> {
+    if let Ok(seed) = std::env::var(SEED_VARIABLE) {
+        run::simulate(seed.parse()?);
+    }
+    let Args { seeds, seconds, jobs, strict } = Args::parse();
+    rayon::ThreadPoolBuilder::new().num_threads(jobs.unwrap_or(0)).build_global()?;
+    let (started, is_alone) = (Instant::now(), seeds.clone().nth(1).is_none());
+    let has_time = |_: &u64| seconds.is_none_or(|seconds| started.elapsed() < Duration::from_secs(seconds));
+    let run = |seed| {
+        let summary = run_seed(seed, is_alone)?;
+        if is_alone || !summary.failures.is_empty() || !summary.misses.is_empty() {
+            println!("seed {seed}: {summary}");
+        }
+        Ok((seed, summary))
+    };
+    let runs: BTreeMap<_, _> = seeds.take_while(has_time).par_bridge().map(run).collect::<Result<_>>()?;
+
+    let mut reached = BTreeMap::<&str, u64>::new();
+    for event in runs.values().flat_map(|summary| summary.reached.iter().chain(summary.misses.keys())) {
+        *reached.entry(event).or_default() += 1;
+    }
+    let reached: Vec<_> = reached.iter().map(|(event, count)| format!("{event} {count}")).collect();
+    let (seconds, sent) = runs.values().fold((0, 0), |sum, run| (sum.0 + run.seconds, sum.1 + run.sent));
+    println!("{} seeds, {seconds} simulated seconds, {sent} transactions", runs.len());
+    println!("Seeds with: {}", reached.join(", "));
+    let has_failed =
+        |summary: &Summary| !summary.failures.is_empty() || (strict && !summary.misses.is_empty());
+    let failed: Vec<_> =
+        runs.iter().filter(|(_, summary)| has_failed(summary)).map(|(seed, _)| seed).collect();
+    ensure!(failed.is_empty(), "failed seeds: {failed:?}");
+    Ok(())
+}
+
+fn run_seed(seed: u64, shows_transcript: bool) -> Result<Summary> {
+    let dir = tempfile::Builder::new().prefix("flotilla-sim-").tempdir_in(SCRATCH)?;
+    // By this name it is still there after a rebuild.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("flotilla-sim").current_dir(dir.path()).env_clear().env(SEED_VARIABLE, seed.to_string());
+    command.env("RAYON_NUM_THREADS", "2").env("TMPDIR", dir.path());
+    os::prepare_child(&mut command);
+    let Output { status, stdout, stderr } = command.output().context("cannot start a simulation")?;
+    let transcript = String::from_utf8_lossy(&stderr);
+    if shows_transcript {
+        print!("{transcript}");
+    }
+    Ok(serde_json::from_slice(&stdout).unwrap_or_else(|_| {
+        let last = transcript.lines().next_back().unwrap_or_default();
+        Summary { failures: [("crashed".into(), format!("{status}: {last}"))].into(), ..Summary::default() }
+    }))
+}

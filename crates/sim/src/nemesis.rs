@@ -1,0 +1,269 @@
+//! Breaks the cluster and mends it again. Faults overlap, but never lose more data than the cluster has copies of.
+
+use super::{
+    os::{self, Host},
+    scenario::{FAULTS, Random, pick},
+    world::{Member, World},
+};
+use anyhow::Result;
+use flotilla_load::{
+    history::{Class, FaultNote, Item, Micros, Plan},
+    keys::Signer,
+    population::RESERVE,
+    traffic::{Trade, swap},
+    workload::{Pool, Target},
+};
+use flotilla_protocol::{cluster::Role, rpc::builder::Misbehave};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rand::RngExt;
+use std::{collections::BTreeSet, fs, time::Duration};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+/// Above the ids of the load generator's own sends.
+const FIRST_SEND_ID: u64 = 1 << 57;
+/// A fault that needs the log's help is left out if it does not get that in time.
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Kill,
+    PowerLoss,
+    Wipe,
+    Pause,
+    /// From every other node. Clients still reach it.
+    Partition,
+    /// From some other nodes, and perhaps only one way.
+    PartialPartition,
+    ResetConnections,
+    SlowDisk,
+    WrongClock,
+    Reorg,
+    WrongWrite,
+    HalfCall,
+    /// Every node loses power at once.
+    Blackout,
+}
+
+impl Kind {
+    const ALL: [Self; 13] = {
+        use Kind::*;
+        [
+            Kill,
+            PowerLoss,
+            Wipe,
+            Pause,
+            Partition,
+            PartialPartition,
+            ResetConnections,
+            SlowDisk,
+            WrongClock,
+            Reorg,
+            WrongWrite,
+            HalfCall,
+            Blackout,
+        ]
+    };
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Kill => "kill",
+            Self::PowerLoss => "power_loss",
+            Self::Wipe => "wipe",
+            Self::Pause => "pause",
+            Self::Partition => "partition",
+            Self::PartialPartition => "partial_partition",
+            Self::ResetConnections => "reset_connections",
+            Self::SlowDisk => "slow_disk",
+            Self::WrongClock => "wrong_clock",
+            Self::Reorg => "reorg",
+            Self::WrongWrite => "wrong_write",
+            Self::HalfCall => "half_call",
+            Self::Blackout => "blackout",
+        }
+    }
+}
+
+pub struct Nemesis<'a> {
+    world: &'a World,
+    /// When the load begins.
+    origin: Instant,
+    random: Mutex<Random>,
+    /// No fault picks a host that another has yet to mend.
+    broken: Mutex<BTreeSet<Host>>,
+    /// Each role loses at most one disk in a run, and has at most one wrong clock.
+    spent: Mutex<BTreeSet<(&'static str, Role)>>,
+    history: Mutex<Vec<Item>>,
+}
+
+impl<'a> Nemesis<'a> {
+    /// Gives what the history must say of the faults.
+    pub async fn run(world: &'a World, origin: Instant, mut random: Random) -> Result<Vec<Item>> {
+        // Each run has only some kinds, so that rare combinations come up (swarm testing).
+        let mut kinds = Kind::ALL.to_vec();
+        kinds.retain(|kind| random.random_bool(if *kind == Kind::Blackout { 0.15 } else { 0.4 }));
+        kinds.push(pick(&mut random, &[Kind::Kill, Kind::Pause, Kind::Reorg]));
+        let (mut plan, mut at) = (Vec::new(), FAULTS.start);
+        for _ in 0..pick(&mut random, &[0, 1, 2, 4, 6, 8, 12]) {
+            // Half of them land in the recovery from the one before.
+            let is_close = random.random_bool(0.5) && at < FAULTS.end;
+            at = if is_close { at + random.random::<f64>().powi(2) } else { random.random_range(FAULTS) };
+            plan.push((Duration::from_secs_f64(at), pick(&mut random, &kinds)));
+        }
+        let (broken, spent, history) = Default::default();
+        let nemesis = Self { world, origin, random: random.into(), broken, spent, history };
+        try_join_all((0..).zip(plan).map(|(turn, (at, kind))| nemesis.inject(turn, at, kind))).await?;
+        Ok(nemesis.history.into_inner())
+    }
+
+    async fn inject(&self, turn: u64, at: Duration, kind: Kind) -> Result<()> {
+        sleep_until(self.origin + at).await;
+        let victims = self.aim(kind).await;
+        if victims.is_empty() && kind != Kind::Reorg {
+            return Ok(());
+        }
+        let start = self.now();
+        let (target, node) = match &victims[..] {
+            [] => Default::default(),
+            [(member, target)] => (target.to_string(), member.spec.name.clone()),
+            _ => ("all".into(), String::new()),
+        };
+        let reorgs = matches!(kind, Kind::Reorg | Kind::WrongWrite | Kind::HalfCall);
+        // `check` times a takeover after any fault of "builder", and these need cause none.
+        let is_mild = matches!(
+            kind,
+            Kind::SlowDisk | Kind::WrongClock | Kind::ResetConnections | Kind::PartialPartition
+        );
+        tracing::info!("FAULT {} {target} {node}", kind.name());
+        let target = if is_mild { String::new() } else { target };
+        let mut note =
+            FaultNote { kind: kind.name().into(), target, node, start, applied: start, undone: None, reorgs };
+        let lasting = Duration::from_secs_f64(5.0 * self.random.lock().random::<f64>().powi(2));
+        try_join_all(victims.iter().map(|(member, _)| self.hit(kind, member, lasting))).await?;
+        if kind == Kind::Reorg {
+            self.reorg(turn).await;
+        }
+        if reorgs {
+            note.applied = self.now();
+        } else {
+            tracing::info!("MENDED {} {}", note.kind, note.node);
+            note.undone = Some(self.now());
+        }
+        victims.iter().for_each(|(member, _)| _ = self.broken.lock().remove(&member.host));
+        self.history.lock().push(Item::Fault(note));
+        Ok(())
+    }
+
+    /// Takes the fault's victims. The builder and the log's leader are the likeliest.
+    async fn aim(&self, kind: Kind) -> Vec<(&'a Member, Target)> {
+        let status = timeout(CALL_TIMEOUT / 4, self.world.log.status()).await.ok().and_then(Result::ok);
+        let (leader, builder) =
+            status.map(|status| (Some(status.leader), status.lease.holder)).unwrap_or_default();
+        let target_of = |Member { spec, .. }: &Member| match spec.role {
+            Role::Builder if builder.as_ref() == Some(&spec.name) => Target::Builder,
+            Role::Builder => Target::Standby,
+            Role::Log if leader.as_ref() == Some(&spec.name) => Target::LogLeader,
+            Role::Log => Target::LogFollower,
+            Role::Gateway => Target::Gateway,
+            Role::Verifier => Target::Verifier,
+            Role::Chain => Target::Chain(spec.shards[0].chain),
+        };
+        let (mut broken, mut spent) = (self.broken.lock(), self.spent.lock());
+        let whole = self.world.members.iter().filter(|member| !broken.contains(&member.host));
+        let mut victims: Vec<_> = whole.map(|member| (member, target_of(member))).collect();
+        if kind != Kind::Blackout || !broken.is_empty() {
+            let weight = |(member, target): &(&Member, Target)| match (kind, target) {
+                (Kind::WrongWrite | Kind::HalfCall, Target::Builder) => 1,
+                (Kind::WrongWrite | Kind::HalfCall | Kind::Reorg | Kind::Blackout, _) => 0,
+                (Kind::Wipe | Kind::SlowDisk, _) if !matches!(member.spec.role, Role::Log | Role::Chain) => 0,
+                (Kind::Wipe | Kind::WrongClock, _) if spent.contains(&(kind.name(), member.spec.role)) => 0,
+                (_, Target::Builder) => 5,
+                (_, Target::LogLeader) => 3,
+                _ => 1,
+            };
+            let tickets: Vec<_> = victims.iter().flat_map(|victim| vec![*victim; weight(victim)]).collect();
+            victims = Vec::from_iter((!tickets.is_empty()).then(|| pick(&mut self.random.lock(), &tickets)));
+        }
+        broken.extend(victims.iter().map(|(member, _)| member.host));
+        spent.extend(victims.iter().map(|(member, _)| (kind.name(), member.spec.role)));
+        victims
+    }
+
+    async fn hit(&self, kind: Kind, member: &Member, lasting: Duration) -> Result<()> {
+        let host = member.host;
+        let mut others: Vec<_> = self.world.members.iter().map(|other| other.host).collect();
+        others.retain(|other| {
+            *other != host && (kind == Kind::Partition || self.random.lock().random_bool(0.5))
+        });
+        match kind {
+            Kind::Kill | Kind::PowerLoss | Kind::Blackout | Kind::Wipe => {
+                if kind == Kind::Kill {
+                    host.kill()
+                } else {
+                    host.cut_power()
+                }
+                match kind {
+                    Kind::Kill => {}
+                    Kind::Wipe => fs::remove_dir_all(&member.disk)?,
+                    _ => os::lose_unsynced_writes(&member.disk)?,
+                }
+                sleep(lasting).await;
+                self.world.start(member);
+                // Its process makes its directory before another fault looks for it.
+                fs::create_dir_all(&member.disk)?;
+            }
+            Kind::Pause => {
+                host.set_paused(true);
+                sleep(lasting).await;
+                host.set_paused(false);
+            }
+            Kind::Partition | Kind::PartialPartition => {
+                let ways = if kind == Kind::Partition { 0..2 } else { self.pick(&[0..1, 1..2, 0..2]) };
+                let cut = |other: &Host| [(host, *other), (*other, host)][ways.clone()].to_vec();
+                let pairs: Vec<_> = others.iter().flat_map(cut).collect();
+                os::set_cut(&pairs, true);
+                sleep(lasting).await;
+                os::set_cut(&pairs, false);
+            }
+            Kind::ResetConnections => host.reset_connections(&others),
+            Kind::SlowDisk => {
+                let slow = Duration::from_millis(self.pick(&[100, 700]));
+                let usual = host.adjust(|hardware| std::mem::replace(&mut hardware.sync, slow));
+                sleep(lasting).await;
+                host.adjust(|hardware| hardware.sync = usual);
+            }
+            Kind::WrongClock => {
+                let error = self.pick(&[-86_400_000, -20_000, 20_000, 86_400_000]);
+                host.adjust(|hardware| hardware.clock_error_ms += error);
+                sleep(lasting).await;
+                host.adjust(|hardware| hardware.clock_error_ms -= error);
+            }
+            Kind::WrongWrite | Kind::HalfCall => {
+                let lie = if kind == Kind::HalfCall { Misbehave::HalfCall } else { Misbehave::WrongWrite };
+                _ = self.world.net.peer(&member.spec).call(&lie, CALL_TIMEOUT).await;
+            }
+            Kind::Reorg => unreachable!("it has no victim"),
+        }
+        Ok(())
+    }
+
+    /// A swap on the workload's busy pool goes first on the new branch, so that later results change.
+    async fn reorg(&self, turn: u64) {
+        let (world, now) = (self.world, self.now());
+        let pool = Pool::ordinary(world.cluster.params.all_chains().iter().nth(1).expect("two chains"));
+        let trade = Trade { pool, buy: turn.is_multiple_of(2), amount_in: RESERVE / 10_000, min_out: 0 };
+        let wallet = world.population.rival(turn);
+        let signed = swap(trade, wallet.address).sign(wallet, 0, &mut Signer::new(turn));
+        self.history.lock().push(signed.sent(FIRST_SEND_ID + turn, Class::Probe, Plan::Succeed, now, now));
+        let reorg = timeout(CALL_TIMEOUT, world.log.reorg(self.pick(&[1, 2, 3]), vec![signed.raw])).await;
+        tracing::info!("the reorg's answer: {:?}", reorg.map(|answer| answer.map(|reorg| reorg.open.branch)));
+    }
+
+    fn pick<T: Clone>(&self, choices: &[T]) -> T {
+        pick(&mut self.random.lock(), choices)
+    }
+
+    fn now(&self) -> Micros {
+        self.origin.elapsed().as_micros() as Micros
+    }
+}

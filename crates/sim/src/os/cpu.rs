@@ -1,0 +1,83 @@
+//! What computing costs in simulated time.
+//!
+//! Real time would not repeat, so work is counted: one unit for an allocation, more for a large one, for a system
+//! call and for bytes sent. A host's speed turns units into time, for which its threads share its cores. Computing
+//! that allocates nothing, such as a loop in the EVM, is free.
+
+use super::{Kernel, Nanos, kernel, scheduler};
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+pub const SYSCALL_WORK: u64 = 8;
+const BYTES_PER_UNIT: usize = 512;
+/// Larger allocations are mostly reserves that are never touched.
+const MOST_BYTES_CHARGED: usize = 32 << 10;
+/// A thread gives up its core after this long.
+pub const TIME_SLICE: Nanos = 1_000_000;
+
+/// What the running thread has done since it was last asked.
+static WORK: AtomicU64 = AtomicU64::new(0);
+
+pub fn charge(units: u64) {
+    WORK.store(WORK.load(Relaxed) + units, Relaxed);
+}
+
+pub fn charge_bytes(bytes: usize) {
+    charge(1 + (bytes.min(MOST_BYTES_CHARGED) / BYTES_PER_UNIT) as u64);
+}
+
+struct Metered;
+
+#[global_allocator]
+static ALLOCATOR: Metered = Metered;
+
+// SAFETY: it passes every call on unchanged.
+unsafe impl GlobalAlloc for Metered {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        charge_bytes(layout.size());
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        charge_bytes(layout.size());
+        unsafe { System.alloc_zeroed(layout) }
+    }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        charge_bytes(size);
+        unsafe { System.realloc(pointer, layout, size) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+impl Kernel {
+    /// The time for which the running thread has computed and not yet waited.
+    pub(super) fn debt(&mut self) -> Nanos {
+        let added = WORK.load(Relaxed) * self.hardware().work_ns;
+        WORK.store(0, Relaxed);
+        let thread = &mut self.threads[self.current];
+        thread.debt += added;
+        thread.debt
+    }
+}
+
+/// Lets the time pass that the running thread owes, unless that is under `least`.
+pub fn settle(least: Nanos) {
+    let pay_slice = |kernel: &mut Kernel| {
+        let slice = Some(kernel.debt()).filter(|debt| *debt >= least)?.min(TIME_SLICE);
+        kernel.threads[kernel.current].debt -= slice;
+        kernel.threads[kernel.current].paid += slice;
+        let host = kernel.current_host();
+        let core = kernel.machines[host.0].cores_free.iter_mut().min()?;
+        *core = kernel.now.max(*core) + slice;
+        Some(*core)
+    };
+    while let Some(end) = kernel(pay_slice) {
+        scheduler::sleep_until(end);
+    }
+}

@@ -1,0 +1,168 @@
+//! One seed's run: start the cluster, load it under faults, wait for it to recover, and judge it.
+
+use super::{
+    invariants,
+    nemesis::Nemesis,
+    os::{self, Hardware},
+    scenario::Scenario,
+    transcript,
+    world::World,
+};
+use anyhow::{Result, anyhow};
+use flotilla_check::{Evidence, Failure, Findings, Gateways, Method, Violation};
+use flotilla_load::{
+    Traffic,
+    history::{self, Item, Writer},
+    report::Report,
+    run::Options,
+};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    path::Path,
+    time::{Duration, SystemTime},
+};
+use tokio::time::{Instant, timeout};
+
+const HISTORY: &str = "history";
+/// For the load generator to read its users' nonces and to connect.
+const LEAD_TIME: Duration = Duration::from_secs(1);
+const TIME_LIMIT: Duration = Duration::from_secs(300);
+
+/// The clients, the operator and the judge are never the bottleneck, and their clock is right.
+const CLIENTS: Hardware = Hardware {
+    cores: 64,
+    work_ns: 1,
+    latency: Duration::from_micros(100),
+    bytes_per_second: 10_000_000_000,
+    sync: Duration::ZERO,
+    clock_error_ms: 0,
+};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Summary {
+    /// Wrong answers, lost data, crashes and failures to recover, each with an example.
+    pub failures: BTreeMap<String, String>,
+    /// Missed limits on rates and waits.
+    pub misses: BTreeMap<String, String>,
+    /// The faults and conditions that came up.
+    pub reached: BTreeSet<String>,
+    pub seconds: u64,
+    pub sent: u64,
+    pub digest: u64,
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let reached = Vec::from_iter(self.reached.iter().map(String::as_str)).join(", ");
+        write!(f, "{} sent in {} s, digest {:016x} ({reached})", self.sent, self.seconds, self.digest)?;
+        self.failures.iter().try_for_each(|(kind, example)| write!(f, "\n    FAILED {kind}: {example}"))?;
+        self.misses.iter().try_for_each(|(kind, example)| write!(f, "\n    missed {kind}: {example}"))
+    }
+}
+
+/// Writes the [`Summary`] to standard output, and ends the process.
+pub fn simulate(seed: u64) -> ! {
+    let scenario = Scenario::draw(seed);
+    os::boot(seed, scenario.wake, "clients", CLIENTS);
+    transcript::start();
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("{panic}\n{}", std::backtrace::Backtrace::force_capture());
+        abort("panic", panic.to_string());
+    }));
+    // The first thread's stack is at an address that depends on the environment, and some hashers are seeded with it.
+    let main = std::thread::Builder::new().stack_size(64 << 20).spawn(move || {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+        runtime.expect("a runtime").block_on(async {
+            match timeout(TIME_LIMIT, run(scenario)).await {
+                Ok(Ok(summary)) => finish(summary),
+                Ok(Err(error)) => abort("unfinished", format!("{error:#}")),
+                Err(_) => abort("unfinished", format!("it took over {TIME_LIMIT:?}")),
+            }
+        })
+    });
+    _ = main.map(|main| main.join());
+    unreachable!("it ends the process");
+}
+
+/// Fails the run from any host.
+pub fn abort(kind: &str, example: String) -> ! {
+    finish(Summary { failures: [(kind.into(), example)].into(), ..Summary::default() })
+}
+
+fn finish(summary: Summary) -> ! {
+    let summary = Summary { seconds: os::elapsed().as_secs(), digest: os::traffic_digest(), ..summary };
+    println!("{}", serde_json::to_string(&summary).expect("it is plain data"));
+    os::exit(0)
+}
+
+async fn run(scenario: Scenario) -> Result<Summary> {
+    let world: &World = Box::leak(World::create(&scenario)?.into());
+    tracing::info!(bottleneck = ?scenario.bottleneck, archive = scenario.has_archive, "{:?}", world.cluster.params);
+    world.members.iter().for_each(|member| world.start(member));
+    tokio::spawn(invariants::watch(world));
+    invariants::recovered(world).await.map_err(|lag| anyhow!("the cluster did not start: {lag}"))?;
+
+    let traffic = Traffic::new(scenario.workload, world.population.clone())?;
+    let mut options = Options::new(world.cluster.gateway_urls(), HISTORY.into());
+    options.start_at = Some(SystemTime::now() + LEAD_TIME);
+    let origin = Instant::now() + LEAD_TIME;
+    scenario.bottleneck.map(|role| tokio::spawn(world.throttle(role, origin)));
+    let faults = Nemesis::run(world, origin, scenario.random);
+    let load = async { Ok(flotilla_load::run::run(traffic, options, Default::default()).await?) };
+    let (faults, costs) = tokio::try_join!(faults, load)?;
+    let file = history::file_of(HISTORY.as_ref(), 0);
+    Writer::reopen(&file)?.0.write(&faults)?;
+
+    let mut summary = Summary::default();
+    summary.failures.extend(invariants::recovered(world).await.err().map(|lag| ("stuck".into(), lag)));
+    let findings = tokio::task::spawn_blocking(|| check(world)).await??;
+    let report = Report::new(&file, &costs)?;
+    eprintln!("{findings}\n{}", serde_json::json!([report.sent, report.refusals, report.outcome_ms]));
+
+    summary.sent = report.sent;
+    summary.reached.extend(scenario.bottleneck.map(|role| format!("slow {role}")));
+    summary.reached.extend(report.refusal_reasons.keys().map(|reason| format!("refused for {reason}")));
+    summary.reached.extend((report.revoked > 0).then(|| "revocations".into()));
+    let kinds = faults
+        .into_iter()
+        .filter_map(|item| if let Item::Fault(note) = item { Some(note.kind) } else { None });
+    summary.reached.extend(kinds);
+    if let Err(failure @ (Failure::Gaps | Failure::NothingJudged)) = findings.verdict() {
+        summary.failures.insert("unjudged".into(), failure.to_string());
+    }
+    for (violation, seen) in findings.found {
+        let list = if is_about_speed(violation) { &mut summary.misses } else { &mut summary.failures };
+        list.insert(violation.name().into(), format!("{} times, such as {}", seen.count, seen.examples[0]));
+    }
+    Ok(summary)
+}
+
+fn check(world: &World) -> Result<Findings> {
+    let evidence = Evidence {
+        history: Some(Path::new(HISTORY)),
+        params: &world.cluster.params,
+        nodes: &world.cluster.nodes,
+        genesis: &*world.genesis,
+        cold: None,
+        source: &Gateways::new(&world.cluster.gateway_urls(), None),
+    };
+    Ok(flotilla_check::check(&evidence, &Method::default(), &mut |_, _| ())?)
+}
+
+fn is_about_speed(violation: Violation) -> bool {
+    use Violation::*;
+    matches!(
+        violation,
+        SlowOutcome
+            | SlowRefusal
+            | SlowTakeover
+            | CrossChainShed
+            | Collapsed
+            | NoRecovery
+            | Starved
+            | Delayed
+            | Backlog
+    )
+}

@@ -1,0 +1,153 @@
+//! What a seed decides before the run: the cluster, its settings, its hardware and its workload.
+
+use super::os::Hardware;
+use flotilla_load::Workload;
+use flotilla_log::server::Tuning;
+use flotilla_net::testing::specs;
+use flotilla_protocol::{
+    Params, Rules, Shard,
+    cluster::{NodeSpec, Role},
+};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+use std::{ops::Range, time::Duration};
+
+pub type Random = Xoshiro256PlusPlus;
+
+/// When faults may begin, in seconds of load. All have ended some seconds later.
+pub const FAULTS: Range<f64> = 2.0..16.0;
+/// In seconds of load. The last 12 are calm.
+pub const SURGE: Range<u64> = 7..12;
+const LOAD_SECONDS: u64 = 34;
+/// The time of a unit of work on a machine about as fast as a real one.
+const WORK_NS: u64 = 200;
+
+pub fn pick<T: Clone>(random: &mut Random, choices: &[T]) -> T {
+    choices.choose(random).expect("there are choices").clone()
+}
+
+pub struct Scenario {
+    pub params: Params,
+    pub nodes: Vec<(NodeSpec, Hardware)>,
+    /// Rayon's global pool, in which verifiers compute. There is one for all hosts.
+    pub shared_pool: Hardware,
+    pub log_tuning: Tuning,
+    pub has_archive: bool,
+    pub workload: Workload,
+    /// The role whose machines are slowed during the surge.
+    pub bottleneck: Option<Role>,
+    pub wake: Duration,
+    pub random: Random,
+}
+
+impl Scenario {
+    pub fn draw(seed: u64) -> Self {
+        let random = &mut Random::seed_from_u64(seed);
+        let params = Params {
+            chains: random.random_range(2..=4),
+            slot_ms: pick(random, &[300, 600, 1_000, 2_500]),
+            max_unfinal_slots: pick(random, &[12, 32, 32]),
+            slot_gas_limit: pick(random, &[50_000_000, 100_000_000_000, 100_000_000_000]),
+            rules: pick(random, &[Rules::V1, Rules::NEWEST, Rules::NEWEST, Rules::NEWEST]),
+            ..Params::default()
+        };
+        let roles = [Role::Builder, Role::Gateway, Role::Verifier, Role::Chain];
+        let bottleneck = random.random_bool(0.25).then(|| pick(random, &roles));
+        let latency = Duration::from_micros(pick(random, &[50, 300, 2_000]));
+        let hardware = |cores, random: &mut Random| Hardware {
+            cores,
+            work_ns: WORK_NS * random.random_range(1..=4),
+            latency,
+            bytes_per_second: pick(random, &[10_000_000, 1_000_000_000]),
+            sync: Duration::from_micros(pick(random, &[200, 2_000, 15_000])),
+            clock_error_ms: random.random_range(-200..=200),
+        };
+        let equip = |node: NodeSpec| {
+            let hardware = hardware(node.threads.max(2), random);
+            (node, hardware)
+        };
+        let specs = nodes(&params, &mut Random::seed_from_u64(!seed));
+        Self {
+            nodes: specs.into_iter().map(equip).collect(),
+            shared_pool: hardware(2, random),
+            log_tuning: Tuning {
+                segment_bytes: pick(random, &[8 << 10, 256 << 10, 64 << 20]),
+                snapshot_entries: pick(random, &[16, 256, 4096]),
+                reserve_bytes: 1,
+            },
+            has_archive: random.random_bool(0.5),
+            workload: workload(seed, params.chains, bottleneck.is_some(), random),
+            wake: Duration::from_micros(pick(random, &[5, 50, 500])),
+            random: random.clone(),
+            bottleneck,
+            params,
+        }
+    }
+}
+
+/// How slow a role's machines are made for a surge, so that it overloads them.
+pub fn slow_work_ns(role: Role) -> u64 {
+    WORK_NS
+        * match role {
+            Role::Gateway => 150,
+            Role::Builder => 300,
+            _ => 600,
+        }
+}
+
+fn nodes(params: &Params, random: &mut Random) -> Vec<NodeSpec> {
+    let (voters, others) = pick(random, &[(3, 0), (3, 0), (3, 1), (5, 0)]);
+    let mut logs = specs(Role::Log, voters + others);
+    logs[voters..].iter_mut().for_each(|node| node.voter = false);
+
+    let mut holders = specs(Role::Chain, random.random_range(2..=3));
+    let bits = random.random_range(0..=1);
+    for (index, shard) in params.all_chains().iter().flat_map(|chain| Shard::all(chain, bits)).enumerate() {
+        for holder in [index, index + 1].map(|copy| copy % holders.len()) {
+            holders[holder].shards.push(shard);
+        }
+    }
+    let [builders, verifiers] =
+        [Role::Builder, Role::Verifier].map(|role| specs(role, pick(random, &[2, 2, 3])));
+    let mut nodes = [logs, holders, builders, verifiers, specs(Role::Gateway, 2)].concat();
+    for node in &mut nodes {
+        (node.port, node.metrics_port, node.rpc_port) = (9000, 9001, node.rpc_port.map(|_| 8545));
+        node.threads = pick(random, &[1, 2, 4]);
+        node.cache_mib = pick(random, &[4, 16, 64]);
+        node.blocks_mib = (node.role == Role::Chain).then(|| pick(random, &[0, 2048]));
+    }
+    nodes
+}
+
+fn workload(seed: u64, chains: u8, has_surge: bool, random: &mut Random) -> Workload {
+    let users = pick(random, &[40, 400, 2_000]);
+    let mut text =
+        format!("name = \"seed-{seed}\"\nseed = {}\nchains = {chains}\nusers = {users}\n", seed >> 1);
+    let hot = "pool = { chain = 2 }, slippage_bps = 100";
+    let kinds = [
+        r#"kind = "transfer""#.to_owned(),
+        r#"kind = "token_transfer""#.to_owned(),
+        r#"kind = "deploy""#.to_owned(),
+        r#"kind = "cross_arbitrage""#.to_owned(),
+        r#"kind = "tangle", gas = 200000, pool = { chain = 1 }"#.to_owned(),
+        format!(r#"kind = "swap", {hot}"#),
+        format!(r#"kind = "cross_swap", span = [2, {chains}], {hot}, fail_share = 0.05"#),
+        format!(
+            r#"kind = "cross_payment", span = [2, {chains}], fail_share = 0.05, undeclared_share = 0.02"#
+        ),
+    ];
+    let weights = [4, 4, 1, 2, 1, 4, 4, 4].map(|usual| usual * random.random_range(0..=2) + usual / 4);
+    let total = f64::from(weights.iter().sum::<u32>());
+    let entries = kinds.iter().zip(weights).filter(|(_, weight)| *weight > 0);
+    let mix: String = entries
+        .map(|(kind, weight)| format!("{{ {kind}, share = {} }},", f64::from(weight) / total))
+        .collect();
+    let rate = random.random_range(30..=80);
+    let rates = [rate, if has_surge { 800 } else { rate * random.random_range(1..=4) }, rate];
+    for (seconds, rate) in
+        [SURGE.start, SURGE.end - SURGE.start, LOAD_SECONDS - SURGE.end].into_iter().zip(rates)
+    {
+        text += &format!("[[phase]]\nseconds = {seconds}\nrate = {rate}\nmix = [{mix}]\n");
+        text += "user_skew = 0.6\nrecipient_skew = 1.0\nchain_skew = 0.6\ncold_share = 0.05\n";
+    }
+    Workload::parse(&text).expect("a valid workload")
+}

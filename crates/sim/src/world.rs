@@ -1,0 +1,133 @@
+//! The cluster's machines, and starting a node on one as `flotilla node` does.
+
+use super::{
+    os::Host,
+    run,
+    scenario::{self, SURGE, Scenario},
+};
+use anyhow::Result;
+use flotilla_load::Population;
+use flotilla_log::{LogClient, server};
+use flotilla_net::{Identity, Network, Node, OPERATOR, Ready};
+use flotilla_protocol::{
+    Params,
+    cluster::{Cluster, NodeSpec, Role},
+    genesis::GenesisState,
+};
+use parking_lot::Mutex;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+use tokio::time::{Instant, sleep_until};
+
+const KEYS: &str = "keys";
+
+pub struct World {
+    pub cluster: Arc<Cluster>,
+    pub population: Population,
+    pub genesis: Arc<dyn GenesisState>,
+    pub members: Vec<Member>,
+    /// The operator's.
+    pub net: Network,
+    pub log: LogClient,
+    log_tuning: server::Tuning,
+    shared_pool: Host,
+}
+
+pub struct Member {
+    pub spec: NodeSpec,
+    pub host: Host,
+    pub disk: PathBuf,
+    /// That of its newest process.
+    pub ready: Mutex<Ready>,
+}
+
+impl World {
+    /// Its files go in the current directory.
+    pub fn create(scenario: &Scenario) -> Result<Self> {
+        let shared_pool = Host::add("pool", scenario.shared_pool.clone());
+        let (started, has_started) = std::sync::mpsc::channel();
+        shared_pool.spawn(move || _ = started.send(rayon::current_num_threads()));
+        has_started.recv()?;
+        let members = scenario.nodes.iter().map(|(spec, hardware)| {
+            let host = Host::add(&spec.name, hardware.clone());
+            let spec = NodeSpec { host: host.ip().to_string(), ..spec.clone() };
+            Member { disk: Path::new("data").join(&spec.name), spec, host, ready: Mutex::default() }
+        });
+        let members: Vec<_> = members.collect();
+        let params = Params { timestamp: UNIX_EPOCH.elapsed()?.as_secs(), ..scenario.params.clone() };
+        let nodes = members.iter().map(|member| member.spec.clone()).collect();
+        let mut cluster = flotilla_net::testing::cluster(params, nodes);
+        if scenario.has_archive {
+            fs::create_dir("archive")?;
+            cluster.archive = Some(format!("file://{}", std::path::absolute("archive")?.display()));
+        }
+        cluster.validate()?;
+        flotilla_net::write_keys(KEYS.as_ref(), &cluster)?;
+
+        let population = Population::of(&scenario.workload, false);
+        let genesis = Arc::new(population.state(population.genesis(None, &[])?));
+        let (net, cluster) = (network(&cluster, OPERATOR)?, Arc::new(cluster));
+        let (log, log_tuning) = (LogClient::new(&net, cluster.clone()), scenario.log_tuning.clone());
+        Ok(Self { cluster, population, genesis, members, net, log, log_tuning, shared_pool })
+    }
+
+    /// A node that stops by itself fails the run.
+    pub fn start(&self, member: &Member) {
+        let (spec, data_dir, ready) = (member.spec.clone(), member.disk.clone(), Ready::default());
+        *member.ready.lock() = ready.clone();
+        let (cluster, genesis, tuning) =
+            (self.cluster.clone(), self.genesis.clone(), self.log_tuning.clone());
+        let run = move || -> Result<()> {
+            fs::create_dir_all(&data_dir)?;
+            let mut runtime = tokio::runtime::Builder::new_multi_thread();
+            let runtime = runtime.worker_threads(spec.threads.max(2)).enable_all().build()?;
+            let _context = runtime.enter();
+            let node = Node { net: network(&cluster, &spec.name)?, spec, cluster, data_dir, ready };
+            runtime.block_on(async {
+                let stopped = run_role(node, genesis, tuning).await;
+                run::abort("node-stopped", format!("{}: {stopped:?}", Host::current().name()))
+            })
+        };
+        member.host.spawn(|| run().unwrap_or_else(|error| panic!("cannot start: {error}")));
+    }
+
+    /// Slows a role's machines during the surge of a load that begins at `origin`.
+    pub async fn throttle(&self, role: Role, origin: Instant) {
+        let members = self.members.iter().filter(|member| member.spec.role == role).map(|member| member.host);
+        let hosts = members.chain((role == Role::Verifier).then_some(self.shared_pool));
+        let mut speeds: Vec<_> = hosts.map(|host| (host, scenario::slow_work_ns(role))).collect();
+        for at in [SURGE.start, SURGE.end] {
+            sleep_until(origin + Duration::from_secs(at)).await;
+            for (host, other) in &mut speeds {
+                host.adjust(|hardware| std::mem::swap(&mut hardware.work_ns, other));
+            }
+        }
+    }
+
+    pub fn unready(&self) -> Vec<&str> {
+        let unready = self.members.iter().filter(|member| !member.ready.lock().get());
+        unready.map(|member| member.spec.name.as_str()).collect()
+    }
+}
+
+fn network(cluster: &Cluster, name: &str) -> Result<Network> {
+    Ok(Network::new(Identity::load(KEYS.as_ref(), name)?.with_params(&cluster.params)))
+}
+
+async fn run_role(node: Node, genesis: Arc<dyn GenesisState>, tuning: server::Tuning) -> Result<()> {
+    match node.spec.role {
+        Role::Log => {
+            let host = server::Host { tuning, ..server::Host::of(&node).await? };
+            server::run_on(&node, host, |router| node.serve(router)).await?;
+        }
+        Role::Chain => flotilla_chain::run(node, genesis).await?,
+        Role::Builder => flotilla_builder::run(node).await?,
+        Role::Verifier => flotilla_verifier::run(node).await?,
+        Role::Gateway => flotilla_gateway::run(node).await?,
+    }
+    Ok(())
+}
