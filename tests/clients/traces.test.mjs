@@ -62,6 +62,8 @@ test("a block's trace is that of each transaction it lists, with logs as in each
     for (const [index, { transactionHash: txHash, logs, blockHash }] of receipts.entries()) {
       assert.deepEqual(traces[index], { txHash, result: await rpc(chain, "debug_traceTransaction", txHash, options) });
       const traced = flatten(traces[index].result).filter((frame) => Number(frame.chainId) === chainId(chain)).flatMap((frame) => frame.logs ?? []);
+      // A frame's later logs come after those of its calls.
+      traced.sort((a, b) => a.index - b.index);
       assert.deepEqual(traced.map((log) => [log.index, log.data]), logs.map((/** @type {any} */ log) => [log.logIndex, log.data]));
       if (index === 0) assert.deepEqual(await rpc(chain, "debug_traceBlockByHash", blockHash, options), traces);
     }

@@ -64,7 +64,7 @@ test("refusals are in geth's words", async () => {
   }
 });
 
-test("a gap that is never filled is pending, and then code 6 with the expected nonce", async () => {
+test("behind a gap, a sync send gets code 6 with the expected nonce, while one that has its hash stays pending", async () => {
   const { sign, address } = await newUser(1);
   const raw = await sign(3);
   assert.equal(await rpc(1, "eth_sendRawTransaction", raw), keccak256(raw));
@@ -72,10 +72,15 @@ test("a gap that is never filled is pending, and then code 6 with the expected n
   assert.equal((await rpc(1, "eth_getTransactionByHash", keccak256(raw))).blockNumber, null);
   assert.equal(await rpc(1, "eth_getTransactionCount", address, "pending"), "0x0");
 
-  const { code, data } = await failure(1, "eth_sendRawTransactionSync", raw);
+  const unhashed = await sign(4);
+  const [{ code, data }, resent] = await Promise.all([
+    failure(1, "eth_sendRawTransactionSync", unhashed),
+    failure(1, "eth_sendRawTransactionSync", raw, 8_000),
+  ]);
 
-  assert.deepEqual([code, data], [6, "0x0"]);
-  assert.equal((await rpc(1, "flotilla_getTransactionStatus", keccak256(raw))).state, "unknown");
+  assert.deepEqual([code, data, resent.code], [6, "0x0", 4]);
+  assert.equal((await rpc(1, "flotilla_getTransactionStatus", keccak256(unhashed))).state, "unknown");
+  assert.equal((await rpc(1, "flotilla_getTransactionStatus", keccak256(raw))).state, "pending");
 });
 
 test("4,096 early nonces wait on one socket, and hold up no other call", async (t) => {
