@@ -67,3 +67,5 @@ for each run, and was not made.
 
 As first written it ignored how much memory was free, so it could have got a node near its limit killed. It now stops when the machine, or
 any control group that the node is in, is half full. That is tested on made-up files, and not in a real container.
+
+**It has been removed.** It never showed a gain, and it made the gateway's bound on what clients hold [half as large again](sharing-a-gateway.md).

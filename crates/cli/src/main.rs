@@ -10,7 +10,6 @@ mod cluster_dir;
 mod commands;
 mod export_dir;
 mod files;
-mod headroom;
 mod layout;
 mod local;
 mod memory;

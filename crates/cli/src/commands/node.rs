@@ -1,6 +1,6 @@
 //! `flotilla node`: runs one role until it fails or is killed.
 
-use crate::{cluster_dir::ClusterDir, headroom, local, monitor, node_lock};
+use crate::{cluster_dir::ClusterDir, local, monitor, node_lock};
 use anyhow::{Context, Result, bail};
 use flotilla_builder::TrialCommand;
 use flotilla_net::{Node, Ready};
@@ -38,9 +38,6 @@ pub fn run(Args { dir, name, data_dir }: Args) -> Result<()> {
     if spec.role == Role::Verifier {
         // Its work comes in a burst at each seal, which must not delay receipts on a machine that it shares.
         rustix::process::nice(10)?;
-    }
-    if matches!(spec.role, Role::Builder | Role::Gateway | Role::Log) {
-        headroom::keep()?;
     }
     rayon::ThreadPoolBuilder::new().num_threads(spec.threads).build_global()?;
     // A gateway's workers read every request, even those that it refuses.

@@ -134,11 +134,10 @@ impl Size {
             (Role::Verifier, self.verifiers),
             (Role::Gateway, self.gateways),
         ];
-        let memory = memory::budgets().iter().map(|budget| budget.limit).min();
         let machine = Machine {
             host: LOOPBACK.into(),
             cores: std::thread::available_parallelism()?.get(),
-            memory_gib: memory.context("cannot read /proc/meminfo")?.div_ceil(1 << 30),
+            memory_gib: memory::limit().context("cannot tell how much memory there is")?.div_ceil(1 << 30),
             roles: counts.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count)).collect(),
         };
         let mut nodes = layout::lay_out(&[machine], chains, &self.sharding, copies, port)?;
