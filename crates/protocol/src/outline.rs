@@ -62,7 +62,7 @@ impl Outline {
     fn decode_up_to_calls(&self, entry: &EntryOutline) -> Result<(Entry, Reader<'_, '_>), DecodeError> {
         let mut reader = self.table.reader(&self.packed[entry.start..]);
         let (decoded, _) =
-            reader.entry_up_to_calls(&mut Vec::with_capacity(USUAL_TX_BYTES), Some(entry.context.hash))?;
+            reader.entry_up_to_calls(&mut Vec::with_capacity(USUAL_TX_BYTES), entry.context.hash)?;
         Ok((decoded, reader))
     }
 }
@@ -80,19 +80,24 @@ impl EncodedPart {
     fn outline_keeping(&self, keep_reads: bool) -> Result<Outline, DecodeError> {
         let packed = decompress(&self.0)?;
         let (table, rest) = Table::read(&packed)?;
-        let (mut reader, mut scratch) = (table.reader(rest), Vec::new());
+        let mut reader = table.reader(rest);
         let reads = if keep_reads { reader.reads() } else { reader.skim(|reader| reader.reads()) };
         let changes = Changes { reads: reads?, writes: reader.writes()? };
-        let entries = reader.list(|reader| {
-            let start = packed.len() - reader.rest.len();
-            let (entry, logs) = reader.skim(|reader| reader.entry(&mut scratch))?;
+        let outline = |entry: Entry, logs: usize, left: usize| {
             let revisions = match entry.kind {
                 EntryKind::Home { revisions, .. } => Some(revisions),
                 EntryKind::Guest => None,
             };
             let totals = Totals { logs: logs as u64, ..entry.totals() };
-            Ok(EntryOutline { rank: entry.rank, context: entry.context, totals, revisions, start })
-        })?;
+            EntryOutline {
+                rank: entry.rank,
+                context: entry.context,
+                totals,
+                revisions,
+                start: packed.len() - left,
+            }
+        };
+        let entries = reader.skim(|reader| reader.entries(outline, |entry| &mut entry.context))?;
         let dropped = reader.dropped()?;
         reader.finish()?;
         let (chain, frame) = (table.chain, table.frame);

@@ -160,12 +160,12 @@ impl EncodedPart {
     pub fn decode(&self) -> Result<Part, DecodeError> {
         let packed = decompress(&self.0)?;
         let (table, rest) = Table::read(&packed)?;
-        let (mut reader, mut scratch) = (table.reader(rest), Vec::new());
+        let mut reader = table.reader(rest);
         let part = Part {
             chain: table.chain,
             frame: table.frame,
             changes: reader.changes()?,
-            entries: reader.list(|reader| Ok(reader.entry(&mut scratch)?.0))?,
+            entries: reader.entries(|entry, _, _| entry, |entry| &mut entry.context)?,
             dropped: reader.dropped()?,
         };
         reader.finish().map(|()| part)

@@ -41,6 +41,8 @@ const FAR_PLACE: u8 = 255;
 /// What follows a selector and whole words, to fill the last word.
 const CALL_PADDING: [u8; 28] = [0; 28];
 const MAPPING: u8 = 33;
+/// Enough to keep Keccak's lanes full, and few enough to stay in the first cache.
+const HASHES_AT_ONCE: usize = 32;
 
 /// Bits of an entry's first byte.
 mod flag {

@@ -1,7 +1,7 @@
 //! Reads what [`super::writer`] writes.
 
 use super::*;
-use crate::{Chain, MAX_PART_BYTES, codec::DecodeError};
+use crate::{Chain, KeccakBatch, MAX_PART_BYTES, codec::DecodeError};
 use alloy_primitives::{Address, Bytes};
 use alloy_rlp::{Encodable, Header};
 
@@ -41,21 +41,48 @@ impl Table {
         (rest, table.chain, table.frame) = (reader.rest, chain, frame);
         table.words.reserve(COMMON_WORDS.len() + items);
         table.words.extend(COMMON_WORDS);
+        let mut slots = Slots::default();
         for _ in 0..items {
             let mut reader = table.reader(rest);
-            let word = match reader.byte()? {
-                length @ ..=32 => B256::left_padding_from(reader.take(length.into())?),
-                MAPPING => mapping_slot(reader.word()?, reader.word()?),
+            let (word, preimage) = match reader.byte()? {
+                length @ ..=32 => (B256::left_padding_from(reader.take(length.into())?), None),
+                MAPPING => (B256::ZERO, Some([reader.place()?, reader.place()?])),
                 _ => return Err(OUT_OF_RANGE.into()),
             };
             rest = reader.rest;
+            preimage.map_or(Ok(()), |places| slots.defer(places, &mut table.words))?;
             table.words.push(word);
         }
+        slots.fill(&mut table.words);
         Ok((table, rest))
     }
 
     pub fn reader<'a, 'b>(&'a self, rest: &'b [u8]) -> Reader<'a, 'b> {
         Reader { rest, table: self, allowance: MAX_PART_BYTES, keep: true }
+    }
+}
+
+/// The [`mapping_slot`]s of a table that are yet to be hashed.
+#[derive(Default)]
+struct Slots {
+    places: Vec<usize>,
+    preimages: KeccakBatch,
+}
+
+impl Slots {
+    /// The table's next word is to be the hash of the words at `preimage`.
+    fn defer(&mut self, preimage: [usize; 2], words: &mut [B256]) -> Read<()> {
+        if self.places.len() == HASHES_AT_ONCE || preimage.iter().any(|place| self.places.contains(place)) {
+            self.fill(words);
+        }
+        let [key, base] = preimage.map(|place| words.get(place).ok_or(OUT_OF_RANGE));
+        self.preimages.push(key?.concat_const::<32, 64>(*base?).as_slice());
+        self.places.push(words.len());
+        Ok(())
+    }
+
+    fn fill(&mut self, words: &mut [B256]) {
+        self.places.drain(..).zip(self.preimages.finish()).for_each(|(place, slot)| words[place] = slot);
     }
 }
 
@@ -137,7 +164,12 @@ impl<'a, 'b> Reader<'a, 'b> {
 
     #[inline(always)]
     pub(super) fn word(&mut self) -> Read<&'a B256> {
-        let place = match usize::from(self.byte()?) {
+        self.table.words.get(self.place()?).ok_or(OUT_OF_RANGE)
+    }
+
+    #[inline(always)]
+    fn place(&mut self) -> Read<usize> {
+        Ok(match usize::from(self.byte()?) {
             place @ ..ONE_BYTE_PLACES => place,
             high if high < usize::from(item::STRING) => {
                 ONE_BYTE_PLACES + (high - ONE_BYTE_PLACES) * 256 + usize::from(self.byte()?)
@@ -146,8 +178,7 @@ impl<'a, 'b> Reader<'a, 'b> {
                 self.take(4)?.iter().rfold(0, |place, byte| place << 8 | usize::from(*byte))
             }
             _ => return Err(OUT_OF_RANGE),
-        };
-        self.table.words.get(place).ok_or(OUT_OF_RANGE)
+        })
     }
 
     #[inline]

@@ -1,15 +1,18 @@
 //! Reads a part's fields, as [`super::pack`] orders them.
 
 use super::{
-    flag,
+    HASHES_AT_ONCE, flag,
     reader::{OUT_OF_RANGE, Read, Reader},
 };
 use crate::{
     Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Entry,
-    EntryKind, Key, Log, SignedEntry, StorageAccess, TxContext, Value,
+    EntryKind, KeccakBatch, Key, Log, SignedEntry, StorageAccess, TxContext, Value,
     signed::{SenderEntry, authorities, nonce_of},
 };
-use alloy_primitives::{Bytes, TxHash, keccak256};
+use alloy_primitives::{Bytes, TxHash};
+
+/// The flags of an entry whose hash is not stored.
+const HASH_LEFT_OUT: u8 = flag::HOME | flag::RLP | flag::HASHES;
 
 impl Reader<'_, '_> {
     pub fn changes(&mut self) -> Read<Changes> {
@@ -54,17 +57,41 @@ impl Reader<'_, '_> {
         self.list(|reader| reader.word().copied())
     }
 
-    /// Also returns its number of logs. `scratch` saves an allocation when the entry is not kept.
-    pub fn entry(&mut self, scratch: &mut Vec<u8>) -> Read<(Entry, usize)> {
-        let (entry, log_count) = self.entry_up_to_calls(scratch, None)?;
-        Ok((Entry { calls: self.calls()?, ..entry }, log_count))
+    /// Reads all entries, and keeps what `item` makes of each, its number of logs and the bytes that were left
+    /// before it. The hashes that the part leaves out are then put in the items' contexts.
+    pub fn entries<T>(
+        &mut self,
+        item: impl Fn(Entry, usize, usize) -> T,
+        context: impl Fn(&mut T) -> &mut TxContext,
+    ) -> Read<Vec<T>> {
+        let count = self.count()?;
+        let (mut items, mut raw) = (Vec::with_capacity(count.min(1 << 12)), Vec::new());
+        let (mut unhashed, mut batch) = (Vec::new(), KeccakBatch::default());
+        for place in 0..count {
+            let rest = self.rest;
+            let (entry, log_count) = self.entry_up_to_calls(&mut raw, TxHash::ZERO)?;
+            if rest[0] & HASH_LEFT_OUT == HASH_LEFT_OUT {
+                unhashed.push(place);
+                batch.push(match &entry.kind {
+                    EntryKind::Home { raw: kept, .. } if self.keep => kept,
+                    _ => &raw,
+                });
+            }
+            items.push(item(Entry { calls: self.calls()?, ..entry }, log_count, rest.len()));
+            if unhashed.len() == HASHES_AT_ONCE || place + 1 == count {
+                for (place, hash) in unhashed.drain(..).zip(batch.finish()) {
+                    context(&mut items[place]).hash = hash;
+                }
+            }
+        }
+        Ok(items)
     }
 
     /// Reads all entries, and returns those at home. It works out no hashes.
     pub fn signed_entries(&mut self) -> Read<Vec<SignedEntry>> {
         let (mut signed, mut scratch) = (Vec::new(), Vec::new());
         for _ in 0..self.count()? {
-            let (entry, _) = self.entry_up_to_calls(&mut scratch, Some(TxHash::ZERO))?;
+            let (entry, _) = self.entry_up_to_calls(&mut scratch, TxHash::ZERO)?;
             self.skim(Self::calls)?;
             if let EntryKind::Home { raw, revisions, .. } = entry.kind {
                 signed.push(SignedEntry { rank: entry.rank, signer: entry.context.signer, raw, revisions });
@@ -78,7 +105,7 @@ impl Reader<'_, '_> {
         let (mut senders, mut raw) = (Vec::new(), Vec::new());
         for _ in 0..self.count()? {
             raw.clear();
-            let (entry, _) = self.skim(|reader| reader.entry_up_to_calls(&mut raw, Some(TxHash::ZERO)))?;
+            let (entry, _) = self.skim(|reader| reader.entry_up_to_calls(&mut raw, TxHash::ZERO))?;
             self.skim(Self::calls)?;
             if let EntryKind::Home { .. } = entry.kind {
                 senders.push((entry.context.signer, nonce_of(&raw)));
@@ -88,12 +115,9 @@ impl Reader<'_, '_> {
         Ok(senders)
     }
 
-    /// `known` is the transaction's hash, if an earlier reading has worked that out.
-    pub fn entry_up_to_calls(
-        &mut self,
-        scratch: &mut Vec<u8>,
-        known: Option<TxHash>,
-    ) -> Read<(Entry, usize)> {
+    /// Also returns its number of logs. `left_out` stands for the hash, if the part does not store that.
+    /// Signed bytes that are not kept are left in `scratch`.
+    pub fn entry_up_to_calls(&mut self, scratch: &mut Vec<u8>, left_out: TxHash) -> Read<(Entry, usize)> {
         let (flags, rank) = (self.byte()?, self.integer()?);
         let has = |flag| flags & flag != 0;
         let (mut kind, mut hash) = (EntryKind::Guest, None);
@@ -101,7 +125,7 @@ impl Reader<'_, '_> {
             let raw = if has(flag::RLP) {
                 scratch.clear();
                 self.rlp(scratch)?;
-                hash = has(flag::HASHES).then(|| known.unwrap_or_else(|| keccak256(&scratch)));
+                hash = has(flag::HASHES).then_some(left_out);
                 if self.keep { std::mem::take(scratch).into() } else { Bytes::new() }
             } else {
                 self.bytes()?
