@@ -183,3 +183,17 @@ fn a_gateway_that_takes_nothing_does_not_refuse_what_it_gave_a_receipt_long_ago(
     until("the gateway is out of touch", || (code(&payment(1, nonces.next()?, 2, 1)) == 5).then_some(()));
     assert_eq!(code(&old), 4);
 }
+
+#[test]
+fn a_gateway_with_no_builder_gives_the_receipt_of_an_old_transaction_that_it_has_shown() {
+    let cluster = Cluster::up(&["--slot-ms", "250"]);
+    let signed = trade(0, 0, 1);
+    let receipt = cluster.gateway(0).send(&signed);
+    let is_old = || (cluster.status()["final_slot"].as_u64()? > slot_of(&receipt) + 40).then_some(());
+    until("the slot is old", is_old);
+    cluster.nodes().iter().filter(|node| node.role == "builder").for_each(|builder| builder.kill());
+
+    let (_process, gateway) = restart_gateway(&cluster);
+    gateway.reaches("final", &signed);
+    assert_eq!(gateway.send(&signed), receipt);
+}

@@ -32,7 +32,7 @@ impl Api {
         let wait = sync_timeout(&params);
         let transaction = self.decode(url, &params)?;
         let hash = transaction.hash;
-        let outcome = match self.mirror.executed_recently(&hash) {
+        let outcome = match self.mirror.is_known_executed(&hash) {
             true => Box::pin(self.find_or_send(transaction)).left_future(),
             false => self.send_for_outcome(transaction, is_backlogged)?.map(Ok).right_future(),
         };
@@ -84,7 +84,7 @@ impl Api {
     pub(super) async fn send(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
         let transaction = self.decode(url, params)?;
         let hash = transaction.hash;
-        if self.mirror.executed_recently(&hash)
+        if self.mirror.is_known_executed(&hash)
             && !matches!(self.executed(transaction.home, hash).await, Ok(None))
         {
             return Err(RpcError::AlreadyKnown);

@@ -20,6 +20,7 @@ use crate::{
     ledger::{Inherited, Ledger},
     rpc::RpcError,
 };
+use alloy_primitives::TxHash;
 use flotilla_log::LogClient;
 use flotilla_protocol::{
     Event, ExtendError, Frame, Lease, LogIndex, Outline, Params, RecordHeader, Redo, Reorg, Slot,
@@ -35,6 +36,8 @@ use tokio::sync::{broadcast, watch};
 
 /// Headers of final slots, at about 20 KB each.
 const CACHED_HEADERS: usize = 512;
+/// Hashes of final transactions, at about 50 bytes each.
+const SHOWN_FINAL: usize = 1 << 16;
 const UNREAD_REORGS: usize = 64;
 
 pub struct Mirror {
@@ -50,6 +53,8 @@ pub struct Mirror {
     sealed: watch::Sender<()>,
     reorgs: broadcast::Sender<Upheaval>,
     headers: Cache<Slot, SlotHeader>,
+    /// Final transactions that a client was lately told of, which the ledger may not hold.
+    shown_final: Cache<TxHash, ()>,
     parts: Arc<Parts>,
     revised: Revised,
 }
@@ -85,6 +90,7 @@ impl Mirror {
             sealed: watch::Sender::new(()),
             reorgs: broadcast::Sender::new(UNREAD_REORGS),
             headers: Cache::new(CACHED_HEADERS),
+            shown_final: Cache::new(SHOWN_FINAL),
             parts: Parts::new(),
             revised: Revised::default(),
         }

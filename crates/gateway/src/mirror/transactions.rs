@@ -41,9 +41,11 @@ enum Search {
 }
 
 impl Mirror {
-    /// Whether a held slot executed the transaction. This alone is cheap enough to ask of every send.
-    pub fn executed_recently(&self, hash: &TxHash) -> bool {
+    /// Whether a held slot executed the transaction, or this gateway lately showed it as final. This alone is cheap
+    /// enough to ask of every send.
+    pub fn is_known_executed(&self, hash: &TxHash) -> bool {
         self.ledger().is_ok_and(|ledger| ledger.executed(hash).is_some())
+            || self.shown_final.contains_key(hash)
     }
 
     /// Waits a while for a revoked transaction's new entry at home. `None` if it awaits no redo, or gets no entry in
@@ -136,6 +138,9 @@ impl Mirror {
         Ok(Some(match found.and_then(|found| found.entry) {
             Some((slot, chains, in_entry)) => {
                 let revisions = revisions.saturating_add(in_entry);
+                if slot <= finalized {
+                    self.shown_final.insert(hash, ());
+                }
                 Fate::Executed { slot, is_final: slot <= finalized, chains, revisions }
             }
             None if losses.revoked_on.is_empty() => Fate::Dropped { home, revisions },
@@ -203,7 +208,8 @@ impl Mirror {
         // A chain node may be ahead of this gateway, whose other answers would then contradict this one.
         let mut known = answers.filter_map(|(chain, sighting)| Some((chain, sighting.location?)));
         let finalized = self.ledger()?.heights().finalized;
-        Ok(known.find(|(_, location)| location.slot <= finalized))
+        let found = known.find(|(_, location)| location.slot <= finalized);
+        Ok(found.inspect(|_| self.shown_final.insert(hash, ())))
     }
 
     async fn stored_entry(
