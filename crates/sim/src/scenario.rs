@@ -14,10 +14,10 @@ use std::{ops::Range, time::Duration};
 pub type Random = Xoshiro256PlusPlus;
 
 /// When faults may begin, in seconds of load. All have ended some seconds later.
-pub const FAULTS: Range<f64> = 2.0..16.0;
-/// In seconds of load. The last 12 are calm.
-pub const SURGE: Range<u64> = 7..12;
-const LOAD_SECONDS: u64 = 34;
+pub const FAULTS: Range<f64> = 2.0..12.0;
+/// In seconds of load.
+pub const SURGE: Range<u64> = 5..10;
+const LOAD_SECONDS: u64 = 30;
 /// The time of a unit of work on a machine about as fast as a real one.
 const WORK_NS: u64 = 200;
 
@@ -141,7 +141,7 @@ fn workload(seed: u64, chains: u8, has_surge: bool, random: &mut Random) -> Work
     let mix: String = entries
         .map(|(kind, weight)| format!("{{ {kind}, share = {} }},", f64::from(weight) / total))
         .collect();
-    let rate = random.random_range(30..=80);
+    let rate = random.random_range(15..=60);
     let rates = [rate, if has_surge { 800 } else { rate * random.random_range(1..=4) }, rate];
     for (seconds, rate) in
         [SURGE.start, SURGE.end - SURGE.start, LOAD_SECONDS - SURGE.end].into_iter().zip(rates)
