@@ -3,12 +3,14 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
+import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import solc from "solc";
 import { createWalletClient, defineChain, encodeFunctionData, http, parseEther, publicActions } from "viem";
 import { generatePrivateKey, mnemonicToAccount, privateKeyToAccount } from "viem/accounts";
 
 /** @typedef {import("viem").Hex} Hex */
+/** @typedef {{ abi: import("viem").Abi, bytecode: Hex }} Artifact */
 /** @typedef {{ result?: any, error?: { code: number, message: string, data?: any } }} Reply */
 
 export const GATEWAY = process.env.FLOTILLA_GATEWAY ?? assert.fail("FLOTILLA_GATEWAY is not set");
@@ -89,14 +91,20 @@ export async function newUser(chain, key = generatePrivateKey()) {
   return { key, account, address: account.address, client: connect(chain, account), sign };
 }
 
-/** A contract from its file in `contracts/`. @param {string} name @returns {{ abi: import("viem").Abi, bytecode: Hex }} */
-export function compile(name) {
-  const content = readFileSync(new URL(`contracts/${name}.sol`, import.meta.url), "utf8");
-  const settings = { optimizer: { enabled: true }, outputSelection: { "*": { "*": ["abi", "evm.bytecode.object"] } } };
-  const input = { language: "Solidity", sources: { source: { content } }, settings };
-  const { abi, evm } = JSON.parse(solc.compile(JSON.stringify(input))).contracts.source[name];
-  return { abi, bytecode: `0x${evm.bytecode.object}` };
+/** The contracts of a Solidity file, by name. It may import from npm packages. @param {string} file @returns {Record<string, Artifact>} */
+export function compileFile(file) {
+  const path = join(import.meta.dirname, file);
+  /** @param {string} name */
+  const source = (name) => readFileSync(resolve(import.meta.dirname, "node_modules", name), "utf8");
+  const settings = { optimizer: { enabled: true }, outputSelection: { [path]: { "*": ["abi", "evm.bytecode.object"] } } };
+  const input = JSON.stringify({ language: "Solidity", sources: { [path]: { content: source(path) } }, settings });
+  const { contracts, errors } = JSON.parse(solc.compile(input, { import: (/** @type {string} */ name) => ({ contents: source(name) }) }));
+  assert.ok(contracts?.[path], JSON.stringify(errors));
+  return Object.fromEntries(Object.entries(contracts[path]).map(([name, { abi, evm }]) => [name, { abi, bytecode: `0x${evm.bytecode.object}` }]));
 }
+
+/** A contract from its file in `contracts/`. @param {string} name */
+export const compile = (name) => compileFile(`contracts/${name}.sol`)[name];
 
 export const Counter = compile("Counter");
 

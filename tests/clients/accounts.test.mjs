@@ -1,0 +1,196 @@
+// The modules of contracts/accounts, on unmodified accounts.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { parseAbi, parseEventLogs } from "viem";
+import { toPackedUserOperation } from "viem/account-abstraction";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { EXECUTOR, setUpModular } from "./accounts/modular.mjs";
+import { SafeLink, setUpSafes, signed } from "./accounts/safe.mjs";
+import { balances, call, chainIds, declaring, leg, read, revertData, reverted, send, system } from "./contracts.mjs";
+import { Counter, FAUCET, calldata, connect, failure, newCounter } from "./support.mjs";
+
+/** @import { Hex } from "viem" */
+/** @import { Call } from "./contracts.mjs" */
+/** @import { Safe } from "./accounts/safe.mjs" */
+
+const CHAINS = [1, 2, 3];
+const [ONE, , THREE, FOUR] = chainIds(1, 2, 3, 4);
+const accessList = declaring(1, 2, 3, 4);
+
+const stranger = () => privateKeyToAccount(generatePrivateKey());
+/** @param {string} text */
+const message = (text) => revertData({ abi: parseAbi(["error Error(string)"]) }, "Error", text);
+/** @param {number} index @param {Hex} reason */
+const legFailed = (index, reason) => revertData(SafeLink, "LegFailed", index, reason);
+/** @param {number} chain @param {Hex} to @param {bigint} value */
+const pay = (chain, to, value) => leg(chain, { to, value });
+
+const { link, newSafe, allow } = await setUpSafes(CHAINS);
+const modular = await setUpModular(CHAINS);
+
+/** @param {number} chain @param {Safe} safe @param {unknown[]} legs */
+const run = async (chain, safe, legs, safeTxGas = 0n) => ({ ...(await signed(chain, safe, call(link, "run", legs), safeTxGas)), accessList });
+
+/** A Safe that obeys chain 1 on chain 2, and someone to pay. */
+async function linkedSafe() {
+  const safe = await newSafe();
+  await send(2, await allow(2, safe, 1));
+  return { safe, payee: stranger().address };
+}
+
+test("a Safe pays from its own funds on two chains with one set of signatures", async () => {
+  const { safe, payee } = await linkedSafe();
+  const counter = await newCounter(2);
+
+  await send(1, await run(1, safe, [pay(1, payee, 100n), pay(2, payee, 200n), leg(2, { to: counter, data: calldata("add", 5n) })]));
+
+  assert.deepEqual(await balances(CHAINS, payee), [100n, 200n, 0n]);
+  assert.deepEqual(await balances(CHAINS, safe.address), [900n, 800n, 1000n]);
+  assert.equal(await read(2, { abi: Counter.abi, address: counter }, "count"), 5n);
+});
+
+test("one leg of a Safe's payment cannot be sent alone, and none twice", async () => {
+  const { safe, payee } = await linkedSafe();
+  const legs = [pay(1, payee, 100n), pay(2, payee, 1500n)];
+  const payment = await run(1, safe, legs);
+  // The far leg lacks funds. The revert publishes the signatures and leaves their nonce unused.
+  assert.equal(await reverted(1, payment), legFailed(1, "0x"));
+  await send(2, { to: safe.address, value: 2000n });
+
+  for (const alone of legs) {
+    // `execTransaction` ends with the signatures: two of 65 bytes, padded to 160.
+    const shortened = (await run(1, safe, [alone])).data.slice(0, -320) + payment.data.slice(-320);
+    assert.equal(await reverted(1, { ...payment, data: /** @type {Hex} */ (shortened) }), message("GS026"));
+  }
+  assert.equal(await reverted(2, payment), message("GS026"));
+  const arrival = call(link, "arrive", ONE, safe.address, legs[1]);
+  const wrongSender = revertData(link, "WrongSender", FAUCET.address);
+  assert.equal(await reverted(2, arrival), wrongSender);
+  assert.equal(await reverted(1, call(system, "run", [leg(2, arrival)])), wrongSender);
+  const crossing = await reverted(1, { ...call(system, "callOn", legs[1].chainId, link.address, arrival.data), accessList });
+  assert.equal(crossing.slice(0, 10), wrongSender.slice(0, 10));
+  assert.equal(await reverted(1, { ...payment, accessList: [] }), revertData(system, "UndeclaredChain", legs[1].chainId));
+  assert.deepEqual(await balances([1, 2], payee), [0n, 0n]);
+
+  // A relayer chooses the gas. Whatever it gives, both legs happen or neither does.
+  for (let gas = 60_000n; (await balances([1], payee))[0] === 0n; gas += 15_000n) {
+    assert.deepEqual(await balances([2], payee), [0n]);
+    assert.ok(gas < 1_000_000n);
+    await connect(1, FAUCET).sendTransactionSync({ ...payment, gas, throwOnReceiptRevert: false });
+  }
+  assert.equal(await reverted(1, payment), message("GS026"));
+  assert.deepEqual(await balances([1, 2], payee), [100n, 1500n]);
+});
+
+test("a failed leg undoes the others even if the Safe swallows the failure", async () => {
+  const { safe, payee } = await linkedSafe();
+
+  const { logs } = await send(1, await run(1, safe, [pay(2, payee, 1n), pay(1, payee, 1n), pay(2, payee, 5000n)], 500_000n));
+
+  assert.equal(parseEventLogs({ abi: safe.abi, eventName: "ExecutionFailure", logs }).length, 1);
+  assert.deepEqual(await balances([1, 2], payee), [0n, 0n]);
+});
+
+test("a Safe obeys only the chains that it allowed, while the module is enabled", async () => {
+  const { safe, payee } = await linkedSafe();
+  /** @param {number} from @param {number} to */
+  const refusal = async (from, to) => reverted(from, await run(from, safe, [pay(to, payee, 1n)]));
+
+  assert.equal(await refusal(3, 2), legFailed(0, revertData(link, "NotAllowed", THREE)));
+  assert.equal(await refusal(1, 3), legFailed(0, revertData(link, "NotAllowed", ONE)));
+  assert.equal(await refusal(1, 4), legFailed(0, revertData(link, "NoModuleOn", FOUR)));
+  await send(2, await allow(2, safe, 3));
+  assert.equal(await refusal(1, 2), legFailed(0, revertData(link, "NotAllowed", ONE)));
+  await send(2, await signed(2, safe, call(safe, "disableModule", `0x${"1".padStart(40, "0")}`, link.address)));
+  assert.equal(await refusal(3, 2), legFailed(0, message("GS104")));
+});
+
+test("a Safe cannot allow a chain where its address has other owners, or none yet", async () => {
+  const safe = await newSafe([1, 2]);
+  await send(1, await signed(1, safe, call(safe, "changeThreshold", 1n)));
+
+  assert.equal(await reverted(2, await allow(2, safe, 1)), revertData(link, "OtherOwnersOn", ONE));
+  assert.equal(await reverted(2, await allow(2, safe, 3)), revertData(link, "OtherOwnersOn", THREE));
+  assert.equal(await reverted(2, await allow(2, safe, 4)), revertData(link, "NoModuleOn", FOUR));
+});
+
+test("an owner removed on one chain cannot return through another", async () => {
+  const { safe, payee } = await linkedSafe();
+  const [[kept, removed], added] = [safe.owners, stranger()];
+  const swap = call(safe, "swapOwner", kept.address, removed.address, added.address);
+  const renewed = { ...safe, owners: [kept, added] };
+
+  await send(2, await signed(2, safe, swap));
+  assert.equal(await reverted(1, await run(1, safe, [pay(2, payee, 1n)])), legFailed(0, revertData(link, "OwnersChanged")));
+
+  await send(1, await signed(1, safe, swap));
+  await send(2, await allow(2, renewed, 1));
+  await send(1, await run(1, renewed, [pay(2, payee, 1n)]));
+  assert.deepEqual(await balances([2], payee), [1n]);
+});
+
+test("the module refuses an address that does not commit to its code", async () => {
+  assert.equal((await failure(1, "eth_call", { data: SafeLink.bytecode })).data, revertData(link, "NotFromFactory"));
+});
+
+/** A sponsored operation, as the `handleOps` that anyone can send. @param {number} chain @param {import("./accounts/modular.mjs").Modular} account @param {Call} request */
+async function operation(chain, account, request) {
+  const smart = await modular.smartAccount(chain, account);
+  const fields = {
+    sender: account.address,
+    nonce: await smart.getNonce(),
+    callData: await smart.encodeCalls([request]),
+    callGasLimit: 600_000n,
+    verificationGasLimit: 200_000n,
+    preVerificationGas: 50_000n,
+    maxFeePerGas: 10n ** 9n,
+    maxPriorityFeePerGas: 0n,
+    paymaster: modular.sponsor.address,
+    paymasterVerificationGasLimit: 50_000n,
+    paymasterPostOpGasLimit: 0n,
+  };
+  return toPackedUserOperation({ ...fields, signature: await smart.signUserOperation({ ...fields, signature: "0x" }) });
+}
+
+/** @param {unknown} packed */
+const handleOps = (packed) => ({ ...call(modular.entryPoint, "handleOps", [packed], FAUCET.address), accessList });
+
+/** Gives the operation's revert data, if any. @param {Parameters<typeof operation>} args @returns {Promise<Hex | undefined>} */
+async function operate(...args) {
+  const { logs } = await send(args[0], handleOps(await operation(...args)));
+  /** @type {any[]} */
+  const [first] = parseEventLogs({ abi: modular.entryPoint.abi, eventName: ["UserOperationRevertReason", "UserOperationEvent"], logs });
+  return first.args.success ? undefined : (first.args.revertReason ?? "0x");
+}
+
+for (const kind of /** @type {const} */ (["ERC-7579", "EIP-7702"])) {
+  test(`an ${kind} account pays on two chains, both or neither, with sponsored gas`, async () => {
+    const [account, payee] = [await modular.newAccount(kind), stranger().address];
+    /** @param {bigint} far */
+    const payment = (far) => call(modular.link, "run", [pay(1, payee, 100n), pay(2, payee, far)]);
+    const notAllowed = legFailed(1, revertData(link, "NotAllowed", ONE));
+    assert.equal(await operate(1, account, modular.install(account)), undefined);
+    assert.equal(await operate(1, account, payment(200n)), notAllowed);
+    assert.equal(await operate(2, account, modular.install(account, 1)), undefined);
+    assert.equal(await operate(1, account, payment(5000n)), legFailed(1, revertData(account, "FailedCall")));
+
+    const whole = await operation(1, account, payment(200n));
+    const { callData } = await operation(1, account, call(modular.link, "run", [pay(2, payee, 200n)]));
+    const badSignature = revertData(modular.entryPoint, "FailedOp", 0n, "AA24 signature error");
+    assert.equal(await reverted(1, handleOps({ ...whole, callData })), badSignature);
+    assert.equal(await reverted(2, handleOps(whole)), badSignature);
+    assert.deepEqual(await balances([1, 2], payee), [0n, 0n]);
+
+    await send(1, handleOps(whole));
+    assert.equal(await reverted(1, handleOps(whole)), revertData(modular.entryPoint, "FailedOp", 0n, "AA25 invalid account nonce"));
+    assert.deepEqual(await balances([1, 2], payee), [100n, 200n]);
+    assert.deepEqual(await balances([1, 2], account.address), [900n, 800n]);
+
+    // Installing it again does not bring back what was allowed.
+    assert.equal(await operate(2, account, call(account, "uninstallModule", EXECUTOR, modular.link.address, "0x")), undefined);
+    assert.equal(await operate(2, account, modular.install(account)), undefined);
+    assert.equal(await operate(1, account, payment(200n)), notAllowed);
+  });
+}

@@ -1,0 +1,37 @@
+// SPDX-License-Identifier: MIT OR Apache-2.0
+pragma solidity ^0.8.28;
+
+// OpenZeppelin ships its accounts as abstract contracts. These add only a choice of signer and EntryPoint.
+
+import {AccountERC7579} from "@openzeppelin/contracts/account/extensions/draft-AccountERC7579.sol";
+import {IEntryPoint} from "@openzeppelin/contracts/interfaces/IERC4337.sol";
+import {ECDSA} from "@openzeppelin/contracts/utils/cryptography/ECDSA.sol";
+
+/// Signed for by `owner`, or, if that is zero, by the key of the EIP-7702 account that delegates to it.
+contract ModularAccount is AccountERC7579 {
+    IEntryPoint private immutable chosenEntryPoint;
+    address private immutable owner;
+
+    constructor(IEntryPoint entryPoint_, address owner_) {
+        (chosenEntryPoint, owner) = (entryPoint_, owner_);
+    }
+
+    function entryPoint() public view override returns (IEntryPoint) {
+        return chosenEntryPoint;
+    }
+
+    function _rawSignatureValidation(bytes32 hash, bytes calldata signature) internal view override returns (bool) {
+        (address signer, ECDSA.RecoverError problem,) = ECDSA.tryRecoverCalldata(hash, signature);
+        return problem == ECDSA.RecoverError.NoError && signer == (owner == address(0) ? address(this) : owner);
+    }
+}
+
+/// Pays for every operation.
+contract Sponsor {
+    struct Operation { address sender; uint256 nonce; bytes initCode; bytes callData; bytes32 accountGasLimits;
+        uint256 preVerificationGas; bytes32 gasFees; bytes paymasterAndData; bytes signature; }
+
+    function validatePaymasterUserOp(Operation calldata, bytes32, uint256) external pure returns (bytes memory, uint256) {
+        return ("", 0);
+    }
+}

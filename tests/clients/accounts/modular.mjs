@@ -1,0 +1,68 @@
+// EntryPoint 0.8 as its package builds it, OpenZeppelin's ERC-7579 account, and viem's view of that account.
+// @ts-check
+
+import { encodeAbiParameters, encodePacked, parseEther, zeroAddress, zeroHash } from "viem";
+import { entryPoint08Abi, getUserOperationHash, toSmartAccount } from "viem/account-abstraction";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { call, chainIds, deploy, packaged, send } from "../contracts.mjs";
+import { FAUCET, chainId, compileFile, connect } from "../support.mjs";
+
+/** @import { Hex, PrivateKeyAccount } from "viem" */
+/** @import { Call, Contract } from "../contracts.mjs" */
+/** @typedef {Contract & { owner: PrivateKeyAccount }} Modular */
+
+export const EXECUTOR = 2n;
+const { ERC7579Link } = compileFile("../../contracts/accounts/ERC7579Link.sol");
+const { ModularAccount, Sponsor } = compileFile("accounts/Accounts.sol");
+
+/** The call by which `account` makes another. @param {Contract} account @param {Call} call */
+export const execute = (account, { to, value = 0n, data = "0x" }) =>
+  call(account, "execute", zeroHash, encodePacked(["address", "uint256", "bytes"], [to, value, data]));
+
+/** Deploys an EntryPoint, a paymaster and the module on `chains`. @param {number[]} chains @param {Contract} [given] an EntryPoint that is there */
+export async function setUpModular(chains, given) {
+  const entryPoint = given ?? (await deploy(chains, packaged("@account-abstraction/contracts/artifacts/EntryPoint")));
+  const sponsor = await deploy(chains, Sponsor);
+  const link = await deploy(chains, ERC7579Link);
+  for (const chain of chains) await send(chain, { ...call(entryPoint, "depositTo", sponsor.address), value: parseEther("1") });
+
+  /** At one address on every chain, with 1,000 wei on each. @param {"ERC-7579" | "EIP-7702"} kind @returns {Promise<Modular>} */
+  async function newAccount(kind) {
+    const owner = privateKeyToAccount(generatePrivateKey());
+    const delegates = kind === "EIP-7702";
+    const code = await deploy(chains, ModularAccount, [entryPoint.address, delegates ? zeroAddress : owner.address]);
+    const address = delegates ? owner.address : code.address;
+    for (const chain of chains) {
+      const authorizationList = delegates ? [await owner.signAuthorization({ address: code.address, chainId: chainId(chain), nonce: 0 })] : undefined;
+      await connect(chain, FAUCET).sendTransactionSync({ to: address, value: 1000n, authorizationList });
+    }
+    return { abi: code.abi, address, owner };
+  }
+
+  /** The call that installs the module, obeying `from`. @param {Modular} account @param {number[]} from */
+  const install = (account, ...from) =>
+    call(account, "installModule", EXECUTOR, link.address, from.length ? encodeAbiParameters([{ type: "uint256[]" }], [chainIds(...from)]) : "0x");
+
+  /** @param {number} chain @param {Modular} account */
+  const smartAccount = (chain, account) =>
+    toSmartAccount({
+      client: connect(chain, FAUCET),
+      entryPoint: { abi: entryPoint08Abi, address: entryPoint.address, version: "0.8" },
+      getAddress: async () => account.address,
+      getFactoryArgs: async () => ({}),
+      encodeCalls: async ([only]) => execute(account, only).data,
+      getStubSignature: () => account.owner.sign({ hash: zeroHash }),
+      signMessage: account.owner.signMessage,
+      signTypedData: account.owner.signTypedData,
+      signUserOperation: (operation) =>
+        account.owner.sign({
+          hash: getUserOperationHash({
+            chainId: chainId(chain),
+            entryPointAddress: entryPoint.address,
+            entryPointVersion: "0.8",
+            userOperation: { ...operation, sender: account.address },
+          }),
+        }),
+    });
+  return { entryPoint, sponsor, link, newAccount, install, smartAccount };
+}
