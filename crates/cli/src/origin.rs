@@ -103,6 +103,9 @@ impl Origin {
             ensure!(gigabytes >= 0.0, "--state-gb must be 0 or more");
             population.cold_keys = (gigabytes * 1e9) as u64 / COLD_KEY_BYTES;
         }
+        if !population.own.is_empty() {
+            population.own.timestamp.get_or_insert(SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs());
+        }
         population.validate()?;
         Ok(Some(population))
     }

@@ -67,6 +67,8 @@ pub enum Contract {
     Burner,
     Vault,
     Tangle,
+    /// Exists only while genesis is made.
+    GenesisChains,
     /// Token 0 is the one that payments use and every pool trades.
     Token(u8),
     /// The router of the V3 pool with this index.
@@ -92,6 +94,7 @@ impl Contract {
             Self::Burner => 9,
             Self::Vault => 10,
             Self::Tangle => 11,
+            Self::GenesisChains => 12,
             Self::Token(number) => Self::FIRST_TOKEN + usize::from(number),
             Self::V3Router(index) => Self::FIRST_V3_ROUTER + usize::from(index),
         }
@@ -103,6 +106,16 @@ impl Contract {
         });
         ADDRESSES[self.nonce()]
     }
+}
+
+/// The deployer's nonce when it creates a workload's own contract. The name alone decides it, and so the address.
+pub(crate) fn own_nonce(name: &str) -> u64 {
+    let hash = U256::from_be_bytes(keccak256(name).0).wrapping_to::<u64>();
+    1 << 62 | hash >> 2
+}
+
+pub fn own_address(name: &str) -> Address {
+    DEPLOYER.create(own_nonce(name))
 }
 
 impl Pool {

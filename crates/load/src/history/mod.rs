@@ -104,7 +104,7 @@ impl From<Address> for SignerDigest {
 pub enum Class {
     /// Not part of the workload: probes, and transactions given to a reorg or meant to stop a builder.
     Probe,
-    /// Touches a named pool.
+    /// Touches a named pool, or calls a contract on a named chain.
     Hot,
     Cross,
     Cold,
@@ -119,6 +119,8 @@ pub enum Plan {
     Fail,
     /// It touches a chain that it did not declare, so it must never succeed.
     Undeclared,
+    /// The workload expects that it sometimes reverts.
+    MayRevert,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

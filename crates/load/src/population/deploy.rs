@@ -1,21 +1,22 @@
 //! The listed part of genesis, made by running the contracts' constructors and adding liquidity.
 
-use super::{MAX_GENERATORS, NATIVE_GRANT, Population, RESERVE, RIVALS, SHARE_GRANT};
+use super::{
+    MAX_GENERATORS, NATIVE_GRANT, Population, RESERVE, RIVALS, SHARE_GRANT, User, Users, site::Site,
+};
 use crate::{
     contracts::{self, Artifact, Contract, DEPLOYER, Market, V3_FEE, init_code},
     workload::{Mistake, Pool, Version},
 };
 use alloy_primitives::{
-    Address, Bytes, TxKind, U64, U256,
+    Address, Bytes, U256,
     aliases::{I24, U24, U160},
 };
-use alloy_sol_types::{SolCall, SolValue, sol};
+use alloy_sol_types::{SolValue, sol};
 use flotilla_protocol::{
     Chain,
     genesis::{Alloc, Genesis, GenesisAccount},
 };
 use rayon::prelude::*;
-use revm::{Context, ExecuteCommitEvm, MainBuilder, MainContext, context::TxEnv, database::InMemoryDB};
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
@@ -81,7 +82,8 @@ impl Population {
         let rivals = (0..RIVALS).map(|turn| self.rival(turn).address);
         let traders: Vec<Address> = rivals.chain(funded.iter().copied()).collect();
         let chains: Vec<Chain> = self.all_chains().iter().collect();
-        let build = |chain: Chain| Ok((chain, self.chain_alloc(chain, uniswap, &traders)?));
+        let users = if self.own.needs_users() { Users::derive(self).all } else { Vec::new() };
+        let build = |chain: Chain| Ok((chain, self.chain_alloc(chain, uniswap, &traders, &users)?));
         let mut chain_alloc: BTreeMap<Chain, Alloc> =
             chains.into_par_iter().map(build).collect::<Result<_, DeployError>>()?;
 
@@ -101,9 +103,10 @@ impl Population {
         chain: Chain,
         uniswap: Option<&Uniswap>,
         traders: &[Address],
+        users: &[User],
     ) -> Result<Alloc, DeployError> {
         let pools = self.pools_on(chain);
-        let mut site = Site { chain, db: InMemoryDB::default() };
+        let mut site = Site::new(chain);
         site.deploy_services(uniswap)?;
         for token in pools.iter().map(|pool| pool.index + 1).chain([0]).collect::<BTreeSet<u8>>() {
             let operators = (SUPPLY, Contract::SwapDesk.address(), Contract::Payments.address());
@@ -119,6 +122,9 @@ impl Population {
         for pool in &pools {
             site.open_pool(pool, self.uniswap)?;
         }
+        if !self.own.is_empty() {
+            self.deploy_own(&mut site, users)?;
+        }
 
         let mut alloc = site.into_alloc();
         let grants = self.grants(pools);
@@ -127,12 +133,6 @@ impl Population {
         }
         Ok(alloc)
     }
-}
-
-/// One chain under construction.
-struct Site {
-    chain: Chain,
-    db: InMemoryDB,
 }
 
 impl Site {
@@ -164,7 +164,7 @@ impl Site {
                 self.create(Contract::V3Router(pool.index), init_code("V3Router"), address.abi_encode())?;
             }
         }
-        if self.db.cache.accounts.get(&address).is_none_or(|account| account.info.is_empty_code_hash()) {
+        if !self.has_code(address) {
             let cause =
                 "the factory put it at another address, so this is not the expected bytecode".to_owned();
             return Err(DeployError::Failed { step: format!("pool {}", pool.index), cause });
@@ -195,47 +195,5 @@ impl Site {
         [Contract::SwapDesk, Contract::Arbitrage]
             .into_iter()
             .try_for_each(|trader| self.call(trader.address(), admitCall { router, a, b }))
-    }
-
-    fn create(&mut self, contract: Contract, code: &[u8], arguments: Vec<u8>) -> Result<(), DeployError> {
-        let step = format!("creating {contract:?}");
-        self.transact(&step, contract.nonce() as u64, TxKind::Create, [code, &arguments].concat())
-    }
-
-    fn call<C: SolCall>(&mut self, to: Address, call: C) -> Result<(), DeployError> {
-        self.transact(C::SIGNATURE, 0, TxKind::Call(to), call.abi_encode())
-    }
-
-    fn transact(&mut self, step: &str, nonce: u64, kind: TxKind, data: Vec<u8>) -> Result<(), DeployError> {
-        self.db.insert_account_info(DEPLOYER, revm::state::AccountInfo::default().with_nonce(nonce));
-        let chain_id = self.chain.id();
-        let transaction = TxEnv::builder()
-            .caller(DEPLOYER)
-            .nonce(nonce)
-            .kind(kind)
-            .data(data.into())
-            .chain_id(Some(chain_id));
-        let context =
-            Context::mainnet().with_db(&mut self.db).modify_cfg_chained(|cfg| cfg.chain_id = chain_id);
-        let cause = match context.build_mainnet().transact_commit(transaction.build_fill()) {
-            Ok(result) if result.is_success() => return Ok(()),
-            Ok(result) => format!("{result:?}"),
-            Err(error) => error.to_string(),
-        };
-        Err(DeployError::Failed { step: step.to_owned(), cause })
-    }
-
-    fn into_alloc(self) -> Alloc {
-        let cache = self.db.cache;
-        let contracts = cache.accounts.into_iter().filter(|(_, account)| !account.info.is_empty_code_hash());
-        let listed = contracts.filter_map(|(address, account)| {
-            let code = cache.contracts.get(&account.info.code_hash)?.original_bytes();
-            let storage = account.storage.into_iter().filter(|(_, word)| !word.is_zero()).collect();
-            Some((
-                address,
-                GenesisAccount { balance: U256::ZERO, nonce: U64::from(account.info.nonce), code, storage },
-            ))
-        });
-        listed.collect()
     }
 }

@@ -4,10 +4,14 @@
 //! and terabytes of cold state need no file.
 
 mod deploy;
+mod own;
+mod site;
 mod state;
 mod users;
 
 pub use deploy::{DeployError, Uniswap};
+pub(crate) use own::GenesisCaller;
+pub use own::{Creation, Deployment};
 pub use state::{PopulationState, cold_value};
 pub use users::{ChainWeights, User, Users};
 
@@ -56,6 +60,9 @@ pub struct Population {
     pub cold_keys: u64,
     /// Whether the pools are Uniswap's.
     pub uniswap: bool,
+    /// The workload's own contracts.
+    #[serde(default, skip_serializing_if = "Deployment::is_empty")]
+    pub own: Deployment,
 }
 
 impl Population {
@@ -72,6 +79,7 @@ impl Population {
             shares: false,
             cold_keys: u64::from(users / 64),
             uniswap: false,
+            own: Deployment::default(),
         }
     }
 
@@ -89,6 +97,10 @@ impl Population {
             shares: workload.mixes().any(|mix| mix.kind == Kind::RemoveLiquidity),
             cold_keys: workload.cold_keys.unwrap_or_else(|| cold_keys_needed(workload)),
             uniswap,
+            own: Deployment {
+                called: workload.mixes().filter_map(|mix| mix.chain).collect(),
+                ..workload.deployment.clone()
+            },
         }
     }
 
@@ -99,6 +111,7 @@ impl Population {
         within("chain_skew", self.chain_skew, 0.0..=4.0)?;
         within("span", self.span, 1..=self.chains)?;
         within("cold_keys", self.cold_keys, 0..=MAX_COLD_KEYS)?;
+        self.validate_own()?;
         self.pools.iter().try_for_each(|pool| {
             within("pool.chain", pool.chain.number(), 1..=self.chains)?;
             within("pool.index", pool.index, 0..=Pool::INDEXES - 1)?;
@@ -118,6 +131,7 @@ impl Population {
         covers("span", self.span.into(), needed.span.into())?;
         require(needed.pools.is_subset(&self.pools), "pool", "the cluster's genesis does not name it")?;
         require(self.shares || !needed.shares, "kind", "the cluster's users have no liquidity to remove")?;
+        self.own.covers(&needed.own)?;
         let cold = workload.phases.iter().any(|phase| phase.cold_share > 0.0);
         require(self.cold_keys > 0 || !cold, "cold_share", "the cluster has no cold state")
     }
@@ -171,7 +185,8 @@ impl Population {
 /// Enough for the busiest chain, with a margin for chance.
 fn cold_keys_needed(workload: &Workload) -> u64 {
     let in_phase = |phase: &crate::workload::Phase| {
-        let named: f64 = phase.mix.iter().filter(|mix| mix.pool.is_some()).map(|mix| mix.share).sum();
+        let named: f64 =
+            phase.mix.iter().filter(|mix| mix.named_chain().is_some()).map(|mix| mix.share).sum();
         let top = ChainWeights::new(workload.chains, phase.chain_skew).largest_share();
         phase.transactions() as f64 * phase.cold_share * (named + (1.0 - named) * top)
     };

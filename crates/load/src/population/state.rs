@@ -3,7 +3,7 @@
 //! | Where | A user has |
 //! |---|---|
 //! | The home chain, and each chain with a named pool | Native coin, and a balance and a router allowance in each pool's tokens |
-//! | The user's other chains | Native coin, for fee legs |
+//! | The user's other chains, and each chain that a call names | Native coin |
 
 use super::{NATIVE_GRANT, Population, User, Users, users::SplitMix};
 use crate::{contracts::Contract, workload::Pool};
@@ -68,7 +68,8 @@ impl PopulationState {
         let away = population.grants(population.named_on(chain).collect::<Vec<Pool>>());
         let account = Value::account(Account { balance: U256::from(NATIVE_GRANT), ..Account::default() });
         let users = self.users().chunks(USERS_PER_CHUNK).nth(chunk).unwrap_or_default();
-        for user in users.iter().filter(|user| user.chains.contains(chain) || !away.0.is_empty()) {
+        let everyone = !away.0.is_empty() || population.own.called.contains(&chain);
+        for user in users.iter().filter(|user| everyone || user.chains.contains(chain)) {
             sink(Key::Account(user.address), account.clone());
             for (token, slot, word) in if user.home == chain { &at_home } else { &away }.slots(user.address) {
                 sink(Key::Storage(token, slot), Value::word(word));

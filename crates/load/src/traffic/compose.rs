@@ -8,18 +8,20 @@ use crate::{
     contracts::{self, Contract, Credit, IFees, Market, init_code},
     history::{Class, Plan},
     population::{RESERVE, SHARE_GRANT},
-    workload::{Kind, Mix, Pool},
+    workload::{Caller, Kind, Mix, Pool},
 };
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolValue;
 use flotilla_protocol::{Chain, ChainSet, MAX_CHAINS};
-use rand::{RngExt, SeedableRng, distr::Distribution, seq::SliceRandom};
+use rand::{Rng, RngExt, SeedableRng, distr::Distribution, seq::SliceRandom};
 
 /// Gas limits: for one trade on any kind of pool, and for one call to another chain.
 const TRADE_GAS: u64 = 400_000;
 const CROSSING_GAS: u64 = 90_000;
 /// What `burn_gas` and `tangle` leave for the transaction itself.
 const OVERHEAD_GAS: u64 = 22_000;
+/// The gas limit of a `call` that gives none.
+const CALL_GAS: u64 = 1_000_000;
 const POOL_FEE: f64 = 0.003;
 
 /// An order to sell one of a pool's tokens.
@@ -108,6 +110,7 @@ pub fn compose(traffic: &Traffic, turn: &Turn, cold_keys: &mut ColdKeys) -> (Uns
     let plan = match random.random::<f64>() {
         draw if draw < mix.fail_share => Plan::Fail,
         draw if draw < mix.fail_share + mix.undeclared_share => Plan::Undeclared,
+        _ if mix.may_revert => Plan::MayRevert,
         _ => Plan::Succeed,
     };
     let cold = random.random_bool(phase.cold_share);
@@ -118,8 +121,8 @@ pub fn compose(traffic: &Traffic, turn: &Turn, cold_keys: &mut ColdKeys) -> (Uns
         unsigned.after(Contract::Vault.address(), contracts::touchCall { slot: cold_keys.take(turn.home) });
     }
     let class = match () {
-        () if mix.pool.is_some() => Class::Hot,
-        () if mix.kind.is_cross() => Class::Cross,
+        () if mix.named_chain().is_some() => Class::Hot,
+        () if mix.kind.is_cross() || !mix.declare.is_empty() => Class::Cross,
         () if cold => Class::Cold,
         () => Class::Other,
     };
@@ -138,11 +141,11 @@ impl Composer<'_> {
     /// `reject` applies to the cross-chain kinds, whose last step is on another chain.
     fn transaction(&mut self, reject: bool) -> Unsigned {
         let (home, token) = (self.turn.home, Contract::Token(0).address());
-        let me = self.traffic.users.all[self.turn.user as usize].address;
+        let me = self.sender();
         let Market { router, base: a, quote: b } = self.pool().market();
         let (zero, deadline) = (U256::ZERO, U256::MAX);
         let gas = self.mix.gas.unwrap_or(OVERHEAD_GAS);
-        let amount = U256::from(gas - OVERHEAD_GAS);
+        let amount = U256::from(gas.saturating_sub(OVERHEAD_GAS));
         match self.mix.kind {
             Kind::Transfer => Unsigned::transfer(home, self.recipient(), self.payment()),
             Kind::TokenTransfer => {
@@ -216,20 +219,27 @@ impl Composer<'_> {
                 contracts::stirCall { amount: spendable(amount) },
                 gas + 80_000,
             ),
+            Kind::Call => {
+                let call = &self.phase.calls[self.turn.mix].as_ref().expect("each call has a plan").call;
+                let (value, input) = (call.value.draw(self), call.input.draw(self));
+                Unsigned::new(home, call.to, value, input, self.mix.gas.unwrap_or(CALL_GAS))
+                    .declaring(self.mix.declare.iter().copied().collect())
+            }
         }
     }
 
     /// Makes a transaction fail as planned, where its own contract was not told to.
     fn spoil(&mut self, unsigned: &mut Unsigned, plan: Plan) {
         let home = self.turn.home;
-        match (plan, unsigned.listed.iter().last()) {
-            (Plan::Succeed, _) | (Plan::Fail, Some(_)) => {}
+        match (plan, unsigned.listed.iter().last().filter(|_| self.mix.kind.is_cross())) {
+            (Plan::Succeed | Plan::MayRevert, _) | (Plan::Fail, Some(_)) => {}
             (Plan::Fail, None) => {
                 unsigned.then(home, Contract::Fees.address(), 0, IFees::payCall { reject: true })
             }
             (Plan::Undeclared, Some(chain)) => unsigned.listed.remove(chain),
             (Plan::Undeclared, None) => {
-                let far = self.phase.chains.draw(ChainSet::only(home), self.random.random());
+                let far =
+                    self.phase.chains.draw(unsigned.listed.union(ChainSet::only(home)), self.random.random());
                 let read = contracts::lookCall {
                     id: U256::ZERO,
                     firstChainId: U256::from(far.id()),
@@ -269,13 +279,6 @@ impl Composer<'_> {
         far
     }
 
-    /// Popular recipients are not the popular senders.
-    fn recipient(&mut self) -> Address {
-        let users = self.traffic.workload.users as usize;
-        let rank = self.phase.recipients.sample(&mut self.random) as usize - 1;
-        self.traffic.users.all[(rank + users / 2) % users].address
-    }
-
     fn payment(&mut self) -> u128 {
         self.log_uniform(1e13, 1e17) as u128
     }
@@ -289,6 +292,27 @@ impl Composer<'_> {
         let amount = amount as u128;
         let low_bits = (amount >> 50).next_power_of_two() - 1;
         amount ^ (self.random.random::<u128>() & low_bits)
+    }
+}
+
+impl Caller for Composer<'_> {
+    fn sender(&self) -> Address {
+        self.traffic.users.all[self.turn.user as usize].address
+    }
+
+    /// Popular recipients are not the popular senders.
+    fn recipient(&mut self) -> Address {
+        let users = self.traffic.workload.users as usize;
+        let rank = self.phase.recipients.sample(&mut self.random) as usize - 1;
+        self.traffic.users.all[(rank + users / 2) % users].address
+    }
+
+    fn sequence(&self) -> u64 {
+        self.turn.sequence
+    }
+
+    fn random(&mut self) -> &mut dyn Rng {
+        &mut self.random
     }
 }
 

@@ -7,7 +7,7 @@ use super::Traffic;
 use crate::{
     history::{Micros, SendId},
     population::{ChainWeights, Population},
-    workload::{Phase, Workload},
+    workload::{Call, Mix, Phase, Workload},
 };
 use flotilla_protocol::Chain;
 use rand::{
@@ -31,6 +31,14 @@ pub struct PhasePlan {
     /// By home chain, the chance to keep a drawn sender. It is below 1 only where the phase's `chain_skew`
     /// is not the population's.
     keep: Vec<f64>,
+    /// By mix, for those of kind `call`.
+    pub calls: Vec<Option<CallPlan>>,
+}
+
+pub struct CallPlan {
+    pub call: Call,
+    /// Calls to one function of one contract share a `$sequence`, in all phases.
+    counter: usize,
 }
 
 pub struct Turn {
@@ -43,6 +51,8 @@ pub struct Turn {
     pub home: Chain,
     /// Decides everything else about it.
     pub seed: u64,
+    /// For a call, its number among those to its function, from 1.
+    pub sequence: u64,
 }
 
 impl PhasePlan {
@@ -50,6 +60,11 @@ impl PhasePlan {
         let homes = ChainWeights::new(population.chains, population.chain_skew);
         let zipf = |skew| Zipf::new(workload.users.into(), skew).expect("the workload is valid");
         let (mut start, mut first_id) = (0, 0);
+        let call = |mix: &Mix| {
+            let target = mix.target().ok()?;
+            let call = workload.deployment.mix_call(mix).expect("the workload is valid");
+            Some(CallPlan { call, counter: workload.mixes().position(|other| other.target() == Ok(target))? })
+        };
         let plan = |phase: &Phase| {
             let chains = ChainWeights::new(population.chains, phase.chain_skew);
             let wanted = population.all_chains().iter().map(|chain| chains.share(chain) / homes.share(chain));
@@ -62,6 +77,7 @@ impl PhasePlan {
                 mix: WeightedIndex::new(phase.mix.iter().map(|mix| mix.share))
                     .expect("the workload is valid"),
                 keep: wanted.map(|ratio| (ratio / most).max(0.01)).collect(),
+                calls: phase.mix.iter().map(call).collect(),
                 chains,
             };
             start += phase.duration();
@@ -79,12 +95,14 @@ pub struct Schedule {
     random: Random,
     phase: usize,
     next_id: SendId,
+    counters: Vec<u64>,
 }
 
 impl Schedule {
     pub fn new(traffic: Arc<Traffic>, lane: u32, lanes: u32) -> Self {
         Self {
             random: Random::seed_from_u64(traffic.workload.seed),
+            counters: vec![0; traffic.workload.mixes().count()],
             traffic,
             lane,
             lanes,
@@ -116,10 +134,14 @@ impl Iterator for Schedule {
                 }
             };
             let (mix, seed) = (plan.mix.sample(random), random.random());
+            let sequence = plan.calls[mix].as_ref().map_or(0, |call| {
+                self.counters[call.counter] += 1;
+                self.counters[call.counter]
+            });
             if user % self.lanes == self.lane {
                 let scheduled = plan.start + (place as f64 * 1e6 / phase.rate) as Micros;
-                let home = phase.mix[mix].pool.map_or_else(|| home_of(user), |pool| pool.chain);
-                return Some(Turn { id, scheduled, phase: self.phase, mix, user, home, seed });
+                let home = phase.mix[mix].named_chain().unwrap_or_else(|| home_of(user));
+                return Some(Turn { id, scheduled, phase: self.phase, mix, user, home, seed, sequence });
             }
         }
     }

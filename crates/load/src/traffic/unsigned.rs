@@ -68,7 +68,7 @@ fn leg(chain: Chain, to: Address, value: u128, data: Vec<u8>) -> (Chain, Leg) {
 }
 
 impl Unsigned {
-    fn new(home: Chain, to: Address, value: u128, data: Vec<u8>, gas: u64) -> Self {
+    pub fn new(home: Chain, to: Address, value: u128, data: Vec<u8>, gas: u64) -> Self {
         Self {
             home,
             legs: vec![leg(home, to, value, data)],

@@ -1,14 +1,19 @@
 //! Workload files: who sends what, how fast, and what breaks meanwhile.
 
+mod arguments;
+mod artifact;
 mod fault;
+mod own;
 mod validate;
 
+pub use arguments::Caller;
 pub use fault::{Fault, FaultKind, Target};
+pub use own::{Call, OwnContract, Setup};
 pub use validate::Mistake;
-pub(crate) use validate::{require, within};
+pub(crate) use validate::{each, require, within};
 
-use crate::history::Micros;
-use flotilla_protocol::Chain;
+use crate::{history::Micros, population::Deployment};
+use flotilla_protocol::{Chain, ChainSet, MAX_CHAINS};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 
@@ -25,6 +30,13 @@ pub struct Workload {
     pub phases: Vec<Phase>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    #[serde(default, rename = "contract")]
+    pub contracts: Vec<OwnContract>,
+    #[serde(default)]
+    pub setup: Vec<Setup>,
+    /// `contracts` and `setup`, with their artifacts read.
+    #[serde(skip)]
+    pub deployment: Deployment,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -58,6 +70,17 @@ pub struct Mix {
     #[serde(default)]
     pub undeclared_share: f64,
     pub gas: Option<u64>,
+    // The rest are for `call`.
+    pub contract: Option<String>,
+    pub chain: Option<Chain>,
+    pub function: Option<String>,
+    #[serde(default)]
+    pub args: Vec<toml::Value>,
+    pub value: Option<toml::Value>,
+    #[serde(default)]
+    pub declare: Vec<Chain>,
+    #[serde(default)]
+    pub may_revert: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -75,6 +98,8 @@ pub enum Kind {
     BurnGas,
     /// Spends `gas` in one contract on `pool`'s chain, branching on state that every caller rewrites.
     Tangle,
+    /// Calls one of the workload's own contracts.
+    Call,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -121,6 +146,11 @@ impl Pool {
 }
 
 impl Mix {
+    /// The chain that its transactions are signed for, if that is not the sender's home.
+    pub fn named_chain(&self) -> Option<Chain> {
+        self.pool.map(|pool| pool.chain).or(self.chain)
+    }
+
     /// The fewest and the most chains that a transaction touches.
     pub fn span(&self) -> [u8; 2] {
         self.span.unwrap_or(if self.kind.is_cross() { [2, 2] } else { [1, 1] })
@@ -141,18 +171,29 @@ impl Workload {
     pub fn read(path: &Path) -> Result<Self, WorkloadError> {
         let text = std::fs::read_to_string(path);
         let text = text.map_err(|cause| WorkloadError::Read { path: path.to_owned(), cause })?;
-        Self::parse(&text).map_err(|mistake| WorkloadError::Invalid { path: path.to_owned(), mistake })
+        Self::parse_in(&text, path.parent())
+            .map_err(|mistake| WorkloadError::Invalid { path: path.to_owned(), mistake })
     }
 
+    /// For a workload with no contracts of its own.
     pub fn parse(text: &str) -> Result<Self, Mistake> {
+        Self::parse_in(text, None)
+    }
+
+    fn parse_in(text: &str, folder: Option<&Path>) -> Result<Self, Mistake> {
         let syntax = |error: toml::de::Error| Mistake::new("syntax", error.to_string().trim_end());
         let document = toml::Deserializer::parse(text.trim_start_matches('\u{feff}')).map_err(syntax)?;
-        let workload: Self = serde_path_to_error::deserialize(document).map_err(|error| {
+        let mut workload: Self = serde_path_to_error::deserialize(document).map_err(|error| {
             let key = error.path().to_string();
             Mistake::new(if key == "." { "top level" } else { &key }, error.inner().message())
         })?;
+        workload.link(folder)?;
         workload.validate()?;
         Ok(workload)
+    }
+
+    fn all_chains(&self) -> ChainSet {
+        ChainSet::first(self.chains.clamp(1, MAX_CHAINS))
     }
 
     pub fn mixes(&self) -> impl Iterator<Item = &Mix> {

@@ -23,8 +23,12 @@ impl Mistake {
         Self { key: key.to_owned(), cause: cause.to_string() }
     }
 
-    fn under(self, table: &str, index: usize) -> Self {
-        Self { key: format!("{table}[{index}].{}", self.key), cause: self.cause }
+    pub(super) fn under(self, table: &str, index: usize) -> Self {
+        self.within(&format!("{table}[{index}]"))
+    }
+
+    pub(super) fn within(self, outer: &str) -> Self {
+        Self { key: format!("{outer}.{}", self.key), cause: self.cause }
     }
 }
 
@@ -41,7 +45,11 @@ pub(crate) fn within<T: PartialOrd + Display>(
     require(range.contains(&value), key, cause)
 }
 
-fn each<T>(table: &str, items: &[T], check: impl Fn(&T) -> Result<(), Mistake>) -> Result<(), Mistake> {
+pub(crate) fn each<T>(
+    table: &str,
+    items: &[T],
+    check: impl Fn(&T) -> Result<(), Mistake>,
+) -> Result<(), Mistake> {
     items
         .iter()
         .enumerate()
@@ -54,6 +62,7 @@ impl Workload {
         within("users", self.users, 1..=MAX_USERS)?;
         within("cold_keys", self.cold_keys.unwrap_or(0), 0..=MAX_COLD_KEYS)?;
         require(!self.phases.is_empty(), "phase", "there must be at least one")?;
+        self.deployment.validate(self.chains)?;
         each("phase", &self.phases, |phase| self.validate_phase(phase))?;
         each("fault", &self.faults, |fault| self.validate_fault(fault))
     }
@@ -87,17 +96,40 @@ impl Workload {
             require(2 <= low && low <= high && high <= self.chains, "span", cause)?;
         }
         if let Some(pool) = mix.pool {
-            let unused = matches!(mix.kind, Transfer | TokenTransfer | CrossPayment | Deploy | BurnGas);
+            let unused =
+                matches!(mix.kind, Transfer | TokenTransfer | CrossPayment | Deploy | BurnGas | Call);
             require(!unused, "pool", "this kind uses no pool")?;
             within("pool.chain", pool.chain.number(), 1..=self.chains)?;
             within("pool.index", pool.index, 0..=Pool::INDEXES - 1)?;
         }
+        if mix.kind == Call {
+            return self.validate_call(mix);
+        }
+        let of_calls = [
+            ("contract", mix.contract.is_some()),
+            ("chain", mix.chain.is_some()),
+            ("function", mix.function.is_some()),
+            ("args", !mix.args.is_empty()),
+            ("value", mix.value.is_some()),
+            ("declare", !mix.declare.is_empty()),
+            ("may_revert", mix.may_revert),
+        ];
+        of_calls.into_iter().try_for_each(|(key, given)| require(!given, key, "only a call takes it"))?;
         match (mix.gas, matches!(mix.kind, BurnGas | Tangle)) {
             (Some(gas), true) => within("gas", gas, GAS),
             (None, false) => Ok(()),
             (None, true) => Err(Mistake::new("gas", "this kind needs it")),
-            (Some(_), false) => Err(Mistake::new("gas", "only burn_gas and tangle take it")),
+            (Some(_), false) => Err(Mistake::new("gas", "only burn_gas, tangle and call take it")),
         }
+    }
+
+    fn validate_call(&self, mix: &Mix) -> Result<(), Mistake> {
+        self.deployment.mix_call(mix)?;
+        self.deployment.reaches(mix.target()?.0, mix.chain, self.all_chains())?;
+        mix.gas.map_or(Ok(()), |gas| within("gas", gas, 21_000..=TX_GAS_CAP))?;
+        mix.declare.iter().try_for_each(|chain| within("declare", chain.number(), 1..=self.chains))?;
+        let spare = mix.declare.len() + 1 < self.chains.into();
+        require(mix.undeclared_share == 0.0 || spare, "undeclared_share", "`declare` leaves no chain for it")
     }
 
     fn validate_fault(&self, fault: &Fault) -> Result<(), Mistake> {
