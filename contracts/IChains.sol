@@ -7,6 +7,8 @@ interface IChains {
 
     error UndeclaredChain(uint256 chainId);
     error UnknownChain(uint256 chainId);
+    /// A leg of `run` failed with no revert data. Legs count from 0.
+    error LegFailed(uint256 index, uint256 chainId);
 
     /// Only as a transaction's direct target. Calls each leg on its chain as the signer, spending the signer's
     /// balance there. If any leg fails, all revert. One signature can therefore spend on every chain it names.
@@ -23,6 +25,10 @@ interface IChains {
     /// Puts forwarding code at that address, on the calling chain only. Anyone may call it, any number of times.
     /// Ordinary calls to the proxy then continue on the other chain: `IERC20(proxy).balanceOf(x)`.
     function open(uint256 chainId, address target) external returns (address proxy);
+
+    /// Only as a transaction's direct target. Replaces the signer's standing declaration on this home chain: chains that
+    /// all its later transactions declare. It is for tools that cannot add an access list, and it starts empty.
+    function declare(uint256[] calldata chainIds) external;
 
     /// The inverse of `proxyOf` for an opened proxy, and zeros for any other address.
     function remoteOf(address proxy) external view returns (uint256 chainId, address target);

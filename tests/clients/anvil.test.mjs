@@ -48,9 +48,10 @@ test("a seeded scenario gets the same replies as from anvil", async (t) => {
     () => ({ to, data: calldata("nest", below(4)) }),
     () => ({ to: slice(keccak256(word), 12), value: below(10 ** 9) }),
   ];
+  // Anvil would charge a tip, so these leave no room for one.
   const fees = [
-    () => ({ maxPriorityFeePerGas: below(1000) }),
-    () => ({ type: "legacy", gasPrice: 10n ** 9n, maxFeePerGas: undefined, maxPriorityFeePerGas: undefined }),
+    () => ({ maxFeePerGas: BigInt(baseFee), maxPriorityFeePerGas: below(1000) }),
+    () => ({ type: "legacy", gasPrice: BigInt(baseFee), maxFeePerGas: undefined, maxPriorityFeePerGas: undefined }),
     () => ({ accessList: [{ address: to, storageKeys: [toHex(below(2), { size: 32 })] }] }),
   ];
   /** @template T @param {(() => T)[]} choices */

@@ -54,7 +54,7 @@ impl<'a> Facts<'a> {
                 signer: *signer,
                 home: *home,
                 declared: declared_chains(env, transaction),
-                gas_price: envelope.effective_gas_price(Some(env.base_fee)),
+                gas_price: u128::from(env.base_fee) + env.tip(envelope.effective_tip_per_gas(env.base_fee)?),
                 success: false,
             },
             max_cost: price(gas_limit, envelope.max_fee_per_gas()).checked_add(value)?,

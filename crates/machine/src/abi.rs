@@ -5,6 +5,7 @@
 
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolCall;
+use flotilla_protocol::Rules;
 use std::ops::Range;
 
 alloy_sol_types::sol!("../../contracts/IChains.sol");
@@ -26,6 +27,7 @@ pub enum Function {
     ProxyOf(U256, Address),
     Open(U256, Address),
     RemoteOf(Address),
+    Declare(Vec<U256>),
 }
 
 impl Function {
@@ -33,7 +35,11 @@ impl Function {
         input.starts_with(&IChains::runCall::SELECTOR)
     }
 
-    pub fn decode(input: &[u8]) -> Option<Self> {
+    pub fn is_declare(rules: Rules, input: &[u8]) -> bool {
+        rules >= Rules::V2 && input.starts_with(&IChains::declareCall::SELECTOR)
+    }
+
+    pub fn decode(rules: Rules, input: &[u8]) -> Option<Self> {
         let args = Tuple { input, start: 4 };
         Some(match *input.first_chunk()? {
             IChains::runCall::SELECTOR => Self::Run(args.legs()?),
@@ -42,6 +48,7 @@ impl Function {
             IChains::proxyOfCall::SELECTOR => Self::ProxyOf(args.word(0)?, args.address(1)?),
             IChains::openCall::SELECTOR => Self::Open(args.word(0)?, args.address(1)?),
             IChains::remoteOfCall::SELECTOR => Self::RemoteOf(args.address(0)?),
+            _ if Self::is_declare(rules, input) => Self::Declare(args.words(0)?),
             _ => return None,
         })
     }
@@ -76,6 +83,11 @@ impl Tuple<'_> {
     fn array(self, index: usize) -> Option<(usize, Self)> {
         let array = self.follow(index)?;
         Some((array.size(0)?, Self { start: array.start + 32, ..self }))
+    }
+
+    fn words(self, index: usize) -> Option<Vec<U256>> {
+        let (count, words) = self.array(index)?;
+        (0..count).map(|index| words.word(index)).collect()
     }
 
     fn target(self, data_index: usize) -> Option<Target> {

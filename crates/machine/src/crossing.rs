@@ -27,7 +27,11 @@ impl Run<'_> {
         let status = match response.outcome {
             CallOutcome::Success => Status::Success,
             CallOutcome::Failure => Status::Revert,
-            CallOutcome::Undeclared => Status::Undeclared,
+            CallOutcome::Undeclared => {
+                // A replay of the home chain must check the far chain's claim against the standing declaration.
+                self.world.add_standing();
+                Status::Undeclared
+            }
         };
         Exit {
             status,

@@ -17,6 +17,8 @@ pub struct Env {
     pub gas_limit: u64,
     /// Added to a chain's number to give CHAINID. Only Ethereum's own tests need to change it.
     pub chain_id_base: u64,
+    /// Charges tips under any rules, as Ethereum does. Only comparisons with Ethereum need it.
+    pub always_tips: bool,
     pub ancestor_hash: Arc<dyn Fn(Chain, Slot) -> B256 + Send + Sync>,
     /// Accounts whose code a simulation has replaced. That code runs even in place of a precompile or the system contract.
     pub overridden_code: BTreeSet<(Chain, Address)>,
@@ -41,6 +43,7 @@ impl Env {
             base_fee: params.base_fee,
             gas_limit: params.slot_gas_limit,
             chain_id_base: CHAIN_ID_BASE,
+            always_tips: false,
             ancestor_hash: Arc::new(move |chain, slot| history.ancestor_hash(chain, slot)),
             overridden_code: BTreeSet::new(),
         }
@@ -49,6 +52,11 @@ impl Env {
     /// The chain of this network that has this id.
     pub fn chain(&self, chain_id: U256) -> Option<Chain> {
         Chain::from_word(chain_id).filter(|chain| self.chains.contains(*chain))
+    }
+
+    /// How much of an offered tip is charged. A tip buys no place in the order, so from version 2 none is.
+    pub fn tip(&self, offered: u128) -> u128 {
+        if self.rules < Rules::V2 || self.always_tips { offered } else { 0 }
     }
 
     pub(crate) fn chain_id(&self, chain: Chain) -> U256 {

@@ -8,6 +8,8 @@ pub const CROSSING: u64 = 2_600;
 pub const OPEN_PROXY: u64 = 25_000;
 /// `proxyOf`, `open` and `remoteOf`, before any account access.
 pub const LOOKUP: u64 = 100;
+/// `declare`, which is the cost of a new, cold storage slot.
+pub const DECLARE: u64 = 22_100;
 
 /// The cost of a crossing's input or output, which both of its chains record. Each copy pays what a log's data
 /// does. [`CROSSING`] covers a selector and four words each way.

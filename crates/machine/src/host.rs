@@ -30,6 +30,8 @@ pub(crate) struct World<'a> {
     pub codes: &'a mut CodeCache,
     pub hashes: &'a mut Hashes,
     pub context: TxContext,
+    /// Whether the context needs nothing more from the standing declaration.
+    pub knows_standing: bool,
     /// Zero in an unsigned call that offers no fee.
     pub base_fee: u64,
     /// Where the current frame runs.

@@ -25,6 +25,7 @@ mod machine;
 mod overlay;
 mod replay;
 mod simulate;
+mod standing;
 mod state;
 mod system;
 mod trace;

@@ -141,6 +141,7 @@ impl Machine {
             codes: &mut self.codes,
             hashes: &mut self.hashes,
             context,
+            knows_standing: false,
             base_fee,
             chain: context.home,
             origin_chain: context.home,

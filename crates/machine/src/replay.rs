@@ -88,6 +88,10 @@ impl Machine {
     ) -> Result<Access, ReplayError> {
         let mut run = self.start(env, state, tx.context(env), tx.base_fee);
         run.script = Some(Script { rest: &entry.calls, error: None });
+        if entry.context.declared != run.world.context.declared {
+            // Perhaps only a guest needed it, and guests rely on this check.
+            run.world.add_standing();
+        }
         let outcome = run.transact(tx).map_err(|error| match error {
             Error::Refused(refusal) => ReplayError::Refused(refusal),
             Error::Missing(keys) => ReplayError::Missing(keys),
@@ -111,7 +115,7 @@ impl Machine {
         possible(!entry.calls.is_empty(), "no call enters this chain")?;
         possible(entry.context.declared.contains(chain), "this chain is not declared")?;
         let mut run = self.start(env, state, entry.context, env.base_fee);
-        run.world.chain = chain;
+        (run.world.chain, run.world.knows_standing) = (chain, true);
         run.script = Some(Script { rest: &entry.calls, error: None });
         let played = run.play(Absence { until: None, depth: 0, gas: TX_GAS_CAP });
         if run.world.source.is_guessing() {

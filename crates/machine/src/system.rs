@@ -9,7 +9,7 @@ use crate::{
 };
 use alloy_primitives::{Address, Bytes, U256};
 use alloy_sol_types::{Revert, SolCall, SolError, SolValue};
-use flotilla_protocol::{CallKind, CallRequest, Chain};
+use flotilla_protocol::{CallKind, CallRequest, Chain, Rules};
 use revm::interpreter::CallInput;
 use std::ops::Range;
 
@@ -67,7 +67,11 @@ impl Run<'_> {
             let function = self.with_input(&message.input, |input| {
                 let allowed = message.depth == 0 || !Function::is_run(input);
                 meter.require(allowed, "flotilla: run must be the transaction's target")?;
-                Function::decode(input).ok_or_else(|| meter.revert(Revert::from("flotilla: bad calldata")))
+                let rules = self.world.env.rules;
+                let allowed = message.depth == 0 || !Function::is_declare(rules, input);
+                meter.require(allowed, "flotilla: declare must be the transaction's target")?;
+                Function::decode(rules, input)
+                    .ok_or_else(|| meter.revert(Revert::from("flotilla: bad calldata")))
             })?;
             let payable = matches!(function, Function::CallOn(_));
             meter.require(payable || message.value.is_zero(), "flotilla: not payable")?;
@@ -81,6 +85,7 @@ impl Run<'_> {
                     self.look_up(meter, chain_id, target, true)
                 }
                 Function::RemoteOf(address) => self.remote_of(meter, address),
+                Function::Declare(chain_ids) => self.declare(meter, chain_ids),
             }
         })
     }
@@ -109,7 +114,7 @@ impl Run<'_> {
 
     fn run_legs(&mut self, meter: &mut Meter, message: &Message, legs: Vec<(Target, U256)>) -> Native {
         let mut results = Vec::with_capacity(legs.len());
-        for (leg, value) in legs {
+        for (index, (leg, value)) in legs.into_iter().enumerate() {
             let chain = self.known_chain(meter, leg.chain_id)?;
             let crossing = if chain == self.world.chain { 0 } else { gas::CROSSING };
             meter.pay(crossing + gas::data(self.world.env.rules, leg.data.len()))?;
@@ -119,10 +124,22 @@ impl Run<'_> {
                 Ok(output) => results.push(output),
                 // The failure may be a placeholder's doing, and later legs have keys of their own to find.
                 Err(_) if self.world.source.is_guessing() => {}
+                Err(exit) if exit.output.is_empty() && self.world.env.rules >= Rules::V2 => {
+                    let (index, chain_id) = (U256::from(index), U256::from(chain.id()));
+                    let output = IChains::LegFailed { index, chainId: chain_id }.abi_encode().into();
+                    return Err(Exit { output, ..exit });
+                }
                 Err(exit) => return Err(exit),
             }
         }
         Ok(IChains::runCall::abi_encode_returns(&results).into())
+    }
+
+    fn declare(&mut self, meter: &mut Meter, chain_ids: Vec<U256>) -> Native {
+        let chains = chain_ids.into_iter().map(|id| self.known_chain(meter, id)).collect::<Native<_>>()?;
+        meter.pay(gas::DECLARE)?;
+        self.world.set_standing(chains);
+        Ok(Bytes::new())
     }
 
     fn call_on(&mut self, meter: &mut Meter, message: &Message, target: Target, is_static: bool) -> Native {
@@ -133,7 +150,7 @@ impl Run<'_> {
     fn forward(&mut self, meter: &mut Meter, message: &Message, target: Target, is_static: bool) -> Native {
         let chain = self.known_chain(meter, target.chain_id)?;
         meter.require(chain != self.world.chain, "flotilla: call to own chain")?;
-        if !self.world.context.declared.contains(chain) {
+        if !self.world.declares(chain) {
             let revert = meter.revert(IChains::UndeclaredChain { chainId: target.chain_id });
             return Err(Exit { status: Status::Undeclared, ..revert });
         }

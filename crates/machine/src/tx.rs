@@ -33,7 +33,7 @@ pub(crate) struct InitialGas {
     pub floor: u64,
 }
 
-/// The chains that a transaction may touch.
+/// The chains that a transaction declares itself, without its signer's standing declaration.
 pub fn declared_chains(env: &Env, transaction: &Transaction) -> ChainSet {
     Tx::signed(env, transaction).declared(env)
 }
@@ -60,7 +60,7 @@ impl<'a> Tx<'a> {
     }
 
     pub fn context(&self, env: &Env) -> TxContext {
-        let gas_price = self.max_fee.min(self.max_priority_fee.saturating_add(self.base_fee.into()));
+        let gas_price = self.max_fee.min(env.tip(self.max_priority_fee).saturating_add(self.base_fee.into()));
         let Self { hash, signer, home, .. } = *self;
         TxContext { hash, signer, home, declared: self.declared(env), gas_price, success: false }
     }
@@ -72,7 +72,7 @@ impl<'a> Tx<'a> {
             item.storage_keys.iter().for_each(|key| declare((*key).into()));
         }
         if self.to == TxKind::Call(SYSTEM_ADDRESS)
-            && let Some(Function::Run(legs)) = Function::decode(self.input)
+            && let Some(Function::Run(legs)) = Function::decode(env.rules, self.input)
         {
             legs.iter().for_each(|(leg, _)| declare(leg.chain_id));
         }

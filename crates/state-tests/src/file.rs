@@ -149,6 +149,7 @@ impl Block {
             base_fee: self.current_base_fee.to(),
             gas_limit: self.current_gas_limit.to(),
             chain_id_base: 0,
+            always_tips: true,
             // The tests' convention.
             overridden_code: Default::default(),
             ancestor_hash: Arc::new(|_, number| keccak256(number.to_string())),

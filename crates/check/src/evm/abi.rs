@@ -15,6 +15,7 @@ pub enum Function {
     ProxyOf { chain_id: U256, target: Address },
     Open { chain_id: U256, target: Address },
     RemoteOf(Address),
+    Declare(Vec<U256>),
 }
 
 impl Function {
@@ -44,6 +45,11 @@ impl Function {
             IChains::proxyOfCall::SELECTOR => Self::ProxyOf { chain_id: ends()?.0, target: ends()?.1 },
             IChains::openCall::SELECTOR => Self::Open { chain_id: ends()?.0, target: ends()?.1 },
             IChains::remoteOfCall::SELECTOR => Self::RemoteOf(args.address(0)?),
+            IChains::declareCall::SELECTOR => {
+                let array = args.follow(0)?;
+                let (count, items) = (array.size(0)?, array.skip(32)?);
+                Self::Declare((0..count).map(|index| items.word(index)).collect::<Option<_>>()?)
+            }
             _ => return None,
         })
     }

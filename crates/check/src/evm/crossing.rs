@@ -72,7 +72,14 @@ impl Network {
     /// Steps 4 to 7, which are undone together if one fails.
     fn all_or_nothing(&mut self, frame: &mut Frame, crossing: &Crossing) -> Result<Bytes, Failure> {
         let snapshot = self.snapshot(self.declared);
-        self.on_far_chain(frame, crossing).inspect_err(|_| self.restore(snapshot))
+        match self.on_far_chain(frame, crossing).inspect_err(|_| self.restore(snapshot)) {
+            // It is the leg that has failed, and `run` goes on to name it.
+            Err(Failure::OutOfGas) if crossing.kind == CallKind::Leg => {
+                frame.gas.spend_all();
+                Err(Failure::Revert(Bytes::new()))
+            }
+            result => result,
+        }
     }
 
     fn on_far_chain(&mut self, frame: &mut Frame, crossing: &Crossing) -> Result<Bytes, Failure> {

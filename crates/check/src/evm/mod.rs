@@ -11,11 +11,12 @@ mod journal;
 mod system;
 
 use crate::state::ChainState;
-use alloy_consensus::Transaction as _;
+use alloy_consensus::{Transaction as _, TxType};
 use alloy_primitives::{Address, Bytes, U256};
 use chain::{ChainContext, ChainEvm, CoinFlow, Common, SharedJournal};
 use flotilla_protocol::{
-    Chain, ChainSet, Executed, Log, Params, Rules, SYSTEM_ADDRESS, SlotEnv, Transaction, TxContext, codec,
+    Chain, ChainSet, Executed, Key, Log, Params, Rules, SYSTEM_ADDRESS, SlotEnv, Transaction, TxContext,
+    codec,
 };
 use revm::{
     context::{
@@ -43,6 +44,8 @@ pub struct Network {
     // The rest describes the transaction under way.
     signer: Address,
     declared: ChainSet,
+    /// It leaves out the standing declaration unless that is needed.
+    recorded_declaration: ChainSet,
     /// Where `tx.origin` is the signer itself.
     origin_chain: Chain,
     /// The undeclared chain that it reached for, once it has.
@@ -78,6 +81,7 @@ impl Network {
             spare_frames: Vec::new(),
             signer: Address::ZERO,
             declared: ChainSet::EMPTY,
+            recorded_declaration: ChainSet::EMPTY,
             origin_chain: Chain::new(1).expect("there is a chain 1"),
             undeclared: None,
         }
@@ -90,13 +94,14 @@ impl Network {
     /// Applies a transaction whose home is in this network. One that is invalid changes nothing.
     pub fn execute(&mut self, transaction: &Transaction) -> Result<Outcome, String> {
         let Transaction { hash, signer, home, .. } = *transaction;
-        let (declared, coinbase) = (self.declaration(transaction), self.params.coinbase);
-        let gas_price = transaction.envelope.effective_gas_price(Some(self.params.base_fee));
+        self.recorded_declaration = self.declaration(transaction);
+        let declared = self.recorded_declaration.union(self.standing_declaration(home, signer));
+        let (tx, coinbase) = (tx_env(self.rules, transaction), self.params.coinbase);
+        let gas_price = revm::context::Transaction::effective_gas_price(&tx, self.params.base_fee.into());
         (self.signer, self.declared, self.origin_chain, self.undeclared) = (signer, declared, home, None);
         for chain in declared.iter() {
             let context = self.context(chain);
-            context.tx =
-                if chain == home { tx_env(transaction) } else { TxEnv { gas_price, ..TxEnv::default() } };
+            context.tx = if chain == home { tx.clone() } else { TxEnv { gas_price, ..TxEnv::default() } };
             context.journaled_state.warm_coinbase_account(coinbase);
         }
 
@@ -123,7 +128,14 @@ impl Network {
         let (success, gas_used) = (result.is_success(), result.tx_gas_used());
         let fee = U256::from(gas_used) * U256::from(self.params.base_fee);
         let executed = Executed {
-            context: TxContext { hash, signer, home, declared, gas_price, success },
+            context: TxContext {
+                hash,
+                signer,
+                home,
+                declared: self.recorded_declaration,
+                gas_price,
+                success,
+            },
             gas_used,
             output: self.recorded(result.into_output().unwrap_or_default()),
             logs,
@@ -176,6 +188,15 @@ impl Network {
         ids.into_iter().filter_map(|id| self.chain_of(id)).chain([*home]).collect()
     }
 
+    fn standing_declaration(&mut self, home: Chain, signer: Address) -> ChainSet {
+        if self.rules == Rules::V1 {
+            return ChainSet::EMPTY;
+        }
+        let key = Key::Storage(SYSTEM_ADDRESS, signer.into_word().into());
+        let word = self.context(home).journaled_state.database.state.get(key).as_word();
+        self.params.all_chains().iter().filter(|chain| word.bit(chain.index())).collect()
+    }
+
     fn chain_of(&self, id: U256) -> Option<Chain> {
         Chain::from_word(id).filter(|chain| chain.index() < self.chains.len())
     }
@@ -185,14 +206,19 @@ impl Network {
     }
 }
 
-fn tx_env(Transaction { envelope, signer, .. }: &Transaction) -> TxEnv {
+fn tx_env(rules: Rules, Transaction { envelope, signer, .. }: &Transaction) -> TxEnv {
     let authorizations = envelope.authorization_list().unwrap_or_default();
+    let (mut tx_type, mut tip) = (envelope.tx_type(), envelope.max_priority_fee_per_gas());
+    // From version 2 a valid transaction pays as if it had offered no tip, whatever its type.
+    if rules >= Rules::V2 && tip.is_none_or(|tip| tip <= envelope.max_fee_per_gas()) {
+        (tx_type, tip) = (if envelope.is_eip7702() { tx_type } else { TxType::Eip1559 }, Some(0));
+    }
     TxEnv {
-        tx_type: envelope.tx_type() as u8,
+        tx_type: tx_type as u8,
         caller: *signer,
         gas_limit: envelope.gas_limit(),
         gas_price: envelope.max_fee_per_gas(),
-        gas_priority_fee: envelope.max_priority_fee_per_gas(),
+        gas_priority_fee: tip,
         kind: envelope.kind(),
         value: envelope.value(),
         data: envelope.input().clone(),

@@ -8,7 +8,7 @@ use super::{
 };
 use alloy_primitives::{Address, Bytes, U256};
 use alloy_sol_types::{Revert, SolCall, SolError, SolValue};
-use flotilla_protocol::{CallKind, Chain, SYSTEM_ADDRESS, genesis::SYSTEM_CODE};
+use flotilla_protocol::{CallKind, Chain, Rules, SYSTEM_ADDRESS, genesis::SYSTEM_CODE};
 use revm::{
     context::JournalTr,
     interpreter::{CallInputs, CallOutcome, CallScheme, Gas, InstructionResult, InterpreterResult},
@@ -16,6 +16,7 @@ use revm::{
 };
 
 const LOOKUP_GAS: u64 = 100;
+const DECLARE_GAS: u64 = 22_100;
 
 pub enum Native {
     System,
@@ -101,6 +102,7 @@ impl Network {
             return Err(Failure::Revert(Bytes::new()));
         }
         let kind = if call.is_static { CallKind::Static } else { CallKind::Call };
+        let is_declare = input.starts_with(&IChains::declareCall::SELECTOR);
         let function = match native {
             Native::Delegated => return refuse("cannot delegate"),
             Native::Proxy { chain_id, target: to } => {
@@ -109,6 +111,10 @@ impl Network {
             }
             Native::System if frame.depth > 0 && input.starts_with(&IChains::runCall::SELECTOR) => {
                 return refuse("run must be the transaction's target");
+            }
+            Native::System if is_declare && self.rules == Rules::V1 => return refuse("bad calldata"),
+            Native::System if is_declare && frame.depth > 0 => {
+                return refuse("declare must be the transaction's target");
             }
             Native::System => Function::decode(&input).map_or_else(|| refuse("bad calldata"), Ok)?,
         };
@@ -121,6 +127,7 @@ impl Network {
             _ if !value.is_zero() => refuse("not payable"),
             Function::ReadOn { chain_id, to, data } => forward(chain_id, CallKind::Static, to, data),
             Function::Run(legs) => self.run_legs(frame, legs),
+            Function::Declare(chain_ids) => self.declare(frame, chain_ids),
             Function::Open { .. } if call.is_static => refuse("open in a static call"),
             Function::Open { chain_id, target } => self.open(frame, chain_id, target),
             Function::ProxyOf { chain_id, target } => {
@@ -139,13 +146,30 @@ impl Network {
 
     fn run_legs(&mut self, frame: &mut Frame, legs: Vec<IChains::Leg>) -> Result<Vec<u8>, Failure> {
         let mut results = Vec::new();
-        for IChains::Leg { chainId, to, value, data } in legs {
+        for (index, IChains::Leg { chainId, to, value, data }) in legs.into_iter().enumerate() {
             let far = self.known_chain(chainId)?;
             self.origin_chain = far;
             let leg = Crossing { far, kind: CallKind::Leg, caller: self.signer, to, value, input: data };
-            results.push(self.cross(frame, leg)?);
+            results.push(match self.cross(frame, leg) {
+                Err(Failure::Revert(data)) if data.is_empty() && self.rules >= Rules::V2 => {
+                    let named = IChains::LegFailed { index: U256::from(index), chainId };
+                    return Err(Failure::Revert(named.abi_encode().into()));
+                }
+                result => result?,
+            });
         }
         Ok((results,).abi_encode_params())
+    }
+
+    fn declare(&mut self, frame: &mut Frame, chain_ids: Vec<U256>) -> Result<Vec<u8>, Failure> {
+        let mut word = U256::ZERO;
+        for id in chain_ids {
+            word.set_bit(self.known_chain(id)?.index(), true);
+        }
+        frame.pay(DECLARE_GAS)?;
+        let slot = self.signer.into_word().into();
+        let Ok(_) = self.context(frame.chain).journaled_state.sstore(SYSTEM_ADDRESS, slot, word);
+        Ok(Vec::new())
     }
 
     fn open(&mut self, frame: &mut Frame, chain_id: U256, target: Address) -> Result<Vec<u8>, Failure> {
@@ -170,7 +194,11 @@ impl Network {
 
     /// The chain that a crossing from `near` may go to.
     fn far_chain(&mut self, near: Chain, id: U256) -> Result<Chain, Failure> {
-        match self.known_chain(id)? {
+        let far = self.known_chain(id)?;
+        if far != near && !self.recorded_declaration.contains(far) {
+            self.recorded_declaration = self.declared;
+        }
+        match far {
             far if far == near => refuse("call to own chain"),
             far if self.declared.contains(far) => Ok(far),
             far => {

@@ -8,8 +8,9 @@ use alloy_consensus::{TxEip1559, TxEip7702};
 use alloy_eips::eip2930::{AccessList, AccessListItem};
 use alloy_primitives::{Bytes, TxKind, U256};
 use alloy_sol_types::{Revert, SolCall, SolError};
+use flotilla_machine::{Env, declared_chains};
 use flotilla_protocol::{
-    CallOutcome, ChainSet, Executed, Rules, SYSTEM_ADDRESS, Transaction,
+    CallOutcome, ChainSet, Executed, Params, RecordHeader, Rules, SYSTEM_ADDRESS, Transaction,
     genesis::{Genesis, GenesisAccount},
 };
 use rand::{SeedableRng, rngs::StdRng};
@@ -44,6 +45,9 @@ const RULES: &[&str] = &[
     "UndeclaredChain",
     "flotilla: cannot delegate",
     "flotilla: run must be the transaction's target",
+    "flotilla: declare must be the transaction's target",
+    "a standing declaration that is used",
+    "LegFailed",
     "flotilla: bad calldata",
     "flotilla: not payable",
     "flotilla: open in a static call",
@@ -104,8 +108,17 @@ fn compare_under(rules: Rules, seed: u64) -> BTreeSet<String> {
     for _ in 0..4 {
         for _ in 0..5 {
             let signers: Vec<_> = (0..SIGNERS as u8).map(Signer).collect();
-            let frame = signers.iter().map(|&signer| transaction(&mut dice, &network, signer)).collect();
-            network.frame(frame).iter().for_each(|executed| note_rules(executed, &mut reached));
+            let frame: Vec<_> =
+                signers.iter().map(|&signer| transaction(&mut dice, &network, signer)).collect();
+            let env = network_env(rules);
+            let own: Vec<_> = frame.iter().map(|sent| (sent.hash, declared_chains(&env, sent))).collect();
+            for executed in network.frame(frame) {
+                note_rules(&executed, &mut reached);
+                let beyond = |own| !executed.touched().difference(own).is_empty();
+                if own.iter().any(|&(hash, own)| hash == executed.context.hash && beyond(own)) {
+                    reached.insert("a standing declaration that is used".into());
+                }
+            }
         }
         network.seal();
     }
@@ -113,6 +126,11 @@ fn compare_under(rules: Rules, seed: u64) -> BTreeSet<String> {
     assert!(findings.found.is_empty(), "seed {seed}: {findings}");
     assert!(findings.compared["transactions"] > 40, "seed {seed}: {findings}");
     reached
+}
+
+fn network_env(rules: Rules) -> Env {
+    let params = Params { chains: CHAINS, rules, ..Params::default() };
+    Env::new(&params, &RecordHeader::genesis(&params).env)
 }
 
 fn genesis(dice: &mut Dice) -> Genesis {
@@ -143,6 +161,10 @@ fn transaction(dice: &mut Dice, network: &Network, signer: Signer) -> Transactio
     (fields.to, fields.input) = match dice.below(10) {
         0 => (TxKind::Create, dice.program(true)),
         1..4 => (SYSTEM_ADDRESS.into(), dice.legs().into()),
+        4 if dice.one_in(2) => {
+            let standing = vec![dice.chain_id(), dice.chain_id()];
+            (SYSTEM_ADDRESS.into(), IChains::declareCall::new((standing,)).abi_encode().into())
+        }
         _ => (target.into(), dice.input_for(target)),
     };
     let all = (1..=CHAINS).map(|number| U256::from(chain(number).id()));
@@ -181,6 +203,7 @@ fn note_rules(executed: &Executed, reached: &mut BTreeSet<String>) {
         reached.extend(IChains::UnknownChain::abi_decode(output).map(|_| "UnknownChain".into()));
         reached.extend(IChains::UndeclaredChain::abi_decode(output).map(|_| "UndeclaredChain".into()));
     }
+    reached.extend(IChains::LegFailed::abi_decode(&executed.output).map(|_| "LegFailed".into()));
     reached.extend((executed.output.len() == 1024).then(|| "an output that is abridged".into()));
     for call in &executed.journal {
         let (request, response) = (&call.request, &call.response);

@@ -136,13 +136,14 @@ impl Dice {
 
     fn system_input(&mut self) -> Bytes {
         let (id, to) = (self.chain_id(), self.address());
-        let input = match self.below(20) {
+        let input = match self.below(22) {
             0..10 => IChains::callOnCall::new((id, to, self.input_for(to))).abi_encode(),
             10..13 => IChains::readOnCall::new((id, to, self.input_for(to))).abi_encode(),
             13..16 => IChains::openCall::new((id, to)).abi_encode(),
             16 => IChains::proxyOfCall::new((id, to)).abi_encode(),
             17 | 18 => IChains::remoteOfCall::new((to,)).abi_encode(),
-            _ => IChains::runCall { legs: Vec::new() }.abi_encode(),
+            19 => IChains::runCall { legs: Vec::new() }.abi_encode(),
+            _ => IChains::declareCall::new((vec![id, self.chain_id()],)).abi_encode(),
         };
         self.damage(input).into()
     }

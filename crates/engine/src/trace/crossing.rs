@@ -10,7 +10,7 @@ use crate::program::{Byte, COSTS, Input, Pure, Reg, RequestShape, Template};
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::{SolCall, SolError};
 use flotilla_machine::{IChains, gas, proxy};
-use flotilla_protocol::{CHAIN_ID_BASE, CallKind, CallOutcome, Chain};
+use flotilla_protocol::{CHAIN_ID_BASE, CallKind, CallOutcome, Chain, Rules};
 use std::array;
 
 struct Target<'a> {
@@ -73,7 +73,7 @@ impl Tracer<'_> {
         let legs = (0..count).map(decode).collect::<Result<Vec<_>, _>>()?;
         let mut meter = Meter::new(message.gas);
         let (mut heads, mut tails) = (Vec::new(), Vec::new());
-        for (mut leg, value) in legs {
+        for (index, (mut leg, value)) in legs.into_iter().enumerate() {
             self.count_step()?;
             let is_local = self.same(leg.chain, message.chain);
             if is_local {
@@ -88,7 +88,12 @@ impl Tracer<'_> {
                 if is_local { self.arrive(&request, leg.data)? } else { self.cross(request, leg.data)? };
             meter.absorb(&mut self.graph, &ending.meter);
             if ending.outcome != CallOutcome::Success {
-                return self.end(ending.outcome, ending.output, meter);
+                let mut output = ending.output;
+                if output.is_empty() && self.facts.env.rules >= Rules::V2 {
+                    let selector = IChains::LegFailed::SELECTOR.map(Byte::Const);
+                    output = [&selector[..], &size(index), &self.graph.node(leg.chain).bytes].concat();
+                }
+                return self.end(ending.outcome, output, meter);
             }
             heads.extend(size(32 * count + tails.len()));
             tails.extend(encode_bytes(&ending.output));
@@ -110,6 +115,9 @@ impl Tracer<'_> {
         let declared = self.input(Input::Declared);
         if !self.is_member(target.chain, declared) {
             self.require_known(target.chain)?;
+            if self.facts.env.rules >= Rules::V2 && self.has_standing_declaration()? {
+                return Err(Unsupported::Native);
+            }
             let selector = IChains::UndeclaredChain::SELECTOR.map(Byte::Const);
             let output = [&selector[..], &self.graph.node(target.chain).bytes].concat();
             return self.end(CallOutcome::Undeclared, output, meter);

@@ -242,6 +242,17 @@ impl Tracer<'_> {
         Ok((0..).zip(&self.accessed).filter_map(write).chain(opened).collect())
     }
 
+    /// Guards whether the signer has a standing declaration.
+    pub(super) fn has_standing_declaration(&mut self) -> Result<bool, Unsupported> {
+        let (chain, signer) = (self.input(Input::Home), self.input(Input::Signer));
+        let address = self.graph.constant(flotilla_protocol::SYSTEM_ADDRESS.into_word().into());
+        self.account(chain, address)?;
+        let slot =
+            self.access(Access { chain, address, slot: Some(signer), with_code: false, code_bytes: 0 })?;
+        let word = self.current(slot);
+        Ok(self.graph.truth(word))
+    }
+
     fn original(&mut self, id: AccessId) -> Reg {
         let value = self.observe(id, self.accessed[usize::from(id)].field());
         if id != SIGNER {

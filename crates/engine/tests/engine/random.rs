@@ -85,6 +85,10 @@ impl Random {
         let home = self.pick(&CHAINS);
         let mut tx = match self.0.random_range(0..10) {
             0 => call(home, self.account(), Vec::new()),
+            1 | 2 if self.0.random_bool(0.05) => {
+                let standing = (0..self.0.random_range(0..3)).map(|_| self.chain_id()).collect();
+                call(home, SYSTEM_ADDRESS, IChains::declareCall::new((standing,)).abi_encode())
+            }
             1 | 2 => {
                 let legs = (0..self.0.random_range(1..3)).map(|_| self.leg()).collect();
                 call(home, SYSTEM_ADDRESS, IChains::runCall { legs }.abi_encode())

@@ -121,7 +121,7 @@ fn unsigned(chain: Chain, request: TransactionRequest, base_fee: u64) -> Result<
         return invalid("transaction type not supported".into());
     }
     let tip = request.gas_price.or(request.max_priority_fee_per_gas).unwrap_or(0);
-    // A tip with no cap is paid in full.
+    // A tip with no cap is within its cap.
     let uncapped = if tip > 0 { tip.saturating_add(base_fee.into()) } else { 0 };
     Ok(Unsigned {
         chain,

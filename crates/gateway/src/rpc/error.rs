@@ -162,6 +162,8 @@ pub fn revert_reason(output: &[u8]) -> Option<String> {
         Some(format!("chain {chainId} is not declared: eth_createAccessList gives the declaration"))
     } else if let Ok(IChains::UnknownChain { chainId }) = SolError::abi_decode(output) {
         Some(format!("no chain has the id {chainId}"))
+    } else if let Ok(IChains::LegFailed { index, chainId }) = SolError::abi_decode(output) {
+        Some(format!("leg {index}, on chain {chainId}, failed with no reason"))
     } else {
         None
     }

@@ -174,3 +174,20 @@ fn the_tip_is_a_delta_that_the_next_transaction_sees() {
         overlay.into_changes()[&A].writes.iter().find(|(key, _)| *key == coinbase).cloned().unwrap();
     assert_eq!(paid.as_account().balance, (21_000 + outcome.executed.gas_used) * TIP);
 }
+
+#[test]
+fn a_tip_is_charged_only_under_version_1() {
+    use flotilla_protocol::Rules;
+    for (rules, price) in [(Rules::V1, BASE_FEE + TIP), (Rules::V2, BASE_FEE)] {
+        let mut network = Network::new();
+        (network.env.rules, network.env.always_tips) = (rules, false);
+        network.deploy(A, X, asm().ops(&[GASPRICE]).finish(RETURN));
+        let executed = network.call(X, &[], &[]);
+        assert_eq!(
+            (executed.context.gas_price, U256::from_be_slice(&executed.output)),
+            (price.into(), U256::from(price))
+        );
+        assert_eq!(network.balance(A, USER), FUNDS - executed.gas_used * price);
+        assert_eq!(network.balance(A, network.env.coinbase), executed.gas_used * (price - BASE_FEE));
+    }
+}

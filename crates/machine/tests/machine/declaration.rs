@@ -3,9 +3,9 @@
 use crate::{asm::*, network::*};
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{B256, U256};
-use alloy_sol_types::SolError;
-use flotilla_machine::{IChains, declared_chains, proxy_of};
-use flotilla_protocol::{CallOutcome, Chain, ChainSet, SYSTEM_ADDRESS};
+use alloy_sol_types::{SolCall, SolError};
+use flotilla_machine::{IChains, ReplayError, declared_chains, proxy_of};
+use flotilla_protocol::{CallOutcome, Chain, ChainSet, Key, Rules, SYSTEM_ADDRESS};
 
 fn undeclared(chain: Chain) -> Vec<u8> {
     IChains::UndeclaredChain { chainId: U256::from(chain.id()) }.abi_encode()
@@ -62,4 +62,68 @@ fn it_pays_for_the_gas_used_so_far_whatever_the_limit() {
     assert_eq!(small.gas_used, large.gas_used);
     assert!((23_600..23_800).contains(&small.gas_used), "intrinsic gas, one cold call and a few opcodes");
     assert_eq!(network.balance(A, USER), FUNDS - 2 * small.gas_used * (BASE_FEE + TIP));
+}
+
+fn standing(chains: &[Chain]) -> Vec<u8> {
+    IChains::declareCall { chainIds: chains.iter().map(|chain| U256::from(chain.id())).collect() }
+        .abi_encode()
+}
+
+/// X at home calls Y on B, which calls Z on C.
+fn relay() -> Network {
+    let mut network = Network::new();
+    network.deploy(A, X, asm().call_on(B, Y));
+    network.deploy(B, Y, asm().call_on(C, Z));
+    network
+}
+
+#[test]
+fn a_standing_declaration_holds_on_its_home_chain_until_it_is_replaced() {
+    let mut network = relay();
+    assert!(network.call(SYSTEM_ADDRESS, &standing(&[B, C]), &[]).context.success);
+    for listed in [&[][..], &[B]] {
+        assert_eq!(network.call(X, &[], listed).touched(), ChainSet::from_iter([A, B, C]));
+    }
+    assert_eq!(network.send(network.tx(B, Y, &[], &[])).output, undeclared(C));
+
+    network.call(SYSTEM_ADDRESS, &standing(&[B]), &[]);
+    assert_eq!(network.call(X, &[], &[]).output, undeclared(C));
+    network.call(SYSTEM_ADDRESS, &standing(&[]), &[]);
+    assert_eq!(network.call(X, &[], &[]).output, undeclared(B));
+}
+
+#[test]
+fn a_transaction_that_declares_its_own_chains_does_not_read_the_standing_declaration() {
+    let mut network = relay();
+    let outcome = network.include(&sign(network.tx(A, X, &[], &[B, C])));
+    assert!(!outcome.access.touches.iter().any(|touch| matches!(touch.key, Key::Storage(SYSTEM_ADDRESS, _))));
+}
+
+#[test]
+fn the_home_chain_rejects_a_false_claim_about_the_standing_declaration() {
+    for (claimed, real) in [(&[C][..], &[][..]), (&[], &[C])] {
+        let [mut liar, mut honest] = [claimed, real].map(|chains| {
+            let mut network = relay();
+            network.call(SYSTEM_ADDRESS, &standing(chains), &[]);
+            network
+        });
+        let transaction = sign(liar.tx(A, X, &[], &[B]));
+        let entries = entries(&transaction, &liar.execute(&transaction).unwrap().executed);
+        let verdict = honest.verify(&transaction, &entries);
+        assert!(matches!(verdict, Err(Rejection::Replay(A, ReplayError::Differs("context or status")))));
+    }
+}
+
+#[test]
+fn only_the_transaction_itself_can_declare_and_only_from_version_2() {
+    let mut network = Network::new();
+    network.deploy(A, X, asm().call(SYSTEM_ADDRESS, &standing(&[B])).pass_on());
+    assert_eq!(
+        network.call(X, &[], &[]).output,
+        reason("flotilla: declare must be the transaction's target")
+    );
+    let unknown = IChains::UnknownChain { chainId: U256::from(UNKNOWN.id()) }.abi_encode();
+    assert_eq!(network.call(SYSTEM_ADDRESS, &standing(&[B, UNKNOWN]), &[]).output, unknown);
+    network.env.rules = Rules::V1;
+    assert_eq!(network.call(SYSTEM_ADDRESS, &standing(&[B]), &[]).output, reason("flotilla: bad calldata"));
 }

@@ -48,9 +48,10 @@ fn a_failing_last_leg_reverts_them_all() {
     network.deploy(B, X, asm().set(0, 1).log(1));
     network.deploy(C, X, asm().push(42).finish(REVERT));
     let unknown = IChains::UnknownChain { chainId: U256::from(UNKNOWN.id()) }.abi_encode();
+    let unnamed = IChains::LegFailed { index: U256::from(2), chainId: U256::from(C.id()) };
     for (last, output) in [
         ((C, X, 0, &[][..]), 42.abi_encode()),
-        ((C, Y, FUNDS + 1, &[]), vec![]),
+        ((C, Y, FUNDS + 1, &[]), unnamed.abi_encode()),
         ((UNKNOWN, Y, 0, &[]), unknown),
     ] {
         let before = network.balance(A, USER);

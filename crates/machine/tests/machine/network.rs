@@ -93,6 +93,8 @@ impl Network {
         };
         let mut network =
             Self { env: Env::new(&params, &slot), state: MemoryState::default(), machine: Machine::new() };
+        // Tests compare with revm, and cover the tips of version 1.
+        network.env.always_tips = true;
         for chain in params.all_chains().iter() {
             Genesis::default()
                 .state(chain)

@@ -123,7 +123,7 @@ proptest! {
             input[4 + 32 * index..][..32].copy_from_slice(&word.abi_encode());
         }
         input.truncate(length);
-        let decoded = Function::decode(&input);
+        let decoded = Function::decode(flotilla_protocol::Rules::NEWEST, &input);
         if let Some(Function::Run(legs)) = &decoded {
             prop_assert!(legs.iter().all(|(leg, _)| leg.data.end <= input.len()));
         }
