@@ -130,7 +130,7 @@ impl Driver {
                     let intake = self.intake.clone();
                     self.runner.runtime.spawn_blocking(move || intake.refuse(epoch, through, refusals));
                 }
-                Effect::Allow(allowances) => self.intake.allow(allowances),
+                Effect::Report(pressure) => self.intake.report(pressure),
                 Effect::Free(transactions) => {
                     self.garbage.push(transactions);
                     if self.garbage.len() >= GARBAGE_LISTS {

@@ -1,7 +1,7 @@
 //! What the sequencer asks of the world.
 
 use crate::{outbox::StepId, pending::Pending, redo::RedoStart};
-use flotilla_protocol::{Batch, Epoch, LogIndex, Refusal, Slot, Tip, rpc::builder::Allowances};
+use flotilla_protocol::{Batch, Epoch, LogIndex, Refusal, Slot, Tip, rpc::builder::Pressure};
 use flotilla_view::ChainKey;
 use std::ops::RangeInclusive;
 
@@ -20,8 +20,8 @@ pub enum Effect {
         through: LogIndex,
         refusals: Vec<(Pending, Refusal)>,
     },
-    /// Tell gateways how much they may take in.
-    Allow(Allowances),
+    /// Tell gateways.
+    Report(Pressure),
     /// Freeing this is work that the execution thread can do without.
     Free(Box<dyn Send>),
 }

@@ -1,6 +1,7 @@
 //! What a builder knows whether or not it is building: the committed tip, and a warm view. No I/O.
 
 use crate::{clock::Clock, cold::ColdKeys, redo::RUN_AHEAD};
+use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
     Chain, Changes, Event, FrameHeader, LogIndex, Params, RecordHeader, Redo, SlotEnv, Tip,
 };
@@ -15,6 +16,7 @@ pub struct Head {
     /// Runs ahead of `tip` by the frames and seals that this builder has issued.
     pub view: View,
     pub cold: ColdKeys,
+    pub pace: Pace,
     /// As committed.
     pub tip: Tip,
     /// When the tip's slot was seen to open.
@@ -41,6 +43,7 @@ impl Head {
             params,
             view,
             cold,
+            pace: Pace::new(Tuning::default()),
             tip,
             opened: now,
             clock: Clock { time: Duration::ZERO, read_at: now },
@@ -76,8 +79,12 @@ impl Head {
                 (self.redo, self.redo_cursor) = (redo.clone(), *redo_cursor)
             }
             Event::Frame(frame) => self.extend(&frame.header),
-            Event::Sealed { next, .. } => self.open(next, now),
-            Event::Epoch(_) | Event::Heartbeat | Event::Verified { .. } | Event::Final { .. } => return,
+            Event::Sealed { record, next } => {
+                self.pace.sealed(record.slot(), record.gas_used(), now);
+                self.open(next, now);
+            }
+            Event::Verified { slot, .. } => return self.pace.verified(*slot, now),
+            Event::Epoch(_) | Event::Heartbeat | Event::Final { .. } => return,
         }
         self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
         if !was_redoing {
@@ -99,6 +106,7 @@ impl Head {
     }
 
     fn branch(&mut self, env: &SlotEnv, redo: Option<&Arc<Redo>>, now: Instant) {
+        self.pace.forked(env.slot.saturating_sub(1));
         self.open(env, now);
         (self.redo, self.redo_cursor) = (redo.cloned(), 0);
     }

@@ -1,7 +1,6 @@
-//! The gateways' end of the builder: batches in, in order and once each, and refusals and allowances out.
+//! The gateways' end of the builder: batches in, in order and once each, and refusals and reports out.
 
 use crate::{
-    admission::Shares,
     pending::{Pending, Session},
     sequencer::Input,
     trial::{Docket, Summons},
@@ -9,7 +8,7 @@ use crate::{
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
     Epoch, LogIndex, Refusal, Transaction,
-    rpc::builder::{Allowances, AskAllowances, Greet, NotBuilding, Refusals, Refused, Submission, Submit},
+    rpc::builder::{AwaitPressure, Greet, NotBuilding, Pressure, Refusals, Refused, Submission, Submit},
 };
 use foldhash::{HashMap, HashSet};
 use futures::future::OptionFuture;
@@ -30,7 +29,7 @@ const EPOCH_WAIT: Duration = Duration::from_millis(200);
 /// How long a new epoch's first batches wait for every gateway to name its suspects. It adds to a takeover only while a
 /// gateway is down or behind.
 const GREETING_WAIT: Duration = Duration::from_millis(300);
-/// How long a request waits for its turn, for refusals or for allowances.
+/// How long a request waits for its turn, for refusals or for a report.
 const LONG_POLL: Duration = Duration::from_secs(1);
 /// A batch up to this size is decoded where it arrives, which is quicker than handing it to a thread.
 const INLINE_DECODE: usize = 128;
@@ -61,9 +60,8 @@ struct Desk {
     opened: tokio::time::Instant,
     greeted: watch::Sender<HashSet<Session>>,
     lines: Mutex<HashMap<Session, (Arc<Line>, Instant)>>,
-    /// With their edition.
-    allowances: watch::Sender<(u64, Allowances)>,
-    shares: Mutex<Shares>,
+    /// With its edition.
+    pressure: watch::Sender<(u64, Pressure)>,
 }
 
 #[derive(Default)]
@@ -91,8 +89,7 @@ impl Intake {
             opened: tokio::time::Instant::now(),
             greeted: watch::Sender::default(),
             lines: Mutex::default(),
-            allowances: watch::Sender::default(),
-            shares: Mutex::default(),
+            pressure: watch::Sender::default(),
         };
         self.desk.send_replace(epoch.map(desk).map(Arc::new));
     }
@@ -187,22 +184,15 @@ impl Intake {
         by_session.into_iter().for_each(|(session, refusals)| desk.line(session).post(through, refusals));
     }
 
-    pub async fn allowances(&self, request: AskAllowances) -> Result<(u64, Allowances), NotBuilding> {
-        let desk = self.desk(request.epoch).await?;
-        let mut allowances = desk.allowances.subscribe();
-        if !request.pressed.is_empty() {
-            desk.shares.lock().press(request.session, &request.pressed, Instant::now());
-            // If this is lost, the gateway's next request says the same.
-            _ = self.sequencer.try_send(Input::Pressed(request.pressed));
-        }
-        _ = timeout(LONG_POLL, allowances.wait_for(|(edition, _)| *edition > request.seen)).await;
-        let (edition, whole) = allowances.borrow().clone();
-        Ok((edition, desk.shares.lock().divide(whole, Instant::now())))
+    pub async fn pressure(&self, request: AwaitPressure) -> Result<(u64, Pressure), NotBuilding> {
+        let mut pressure = self.desk(request.epoch).await?.pressure.subscribe();
+        _ = timeout(LONG_POLL, pressure.wait_for(|(edition, _)| *edition > request.seen)).await;
+        Ok(pressure.borrow().clone())
     }
 
-    pub fn allow(&self, allowances: Allowances) {
+    pub fn report(&self, pressure: Pressure) {
         if let Some(desk) = &*self.desk.borrow() {
-            desk.allowances.send_modify(|given| *given = (given.0 + 1, allowances));
+            desk.pressure.send_modify(|given| *given = (given.0 + 1, pressure));
         }
     }
 
@@ -250,11 +240,13 @@ impl Line {
 fn decode(submissions: Vec<Submission>, session: Session) -> (Vec<Pending>, Vec<(TxHash, Refusal)>) {
     let arrived = Instant::now();
     let (mut decoded, mut malformed) = (Vec::with_capacity(submissions.len()), Vec::new());
-    for Submission { raw, signer, hash, lane } in submissions {
+    for Submission { raw, signer, hash, lane, waited_ms } in submissions {
         match Transaction::with_signer_and_hash(raw, signer, hash) {
             Ok(transaction) => {
                 let mut pending = Pending::new(Arc::new(transaction), session, arrived);
                 pending.lane = lane;
+                pending.since =
+                    waited_ms.and_then(|ms| arrived.checked_sub(Duration::from_millis(ms.into())));
                 decoded.push(pending);
             }
             Err(refusal) => malformed.push((hash, refusal)),
@@ -280,6 +272,7 @@ mod tests {
                 signer: it.signer,
                 hash: it.hash,
                 lane: Default::default(),
+                waited_ms: None,
             })
             .into();
         let early = async {

@@ -63,7 +63,7 @@ use flotilla_log::LogClient;
 use flotilla_net::{Node, Router, ServeError};
 use flotilla_protocol::{
     cluster::Role,
-    rpc::builder::{AskAllowances, Greet, Misbehave, Refusals, Submit},
+    rpc::builder::{AwaitPressure, Greet, Misbehave, Refusals, Submit},
 };
 use flotilla_view::Shards;
 use futures::StreamExt;
@@ -191,15 +191,15 @@ const STACK_BYTES: usize = 64 << 20;
 
 fn router(intake: &Arc<Intake>, faults: &Arc<Faults>, fault_injection: bool) -> Router {
     let (submissions, refusals, faults) = (intake.clone(), intake.clone(), faults.clone());
-    let (greetings, allowances) = (intake.clone(), intake.clone());
+    let (greetings, pressure) = (intake.clone(), intake.clone());
     Router::new()
         .route_role(Role::Gateway, move |_, request: Greet| {
             let intake = greetings.clone();
             async move { intake.greet(request).await }
         })
-        .route_role(Role::Gateway, move |_, request: AskAllowances| {
-            let intake = allowances.clone();
-            async move { intake.allowances(request).await }
+        .route_role(Role::Gateway, move |_, request: AwaitPressure| {
+            let intake = pressure.clone();
+            async move { intake.pressure(request).await }
         })
         .route_role(Role::Gateway, move |_, request: Submit| {
             let intake = submissions.clone();

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use std::{
     collections::{VecDeque, hash_map::Entry},
     sync::{Arc, OnceLock},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 /// A frame's hash, or the seed of the slot that a seal opens. The publisher sets it before it appends.
@@ -28,6 +28,7 @@ pub struct Outbox {
     steps: VecDeque<Step>,
     /// How many steps the log has confirmed.
     confirmed: u64,
+    confirmed_at: Option<Instant>,
     /// One for each transaction, with the number of steps that must be confirmed first.
     refusals: HashMap<TxHash, (u64, Pending, Refusal)>,
     /// Their order. A place whose refusal has been withdrawn is skipped.
@@ -48,6 +49,12 @@ impl Outbox {
     /// When the oldest unconfirmed step was issued.
     pub fn waiting_since(&self) -> Option<Instant> {
         self.steps.front().map(|step| step.issued)
+    }
+
+    /// For how long the log has had something to confirm, and has confirmed nothing.
+    pub fn silence(&self, now: Instant) -> Duration {
+        let since = self.waiting_since().and(self.waiting_since().max(self.confirmed_at));
+        since.map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
     }
 
     pub fn issue(&mut self, included: Vec<Pending>, now: Instant) -> StepId {
@@ -76,6 +83,7 @@ impl Outbox {
     pub fn confirm(&mut self, id: B256, now: Instant) -> Option<Vec<Pending>> {
         let step = self.steps.pop_front_if(|step| step.id.get() == Some(&id))?;
         self.confirmed += 1;
+        self.confirmed_at = Some(now);
         Stage::Commit.record(now - step.issued);
         Some(step.included)
     }

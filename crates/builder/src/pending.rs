@@ -30,6 +30,10 @@ pub struct Pending {
     /// Who must be told of a refusal.
     pub sessions: SmallVec<[Session; 2]>,
     pub arrived: Instant,
+    /// What its deadline counts from, if it has one: when it reached the gateway, or when its sender's earlier ones did.
+    pub since: Option<Instant>,
+    /// Its number in the pool's order of arrival.
+    pub place: u64,
     pub fetch_rounds: u8,
     /// Of EIP-7702, which act for other signers.
     pub has_authorizations: bool,
@@ -49,6 +53,8 @@ impl Pending {
             transaction,
             sessions: smallvec::smallvec![session],
             arrived,
+            since: Some(arrived),
+            place: 0,
             fetch_rounds: 0,
             is_set_aside: false,
         }
@@ -79,6 +85,12 @@ impl Pending {
             }
         }
         self.arrived = self.arrived.max(copy.arrived);
+        self.since = self.since.zip(copy.since).map(|(own, copy)| own.max(copy));
+    }
+
+    /// Starts its deadline no earlier than `start`. Time spent waiting for an earlier nonce does not count.
+    pub fn postpone(&mut self, start: Option<Instant>) {
+        self.since = self.since.and(self.since.max(start));
     }
 }
 

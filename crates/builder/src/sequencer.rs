@@ -16,9 +16,7 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_engine::Pulse;
-use flotilla_protocol::{
-    Epoch, Event, Lease, LogIndex, Params, Refusal, Slot, SlotEnv, StateReader, codec, rpc::builder::LineId,
-};
+use flotilla_protocol::{Epoch, Event, Lease, LogIndex, Params, Refusal, Slot, SlotEnv, StateReader, codec};
 use flotilla_view::{Census, ChainKey, Fetched};
 use std::{
     collections::VecDeque,
@@ -47,8 +45,6 @@ pub enum Input {
         epoch: Epoch,
         transactions: Vec<Pending>,
     },
-    /// A gateway has refused transactions for these lines.
-    Pressed(Vec<LineId>),
     /// Refused by a trial.
     SetAside {
         epoch: Epoch,
@@ -214,12 +210,7 @@ impl Sequencer {
             Input::Time(clock) => head.clock = clock,
             Input::Submitted { epoch, transactions } => {
                 if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch) {
-                    term.submit(head, transactions, self.prefetched.pop_front());
-                }
-            }
-            Input::Pressed(lines) => {
-                if let Some(term) = &mut self.term {
-                    term.pressed(lines);
+                    term.submit(head, transactions, self.prefetched.pop_front(), now);
                 }
             }
             Input::SetAside { epoch, transactions, refusal } => {

@@ -42,7 +42,7 @@ const ROUTES: &[(&str, &str, &str)] = &[
     ("log.parts", "gateway-0", LOG),
     ("log.archive_page", "gateway-0", LOG),
     ("builder.refusals", "gateway-0", "builder-0"),
-    ("builder.allowances", "gateway-0", "builder-0"),
+    ("builder.pressure", "gateway-0", "builder-0"),
     ("shard.read", "gateway-0", "chain-0"),
     ("shard.witness", "gateway-0", "chain-0"),
     ("shard.locate", "gateway-0", "chain-0"),
@@ -103,6 +103,7 @@ fn message_seeds() -> Vec<Vec<u8>> {
         hash: signed.hash,
         signer: signed.signer,
         lane: Lane(0),
+        waited_ms: Some(0),
     };
     let transactions = cluster::traffic().lane(0, 1).take(2).map(submission).collect();
     let chains = params.all_chains();

@@ -28,8 +28,6 @@ pub const BATCH_REPLY_BYTES: usize = 64 << 20;
 pub const SOCKET_BYTES: usize = 256 << 20;
 /// Replies that one WebSocket has yet to write. At this its calls wait, and at half of it in receipts its sends are refused.
 pub const BACKLOG_BYTES: usize = 64 << 20;
-/// Its sends are also refused once those receipts have kept growing for this long.
-pub const BACKLOG_GRACE: Duration = Duration::from_secs(1);
 /// What the kernel may hold unsent for one connection. Nothing can overtake that.
 pub const UNSENT_BYTES: u32 = 128 << 10;
 /// A connection's reads and subscriptions wait while it has this much to write.
@@ -42,17 +40,9 @@ pub const SUBSCRIPTIONS: usize = 8_192;
 /// Transactions that were taken in and have no outcome yet.
 pub const PENDING_TRANSACTIONS: usize = 1 << 18;
 pub const PENDING_BYTES: usize = 256 << 20;
-/// Those of them that wait in one line for their signature to be checked.
-pub const INTAKE_TRANSACTIONS: usize = 16_384;
-/// A line here that has grown for this long is overloaded, and its excess is refused.
-pub const OVERLOAD_GRACE: Duration = Duration::from_millis(700);
-/// A builder's allowance that is not renewed lapses, so a takeover makes transactions wait and refuses none.
-pub const ALLOWANCE_LIFETIME: Duration = Duration::from_millis(250);
-/// How much of an allowance can be saved up, for clients that send in batches.
-pub const ALLOWANCE_BURST: Duration = Duration::from_millis(100);
 pub const PENDING_LIFETIME: Duration = Duration::from_secs(300);
 /// One that has gone to no builder after this long is refused.
-pub const UNFORWARDED_LIFETIME: Duration = Duration::from_secs(10);
+pub const UNFORWARDED_LIFETIME: Duration = Duration::from_secs(9);
 /// New ones are refused once no builder has kept up for this long. A takeover is shorter.
 pub const OUTBOX_STALL: Duration = Duration::from_secs(3);
 /// They are also refused while the gateway is this far behind the log. Receipts then wait until it has caught up.

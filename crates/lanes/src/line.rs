@@ -1,10 +1,8 @@
 //! One line, and what its past turns say about its next.
 
-use crate::meter::{Meter, Window};
+use crate::{Drain, Tuning};
+use std::time::Instant;
 
-/// No backlog this short is overload. A throttled line's transactions cost far more each.
-const SHORT: usize = 256;
-const SHORT_THROTTLED: usize = 32;
 /// A quota that has grown past this is lifted.
 const LARGEST_QUOTA: usize = 4_096;
 
@@ -12,10 +10,12 @@ const LARGEST_QUOTA: usize = 4_096;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Turn {
     pub offered: usize,
-    /// Those that are gone for good.
+    /// Those that have left the line.
     pub finished: usize,
     /// Those that came back because their contract had used its share of the turn.
     pub throttled: usize,
+    /// Those that are in line but need no room: they are being worked on, or have only just joined.
+    pub underway: usize,
 }
 
 pub struct Line<Q> {
@@ -27,13 +27,15 @@ pub struct Line<Q> {
     pub turn: Turn,
     /// Orders the lines that are behind. Zero for one that was emptied when it last had the room.
     pub place: u64,
-    /// Its lane was heavy or throttled in this window.
+    /// It was behind, or its lane was separated, since the last tick.
     pub is_needed: bool,
-    pub meter: Meter,
+    pub drain: Drain,
+    /// Since it was last emptied, it has had too long a wait, or has been behind for good.
+    pub is_overloaded: bool,
 }
 
-impl<Q: Default> Line<Q> {
-    pub fn new(meter: Meter) -> Self {
+impl<Q: Default> Default for Line<Q> {
+    fn default() -> Self {
         Self {
             queue: Q::default(),
             waiting: 0,
@@ -41,40 +43,38 @@ impl<Q: Default> Line<Q> {
             turn: Turn::default(),
             place: 0,
             is_needed: false,
-            meter,
+            drain: Drain::default(),
+            is_overloaded: false,
         }
     }
+}
 
-    /// Lines that keep up go first, and those that are known to be overloaded last.
+impl<Q> Line<Q> {
+    /// Lines that keep up go first, and those that never do last.
     pub fn rank(&self) -> (bool, u64) {
-        (self.place > 0 && self.meter.is_on(), self.place)
+        (self.place > 0 && self.is_overloaded, self.place)
     }
 
-    pub fn is_restrained(&self) -> bool {
-        self.quota <= self.waiting || self.meter.is_on()
+    /// How many this turn had no room for.
+    pub fn left(&self) -> usize {
+        self.waiting.saturating_sub(self.turn.underway)
     }
 
-    pub fn end_turn(&mut self) {
-        let Turn { offered, finished, throttled } = std::mem::take(&mut self.turn);
-        if self.waiting == 0 {
+    pub fn end_turn(&mut self, tuning: &Tuning, now: Instant) {
+        let left = self.left();
+        let Turn { offered, finished, throttled, .. } = std::mem::take(&mut self.turn);
+        if left == 0 {
             self.place = 0;
         }
-        self.meter.record(finished, self.waiting);
+        self.is_needed |= left > 0;
+        self.drain.end_turn(finished, left, tuning, now);
+        let is_long = self.drain.wait(left, tuning) > tuning.calm.overload;
+        self.is_overloaded =
+            left > 0 && (self.is_overloaded || is_long || self.drain.busy_for() > 2 * tuning.linger);
         if throttled > 0 || offered >= self.quota {
-            let taken = offered - throttled;
+            let taken = offered.saturating_sub(throttled);
             let quota = taken + taken / if throttled > 0 { 8 } else { 2 } + 1;
             self.quota = if quota > LARGEST_QUOTA { usize::MAX } else { quota };
         }
-    }
-
-    /// Says whether the line is still in use.
-    pub fn end_window(&mut self, window: Window) -> bool {
-        if self.quota < SHORT_THROTTLED {
-            // There is less doubt about a line that the engine holds back, and its backlog takes far longer to drain.
-            self.meter.end_window(Window { grace: window.grace / 2, ..window }, SHORT_THROTTLED);
-        } else {
-            self.meter.end_window(window, SHORT);
-        }
-        std::mem::take(&mut self.is_needed) || self.waiting > 0 || self.meter.is_on()
     }
 }

@@ -1,20 +1,16 @@
 //! [`Lines`] of items that are finished as soon as they are taken.
 
-use crate::Lines;
-use flotilla_protocol::rpc::builder::Lane;
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use crate::{Lines, Tuning};
+use flotilla_protocol::rpc::builder::{Backlog, Lane};
+use std::{collections::VecDeque, time::Instant};
 
 pub struct FairQueue<T> {
     lines: Lines<VecDeque<T>>,
 }
 
 impl<T> FairQueue<T> {
-    /// `grace` is as for [`Lines::new`].
-    pub fn new(grace: Duration) -> Self {
-        Self { lines: Lines::new(grace) }
+    pub fn new(tuning: Tuning) -> Self {
+        Self { lines: Lines::new(tuning) }
     }
 
     pub fn len(&self) -> usize {
@@ -25,10 +21,10 @@ impl<T> FairQueue<T> {
         self.lines.waiting() == 0
     }
 
-    /// Whether this lane's line is neither overloaded nor `most` long.
-    pub fn admits(&mut self, lane: Lane, most: usize, now: Instant) -> bool {
+    /// Call it often, since it also keeps the lines' time.
+    pub fn backlog(&mut self, now: Instant) -> Backlog {
         self.lines.tick(now);
-        self.lines.admits(lane, most)
+        self.lines.backlog()
     }
 
     pub fn push(&mut self, lane: Lane, gas: u64, item: T) {
@@ -49,8 +45,20 @@ impl<T> FairQueue<T> {
         }
     }
 
+    /// Removes the late items from the front of each [congested](Lines::congested) line.
+    pub fn take_late(&mut self, is_late: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut late = Vec::new();
+        for line in self.lines.congested() {
+            while let Some(item) = self.lines.queue(line).pop_front_if(|item| is_late(item)) {
+                self.lines.leave(line, 1);
+                late.push(item);
+            }
+        }
+        late
+    }
+
     /// One turn: hands items to `take` for as long as it says that it has room for another.
-    pub fn serve(&mut self, mut take: impl FnMut(T) -> bool) {
+    pub fn serve(&mut self, now: Instant, mut take: impl FnMut(T) -> bool) {
         let mut has_room = true;
         for (line, _) in self.lines.order() {
             let (queue, mut taken) = (self.lines.queue(line), 0);
@@ -61,6 +69,6 @@ impl<T> FairQueue<T> {
             self.lines.leave(line, taken);
             self.lines.turn(line).finished = taken;
         }
-        self.lines.end_turn();
+        self.lines.end_turn(now);
     }
 }

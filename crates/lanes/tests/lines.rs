@@ -1,102 +1,114 @@
-//! Metering and order. The builder's `pool/load_tests.rs` runs whole storms through these lines.
+//! Order and windows. The builder's `pool/load_tests.rs` runs whole storms through both.
 
-use flotilla_lanes::{FairQueue, Lines, WINDOW};
-use flotilla_protocol::rpc::builder::{Lane, LineId};
-use std::time::Instant;
+use flotilla_lanes::{FairQueue, Tuning, Windows};
+use flotilla_protocol::{
+    Overload,
+    rpc::builder::{Backlog, Lane, LineId},
+};
+use std::time::{Duration, Instant};
 
-/// The common line through one window, with one turn that serves nothing and leaves it `length` long.
-fn window(lines: &mut Lines<()>, now: &mut Instant, length: usize) -> Option<u32> {
-    lines.leave(LineId::Common, lines.waiting());
-    lines.join(LineId::Common, length);
-    lines.end_turn();
-    *now += WINDOW;
-    lines.tick(*now);
-    lines.allowances().first().map(|(_, rate)| *rate)
-}
+const MS: Duration = Duration::from_millis(1);
 
-fn start() -> (Lines<()>, Instant) {
-    let (mut lines, now) = (Lines::new(4 * WINDOW), Instant::now());
-    lines.tick(now);
-    (lines, now)
-}
-
-#[test]
-fn a_line_is_metered_after_its_grace_and_for_as_long_as_it_is_pressed() {
-    let (mut lines, mut now) = start();
-    assert_eq!(
-        [1, 2, 3, 4].map(|step| window(&mut lines, &mut now, 1_000 * step)),
-        [None, None, None, Some(0)]
-    );
-    for _ in 0..10 {
-        lines.press(LineId::Common);
-        assert!(window(&mut lines, &mut now, 1).is_some());
-    }
-    assert!((0..6).any(|_| window(&mut lines, &mut now, 1).is_none()));
-}
-
-#[test]
-fn a_line_that_grows_behind_other_work_is_not_metered() {
-    let (mut lines, mut now) = start();
-    for step in 1..20 {
-        lines.excuse();
-        assert_eq!(window(&mut lines, &mut now, 1_000 * step), None);
-    }
-}
-
-/// As when most of what is let in waits for an earlier nonce.
-#[test]
-fn an_empty_line_reopens_although_nothing_is_served() {
-    let (mut lines, mut now) = start();
-    (1..=4).for_each(|step| _ = window(&mut lines, &mut now, 1_000 * step));
-    let pressed = |_| {
-        lines.press(LineId::Common);
-        window(&mut lines, &mut now, 0).unwrap()
-    };
-    assert!((0..15).map(pressed).any(|rate| rate > 200_000));
-}
-
-#[test]
-fn others_pass_a_storm_in_a_queue_and_keep_their_order() {
-    let mut queue = FairQueue::new(WINDOW);
-    (0..5_000).for_each(|_| queue.push(Lane(0), 1_000_000, None));
-    (1..=50).for_each(|lane| queue.push(Lane(lane), 100_000, Some(lane)));
+fn take<T>(queue: &mut FairQueue<T>, most: usize, now: Instant) -> Vec<T> {
     let mut taken = Vec::new();
-    queue.serve(|item| {
+    queue.serve(now, |item| {
         taken.push(item);
-        taken.len() < 96
+        taken.len() < most
     });
-    assert_eq!(taken.len(), 96);
-    assert!(taken.into_iter().flatten().eq(1..=50));
+    taken
+}
+
+/// Windows that have just been told of a wait of a second, and a way to report another wait 10 ms later.
+fn overloaded() -> (Windows, impl FnMut(&mut Windows, &Backlog)) {
+    let (mut windows, mut now) = (Windows::new(Tuning::default()), Instant::now());
+    let mut report = move |windows: &mut Windows, backlog: &Backlog| {
+        now += 10 * MS;
+        windows.follow(&[(Overload::Execution, backlog)], false, now);
+    };
+    report(&mut windows, &Backlog::common(1_000 * MS));
+    (windows, report)
+}
+
+fn fill(windows: &mut Windows, lane: u32) -> usize {
+    (0..1_000).filter(|_| windows.admit(Lane(lane)).is_ok()).count()
 }
 
 #[test]
-fn a_line_that_overflows_is_metered_although_it_cannot_grow() {
-    let (mut lines, mut now) = start();
-    let mut overflow = |length| {
-        assert!(!lines.admits(Lane(0), 0));
-        window(&mut lines, &mut now, length)
+fn a_heavy_lane_keeps_its_order_until_the_queue_is_behind_and_others_then_pass_it() {
+    let (mut queue, start) = (FairQueue::new(Tuning::default()), Instant::now());
+    let storm_and_others = |queue: &mut FairQueue<_>, storm| {
+        (0..storm).for_each(|_| queue.push(Lane(0), 1_000_000, None));
+        (1..=50).for_each(|lane| queue.push(Lane(lane), 100_000, Some(lane)));
     };
-    assert_eq!([5_000, 4_990, 5_000, 4_990].map(&mut overflow), [None, None, None, Some(0)]);
+    storm_and_others(&mut queue, 100);
+    assert!((0..4).flat_map(|turn| take(&mut queue, 25, start + turn * 10 * MS)).all(|item| item.is_none()));
+    storm_and_others(&mut queue, 5_000);
+    let taken = take(&mut queue, 128, start + 40 * MS);
+    assert_eq!(taken.len(), 128);
+    assert!(taken.into_iter().flatten().eq((1..=50).chain(1..=50)));
 }
 
-/// As on a gateway that is short of cores: the busy lane's turns are much further apart than a line may be long.
+#[test]
+fn a_stall_is_no_backlog_but_slow_turns_are() {
+    let (mut queue, start) = (FairQueue::new(Tuning::default()), Instant::now());
+    (0..2_000).for_each(|lane| queue.push(Lane(lane), 0, ()));
+    let mut wait_after_turn = |ms: u32| {
+        take(&mut queue, 100, start + ms * MS);
+        queue.backlog(start + ms * MS).wait(LineId::Common)
+    };
+    assert_eq!(wait_after_turn(5_000), Duration::ZERO);
+    let wait = (1..10).map(|turn| wait_after_turn(5_000 + 150 * turn)).last().unwrap();
+    assert!((1_400 * MS..1_600 * MS).contains(&wait), "{wait:?}");
+}
+
+/// As when all that is let in waits for an earlier nonce.
+#[test]
+fn a_window_reopens_although_nothing_is_served() {
+    let (mut windows, mut report) = overloaded();
+    assert_eq!(fill(&mut windows, 0), 0);
+    let mut admitted = |_| {
+        report(&mut windows, &Backlog::common(Duration::ZERO));
+        fill(&mut windows, 0)
+    };
+    assert_eq!((0..60).map(&mut admitted).last(), Some(1_000));
+}
+
+#[test]
+fn a_lane_does_not_escape_an_overloaded_line_by_getting_its_own() {
+    let (mut windows, mut report) = overloaded();
+    let waits = vec![(LineId::Common, 100 * MS), (LineId::Own(Lane(7)), 100 * MS)];
+    report(&mut windows, &Backlog { waits, overflow: Vec::new() });
+    assert!(fill(&mut windows, 7) <= 2);
+}
+
+#[test]
+fn only_the_lanes_of_an_overloaded_line_are_refused() {
+    let mut windows = Windows::new(Tuning::default());
+    let long = [LineId::Own(Lane(1)), LineId::Overflow].map(|line| (line, 1_000 * MS));
+    let backlog = Backlog { waits: long.into(), overflow: vec![Lane(2)] };
+    windows.follow(&[(Overload::Execution, &backlog)], false, Instant::now());
+    assert_eq!([0, 1, 2].map(|lane| fill(&mut windows, lane)), [1_000, 0, 0]);
+}
+
+/// As on a gateway that is short of cores: the busy lane's turns are much further apart than the target wait.
 #[test]
 fn a_busy_lane_keeps_its_share_of_slow_turns() {
-    let (mut queue, start, mut served) = (FairQueue::new(4 * WINDOW), Instant::now(), [0; 2]);
+    let (tuning, start, mut served) = (Tuning::default(), Instant::now(), [0; 2]);
+    let (mut queue, mut windows) = (FairQueue::new(tuning), Windows::new(tuning));
     for ms in 0..30_000 {
+        let now = start + ms * MS;
+        if windows.is_due(now) {
+            windows.follow(&[(Overload::Signatures, &queue.backlog(now))], false, now);
+        }
         for is_busy in [true, true, false, false, false, false] {
             let lane = Lane(if is_busy { 0 } else { 1 + ms % 1_000 });
-            if queue.admits(lane, usize::MAX, start + WINDOW / 100 * ms) {
-                queue.push(lane, 1_000_000, is_busy);
+            if let Ok(window) = windows.admit(lane) {
+                queue.push(lane, 1_000_000, (is_busy, window));
             }
         }
-        if ms % 20 == 0 {
-            let mut room = 32;
-            queue.serve(|is_busy| {
-                served[usize::from(is_busy)] += usize::from(ms >= 10_000);
-                room -= 1;
-                room > 0
-            });
+        for (is_busy, window) in if ms % 20 == 0 { take(&mut queue, 32, now) } else { Vec::new() } {
+            windows.release(window, true);
+            served[usize::from(is_busy)] += usize::from(ms >= 10_000);
         }
     }
     let [others, busy] = served;

@@ -22,9 +22,11 @@ pub enum Overload {
     Forwarding,
     /// No builder has taken transactions from the gateway for some seconds.
     NoBuilder,
-    /// The builder allows no more for this contract, or for the network.
+    /// The builder cannot execute any more for this contract, or for the network.
     Execution,
-    /// The builder allows nothing for now: the log is full, a redo has stalled, or its backlog is far too long.
+    /// Verifiers cannot keep up with any more.
+    Verification,
+    /// The builder takes nothing for now: the log is full, or a redo has stalled.
     Halted,
     /// The builder's pool is out of memory.
     PoolFull,
@@ -40,9 +42,7 @@ pub enum Overload {
     ShardUnavailable,
     /// The transaction needs too many rounds of reads from chain nodes.
     ColdReads,
-    /// Too many contracts are contended at once.
-    BusyContracts,
-    /// It would have to wait for a reorg's redo, which is not moving.
+    /// It would have to wait for a reorg's redo, which is not moving or is taking too long.
     RedoStalled,
     /// A builder that took over could not try the transaction out.
     Untried,
@@ -65,6 +65,7 @@ impl Overload {
             Self::Forwarding => "forwarding",
             Self::NoBuilder => "no_builder",
             Self::Execution => "execution",
+            Self::Verification => "verification",
             Self::Halted => "halted",
             Self::PoolFull => "pool_full",
             Self::SenderLimit => "sender_limit",
@@ -73,7 +74,6 @@ impl Overload {
             Self::LogFull => "log_full",
             Self::ShardUnavailable => "shard_unavailable",
             Self::ColdReads => "cold_reads",
-            Self::BusyContracts => "busy_contracts",
             Self::RedoStalled => "redo_stalled",
             Self::Untried => "untried",
         }

@@ -1,24 +1,18 @@
 //! Whether the pool has room for a new transaction. No I/O.
 //!
-//! This guards memory, and a log that takes no frames. Load is not refused here: the pool's
-//! [lines](flotilla_lanes) give gateways allowances, and they refuse the excess before it costs anything.
+//! This guards memory, and a log that takes no frames. Load is not refused here: gateways'
+//! [windows](flotilla_lanes) refuse the excess before it costs anything.
 
 use crate::{
     pending::{Pending, Sender},
     pool::{Fit, Pool, SENDER_LIMIT},
 };
-use flotilla_protocol::{
-    Overload, Refusal,
-    rpc::builder::{Allowances, LineId},
-};
+use flotilla_protocol::{Overload, Refusal};
 use foldhash::HashMap;
 use std::time::{Duration, Instant};
 
-mod shares;
 #[cfg(test)]
 mod tests;
-
-pub use shares::Shares;
 
 /// What clients are told to wait. A refused nonce is remembered for between one and two of these.
 pub const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -79,8 +73,8 @@ impl Admission {
     }
 
     /// While the log is closed gateways refuse everything, because a refusal from here may have to wait for the log.
-    pub fn allowances(&self, pool: &Pool) -> Allowances {
-        if self.closed_since.is_some() { vec![(LineId::Common, 0)] } else { pool.lines.allowances() }
+    pub fn is_halted(&self) -> bool {
+        self.closed_since.is_some()
     }
 
     pub fn tick(&mut self, closed: bool, now: Instant) {

@@ -1,6 +1,5 @@
 use super::*;
 use crate::testing::pending;
-use flotilla_protocol::rpc::builder::{Lane, LineId};
 
 #[test]
 fn a_shed_nonce_does_not_strand_its_sender() {
@@ -18,24 +17,14 @@ fn a_shed_nonce_does_not_strand_its_sender() {
 }
 
 #[test]
-fn an_allowance_is_divided_among_the_gateways_that_press_its_line() {
-    let (mut shares, now, storm) = (Shares::default(), Instant::now(), LineId::Own(Lane(1)));
-    [1, 2, 2, 3].into_iter().for_each(|session| shares.press(session, &[storm], now));
-    let whole = vec![(LineId::Common, 900), (storm, 900)];
-    assert_eq!(shares.divide(whole.clone(), now), [(LineId::Common, 900), (storm, 300)]);
-    assert_eq!(shares.divide(whole.clone(), now + Duration::from_secs(1)), whole);
-}
-
-#[test]
 fn a_closed_log_stops_the_gateways_at_once_and_the_pool_after_a_while() {
     let now = Instant::now();
-    let (pool, mut admission) = (Pool::default(), Admission::new(1 << 30, now));
+    let mut admission = Admission::new(1 << 30, now);
     let mut at = |seconds, closed| {
         let now = now + Duration::from_secs(seconds);
         admission.tick(closed, now);
-        (admission.allowances(&pool), admission.has_given_up(now))
+        (admission.is_halted(), admission.has_given_up(now))
     };
-    let nothing = vec![(LineId::Common, 0)];
-    assert_eq!([at(0, true), at(3, true)], [(nothing.clone(), false), (nothing.clone(), true)]);
-    assert_eq!([at(4, false), at(5, true)], [(Vec::new(), false), (nothing, false)]);
+    assert_eq!([at(0, true), at(3, true)], [(true, false), (true, true)]);
+    assert_eq!([at(4, false), at(5, true)], [(false, false), (true, false)]);
 }

@@ -5,6 +5,7 @@ use crate::{pending::Pending, redo::Claims};
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
+    time::Instant,
 };
 
 /// The senders that wait for a redo.
@@ -14,13 +15,15 @@ pub(super) struct Claimed {
     cursor: u64,
     /// With the cursor that each waits for.
     parked: BinaryHeap<Reverse<(u64, Ticket)>>,
+    /// Those of them that have deadlines, in the order in which they came.
+    oldest: VecDeque<Ticket>,
 }
 
 impl Pool {
     /// Replaces the claims. Senders that waited for the old ones get back in line.
     pub fn claim(&mut self, claims: Claims, cursor: u64) {
         self.redo_reached(u64::MAX);
-        self.claimed = Claimed { claims, cursor, parked: BinaryHeap::new() };
+        self.claimed = Claimed { claims, cursor, ..Claimed::default() };
     }
 
     pub fn claims(&self) -> &Claims {
@@ -42,6 +45,17 @@ impl Pool {
         parked.into_iter().flat_map(|Reverse((_, ticket))| self.evict(ticket)).collect()
     }
 
+    /// Likewise for those that have waited since `cutoff`.
+    pub fn evict_late_claimed(&mut self, cutoff: Instant) -> Vec<Pending> {
+        let mut late = Vec::new();
+        while let Some(&ticket) = self.claimed.oldest.front().filter(|it| self.is_late_or_stale(**it, cutoff))
+        {
+            self.claimed.oldest.pop_front();
+            late.extend(self.evict(ticket));
+        }
+        late
+    }
+
     pub(super) fn waits_for_redo(&self, pending: &Pending) -> bool {
         self.claimed.claims.until(pending) > self.claimed.cursor
     }
@@ -53,7 +67,9 @@ impl Pool {
         if until <= self.claimed.cursor {
             return Some(transactions);
         }
+        let has_deadline = transactions[0].since.is_some();
         let ticket = self.seat(ticket.sender, transactions, Wait::Redo);
+        self.claimed.oldest.extend(has_deadline.then_some(ticket));
         self.claimed.parked.push(Reverse((until, ticket)));
         None
     }

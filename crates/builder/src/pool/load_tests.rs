@@ -1,18 +1,18 @@
-//! The pool under storms and overload, on a simulated clock, between a model of a gateway and one of the engine.
+//! The pool under storms and overload, on a simulated clock, between real windows and a model of the engine.
 
 use super::*;
 use crate::testing::sign;
 use alloy_primitives::{Address, U160};
 use flotilla_engine::LeftOut;
+use flotilla_lanes::{Controller, Windows};
 use flotilla_protocol::{
-    Transaction,
-    rpc::builder::{Allowances, Lane},
+    Overload, Transaction,
+    rpc::builder::{Backlog, Lane},
 };
 
 const FRAME: Duration = Duration::from_millis(10);
 const SECOND: usize = 100;
-/// How many frames pass before a gateway has an allowance.
-const WORD_DELAY: usize = 3;
+const GATEWAYS: usize = 3;
 
 /// Some traffic. Each transaction has a sender of its own.
 #[derive(Clone, Copy)]
@@ -39,30 +39,46 @@ const TANGLE: Source =
 #[derive(Clone, Copy, Debug, Default)]
 struct Tally {
     served: usize,
+    /// On arrival, and at the deadline.
     refused: usize,
+    late: usize,
+    /// From arrival at the gateway to execution or the deadline.
     longest_wait: Duration,
 }
 
 struct Rig {
     now: Instant,
+    tuning: Tuning,
     pool: Pool,
-    words: VecDeque<Allowances>,
-    /// In hundredths of a transaction.
-    tokens: HashMap<LineId, u64>,
+    gateways: Vec<Windows>,
+    /// Each step is a frame's time: on the way to the pool, and back through the log.
+    submitted: VecDeque<Vec<Pending>>,
+    answers: VecDeque<Vec<(Pending, bool)>>,
+    report: Backlog,
+    /// The window of each transaction in flight.
+    places: HashMap<Address, LineId>,
+    served_by_gateway: [usize; GATEWAYS],
     template: Transaction,
     senders: u64,
 }
 
 impl Rig {
     fn new() -> Self {
-        let (template, words) =
-            (Transaction::clone(&sign(1, 0, Address::ZERO, 0)), vec![Vec::new(); 1 + WORD_DELAY]);
+        Self::with(Tuning::default(), 2)
+    }
+
+    fn with(tuning: Tuning, commit_frames: usize) -> Self {
         Self {
             now: Instant::now(),
-            pool: Pool::default(),
-            words: words.into(),
-            tokens: HashMap::default(),
-            template,
+            tuning,
+            pool: Pool::new(tuning),
+            gateways: (0..GATEWAYS).map(|_| Windows::new(tuning)).collect(),
+            submitted: [Vec::new()].into(),
+            answers: (0..commit_frames).map(|_| Vec::new()).collect(),
+            report: Backlog::default(),
+            places: HashMap::default(),
+            served_by_gateway: [0; GATEWAYS],
+            template: Transaction::clone(&sign(1, 0, Address::ZERO, 0)),
             senders: 0,
         }
     }
@@ -71,20 +87,25 @@ impl Rig {
         let mut tallies = [Tally::default(); N];
         for _ in 0..frames {
             self.arrive(&sources, &mut tallies);
-            self.now += FRAME;
+            self.submitted.pop_front().unwrap().into_iter().for_each(|it| self.pool.insert(it).unwrap());
             self.pool.expire(self.now);
             self.execute(&sources, &mut tallies);
-            self.words.push_back(self.pool.lines.allowances());
+            self.now += FRAME;
+            for (pending, was_served) in self.answers.pop_front().unwrap() {
+                let (gateway, line) = (pending.sessions[0] as usize, self.places.remove(&pending.sender().1));
+                self.gateways[gateway].release(line.unwrap(), was_served);
+                self.served_by_gateway[gateway] += usize::from(was_served);
+            }
+            let report = std::mem::replace(&mut self.report, self.pool.lines.backlog());
+            self.gateways
+                .iter_mut()
+                .for_each(|it| it.follow(&[(Overload::Execution, &report)], false, self.now));
         }
         tallies
     }
 
     fn arrive(&mut self, sources: &[Source], tallies: &mut [Tally]) {
-        let fill = |(line, rate): (_, u32)| {
-            (line, self.tokens.get(&line).map_or(0, |left| left % 100) + u64::from(rate))
-        };
-        self.tokens = self.words.pop_front().unwrap().into_iter().map(fill).collect();
-        let allowances = &mut self.tokens;
+        let mut submitted = Vec::new();
         let longest = sources.iter().map(|source| source.per_frame).max().unwrap();
         for (step, (number, source)) in
             (0..longest).flat_map(|step| sources.iter().enumerate().map(move |it| (step, it)))
@@ -93,31 +114,27 @@ impl Rig {
                 continue;
             }
             self.senders += 1;
-            let lane = Lane(
-                ((number as u32) << 24) | (((self.senders * 2_654_435_761) >> 16) as u32 % source.lanes),
-            );
-            let line =
-                Some(LineId::Own(lane)).filter(|own| allowances.contains_key(own)).unwrap_or(LineId::Common);
-            match allowances.get_mut(&line) {
-                Some(0..100) => {
-                    self.pool.lines.press(line);
-                    tallies[number].refused += 1;
-                    continue;
-                }
-                Some(left) => *left -= 100,
-                None => {}
-            }
+            let random = self.senders.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let lane = Lane(((number as u32) << 24) | ((random >> 40) as u32 % source.lanes));
+            let gateway = (random >> 20) as usize % GATEWAYS;
+            let Ok(line) = self.gateways[gateway].admit(lane) else {
+                tallies[number].refused += 1;
+                continue;
+            };
             let mut signer = Address::from(U160::from(self.senders));
             signer[0] = number as u8;
-            let mut pending =
-                Pending::new(Transaction { signer, ..self.template.clone() }.into(), 0, self.now);
+            self.places.insert(signer, line);
+            let transaction = Transaction { signer, ..self.template.clone() };
+            let mut pending = Pending::new(transaction.into(), gateway as u64, self.now);
             (pending.lane, pending.gas_limit) = (lane, source.gas);
-            self.pool.insert(pending).unwrap();
+            submitted.push(pending);
         }
+        self.submitted.push_back(submitted);
     }
 
     fn execute(&mut self, sources: &[Source], tallies: &mut [Tally]) {
-        let offer = self.pool.offer();
+        let late = self.pool.evict_late(self.now - self.tuning.calm.deadline);
+        let offer = self.pool.offer(FRAME_TRANSACTIONS);
         let (mut spent, mut left_out) = (vec![Duration::ZERO; sources.len()], Vec::new());
         for (place, transaction) in offer.transactions.iter().enumerate() {
             let number = usize::from(transaction.signer[0]);
@@ -130,22 +147,26 @@ impl Rig {
                 spent[number] += sources[number].cost;
             }
         }
-        let settled = self.pool.settle(offer, left_out, self.now);
-        for pending in settled.included {
+        let included = self.pool.settle(offer, left_out, self.now).included.into_iter().map(|it| (it, true));
+        let answers: Vec<_> = included.chain(late.into_iter().map(|it| (it, false))).collect();
+        for (pending, was_served) in &answers {
             let tally = &mut tallies[usize::from(pending.transaction.signer[0])];
-            tally.served += 1;
+            *(if *was_served { &mut tally.served } else { &mut tally.late }) += 1;
             tally.longest_wait = tally.longest_wait.max(self.now - pending.arrived);
         }
-        settled
-            .refused
-            .iter()
-            .for_each(|(it, _)| tallies[usize::from(it.transaction.signer[0])].refused += 1);
+        self.answers.push_back(answers);
     }
+}
+
+/// A storm has its place in the common line until that has been behind for a few frames.
+#[track_caller]
+fn assert_unharmed_at_onset(tally: Tally) {
+    assert!(tally.refused + tally.late == 0 && tally.longest_wait <= 8 * FRAME, "{tally:?}");
 }
 
 #[track_caller]
 fn assert_unharmed(tally: Tally) {
-    assert!(tally.refused == 0 && tally.longest_wait <= 3 * FRAME, "{tally:?}");
+    assert!(tally.refused + tally.late == 0 && tally.longest_wait <= 3 * FRAME, "{tally:?}");
 }
 
 #[test]
@@ -161,7 +182,9 @@ fn a_storm_takes_all_the_room_that_is_left_and_no_more_from_its_first_frame() {
 
 #[test]
 fn equal_storms_share_that_room() {
-    let [payments, storms @ ..] = Rig::new().run(5 * SECOND, [PAYMENTS, SWAPS, SWAPS, SWAPS]);
+    let (mut rig, sources) = (Rig::new(), [PAYMENTS, SWAPS, SWAPS, SWAPS]);
+    assert_unharmed_at_onset(rig.run(SECOND / 5, sources)[0]);
+    let [payments, storms @ ..] = rig.run(5 * SECOND, sources);
     assert_unharmed(payments);
     assert!(storms.iter().all(|storm| storm.served >= 5 * SECOND * 200 / 6), "{storms:?}");
 }
@@ -170,7 +193,7 @@ fn equal_storms_share_that_room() {
 fn a_large_lane_that_keeps_up_is_not_taken_for_a_storm() {
     let popular = Source { per_frame: 100, gas: 1_000_000, ..SWAPS };
     let (mut rig, sources) = (Rig::new(), [PAYMENTS, popular, SWAPS, TANGLE]);
-    // Until the storms are metered, it takes turns with them whenever it has fallen behind.
+    // Until the storms are known to be overloaded, it takes turns with them whenever it has fallen behind.
     let [_, at_first, ..] = rig.run(SECOND, sources);
     assert!(at_first.refused == 0 && at_first.longest_wait <= 8 * FRAME, "{at_first:?}");
     let [payments, popular, ..] = rig.run(4 * SECOND, sources);
@@ -185,19 +208,35 @@ fn a_storm_that_brings_little_gas_is_contained_by_its_cost_through_any_number_of
         let [payments, tangle] = rig.run(5 * SECOND, [PAYMENTS, Source { lanes, ..TANGLE }]);
         assert_unharmed(payments);
         assert!(tangle.served >= 5 * SECOND * 3, "{lanes} lanes: {tangle:?}");
-        assert!(tangle.refused > 0 && rig.pool.len() < 2_000, "{lanes} lanes: {tangle:?}");
+        assert!(tangle.refused + tangle.late > 0 && rig.pool.len() < 2_000, "{lanes} lanes: {tangle:?}");
     }
 }
 
 #[test]
-fn a_backlog_that_drains_is_never_refused() {
+fn a_backlog_that_drains_soon_is_never_refused() {
     let (mut rig, hot) = (Rig::new(), Source { per_frame: 140, ..SWAPS });
-    // Over three seconds of the builder's time.
     let burst =
-        rig.run(1, [PAYMENTS, hot].map(|source| Source { per_frame: 360 * source.per_frame, ..source }));
-    let after = rig.run(22 * SECOND, [PAYMENTS, hot]);
-    assert!(burst.iter().chain(&after).all(|tally| tally.refused == 0), "{after:?}");
+        rig.run(1, [PAYMENTS, hot].map(|source| Source { per_frame: 12 * source.per_frame, ..source }));
+    let after = rig.run(2 * SECOND, [PAYMENTS, hot]);
+    assert!(burst.iter().chain(&after).all(|tally| tally.refused + tally.late == 0), "{after:?}");
     assert_eq!(rig.pool.len(), 0);
+}
+
+#[test]
+fn every_outcome_comes_by_the_deadline_and_capacity_is_used_from_the_first_frame_of_any_surge() {
+    for (micros, times, commit_frames) in [(25, 3, 2), (25, 3, 30), (500, 10, 2), (5_000, 100, 2)] {
+        let (mut rig, capacity) = (Rig::with(Tuning::default(), commit_frames), 10_000 / micros);
+        let surge =
+            Source { per_frame: times * capacity, cost: Duration::from_micros(micros as u64), ..PAYMENTS };
+        let [tally] = rig.run(5 * SECOND, [surge]);
+        assert!(tally.longest_wait <= rig.tuning.calm.deadline + 3 * FRAME, "{tally:?}");
+        assert!(tally.served * 100 >= 5 * SECOND * capacity * 95, "{tally:?}");
+        assert!(tally.late * 50 < tally.refused, "{tally:?}");
+        rig.served_by_gateway = [0; GATEWAYS];
+        rig.run(2 * SECOND, [surge]);
+        let served = rig.served_by_gateway;
+        assert!(served.iter().all(|served| served * 5 >= 2 * SECOND * capacity), "{served:?}");
+    }
 }
 
 #[test]
@@ -209,10 +248,10 @@ fn at_three_times_capacity_all_kinds_are_served_promptly_and_service_then_recove
     let [payments, hot] = rig.run(4 * SECOND, surge);
     assert_eq!(payments.served + hot.served, 4 * SECOND * 400, "{payments:?} {hot:?}");
     assert!(hot.served * 6 > payments.served, "{payments:?} {hot:?}");
-    assert!(payments.longest_wait <= 5 * FRAME && hot.longest_wait <= 10 * FRAME, "{payments:?} {hot:?}");
+    assert!(payments.longest_wait <= 6 * FRAME && hot.longest_wait <= 10 * FRAME, "{payments:?} {hot:?}");
 
     rig.run(SECOND, calm);
-    assert!(rig.pool.lines.allowances().is_empty());
+    assert!(rig.gateways.iter().all(|windows| windows.limited() == 0));
     rig.run(SECOND, calm).into_iter().for_each(assert_unharmed);
 }
 
@@ -235,4 +274,30 @@ fn traffic_that_needs_four_fifths_of_the_builder_recovers_from_a_backlog_during_
     let [draining, _] = rig.run(3 * SECOND, [payments, SWAPS]);
     assert_eq!(burst.refused + draining.refused, 0);
     assert_unharmed(rig.run(SECOND, [payments, SWAPS])[0]);
+}
+
+#[test]
+fn compare_controllers() {
+    for controller in [Controller::Proportional, Controller::Aimd] {
+        for (cost, commit_frames, times) in
+            [(8, 2, 3), (25, 2, 3), (25, 20, 3), (25, 2, 10), (500, 2, 3), (500, 2, 10), (5_000, 2, 10)]
+        {
+            let mut rig = Rig::with(Tuning { controller, ..Tuning::default() }, commit_frames);
+            let capacity = 10_000 / cost;
+            let source =
+                Source { per_frame: times * capacity, cost: Duration::from_micros(cost as u64), ..PAYMENTS };
+            let [first] = rig.run(2 * SECOND, [source]);
+            let [steady] = rig.run(4 * SECOND, [source]);
+            let [doubled] = rig.run(SECOND, [Source { cost: source.cost / 2, ..source }]);
+            println!(
+                "{controller:?} {cost} us, commit {commit_frames}0 ms, {times}x: first {}% {:?} late {}; steady {}% {:?}; doubled {}%",
+                first.served * 100 / (2 * SECOND * capacity),
+                first.longest_wait,
+                first.late,
+                steady.served * 100 / (4 * SECOND * capacity),
+                steady.longest_wait,
+                doubled.served * 100 / (SECOND * (2 * capacity).min(FRAME_TRANSACTIONS)),
+            );
+        }
+    }
 }

@@ -1,11 +1,12 @@
 //! Transactions that wait to be executed. No I/O.
 //!
 //! Each sender has a queue in nonce order, and stands in the [line](flotilla_lanes) of its first transaction.
-//! Within a line senders take turns in order of arrival. One that has to wait for keys or an earlier nonce steps out.
+//! A line gives its transactions in order of arrival. A sender that has to wait for keys or an earlier nonce steps out.
 //! Every change of state gives the sender a new [`Ticket`], so stale places in line are simply skipped.
 
 mod claims;
 mod early;
+mod late;
 #[cfg(test)]
 mod load_tests;
 mod offer;
@@ -15,7 +16,7 @@ mod tests;
 pub use offer::FRAME_TRANSACTIONS;
 
 use crate::pending::{Pending, Sender};
-use flotilla_lanes::Lines;
+use flotilla_lanes::{Lines, Tuning};
 use flotilla_protocol::rpc::builder::LineId;
 use foldhash::HashMap;
 use std::{
@@ -28,8 +29,6 @@ use std::{
 pub const SENDER_LIMIT: usize = 16_384;
 /// How long a nonce that came early waits for the ones before it. A gateway may then offer it again.
 pub const EARLY_NONCE_WAIT: Duration = Duration::from_secs(5);
-/// How long a line may grow before gateways are told to refuse its excess.
-const OVERLOAD_GRACE: Duration = Duration::from_millis(400);
 
 /// A sender's place in one line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,20 +77,29 @@ pub struct Pool {
     /// Emptied queues. The allocator would give memory that another core has just freed.
     spare: Vec<VecDeque<Pending>>,
     tickets: u64,
+    arrivals: u64,
     len: usize,
     bytes: usize,
 }
 
+#[cfg(test)]
 impl Default for Pool {
     fn default() -> Self {
+        Self::new(Tuning::default())
+    }
+}
+
+impl Pool {
+    pub fn new(tuning: Tuning) -> Self {
         Self {
             queues: HashMap::default(),
-            lines: Lines::new(OVERLOAD_GRACE),
+            lines: Lines::new(tuning),
             deadlines: BinaryHeap::new(),
             claimed: Default::default(),
             early: Default::default(),
             spare: Vec::new(),
             tickets: 0,
+            arrivals: 0,
             len: 0,
             bytes: 0,
         }
@@ -138,7 +146,9 @@ impl Pool {
     }
 
     /// Adds a transaction, or merges it with its copy. Gives it back if another has its nonce.
-    pub fn insert(&mut self, pending: Pending) -> Result<(), Pending> {
+    pub fn insert(&mut self, mut pending: Pending) -> Result<(), Pending> {
+        self.arrivals += 1;
+        pending.place = self.arrivals;
         let (sender, bytes) = (pending.sender(), pending.bytes());
         self.lines.arrive(pending.lane, pending.gas_limit.into());
         match self.queues.get_mut(&sender) {
@@ -201,6 +211,9 @@ impl Pool {
         // One more turn decides, because a redo or an authorization may have closed the gap meanwhile.
         while let Some(&Reverse((_, ticket))) = self.deadlines.peek().filter(|first| first.0.0 <= now) {
             self.deadlines.pop();
+            if let Some(queue) = self.queues.get_mut(&ticket.sender).filter(|it| it.ticket == ticket.number) {
+                queue.transactions[0].postpone(Some(now));
+            }
             self.resume(ticket);
         }
     }

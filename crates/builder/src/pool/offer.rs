@@ -1,10 +1,7 @@
 //! Choosing one frame's transactions, and taking back those that the engine left out.
 
 use super::{EARLY_NONCE_WAIT, Pool, Senders, Ticket, Wait};
-use crate::{
-    admission::RETRY_AFTER,
-    pending::{Pending, Sender},
-};
+use crate::pending::{Pending, Sender};
 use flotilla_engine::LeftOut;
 use flotilla_protocol::{Overload, Refusal, Transaction, rpc::builder::LineId};
 use flotilla_view::ChainKey;
@@ -19,20 +16,25 @@ use std::{
 /// The most transactions, and signed bytes, that are offered for one frame.
 pub const FRAME_TRANSACTIONS: usize = 2048;
 const FRAME_BYTES: usize = 640 << 10;
-/// A sender's turn is this long at least. It is longer when few others wait.
-const SHORTEST_TURN: usize = 64;
+/// A sender's turn is this long, unless the frame has room when everybody in its line has had one.
+const TURN: usize = 64;
 /// A sender with a long queue gets a turn after this many of the others'.
-const CONTINUING_EVERY: usize = 2 * SHORTEST_TURN;
+const CONTINUING_EVERY: usize = 2 * TURN;
 /// Each round of fetching costs an execution, so a long chain of dependent cold reads is cut short.
 /// What was fetched stays cached, and sending the transaction again continues from there.
 const MAX_FETCH_ROUNDS: u8 = 64;
+/// A long call takes up to this long if it has a thread to itself.
+const USUAL_RUN: Duration = Duration::from_millis(100);
 
 /// Transactions that are out of the pool until [`Pool::settle`].
 #[derive(Default)]
 pub struct Offer {
     pub transactions: Vec<Arc<Transaction>>,
     turns: Vec<Turn>,
+    /// For each of `transactions`, its place if they were listed turn by turn.
+    places: Vec<usize>,
     len: usize,
+    most: usize,
     bytes: usize,
 }
 
@@ -55,16 +57,25 @@ pub struct Settled {
 }
 
 impl Offer {
-    pub fn is_full(&self) -> bool {
-        self.len >= FRAME_TRANSACTIONS || self.bytes >= FRAME_BYTES
+    fn is_full(&self) -> bool {
+        self.len >= self.most || self.bytes >= FRAME_BYTES
     }
 
-    fn list(&mut self) {
-        let offered = || self.turns.iter().flat_map(|turn| turn.queue.iter().take(turn.offered));
+    /// Lists the turns from `first` on, which are one line's, in order of arrival. A sender's keep their nonce order.
+    fn list(&mut self, first: usize) {
+        let mut listed = Vec::with_capacity(self.len - self.places.len());
+        for turn in &self.turns[first..] {
+            let mut arrival = 0;
+            for pending in turn.queue.iter().take(turn.offered) {
+                arrival = pending.place.max(arrival);
+                listed.push((arrival, self.places.len() + listed.len(), &pending.transaction));
+            }
+        }
+        listed.sort_by_key(|(arrival, ..)| *arrival);
         // Each count is in another core's cache. Reads wait for them together, and increments would take turns.
-        black_box(offered().map(|pending| Arc::strong_count(&pending.transaction)).sum::<usize>());
-        self.transactions.reserve(self.len);
-        self.transactions.extend(offered().map(|pending| pending.transaction.clone()));
+        black_box(listed.iter().map(|(.., transaction)| Arc::strong_count(transaction)).sum::<usize>());
+        self.places.extend(listed.iter().map(|(_, place, _)| place));
+        self.transactions.extend(listed.into_iter().map(|(.., transaction)| transaction.clone()));
     }
 }
 
@@ -83,51 +94,59 @@ impl Senders {
 }
 
 impl Pool {
-    /// The next transactions, line after line. If the engine runs out of time, the last lines bear that.
-    pub fn offer(&mut self) -> Offer {
+    /// At most `most` transactions, line after line. If the engine runs out of time, the last lines bear that.
+    pub fn offer(&mut self, most: usize) -> Offer {
         let order = self.lines.order();
         let senders: usize = order.iter().map(|(line, _)| self.lines.queue(*line).len()).sum();
-        let mut offer =
-            Offer { turns: Vec::with_capacity(senders.min(FRAME_TRANSACTIONS)), ..Offer::default() };
-        let turn = (FRAME_TRANSACTIONS / senders.max(1)).max(SHORTEST_TURN);
+        let mut offer = Offer { turns: Vec::with_capacity(senders.min(most)), most, ..Offer::default() };
         for (line, quota) in order {
-            let mut offered = 0;
-            while offered < quota
+            let (first, start) = (offer.turns.len(), offer.len);
+            let room = |offer: &Offer| quota - (offer.len - start);
+            while room(&offer) > 0
                 && !offer.is_full()
                 && let Some(ticket) = self.lines.queue(line).next()
             {
-                offered += self.give_turn(ticket, line, turn.min(quota - offered), &mut offer);
+                if let Some(queue) = self.take_turn(ticket) {
+                    offer.turns.push(Turn { sender: ticket.sender, queue, offered: 0, line });
+                    self.extend_turn(offer.turns.len() - 1, TURN.min(room(&offer)), &mut offer);
+                }
             }
-            self.lines.turn(line).offered = offered;
+            for turn in first..offer.turns.len() {
+                self.extend_turn(turn, room(&offer), &mut offer);
+            }
+            self.lines.turn(line).offered = offer.len - start;
+            offer.list(first);
         }
-        offer.list();
         offer
     }
 
-    /// Returns how many of the sender's transactions it added.
-    fn give_turn(&mut self, ticket: Ticket, line: LineId, most: usize, offer: &mut Offer) -> usize {
-        let Some(queue) = self.take_turn(ticket) else { return 0 };
-        let mut offered = 0;
-        for pending in queue.iter().take(most) {
-            let follows = pending.nonce - queue[0].nonce == offered as u64;
+    /// Adds up to `most` more of one sender's transactions.
+    fn extend_turn(&self, number: usize, most: usize, offer: &mut Offer) {
+        for _ in 0..most {
+            let Turn { queue, offered, line, .. } = &offer.turns[number];
+            let Some(pending) = queue.get(*offered) else { return };
+            let follows = pending.nonce - queue[0].nonce == *offered as u64;
             // A storm gets no ride in another line behind its senders' other transactions.
-            let is_stowaway = || line != LineId::Own(pending.lane) && self.lines.is_storm(pending.lane);
-            if !follows || (offered > 0 && (offer.is_full() || is_stowaway() || self.waits_for_redo(pending)))
+            let is_stowaway = || {
+                let own = self.lines.line_of(pending.lane);
+                own != *line && self.lines.is_storm(own)
+            };
+            if *offered > 0 && (!follows || offer.is_full() || is_stowaway() || self.waits_for_redo(pending))
             {
-                break;
+                return;
             }
             offer.bytes += pending.size as usize;
             offer.len += 1;
-            offered += 1;
+            offer.turns[number].offered += 1;
         }
-        offer.turns.push(Turn { sender: ticket.sender, queue, offered, line });
-        offered
     }
 
     /// Takes an offer back, given the engine's verdicts in ascending order.
-    pub fn settle(&mut self, offer: Offer, left_out: Vec<(usize, LeftOut)>, now: Instant) -> Settled {
+    pub fn settle(&mut self, offer: Offer, mut left_out: Vec<(usize, LeftOut)>, now: Instant) -> Settled {
         let mut settled = Settled::default();
         settled.included.reserve(offer.len - left_out.len());
+        left_out.iter_mut().for_each(|(place, _)| *place = offer.places[*place]);
+        left_out.sort_by_key(|(place, _)| *place);
         let mut verdicts = left_out.into_iter().peekable();
         let mut start = 0;
         let mut unfinished = Vec::new();
@@ -153,20 +172,38 @@ impl Pool {
                 };
                 let pending = turn.queue.remove(kept).expect("it was offered from this queue");
                 self.forget(&pending);
+                if let Some(next) = turn.queue.get_mut(kept) {
+                    next.postpone(pending.since);
+                }
                 match refusal {
                     None => settled.included.push(pending),
                     Some(refusal) => settled.refused.push((pending, refusal)),
                 }
             }
             start += turn.offered;
+            // Long calls that queue for the engine's other threads are a backlog too, though one alone is not.
+            let is_underway = obstacle == Some(LeftOut::Running)
+                && (self.lines.turn(turn.line).underway == 0 || now < turn.queue[0].arrived + USUAL_RUN);
+            if matches!(obstacle, Some(LeftOut::Throttled { .. } | LeftOut::Running)) && !is_underway {
+                self.lines.separate(turn.queue[0].lane);
+            }
+            let has_moved = turn.queue.front().is_some_and(|next| self.lines.line_of(next.lane) != turn.line);
             let tally = self.lines.turn(turn.line);
             tally.finished += turn.offered - kept;
-            if matches!(obstacle, Some(LeftOut::Throttled { .. }))
-                && turn.line == LineId::Own(turn.queue[0].lane)
-            {
-                tally.throttled += kept;
+            match obstacle {
+                _ if has_moved => {}
+                Some(LeftOut::Throttled { .. }) => tally.throttled += kept,
+                _ if is_underway => tally.underway += turn.queue.len(),
+                Some(LeftOut::Missing(_)) => tally.finished += kept,
+                _ => {}
             }
-            if !turn.queue.is_empty() {
+            if has_moved
+                && matches!(obstacle, Some(LeftOut::Throttled { .. } | LeftOut::Running | LeftOut::NoRoom))
+            {
+                // It came after those that were moved before it, and before those that joined that line directly.
+                let (ticket, line) = self.line_up(turn.sender, turn.queue);
+                line.resumed.push_back(ticket);
+            } else if !turn.queue.is_empty() {
                 unfinished.push((turn, obstacle));
             } else if turn.queue.capacity() == 1 && self.spare.len() < FRAME_TRANSACTIONS {
                 self.spare.push(turn.queue);
@@ -176,7 +213,7 @@ impl Pool {
         for (turn, obstacle) in unfinished.into_iter().rev() {
             self.put_back(turn, obstacle, now, &mut settled);
         }
-        self.lines.end_turn();
+        self.lines.end_turn(now);
         settled
     }
 
@@ -199,13 +236,6 @@ impl Pool {
                 } else {
                     settled.missing.push((ticket, keys));
                 }
-            }
-            // With no line left for it, it could wait only in the way of others.
-            Some(LeftOut::Throttled { .. }) if !self.lines.separate(queue[0].lane) => {
-                queue.iter().for_each(|pending| self.forget(pending));
-                settled.refused.extend(
-                    queue.into_iter().map(|pending| (pending, Overload::BusyContracts.retry_in(RETRY_AFTER))),
-                );
             }
             Some(LeftOut::Refused(Refusal::NonceTooHigh { expected, .. })) => {
                 self.await_nonce(sender, queue, expected, now, settled);

@@ -13,12 +13,15 @@ fn fill(transactions: impl IntoIterator<Item = (u8, u64)>, now: Instant) -> Pool
     pool
 }
 
-/// Gives the pool a turn with an engine that leaves out what `judge` says.
+/// Gives the pool a turn with an engine that leaves out what `judge` says. The rest are listed as they were offered.
 fn turn(pool: &mut Pool, now: Instant, judge: impl Fn(&Transaction) -> Option<LeftOut>) -> offer::Settled {
-    let offer = pool.offer();
+    let offer = pool.offer(FRAME_TRANSACTIONS);
     let verdict = |(place, transaction): (usize, &Arc<Transaction>)| Some((place, judge(transaction)?));
     let left_out = offer.transactions.iter().enumerate().filter_map(verdict).collect();
-    pool.settle(offer, left_out, now)
+    let offered = offer.transactions.clone();
+    let mut settled = pool.settle(offer, left_out, now);
+    settled.included.sort_by_cached_key(|it| offered.iter().position(|tx| Arc::ptr_eq(tx, &it.transaction)));
+    settled
 }
 
 fn hashes(transactions: &[Pending]) -> Vec<alloy_primitives::TxHash> {
@@ -36,13 +39,44 @@ fn gap(transaction: &Transaction) -> Option<LeftOut> {
 }
 
 #[test]
-fn senders_go_in_order_of_arrival_and_keep_it_when_a_frame_has_no_room() {
+fn transactions_go_in_order_of_arrival_and_keep_it_when_a_frame_has_no_room() {
     let now = Instant::now();
     let mut pool = fill([(3, 1), (1, 0), (3, 0), (2, 0)], now);
     turn(&mut pool, now, |_| Some(LeftOut::NoRoom));
     pool.insert(pending(4, 0, 0, now)).unwrap();
-    expect(&turn(&mut pool, now, |_| None).included, &[(3, 0), (3, 1), (1, 0), (2, 0), (4, 0)]);
+    expect(&turn(&mut pool, now, |_| None).included, &[(1, 0), (3, 0), (3, 1), (2, 0), (4, 0)]);
     assert_eq!((pool.len(), pool.bytes(), pool.runnable()), (0, 0, 0));
+}
+
+#[test]
+fn a_busy_lane_that_keeps_up_keeps_its_place_and_no_sender_gains_by_an_earlier_transaction() {
+    let (now, mut pool) = (Instant::now(), Pool::default());
+    let sent: Vec<_> = (0..100).flat_map(|nonce| [(1, 2 * nonce), (1, 2 * nonce + 1), (2, nonce)]).collect();
+    for &(user, nonce) in &sent {
+        let mut pending = pending(user, nonce, 0, now);
+        (pending.lane, pending.gas_limit) = if user == 1 { (Lane(7), 1_000_000) } else { (Lane(0), 21_000) };
+        pool.insert(pending).unwrap();
+    }
+    expect(&turn(&mut pool, now, |_| None).included, &sent);
+}
+
+#[test]
+fn a_deadline_runs_only_in_a_congested_line_and_not_while_a_nonce_is_missing() {
+    let start = Instant::now();
+    let mut pool = fill([(2, 1)], start);
+    turn(&mut pool, start, gap);
+    [(1, 0), (1, 1)]
+        .into_iter()
+        .for_each(|(user, nonce)| pool.insert(pending(user, nonce, 0, start)).unwrap());
+    let now = start + 1000 * MS;
+    assert!(pool.evict_late(start).is_empty());
+    pool.insert(pending(2, 0, 0, now)).unwrap();
+    let has_room = |tx: &Transaction| tx.nonce() == 0 && tx.signer == crate::testing::address(2);
+    for frame in 0..30 {
+        turn(&mut pool, now + frame * 10 * MS, |tx| (!has_room(tx)).then_some(LeftOut::NoRoom));
+    }
+    expect(&pool.evict_late(start), &[(1, 0), (1, 1)]);
+    expect(&pool.evict_late(now), &[(2, 1)]);
 }
 
 #[test]
@@ -134,11 +168,13 @@ fn a_long_queue_and_a_long_line_both_move() {
     }
     turn(&mut pool, now, |_| None);
     let busy = crate::testing::address(1);
-    for _ in 0..5 {
+    for _ in 0..4 {
         let included = turn(&mut pool, now, |_| None).included;
         let share = included.iter().filter(|pending| pending.transaction.signer == busy).count();
         assert!((1..=included.len() / 2).contains(&share), "{share} of {}", included.len());
     }
+    turn(&mut pool, now, |_| None);
+    assert_eq!(pool.len(), 0, "the long queue has the room that nobody else wants");
 }
 
 #[test]

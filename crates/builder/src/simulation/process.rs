@@ -181,7 +181,7 @@ impl Process {
                         .into_iter()
                         .for_each(|(pending, refusal)| clients.refused(log, through, &pending, refusal));
                 }
-                Effect::Allow(_) | Effect::Free(_) => {}
+                Effect::Report(_) | Effect::Free(_) => {}
             }
         }
     }

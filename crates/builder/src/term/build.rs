@@ -22,10 +22,13 @@ const FRAME_GAP: Duration = Duration::from_millis(8);
 const SHORTEST_GAP: Duration = Duration::from_millis(3);
 /// The pause after an attempt that made no frame.
 pub const RETRY_GAP: Duration = Duration::from_millis(1);
-/// The least time between two allowances.
-const ALLOWANCE_GAP: Duration = Duration::from_millis(8);
-/// How far the builder runs ahead of the log.
+/// How far the builder runs ahead of the log: so many steps at most, and only a few once the oldest is overdue. A slow
+/// log then leaves its backlog in the pool, where it is measured and has deadlines.
 const MAX_UNCONFIRMED: usize = 64;
+const MAX_OVERDUE: usize = 8;
+const OVERDUE: Duration = Duration::from_millis(200);
+/// A log that confirms nothing for this long has stalled, as in an election.
+const LOG_STALL: Duration = Duration::from_millis(400);
 /// One included transaction in this many has its wait recorded.
 const SAMPLE_EVERY: usize = 61;
 
@@ -68,17 +71,18 @@ impl Term {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
-        self.give_up_waits(head, now);
-        if self.run.redo.is_some() {
-            self.pool.lines.excuse();
+        if self.run.redo.is_some() || self.outbox.silence(now) >= LOG_STALL {
+            self.gauge.disturb(now);
         }
+        self.give_up_waits(head, now);
         self.pool.expire(now);
         if self.seal_due(head, now).is_some_and(|due| due <= now) {
             self.seal(head, now, effects);
         } else {
             self.build(head, executor, now, effects);
         }
-        self.allow(now, effects);
+        let pressure = self.gauge.read(&self.pool, head.pace.is_on(), self.admission.is_halted(), now);
+        effects.extend(pressure.map(Effect::Report));
         let refusals = match head.redo {
             None => self.outbox.release(|_, _| false),
             Some(_) => self.release_during_redo(now),
@@ -88,7 +92,7 @@ impl Term {
         }
     }
 
-    /// Refuses the transactions that have no room, and those whose wait has no end in sight.
+    /// Refuses the transactions that have no room, and those whose wait has gone on too long or has no end in sight.
     fn give_up_waits(&mut self, head: &Head, now: Instant) {
         let stalled = self.run.redo.as_ref().filter(|redo| redo.is_stalled(now));
         let is_closed = self.is_closed(head);
@@ -101,6 +105,15 @@ impl Term {
             let evicted = self.pool.evict_all();
             self.shed(evicted, Overload::LogFull);
         }
+        if let Some(cutoff) = now.checked_sub(self.gauge.deadline(now)) {
+            let (crowded_out, behind_redo) =
+                (self.pool.evict_late(cutoff), self.pool.evict_late_claimed(cutoff));
+            self.shed(
+                crowded_out,
+                if head.pace.is_on() { Overload::Verification } else { Overload::Execution },
+            );
+            self.shed(behind_redo, Overload::RedoStalled);
+        }
         let evicted = self.pool.evict_early_excess();
         self.shed(evicted, Overload::EarlyNonces);
     }
@@ -110,19 +123,6 @@ impl Term {
         metrics::gauge!("flotilla_builder_pool_runnable").set(self.pool.runnable() as f64);
         metrics::gauge!("flotilla_builder_unconfirmed_frames").set(self.outbox.steps() as f64);
         metrics::gauge!("flotilla_builder_own_lines").set(self.pool.lines.own_lines() as f64);
-        metrics::gauge!("flotilla_builder_metered_lines").set(self.pool.lines.metered_lines() as f64);
-    }
-
-    /// Renews the gateways' allowances while any line is metered, and lifts them afterwards.
-    fn allow(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        if self.allowed_at.is_none_or(|at| now >= at + ALLOWANCE_GAP) {
-            let allowances = self.admission.allowances(&self.pool);
-            let is_metering = !allowances.is_empty();
-            if is_metering || self.allowed_at.is_some() {
-                effects.push(Effect::Allow(allowances));
-            }
-            self.allowed_at = is_metering.then_some(now);
-        }
     }
 
     /// Seals don't pile up while the log is stalled: each waits for the one before it.
@@ -136,7 +136,9 @@ impl Term {
 
     fn can_build(&self, head: &Head, now: Instant) -> bool {
         let is_current = self.run.env.as_ref().is_some_and(|env| head.clock.is_current(env, now));
-        is_current && self.outbox.steps() < MAX_UNCONFIRMED && !self.is_closed(head)
+        let is_overdue = self.outbox.waiting_since().is_some_and(|since| now >= since + OVERDUE);
+        let most = if is_overdue { MAX_OVERDUE } else { MAX_UNCONFIRMED };
+        is_current && self.outbox.steps() < most && !self.is_closed(head)
     }
 
     fn seal(&mut self, head: &mut Head, now: Instant, effects: &mut Vec<Effect>) {
@@ -160,7 +162,8 @@ impl Term {
             self.build_redo(head, executor, &env, now, effects);
         } else {
             let unconfirmed = self.outbox.steps();
-            self.run.stalled = self.build_new(head, executor, &env, now, effects) == 0;
+            self.run.stalled =
+                self.build_new(head, executor, &env, now, effects) == 0 || head.pace.room(now) == 0;
             self.run.frame_at = now + if self.outbox.steps() > unconfirmed { FRAME_GAP } else { RETRY_GAP };
             self.run.rested_at = now + SHORTEST_GAP;
             self.run.redo.iter_mut().for_each(|redo| redo.passed += 1);
@@ -177,8 +180,12 @@ impl Term {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) -> usize {
-        let Some(limits) = self.limits(head, FRAME_TIME, Order::Free, now) else { return 0 };
-        let mut offer = self.pool.offer();
+        let most = head.pace.room(now).min(FRAME_TRANSACTIONS);
+        let Some(limits) = self.limits(head, FRAME_TIME, Order::Free, now).filter(|_| most > 0) else {
+            self.pool.lines.end_turn(now);
+            return 0;
+        };
+        let mut offer = self.pool.offer(most);
         let outcome = executor.execute(&head.view, env, &offer.transactions, limits, false);
         effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));
         let Outcome { batch, left_out, load } = outcome;
@@ -195,6 +202,8 @@ impl Term {
             Stage::BeforeExecution.record(now - pending.arrived);
         }
         if !settled.included.is_empty() {
+            let gas = batch.transactions.iter().map(|included| included.executed.gas_used).sum();
+            head.pace.spend(settled.included.len(), gas);
             self.issue(head, (batch, load), settled.included, now, effects);
         }
         for (pending, refusal) in settled.refused {

@@ -4,6 +4,7 @@
 //! starts a new run of frames from the fork.
 
 mod build;
+mod pressure;
 mod redo;
 
 use crate::{
@@ -17,8 +18,10 @@ use crate::{
     redo::{Claims, RedoStart, patience},
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{Epoch, Overload, Refusal, SlotEnv, rpc::builder::LineId};
+use flotilla_lanes::Tuning;
+use flotilla_protocol::{Epoch, Overload, Refusal, SlotEnv};
 use flotilla_view::Fetched;
+use pressure::Gauge;
 use redo::Redoing;
 use std::time::{Duration, Instant};
 
@@ -31,8 +34,7 @@ pub struct Term {
     pub epoch: Epoch,
     pool: Pool,
     admission: Admission,
-    /// When gateways were last given allowances, while any are in force.
-    allowed_at: Option<Instant>,
+    gauge: Gauge,
     outbox: Outbox,
     run: Run,
     /// If it took over during a redo: how many transactions at the end of that, or of any that replaces it, need
@@ -104,11 +106,15 @@ impl Term {
     ) -> Self {
         effects.push(Effect::Serve(Some(epoch)));
         let trusted = head.redo.is_some().then_some(head.redo_untouched);
+        let mut gauge = Gauge::new(Tuning::default(), now);
+        if epoch > 1 {
+            gauge.disturb(now);
+        }
         Self {
             epoch,
-            pool: Pool::default(),
+            pool: Pool::new(gauge.tuning),
             admission: Admission::new(pool_bytes, now),
-            allowed_at: None,
+            gauge,
             outbox: Outbox::default(),
             run: Run::start(epoch, head, trusted, now, effects),
             trusted,
@@ -126,7 +132,14 @@ impl Term {
     }
 
     /// The view takes in `keys` meanwhile.
-    pub fn submit(&mut self, head: &mut Head, transactions: Vec<Pending>, keys: Option<Fetched>) {
+    pub fn submit(
+        &mut self,
+        head: &mut Head,
+        transactions: Vec<Pending>,
+        keys: Option<Fetched>,
+        now: Instant,
+    ) {
+        self.gauge.submitted(&transactions, now);
         let (closed, gas_limit) = (self.is_closed(head), head.params.slot_gas_limit);
         let consider =
             || transactions.into_iter().for_each(|pending| self.consider(pending, closed, gas_limit));
@@ -154,11 +167,6 @@ impl Term {
         if let Err(pending) = self.pool.insert(pending) {
             self.outbox.refuse(pending, Refusal::NonceTaken);
         }
-    }
-
-    /// Gateways have refused transactions for these lines.
-    pub fn pressed(&mut self, lines: Vec<LineId>) {
-        lines.into_iter().for_each(|line| self.pool.lines.press(line));
     }
 
     pub fn key_arrived(&mut self, waiter: Ticket) {

@@ -64,7 +64,7 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
     // Pending only if no part had anything to do, and then each has arranged to be woken.
     let mut round = |cx: &mut Context| -> Poll<Result<bool, Ended>> {
         let (mut read, mut finished, mut has_refused) = (0, 0, false);
-        client.set_backlogged(!wire.backlog.takes_sends(Instant::now()));
+        client.set_backlogged(!wire.backlog.takes_sends());
         let is_within_share = running.is_empty() || client.connection.is_within_share();
         while read < BURST
             && is_within_share

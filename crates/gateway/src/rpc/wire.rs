@@ -141,7 +141,7 @@ impl Wire {
     pub fn write(&mut self, cx: &mut Context) -> Result<usize, Ended> {
         let (mut written, mut room) = (0, self.writer.poll_ready(cx));
         if matches!(room, Poll::Ready(Ok(()))) && !self.backlog.is_empty() {
-            self.backlog.serve(|(out, is_pushed)| {
+            self.backlog.serve(std::time::Instant::now(), |(out, is_pushed)| {
                 self.pushed -= usize::from(is_pushed);
                 written += 1;
                 // A peer that has vanished is found by these writes timing out.

@@ -1,4 +1,4 @@
-//! The conversation with the builder: batches go one way and refusals and allowances come back.
+//! The conversation with the builder: batches go one way and refusals and reports of its backlog come back.
 //!
 //! It lasts for one epoch. The follower starts a new one only after applying every frame of the old builder,
 //! so what is still pending then is exactly what that builder did not publish.
@@ -10,7 +10,7 @@ use flotilla_protocol::{
     Chain, Epoch, Lease, Refusal,
     rpc::{
         Request,
-        builder::{AskAllowances, Greet, NotBuilding, Refusals, Submit},
+        builder::{AwaitPressure, Greet, NotBuilding, Refusals, Submit},
     },
 };
 use futures::{FutureExt, StreamExt, stream, stream::FuturesUnordered};
@@ -63,7 +63,7 @@ impl Sender {
                 let (now, sequence_before) = (tokio::time::Instant::now(), sequence);
                 while now >= due
                     && in_flight.len() < BATCHES_IN_FLIGHT
-                    && let transactions = self.pending().take_batch(epoch, BATCH_BYTES)
+                    && let transactions = self.pending().take_batch(epoch, BATCH_BYTES, now.into_std())
                     && !transactions.is_empty()
                 {
                     metrics::counter!("flotilla_gateway_forwarded_total")
@@ -85,17 +85,17 @@ impl Sender {
             never = submit => never,
             never = self.collect_refusals(&peer, Refusals { epoch, session, seen: 0 }) => never,
             never = self.recover_missed_receipts() => never,
-            never = self.follow_allowances(&peer, epoch, session) => never,
+            never = self.follow_pressure(&peer, epoch) => never,
         }
     }
 
-    async fn follow_allowances(&self, peer: &Peer, epoch: Epoch, session: u64) -> Infallible {
+    async fn follow_pressure(&self, peer: &Peer, epoch: Epoch) -> Infallible {
         let mut seen = 0;
         loop {
-            let pressed = self.pending().allowance.take_pressed();
-            let (edition, allowances) = insist(peer, &AskAllowances { epoch, session, seen, pressed }).await;
+            let (edition, pressure) = insist(peer, &AwaitPressure { epoch, seen }).await;
             if std::mem::replace(&mut seen, edition) < edition {
-                self.pending().allowance.renew(allowances, Instant::now());
+                tracing::trace!(?pressure, "reported");
+                self.pending().hear(epoch, pressure, self.lag.excess(), Instant::now());
             }
         }
     }

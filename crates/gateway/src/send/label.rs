@@ -1,8 +1,8 @@
 //! Which [`Lane`] a transaction belongs to, from its signed bytes alone. No I/O.
 //!
-//! A lane is a chain, a contract and a function, with the addresses among the arguments that many of that
-//! function's recent calls have named. So a router's calls part by the pool that they trade on, while a token's stay
-//! together whoever is paid. A `run` is labelled as its longest leg would be by itself.
+//! A lane is a chain and a contract, with the addresses among the arguments that many of the function's recent calls
+//! have named. So a router's calls part by the pool that they trade on, while a token's stay together whoever is paid,
+//! and an order book's cancels keep their place among its orders. A `run` is labelled as its longest leg would be.
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
@@ -24,8 +24,9 @@ const MAX_ADDRESSES: usize = 8;
 
 /// What one transaction calls and names, as hashes that all gateways agree on.
 pub struct Marks {
+    contract: u64,
     function: u64,
-    /// Each is hashed with the function. Zero where there is none.
+    /// Each is hashed with the contract. Zero where there is none.
     addresses: [u64; MAX_ADDRESSES],
 }
 
@@ -41,18 +42,19 @@ impl Marks {
 
     fn of_call(chain_id: u64, to: Option<Address>, input: &[u8]) -> Self {
         let (selector, arguments) = input.split_at(input.len().min(4));
-        let function = hash((chain_id, to, selector));
+        let contract = hash((chain_id, to));
+        let function = hash((contract, selector));
         // A call that is nested in the arguments has its words shifted by its selector.
         let (quads, _) = arguments[..arguments.len().min(SEARCHED_BYTES)].as_chunks::<4>();
         let is_address = |word: &&[[u8; 4]]| word[..3] == [[0; 4]; 3] && !word[3..].contains(&[0; 4]);
         let mut addresses = [0; MAX_ADDRESSES];
         for (place, word) in quads.windows(8).filter(is_address).take(MAX_ADDRESSES).enumerate() {
-            let address = hash((function, word.as_flattened()));
+            let address = hash((contract, word.as_flattened()));
             if !addresses.contains(&address) {
                 addresses[place] = address;
             }
         }
-        Self { function, addresses }
+        Self { contract, function, addresses }
     }
 }
 
@@ -85,10 +87,10 @@ impl Labeller {
             self.cells.iter_mut().for_each(|cell| cell.count /= 2);
         }
         let popular = POPULAR_COUNT.max(self.count(marks.function) / POPULAR_PARTS);
-        let named =
-            marks.addresses.iter().filter(|address| **address != 0 && self.count(**address) >= popular);
+        let is_popular = |address: &&u64| **address != 0 && self.count(**address ^ marks.function) >= popular;
+        let named = marks.addresses.iter().filter(is_popular);
         // Their order is ignored, so that both directions of a trade share a lane.
-        Lane(named.fold(marks.function, |lane, address| lane ^ address) as u32)
+        Lane(named.fold(marks.contract, |lane, address| lane ^ address) as u32)
     }
 
     fn count(&mut self, mark: u64) -> u32 {

@@ -44,6 +44,13 @@ fn a_storm_through_a_router_has_one_lane_that_the_routers_other_pools_are_not_in
 }
 
 #[test]
+fn the_functions_of_one_contract_share_a_lane() {
+    let mut labeller = Labeller::default();
+    let [place, cancel] = [1, 2].map(|byte| lanes(&mut labeller, || call(HOME, TARGET, vec![byte; 36])));
+    assert_eq!(place, cancel);
+}
+
+#[test]
 fn gateways_agree_on_a_lane() {
     let make = || call(HOME, TARGET, swap(TARGET, someone()));
     assert_eq!(lanes(&mut Labeller::default(), make), lanes(&mut Labeller::default(), make));

@@ -3,34 +3,37 @@
 use crate::limits::FOLLOWER_LAG;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use std::{
-    convert::Infallible,
-    pin::pin,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{convert::Infallible, pin::pin, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
 /// Probes overlap, so the lag is overestimated by this much at most.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBES_AT_ONCE: usize = 2 + (FOLLOWER_LAG.as_millis() / PROBE_INTERVAL.as_millis()) as usize;
+/// A frame takes up to this long to reach the follower and be applied, with no backlog at all.
+const USUAL: Duration = Duration::from_millis(100);
 
 pub struct Lag {
-    is_long: AtomicBool,
+    /// What the last probe found.
+    latest: Mutex<Duration>,
     /// The follower has applied everything that the log had committed at this time.
     current_at: Mutex<Instant>,
 }
 
 impl Default for Lag {
     fn default() -> Self {
-        Self { is_long: AtomicBool::new(false), current_at: Instant::now().into() }
+        Self { latest: Mutex::default(), current_at: Instant::now().into() }
     }
 }
 
 impl Lag {
     /// Whether it is known to be over [`FOLLOWER_LAG`].
     pub fn is_long(&self) -> bool {
-        self.is_long.load(Relaxed)
+        *self.latest.lock() >= FOLLOWER_LAG
+    }
+
+    /// The part of it that is a backlog.
+    pub fn excess(&self) -> Duration {
+        self.latest.lock().saturating_sub(USUAL)
     }
 
     /// Whether it is known to be under that. While the log does not answer, neither is known.
@@ -46,14 +49,18 @@ impl Lag {
     {
         let probe = |()| {
             let (started, asked) = (Instant::now(), ask());
-            async move { Some((started, timeout(FOLLOWER_LAG, asked.await?).await.is_err())) }
+            async move {
+                let (reached, answered) = (asked.await?, Instant::now());
+                _ = timeout(FOLLOWER_LAG, reached).await;
+                Some((started, answered.elapsed()))
+            }
         };
         let ticks = stream::repeat(PROBE_INTERVAL).then(sleep);
         let mut probes = pin!(ticks.map(probe).buffered(PROBES_AT_ONCE));
         loop {
-            if let Some((started, is_late)) = probes.next().await.flatten() {
-                self.is_long.store(is_late, Relaxed);
-                if !is_late {
+            if let Some((started, lag)) = probes.next().await.flatten() {
+                *self.latest.lock() = lag;
+                if lag < FOLLOWER_LAG {
                     *self.current_at.lock() = started;
                 }
             }

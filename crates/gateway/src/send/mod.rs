@@ -4,9 +4,8 @@
 //! the builder, and the log's follower resolves it when a committed frame holds it.
 //!
 //! Load is refused only on admission, which costs a few microseconds. Each transaction gets a [`label`], by which it
-//! waits in [fair queues](flotilla_lanes) here and at the builder, and comes under the builder's [`allowance`].
+//! waits in [fair queues](flotilla_lanes) here and at the builder, and takes a place in a window.
 
-mod allowance;
 mod forward;
 mod label;
 #[cfg(test)]
@@ -57,6 +56,7 @@ pub struct Sender {
     resumed: Notify,
     /// Whether any builder has taken a batch from this gateway yet.
     has_reached_builder: AtomicBool,
+    recovery: recover::Threads,
     lag: Lag,
     /// Sweeps since the log's last event.
     silent_sweeps: AtomicU32,
@@ -73,6 +73,7 @@ pub struct Sent {
 impl Sender {
     pub fn new(node: Node, mirror: Arc<Mirror>) -> Self {
         Self {
+            recovery: recover::Threads::new(node.spec.threads.max(1)),
             node,
             mirror,
             pending: Default::default(),
@@ -175,14 +176,15 @@ impl Sender {
             tokio::time::sleep(SWEEP_INTERVAL).await;
             self.silent_sweeps.fetch_add(1, Relaxed);
             self.node.ready.set(self.is_ready() && self.mirror.ledger().is_ok());
-            let (count, wait) = {
+            let (count, limited, wait) = {
                 let mut pending = self.pending();
                 pending.sweep(Instant::now());
-                (pending.len(), pending.take_longest_wait())
+                (pending.len(), pending.limited_windows(), pending.take_longest_wait())
             };
             self.queued.notify_one();
             self.note_wait(wait);
             metrics::gauge!("flotilla_gateway_pending_transactions").set(count as f64);
+            metrics::gauge!("flotilla_gateway_limited_windows").set(limited as f64);
             metrics::gauge!("flotilla_gateway_longest_wait_seconds").set(self.longest_wait());
         }
     }

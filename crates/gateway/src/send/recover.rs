@@ -9,8 +9,8 @@
 use super::{Sender, pending::Pending};
 use alloy_primitives::{Address, TxHash};
 use flotilla_protocol::{Transaction, recover_signer};
-use std::sync::{Arc, OnceLock};
-use tokio::runtime::{Builder, Runtime};
+use std::{sync::Arc, time::Instant};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 /// About 1.5 ms of work.
 const CHUNK: usize = 32;
@@ -18,15 +18,29 @@ const CHUNK: usize = 32;
 const CHUNKS_PER_THREAD: usize = 4;
 const NICENESS: i32 = 8;
 
-/// Only its blocking pool is used. It is apart from the node's, because a thread cannot regain its priority.
-fn threads(most: usize) -> &'static Runtime {
-    static THREADS: OnceLock<Runtime> = OnceLock::new();
-    THREADS.get_or_init(|| {
+/// They are apart from the node's, because a thread cannot regain its priority.
+pub(super) struct Threads {
+    count: usize,
+    handle: Handle,
+    /// Only its blocking pool is used.
+    runtime: Option<Runtime>,
+}
+
+impl Threads {
+    pub fn new(count: usize) -> Self {
         let give_way = || _ = rustix::process::nice(NICENESS);
         let mut threads = Builder::new_current_thread();
-        threads.max_blocking_threads(most).thread_name("recover").on_thread_start(give_way);
-        threads.build().expect("it has no drivers to fail")
-    })
+        threads.max_blocking_threads(count).thread_name("recover").on_thread_start(give_way);
+        let runtime = threads.build().expect("it has no drivers to fail");
+        Self { count, handle: runtime.handle().clone(), runtime: Some(runtime) }
+    }
+}
+
+impl Drop for Threads {
+    /// A task may not wait for a runtime's threads.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 /// One such task. It is counted under the pending lock, and must be started once that is released.
@@ -36,7 +50,7 @@ pub(super) struct Recoverer(Arc<Sender>);
 impl Recoverer {
     /// Counts one more, if the intake needs it.
     pub fn enlist(sender: &Arc<Sender>, pending: &mut Pending) -> Option<Self> {
-        let needed = pending.unrecovered().div_ceil(CHUNK).min(CHUNKS_PER_THREAD * sender.threads());
+        let needed = pending.unrecovered().div_ceil(CHUNK).min(CHUNKS_PER_THREAD * sender.recovery.count);
         (pending.recoverers < needed).then(|| {
             pending.recoverers += 1;
             Self(sender.clone())
@@ -47,7 +61,7 @@ impl Recoverer {
         tokio::spawn(async move {
             let mut signers = Vec::new();
             while let Some(chunk) = self.exchange(signers) {
-                let recovered = threads(self.0.threads()).spawn_blocking(|| recover(chunk)).await;
+                let recovered = self.0.recovery.handle.spawn_blocking(|| recover(chunk)).await;
                 signers = recovered.expect("recovery does not panic, and its threads never stop");
             }
         });
@@ -57,7 +71,7 @@ impl Recoverer {
     fn exchange(&self, signers: Vec<(TxHash, Option<Address>)>) -> Option<Vec<Transaction>> {
         let mut pending = self.0.pending();
         signers.iter().for_each(|&(hash, signer)| pending.recovered(hash, signer));
-        let chunk = pending.take_unrecovered(CHUNK);
+        let chunk = pending.take_unrecovered(CHUNK, Instant::now());
         pending.recoverers -= usize::from(chunk.is_empty());
         drop(pending);
         if !signers.is_empty() {
@@ -70,10 +84,4 @@ impl Recoverer {
 fn recover(chunk: Vec<Transaction>) -> Vec<(TxHash, Option<Address>)> {
     let signer = |tx: &Transaction| recover_signer(tx.envelope.signature(), tx.envelope.signature_hash());
     chunk.iter().map(|transaction| (transaction.hash, signer(transaction))).collect()
-}
-
-impl Sender {
-    fn threads(&self) -> usize {
-        self.node.spec.threads.max(1)
-    }
 }

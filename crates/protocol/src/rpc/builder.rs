@@ -20,6 +20,7 @@
 use crate::{Epoch, LogIndex, Refusal, request};
 use alloy_primitives::{Address, Bytes, TxHash};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// A gateway's first request to the holder of `epoch`, which takes no batch until every gateway has made it or is late.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +53,8 @@ pub struct Submission {
     pub signer: Address,
     pub hash: TxHash,
     pub lane: Lane,
+    /// How much of its deadline has passed. `None` if it has none, because a refusal would not be definite.
+    pub waited_ms: Option<u16>,
 }
 
 /// Stands for the contract that a transaction mainly calls. Gateways work it out from the signed bytes. It decides
@@ -59,30 +62,57 @@ pub struct Submission {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lane(pub u32);
 
-/// A line in which transactions wait: one lane's own, or the one that all other lanes share.
+/// A line in which transactions wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LineId {
     Common,
     Own(Lane),
+    /// For throttled lanes, once many have lines of their own.
+    Overflow,
 }
 
-/// How many new transactions a second each line may be sent, in ascending order of line. A lane that is not listed
-/// comes under [`LineId::Common`], and is unlimited if that is not listed either.
-pub type Allowances = Vec<(LineId, u32)>;
+/// How long each line at one stage would keep a newcomer waiting.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    pub waits: Vec<(LineId, Duration)>,
+    /// The lanes of [`LineId::Overflow`].
+    pub overflow: Vec<Lane>,
+}
 
-/// Waits up to a second for allowances newer than edition `seen`. Returns their edition, and this gateway's
-/// share of them.
-///
-/// The builder itself refuses nothing for want of time: a gateway can do that sooner, and at less cost.
+impl Backlog {
+    /// For a stage that has only one line.
+    pub fn common(wait: Duration) -> Self {
+        Self { waits: vec![(LineId::Common, wait)], overflow: Vec::new() }
+    }
+
+    /// The wait here for those who are in `line` at any stage.
+    pub fn wait(&self, line: LineId) -> Duration {
+        let of = |line| self.waits.iter().find(|(id, _)| *id == line).map(|(_, wait)| *wait);
+        let is_overflow = matches!(line, LineId::Own(lane) if self.overflow.contains(&lane));
+        let shared = if is_overflow { LineId::Overflow } else { LineId::Common };
+        of(line).or_else(|| of(shared)).unwrap_or_default()
+    }
+}
+
+/// What gateways' windows need to know of the builder.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pressure {
+    pub backlog: Backlog,
+    /// A takeover, a redo or a stall of the log is under way or has just ended.
+    pub is_recovering: bool,
+    /// The backlog is due to verifiers, whose pace the builder is keeping to.
+    pub is_paced: bool,
+    /// Nothing new can be served for now. A refusal from the builder might have to wait for the log.
+    pub is_halted: bool,
+}
+
+/// Waits up to a second for a report newer than edition `seen`, and returns it with its edition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskAllowances {
+pub struct AwaitPressure {
     pub epoch: Epoch,
-    pub session: u64,
     pub seen: u64,
-    /// The lines for which this gateway has refused something since it last asked.
-    pub pressed: Vec<LineId>,
 }
-request!(AskAllowances, "builder.allowances", Result<(u64, Allowances), NotBuilding>);
+request!(AwaitPressure, "builder.pressure", Result<(u64, Pressure), NotBuilding>);
 
 /// Waits up to a second for the session's refusals after the first `seen`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

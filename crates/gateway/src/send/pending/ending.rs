@@ -14,7 +14,7 @@ pub const ACKNOWLEDGED_NONCE_WAIT: Duration = Duration::from_secs(60);
 
 impl Pending {
     pub fn executed(&mut self, hash: &TxHash, now: Instant) -> Waiters {
-        let Some(waiting) = self.remove(hash) else { return Waiters::default() };
+        let Some(waiting) = self.remove(hash, true) else { return Waiters::default() };
         self.known.insert(prefix(hash), ());
         self.longest_wait = self.longest_wait.max(now - waiting.since);
         waiting.waiters
@@ -62,7 +62,7 @@ impl Pending {
     }
 
     pub fn conclude(&mut self, hash: &TxHash, mut outcome: Outcome) {
-        let Some(waiting) = self.remove(hash) else { return };
+        let Some(waiting) = self.remove(hash, false) else { return };
         if let Outcome::Refused(refusal) = &outcome {
             // A status shows this only if the log does not have the transaction, so it need not be definite.
             if waiting.acknowledged.is_some() {
@@ -78,9 +78,10 @@ impl Pending {
         waiting.waiters.tell(outcome);
     }
 
-    fn remove(&mut self, hash: &TxHash) -> Option<Waiting> {
+    fn remove(&mut self, hash: &TxHash, has_executed: bool) -> Option<Waiting> {
         let waiting = self.waiting.remove(hash)?;
         self.bytes -= waiting.raw.len();
+        self.flow.windows.release(waiting.window, has_executed);
         self.deadlines.remove(&(waiting.deadline, *hash));
         if waiting.acknowledged.is_some() {
             self.acknowledged.remove(&(waiting.nonce, *hash));

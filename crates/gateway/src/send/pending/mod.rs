@@ -5,14 +5,14 @@
 //!                          ▲────────────┴────────────┘ a new route
 //! ```
 //!
-//! [`ending`] says which refusals are definite.
+//! [`ending`] says which refusals are definite, and [`flow`] what is admitted.
 
 mod ending;
+mod flow;
 #[cfg(test)]
 mod tests;
 
 use super::{
-    allowance::Allowance,
     label::{Labeller, Marks},
     outcome::{Outcome, Waiters},
     recent::Recent,
@@ -20,11 +20,12 @@ use super::{
 use crate::limits;
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, B64, Bytes, TxHash, map::B256Map};
-use flotilla_lanes::FairQueue;
+use flotilla_lanes::{FairQueue, Tuning};
 use flotilla_protocol::{
     Chain, Epoch, Overload, Refusal, Transaction,
-    rpc::builder::{Lane, Submission},
+    rpc::builder::{Lane, LineId, Submission},
 };
+use flow::Flow;
 use std::{
     collections::BTreeSet,
     time::{Duration, Instant},
@@ -48,7 +49,7 @@ pub struct Pending {
     waiting: B256Map<Waiting>,
     bytes: usize,
     labeller: Labeller,
-    pub allowance: Allowance,
+    flow: Flow,
     /// Those whose signatures are yet to be checked.
     intake: FairQueue<Transaction>,
     /// How many threads are emptying the intake.
@@ -76,6 +77,8 @@ struct Waiting {
     /// Its signer is zero while the stage is `Recovering`.
     nonce: Nonce,
     lane: Lane,
+    /// The window in which it has a place.
+    window: LineId,
     gas_limit: u64,
     stage: Stage,
     since: Instant,
@@ -102,14 +105,15 @@ enum Stage {
 
 impl Default for Pending {
     fn default() -> Self {
+        let tuning = Tuning::default();
         Self {
             waiting: B256Map::default(),
             bytes: 0,
             labeller: Labeller::default(),
-            allowance: Allowance::default(),
-            intake: FairQueue::new(limits::OVERLOAD_GRACE),
+            flow: Flow::new(tuning),
+            intake: FairQueue::new(tuning),
             recoverers: 0,
-            outbox: FairQueue::new(limits::OVERLOAD_GRACE),
+            outbox: FairQueue::new(tuning),
             backed_up_since: None,
             deferred: Vec::new(),
             deadlines: BTreeSet::new(),
@@ -140,13 +144,14 @@ impl Pending {
         now: Instant,
     ) -> Result<oneshot::Receiver<Outcome>, Overload> {
         let (lane, gas_limit) = (self.labeller.label(marks), transaction.envelope.gas_limit());
-        self.take_room(lane, transaction.raw.len(), now)?;
+        let window = self.take_room(lane, transaction.raw.len(), now)?;
         let (mut waiters, deadline) = (Waiters::default(), now + limits::UNFORWARDED_LIFETIME);
         let receiver = waiters.add();
         let waiting = Waiting {
             raw: transaction.raw.clone(),
             nonce: Nonce { home: transaction.home, signer: Address::ZERO, nonce: transaction.nonce() },
             lane,
+            window,
             gas_limit,
             stage: Stage::Recovering,
             since: now,
@@ -165,27 +170,14 @@ impl Pending {
         Ok(receiver)
     }
 
-    fn take_room(&mut self, lane: Lane, bytes: usize, now: Instant) -> Result<(), Overload> {
-        if self.waiting.len() >= limits::PENDING_TRANSACTIONS || self.bytes + bytes > limits::PENDING_BYTES {
-            Err(Overload::GatewayFull)
-        } else if !self.intake.admits(lane, limits::INTAKE_TRANSACTIONS, now) {
-            Err(Overload::Signatures)
-        } else if !self.outbox.admits(lane, limits::PENDING_TRANSACTIONS / 2, now) {
-            Err(Overload::Forwarding)
-        } else if self.backed_up_since.is_some_and(|since| now - since > limits::OUTBOX_STALL) {
-            Err(Overload::NoBuilder)
-        } else {
-            self.allowance.spend(lane, now)
-        }
-    }
-
     pub fn unrecovered(&self) -> usize {
         self.intake.len()
     }
 
-    pub fn take_unrecovered(&mut self, most: usize) -> Vec<Transaction> {
+    pub fn take_unrecovered(&mut self, most: usize, now: Instant) -> Vec<Transaction> {
+        self.refuse_late(now);
         let mut taken = Vec::new();
-        self.intake.serve(|transaction| {
+        self.intake.serve(now, |transaction| {
             taken.push(transaction);
             taken.len() < most
         });
@@ -210,15 +202,18 @@ impl Pending {
     }
 
     /// The next transactions for the builder of `epoch`. From now on they count as forwarded.
-    pub fn take_batch(&mut self, epoch: Epoch, most_bytes: usize) -> Vec<Submission> {
+    pub fn take_batch(&mut self, epoch: Epoch, most_bytes: usize, now: Instant) -> Vec<Submission> {
         let (mut batch, mut bytes, mut oldest) = (Vec::new(), 0, None::<Instant>);
         if epoch != self.epoch {
             return batch;
         }
-        self.outbox.serve(|hash| {
+        self.outbox.serve(now, |hash| {
             let Some(waiting) = self.waiting.get_mut(&hash).filter(|it| it.stage == Stage::Queued) else {
                 return true;
             };
+            // One that is offered again starts afresh.
+            let waited =
+                now.saturating_duration_since(if waiting.builders == 0 { waiting.since } else { now });
             if waiting.forwarded_in.replace(epoch) != Some(epoch) {
                 waiting.builders = waiting.builders.saturating_add(1);
             }
@@ -226,13 +221,15 @@ impl Pending {
             oldest = Some(oldest.map_or(waiting.since, |oldest| waiting.since.min(oldest)));
             bytes += waiting.raw.len();
             let (raw, signer) = (waiting.raw.clone(), waiting.nonce.signer);
-            batch.push(Submission { raw, signer, hash, lane: waiting.lane });
+            let waited_ms = u16::try_from(waited.as_millis()).unwrap_or(u16::MAX);
+            let waited_ms = (waiting.builders == 1).then_some(waited_ms);
+            batch.push(Submission { raw, signer, hash, lane: waiting.lane, waited_ms });
             bytes < most_bytes
         });
         self.backed_up_since.take_if(|_| self.outbox.is_empty());
         if let Some(oldest) = oldest {
             metrics::histogram!("flotilla_gateway_stage_seconds", "stage" => "before_builder")
-                .record(oldest.elapsed());
+                .record(now.saturating_duration_since(oldest));
         }
         batch
     }
@@ -242,8 +239,7 @@ impl Pending {
     pub fn reroute(&mut self, epoch: Epoch) -> bool {
         let is_new = std::mem::replace(&mut self.epoch, epoch) != epoch;
         if is_new {
-            self.outbox = FairQueue::new(limits::OVERLOAD_GRACE);
-            self.allowance = Allowance::default();
+            self.outbox = FairQueue::new(self.flow.tuning);
             self.requeue(self.waiting.keys().copied().collect(), |stage| stage != Stage::Recovering);
         }
         is_new
@@ -276,6 +272,7 @@ impl Pending {
         } else {
             self.backed_up_since.get_or_insert(now);
         }
+        self.refuse_late(now);
         self.expire(now);
     }
 

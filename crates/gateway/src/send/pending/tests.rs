@@ -4,9 +4,12 @@ use crate::{
     limits,
 };
 use alloy_primitives::TxHash;
-use flotilla_protocol::{Overload, Refusal, rpc::builder::LineId};
+use flotilla_protocol::{
+    Overload, Refusal,
+    rpc::builder::{Backlog, Pressure},
+};
 use std::time::{Duration, Instant};
-use tokio::sync::oneshot::Receiver;
+use tokio::sync::oneshot::{Receiver, error::TryRecvError};
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 1, reason: Overload::PoolFull };
 const USED: Refusal = Refusal::NonceTooLow { expected: 1, got: 0 };
@@ -21,7 +24,7 @@ fn admit(pending: &mut Pending, nonce: u64, now: Instant) -> Option<Receiver<Out
 
 fn queue(pending: &mut Pending, nonce: u64, now: Instant) -> Receiver<Outcome> {
     let outcome = admit(pending, nonce, now).unwrap();
-    assert_eq!(pending.take_unrecovered(1).len(), 1);
+    assert_eq!(pending.take_unrecovered(1, Instant::now()).len(), 1);
     pending.recovered(hash(nonce), Some(SIGNER));
     outcome
 }
@@ -33,7 +36,7 @@ fn forwarded(builders: u8) -> (Pending, Receiver<Outcome>) {
     for epoch in 1..=builders.into() {
         pending.reroute(epoch);
         assert_eq!(pending.forwarded().is_empty(), epoch == 1);
-        assert_eq!(pending.take_batch(epoch, 1).len(), 1);
+        assert_eq!(pending.take_batch(epoch, 1, Instant::now()).len(), 1);
     }
     (pending, outcome)
 }
@@ -57,9 +60,9 @@ fn a_second_builders_refusal_is_not() {
 fn overload_after_a_takeover_is_retried_without_counting_another_builder() {
     let (mut pending, mut outcome) = forwarded(2);
     pending.refused(2, hash(0), OVERLOADED, Instant::now());
-    assert!(outcome.try_recv().is_err() && pending.take_batch(2, 1).is_empty());
+    assert!(outcome.try_recv().is_err() && pending.take_batch(2, 1, Instant::now()).is_empty());
     pending.sweep(Instant::now());
-    assert_eq!(pending.take_batch(2, 1).len(), 1);
+    assert_eq!(pending.take_batch(2, 1, Instant::now()).len(), 1);
     assert_eq!(pending.waiting[&hash(0)].builders, 2);
 }
 
@@ -70,7 +73,7 @@ fn those_retries_end() {
         assert!(outcome.try_recv().is_err());
         pending.refused(2, hash(0), OVERLOADED, Instant::now());
         pending.sweep(Instant::now());
-        pending.take_batch(2, 1);
+        pending.take_batch(2, 1, Instant::now());
     }
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
 }
@@ -85,7 +88,7 @@ fn while_no_builder_takes_anything_new_sends_and_then_waiting_ones_are_refused()
     let late = start + 2 * limits::UNFORWARDED_LIFETIME;
     pending.sweep(late);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
-    assert!(pending.take_batch(0, 1).is_empty());
+    assert!(pending.take_batch(0, 1, Instant::now()).is_empty());
     assert!(admit(&mut pending, 1, late).is_some());
 }
 
@@ -93,8 +96,8 @@ fn while_no_builder_takes_anything_new_sends_and_then_waiting_ones_are_refused()
 fn an_old_route_can_neither_take_nor_refuse() {
     let (mut pending, mut outcome) = forwarded(1);
     pending.reroute(2);
-    assert!(pending.take_batch(1, 1).is_empty());
-    assert_eq!(pending.take_batch(2, 1).len(), 1);
+    assert!(pending.take_batch(1, 1, Instant::now()).is_empty());
+    assert_eq!(pending.take_batch(2, 1, Instant::now()).len(), 1);
     pending.refused(1, hash(0), Refusal::FeeCapTooLow, Instant::now());
     assert!(outcome.try_recv().is_err());
 }
@@ -104,7 +107,7 @@ fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
     let (mut pending, start) = (Pending::default(), Instant::now());
     let mut outcomes: Vec<_> =
         (0..20).map(|nonce| queue(&mut pending, nonce, start + Duration::from_micros(nonce))).collect();
-    assert_eq!(pending.take_batch(0, usize::MAX).len(), 20);
+    assert_eq!(pending.take_batch(0, usize::MAX, Instant::now()).len(), 20);
     let mut repeat = pending.watch(&hash(0)).unwrap();
 
     let part = Story::new(0).execute(vec![crossing(0, true)]).remove(0);
@@ -113,7 +116,8 @@ fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
 
     assert!(matches!(outcomes[0].try_recv(), Ok(Outcome::Executed(_))));
     assert!(matches!(repeat.try_recv(), Ok(Outcome::Executed(_))));
-    let resent = pending.take_batch(2, usize::MAX).into_iter().map(|submission| submission.raw);
+    let resent =
+        pending.take_batch(2, usize::MAX, Instant::now()).into_iter().map(|submission| submission.raw);
     assert!(resent.eq((1..20).map(|nonce| transaction(nonce).raw)));
 }
 
@@ -145,46 +149,64 @@ fn expiry_is_not_a_refusal() {
     assert!(pending.acknowledged_nonces(HOME, SIGNER).is_empty());
 }
 
-#[test]
-fn admission_stops_at_the_bound_and_resumes_below_it() {
-    let (mut pending, bound) = (Pending::default(), limits::INTAKE_TRANSACTIONS as u64);
-    let now = Instant::now();
-    let admitted = (0..bound + 5).filter_map(|nonce| admit(&mut pending, nonce, now));
-    assert_eq!(admitted.count() as u64, bound);
-    pending.take_unrecovered(1);
-    assert!(admit(&mut pending, bound, now).is_some());
+/// Offers transactions to a gateway that checks 2,000 signatures a second, and whose builder is instant. Returns how
+/// many were refused on arrival and how many later, and the longest wait for either outcome.
+fn offer_signatures(burst: u64, each_turn: u64) -> (usize, usize, Duration) {
+    let (mut pending, start, mut nonces) = (Pending::default(), Instant::now(), 0..);
+    let (mut refused, mut late, mut longest, mut waiting) = (0, 0, Duration::ZERO, Vec::new());
+    for turn in 0..200 {
+        let now = start + Duration::from_millis(10 * turn);
+        for nonce in nonces.by_ref().take(if turn == 0 { burst } else { each_turn } as usize) {
+            match admit(&mut pending, nonce, now) {
+                Some(outcome) => waiting.push((now, outcome)),
+                None => refused += 1,
+            }
+        }
+        pending.take_unrecovered(20, now).iter().for_each(|it| drop(pending.executed(&it.hash, now)));
+        waiting.retain_mut(|(since, outcome)| {
+            longest = longest.max(now - *since);
+            let outcome = outcome.try_recv();
+            late += usize::from(matches!(outcome, Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
+            matches!(outcome, Err(TryRecvError::Empty))
+        });
+    }
+    (refused, late, longest)
 }
 
 #[test]
-fn a_burst_may_wait_but_a_growing_queue_may_not() {
-    let refused = |burst: u64, each_turn: u64| {
-        let (mut pending, start, mut nonces) = (Pending::default(), Instant::now(), 0..);
-        let turn = |turn: u64| {
-            let (now, count) =
-                (start + Duration::from_millis(10 * turn), if turn == 0 { burst } else { each_turn });
-            let sent = nonces.by_ref().take(count as usize);
-            let refused = sent.filter(|nonce| admit(&mut pending, *nonce, now).is_none()).count();
-            pending.take_unrecovered(20);
-            refused
-        };
-        (0..200).map(turn).sum::<usize>()
-    };
-    assert_eq!(refused(10_000, 19), 0);
-    assert!(refused(0, 60) > 5_000);
+fn a_short_burst_waits_a_surge_is_refused_on_arrival_and_a_long_burst_at_its_deadline() {
+    let ms = Duration::from_millis;
+    assert!(matches!(offer_signatures(500, 19), (0, 0, _)));
+    let (refused, late, longest) = offer_signatures(0, 60);
+    assert!((7_500..8_100).contains(&refused) && late == 0 && longest < ms(400), "{refused}, {longest:?}");
+    let (_, late, longest) = offer_signatures(5_000, 0);
+    assert!(late > 3_500 && longest <= ms(600), "{late}, {longest:?}");
 }
 
 #[test]
-fn a_builders_allowance_is_kept_to_until_it_lapses() {
+fn a_place_is_freed_only_by_an_answer_even_while_the_builder_is_silent() {
     let (mut pending, now) = (Pending::default(), Instant::now());
-    pending.allowance.renew(vec![(LineId::Common, 1_000)], now);
-    let mut nonces = 0..;
-    let mut taken = |pending: &mut Pending, after| {
-        nonces.by_ref().take(500).filter_map(|nonce| admit(pending, nonce, now + after)).count()
+    (0..10).for_each(|nonce| drop(queue(&mut pending, nonce, now)));
+    let wait = |ms| Pressure { backlog: Backlog::common(Duration::from_millis(ms)), ..Pressure::default() };
+    pending.hear(0, wait(400), Duration::ZERO, now + Duration::from_millis(10));
+    pending.hear(0, wait(100), Duration::ZERO, now + Duration::from_millis(20));
+    let later = now + Duration::from_secs(2);
+    let mut nonces = 10..;
+    let mut taken = |pending: &mut Pending| {
+        nonces.by_ref().take(9).filter_map(|nonce| admit(pending, nonce, later)).count()
     };
-    assert_eq!(taken(&mut pending, Duration::from_millis(20)), 21);
-    assert_eq!(pending.allowance.take_pressed(), [LineId::Common]);
-    assert_eq!(taken(&mut pending, Duration::from_millis(200)), 100, "only so much can be saved up");
-    assert_eq!(taken(&mut pending, limits::ALLOWANCE_LIFETIME), 500);
+    assert!(taken(&mut pending) <= 1);
+    (0..3).for_each(|nonce| drop(pending.executed(&hash(nonce), later)));
+    assert_eq!(taken(&mut pending), 3);
+}
+
+#[test]
+fn a_deadline_counts_from_arrival_and_a_transaction_that_cannot_be_refused_has_none() {
+    let (mut pending, now) = (Pending::default(), Instant::now());
+    queue(&mut pending, 0, now);
+    assert_eq!(pending.take_batch(0, 1, now + Duration::from_millis(70))[0].waited_ms, Some(70));
+    pending.reroute(1);
+    assert_eq!(pending.take_batch(1, 1, now)[0].waited_ms, None);
 }
 
 #[test]
@@ -193,7 +215,7 @@ fn a_bad_signature_is_refused_and_never_forwarded() {
     let mut outcome = admit(&mut pending, 0, Instant::now()).unwrap();
     pending.recovered(hash(0), None);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::InvalidSender))));
-    assert!(pending.take_batch(0, 1).is_empty());
+    assert!(pending.take_batch(0, 1, Instant::now()).is_empty());
 }
 
 #[test]
@@ -204,14 +226,14 @@ fn one_that_is_refused_for_its_age_leaves_the_intake() {
     pending.sweep(later);
     assert!(matches!(old.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
     assert_eq!(pending.unrecovered(), 1);
-    assert_eq!(pending.take_unrecovered(2)[0].hash, hash(1));
+    assert_eq!(pending.take_unrecovered(2, Instant::now())[0].hash, hash(1));
 }
 
 #[test]
 fn a_follower_that_restarts_finds_the_same_builder() {
     let (mut pending, mut outcome) = forwarded(1);
     assert!(!pending.reroute(1));
-    assert!(pending.take_batch(1, 1).is_empty());
+    assert!(pending.take_batch(1, 1, Instant::now()).is_empty());
     pending.refused(1, hash(0), Refusal::FeeCapTooLow, Instant::now());
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::FeeCapTooLow))));
 }
@@ -222,7 +244,7 @@ fn a_missed_trial_is_never_a_definite_refusal() {
     for _ in 0..=limits::DEFERRALS {
         pending.refused(1, hash(0), Overload::Untried.retry_in(Duration::ZERO), Instant::now());
         pending.sweep(Instant::now());
-        pending.take_batch(1, 1);
+        pending.take_batch(1, 1, Instant::now());
     }
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
 }
@@ -237,7 +259,7 @@ fn a_refused_rival_leaves_the_nonce_listed() {
     pending.recovered(rival.hash, Some(SIGNER));
     assert_eq!(pending.acknowledged_nonces(HOME, SIGNER), [0]);
     pending.acknowledge(&hash(0), now);
-    pending.take_batch(1, 1);
+    pending.take_batch(1, 1, Instant::now());
     pending.refused(1, rival.hash, Refusal::NonceTaken, now).unwrap();
     pending.settle(1, rival.hash, Outcome::Refused(Refusal::NonceTaken));
     assert_eq!((pending.len(), pending.acknowledged_nonces(HOME, SIGNER)), (1, vec![0]));
@@ -255,7 +277,7 @@ fn an_early_nonce_whose_hash_was_given_waits_a_minute_and_then_its_refusal_is_ke
     pending.acknowledge(&hash(1), start);
     for wait in [5, 30, 59].map(Duration::from_secs).into_iter().chain([ACKNOWLEDGED_NONCE_WAIT]) {
         pending.sweep(start + wait);
-        assert_eq!(pending.take_batch(1, 1).len(), 1);
+        assert_eq!(pending.take_batch(1, 1, Instant::now()).len(), 1);
         pending.refused(1, hash(1), GAP, start + wait);
     }
     assert_eq!((pending.len(), pending.refusal(&hash(1))), (0, Some((HOME, GAP))));
@@ -267,7 +289,7 @@ fn an_early_nonce_whose_hash_was_given_waits_a_minute_and_then_its_refusal_is_ke
 fn what_has_executed_is_remembered_and_what_was_refused_is_not() {
     let ((mut pending, _), now) = (forwarded(1), Instant::now());
     queue(&mut pending, 1, now);
-    pending.take_batch(1, 1);
+    pending.take_batch(1, 1, Instant::now());
     drop(pending.executed(&hash(0), now));
     pending.refused(1, hash(1), OVERLOADED, now);
     assert_eq!([0, 1].map(|nonce| pending.may_have_executed(&hash(nonce))), [true, false]);
@@ -275,11 +297,17 @@ fn what_has_executed_is_remembered_and_what_was_refused_is_not() {
 }
 
 #[test]
-fn a_spent_allowance_and_a_halted_builder_have_their_own_reasons() {
-    for (rate, reason) in [(1, Overload::Execution), (0, Overload::Halted)] {
+fn a_refusal_names_the_slowest_stage() {
+    let (long, none) = (Duration::from_secs(1), Duration::ZERO);
+    let behind = Pressure { backlog: Backlog::common(long), ..Pressure::default() };
+    for (pressure, follower, reason) in [
+        (behind.clone(), none, Overload::Execution),
+        (Pressure { is_paced: true, ..behind.clone() }, none, Overload::Verification),
+        (behind, 2 * long, Overload::GatewayBehind),
+        (Pressure { is_halted: true, ..Pressure::default() }, none, Overload::Halted),
+    ] {
         let (mut pending, now) = (Pending::default(), Instant::now());
-        pending.allowance.renew(vec![(LineId::Common, rate)], now);
-        admit(&mut pending, 0, now);
+        pending.hear(0, pressure, follower, now);
         assert_eq!(pending.admit(transaction(1), &Marks::of(&transaction(1)), now).err(), Some(reason));
     }
 }

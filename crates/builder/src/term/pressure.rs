@@ -1,0 +1,60 @@
+//! What gateways are told of the builder's backlog, and how long a transaction may wait. No I/O.
+
+use crate::{pending::Pending, pool::Pool};
+use flotilla_lanes::Tuning;
+use flotilla_protocol::rpc::builder::Pressure;
+use std::time::{Duration, Instant};
+
+/// Gathering a round and fetching its keys takes up to this long with no backlog at all.
+const USUAL_INTAKE: Duration = Duration::from_millis(40);
+
+pub struct Gauge {
+    pub tuning: Tuning,
+    recovers_at: Instant,
+    /// The least that a batch has lately taken to reach the pool, and when that one did.
+    intake: (Duration, Instant),
+    /// When the last report was made, and whether it had nothing to say.
+    reported: Option<(Instant, bool)>,
+}
+
+impl Gauge {
+    pub fn new(tuning: Tuning, now: Instant) -> Self {
+        Self { tuning, recovers_at: now, intake: (Duration::ZERO, now), reported: None }
+    }
+
+    /// Notes a takeover, a redo or a stall of the log. The backlog that it leaves is given time to drain.
+    pub fn disturb(&mut self, now: Instant) {
+        self.recovers_at = now + self.tuning.recovery;
+    }
+
+    pub fn deadline(&self, now: Instant) -> Duration {
+        self.tuning.patience(now < self.recovers_at).deadline
+    }
+
+    pub fn submitted(&mut self, batch: &[Pending], now: Instant) {
+        let Some(newest) = batch.last() else { return };
+        let wait = now.saturating_duration_since(newest.arrived);
+        if wait <= self.intake.0 || now >= self.intake.1 + self.tuning.heartbeat {
+            self.intake = (wait, now);
+        }
+    }
+
+    /// A report, if one is due.
+    pub fn read(&mut self, pool: &Pool, is_paced: bool, is_halted: bool, now: Instant) -> Option<Pressure> {
+        let since = |(at, _)| now.saturating_duration_since(at);
+        if self.reported.is_some_and(|last| since(last) < self.tuning.report) {
+            return None;
+        }
+        let mut backlog = pool.lines.backlog();
+        if now < self.intake.1 + self.tuning.memory {
+            let before_pool = self.intake.0.saturating_sub(USUAL_INTAKE);
+            backlog.waits.iter_mut().for_each(|(_, wait)| *wait += before_pool);
+        }
+        let is_quiet = !is_halted && backlog.waits.iter().all(|(_, wait)| wait.is_zero());
+        if is_quiet && self.reported.is_some_and(|last| last.1 && since(last) < self.tuning.heartbeat) {
+            return None;
+        }
+        self.reported = Some((now, is_quiet));
+        Some(Pressure { backlog, is_recovering: now < self.recovers_at, is_paced, is_halted })
+    }
+}

@@ -1,0 +1,205 @@
+//! The lines at one bottleneck.
+//!
+//! Each transaction belongs to a [`Lane`], which stands for the contract that it calls. Lanes share the common line,
+//! first come, first served, for as long as that keeps up. Once it is behind, a lane that brings much of the gas gets
+//! a line of its own, as does one that the engine throttles. That takes the room which the common line leaves in each
+//! turn. So a storm waits behind other traffic long before anything has decided that it is too much.
+//!
+//! Those lines take turns too. One that cannot be emptied goes to the back once it has had the room. So they share
+//! by the time that their transactions really take, which nobody has to estimate.
+
+use crate::{
+    Tuning,
+    arrivals::Arrivals,
+    line::{Line, Turn},
+};
+use flotilla_protocol::rpc::builder::{Backlog, Lane, LineId};
+use foldhash::HashMap;
+use std::{collections::BTreeMap, iter::once, time::Instant};
+
+/// With this many lines, further throttled lanes share one. Each gateway may always have a transaction in each line, so
+/// a hundred costly lines would be a backlog of seconds.
+const MOST_THROTTLED_LINES: usize = 6;
+/// The most lanes of that shared line that gateways are told of. The rest are refused only at their deadlines.
+const MOST_REPORTED_LANES: usize = 1_024;
+/// While the common line leaves no room at all, the others go before it in one turn of this many. Those that are
+/// overloaded do so less often, which leaves five sixths of the capacity to the common line.
+const LEAD_EVERY: u32 = 3;
+const OVERLOADED_LEAD_EVERY: u32 = 6;
+
+/// The caller keeps each line's items in a `Q`, and reports how many there are.
+pub struct Lines<Q> {
+    tuning: Tuning,
+    common: Line<Q>,
+    others: BTreeMap<LineId, Line<Q>>,
+    /// The lanes of [`LineId::Overflow`], each with the tick after which it was last throttled.
+    overflow: HashMap<Lane, u64>,
+    arrivals: Arrivals,
+    ticks: u64,
+    ticked: Option<Instant>,
+    /// For how many turns running the lines that are behind have got nothing.
+    turns_starved: u32,
+    is_common_last: bool,
+    last_place: u64,
+}
+
+impl<Q: Default> Lines<Q> {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            common: Line::default(),
+            others: BTreeMap::new(),
+            overflow: HashMap::default(),
+            arrivals: Arrivals::default(),
+            ticks: 0,
+            ticked: None,
+            turns_starved: 0,
+            is_common_last: false,
+            last_place: 0,
+        }
+    }
+
+    /// Counts a new transaction's gas limit against its lane.
+    pub fn arrive(&mut self, lane: Lane, gas: u64) {
+        if self.arrivals.add(lane, gas) && self.common.drain.is_behind(&self.tuning) {
+            self.open(LineId::Own(lane));
+        }
+    }
+
+    /// Takes a lane that the engine throttles out of the common line for a while.
+    pub fn separate(&mut self, lane: Lane) {
+        let line = match self.line_of(lane) {
+            LineId::Common if self.others.len() < MOST_THROTTLED_LINES => LineId::Own(lane),
+            LineId::Common => LineId::Overflow,
+            line => line,
+        };
+        if line == LineId::Overflow {
+            self.overflow.insert(lane, self.ticks);
+        }
+        self.open(line);
+    }
+
+    fn open(&mut self, line: LineId) {
+        self.others.entry(line).or_default().is_needed = true;
+    }
+
+    pub fn line_of(&self, lane: Lane) -> LineId {
+        if self.others.contains_key(&LineId::Own(lane)) {
+            LineId::Own(lane)
+        } else if self.overflow.contains_key(&lane) {
+            LineId::Overflow
+        } else {
+            LineId::Common
+        }
+    }
+
+    /// Whether it is not the common line, and brings more than it can take.
+    pub fn is_storm(&self, line: LineId) -> bool {
+        let is_storm = |line: &Line<Q>| line.quota <= line.waiting || line.drain.is_behind(&self.tuning);
+        self.others.get(&line).is_some_and(is_storm)
+    }
+
+    /// The lines that have been behind for so long that the cause is load, and not a pause.
+    pub fn congested(&self) -> Vec<LineId> {
+        let is_congested = |line: &Line<Q>| line.drain.busy_for() >= 2 * self.tuning.memory;
+        self.all().filter(|(_, line)| is_congested(line)).map(|(id, _)| id).collect()
+    }
+
+    pub fn queue(&mut self, line: LineId) -> &mut Q {
+        &mut self.line(line).queue
+    }
+
+    /// Notes that transactions have joined a line. It stays open until they have [left](Self::leave).
+    pub fn join(&mut self, line: LineId, count: usize) {
+        self.line(line).waiting += count;
+    }
+
+    pub fn leave(&mut self, line: LineId, count: usize) {
+        self.line(line).waiting -= count;
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.all().map(|(_, line)| line.waiting).sum()
+    }
+
+    /// How many transactions a turn could take if it had the room.
+    pub fn ready(&self) -> usize {
+        self.all().map(|(_, line)| line.waiting.min(line.quota)).sum()
+    }
+
+    /// The lines to take from, in order, with the most that each may give. The turn's room runs out at the end.
+    pub fn order(&self) -> Vec<(LineId, usize)> {
+        let mut others: Vec<_> = self.others.iter().filter(|(_, line)| line.waiting > 0).collect();
+        others.sort_by_key(|(_, line)| line.rank());
+        let mut order: Vec<_> = others.into_iter().map(|(id, line)| (*id, line.quota)).collect();
+        let place = if self.is_common_last { order.len() } else { 0 };
+        order.insert(place, (LineId::Common, usize::MAX));
+        order
+    }
+
+    /// What this turn has done for a line so far, for the caller to add to.
+    pub fn turn(&mut self, line: LineId) -> &mut Turn {
+        &mut self.line(line).turn
+    }
+
+    /// Whatever the turn did not finish must be back in line.
+    pub fn end_turn(&mut self, now: Instant) {
+        let tuning = &self.tuning;
+        let mut behind: Vec<_> = self.others.values_mut().filter(|line| line.left() > 0).collect();
+        let is_any_behind = !behind.is_empty();
+        let are_overloaded = behind.iter().all(|line| line.is_overloaded);
+        let period = if are_overloaded { OVERLOADED_LEAD_EVERY } else { LEAD_EVERY };
+        behind.retain(|line| line.turn.finished > 0);
+        let is_starved = is_any_behind && behind.is_empty();
+        self.turns_starved = if is_starved && !self.is_common_last { self.turns_starved + 1 } else { 0 };
+        self.is_common_last = self.turns_starved + 1 >= period;
+        // The first of these had all the room that was left, and a throttled one had all that it may.
+        behind.sort_by_key(|line| line.rank());
+        for (position, line) in behind.into_iter().enumerate() {
+            if position == 0 || line.turn.throttled > 0 {
+                self.last_place += 1;
+                line.place = self.last_place;
+            }
+        }
+        once(&mut self.common).chain(self.others.values_mut()).for_each(|line| line.end_turn(tuning, now));
+    }
+
+    /// Closes the lines that are no longer needed. Call it often, between turns.
+    pub fn tick(&mut self, now: Instant) {
+        for line in once(&mut self.common).chain(self.others.values_mut()).filter(|line| line.waiting == 0) {
+            line.drain = Default::default();
+        }
+        if now < *self.ticked.get_or_insert(now) + self.tuning.memory {
+            return;
+        }
+        (self.ticked, self.ticks) = (Some(now), self.ticks + 1);
+        self.arrivals.next_window();
+        self.others.retain(|_, line| std::mem::take(&mut line.is_needed) || line.waiting > 0);
+        // A lane that is seldom called must not get back into the common line between its calls.
+        let kept = 4 * self.tuning.linger.div_duration_f64(self.tuning.memory) as u64;
+        let is_open = self.others.contains_key(&LineId::Overflow);
+        self.overflow.retain(|_, throttled| is_open && self.ticks <= *throttled + kept);
+    }
+
+    /// How long each line would keep a newcomer waiting.
+    pub fn backlog(&self) -> Backlog {
+        let waits = self.all().map(|(id, line)| (id, line.drain.wait(line.waiting, &self.tuning))).collect();
+        let mut overflow: Vec<_> = self.overflow.keys().copied().collect();
+        overflow.sort_unstable();
+        overflow.truncate(MOST_REPORTED_LANES);
+        Backlog { waits, overflow }
+    }
+
+    pub fn own_lines(&self) -> usize {
+        self.others.len()
+    }
+
+    fn all(&self) -> impl Iterator<Item = (LineId, &Line<Q>)> {
+        once((LineId::Common, &self.common)).chain(self.others.iter().map(|(id, line)| (*id, line)))
+    }
+
+    /// The common line stands in for one that has closed.
+    fn line(&mut self, line: LineId) -> &mut Line<Q> {
+        self.others.get_mut(&line).unwrap_or(&mut self.common)
+    }
+}

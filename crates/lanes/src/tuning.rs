@@ -1,0 +1,73 @@
+//! Every value that flow control depends on. `journal/flow-control.md` has the measurements.
+
+use std::time::Duration;
+
+/// They must keep this order: `standing <= target_wait < response < calm.overload < calm.deadline`.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    pub controller: Controller,
+    pub calm: Patience,
+    /// During a takeover, a redo or a stall of the log, and for `recovery` after it. The backlog then is no overload.
+    pub recovering: Patience,
+    pub recovery: Duration,
+    /// The wait that a window holds its line to.
+    pub target_wait: Duration,
+    /// A window corrects an error in that wait over this long. It must exceed the time that work takes to reach
+    /// the builder, and its report to return, or the wait swings.
+    pub response: Duration,
+    /// A window is lifted once its line's wait has been under the target for this long.
+    pub linger: Duration,
+    /// A line is behind once no turn has emptied it for this long. Until then everything keeps its order of arrival.
+    pub standing: Duration,
+    /// Arrivals and service are measured over about this long.
+    pub memory: Duration,
+    /// How often a stage reports its backlog, and windows follow. A builder with none reports every `heartbeat`.
+    pub report: Duration,
+    pub heartbeat: Duration,
+    /// In gas a second. Verifiers that cannot keep up with this are not held back by load, so less would not help them.
+    pub least_pace: f64,
+}
+
+/// How a window follows its line's wait.
+#[derive(Clone, Copy, Debug)]
+pub enum Controller {
+    /// By the work that the error in the wait stands for, as FAST TCP does.
+    Proportional,
+    /// Up by a fixed step and down by a fixed factor, as TCP Reno does.
+    Aimd,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Patience {
+    /// A line that would keep a newcomer waiting longer than this is overloaded.
+    pub overload: Duration,
+    /// A transaction that still waits for its turn this long after it reached the gateway is refused.
+    pub deadline: Duration,
+}
+
+impl Tuning {
+    pub fn patience(&self, is_recovering: bool) -> Patience {
+        if is_recovering { self.recovering } else { self.calm }
+    }
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        let ms = Duration::from_millis;
+        Self {
+            controller: Controller::Proportional,
+            // Clients are promised an outcome in 1 s, and in 10 s near a fault.
+            calm: Patience { overload: ms(300), deadline: ms(600) },
+            recovering: Patience { overload: ms(1_500), deadline: ms(7_000) },
+            recovery: ms(3_000),
+            target_wait: ms(30),
+            response: ms(80),
+            linger: ms(500),
+            standing: ms(20),
+            memory: ms(100),
+            report: ms(8),
+            heartbeat: ms(50),
+            least_pace: 200e6,
+        }
+    }
+}

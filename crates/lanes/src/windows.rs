@@ -1,0 +1,160 @@
+//! One gateway's windows: how much work it may have in flight for each line.
+//!
+//! A window has no limit until its line is overloaded at some stage. From then on a place is free only once a
+//! transaction has its answer, so admissions keep pace with the slowest stage even if no report arrives. The reports
+//! only move the limit, to where the line's wait is the target.
+//!
+//! The limit moves relative to what is in flight. So work that waits for something other than its turn, such as an early
+//! nonce or a distant log, widens the window by as much as it takes of it.
+
+use crate::{Controller, Tuning};
+use flotilla_protocol::{
+    Overload,
+    rpc::builder::{Backlog, Lane, LineId},
+};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+pub struct Windows {
+    tuning: Tuning,
+    windows: BTreeMap<LineId, Window>,
+    /// The lanes that come under [`LineId::Overflow`], in ascending order.
+    overflow: Vec<Lane>,
+    followed: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Window {
+    in_flight: usize,
+    /// Since the last report, and lately, per second.
+    served: usize,
+    rate: f64,
+    limit: Option<Limit>,
+    /// Its lane has left for the common line. It is kept until its transactions have their answers.
+    is_retired: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Limit {
+    places: f64,
+    /// The stage that was slowest when the wait was last over the target, and how long ago that was.
+    reason: Overload,
+    short_for: Duration,
+    /// The line is overloaded now, so not even the places that come free are given out.
+    is_shut: bool,
+}
+
+impl Windows {
+    pub fn new(tuning: Tuning) -> Self {
+        let windows = [(LineId::Common, Window::default())].into();
+        Self { tuning, windows, overflow: Vec::new(), followed: None }
+    }
+
+    /// Takes a place for a new transaction, and says in which window.
+    pub fn admit(&mut self, lane: Lane) -> Result<LineId, Overload> {
+        let line = match self.windows.get(&LineId::Own(lane)) {
+            Some(own) if !own.is_retired => LineId::Own(lane),
+            _ if self.overflow.binary_search(&lane).is_ok() => LineId::Overflow,
+            _ => LineId::Common,
+        };
+        let window = self.windows.entry(line).or_default();
+        match window.limit {
+            Some(limit) if limit.is_shut || window.in_flight as f64 >= limit.places => Err(limit.reason),
+            _ => {
+                window.in_flight += 1;
+                Ok(line)
+            }
+        }
+    }
+
+    /// Frees the place of a transaction that has its answer. `was_served` is false for a refusal.
+    pub fn release(&mut self, line: LineId, was_served: bool) {
+        let window = self.windows.get_mut(&line).expect("a window outlasts its transactions");
+        window.in_flight -= 1;
+        window.served += usize::from(was_served);
+    }
+
+    /// Whether it is time to [follow](Self::follow) the stages again.
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.followed.is_none_or(|at| now >= at + self.tuning.report)
+    }
+
+    /// Moves the limits, given each stage's backlog and the reason to give if it is the slowest.
+    pub fn follow(&mut self, stages: &[(Overload, &Backlog)], is_recovering: bool, now: Instant) {
+        let last = self.followed.replace(now).unwrap_or(now);
+        let elapsed = now.saturating_duration_since(last).min(self.tuning.response);
+        let overload = self.tuning.patience(is_recovering).overload;
+
+        // Leaving an overloaded line is no way to escape its window.
+        let opened = Window { limit: self.windows[&LineId::Common].limit, ..Window::default() };
+        self.windows.values_mut().for_each(|window| window.is_retired = window.limit.is_none());
+        self.overflow.clear();
+        for (_, backlog) in stages {
+            self.overflow.extend(&backlog.overflow);
+            for (line, _) in &backlog.waits {
+                self.windows.entry(*line).or_insert(opened).is_retired = false;
+            }
+        }
+        self.overflow.sort_unstable();
+        self.windows.retain(|line, window| {
+            let waits = stages.iter().map(|(reason, backlog)| (backlog.wait(*line), *reason));
+            if let Some((wait, reason)) = waits.max_by_key(|(wait, _)| *wait) {
+                window.follow(wait, reason, overload, elapsed, &self.tuning);
+            }
+            *line == LineId::Common || !window.is_retired || window.in_flight > 0
+        });
+    }
+
+    /// How many windows have a limit.
+    pub fn limited(&self) -> usize {
+        self.windows.values().filter(|window| window.limit.is_some()).count()
+    }
+}
+
+impl Window {
+    fn follow(
+        &mut self,
+        wait: Duration,
+        reason: Overload,
+        overload: Duration,
+        elapsed: Duration,
+        tuning: &Tuning,
+    ) {
+        let memory = tuning.memory.as_secs_f64();
+        let kept = (-elapsed.as_secs_f64() / memory).exp();
+        self.rate = self.rate * kept + std::mem::take(&mut self.served) as f64 / memory;
+
+        let (in_flight, is_shut) = (self.in_flight as f64, wait > overload);
+        let first =
+            is_shut.then_some(Limit { places: in_flight, reason, short_for: Duration::ZERO, is_shut });
+        self.limit = self.limit.or(first);
+        let Some(limit) = &mut self.limit else { return };
+        limit.is_shut = is_shut;
+
+        let target = self.rate * tuning.target_wait.as_secs_f64();
+        // Each gateway aims for this many more than its part of the target. That favours small windows, so gateways
+        // that all have more than they may take converge on equal rates.
+        let extra = target.sqrt().max(1.0);
+        if wait > tuning.target_wait {
+            (limit.reason, limit.short_for) = (reason, Duration::ZERO);
+            limit.places = limit.places.min(in_flight + target + extra);
+        } else {
+            limit.short_for += elapsed;
+        }
+        let per_second = match tuning.controller {
+            Controller::Proportional => {
+                let error = target + extra - self.rate * wait.as_secs_f64();
+                // Half of the places that come free are still given out, so a long wait is no blackout.
+                (error / tuning.response.as_secs_f64()).max(-self.rate / 2.0)
+            }
+            Controller::Aimd if wait > tuning.target_wait => {
+                -0.2 * limit.places / tuning.response.as_secs_f64()
+            }
+            Controller::Aimd => 8.0 / tuning.response.as_secs_f64(),
+        };
+        limit.places = (limit.places + per_second * elapsed.as_secs_f64()).max(1.0);
+        self.limit.take_if(|limit| limit.short_for >= tuning.linger);
+    }
+}
