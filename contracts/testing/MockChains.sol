@@ -1,0 +1,183 @@
+// SPDX-License-Identifier: MIT OR Apache-2.0
+pragma solidity ^0.8.24;
+
+import {Chains} from "../Chains.sol";
+import {IChains} from "../IChains.sol";
+import {Cheats, VM} from "./Cheats.sol";
+import {World} from "./World.sol";
+
+/// The code of every opened proxy. The system contract does its work.
+contract MockProxy {
+    fallback(bytes calldata data) external payable returns (bytes memory) {
+        // Coins from the system contract itself are a crossing's value, on their way to its target.
+        if (msg.sender == address(Chains.SYSTEM)) return "";
+        MockChains system = MockChains(address(Chains.SYSTEM));
+        (uint256 chainId, address target) = system.remoteOf(address(this));
+        // Not open on this chain, so an empty account.
+        if (chainId == 0) return "";
+        return system.forward{value: msg.value}(msg.sender, chainId, target, data);
+    }
+}
+
+/// Stands in for the system contract. Tests use it through `TestChains`.
+contract MockChains {
+    function callOn(uint256 chainId, address to, bytes calldata data) external payable returns (bytes memory) {
+        return _cross(msg.sender, chainId, to, data);
+    }
+
+    function readOn(uint256 chainId, address to, bytes calldata data) external view returns (bytes memory) {
+        (bool success, bytes memory output) = address(this).staticcall(abi.encodeCall(this.forward, (msg.sender, chainId, to, data)));
+        return abi.decode(_passOn(success, output), (bytes));
+    }
+
+    function forward(address caller, uint256 chainId, address to, bytes calldata data) external payable returns (bytes memory) {
+        return _cross(caller, chainId, to, data);
+    }
+
+    function run(IChains.Leg[] calldata legs) external returns (bytes[] memory results) {
+        require(_isDirect(), "flotilla: run must be the transaction's target");
+        uint256 declared = World.get(World.Field.Declared);
+        uint256 withLegs = declared;
+        for (uint256 i; i < legs.length; i++) withLegs |= World.bit(legs[i].chainId);
+        World.set(World.Field.Declared, withLegs);
+        _begin(msg.sender);
+        results = new bytes[](legs.length);
+        for (uint256 i; i < legs.length; i++) {
+            (bool success, bytes memory output) = _leg(legs[i]);
+            if (!success && output.length == 0) revert IChains.LegFailed(i, legs[i].chainId);
+            results[i] = _passOn(success, output);
+        }
+        World.set(World.Field.Declared, declared);
+    }
+
+    function declare(uint256[] calldata chainIds) external {
+        require(_isDirect(), "flotilla: declare must be the transaction's target");
+        for (uint256 i; i < chainIds.length; i++) _requireKnown(chainIds[i]);
+        World.set(World.Field.Standing, abi.encode(World.current(), msg.sender), World.bits(chainIds));
+    }
+
+    function proxyOf(uint256 chainId, address target) external view returns (address) {
+        _requireKnown(chainId);
+        return Chains.proxyOf(chainId, target);
+    }
+
+    function open(uint256 chainId, address target) external returns (address proxy) {
+        require(!_isStatic(), "flotilla: open in a static call");
+        _requireKnown(chainId);
+        return chainId == World.current() ? target : _open(chainId, target);
+    }
+
+    function remoteOf(address proxy) external view returns (uint256 chainId, address target) {
+        if (World.get(World.Field.Opened, abi.encode(World.current(), proxy)) == 0) return (0, address(0));
+        chainId = World.get(World.Field.RemoteChain, abi.encode(proxy));
+        target = address(uint160(World.get(World.Field.RemoteAccount, abi.encode(proxy))));
+    }
+
+    /// Fails in a static call.
+    function write() external {
+        assembly ("memory-safe") {
+            sstore(0, 0)
+        }
+    }
+
+    fallback() external {
+        revert("flotilla: bad calldata");
+    }
+
+    function _leg(IChains.Leg calldata leg) private returns (bool, bytes memory) {
+        _requireKnown(leg.chainId);
+        World.set(World.Field.OriginChain, leg.chainId);
+        return _callAndLeave(_enter(leg.chainId), msg.sender, leg.to, leg.value, leg.data);
+    }
+
+    function _cross(address caller, uint256 chainId, address to, bytes calldata data) private returns (bytes memory) {
+        _requireKnown(chainId);
+        require(chainId != World.current(), "flotilla: call to own chain");
+        if (World.get(World.Field.Depth) == 0) _begin(tx.origin);
+        if (_declared() & World.bit(chainId) == 0) revert IChains.UndeclaredChain(chainId);
+
+        uint256 near = _enter(chainId);
+        address sender = _isStatic() ? _proxy(near, caller) : _open(near, caller);
+        if (msg.value > 0) {
+            (bool credited,) = sender.call{value: msg.value}("");
+            assert(credited);
+        }
+        (bool success, bytes memory output) = _callAndLeave(near, sender, to, msg.value, data);
+        return _passOn(success, output);
+    }
+
+    /// Notes who signed, and where, while that can still be seen.
+    function _begin(address signer) private {
+        World.set(World.Field.Signer, uint160(signer));
+        World.set(World.Field.Home, World.current());
+        World.set(World.Field.OriginChain, World.current());
+    }
+
+    function _declared() private view returns (uint256) {
+        uint256 home = World.get(World.Field.Home);
+        uint256 standing = World.get(World.Field.Standing, abi.encode(home, World.get(World.Field.Signer)));
+        return World.bit(home) | World.get(World.Field.Declared) | standing;
+    }
+
+    function _enter(uint256 chainId) private returns (uint256 near) {
+        near = World.current();
+        World.moveTo(chainId);
+        World.set(World.Field.Depth, World.get(World.Field.Depth) + 1);
+    }
+
+    function _callAndLeave(uint256 near, address sender, address to, uint256 value, bytes calldata data)
+        private
+        returns (bool success, bytes memory output)
+    {
+        success = true;
+        if (!World.isElsewhere(to)) (success, output) = _callAs(sender, to, value, data);
+        World.set(World.Field.Depth, World.get(World.Field.Depth) - 1);
+        // Also after a failure: a revert does not put `block.chainid` back.
+        World.moveTo(near);
+    }
+
+    function _callAs(address sender, address to, uint256 value, bytes calldata data) private returns (bool success, bytes memory output) {
+        address origin = _proxy(World.get(World.Field.OriginChain), address(uint160(World.get(World.Field.Signer))));
+        // Foundry lets a prank nest only in one of its own kind.
+        (Cheats.CallerMode mode,,) = VM.readCallers();
+        if (mode == Cheats.CallerMode.RecurrentPrank) VM.startPrank(sender, origin);
+        else VM.prank(sender, origin);
+        (success, output) = to.call{value: value}(data);
+        if (mode == Cheats.CallerMode.RecurrentPrank) VM.stopPrank();
+    }
+
+    function _open(uint256 chainId, address target) private returns (address proxy) {
+        proxy = _proxy(chainId, target);
+        if (proxy.code.length == 0) VM.etch(proxy, type(MockProxy).runtimeCode);
+        World.set(World.Field.Opened, abi.encode(World.current(), proxy), 1);
+        World.set(World.Field.RemoteChain, abi.encode(proxy), chainId);
+        World.set(World.Field.RemoteAccount, abi.encode(proxy), uint160(target));
+    }
+
+    /// A call of its own, because the compiler may take `block.chainid` to be constant within one.
+    function _proxy(uint256 chainId, address target) private view returns (address) {
+        return this.proxyOf(chainId, target);
+    }
+
+    /// The test itself, or an account that it pranks as a signer, stands for a transaction.
+    function _isDirect() private view returns (bool) {
+        bool signs = msg.sender.code.length == 0 || msg.sender == tx.origin || uint160(msg.sender) == World.get(World.Field.TestContract);
+        return signs && World.get(World.Field.Depth) == 0;
+    }
+
+    function _isStatic() private returns (bool) {
+        (bool wrote,) = address(this).call{gas: 10_000}(abi.encodeCall(this.write, ()));
+        return !wrote;
+    }
+
+    function _requireKnown(uint256 chainId) private pure {
+        if (World.bit(chainId) == 0) revert IChains.UnknownChain(chainId);
+    }
+
+    function _passOn(bool success, bytes memory output) private pure returns (bytes memory) {
+        if (success) return output;
+        assembly ("memory-safe") {
+            revert(add(output, 32), mload(output))
+        }
+    }
+}
