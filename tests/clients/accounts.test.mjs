@@ -4,7 +4,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { parseAbi, parseEventLogs } from "viem";
-import { toPackedUserOperation } from "viem/account-abstraction";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { EXECUTOR, setUpModular } from "./accounts/modular.mjs";
 import { SafeLink, setUpSafes, signed } from "./accounts/safe.mjs";
@@ -12,7 +11,6 @@ import { balances, call, chainIds, declaring, leg, read, revertData, reverted, s
 import { Counter, FAUCET, calldata, connect, failure, newCounter } from "./support.mjs";
 
 /** @import { Hex } from "viem" */
-/** @import { Call } from "./contracts.mjs" */
 /** @import { Safe } from "./accounts/safe.mjs" */
 
 const CHAINS = [1, 2, 3];
@@ -29,6 +27,7 @@ const pay = (chain, to, value) => leg(chain, { to, value });
 
 const { link, newSafe, allow } = await setUpSafes(CHAINS);
 const modular = await setUpModular(CHAINS);
+const { operation, handleOps, operate } = modular;
 
 /** @param {number} chain @param {Safe} safe @param {unknown[]} legs */
 const run = async (chain, safe, legs, safeTxGas = 0n) => ({ ...(await signed(chain, safe, call(link, "run", legs), safeTxGas)), accessList });
@@ -134,36 +133,6 @@ test("an owner removed on one chain cannot return through another", async () => 
 test("the module refuses an address that does not commit to its code", async () => {
   assert.equal((await failure(1, "eth_call", { data: SafeLink.bytecode })).data, revertData(link, "NotFromFactory"));
 });
-
-/** A sponsored operation, as the `handleOps` that anyone can send. @param {number} chain @param {import("./accounts/modular.mjs").Modular} account @param {Call} request */
-async function operation(chain, account, request) {
-  const smart = await modular.smartAccount(chain, account);
-  const fields = {
-    sender: account.address,
-    nonce: await smart.getNonce(),
-    callData: await smart.encodeCalls([request]),
-    callGasLimit: 600_000n,
-    verificationGasLimit: 200_000n,
-    preVerificationGas: 50_000n,
-    maxFeePerGas: 10n ** 9n,
-    maxPriorityFeePerGas: 0n,
-    paymaster: modular.sponsor.address,
-    paymasterVerificationGasLimit: 50_000n,
-    paymasterPostOpGasLimit: 0n,
-  };
-  return toPackedUserOperation({ ...fields, signature: await smart.signUserOperation({ ...fields, signature: "0x" }) });
-}
-
-/** @param {unknown} packed */
-const handleOps = (packed) => ({ ...call(modular.entryPoint, "handleOps", [packed], FAUCET.address), accessList });
-
-/** Gives the operation's revert data, if any. @param {Parameters<typeof operation>} args @returns {Promise<Hex | undefined>} */
-async function operate(...args) {
-  const { logs } = await send(args[0], handleOps(await operation(...args)));
-  /** @type {any[]} */
-  const [first] = parseEventLogs({ abi: modular.entryPoint.abi, eventName: ["UserOperationRevertReason", "UserOperationEvent"], logs });
-  return first.args.success ? undefined : (first.args.revertReason ?? "0x");
-}
 
 for (const kind of /** @type {const} */ (["ERC-7579", "EIP-7702"])) {
   test(`an ${kind} account pays on two chains, both or neither, with sponsored gas`, async () => {

@@ -50,9 +50,9 @@ export function twin({ abi, bytecode }, args = [], salt = toHex(randomBytes(32))
   return { abi, address, creation: /** @type {Call} */ ({ to: FACTORY, data: concat([salt, initCode]) }) };
 }
 
-/** At one address on all of `chains`. @param {number[]} chains @param {Artifact} artifact @param {unknown[]} args @param {Hex} [salt] */
-export async function deploy(chains, artifact, args = [], salt) {
-  const contract = twin(artifact, args, salt);
+/** At one address on all of `chains`. @param {number[]} chains @param {Artifact} artifact @param {unknown[]} args */
+export async function deploy(chains, artifact, args = []) {
+  const contract = twin(artifact, args);
   await Promise.all(chains.map((chain) => send(chain, contract.creation)));
   return contract;
 }

@@ -1,0 +1,35 @@
+// @ts-check
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { declaring, reverted, send } from "./contracts.mjs";
+import { calldata, chainId, eventually, httpUrl, newCounter, reached } from "./support.mjs";
+import { PACKAGES, project, start } from "./tools/process.mjs";
+
+test("Ponder indexes call traces and logs, those that came from another chain too", async (t) => {
+  const [counter, caller] = [await newCounter(2), await newCounter(1)];
+  /** @param {bigint} amount */
+  const add = (amount) => send(2, { to: counter, data: calldata("add", amount) });
+  /** @param {bigint} amount */
+  const fromAfar = (amount) => ({ to: caller, data: calldata("addBoth", chainId(2), counter, 1n, amount), accessList: declaring(2) });
+  const first = await add(1n);
+  await reached("latest", (await send(1, fromAfar(2n))).blockNumber);
+
+  const env = { RPC_URL: httpUrl(2), CHAIN_ID: `${chainId(2)}`, COUNTER: counter, START_BLOCK: `${first.blockNumber}`, PONDER_TELEMETRY_DISABLED: "true" };
+  const options = ["--schema", "test", "--hostname", "127.0.0.1", "--log-format", "json"];
+  const ponder = start([join(PACKAGES, "ponder/dist/esm/bin/ponder.js"), "start", ...options], { cwd: project("ponder"), env });
+  t.after(ponder.stop);
+  const [, port] = await ponder.printed(/"port":(\d+)/);
+  await ponder.printed(/Started live indexing/);
+  await reverted(1, fromAfar(13n));
+  await send(1, fromAfar(3n));
+  await add(4n);
+
+  /** @type {{ kind: string, amount: number, count: number }[]} */
+  let seen = [];
+  await eventually(async () => (seen = await (await fetch(`http://127.0.0.1:${port}/seen`)).json()).some(({ amount }) => amount === 4));
+  for (const wanted of ["call", "log"]) {
+    assert.deepEqual(seen.filter(({ kind }) => kind === wanted).map(({ amount, count }) => [amount, count]), [[1, 1], [2, 3], [3, 6], [4, 10]], wanted);
+  }
+});
