@@ -26,9 +26,11 @@ test("Ponder indexes call traces and logs, those that came from another chain to
   await send(1, fromAfar(3n));
   await add(4n);
 
-  /** @type {{ kind: string, amount: number, count: number }[]} */
-  let seen = [];
-  await eventually(async () => (seen = await (await fetch(`http://127.0.0.1:${port}/seen`)).json()).some(({ amount }) => amount === 4));
+  const seen = await eventually(async () => {
+    /** @type {{ kind: string, amount: number, count: number }[]} */
+    const rows = await (await fetch(`http://127.0.0.1:${port}/seen`)).json();
+    return rows.some(({ amount }) => amount === 4) ? rows : undefined;
+  });
   for (const wanted of ["call", "log"]) {
     assert.deepEqual(seen.filter(({ kind }) => kind === wanted).map(({ amount, count }) => [amount, count]), [[1, 1], [2, 3], [3, 6], [4, 10]], wanted);
   }
