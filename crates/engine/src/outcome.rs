@@ -15,7 +15,7 @@ pub struct Limits {
     /// No transaction is included once the batch has reached either part of this. So it ends at most one above.
     pub load: Load,
     /// No transaction starts to execute after this long, except that the first always does. One contended
-    /// contract may take a third of it, and finishing what workers have run may overrun it by as much.
+    /// contract is sure of a third of it, and finishing what workers have run may overrun it by as much.
     /// A transaction that takes a quarter of it runs aside. With `Duration::MAX`, nothing is throttled or run aside.
     pub time: Duration,
     pub order: Order,

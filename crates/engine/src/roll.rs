@@ -23,6 +23,10 @@ impl Deadlines {
         self.clock.has_reached(self.new_work)
     }
 
+    pub fn time_left(&self) -> Duration {
+        self.new_work.saturating_sub(self.clock.now())
+    }
+
     pub fn stops_all_work(&self) -> bool {
         self.clock.has_reached(self.all_work)
     }

@@ -29,8 +29,6 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use shares::{Marked, Shares};
 use std::{io, sync::Arc, time::Duration};
 
-/// One contended contract may take one part in this many of a call's time limit.
-const SHARES_OF_A_CALL: u32 = 3;
 /// How many keys of its own a transaction tends to bring to a call.
 const USUAL_KEYS: usize = 6;
 const MAX_LESSONS: usize = 64;
@@ -115,7 +113,7 @@ impl Parallel {
         self.collect(false);
         self.guide.publish(env, state);
         let isolate = limits.order == Order::Free && limits.time != Duration::MAX;
-        self.shares.start_call(isolate.then(|| limits.time / SHARES_OF_A_CALL));
+        self.shares.start_call(isolate.then_some(limits.time), transactions.len());
 
         let Self { options, pool, scratch, library, aside, shares, futile, long, stats, .. } = self;
         let setting = Setting {

@@ -15,32 +15,64 @@ pub fn target(transaction: &Transaction) -> Contract {
     (transaction.home, transaction.envelope.to().unwrap_or_default())
 }
 
+/// One contended contract is sure of one part in this many of a call's time limit.
+const SHARES_OF_A_CALL: u32 = 3;
+
+/// A contract may also have the time that the others are not expected to need.
 #[derive(Default)]
 pub struct Shares {
     /// `None` while nothing is throttled.
     share: Option<Duration>,
-    /// Includes what a contract overspent in earlier calls.
-    used: HashMap<Contract, Duration>,
-    /// By all contracts in this call.
+    accounts: HashMap<Contract, Account>,
+    /// By all contracts, in the last call and in this one.
+    last_total: Duration,
     total: Duration,
+    /// How many transactions are on offer, and how many have yet to take their turns.
+    turns: usize,
+    pub turns_left: usize,
+}
+
+#[derive(Default)]
+struct Account {
+    /// In the last call, and in this one.
+    last: Duration,
+    used: Duration,
+    /// By one transaction in this call.
+    longest: Duration,
+    /// What such transactions took beyond the share, in earlier calls.
+    owed: Duration,
 }
 
 impl Shares {
-    pub fn start_call(&mut self, share: Option<Duration>) {
-        self.total = Duration::ZERO;
-        let repaid = std::mem::replace(&mut self.share, share).unwrap_or(Duration::MAX);
-        self.used.retain(|_, used| {
-            *used = used.saturating_sub(repaid);
-            !used.is_zero()
+    /// `time` is the call's limit, if contracts are to be throttled.
+    pub fn start_call(&mut self, time: Option<Duration>, transactions: usize) {
+        let repaid = self.share.unwrap_or(Duration::MAX);
+        self.accounts.retain(|_, account| {
+            let owed = (account.owed + account.longest).saturating_sub(repaid);
+            *account = Account { last: account.used, owed, ..Account::default() };
+            !(owed + account.last).is_zero()
         });
+        (self.share, self.turns_left) = (time.map(|time| time / SHARES_OF_A_CALL), transactions);
+        self.turns = transactions;
+        self.last_total = std::mem::take(&mut self.total);
     }
 
     pub fn is_enforced(&self) -> bool {
         self.share.is_some()
     }
 
-    pub fn is_spent(&self, contract: &Contract) -> bool {
-        self.share.is_some_and(|share| self.used.get(contract).is_some_and(|used| *used >= share))
+    /// `left` gives what remains of the call's time. Other contracts are expected to need a quarter more than last time, and
+    /// the turns to come as much uncharged time as those so far.
+    pub fn is_spent(&self, contract: &Contract, left: impl FnOnce() -> Duration) -> bool {
+        let Some((share, account)) = self.share.zip(self.accounts.get(contract)) else { return false };
+        if account.owed + account.used < share {
+            return false;
+        }
+        let left = left();
+        let others = ((self.last_total - account.last) * 5 / 4).saturating_sub(self.total - account.used);
+        let uncharged = (share * SHARES_OF_A_CALL).saturating_sub(left + self.total);
+        let turns = uncharged * self.turns_left as u32 / (self.turns - self.turns_left) as u32;
+        !account.owed.is_zero() || left <= others + turns + account.longest + share / 4
     }
 
     /// Whether all contracts together have used less than one share of this call.
@@ -50,7 +82,8 @@ impl Shares {
 
     pub fn charge(&mut self, contract: Contract, time: Duration) {
         self.total += time;
-        *self.used.entry(contract).or_default() += time;
+        let account = self.accounts.entry(contract).or_default();
+        (account.used, account.longest) = (account.used + time, account.longest.max(time));
     }
 }
 

@@ -209,7 +209,7 @@ fn rounds_of_dependent_cold_keys_stay_small_and_those_of_independent_ones_grow()
 #[test]
 fn only_a_storms_excess_is_throttled() {
     let duel = &mut duel();
-    let mut storm: Vec<_> = (0..60).map(|number| send(duel, number as u8 % 12, GRINDER, 300_000)).collect();
+    let mut storm: Vec<_> = (0..150).map(|number| send(duel, number as u8 % 12, GRINDER, 300_000)).collect();
     let mut throttled = 0;
     while !storm.is_empty() {
         let offer = [&storm[..], &[payment(duel)]].concat();

@@ -83,6 +83,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         scratch: &mut Scratch,
     ) {
         (self.buffers.is_first, self.buffers.diverged) = (index == 0, None);
+        self.shares.turns_left -= 1;
         let was_aside = matches!(guess, Guess::Aside);
         if let Guess::Long(keys) = guess {
             self.send_aside(transaction, std::mem::take(keys));
@@ -181,7 +182,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
             return Err(LeftOut::NoRoom);
         }
         let contract = contract.unwrap_or_else(|| target(transaction));
-        if self.shares.is_spent(&contract) {
+        if self.shares.is_spent(&contract, || deadlines.time_left()) {
             if matches!(guess, Guess::Plain(..)) || self.setting.futile.contains(&target(transaction)) {
                 self.notes.futile.insert(target(transaction));
             }
