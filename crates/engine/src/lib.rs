@@ -19,6 +19,7 @@ mod place;
 mod plain;
 mod program;
 mod roll;
+mod routine;
 mod scout;
 mod serial;
 mod trace;

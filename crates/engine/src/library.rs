@@ -163,7 +163,7 @@ impl Library {
         let id = self.paths.len() as PathId;
         let (root, depth) = self.lineage(fork).unwrap_or((id, 0));
         // Scouts keep a copy of the program.
-        self.bytes += 2 * program.bytes() + slice.len() * size_of::<crate::program::Op>();
+        self.bytes += 2 * program.bytes() + slice.bytes();
         self.paths.push(Path { weight: program.effects.weight(), program, slice, root, depth, family: 0 });
         self.paths[root as usize].family += 1;
         self.routes.insert(fork, id);
@@ -181,6 +181,7 @@ impl Library {
     pub fn tamper(&mut self, change: impl Fn(&mut Program)) {
         for path in &mut self.paths {
             change(&mut path.program);
+            path.program.compile();
             path.slice = Slice::new(&path.program, Some(&path.slice), None);
         }
     }

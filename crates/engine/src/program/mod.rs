@@ -17,9 +17,12 @@ pub use run::*;
 pub use slice::*;
 pub use template::*;
 
-use crate::facts::Listing;
+use crate::{
+    facts::Listing,
+    routine::{Known, Routine},
+};
 use alloy_primitives::U256;
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 #[derive(Clone)]
 pub struct Program {
@@ -28,6 +31,10 @@ pub struct Program {
     pub constants: Vec<U256>,
     pub ops: Vec<Op>,
     pub prelude: Prelude,
+    /// By register.
+    pub known: Vec<Known>,
+    /// For the prelude's operations, and for the rest.
+    pub routines: Arc<[Routine; 2]>,
     /// What each [`Code::Keccak`] hashes.
     pub hashed: Vec<Template>,
     pub accesses: Vec<Access>,
@@ -72,6 +79,16 @@ impl Access {
 }
 
 impl Program {
+    /// Makes the routines from the operations.
+    pub fn compile(&mut self) {
+        let (prelude, rest) = self.ops.split_at(self.prelude.ops);
+        self.routines = [prelude, rest].map(|ops| self.routine(ops.to_vec())).into();
+    }
+
+    pub fn routine(&self, ops: Vec<Op>) -> Routine {
+        Routine::new(ops, &self.known, self.shape.mask.len())
+    }
+
     /// The registers that an operation reads, those of its template or its key included.
     pub fn inputs_of(&self, op: &Op) -> impl Iterator<Item = Reg> {
         let hashed = (op.code == Code::Keccak).then(|| self.hashed[usize::from(op.imm)].regs());
@@ -110,7 +127,10 @@ impl Program {
         let templates = (self.hashed.iter().chain([&ending.output]).chain(logs.iter().map(|log| &log.data)))
             .chain(journal.iter().flat_map(|call| [&call.input, &call.ending.output]));
         let fixed = size_of_val(&self.ops[..]) + size_of_val(&self.constants[..]) + 2 * self.shape.mask.len();
-        size_of::<Self>() + fixed + templates.map(Template::bytes).sum::<usize>()
+        size_of::<Self>()
+            + fixed
+            + self.routines.iter().map(Routine::bytes).sum::<usize>()
+            + templates.map(Template::bytes).sum::<usize>()
     }
 
     pub fn registers(&self) -> usize {

@@ -64,11 +64,13 @@ impl Code {
         }
     }
 
+    pub fn is_guard(self) -> bool {
+        use Code::*;
+        matches!(self, ExpectZero | ExpectNonZero | ExpectLess | ExpectAtLeast | ExpectEqual)
+    }
+
     pub fn can_exit(self) -> bool {
-        !matches!(
-            self,
-            Self::Pure(_) | Self::Input(_) | Self::Calldata | Self::Keccak | Self::Observe(_) | Self::Listed
-        )
+        self.is_guard() || self == Self::Open
     }
 }
 
@@ -103,6 +105,7 @@ pub enum Field {
 
 /// Total functions of up to three words. Those named after EVM instructions take operands in stack order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[repr(u8)]
 pub enum Pure {
     Add,
     Mul,
@@ -132,11 +135,14 @@ pub enum Pure {
     Select,
     /// `a * b / b == a`, which is how contracts check a product for overflow.
     MulFits,
+    /// Sums and differences of gas, which wrap at 64 bits.
+    AddGas,
+    SubGas,
     /// The gas that a call gets when `a` is left and `b` is asked for (EIP-150).
     Forward,
     /// What SSTORE adds to a warm slot's base cost, given the original, present and new values.
     StoreCost,
-    /// The refund for the same three values, in two's complement.
+    /// The refund for the same three values, in 64-bit two's complement.
     StoreRefund,
 }
 
@@ -173,6 +179,8 @@ impl Pure {
                     low,
                 }
             }
+            Self::AddGas => Halves { high: 0, low: (x.low as u64).wrapping_add(y.low as u64).into() },
+            Self::SubGas => Halves { high: 0, low: (x.low as u64).wrapping_sub(y.low as u64).into() },
             Self::Lt => truth(x < y),
             Self::Eq => truth(x == y),
             Self::IsZero => truth(x.is_zero()),
@@ -223,11 +231,7 @@ impl Pure {
             }
             Self::Forward => U256::from(COSTS.call_stipend_reduction(a.wrapping_to()).min(b.saturating_to())),
             Self::StoreCost => U256::from(COSTS.sstore_dynamic_gas(true, &store(), false)),
-            Self::StoreRefund => {
-                let refund = COSTS.sstore_refund(true, &store());
-                let sign = (refund >> 63) as u64;
-                U256::from_limbs([refund as u64, sign, sign, sign])
-            }
+            Self::StoreRefund => U256::from(COSTS.sstore_refund(true, &store()) as u64),
             cheap => unreachable!("{cheap:?} works on halves"),
         }
     }

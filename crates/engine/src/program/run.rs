@@ -1,6 +1,6 @@
 //! Runs a whole program.
 
-use super::{Access, Code, Field, Halves, Op, Program, Reg, Shape};
+use super::{Access, Code, Field, Halves, Op, Program, Reg, Shape, Template};
 use crate::{facts::Facts, place::Place};
 use alloy_primitives::{Address, U256};
 use flotilla_machine::Hashes;
@@ -10,6 +10,8 @@ use std::ops::{Index, IndexMut};
 /// One thread's scratch space. There is room for every [`Reg`], so indexing needs no check.
 pub struct Registers {
     words: Box<[U256; 1 << Reg::BITS]>,
+    /// Where register zero is. Each call under way has registers of its own.
+    pub base: Reg,
     preimage: Vec<u8>,
     hashes: Hashes,
     /// Those of a prelude.
@@ -21,13 +23,35 @@ pub struct Registers {
 impl Default for Registers {
     fn default() -> Self {
         let words = vec![U256::ZERO; 1 << Reg::BITS].try_into().expect("the lengths are the same");
-        Self { words, preimage: Vec::new(), hashes: Hashes::default(), keys: Vec::new(), values: Vec::new() }
+        Self {
+            words,
+            base: 0,
+            preimage: Vec::new(),
+            hashes: Hashes::default(),
+            keys: Vec::new(),
+            values: Vec::new(),
+        }
     }
 }
 
 impl Registers {
     pub fn load_constants(&mut self, program: &Program) {
+        self.base = 0;
         self.words[..program.constants.len()].copy_from_slice(&program.constants);
+    }
+
+    /// All registers from zero on.
+    #[inline(always)]
+    pub fn frame(&mut self) -> &mut [U256] {
+        &mut self.words[self.base.into()..]
+    }
+
+    pub fn keccak(&mut self, template: &Template, calldata: &[u8]) -> U256 {
+        let mut preimage = std::mem::take(&mut self.preimage);
+        preimage.clear();
+        template.append(&mut preimage, self, calldata);
+        self.preimage = preimage;
+        self.hashes.keccak(&self.preimage)
     }
 
     pub fn address(&self, reg: Reg) -> Address {
@@ -44,14 +68,14 @@ impl Index<Reg> for Registers {
 
     #[inline(always)]
     fn index(&self, reg: Reg) -> &U256 {
-        &self.words[usize::from(reg)]
+        &self.words[usize::from(self.base.wrapping_add(reg))]
     }
 }
 
 impl IndexMut<Reg> for Registers {
     #[inline(always)]
     fn index_mut(&mut self, reg: Reg) -> &mut U256 {
-        &mut self.words[usize::from(reg)]
+        &mut self.words[usize::from(self.base.wrapping_add(reg))]
     }
 }
 
@@ -124,16 +148,16 @@ impl Program {
         self.shape.check(facts).map_err(Stop::Exit)?;
         regs.load_constants(self);
         let start = found.len();
-        let (prelude, rest) = self.ops.split_at(self.prelude.ops);
+        let [prelude, rest] = &*self.routines;
         if !self.prelude.accesses.is_empty() {
-            prelude.iter().try_for_each(|op| self.step(op, facts, regs)).map_err(Stop::Exit)?;
+            prelude.run(regs, facts.calldata, |op, regs| self.step(op, facts, regs)).map_err(Stop::Exit)?;
             let mut keys = std::mem::take(&mut regs.keys);
             keys.extend(self.prelude.accesses.iter().filter_map(|access| access.key(regs)));
             state.prefetch(&keys);
             keys.clear();
             regs.keys = keys;
         }
-        for op in rest {
+        rest.run(regs, facts.calldata, |op, regs| {
             match op.code {
                 Code::Open => {
                     let exit = |found| Stop::Exit(Exit { guard: op.out, found });
@@ -147,8 +171,8 @@ impl Program {
                 Code::Observe(field) => regs[op.out] = field.of(&found[start + usize::from(op.imm)].value),
                 _ => self.step(op, facts, regs).map_err(Stop::Exit)?,
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// Runs on a partial state, skipping whatever depends on a value that `read` does not give for its access.
@@ -195,11 +219,28 @@ impl Program {
     /// Does one operation that does not read the state.
     #[inline(always)]
     pub(super) fn step(&self, op: &Op, facts: &Facts, regs: &mut Registers) -> Result<(), Exit> {
-        let [a, b, c] = op.args;
+        regs[op.out] = match op.code {
+            Code::Input(input) => facts.input(input),
+            Code::Listed => {
+                let key = self.accesses[usize::from(op.imm)].key(regs);
+                U256::from(key.is_some_and(|(chain, key)| facts.lists(chain, &key)))
+            }
+            Code::Calldata => word_at(facts.calldata, op.imm.into()),
+            Code::Keccak => regs.keccak(&self.hashed[usize::from(op.imm)], facts.calldata),
+            _ => return op.compute(regs),
+        };
+        Ok(())
+    }
+}
+
+impl Op {
+    /// Does a pure operation or a guard.
+    pub fn compute(&self, regs: &mut Registers) -> Result<(), Exit> {
+        let [a, b, c] = self.args;
         let halves = |reg| Halves::of(&regs[reg]);
-        let holds = match op.code {
+        let holds = match self.code {
             Code::Pure(pure) => {
-                regs[op.out] = pure.apply(&regs[a], &regs[b], &regs[c]);
+                regs[self.out] = pure.apply(&regs[a], &regs[b], &regs[c]);
                 true
             }
             Code::ExpectZero => halves(a).is_zero(),
@@ -207,45 +248,30 @@ impl Program {
             Code::ExpectLess => halves(a) < halves(b),
             Code::ExpectAtLeast => halves(a) >= halves(b),
             Code::ExpectEqual => halves(a) == halves(b),
-            _ => {
-                regs[op.out] = self.gather(op, facts, regs);
-                true
-            }
+            other => unreachable!("{other:?} needs more than registers"),
         };
-        if holds {
-            return Ok(());
-        }
-        let found =
-            if op.code == Code::ExpectEqual { regs[a].into_limbs().into_iter().fold(0, mix) } else { 0 };
-        Err(Exit { guard: op.out, found })
+        if holds { Ok(()) } else { Err(Exit::at(self, regs[a])) }
     }
+}
 
-    /// The operations whose inputs are not operands.
-    fn gather(&self, op: &Op, facts: &Facts, regs: &mut Registers) -> U256 {
-        match op.code {
-            Code::Input(input) => facts.input(input),
-            Code::Listed => {
-                let key = self.accesses[usize::from(op.imm)].key(regs);
-                U256::from(key.is_some_and(|(chain, key)| facts.lists(chain, &key)))
-            }
-            Code::Calldata => {
-                let rest = &facts.calldata[usize::from(op.imm)..];
-                let mut word = [0; 32];
-                match rest.first_chunk() {
-                    Some(whole) => word = *whole,
-                    None => word[..rest.len()].copy_from_slice(rest),
-                }
-                U256::from_be_bytes(word)
-            }
-            Code::Keccak => {
-                let mut preimage = std::mem::take(&mut regs.preimage);
-                self.hashed[usize::from(op.imm)].fill(&mut preimage, regs, facts.calldata);
-                regs.preimage = preimage;
-                regs.hashes.keccak(&regs.preimage)
-            }
-            other => unreachable!("{other:?} is not gathered"),
-        }
+impl Exit {
+    /// At a guard whose first operand has this value.
+    pub fn at(guard: &Op, value: U256) -> Self {
+        let found =
+            if guard.code == Code::ExpectEqual { value.into_limbs().into_iter().fold(0, mix) } else { 0 };
+        Self { guard: guard.out, found }
     }
+}
+
+/// Zeros follow the bytes.
+pub fn word_at(bytes: &[u8], offset: usize) -> U256 {
+    let rest = &bytes[offset..];
+    let mut word = [0; 32];
+    match rest.first_chunk() {
+        Some(whole) => word = *whole,
+        None => word[..rest.len()].copy_from_slice(rest),
+    }
+    U256::from_be_bytes(word)
 }
 
 fn mix(digest: u64, word: u64) -> u64 {

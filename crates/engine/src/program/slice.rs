@@ -3,15 +3,15 @@
 //! A worker runs the whole program on the state at the start of the call and carries a few registers to the
 //! committer. If only values that the slice covers have changed since, the committer redoes just the slice.
 
-use super::{Code, Field, Found, Op, Program, Reg, Registers};
-use crate::{facts::Facts, place::Place};
+use super::{Code, Field, Found, Program, Reg, Registers};
+use crate::{facts::Facts, place::Place, routine::Routine};
 use alloy_primitives::U256;
 use flotilla_protocol::Value;
 use std::collections::BTreeSet;
 
 pub struct Slice {
     observed: Vec<Observed>,
-    ops: Vec<Op>,
+    routine: Routine,
     /// The registers that travel with a transaction: those that a redo works out, then those that it or the
     /// commit reads, then those that only the receipt needs.
     carried: Vec<Reg>,
@@ -66,7 +66,7 @@ impl Slice {
         let (redone, committed) = (carried.len(), carried.len() + inputs.len());
         carried.extend(&inputs);
         carried.extend(effects.difference(&inputs).filter(|reg| !is_dirty(reg)));
-        Self { observed, ops, carried, redone, committed }
+        Self { observed, routine: program.routine(ops), carried, redone, committed }
     }
 
     /// The part of `carried` that a redo reads.
@@ -83,7 +83,12 @@ impl Slice {
     }
 
     pub fn len(&self) -> usize {
-        self.ops.len()
+        self.routine.ops().len()
+    }
+
+    /// Roughly how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.routine.bytes()
     }
 
     pub fn save(&self, regs: &Registers, carried: &mut Vec<U256>) {
@@ -121,17 +126,15 @@ impl Slice {
         for (reg, value) in self.carried[self.redone..].iter().zip(self.inputs(carried)) {
             regs[*reg] = *value;
         }
-        for op in &self.ops {
+        self.routine.run(regs, facts.calldata, |op, regs| {
             let holds = if op.code == Code::Open {
                 let Place { chain, key, .. } = found[usize::from(op.imm)].place;
                 program.accesses[usize::from(op.imm)].key(regs) == Some((chain, key))
             } else {
                 program.step(op, facts, regs).is_ok()
             };
-            if !holds {
-                return Err(Stale::Diverged(op.out));
-            }
-        }
+            if holds { Ok(()) } else { Err(Stale::Diverged(op.out)) }
+        })?;
         for (reg, value) in self.carried[..self.redone].iter().zip(carried) {
             *value = regs[*reg];
         }

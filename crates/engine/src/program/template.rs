@@ -99,11 +99,10 @@ impl Template {
             .filter_map(|patch| if let Byte::Of(reg, _) = patch.first { Some(reg) } else { None })
     }
 
-    /// Replaces the contents of `out`.
-    pub fn fill(&self, out: &mut Vec<u8>, regs: &Registers, calldata: &[u8]) {
-        out.clear();
+    pub fn append(&self, out: &mut Vec<u8>, regs: &Registers, calldata: &[u8]) {
+        let start = out.len();
         out.extend_from_slice(&self.base);
-        self.patch(out, regs, calldata);
+        self.patch(&mut out[start..], regs, calldata);
     }
 
     pub fn to_bytes(&self, regs: &Registers, calldata: &[u8], Arena(block): &mut Arena) -> Bytes {

@@ -140,7 +140,7 @@ impl Tracer<'_> {
         let asked = asked.unwrap_or_else(|| self.graph.constant(U256::MAX));
         let (remaining, extra) = (meter.remaining(&mut self.graph), self.graph.number(stipend));
         let forwarded = self.graph.binary(Pure::Forward, remaining, asked);
-        Ok(Callee { address, code, gas: self.graph.binary(Pure::Add, forwarded, extra), stipend })
+        Ok(Callee { address, code, gas: self.graph.binary(Pure::AddGas, forwarded, extra), stipend })
     }
 
     pub(super) fn call(&mut self, message: &Message, callee: &Callee) -> Result<Ending, Unsupported> {

@@ -17,6 +17,8 @@ impl Tracer<'_> {
             constants: Vec::new(),
             ops: nodes.iter().filter_map(|node| node.op).collect(),
             prelude: Prelude::default(),
+            known: Vec::new(),
+            routines: Default::default(),
             hashed: self.graph.hashed,
             accesses: self.accessed.into_iter().map(|accessed| accessed.access).collect(),
             effects,
@@ -37,9 +39,13 @@ impl Tracer<'_> {
         program.constants = constants.iter().map(|at| nodes[*at].value).collect();
         let mut renamed: Vec<Reg> = vec![0; nodes.len()];
         let order = constants.into_iter().chain(program.ops.iter().map(|op| op.out.into()));
-        order.zip(0..).for_each(|(old, new)| renamed[old] = new);
+        for (old, new) in order.zip(0..) {
+            renamed[old] = new;
+            program.known.push(nodes[old].known());
+        }
         rename(&mut program, &mut |reg| *reg = renamed[usize::from(*reg)]);
         hoist_keys(&mut program);
+        program.compile();
         program
     }
 }

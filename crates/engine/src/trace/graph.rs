@@ -4,7 +4,10 @@
 //! shifts and trips through memory only rearrange bytes, so a word that is packed, copied and unpacked
 //! comes back as the node that it was and costs the program nothing.
 
-use crate::program::{Byte, Code, Field, Input, Op, Pure, Reg, Template, runs};
+use crate::{
+    program::{Byte, Code, Field, Input, Op, Pure, Reg, Template, runs},
+    routine::Known,
+};
 use alloy_primitives::{
     Bytes, U256, keccak256,
     map::{HashMap, HashSet},
@@ -23,6 +26,12 @@ pub struct Node {
     pub bytes: Word,
     /// No value of this node is longer.
     bits: usize,
+}
+
+impl Node {
+    pub fn known(&self) -> Known {
+        Known::new(self.bits, self.op.is_none().then_some(self.value))
+    }
 }
 
 pub struct Graph {
@@ -147,7 +156,8 @@ impl Graph {
         if args.iter().all(|arg| self.node(*arg).op.is_none()) {
             return self.constant(self.compute(pure, args));
         }
-        if matches!(pure, Pure::Add | Pure::Mul | Pure::Eq | Pure::And | Pure::Or | Pure::Xor) {
+        if matches!(pure, Pure::Add | Pure::AddGas | Pure::Mul | Pure::Eq | Pure::And | Pure::Or | Pure::Xor)
+        {
             args[..2].sort_by_key(|arg| (self.node(*arg).op.is_none(), *arg));
         }
         self.simplify(pure, args).unwrap_or_else(|| self.unsimplified(pure, args))
@@ -296,6 +306,7 @@ impl Graph {
 
     fn unsimplified(&mut self, pure: Pure, args: [Reg; 3]) -> Reg {
         let [a, b, c] = args.map(|arg| self.bits(arg));
+        let shift = self.known(args[0]).map(|shift| shift.saturating_to::<usize>().min(256));
         let bits = match pure {
             Pure::Lt | Pure::SLt | Pure::Eq | Pure::IsZero | Pure::MulFits => 1,
             Pure::Add => a.max(b) + 1,
@@ -303,7 +314,9 @@ impl Graph {
             Pure::Div => a,
             Pure::And | Pure::Mod => a.min(b),
             Pure::Or | Pure::Xor => a.max(b),
-            Pure::Shr => b,
+            Pure::Shl => shift.map_or(256, |shift| b + shift),
+            Pure::Shr => b.saturating_sub(shift.unwrap_or(0)),
+            Pure::AddGas | Pure::SubGas | Pure::Forward | Pure::StoreCost | Pure::StoreRefund => 64,
             Pure::Select => b.max(c),
             _ => 256,
         };

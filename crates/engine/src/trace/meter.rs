@@ -32,12 +32,12 @@ impl Meter {
     pub fn charge_node(&mut self, graph: &mut Graph, gas: Reg) {
         match graph.known(gas) {
             Some(gas) => self.fixed += gas.to::<u64>(),
-            None => self.varying = graph.binary(Pure::Add, self.varying, gas),
+            None => self.varying = graph.binary(Pure::AddGas, self.varying, gas),
         }
     }
 
     pub fn add_refund(&mut self, graph: &mut Graph, refund: Reg) {
-        self.refund = graph.binary(Pure::Add, self.refund, refund);
+        self.refund = graph.binary(Pure::AddGas, self.refund, refund);
     }
 
     /// Pays for a frame that this one called.
@@ -49,13 +49,13 @@ impl Meter {
 
     pub fn spent(&self, graph: &mut Graph) -> Reg {
         let fixed = graph.number(self.fixed);
-        graph.binary(Pure::Add, self.varying, fixed)
+        graph.binary(Pure::AddGas, self.varying, fixed)
     }
 
     /// It wraps if the frame is out of gas. Spending only grows, so the frame's last guard catches that.
     pub fn remaining(&self, graph: &mut Graph) -> Reg {
         let spent = self.spent(graph);
-        graph.binary(Pure::Sub, self.limit, spent)
+        graph.binary(Pure::SubGas, self.limit, spent)
     }
 
     /// Guards that at least `spare` gas is left.

@@ -11,6 +11,7 @@ impl Graph {
         use Pure::*;
         match (pure, a, b) {
             (Add | Sub | Or | Xor, _, ZERO) | (Mul | Div, _, ONE) => Some(a),
+            (AddGas | SubGas, _, ZERO) if self.bits(a) <= 64 => Some(a),
             (Shl | Shr | Sar, ZERO, _) => Some(b),
             (Mul | Div | Mod | And | Lt, _, ZERO) | (Div | Mod, ZERO, _) => Some(ZERO),
             (Sub | Xor | Lt | SLt, ..) if a == b => Some(ZERO),

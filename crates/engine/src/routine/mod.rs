@@ -1,0 +1,94 @@
+//! A list of operations, made ready to run.
+//!
+//! An interpreter spends most of its time mispredicting which operation is next. So each stretch of arithmetic and
+//! guards becomes machine code, and only what needs more than registers is handed back to the caller.
+
+#[cfg(target_arch = "x86_64")]
+mod x86_64;
+#[cfg(target_arch = "x86_64")]
+use x86_64::Native;
+
+#[cfg(test)]
+mod tests;
+
+use crate::program::{Op, Reg, Registers};
+use alloy_primitives::U256;
+
+/// What holds for a register in every run.
+#[derive(Clone, Copy)]
+pub struct Known {
+    /// Its value fits in this many 64-bit limbs, from 1 to 4.
+    pub limbs: u8,
+    /// A constant's value, or 256 if that is more. Only shifts use it. The register holds the constant all the same.
+    pub small: Option<u16>,
+}
+
+impl Known {
+    pub const NOTHING: Self = Self { limbs: 4, small: None };
+
+    pub fn new(bits: usize, constant: Option<U256>) -> Self {
+        let small = constant.map(|value| value.saturating_to::<u16>().min(256));
+        Self { limbs: bits.div_ceil(64).max(1) as u8, small }
+    }
+}
+
+#[derive(Default)]
+pub struct Routine {
+    ops: Vec<Op>,
+    native: Option<Native>,
+}
+
+impl Routine {
+    /// `known` is by register. Every run's data will be `calldata_len` long.
+    pub fn new(ops: Vec<Op>, known: &[Known], calldata_len: usize) -> Self {
+        let known = |reg: Reg| known.get(usize::from(reg)).copied().unwrap_or(Known::NOTHING);
+        Self { native: Native::compile(&ops, known, calldata_len), ops }
+    }
+
+    pub fn ops(&self) -> &[Op] {
+        &self.ops
+    }
+
+    /// How much memory it takes.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.ops[..]) + self.native.as_ref().map_or(0, Native::bytes)
+    }
+
+    /// Has the effect of giving each operation in turn to `interpret`, which must stop at a failed guard.
+    #[inline(always)]
+    pub fn run<Stop>(
+        &self,
+        regs: &mut Registers,
+        calldata: &[u8],
+        mut interpret: impl FnMut(&Op, &mut Registers) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        let mut next = 0;
+        loop {
+            if let Some(native) = &self.native {
+                next = native.run(next, regs.frame(), calldata);
+            }
+            let Some(op) = self.ops.get(next) else { return Ok(()) };
+            interpret(op, regs)?;
+            next += 1;
+        }
+    }
+}
+
+/// Other processors interpret every operation.
+#[cfg(not(target_arch = "x86_64"))]
+enum Native {}
+
+#[cfg(not(target_arch = "x86_64"))]
+impl Native {
+    fn compile(_: &[Op], _: impl Fn(Reg) -> Known, _: usize) -> Option<Self> {
+        None
+    }
+
+    fn bytes(&self) -> usize {
+        match *self {}
+    }
+
+    fn run(&self, _: usize, _: &mut [U256], _: &[u8]) -> usize {
+        match *self {}
+    }
+}
