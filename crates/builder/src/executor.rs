@@ -53,11 +53,12 @@ impl Executor {
     }
 
     pub fn report(&self) {
-        let Stats { redone, rerun, speculated, aside, serial, programs, rejected_traces, .. } =
+        let Stats { redone, rerun, composed, speculated, aside, serial, programs, rejected_traces, .. } =
             self.fast.stats();
         let ways = [
             ("redone", redone),
             ("rerun", rerun),
+            ("composed", composed),
             ("speculated", speculated),
             ("aside", aside),
             ("serial", serial),

@@ -49,6 +49,9 @@ struct Args {
     /// Only speculate with the machine.
     #[arg(long)]
     no_programs: bool,
+    /// Learn only programs for single calls.
+    #[arg(long)]
+    no_whole_programs: bool,
     /// Guard every branch.
     #[arg(long)]
     no_merging: bool,
@@ -169,6 +172,7 @@ fn main() {
 
     let options = Options {
         use_programs: !args.no_programs,
+        use_whole_programs: !args.no_whole_programs,
         merge_branches: !args.no_merging,
         ..Options::new(args.threads)
     };

@@ -7,7 +7,7 @@ use alloy_primitives::{Address, U256};
 use flotilla_machine::{Env, Machine, declared_chains};
 use flotilla_protocol::{Account, Chain, Key, SYSTEM_ADDRESS, Transaction, TxContext, Value};
 
-const MAX_CALLDATA: usize = 8 << 10;
+pub const MAX_CALLDATA: usize = 32 << 10;
 /// Programs search the access list from the start for each key.
 const MAX_LISTED_KEYS: usize = 128;
 
@@ -106,9 +106,14 @@ impl<'a> Facts<'a> {
         sender.nonce == self.nonce && sender.balance >= self.max_cost
     }
 
+    /// Before refunds, when the first frame spent this much.
+    pub fn gas_spent(&self, spent: u64) -> u64 {
+        self.intrinsic_gas + spent
+    }
+
     /// What the receipt shows when the first frame spent this much and earned this refund.
     pub fn gas_used(&self, spent: u64, refund: i64) -> u64 {
-        let spent = self.intrinsic_gas + spent;
+        let spent = self.gas_spent(spent);
         let refund = (refund.max(0) as u64).min(spent / COSTS.max_refund_quotient());
         (spent - refund).max(self.floor_gas)
     }

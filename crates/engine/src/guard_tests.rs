@@ -11,16 +11,22 @@ mod random;
 
 use crate::{
     Engine, Kind,
+    calls::Effect,
+    library::Library,
     program::{Code, Op, Program, Pure},
 };
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 fn assert_noticed(sabotage: impl Fn(&mut Program)) {
+    assert_noticed_in_library(|library| library.tamper(&sabotage));
+}
+
+fn assert_noticed_in_library(sabotage: impl Fn(&mut Library)) {
     let tamper = |engine: &mut Engine| {
         let Kind::Parallel(parallel) = &mut engine.kind else {
             unreachable!("duels tamper with the parallel engine")
         };
-        parallel.library.tamper(&sabotage);
+        sabotage(&mut parallel.library);
     };
     let differs = |seed| matches!(catch_unwind(AssertUnwindSafe(|| random::play(seed, tamper))), Ok(Err(_)));
     let seed = (0..200).find(|seed| differs(*seed)).expect("no network noticed");
@@ -29,7 +35,11 @@ fn assert_noticed(sabotage: impl Fn(&mut Program)) {
 
 /// Makes the chosen operations do nothing, without renumbering the others.
 fn disarm(program: &mut Program, is_chosen: impl Fn(&Op) -> bool) {
-    for op in program.ops.iter_mut().filter(|op| is_chosen(op)) {
+    disarm_ops(&mut program.ops, is_chosen);
+}
+
+fn disarm_ops(ops: &mut [Op], is_chosen: impl Fn(&Op) -> bool) {
+    for op in ops.iter_mut().filter(|op| is_chosen(op)) {
         *op = Op { code: Code::Pure(Pure::Not), args: [0; 3], ..*op };
     }
 }
@@ -71,4 +81,32 @@ fn one_missing_guard_in_each_program_is_noticed() {
             disarm(program, |op| Some(*op) == last);
         }
     });
+}
+
+#[test]
+fn each_kind_of_missing_guard_in_a_program_for_a_single_call_is_noticed() {
+    use Code::*;
+    for code in [ExpectZero, ExpectNonZero, ExpectLess, ExpectAtLeast, ExpectEqual] {
+        assert_noticed_in_library(|library| {
+            library.calls.tamper(|ops, _| disarm_ops(ops, |op| op.code == code))
+        });
+    }
+}
+
+#[test]
+fn a_missing_effect_in_a_program_for_a_single_call_is_noticed() {
+    let kinds: [fn(&Effect) -> bool; 5] = [
+        |effect| matches!(effect, Effect::Revert { .. }),
+        |effect| matches!(effect, Effect::Warm { .. }),
+        |effect| matches!(effect, Effect::Tstore { .. }),
+        |effect| matches!(effect, Effect::SetBalance { .. }),
+        |effect| matches!(effect, Effect::OpenProxy { .. }),
+    ];
+    for is_chosen in kinds {
+        assert_noticed_in_library(|library| {
+            library.calls.tamper(|ops, effects| {
+                disarm_ops(ops, |op| op.code == Code::Effect && is_chosen(&effects[usize::from(op.imm)]))
+            })
+        });
+    }
 }

@@ -7,6 +7,7 @@
 //! small guarded program that serves every later transaction on that path. Workers run programs on slightly
 //! stale state, and one committer redoes only the operations that depend on contended values.
 
+mod calls;
 mod cells;
 mod clock;
 mod facts;

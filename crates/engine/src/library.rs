@@ -3,19 +3,21 @@
 //! The arrangement is only a guide. Each program checks everything that it relies on.
 
 use crate::{
+    calls::{Calls, Fragment, Route},
     facts::{Facts, Listing},
     program::{Exit, Found, Program, Reg, Registers, Slice, Stop},
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Chain, Key, StateReader};
 use foldhash::HashMap;
+use std::sync::Arc;
 
 /// A library that passes this size starts again from empty, which hot contracts refill within a few calls.
-const CAPACITY_BYTES: usize = 64 << 20;
+const CAPACITY_BYTES: usize = 256 << 20;
 /// The most programs that one transaction tries.
-const MAX_DEPTH: u8 = 16;
-/// The most programs under one entry.
-const MAX_FAMILY: u32 = 512;
+const MAX_DEPTH: u8 = 8;
+/// The most programs under one entry. Paths that go on multiplying are left to the programs for single calls.
+const MAX_FAMILY: u32 = 64;
 const MAX_GAPS: usize = 1 << 16;
 
 pub type PathId = u32;
@@ -23,8 +25,15 @@ pub type PathId = u32;
 /// A place where a program is looked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fork {
-    Entry { code_hash: Option<B256>, selector: [u8; 4], len: u16, listing: Listing },
+    Entry {
+        code_hash: Option<B256>,
+        selector: [u8; 4],
+        len: u16,
+        listing: Listing,
+    },
     Exit(PathId, Exit),
+    /// Among the programs for single calls.
+    Call(Route),
 }
 
 impl Fork {
@@ -58,7 +67,8 @@ struct Gap {
 pub enum Walk {
     /// The registers hold this path's results.
     Arrived(PathId),
-    DeadEnd(Fork),
+    /// With the place, if a program could be added there.
+    DeadEnd(Option<Fork>),
     Missing(Vec<(Chain, Key)>),
 }
 
@@ -66,6 +76,7 @@ pub enum Walk {
 pub struct Library {
     /// Counts restarts, each of which makes all earlier forks meaningless.
     pub edition: u64,
+    pub calls: Calls,
     paths: Vec<Path>,
     routes: HashMap<Fork, PathId>,
     gaps: HashMap<Fork, Gap>,
@@ -118,17 +129,13 @@ impl Library {
             };
             fork = Fork::Exit(id, exit);
         }
-        Walk::DeadEnd(fork)
+        Walk::DeadEnd(self.has_room(fork).then_some(fork))
     }
 
     /// Counts a transaction that found no program at `fork`, and says whether it is worth tracing.
     /// Forks that resist tracing, and entries that already have many paths, wait longer.
     pub fn wants(&mut self, fork: Fork, patience: u32) -> bool {
-        let (depth, family) =
-            self.lineage(fork).map_or((0, 0), |(root, depth)| (depth, self.path(root).family));
-        if depth >= MAX_DEPTH || family >= MAX_FAMILY {
-            return false;
-        }
+        let family = self.lineage(fork).map_or(0, |(root, _)| self.path(root).family);
         if self.gaps.len() >= MAX_GAPS {
             self.gaps.clear();
         }
@@ -145,6 +152,11 @@ impl Library {
         gap.is_being_traced = true;
         gap.wait = patience << (3 + 2 * gap.tries).min(14);
         true
+    }
+
+    fn has_room(&self, fork: Fork) -> bool {
+        self.lineage(fork)
+            .is_none_or(|(root, depth)| depth < MAX_DEPTH && self.path(root).family < MAX_FAMILY)
     }
 
     /// Lets a fork be traced again, after a trace gave no program.
@@ -169,6 +181,18 @@ impl Library {
         self.routes.insert(fork, id);
         self.gaps.remove(&fork);
         Some(id)
+    }
+
+    /// Takes in what a trace at `fork` has added to the programs for single calls.
+    pub fn add_fragments(&mut self, fork: Fork, fragments: Vec<Arc<Fragment>>) {
+        self.gaps.remove(&fork);
+        for fragment in fragments {
+            self.bytes += fragment.bytes();
+            self.calls.add(fragment);
+        }
+        if self.bytes > CAPACITY_BYTES {
+            self.clear();
+        }
     }
 
     /// Extends a path's slice to a value that has turned out to be contended.

@@ -9,6 +9,8 @@ pub struct Options {
     pub threads: NonZeroUsize,
     /// Without programs, workers guess with the machine and the committer reruns whatever is stale.
     pub use_programs: bool,
+    /// Without whole programs, only those for single calls are learned. Tests use that to exercise them.
+    pub use_whole_programs: bool,
     /// Whether a program takes both arms of a short branch instead of guarding one.
     pub merge_branches: bool,
     /// How many transactions may find no program at one place before the next is traced.
@@ -17,24 +19,28 @@ pub struct Options {
 
 impl Options {
     pub fn new(threads: NonZeroUsize) -> Self {
-        Self { threads, use_programs: true, merge_branches: true, patience: 1 }
+        Self { threads, use_programs: true, use_whole_programs: true, merge_branches: true, patience: 1 }
     }
 }
 
-/// Counts since the engine started. The first five say how included transactions got their results.
+/// Counts since the engine started. The first six say how included transactions got their results.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
     /// A worker ran a program, and the committer at most its slice.
     pub redone: u64,
     /// The committer ran a whole program.
     pub rerun: u64,
-    /// A worker ran the machine, and nothing that it read had changed.
+    /// The committer ran programs for single calls.
+    pub composed: u64,
+    /// A worker ran those or the machine, and nothing that it read had changed.
     pub speculated: u64,
     /// The machine ran off to the side.
     pub aside: u64,
     /// The committer ran the machine.
     pub serial: u64,
     pub programs: u64,
+    /// Pieces of programs for single calls.
+    pub fragments: u64,
     /// Traces that did not reproduce the machine's result. Each is a bug, though a harmless one.
     pub rejected_traces: u64,
 }

@@ -2,7 +2,7 @@
 
 use super::shares::{Marked, target};
 use crate::{
-    LeftOut,
+    LeftOut, Options, calls,
     facts::Facts,
     library::{Fork, Library, Path, PathId, Walk},
     place::Mark,
@@ -39,6 +39,7 @@ pub struct Scratch {
     pub machine: Machine,
     pub regs: Registers,
     arena: Arena,
+    calls: calls::Buffers,
     /// Used buffers. Freeing them on one thread and allocating on another costs far more.
     spare_carried: Vec<Vec<U256>>,
     spare_findings: Vec<Findings>,
@@ -81,9 +82,14 @@ pub enum Guess<'a> {
     /// It did so in an earlier call.
     Aside,
     Program(Run<'a>),
-    /// The machine's result, and where a program was lacking.
-    Plain(Box<Outcome>, Option<Fork>),
+    /// No whole program covers it, and the worker did not try anything else.
+    Skipped(Option<Fork>),
+    /// The result of programs for single calls, or of the machine.
+    Plain(Box<Outcome>, Lacking),
 }
+
+/// Where a program for a single call was lacking, and where a whole one was.
+pub type Lacking = [Option<Fork>; 2];
 
 /// The committer usually reads only the fields before `facts`.
 #[repr(C)]
@@ -121,7 +127,7 @@ pub struct Setting<'a, S> {
     /// The call's limit.
     pub time: Duration,
     pub deadlines: Deadlines,
-    pub use_programs: bool,
+    pub options: Options,
     /// Whether others may pass a transaction that is throttled.
     pub isolate: bool,
 }
@@ -156,15 +162,37 @@ impl<'a, S: StateReader> Setting<'a, S> {
             Err(fork) => fork,
         };
         if self.isolate && (hurried() || self.futile.contains(&target(transaction))) {
-            return Guess::None;
+            return Guess::Skipped(fork);
         }
         let (state, time) = (AsIfNext(self.state, transaction), self.run_time(transaction));
+        let lacking = match self.by_calls(&state, transaction, scratch) {
+            Ok(outcome) => return Guess::Plain(Box::new(outcome), [None, fork]),
+            Err(route) => [route, fork],
+        };
         match self.plain.execute_within(&mut scratch.machine, &state, transaction, time) {
-            Ok(outcome) => Guess::Plain(Box::new(outcome), fork),
+            Ok(outcome) => Guess::Plain(Box::new(outcome), lacking),
             Err(Stopped::Long(keys)) => Guess::Long(keys),
             Err(Stopped::LeftOut(LeftOut::Missing(keys))) => Guess::Missing(keys),
             Err(Stopped::LeftOut(_)) => Guess::None,
         }
+    }
+
+    /// Gives the result of programs for single calls, or else where one is lacking.
+    pub fn by_calls(
+        &self,
+        state: &impl StateReader,
+        transaction: &Transaction,
+        scratch: &mut Scratch,
+    ) -> Result<Outcome, Option<Fork>> {
+        let Scratch { machine, regs, calls, .. } = scratch;
+        let facts = self
+            .options
+            .use_programs
+            .then(|| Facts::new(machine, self.plain.env, transaction))
+            .flatten()
+            .ok_or(None)?;
+        let run = AssertUnwindSafe(|| self.library.calls.run(&facts, state, regs, calls));
+        catch_unwind(run).or(Err(None))?.map_err(|route| route.map(Fork::Call))
     }
 
     /// How long a transaction may run in the machine before it goes aside.
@@ -183,11 +211,8 @@ impl<'a, S: StateReader> Setting<'a, S> {
         scratch: &mut Scratch,
     ) -> Result<Guess<'a>, Option<Fork>> {
         let Scratch { machine, regs, spare_carried, .. } = scratch;
-        let facts = self
-            .use_programs
-            .then(|| Facts::new(machine, self.plain.env, transaction))
-            .flatten()
-            .ok_or(None)?;
+        let is_on = self.options.use_programs && self.options.use_whole_programs;
+        let facts = is_on.then(|| Facts::new(machine, self.plain.env, transaction)).flatten().ok_or(None)?;
         let Findings { found, marks, drafted } = findings;
         let start = marks.len();
         // A run that panicked may have left some behind.
@@ -209,7 +234,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
                 Ok(Guess::Program(Run { path, weight, found: start..found.len(), draft, carried, facts }))
             }
             Walk::Missing(keys) => Ok(Guess::Missing(keys)),
-            Walk::DeadEnd(fork) => Err(Some(fork)),
+            Walk::DeadEnd(fork) => Err(fork),
         }
     }
 

@@ -1,24 +1,28 @@
 //! A thread that traces transactions which the machine has run, off the path of any receipt.
 
 use crate::{
+    calls::{Buffers, Forest, Fragment},
     cells::Cells,
     facts::Facts,
     library::Fork,
     program::{Arena, Program, Registers, Slice},
     scout::Sketch,
-    trace::trace,
+    trace::{Unsupported, trace_calls, trace_whole},
 };
 use alloy_primitives::U256;
-use flotilla_machine::{Access, Env, Machine};
-use flotilla_protocol::{Chain, Included, Key, StateReader, Value};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use flotilla_machine::{Access, Env, Machine, Outcome};
+use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value};
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
 
-/// A transaction that found no program, and what the machine made of it.
+/// A transaction that found no program, and what it read.
 pub struct Lesson {
     pub edition: u64,
     pub fork: Fork,
     pub env: Env,
-    pub included: Included,
+    pub transaction: Arc<Transaction>,
     pub access: Access,
     pub merge_branches: bool,
 }
@@ -26,7 +30,12 @@ pub struct Lesson {
 pub struct Learned {
     pub edition: u64,
     pub fork: Fork,
-    pub result: Result<(Program, Slice, Sketch), Failure>,
+    pub result: Result<Programs, Failure>,
+}
+
+pub enum Programs {
+    Whole(Box<(Program, Slice, Sketch)>),
+    Calls(Vec<Arc<Fragment>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,65 +45,105 @@ pub enum Failure {
     Rejected,
 }
 
+impl From<Unsupported> for Failure {
+    fn from(why: Unsupported) -> Self {
+        tracing::debug!("no program: {why}");
+        Self::Unsupported
+    }
+}
+
 #[derive(Default)]
 pub struct Learner {
     machine: Machine,
     regs: Registers,
+    buffers: Buffers,
+    /// With the edition of the library that has its fragments.
+    forest: (u64, Forest),
+    /// What the current lesson has added to the forest.
+    grown: Vec<Arc<Fragment>>,
 }
 
-/// The state as one transaction saw it.
-struct Before<'a>(&'a Access);
-
-impl StateReader for Before<'_> {
+/// The state as the transaction saw it.
+impl StateReader for Lesson {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        self.0
-            .touches
-            .iter()
-            .find(|touch| touch.chain == chain && touch.key == *key)
-            .map(|touch| touch.before.clone())
+        let touch = self.access.touches.iter().find(|touch| touch.chain == chain && touch.key == *key);
+        let is_tipped = self.access.tip.is_some_and(|tip| (tip.chain, tip.key()) == (chain, *key));
+        touch.map(|touch| touch.before.clone()).or(is_tipped.then_some(Value::Absent))
     }
 }
 
 impl Learner {
     pub fn learn(&mut self, lesson: Lesson) -> Learned {
-        let result =
-            catch_unwind(AssertUnwindSafe(|| self.program(&lesson))).unwrap_or(Err(Failure::Rejected));
-        if matches!(result, Err(Failure::Rejected)) {
-            tracing::warn!(hash = %lesson.included.transaction.hash, "a trace disagrees with the machine, and is not used");
+        if self.forest.0 != lesson.edition {
+            self.forest = (lesson.edition, Forest::default());
         }
+        let result =
+            catch_unwind(AssertUnwindSafe(|| self.programs(&lesson))).unwrap_or(Err(Failure::Rejected));
+        if matches!(result, Err(Failure::Rejected)) {
+            tracing::warn!(hash = %lesson.transaction.hash, fork = ?lesson.fork, "a trace disagrees with the machine, and is not used");
+        }
+        self.forest.1.prune(self.grown.drain(..).count());
         Learned { edition: lesson.edition, fork: lesson.fork, result }
     }
 
-    fn program(&mut self, lesson: &Lesson) -> Result<(Program, Slice, Sketch), Failure> {
-        let facts = Facts::new(&self.machine, &lesson.env, &lesson.included.transaction)
-            .ok_or(Failure::Unsupported)?;
-        let program = trace(&facts, &Before(&lesson.access), lesson.merge_branches).map_err(|why| {
-            tracing::debug!(hash = %lesson.included.transaction.hash, "no program: {why}");
-            Failure::Unsupported
-        })?;
-        if !self.reproduces(&program, &facts, lesson) {
+    fn programs(&mut self, lesson: &Lesson) -> Result<Programs, Failure> {
+        let facts =
+            Facts::new(&self.machine, &lesson.env, &lesson.transaction).ok_or(Failure::Unsupported)?;
+        let expected =
+            self.machine.execute(&lesson.env, lesson, &lesson.transaction).or(Err(Failure::Rejected))?;
+        if let Fork::Call(_) = lesson.fork {
+            return self.fragments(&facts, lesson, expected).map(Programs::Calls);
+        }
+        let program = trace_whole(&facts, lesson, lesson.merge_branches)?;
+        if !self.reproduces(&program, &facts, lesson, &expected) {
             return Err(Failure::Rejected);
         }
         let slice = Slice::new(&program, None, None);
         tracing::debug!(ops = program.ops.len(), hashes = program.hashes(), slice = slice.len(), fork = ?lesson.fork, "learned");
         tracing::trace!("the program is:\n{program}");
         let sketch = Sketch::new(&program, &self.regs);
-        Ok((program, slice, sketch))
+        Ok(Programs::Whole(Box::new((program, slice, sketch))))
     }
 
-    fn reproduces(&mut self, program: &Program, facts: &Facts, lesson: &Lesson) -> bool {
+    fn fragments(
+        &mut self,
+        facts: &Facts,
+        lesson: &Lesson,
+        mut expected: Outcome,
+    ) -> Result<Vec<Arc<Fragment>>, Failure> {
+        let forest = &mut self.forest.1;
+        for trace in trace_calls(facts, lesson, lesson.merge_branches)? {
+            self.grown.extend(forest.grow(trace).or(Err(Failure::Rejected))?);
+        }
+        // It may pass a limit that only running it applies.
+        let mut ours = forest
+            .calls
+            .run(facts, lesson, &mut self.regs, &mut self.buffers)
+            .or(Err(Unsupported::TooLong))?;
+        for outcome in [&mut ours, &mut expected] {
+            outcome.access.touches.sort_unstable_by_key(|touch| (touch.chain, touch.key));
+        }
+        if (ours.executed, ours.access, ours.gas_spent)
+            != (expected.executed, expected.access, expected.gas_spent)
+        {
+            return Err(Failure::Rejected);
+        }
+        tracing::debug!(fragments = self.grown.len(), fork = ?lesson.fork, "learned");
+        Ok(std::mem::take(&mut self.grown))
+    }
+
+    fn reproduces(&mut self, program: &Program, facts: &Facts, lesson: &Lesson, expected: &Outcome) -> bool {
         let mut found = Vec::new();
-        if program.run(facts, &Before(&lesson.access), &mut self.regs, &mut found).is_err() {
+        if program.run(facts, lesson, &mut self.regs, &mut found).is_err() {
             return false;
         }
         let (mut ours, mut theirs) = (Cells::with_capacity(0), Cells::with_capacity(0));
-        let slots = &mut vec![None; found.len()];
+        let (slots, gas_used) = (&mut vec![None; found.len()], expected.executed.gas_used);
         ours.copy(program, &found, slots);
-        ours.commit_program(program, facts, &self.regs, lesson.included.executed.gas_used, slots);
-        theirs.commit_plain(&lesson.access);
-        program.effects.executed(facts, &self.regs, &mut Arena::default()) == lesson.included.executed
-            && facts.tip(lesson.included.executed.gas_used)
-                == lesson.access.tip.map_or(U256::ZERO, |tip| tip.amount)
+        ours.commit_program(program, facts, &self.regs, gas_used, slots);
+        theirs.commit_plain(&expected.access);
+        program.effects.executed(facts, &self.regs, &mut Arena::default()) == expected.executed
+            && facts.tip(gas_used) == expected.access.tip.map_or(U256::ZERO, |tip| tip.amount)
             && ours.changes() == theirs.changes()
     }
 }

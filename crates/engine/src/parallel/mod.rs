@@ -23,7 +23,7 @@ use commit::{Buffers, Committer, Notes};
 use crew::Crew;
 use flotilla_protocol::{Batch, ChainSet, Rules, StateReader, Transaction};
 use guess::{Scratch, Setting};
-use learner::{Failure, Learned, Learner, Lesson};
+use learner::{Failure, Learned, Learner, Lesson, Programs};
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use shares::{Marked, Shares};
@@ -82,7 +82,12 @@ impl Parallel {
     fn collect(&mut self, wait: bool) {
         while let Some(Learned { edition, fork, result }) = self.learner.collect(wait) {
             match result {
-                Ok((program, slice, sketch)) if edition == self.library.edition => {
+                Ok(Programs::Calls(fragments)) if edition == self.library.edition => {
+                    self.stats.fragments += fragments.len() as u64;
+                    self.library.add_fragments(fork, fragments);
+                }
+                Ok(Programs::Whole(whole)) if edition == self.library.edition => {
+                    let (program, slice, sketch) = *whole;
                     self.stats.programs += 1;
                     if let Some(id) = self.library.add(fork, program, slice) {
                         self.guide.announce(fork, id, sketch);
@@ -125,7 +130,7 @@ impl Parallel {
             long,
             time: limits.time,
             deadlines: roll.deadlines.clone(),
-            use_programs: options.use_programs,
+            options: *options,
             isolate,
         };
         let (notes, buffers) = (Notes::default(), Buffers::default());
@@ -138,18 +143,18 @@ impl Parallel {
         self.futile.next_call(notes.futile);
         self.long.next_call(notes.long);
         notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));
-        for (fork, position, access) in notes.unlearned {
-            if self.learner.has_room() && self.library.wants(fork, self.options.patience) {
-                let (edition, merge_branches) = (self.library.edition, self.options.merge_branches);
-                let included = batch.transactions[position].clone();
-                self.learner.give(Lesson {
-                    edition,
-                    fork,
-                    env: env.clone(),
-                    included,
-                    access,
-                    merge_branches,
-                });
+        for (lacking, position, access) in notes.unlearned {
+            for fork in lacking.into_iter().flatten() {
+                if self.learner.has_room() && self.library.wants(fork, self.options.patience) {
+                    self.learner.give(Lesson {
+                        edition: self.library.edition,
+                        fork,
+                        env: env.clone(),
+                        transaction: batch.transactions[position].transaction.clone(),
+                        access: access.clone(),
+                        merge_branches: self.options.merge_branches,
+                    });
+                }
             }
         }
         roll.into_outcome(batch)

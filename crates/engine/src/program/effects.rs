@@ -2,6 +2,7 @@
 
 use super::{Arena, Field, Found, Reg, Registers, Template};
 use crate::facts::Facts;
+use alloy_primitives::Bytes;
 use flotilla_protocol::{
     Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, Executed, Log,
     StorageAccess, Tick, TxContext, Value, kept_output, weight,
@@ -36,7 +37,7 @@ impl Write {
     }
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct EndingShape {
     pub outcome: CallOutcome,
     pub spent: Reg,
@@ -44,7 +45,7 @@ pub struct EndingShape {
     pub output: Template,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct LogShape {
     pub chain: Reg,
     pub address: Reg,
@@ -52,7 +53,7 @@ pub struct LogShape {
     pub data: Template,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct RequestShape {
     pub kind: CallKind,
     pub from_chain: Reg,
@@ -79,18 +80,57 @@ pub struct CallShape {
 }
 
 impl EndingShape {
-    fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
+    pub fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
         visit(&mut self.spent);
         visit(&mut self.refund);
         self.output.visit(visit);
     }
 
-    fn spent(&self, regs: &Registers) -> u64 {
+    pub fn spent(&self, regs: &Registers) -> u64 {
         regs[self.spent].wrapping_to()
     }
 
-    fn refund(&self, regs: &Registers) -> i64 {
+    pub fn refund(&self, regs: &Registers) -> i64 {
         regs[self.refund].wrapping_to::<u64>() as i64
+    }
+
+    pub fn response(&self, regs: &Registers, calldata: &[u8], arena: &mut Arena) -> CallResponse {
+        let output = self.output.to_bytes(regs, calldata, arena);
+        CallResponse {
+            outcome: self.outcome,
+            gas_used: self.spent(regs),
+            gas_refunded: self.refund(regs),
+            output,
+        }
+    }
+}
+
+impl LogShape {
+    pub fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
+        [&mut self.chain, &mut self.address].into_iter().chain(&mut self.topics).for_each(&mut *visit);
+        self.data.visit(visit);
+    }
+}
+
+impl RequestShape {
+    pub fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
+        let Self { from_chain, to_chain, origin_chain, caller, to, value, gas, .. } = self;
+        [from_chain, to_chain, origin_chain, caller, to, value, gas].into_iter().for_each(visit);
+    }
+
+    /// With the chains that it goes from and to.
+    pub fn request(&self, regs: &Registers, input: Bytes) -> (Chain, Chain, CallRequest) {
+        let request = CallRequest {
+            kind: self.kind,
+            caller: regs.address(self.caller),
+            to: regs.address(self.to),
+            value: regs[self.value],
+            gas: regs[self.gas].wrapping_to(),
+            depth: self.depth,
+            origin_chain: chain(regs, self.origin_chain),
+            input,
+        };
+        (chain(regs, self.from_chain), chain(regs, self.to_chain), request)
     }
 }
 
@@ -98,13 +138,9 @@ impl Effects {
     pub fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
         self.ending.visit(visit);
         self.writes.iter_mut().for_each(|write| visit(&mut write.value));
-        for LogShape { chain, address, topics, data } in &mut self.logs {
-            [chain, address].into_iter().chain(topics).for_each(&mut *visit);
-            data.visit(visit);
-        }
+        self.logs.iter_mut().for_each(|log| log.visit(visit));
         for CallShape { request, input, ending, reads, writes, .. } in &mut self.journal {
-            let RequestShape { from_chain, to_chain, origin_chain, caller, to, value, gas, .. } = request;
-            [from_chain, to_chain, origin_chain, caller, to, value, gas].into_iter().for_each(&mut *visit);
+            request.visit(visit);
             reads.iter_mut().chain(writes).flatten().for_each(&mut *visit);
             input.visit(visit);
             ending.visit(visit);
@@ -189,25 +225,12 @@ impl Effects {
 impl CallShape {
     fn call(&self, regs: &Registers, calldata: &[u8], arena: &mut Arena) -> Call {
         let Self { request, input, ending, entered, exited, undone, reads, writes } = self;
+        let (from_chain, to_chain, request) = request.request(regs, input.to_bytes(regs, calldata, arena));
         Call {
-            from_chain: chain(regs, request.from_chain),
-            to_chain: chain(regs, request.to_chain),
-            request: CallRequest {
-                kind: request.kind,
-                caller: regs.address(request.caller),
-                to: regs.address(request.to),
-                value: regs[request.value],
-                gas: regs[request.gas].wrapping_to(),
-                depth: request.depth,
-                origin_chain: chain(regs, request.origin_chain),
-                input: input.to_bytes(regs, calldata, arena),
-            },
-            response: CallResponse {
-                outcome: ending.outcome,
-                gas_used: ending.spent(regs),
-                gas_refunded: ending.refund(regs),
-                output: ending.output.to_bytes(regs, calldata, arena),
-            },
+            from_chain,
+            to_chain,
+            request,
+            response: ending.response(regs, calldata, arena),
             entered: *entered,
             exited: *exited,
             undone: *undone,

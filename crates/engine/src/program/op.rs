@@ -44,6 +44,12 @@ pub enum Code {
     Observe(Field),
     /// Whether the key of access number `imm` is in the transaction's access list.
     Listed,
+    /// Does a call program's effect number `imm`.
+    Effect,
+    /// No operation: a call's parameter, or a further result of the effect before it.
+    Given,
+    /// The word at offset `imm` of a callee's output.
+    Returned,
     /// Guards, which exit unless their operands are as expected.
     ExpectZero,
     ExpectNonZero,
@@ -59,7 +65,8 @@ impl Code {
             Self::Input(_) | Self::Calldata | Self::Keccak | Self::Open | Self::Observe(_) | Self::Listed => {
                 0
             }
-            Self::ExpectZero | Self::ExpectNonZero => 1,
+            Self::Effect | Self::Given => 0,
+            Self::Returned | Self::ExpectZero | Self::ExpectNonZero => 1,
             Self::ExpectLess | Self::ExpectAtLeast | Self::ExpectEqual => 2,
         }
     }

@@ -35,6 +35,7 @@ impl Default for Registers {
 }
 
 impl Registers {
+    /// A whole program starts with this.
     pub fn load_constants(&mut self, program: &Program) {
         self.base = 0;
         self.words[..program.constants.len()].copy_from_slice(&program.constants);
@@ -56,6 +57,12 @@ impl Registers {
 
     pub fn address(&self, reg: Reg) -> Address {
         Address::from_word(self[reg].into())
+    }
+
+    /// A register that holds a small number.
+    #[inline(always)]
+    pub fn small(&self, reg: Reg) -> usize {
+        self[reg].as_limbs()[0] as usize
     }
 
     pub fn chain(&self, reg: Reg) -> Option<Chain> {

@@ -114,6 +114,7 @@ impl Slice {
         regs: &mut Registers,
         written: impl Fn(usize) -> Option<&'a Value>,
     ) -> Result<(), Stale> {
+        regs.load_constants(program);
         for &Observed { access, field, reg, contended } in &self.observed {
             let (access, then) = (usize::from(access), &found[usize::from(access)].value);
             if contended {
@@ -122,7 +123,6 @@ impl Slice {
                 return Err(Stale::Uncovered(reg));
             }
         }
-        regs.load_constants(program);
         for (reg, value) in self.carried[self.redone..].iter().zip(self.inputs(carried)) {
             regs[*reg] = *value;
         }

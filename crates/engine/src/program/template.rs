@@ -105,16 +105,8 @@ impl Template {
         self.patch(&mut out[start..], regs, calldata);
     }
 
-    pub fn to_bytes(&self, regs: &Registers, calldata: &[u8], Arena(block): &mut Arena) -> Bytes {
-        if self.base.is_empty() {
-            return Bytes::new();
-        }
-        if block.capacity() < self.base.len() {
-            *block = BytesMut::with_capacity(self.base.len().max(BLOCK_BYTES));
-        }
-        block.extend_from_slice(&self.base);
-        self.patch(block, regs, calldata);
-        block.split().freeze().into()
+    pub fn to_bytes(&self, regs: &Registers, calldata: &[u8], arena: &mut Arena) -> Bytes {
+        arena.cut(&self.base, |bytes| self.patch(bytes, regs, calldata))
     }
 
     #[inline]
@@ -144,3 +136,22 @@ fn copy(target: &mut [u8], source: &[u8]) {
 /// Cuts the byte strings of many receipts from one allocation, which lives as long as any of them.
 #[derive(Default)]
 pub struct Arena(BytesMut);
+
+impl Arena {
+    pub fn copy(&mut self, bytes: &[u8]) -> Bytes {
+        self.cut(bytes, |_| {})
+    }
+
+    #[inline]
+    fn cut(&mut self, bytes: &[u8], change: impl FnOnce(&mut [u8])) -> Bytes {
+        if bytes.is_empty() {
+            return Bytes::new();
+        }
+        if self.0.capacity() < bytes.len() {
+            self.0 = BytesMut::with_capacity(bytes.len().max(BLOCK_BYTES));
+        }
+        self.0.extend_from_slice(bytes);
+        change(&mut self.0);
+        self.0.split().freeze().into()
+    }
+}

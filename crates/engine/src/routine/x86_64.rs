@@ -247,7 +247,10 @@ impl<K: Fn(Reg) -> Known> Emitter<K> {
     }
 
     /// Column by column, so that a carry never passes more than two limbs.
-    #[expect(clippy::useless_conversion, reason = "the assembler converts any register that is chosen at run time")]
+    #[expect(
+        clippy::useless_conversion,
+        reason = "the assembler converts any register that is chosen at run time"
+    )]
     fn multiply(&mut self, out: Reg, a: Reg, b: Reg, limbs: usize) {
         let sum = |limb: usize| PRODUCT + limb as u8;
         (0..limbs).for_each(|limb| asm!(self; xor Rd(sum(limb)), Rd(sum(limb))));

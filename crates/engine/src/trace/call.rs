@@ -1,14 +1,17 @@
 //! Calls within one chain, starting with the transaction's own.
 
-use super::{Tracer, Unsupported, frame::Frame, graph::ZERO, meter::Meter, world::is_precompile};
-use crate::program::{Byte, COSTS, Effects, EndingShape, Input, Pure, Reg, Template};
-use alloy_primitives::{Bytes, U256};
+use super::{
+    Tracer, Unsupported,
+    frame::Frame,
+    graph::ZERO,
+    meter::Meter,
+    world::{World, is_precompile},
+};
+use crate::program::{Byte, COSTS, EndingShape, Input, Pure, Reg, Template};
+use alloy_primitives::{B256, Bytes, U256};
 use flotilla_machine::proxy;
 use flotilla_protocol::{CallOutcome, SYSTEM_ADDRESS};
-use revm::bytecode::{
-    Bytecode,
-    opcode::{CALL, DELEGATECALL, STATICCALL},
-};
+use revm::bytecode::opcode::{CALL, DELEGATECALL, STATICCALL};
 
 const MAX_DEPTH: u16 = 24;
 
@@ -36,22 +39,24 @@ pub struct Ending {
 /// What a caller learns of its callee, and pays, before it can call.
 pub struct Callee {
     address: Reg,
-    code: Bytes,
+    pub code_hash: B256,
+    pub code: Bytes,
     pub gas: Reg,
     /// The part of `gas` that the caller does not pay for.
     pub stipend: u64,
 }
 
-impl Tracer<'_> {
-    pub(super) fn transaction(&mut self, input: Vec<Byte>) -> Result<Effects, Unsupported> {
+impl<W: World> Tracer<'_, W> {
+    pub(super) fn transaction(&mut self, input: Vec<Byte>) -> Result<EndingShape, Unsupported> {
         let [home, signer, to, value, gas] =
             [Input::Home, Input::Signer, Input::To, Input::Value, Input::Gas].map(|input| self.input(input));
         let sender = self.warm_account(home, signer)?;
-        if !self.code(sender)?.is_empty() {
+        if !self.code(sender)?.1.is_empty() {
             return Err(Unsupported::Native);
         }
         let target = self.warm_account(home, to)?;
-        let callee = Callee { address: to, code: self.code(target)?, gas, stipend: 0 };
+        let (code_hash, code) = self.code(target)?;
+        let callee = Callee { address: to, code_hash, code, gas, stipend: 0 };
         let message = Message {
             chain: home,
             origin_chain: home,
@@ -65,12 +70,7 @@ impl Tracer<'_> {
             is_delegated: false,
         };
         let ending = self.call(&message, &callee)?;
-        Ok(Effects {
-            ending: self.shape_of(&ending),
-            writes: self.writes()?,
-            logs: std::mem::take(&mut self.world.logs),
-            journal: self.journal.finish(),
-        })
+        Ok(self.shape_of(&ending))
     }
 
     /// CALL, DELEGATECALL or STATICCALL, up to the push of its result.
@@ -126,7 +126,7 @@ impl Tracer<'_> {
         asked: Option<Reg>,
     ) -> Result<Callee, Unsupported> {
         let account = self.visit(meter, chain, address)?;
-        let code = self.code(account)?;
+        let (code_hash, code) = self.code(account)?;
         let mut stipend = 0;
         if self.graph.truth(value) {
             meter.charge(COSTS.transfer_value_cost());
@@ -138,9 +138,15 @@ impl Tracer<'_> {
             stipend = COSTS.call_stipend();
         }
         let asked = asked.unwrap_or_else(|| self.graph.constant(U256::MAX));
-        let (remaining, extra) = (meter.remaining(&mut self.graph), self.graph.number(stipend));
+        let (remaining, extra) = (self.gas_to_pass(meter)?, self.graph.number(stipend));
         let forwarded = self.graph.binary(Pure::Forward, remaining, asked);
-        Ok(Callee { address, code, gas: self.graph.binary(Pure::AddGas, forwarded, extra), stipend })
+        Ok(Callee {
+            address,
+            code_hash,
+            code,
+            gas: self.graph.binary(Pure::AddGas, forwarded, extra),
+            stipend,
+        })
     }
 
     pub(super) fn call(&mut self, message: &Message, callee: &Callee) -> Result<Ending, Unsupported> {
@@ -156,13 +162,13 @@ impl Tracer<'_> {
             }
             match (tracer.reserved(callee.address), proxy::parse(&callee.code)) {
                 (Some(SYSTEM_ADDRESS), _) => tracer.system_frame(message),
-                (Some(address), _) if is_precompile(&address) => Err(Unsupported::Native),
+                (Some(address), _) if is_precompile(&address) => W::run_precompile(tracer, message, address),
                 (_, Some((chain, target))) => tracer.proxy_frame(message, chain, target),
                 _ if callee.code.is_empty() => {
                     tracer.end(CallOutcome::Success, Vec::new(), Meter::new(message.gas))
                 }
                 _ if callee.code[0] == 0xef => Err(Unsupported::Native),
-                _ => tracer.run_code(message, &Bytecode::new_legacy(callee.code.clone())),
+                _ => W::run_code(tracer, message, callee),
             }
         })
     }
@@ -172,11 +178,10 @@ impl Tracer<'_> {
         &mut self,
         body: impl FnOnce(&mut Self) -> Result<Ending, Unsupported>,
     ) -> Result<Ending, Unsupported> {
-        let (world, mark) = (self.world.clone(), self.journal.mark());
+        let checkpoint = self.world.checkpoint(&mut self.graph);
         let ending = body(self)?;
         if ending.outcome != CallOutcome::Success {
-            self.world = world;
-            self.journal.revert(mark);
+            self.world.revert(&mut self.graph, checkpoint);
         }
         Ok(ending)
     }

@@ -1,10 +1,10 @@
 //! Keeps the nodes that a guard or an effect needs, and numbers them densely with the constants first.
 
-use super::Tracer;
+use super::{Tracer, whole::Whole};
 use crate::program::{Code, Effects, Op, Prelude, Program, Reg, Shape};
 use alloy_primitives::map::HashSet;
 
-impl Tracer<'_> {
+impl Tracer<'_, Whole<'_>> {
     /// `fixed` has the offsets of the data that the trace took to be constant.
     pub(super) fn compile(self, effects: Effects, fixed: &HashSet<u16>) -> Program {
         let nodes = self.graph.nodes;
@@ -20,7 +20,7 @@ impl Tracer<'_> {
             known: Vec::new(),
             routines: Default::default(),
             hashed: self.graph.hashed,
-            accesses: self.accessed.into_iter().map(|accessed| accessed.access).collect(),
+            accesses: self.world.accessed.into_iter().map(|accessed| accessed.access).collect(),
             effects,
         };
 

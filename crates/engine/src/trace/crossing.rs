@@ -5,6 +5,7 @@ use super::{
     call::{Ending, Message},
     graph::ONE,
     meter::Meter,
+    world::World,
 };
 use crate::program::{Byte, COSTS, Input, Pure, Reg, RequestShape, Template};
 use alloy_primitives::{Address, U256};
@@ -19,7 +20,7 @@ struct Target<'a> {
     data: &'a [Byte],
 }
 
-impl Tracer<'_> {
+impl<W: World> Tracer<'_, W> {
     pub(super) fn system_frame(&mut self, message: &Message) -> Result<Ending, Unsupported> {
         let (selector, args) = message.input.split_first_chunk::<4>().ok_or(Unsupported::Native)?;
         let selector = self
@@ -82,7 +83,7 @@ impl Tracer<'_> {
                 self.require_known(leg.chain)?;
                 meter.charge(gas::CROSSING);
             }
-            let request = self.request(&mut meter, message, CallKind::Leg, &leg);
+            let request = self.request(&mut meter, message, CallKind::Leg, &leg)?;
             let request = RequestShape { value, origin_chain: leg.chain, ..request };
             let ending =
                 if is_local { self.arrive(&request, leg.data)? } else { self.cross(request, leg.data)? };
@@ -132,7 +133,7 @@ impl Tracer<'_> {
             message,
             if is_static { CallKind::Static } else { CallKind::Call },
             target,
-        );
+        )?;
         let ending = self.cross(request, target.data)?;
         meter.absorb(&mut self.graph, &ending.meter);
         self.end(ending.outcome, ending.output, meter)
@@ -145,9 +146,9 @@ impl Tracer<'_> {
         message: &Message,
         kind: CallKind,
         target: &Target,
-    ) -> RequestShape {
+    ) -> Result<RequestShape, Unsupported> {
         meter.charge(gas::data(self.facts.env.rules, target.data.len()));
-        RequestShape {
+        Ok(RequestShape {
             kind,
             from_chain: message.chain,
             to_chain: target.chain,
@@ -155,16 +156,16 @@ impl Tracer<'_> {
             caller: message.caller,
             to: target.to,
             value: message.value,
-            gas: meter.remaining(&mut self.graph),
+            gas: self.gas_to_pass(meter)?,
             depth: message.depth + 1,
-        }
+        })
     }
 
     fn cross(&mut self, request: RequestShape, input: &[Byte]) -> Result<Ending, Unsupported> {
-        let entered = self.journal.enter();
+        let crossing = self.world.enter(&mut self.graph, request.clone(), Template::new(input));
         let ending = self.arrive(&request, input)?;
         let shape = self.shape_of(&ending);
-        self.journal.exit(entered, request, Template::new(input), shape);
+        self.world.exit(&mut self.graph, crossing, shape);
         Ok(ending)
     }
 

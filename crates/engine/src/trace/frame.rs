@@ -6,9 +6,10 @@ use super::{
     cursor::{BASE_COST, Cursor},
     graph::{Graph, ONE, ZERO},
     meter::Meter,
+    world::World,
 };
 use crate::program::{Byte, COSTS, Input, LogShape, Pure, Reg, Template};
-use alloy_primitives::U256;
+use alloy_primitives::{Bytes, U256};
 use flotilla_protocol::{CHAIN_ID_BASE, CallOutcome};
 use revm::bytecode::{Bytecode, opcode::*};
 use std::{array, ops::Range};
@@ -65,8 +66,9 @@ impl Frame<'_> {
     }
 }
 
-impl Tracer<'_> {
-    pub(super) fn run_code(&mut self, message: &Message, code: &Bytecode) -> Result<Ending, Unsupported> {
+impl<W: World> Tracer<'_, W> {
+    pub(super) fn run_code(&mut self, message: &Message, code: &Bytes) -> Result<Ending, Unsupported> {
+        let code = &Bytecode::new_legacy(code.clone());
         // A selector chooses the path, so it is better checked once than compared with every function's.
         let selector = message.input.iter().take(4);
         self.graph.structural.extend(selector.filter_map(|byte| byte.as_calldata()));
@@ -92,6 +94,11 @@ impl Tracer<'_> {
                     let range = if opcode == STOP { 0..0 } else { frame.pop_range(&mut self.graph)? };
                     let outcome = if opcode == REVERT { CallOutcome::Failure } else { CallOutcome::Success };
                     return self.end(outcome, frame.memory[range].to_vec(), frame.meter);
+                }
+                INVALID if W::HAS_HALTS => {
+                    frame.meter.require(&mut self.graph, 0)?;
+                    let meter = Meter::having_spent(message.gas, message.gas, ZERO);
+                    return Ok(Ending { outcome: CallOutcome::Failure, output: Vec::new(), meter });
                 }
                 opcode @ (CALL | DELEGATECALL | STATICCALL) => {
                     frame.meter.charge(BASE_COST[usize::from(opcode)].into());
@@ -182,15 +189,15 @@ impl Tracer<'_> {
             }
             SLOAD => {
                 let [slot] = frame.cursor.pop()?;
-                self.sload(&mut frame.meter, message, slot)?
+                self.world.sload(graph, &mut frame.meter, [message.chain, message.target, slot])?
             }
             TLOAD => {
                 let [slot] = frame.cursor.pop()?;
-                *self.transient(message, slot)
+                self.world.tload(graph, [message.chain, message.target, slot])?
             }
             SELFBALANCE => {
                 let account = self.account(message.chain, message.target)?;
-                self.current(account)
+                self.balance(account)
             }
             BALANCE | EXTCODESIZE => {
                 let [address] = frame.cursor.pop()?;
@@ -231,22 +238,25 @@ impl Tracer<'_> {
             }
             SSTORE => {
                 let [slot, value] = frame.cursor.pop()?;
-                self.sstore(&mut frame.meter, message, slot, value)?;
+                self.sstore(&mut frame.meter, [message.chain, message.target, slot], value)?;
             }
             TSTORE => {
                 let [slot, value] = frame.cursor.pop()?;
-                *self.transient(message, slot) = value;
+                self.world.tstore(graph, [message.chain, message.target, slot], value)?;
             }
             LOG0..=LOG4 => {
                 let range = frame.pop_range(graph)?;
                 frame.meter.charge(COSTS.log_cost(opcode - LOG0, range.len() as u64));
                 let topics = (LOG0..opcode).map(|_| frame.cursor.pop().map(|[topic]| topic));
-                self.world.logs.push(LogShape {
-                    chain: message.chain,
-                    address: message.target,
-                    topics: topics.collect::<Result<_, _>>()?,
-                    data: Template::new(&frame.memory[range]),
-                });
+                self.world.log(
+                    graph,
+                    LogShape {
+                        chain: message.chain,
+                        address: message.target,
+                        topics: topics.collect::<Result<_, _>>()?,
+                        data: Template::new(&frame.memory[range]),
+                    },
+                );
             }
             _ => return Err(Unsupported::Instruction(opcode)),
         }

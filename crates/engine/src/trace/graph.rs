@@ -29,6 +29,10 @@ pub struct Node {
 }
 
 impl Node {
+    fn constant(value: U256) -> Self {
+        Self { op: None, value, bytes: value.to_be_bytes().map(Byte::Const), bits: value.bit_len() }
+    }
+
     pub fn known(&self) -> Known {
         Known::new(self.bits, self.op.is_none().then_some(self.value))
     }
@@ -88,8 +92,7 @@ impl Graph {
     pub fn constant(&mut self, value: U256) -> Reg {
         let next = self.next_reg();
         *self.constants.entry(value).or_insert_with(|| {
-            let bytes = value.to_be_bytes().map(Byte::Const);
-            self.nodes.push(Node { op: None, value, bytes, bits: value.bit_len() });
+            self.nodes.push(Node::constant(value));
             next
         })
     }
@@ -117,6 +120,18 @@ impl Graph {
 
     pub fn observe(&mut self, access: u16, field: Field, value: U256) -> Reg {
         self.intern(Code::Observe(field), [ZERO; 3], access, value, 256)
+    }
+
+    pub fn effect(&mut self, index: u16, value: U256, bits: usize) -> Reg {
+        self.intern(Code::Effect, [ZERO; 3], index, value, bits)
+    }
+
+    pub fn given(&mut self, value: U256, bits: usize) -> Reg {
+        self.intern(Code::Given, [ZERO; 3], self.next_reg(), value, bits)
+    }
+
+    pub fn returned(&mut self, output: Reg, offset: u16, value: U256) -> Reg {
+        self.intern(Code::Returned, [output, ZERO, ZERO], offset, value, 256)
     }
 
     pub fn keccak(&mut self, bytes: &[Byte]) -> Reg {
@@ -220,6 +235,12 @@ impl Graph {
         }
     }
 
+    /// Guards whether two nodes are equal, and says if they are.
+    pub fn same(&mut self, a: Reg, b: Reg) -> bool {
+        let equal = self.binary(Pure::Eq, a, b);
+        self.truth(equal)
+    }
+
     /// Guards how two nodes compare. Returns whether `a < b`.
     pub fn less(&mut self, a: Reg, b: Reg) -> bool {
         let less = self.binary(Pure::Lt, a, b);
@@ -230,7 +251,9 @@ impl Graph {
     pub fn pin(&mut self, reg: Reg) -> U256 {
         let value = self.value(reg);
         if self.known(reg).is_none() {
-            let expected = self.constant(value);
+            // A node of its own, so that traces which pin other values here still number theirs alike.
+            let expected = self.next_reg();
+            self.nodes.push(Node::constant(value));
             self.intern(Code::ExpectEqual, [reg, expected, ZERO], 0, U256::ZERO, 256);
             self.mark_structural(reg, 8);
             self.pinned.insert(reg);

@@ -1,6 +1,6 @@
 //! The traced transaction's cross-chain journal. Ticks are the same for every transaction on a path.
 
-use super::world::AccessId;
+use super::whole::AccessId;
 use crate::program::{CallShape, EndingShape, Reg, RequestShape, Template};
 use alloy_primitives::map::HashSet;
 use flotilla_protocol::{CallOutcome, Tick};

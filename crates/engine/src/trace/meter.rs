@@ -20,6 +20,11 @@ impl Meter {
         Self { limit, fixed: 0, varying: ZERO, refund: ZERO }
     }
 
+    /// That of a frame whose costs are not traced.
+    pub fn having_spent(limit: Reg, spent: Reg, refund: Reg) -> Self {
+        Self { limit, fixed: 0, varying: spent, refund }
+    }
+
     pub fn charge(&mut self, gas: u64) {
         self.fixed += gas;
     }
@@ -34,6 +39,12 @@ impl Meter {
             Some(gas) => self.fixed += gas.to::<u64>(),
             None => self.varying = graph.binary(Pure::AddGas, self.varying, gas),
         }
+    }
+
+    pub fn charge_unless(&mut self, graph: &mut Graph, condition: Reg, gas: u64) {
+        let gas = graph.number(gas);
+        let gas = graph.apply(Pure::Select, [condition, ZERO, gas]);
+        self.charge_node(graph, gas);
     }
 
     pub fn add_refund(&mut self, graph: &mut Graph, refund: Reg) {

@@ -1,4 +1,5 @@
-//! Turns one transaction into a [`Program`] for all that take the same path.
+//! Turns one transaction into programs for all that take the same path: [one for the whole](whole), or
+//! [one for each call](single).
 //!
 //! The tracer executes the transaction on the nodes of a [`Graph`] instead of on numbers. Wherever it needs an
 //! actual value to go on (a branch, an offset, a callee's code), it uses this run's and adds a guard.
@@ -15,22 +16,23 @@ mod graph;
 mod journal;
 mod meter;
 mod simplify;
+mod single;
+mod whole;
 mod world;
+
+pub use single::trace_calls;
+pub use whole::trace_whole;
 
 use crate::{
     facts::Facts,
-    program::{Byte, Input, Program, Reg},
+    program::{Input, Reg},
 };
-use alloy_primitives::{Bytes, map::HashSet};
-use flotilla_protocol::StateReader;
+use alloy_primitives::Bytes;
 use graph::Graph;
-use journal::Journal;
-use world::{Accessed, World};
 
 const MAX_STEPS: usize = 60_000;
 /// Well short of the number of registers, because one step can add many nodes.
 const MAX_NODES: usize = 24_000;
-const MAX_PASSES: usize = 3;
 
 /// Why a path has no program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,46 +49,20 @@ pub enum Unsupported {
     Unread,
 }
 
-struct Tracer<'a> {
+pub struct Tracer<'a, W> {
     facts: &'a Facts<'a>,
-    state: &'a dyn StateReader,
     merge_branches: bool,
     graph: Graph,
-    accessed: Vec<Accessed>,
-    world: World,
-    journal: Journal,
+    world: W,
     steps: usize,
 }
 
-/// The first pass finds which bytes of the data are offsets, lengths and selectors. The next treats those as
-/// constants, which folds away nearly all ABI decoding.
-pub fn trace(facts: &Facts, state: &dyn StateReader, merge_branches: bool) -> Result<Program, Unsupported> {
-    let mut fixed = HashSet::<u16>::default();
-    let mut passes = 0;
-    loop {
-        let mut tracer = Tracer {
-            facts,
-            state,
-            merge_branches,
-            graph: Graph::new(Bytes::copy_from_slice(facts.calldata)),
-            accessed: Vec::new(),
-            world: World::default(),
-            journal: Journal::default(),
-            steps: 0,
-        };
-        let byte = |(offset, byte): (u16, &u8)| {
-            if fixed.contains(&offset) { Byte::Const(*byte) } else { Byte::Calldata(offset) }
-        };
-        let effects = tracer.transaction((0..).zip(facts.calldata).map(byte).collect())?;
-        passes += 1;
-        if tracer.graph.structural.is_empty() || passes == MAX_PASSES {
-            return Ok(tracer.compile(effects, &fixed));
-        }
-        fixed.extend(tracer.graph.structural);
+impl<'a, W> Tracer<'a, W> {
+    /// `calldata` is that of the outermost frame that it will trace.
+    fn new(facts: &'a Facts<'a>, calldata: &[u8], merge_branches: bool, world: W) -> Self {
+        Self { facts, merge_branches, graph: Graph::new(Bytes::copy_from_slice(calldata)), world, steps: 0 }
     }
-}
 
-impl Tracer<'_> {
     fn input(&mut self, input: Input) -> Reg {
         self.graph.input(input, self.facts.input(input))
     }

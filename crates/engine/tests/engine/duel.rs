@@ -26,7 +26,11 @@ pub struct Duel {
 
 /// An engine that traces every path at first sight.
 pub fn eager(params: &Params) -> Engine {
-    let options = Options { patience: 0, ..Options::new(NonZeroUsize::new(3).unwrap()) };
+    eager_with(params, true)
+}
+
+fn eager_with(params: &Params, use_whole_programs: bool) -> Engine {
+    let options = Options { patience: 0, use_whole_programs, ..Options::new(NonZeroUsize::new(3).unwrap()) };
     Engine::parallel(params.clone(), options).unwrap()
 }
 
@@ -121,9 +125,13 @@ fn assert_load_covers_parts(Outcome { batch, load, .. }: &Outcome, state: &Memor
 impl Duel {
     /// Sixteen users are rich on every chain.
     pub fn new() -> Self {
+        Self::with(true)
+    }
+
+    pub fn with(use_whole_programs: bool) -> Self {
         let params = Params { chains: CHAINS.len() as u8, base_fee: 7, ..Params::default() };
         let mut duel = Self {
-            parallel: eager(&params),
+            parallel: eager_with(&params, use_whole_programs),
             slot: RecordHeader::genesis(&params).child(0, 1_800_000_000),
             serial: Engine::serial(params),
             state: MemoryState::default(),

@@ -24,10 +24,11 @@ const FRAME_TRANSACTIONS: usize = 48;
 const CALL_AREA: u64 = 0x100;
 const INPUT_BYTES: u64 = 4 + 4 * 32;
 
-/// Plays one seed's network. `between_frames` may do anything to the parallel engine.
+/// Plays one seed's network. `between_frames` may do anything to the parallel engine. With an odd seed, that has
+/// only programs for single calls.
 pub fn play(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stats, String> {
     let mut random = Random(StdRng::seed_from_u64(seed));
-    let mut duel = random.network();
+    let mut duel = random.network(seed.is_multiple_of(2));
     for _ in 0..FRAMES {
         let sign = |_| duel.sign(user(random.0.random_range(0..6)), random.transaction());
         let offer: Vec<_> = (0..FRAME_TRANSACTIONS).map(sign).collect();
@@ -60,8 +61,8 @@ impl Random {
         *items.choose(&mut self.0).unwrap()
     }
 
-    fn network(&mut self) -> Duel {
-        let mut duel = Duel::new();
+    fn network(&mut self, use_whole_programs: bool) -> Duel {
+        let mut duel = Duel::with(use_whole_programs);
         for level in 0..LEVELS {
             let shared = self.contract(level);
             for chain in CHAINS {
@@ -170,7 +171,30 @@ impl Random {
                 self.pick(&[CREATE, INVALID]),
                 POP,
             ])),
-            71..76 => {
+            71 => self.condition().if_zero(argument(2).ops(&[self.pick(&[SELFDESTRUCT, INVALID, INVALID])])),
+            // A loop whose count depends on the state.
+            72 | 73 if nesting > 0 => {
+                let body = self.statement(level, 0).push(1).ops(&[SWAP1, SUB, DUP1]);
+                let back = body.0.len() as u64 + 1;
+                let count = value.push(3).ops(&[AND]).push(1).ops(&[ADD, JUMPDEST]);
+                count
+                    .then(body)
+                    .ops(&[PC, PUSH2])
+                    .ops(&(back as u16).to_be_bytes())
+                    .ops(&[SWAP1, SUB, JUMPI, POP])
+            }
+            // A precompile, perhaps with too little gas.
+            74 | 75 => {
+                let call = asm().push(32).then(self.offset()).push(self.pick(&[32, 128])).then(self.offset());
+                let gas =
+                    if self.0.random_bool(0.8) { asm().ops(&[GAS]) } else { value.push(0xfff).ops(&[AND]) };
+                call.push(self.pick(&[1, 2, 4, 6]))
+                    .then(gas)
+                    .ops(&[STATICCALL])
+                    .then(self.offset())
+                    .ops(&[MSTORE])
+            }
+            72..80 => {
                 let payment = asm().ops(&[PUSH0; 4]).then(value).push(3).ops(&[AND]).then(argument(2));
                 payment.ops(&[PUSH0, CALL]).then(self.offset()).ops(&[MSTORE])
             }
@@ -241,6 +265,9 @@ impl Random {
 
     /// Zero about a quarter of the time.
     fn condition(&mut self) -> Asm {
+        if self.0.random_bool(0.15) {
+            return self.expression(1).then(self.expression(0)).ops(&[LT, ISZERO]);
+        }
         self.expression(2).push(self.pick(&[1, 3, 7])).ops(&[AND])
     }
 

@@ -6,7 +6,7 @@ use flotilla_protocol::{
 };
 
 #[derive(Default)]
-pub(crate) struct Journal {
+pub struct Journal {
     pub calls: Vec<Call>,
     /// The tick of the last event.
     pub clock: Tick,
@@ -20,20 +20,20 @@ pub(crate) struct Journal {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Mark {
+pub struct Mark {
     standing: usize,
     stores: usize,
 }
 
 /// A call that is under way.
-pub(crate) struct Entered {
+pub struct Entered {
     index: usize,
     loads: usize,
     stores: usize,
 }
 
 impl Journal {
-    pub(super) fn clear(&mut self) {
+    pub fn clear(&mut self) {
         let Self { calls, clock, standing, open, loads, stores } = self;
         (*clock, *open) = (0, 0);
         calls.clear();
@@ -48,11 +48,11 @@ impl Journal {
         self.clock
     }
 
-    pub(super) fn mark(&self) -> Mark {
+    pub fn mark(&self) -> Mark {
         Mark { standing: self.standing.len(), stores: self.stores.len() }
     }
 
-    pub(super) fn revert(&mut self, mark: Mark) {
+    pub fn revert(&mut self, mark: Mark) {
         self.stores.truncate(mark.stores);
         if self.standing.len() > mark.standing {
             let tick = self.tick();

@@ -6,7 +6,7 @@ mod journal;
 mod source;
 mod table;
 
-pub(crate) use journal::Journal;
+pub use journal::{Entered, Journal, Mark as JournalMark};
 pub(crate) use source::{PLACEHOLDER, Source};
 
 use crate::{Touch, code::CodeCache};

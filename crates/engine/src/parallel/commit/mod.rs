@@ -7,7 +7,7 @@ mod runs;
 
 use super::{
     aside::{Aside, Progress},
-    guess::{Findings, Guess, Scratch, Setting},
+    guess::{Findings, Guess, Lacking, Scratch, Setting},
     shares::{Contract, Shares, target},
 };
 use crate::{
@@ -26,8 +26,11 @@ use std::{sync::Arc, time::Duration};
 
 /// A slice shorter than this costs little more than any commit, so it is neither timed nor throttled.
 const FREE_SLICE_OPS: usize = 64;
-/// A program cannot be interrupted, so only a path that has spent no more than this gets one.
-const MAX_TRACED_GAS: u64 = 1_000_000;
+/// Only a path that has spent no more than this gets programs for single calls, or a whole one, which has no other bound
+/// on its time.
+const MAX_TRACED_GAS: [u64; 2] = [6_000_000, 1_000_000];
+/// Each whole program that is tried starts from the beginning. Past this many operations, single calls are quicker.
+const MAX_RETRIED_OPS: usize = 400;
 
 pub struct Committer<'c, 'a, S> {
     pub setting: &'c Setting<'a, S>,
@@ -47,7 +50,7 @@ pub struct Notes {
     pub futile: HashSet<Contract>,
     pub long: HashSet<Contract>,
     /// Short transactions that found no program: where, their places in the batch, and what the machine read and wrote.
-    pub unlearned: Vec<(Fork, usize, Access)>,
+    pub unlearned: Vec<(Lacking, usize, Access)>,
 }
 
 pub struct Buffers {
@@ -113,14 +116,16 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         if let Err(why) = result {
             self.roll.leave_out(index, transaction, why);
             *guess = Guess::None;
-        } else if let Guess::Plain(outcome, Some(fork)) = guess
-            && outcome.gas_spent <= MAX_TRACED_GAS
-        {
-            self.notes.unlearned.push((
-                *fork,
-                index - self.roll.left_out(),
-                std::mem::take(&mut outcome.access),
-            ));
+        } else if let Guess::Plain(outcome, lacking) = guess {
+            let lacking =
+                std::array::from_fn(|at| lacking[at].filter(|_| outcome.gas_spent <= MAX_TRACED_GAS[at]));
+            if lacking != [None; 2] {
+                self.notes.unlearned.push((
+                    lacking,
+                    index - self.roll.left_out(),
+                    std::mem::take(&mut outcome.access),
+                ));
+            }
         }
     }
 
@@ -145,7 +150,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
                     return self.commit_draft(run, draft, findings);
                 }
                 if !self.is_admissible(run, findings) {
-                    return self.by_machine(transaction, guess, None, None, scratch);
+                    return self.by_machine(transaction, guess, [None; 2], None, scratch);
                 }
                 let is_short = self.setting.library.path(run.path).slice.len() < FREE_SLICE_OPS;
                 if is_short && self.redo(run, findings, scratch)? {
@@ -167,13 +172,13 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
                 contended(self.stale_places(outcome))
             }
             Guess::Aside if !self.nonce_is_next(transaction) => {
-                return self.by_machine(transaction, guess, None, None, scratch);
+                return self.by_machine(transaction, guess, [None; 2], None, scratch);
             }
-            Guess::Aside | Guess::Long(_) | Guess::None | Guess::Missing(_) => None,
+            Guess::Aside | Guess::Long(_) | Guess::None | Guess::Skipped(_) | Guess::Missing(_) => None,
         };
         let deadlines = &self.setting.deadlines;
         let is_late = match guess {
-            Guess::None => deadlines.stops_new_work(),
+            Guess::None | Guess::Skipped(_) => deadlines.stops_new_work(),
             // A call that is late for want of a core would only fall further behind by wasting its guesses.
             Guess::Program(_) if self.shares.is_quiet() => false,
             _ => deadlines.stops_all_work(),
@@ -212,8 +217,17 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         {
             return Ok(());
         }
-        if matches!(guess, Guess::Aside) {
-            return self.by_aside(transaction, guess, scratch);
+        match *guess {
+            Guess::Aside => return self.by_aside(transaction, guess, scratch),
+            Guess::Skipped(fork) | Guess::Plain(_, [_, fork]) => {
+                return self.by_calls(transaction, guess, fork, scratch);
+            }
+            Guess::Program(ref run)
+                if self.setting.library.path(run.path).program.ops.len() > MAX_RETRIED_OPS =>
+            {
+                return self.by_calls(transaction, guess, None, scratch);
+            }
+            _ => {}
         }
         let hint = self.buffers.diverged.and_then(|place| self.buffers.detours.get(&place).copied());
         let mut fresh = scratch.take_findings();
@@ -237,11 +251,30 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
                 result
             }
             Ok(Guess::Missing(keys)) => Err(LeftOut::Missing(keys)),
-            Ok(_) => self.by_machine(transaction, guess, None, None, scratch),
-            Err(fork) => self.by_machine(transaction, guess, fork, None, scratch),
+            Ok(_) => self.by_machine(transaction, guess, [None; 2], None, scratch),
+            Err(fork) => self.by_calls(transaction, guess, fork, scratch),
         };
         scratch.give_back(fresh);
         result
+    }
+
+    /// `fork` is where a whole program is lacking.
+    fn by_calls(
+        &mut self,
+        transaction: &Arc<Transaction>,
+        guess: &mut Guess,
+        fork: Option<Fork>,
+        scratch: &mut Scratch,
+    ) -> Result<(), LeftOut> {
+        match self.setting.by_calls(&Current(&self.cells, self.setting.state), transaction, scratch) {
+            Ok(outcome) => {
+                self.commit_plain(transaction, &outcome)?;
+                self.stats.composed += 1;
+                *guess = Guess::Plain(Box::new(outcome), [None, fork]);
+                Ok(())
+            }
+            Err(route) => self.by_machine(transaction, guess, [route, fork], None, scratch),
+        }
     }
 
     /// It goes aside if it takes longer than `time`, or else than a worker would give it.
@@ -249,7 +282,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         &mut self,
         transaction: &Arc<Transaction>,
         guess: &mut Guess,
-        fork: Option<Fork>,
+        lacking: Lacking,
         time: Option<Duration>,
         scratch: &mut Scratch,
     ) -> Result<(), LeftOut> {
@@ -259,7 +292,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
             Ok(outcome) => {
                 self.commit_plain(transaction, &outcome)?;
                 self.stats.serial += 1;
-                *guess = Guess::Plain(Box::new(outcome), fork);
+                *guess = Guess::Plain(Box::new(outcome), lacking);
                 Ok(())
             }
             Err(Stopped::LeftOut(why)) => Err(why),
@@ -292,10 +325,10 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
                     return Err(why);
                 }
                 self.stats.aside += 1;
-                *guess = Guess::Plain(outcome, None);
+                *guess = Guess::Plain(outcome, [None; 2]);
                 Ok(())
             }
-            Progress::Inline(time) => self.by_machine(transaction, guess, None, Some(time), scratch),
+            Progress::Inline(time) => self.by_machine(transaction, guess, [None; 2], Some(time), scratch),
             Progress::Waiting(why) => Err(why),
         }
     }

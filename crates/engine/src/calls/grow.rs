@@ -1,0 +1,192 @@
+//! Adds traces of single calls to the trees of their frames.
+//!
+//! The tracer is deterministic. So two traces from one entry are the same, node for node, up to a guard that they
+//! answer differently, and only the rest becomes a new fragment.
+
+use super::{Calls, Effect, Entry, Fragment, FragmentId, Params, Route};
+use crate::{
+    program::{Code, EndingShape, Exit, Op, Reg, Template},
+    routine::{Known, Routine},
+};
+use alloy_primitives::U256;
+use foldhash::HashMap;
+use std::sync::Arc;
+
+/// A frame whose paths keep multiplying within itself gets no more fragments than this.
+const MAX_FRAGMENTS: usize = 1024;
+const PARAMS: usize = size_of::<Params>() / size_of::<Reg>();
+/// Copying or hashing this many bytes takes about as long as an operation.
+const BYTES_PER_OP: usize = 2;
+
+pub struct Node {
+    /// `None` for a constant.
+    pub op: Option<Op>,
+    /// In the traced run.
+    pub value: U256,
+    pub known: Known,
+}
+
+/// One run of one frame. Its registers are places in `nodes`, and the first that are [`Code::Given`] are its parameters.
+pub struct Trace {
+    pub entry: Entry,
+    pub nodes: Vec<Node>,
+    pub hashed: Vec<Template>,
+    pub effects: Vec<Effect>,
+    pub ending: EndingShape,
+}
+
+/// The trace that a fragment came from.
+struct Branch {
+    trace: Trace,
+    /// For each node, the register that has its value once the fragment has come that far.
+    registers: Vec<Option<Reg>>,
+}
+
+/// The learner's side of [`Calls`].
+#[derive(Default)]
+pub struct Forest {
+    pub calls: Calls,
+    /// By fragment.
+    branches: Vec<Branch>,
+    sizes: HashMap<Entry, usize>,
+}
+
+impl Forest {
+    /// Gives the new fragment, if the trace took a new path and there is room. `Err` if the tracer has contradicted itself.
+    pub fn grow(&mut self, trace: Trace) -> Result<Option<Arc<Fragment>>, ()> {
+        let (mut route, mut inherited) = (Route::Entry(trace.entry), &[][..]);
+        let mut next = PARAMS as Reg;
+        while let Some((id, _)) = self.calls.routes.get(&route) {
+            let Branch { trace: known, registers } = &self.branches[*id as usize];
+            let Some(first) = trace.first_difference(known) else { return Ok(None) };
+            // A pinned value is a constant just before its guard.
+            let at = first + usize::from(trace.nodes[first].op.is_none());
+            let guard_of = |trace: &Trace| trace.nodes.get(at)?.op.filter(|op| op.code.is_guard());
+            let (ours, theirs) =
+                guard_of(&trace).zip(guard_of(known)).filter(|(a, b)| a.args == b.args).ok_or(())?;
+            let out = registers[at].ok_or(())?;
+            let exit = Exit::at(&Op { out, ..theirs }, trace.nodes[usize::from(ours.args[0])].value);
+            (route, inherited, next) = (Route::Exit(*id, exit), &registers[..first], out + 1);
+        }
+        let size = self.sizes.entry(trace.entry).or_default();
+        if *size >= MAX_FRAGMENTS {
+            return Ok(None);
+        }
+        *size += 1;
+        let (fragment, registers) = trace.fragment(route, inherited, next);
+        let fragment = Arc::new(fragment);
+        self.calls.add(fragment.clone());
+        self.branches.push(Branch { trace, registers });
+        Ok(Some(fragment))
+    }
+
+    /// Takes back the newest fragments.
+    pub fn prune(&mut self, count: usize) {
+        if count == 0 {
+            return;
+        }
+        self.branches.truncate(self.branches.len() - count);
+        self.calls.routes.retain(|_, (id, _)| *id < self.branches.len() as FragmentId);
+    }
+}
+
+impl Trace {
+    fn first_difference(&self, other: &Self) -> Option<usize> {
+        self.nodes.iter().zip(&other.nodes).position(|(ours, theirs)| match ours.op {
+            _ if ours.op != theirs.op => true,
+            None => ours.value != theirs.value,
+            Some(Op { code: Code::Keccak, imm, .. }) => {
+                self.hashed[usize::from(imm)] != other.hashed[usize::from(imm)]
+            }
+            Some(Op { code: Code::Effect, imm, .. }) => {
+                self.effects[usize::from(imm)] != other.effects[usize::from(imm)]
+            }
+            Some(_) => false,
+        })
+    }
+
+    /// The fragment for the nodes after those `inherited`, with registers from `next` on. It also computes any earlier
+    /// node that it needs and that the fragments before it did not.
+    fn fragment(
+        &self,
+        route: Route,
+        inherited: &[Option<Reg>],
+        mut next: Reg,
+    ) -> (Fragment, Vec<Option<Reg>>) {
+        let mut registers = inherited.to_vec();
+        registers.resize(self.nodes.len(), None);
+        if inherited.is_empty() && self.entry.code_hash != Entry::default().code_hash {
+            let given = (0..self.nodes.len())
+                .filter(|at| self.nodes[*at].op.is_some_and(|op| op.code == Code::Given));
+            given.take(PARAMS).zip(0..).for_each(|(at, reg)| registers[at] = Some(reg));
+        }
+        let own = self.needed(inherited.len(), &registers);
+        let (constants, ops): (Vec<usize>, Vec<usize>) =
+            own.into_iter().partition(|at| self.nodes[*at].op.is_none());
+        let first_constant = next;
+        for at in constants.iter().chain(&ops) {
+            registers[*at] = Some(next);
+            next += 1;
+        }
+        let mut known = vec![Known::NOTHING; next.into()];
+        for (node, reg) in self.nodes.iter().zip(&registers) {
+            reg.iter().for_each(|reg| known[usize::from(*reg)] = node.known);
+        }
+
+        let rename =
+            &mut |reg: &mut Reg| *reg = registers[usize::from(*reg)].expect("it was found to be needed");
+        let (mut hashed, mut effects, mut ending) = (Vec::new(), Vec::new(), self.ending.clone());
+        ending.visit(rename);
+        let mut ops = Vec::from_iter(
+            ops.iter().filter_map(|at| self.nodes[*at].op.filter(|op| op.code != Code::Given)),
+        );
+        for op in &mut ops {
+            op.args[..op.code.arity()].iter_mut().chain([&mut op.out]).for_each(&mut *rename);
+            let index = usize::from(op.imm);
+            if op.code == Code::Keccak {
+                op.imm = hashed.len() as u16;
+                hashed.push_mut(self.hashed[index].clone()).visit(rename);
+            } else if op.code == Code::Effect {
+                op.imm = effects.len() as u16;
+                effects.push_mut(self.effects[index].clone()).visit(rename);
+            }
+        }
+        let bytes =
+            hashed.iter().chain([&ending.output]).map(Template::len).chain(effects.iter().map(Effect::bytes));
+        let fragment = Fragment {
+            route,
+            first_constant,
+            constants: constants.iter().map(|at| self.nodes[*at].value).collect(),
+            registers: next.into(),
+            cost: ops.len() + bytes.sum::<usize>() / BYTES_PER_OP,
+            routine: Routine::new(ops, &known, self.entry.len.into()),
+            hashed,
+            effects,
+            ending,
+        };
+        (fragment, registers)
+    }
+
+    /// The guards and effects from node `first` on, and whatever they or the ending need that has no register yet.
+    fn needed(&self, first: usize, registers: &[Option<Reg>]) -> Vec<usize> {
+        let mut is_read = vec![false; self.nodes.len()];
+        self.ending.clone().visit(&mut |reg| is_read[usize::from(*reg)] = true);
+        let mut needed = Vec::new();
+        for (at, node) in self.nodes.iter().enumerate().rev().filter(|(at, _)| registers[*at].is_none()) {
+            let acts = |op: Op| op.code.is_guard() || matches!(op.code, Code::Effect | Code::Given);
+            if !(is_read[at] || (at >= first && node.op.is_some_and(acts))) {
+                continue;
+            }
+            needed.push(at);
+            let Some(mut op) = node.op else { continue };
+            let read = &mut |reg: &mut Reg| is_read[usize::from(*reg)] = true;
+            match op.code {
+                Code::Keccak => self.hashed[usize::from(op.imm)].clone().visit(read),
+                Code::Effect => self.effects[usize::from(op.imm)].clone().visit(read),
+                code => op.args[..code.arity()].iter_mut().for_each(read),
+            }
+        }
+        needed.reverse();
+        needed
+    }
+}

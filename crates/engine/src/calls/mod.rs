@@ -1,0 +1,120 @@
+//! Programs for single calls, which compose.
+//!
+//! A whole program covers one path through a transaction, so a transaction that makes several calls has as many as
+//! the product of theirs. A call program covers one frame, and invokes whichever program suits each call that it
+//! makes. It acts on a [state](state) of the transaction's own, so its keys may coincide and its loops may go round
+//! any number of times.
+//!
+//! A frame's paths form a tree of [`Fragment`]s. One whose guard fails hands its registers to the next, so nothing is
+//! done twice. If there is no next, the transaction is left to the machine.
+
+mod effect;
+mod grow;
+mod run;
+mod state;
+
+pub use effect::{Callee, Effect, Params};
+pub use grow::{Forest, Node, Trace};
+pub use run::{Buffers, precompile};
+pub use state::State;
+
+use crate::{
+    program::{EndingShape, Exit, Reg, Template},
+    routine::Routine,
+};
+use alloy_primitives::{Address, B256, Bytes, U256};
+use foldhash::HashMap;
+use quick_cache::sync::Cache;
+use std::sync::Arc;
+
+const REMEMBERED_PRECOMPILE_CALLS: usize = 8192;
+
+pub type FragmentId = u32;
+
+/// All that a frame's programs take to be constant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Entry {
+    /// Zero for the transaction itself, whose program calls its target.
+    pub code_hash: B256,
+    /// Zeros if the input is shorter.
+    pub selector: [u8; 4],
+    pub len: u16,
+    pub depth: u16,
+    pub is_static: bool,
+}
+
+impl Entry {
+    pub fn transaction(calldata: &[u8]) -> Self {
+        Self { len: calldata.len() as u16, ..Self::default() }
+    }
+
+    pub fn call(code_hash: B256, input: &[u8], depth: u16, is_static: bool) -> Self {
+        let selector = input.first_chunk().copied().unwrap_or_default();
+        Self { code_hash, selector, len: input.len() as u16, depth, is_static }
+    }
+}
+
+/// A place where a fragment is looked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Route {
+    Entry(Entry),
+    Exit(FragmentId, Exit),
+}
+
+/// One path from a route to the end of the frame.
+pub struct Fragment {
+    route: Route,
+    first_constant: Reg,
+    constants: Vec<U256>,
+    /// How many it needs, those of the fragments before it included.
+    registers: usize,
+    routine: Routine,
+    hashed: Vec<Template>,
+    effects: Vec<Effect>,
+    ending: EndingShape,
+    /// Roughly its time, in operations.
+    cost: usize,
+}
+
+impl Fragment {
+    /// Roughly how much memory it takes, with the trace that the learner keeps.
+    pub fn bytes(&self) -> usize {
+        self.routine.bytes() + self.registers * 4 * size_of::<Node>() + 16 * self.cost
+    }
+}
+
+/// The fragments learned so far. Unlike the routes between whole programs, theirs are relied on.
+pub struct Calls {
+    routes: HashMap<Route, (FragmentId, Arc<Fragment>)>,
+    /// The gas and the output for each input's hash. What a worker has computed, the committer need not.
+    precompiled: Cache<(Address, B256), (u64, Bytes)>,
+}
+
+impl Default for Calls {
+    fn default() -> Self {
+        Self { routes: HashMap::default(), precompiled: Cache::new(REMEMBERED_PRECOMPILE_CALLS) }
+    }
+}
+
+impl Calls {
+    /// Fragments must come in the order in which their [`Forest`] made them.
+    pub fn add(&mut self, fragment: Arc<Fragment>) {
+        self.routes.insert(fragment.route, (self.routes.len() as FragmentId, fragment));
+    }
+
+    #[cfg(test)]
+    pub fn tamper(&mut self, change: impl Fn(&mut Vec<crate::program::Op>, &mut Vec<Effect>)) {
+        for (_, fragment) in self.routes.values_mut() {
+            let (mut ops, mut effects) = (fragment.routine.ops().to_vec(), fragment.effects.clone());
+            change(&mut ops, &mut effects);
+            *fragment = Arc::new(Fragment {
+                constants: fragment.constants.clone(),
+                routine: Routine::new(ops, &[], 0),
+                hashed: fragment.hashed.clone(),
+                effects,
+                ending: fragment.ending.clone(),
+                ..**fragment
+            });
+        }
+    }
+}

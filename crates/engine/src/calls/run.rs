@@ -1,0 +1,259 @@
+//! Runs a transaction on call programs.
+
+use super::{Callee, Calls, Effect, Entry, Fragment, Params, Route, State};
+use crate::{
+    facts::Facts,
+    program::{Arena, Code, Exit, Op, Reg, Registers, SPEC, Template, word_at},
+};
+use alloy_primitives::{Address, Bytes, U256, keccak256};
+use flotilla_machine::{Access, Entered, Outcome, Status, Tip};
+use flotilla_protocol::{CallOutcome, Executed, StateReader, TxContext, kept_output};
+use revm::precompile::{PrecompileSpecId, PrecompileStatus, Precompiles};
+
+/// A program cannot be interrupted, so a transaction that needs more than this is left to the machine. They are about
+/// 1 ms of operations, and at most 3 of precompiles.
+const MAX_COST: usize = 300_000;
+const MAX_PRECOMPILE_GAS: u64 = 60_000;
+/// Up to this address, but for the first, precompiles only hash or copy. That is no slower than looking them up.
+const LAST_HASHING_PRECOMPILE: Address = Address::with_last_byte(4);
+const ECRECOVER: Address = Address::with_last_byte(1);
+/// An [`Effect::Invoke`] has this many results. The callee's registers come next.
+const INVOKE_RESULTS: Reg = 4;
+
+/// One thread's.
+#[derive(Default)]
+pub struct Buffers {
+    state: State,
+    /// Every call's output so far, end to end.
+    returned: Vec<u8>,
+    spare_inputs: Vec<Vec<u8>>,
+    crossings: Vec<Entered>,
+    arena: Arena,
+}
+
+enum Stop {
+    Exit(Exit),
+    /// The transaction is left to the machine, perhaps for want of a fragment.
+    Machine(Option<Box<Route>>),
+}
+
+const UNFIT: Stop = Stop::Machine(None);
+
+/// How a frame ended. Its output is the end of [`Buffers::returned`], from `output` on.
+struct Ended {
+    outcome: CallOutcome,
+    output: usize,
+    spent: u64,
+    refund: i64,
+}
+
+struct Run<'a, S> {
+    calls: &'a Calls,
+    facts: &'a Facts<'a>,
+    source: &'a S,
+    buffers: &'a mut Buffers,
+    cost: usize,
+    precompile_gas: u64,
+}
+
+impl Calls {
+    /// Gives the machine's result, though with its touches in another order, or else where a fragment is lacking.
+    pub fn run(
+        &self,
+        facts: &Facts,
+        source: &impl StateReader,
+        regs: &mut Registers,
+        buffers: &mut Buffers,
+    ) -> Result<Outcome, Option<Route>> {
+        buffers.state.start(facts, source).ok_or(None)?;
+        buffers.returned.clear();
+        buffers.crossings.clear();
+        regs.base = 0;
+        let mut run = Run { calls: self, facts, source, buffers, cost: 0, precompile_gas: 0 };
+        let Ended { outcome, output, spent, refund } =
+            match run.frame(Entry::transaction(facts.calldata), regs, facts.calldata) {
+                Ok(ended) => ended,
+                Err(Stop::Machine(route)) => return Err(route.map(|route| *route)),
+                Err(Stop::Exit(_)) => unreachable!("a frame follows its own exits"),
+            };
+        let Buffers { state, returned, arena, .. } = buffers;
+        let gas_used = facts.gas_used(spent, refund);
+        let tip =
+            Tip { chain: facts.context.home, coinbase: facts.env.coinbase, amount: facts.tip(gas_used) };
+        let touches = state.touches(facts, source, gas_used).ok_or(None)?;
+        Ok(Outcome {
+            access: Access { touches, tip: (!tip.amount.is_zero()).then_some(tip) },
+            executed: Executed {
+                context: TxContext { success: outcome == CallOutcome::Success, ..facts.context },
+                gas_used,
+                output: kept_output(facts.env.rules, arena.copy(&returned[output..])),
+                logs: state.logs(arena),
+                journal: std::mem::take(&mut state.journal.calls),
+            },
+            status: match outcome {
+                CallOutcome::Success => Status::Success,
+                CallOutcome::Failure => Status::Revert,
+                CallOutcome::Undeclared => Status::Undeclared,
+            },
+            gas_spent: facts.gas_spent(spent),
+        })
+    }
+}
+
+/// The gas and the output of a call that succeeds.
+pub fn precompile(address: &Address, input: &[u8], gas: u64) -> Option<(u64, Bytes)> {
+    let precompile = Precompiles::new(PrecompileSpecId::from_spec_id(SPEC)).get(address)?;
+    let output = precompile.execute(input, gas.min(MAX_PRECOMPILE_GAS), 0).ok()?;
+    matches!(output.status, PrecompileStatus::Success).then_some((output.gas_used, output.bytes))
+}
+
+impl<S: StateReader> Run<'_, S> {
+    /// Its parameters must be in the first registers.
+    fn frame(&mut self, entry: Entry, regs: &mut Registers, input: &[u8]) -> Result<Ended, Stop> {
+        let mut route = Route::Entry(entry);
+        loop {
+            let (id, fragment) =
+                self.calls.routes.get(&route).ok_or_else(|| Stop::Machine(Some(route.into())))?;
+            self.cost += fragment.cost;
+            let frame =
+                regs.frame().get_mut(..fragment.registers).filter(|_| self.cost <= MAX_COST).ok_or(UNFIT)?;
+            frame[fragment.first_constant.into()..][..fragment.constants.len()]
+                .copy_from_slice(&fragment.constants);
+            match fragment.routine.run(regs, input, |op, regs| self.step(fragment, op, regs, input)) {
+                Err(Stop::Exit(exit)) => route = Route::Exit(*id, exit),
+                Err(stop) => return Err(stop),
+                Ok(()) => {
+                    let (ending, output) = (&fragment.ending, self.buffers.returned.len());
+                    ending.output.append(&mut self.buffers.returned, regs, input);
+                    return Ok(Ended {
+                        outcome: ending.outcome,
+                        output,
+                        spent: ending.spent(regs),
+                        refund: ending.refund(regs),
+                    });
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn step(&mut self, fragment: &Fragment, op: &Op, regs: &mut Registers, input: &[u8]) -> Result<(), Stop> {
+        let index = usize::from(op.imm);
+        regs[op.out] = match op.code {
+            Code::Effect => return self.effect(&fragment.effects[index], op.out, regs, input),
+            Code::Input(which) => self.facts.input(which),
+            Code::Calldata => word_at(input, index),
+            Code::Returned => word_at(&self.buffers.returned, regs.small(op.args[0]) + index),
+            Code::Keccak => regs.keccak(&fragment.hashed[index], input),
+            _ => return op.compute(regs).map_err(Stop::Exit),
+        };
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn effect(&mut self, effect: &Effect, out: Reg, regs: &mut Registers, input: &[u8]) -> Result<(), Stop> {
+        let (facts, source) = (self.facts, self.source);
+        let Buffers { state, crossings, arena, .. } = &mut *self.buffers;
+        match *effect {
+            Effect::Account { chain, address } => {
+                let account = state.account(source, regs.chain(chain).ok_or(UNFIT)?, &regs[address]);
+                regs[out] = U256::from(account.ok_or(UNFIT)?);
+            }
+            Effect::Warm { account } => regs[out] = U256::from(state.warm(facts, regs.small(account))),
+            Effect::Balance { account } => regs[out] = state.balance(regs.small(account)),
+            Effect::Nonce { account } => regs[out] = state.nonce(regs.small(account)),
+            Effect::Code { account } => regs[out] = state.code_hash(regs.small(account)).ok_or(UNFIT)?,
+            Effect::SetBalance { account, value } => state.set_balance(regs.small(account), regs[value]),
+            Effect::OpenProxy { account, code } => {
+                regs[out] = U256::from(state.open_proxy(regs.small(account), regs[code]))
+            }
+            Effect::Peek { account, slot } => {
+                regs[out] = state.peek(source, regs.small(account), &regs[slot]).ok_or(UNFIT)?
+            }
+            Effect::Sload { account, slot } => {
+                [regs[out], regs[out + 1]] =
+                    state.sload(facts, source, regs.small(account), &regs[slot]).ok_or(UNFIT)?
+            }
+            Effect::Sstore { account, slot, value } => {
+                [regs[out], regs[out + 1]] =
+                    state.sstore(facts, source, regs.small(account), &regs[slot], regs[value]).ok_or(UNFIT)?
+            }
+            Effect::Tload { account, slot } => regs[out] = state.tload(regs.small(account), &regs[slot]),
+            Effect::Tstore { account, slot, value } => {
+                state.tstore(regs.small(account), &regs[slot], regs[value])
+            }
+            Effect::Log(ref log) => state.log(
+                regs.chain(log.chain).ok_or(UNFIT)?,
+                regs.address(log.address),
+                log.topics.len(),
+                |bytes| {
+                    log.topics
+                        .iter()
+                        .for_each(|topic| bytes.extend_from_slice(&regs[*topic].to_be_bytes::<32>()));
+                    log.data.append(bytes, regs, input);
+                },
+            ),
+            Effect::Checkpoint => regs[out] = U256::from(state.checkpoint()),
+            Effect::Revert { checkpoint } => state.revert(regs.small(checkpoint)),
+            Effect::Enter(ref crossing) => {
+                let (from, to, request) = crossing.0.request(regs, crossing.1.to_bytes(regs, input, arena));
+                crossings.push(state.journal.enter(from, to, request));
+            }
+            Effect::Exit(ref ending) => {
+                state.journal.exit(crossings.pop().ok_or(UNFIT)?, ending.response(regs, input, arena))
+            }
+            Effect::Invoke(ref call) => return self.invoke(call, out, regs, input),
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn invoke(
+        &mut self,
+        (callee, params, template): &(Callee, Params, Template),
+        out: Reg,
+        regs: &mut Registers,
+        own_input: &[u8],
+    ) -> Result<(), Stop> {
+        let mut input = self.buffers.spare_inputs.pop().unwrap_or_default();
+        input.clear();
+        template.append(&mut input, regs, own_input);
+        let ended = match *callee {
+            Callee::Code { hash, depth, is_static } => {
+                let (base, first) = (regs.base, out + INVOKE_RESULTS);
+                let values = params.map(|param| regs[param]);
+                regs.base = base.checked_add(first).ok_or(UNFIT)?;
+                *regs.frame().first_chunk_mut().ok_or(UNFIT)? = values;
+                let ended = self.frame(Entry::call(hash, &input, depth, is_static), regs, &input)?;
+                regs.base = base;
+                ended
+            }
+            Callee::Precompile(address) => {
+                self.precompile(address, &input, regs.small(params[5]) as u64).ok_or(UNFIT)?
+            }
+        };
+        self.buffers.spare_inputs.push(input);
+        let len = self.buffers.returned.len() - ended.output;
+        let results =
+            [ended.output as u64, Effect::shape(ended.outcome, len), ended.spent, ended.refund as u64];
+        (out..).zip(results).for_each(|(reg, result)| regs[reg] = U256::from(result));
+        Ok(())
+    }
+
+    fn precompile(&mut self, address: Address, input: &[u8], gas: u64) -> Option<Ended> {
+        let gas = gas.min(MAX_PRECOMPILE_GAS - self.precompile_gas);
+        let (spent, bytes) = if address != ECRECOVER && address <= LAST_HASHING_PRECOMPILE {
+            precompile(&address, input, gas)?
+        } else {
+            let key = (address, keccak256(input));
+            self.calls.precompiled.get(&key).or_else(|| {
+                precompile(&address, input, gas)
+                    .inspect(|result| self.calls.precompiled.insert(key, result.clone()))
+            })?
+        };
+        self.precompile_gas += spent;
+        let output = self.buffers.returned.len();
+        self.buffers.returned.extend_from_slice(&bytes);
+        (spent <= gas).then_some(Ended { outcome: CallOutcome::Success, output, spent, refund: 0 })
+    }
+}

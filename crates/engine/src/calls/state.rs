@@ -1,0 +1,354 @@
+//! What one transaction has seen and done so far, with one undo log. A method that gives `None` has met something that
+//! only the machine handles, such as a key that is not in memory.
+
+use crate::{
+    facts::Facts,
+    program::{Arena, COSTS, Input},
+};
+use alloy_primitives::{Address, B256, U256, keccak256};
+use flotilla_machine::{Journal, JournalMark, Touch};
+use flotilla_protocol::{Account, Chain, Key, Log, StateReader, StorageAccess, Value};
+use foldhash::HashMap;
+use revm::context_interface::context::SStoreResult;
+use std::{collections::hash_map::Entry, ops::Range};
+
+/// The signer's account at home is the first.
+const SIGNER: usize = 0;
+
+struct AccountCell {
+    chain: Chain,
+    address: Address,
+    before: Account,
+    balance: U256,
+    /// The code of a proxy that this transaction has opened, at the end of a word.
+    proxy: Option<U256>,
+    is_warm: bool,
+    is_code_read: bool,
+}
+
+struct SlotCell {
+    account: usize,
+    slot: U256,
+    original: U256,
+    present: U256,
+    is_warm: bool,
+}
+
+/// Its topics and then its data are in [`State::logged`]. Many logs are undone, so they are built only at the end.
+struct RawLog {
+    chain: Chain,
+    address: Address,
+    topics: usize,
+    bytes: Range<usize>,
+}
+
+enum Undo {
+    WarmAccount(usize),
+    Balance(usize, U256),
+    Proxy(usize),
+    WarmSlot(usize),
+    Store(usize, U256),
+    Transient(usize, U256, U256),
+}
+
+/// An account's place or a chain's number, and a word.
+type CellKey = (u64, u128, u128);
+
+#[derive(Default)]
+pub struct State {
+    accounts: Vec<AccountCell>,
+    slots: Vec<SlotCell>,
+    account_places: HashMap<CellKey, usize>,
+    slot_places: HashMap<CellKey, usize>,
+    transient: HashMap<CellKey, U256>,
+    logs: Vec<RawLog>,
+    logged: Vec<u8>,
+    pub journal: Journal,
+    undo: Vec<Undo>,
+    /// The lengths of `undo` and of `logs`.
+    checkpoints: Vec<(usize, usize, JournalMark)>,
+}
+
+#[inline(always)]
+fn cell_key(owner: u64, word: &U256) -> CellKey {
+    let [a, b, c, d] = word.into_limbs().map(u128::from);
+    (owner, a | b << 64, c | d << 64)
+}
+
+impl State {
+    /// Forgets the last transaction, and takes this one's fee for all of its gas.
+    pub fn start(&mut self, facts: &Facts, source: &(impl StateReader + ?Sized)) -> Option<()> {
+        let Self {
+            accounts,
+            slots,
+            account_places,
+            slot_places,
+            transient,
+            logs,
+            logged,
+            journal,
+            undo,
+            checkpoints,
+        } = self;
+        accounts.clear();
+        slots.clear();
+        account_places.clear();
+        slot_places.clear();
+        transient.clear();
+        logs.clear();
+        logged.clear();
+        journal.clear();
+        undo.clear();
+        checkpoints.clear();
+        self.account(source, facts.context.home, &facts.input(Input::Signer))?;
+        let signer = &mut self.accounts[SIGNER];
+        facts.is_admissible(&signer.before).then(|| signer.balance -= facts.input(Input::Prepaid))
+    }
+
+    #[inline]
+    pub fn account(
+        &mut self,
+        source: &(impl StateReader + ?Sized),
+        chain: Chain,
+        address: &U256,
+    ) -> Option<usize> {
+        match self.account_places.entry(cell_key(chain.number().into(), address)) {
+            Entry::Occupied(known) => Some(*known.get()),
+            Entry::Vacant(place) => {
+                let address = Address::from_word((*address).into());
+                let before = source.get(chain, &Key::Account(address))?.as_account();
+                let balance = before.balance;
+                let cell = AccountCell {
+                    chain,
+                    address,
+                    before,
+                    balance,
+                    proxy: None,
+                    is_warm: false,
+                    is_code_read: false,
+                };
+                self.accounts.push(cell);
+                Some(*place.insert(self.accounts.len() - 1))
+            }
+        }
+    }
+
+    /// Says whether that is free.
+    #[inline]
+    pub fn warm(&mut self, facts: &Facts, account: usize) -> bool {
+        let cell = &mut self.accounts[account];
+        std::mem::replace(&mut cell.is_warm, true) || {
+            self.undo.push(Undo::WarmAccount(account));
+            facts.lists(cell.chain, &Key::Account(cell.address))
+        }
+    }
+
+    pub fn balance(&self, account: usize) -> U256 {
+        self.accounts[account].balance
+    }
+
+    pub fn set_balance(&mut self, account: usize, balance: U256) {
+        self.undo
+            .push(Undo::Balance(account, std::mem::replace(&mut self.accounts[account].balance, balance)));
+    }
+
+    pub fn nonce(&self, account: usize) -> U256 {
+        U256::from(self.accounts[account].before.nonce) + U256::from(account == SIGNER)
+    }
+
+    /// Zero for an account with no code.
+    #[inline]
+    pub fn code_hash(&mut self, account: usize) -> Option<U256> {
+        let cell = &mut self.accounts[account];
+        cell.is_code_read = true;
+        cell.proxy.is_none().then(|| cell.before.code_hash.unwrap_or_default().into())
+    }
+
+    pub fn chain(&self, account: usize) -> Chain {
+        self.accounts[account].chain
+    }
+
+    /// Says whether it was open already.
+    pub fn open_proxy(&mut self, account: usize, code: U256) -> bool {
+        let cell = &mut self.accounts[account];
+        let was_open = cell.before.code_hash.is_some() || cell.proxy.is_some();
+        if !was_open {
+            cell.proxy = Some(code);
+            self.undo.push(Undo::Proxy(account));
+        }
+        was_open
+    }
+
+    #[inline]
+    fn slot(&mut self, source: &(impl StateReader + ?Sized), account: usize, slot: &U256) -> Option<usize> {
+        match self.slot_places.entry(cell_key(account as u64, slot)) {
+            Entry::Occupied(known) => Some(*known.get()),
+            Entry::Vacant(place) => {
+                let AccountCell { chain, address, .. } = self.accounts[account];
+                let word = source.get(chain, &Key::Storage(address, *slot))?.as_word();
+                self.slots.push(SlotCell {
+                    account,
+                    slot: *slot,
+                    original: word,
+                    present: word,
+                    is_warm: false,
+                });
+                Some(*place.insert(self.slots.len() - 1))
+            }
+        }
+    }
+
+    /// Says whether that is free.
+    #[inline]
+    fn warm_slot(&mut self, facts: &Facts, place: usize) -> bool {
+        let cell = &mut self.slots[place];
+        std::mem::replace(&mut cell.is_warm, true) || {
+            self.undo.push(Undo::WarmSlot(place));
+            let AccountCell { chain, address, .. } = self.accounts[cell.account];
+            facts.lists(chain, &Key::Storage(address, cell.slot))
+        }
+    }
+
+    pub fn peek(
+        &mut self,
+        source: &(impl StateReader + ?Sized),
+        account: usize,
+        slot: &U256,
+    ) -> Option<U256> {
+        self.slot(source, account, slot).map(|place| self.slots[place].present)
+    }
+
+    /// Gives the word and the gas.
+    #[inline]
+    pub fn sload(
+        &mut self,
+        facts: &Facts,
+        source: &(impl StateReader + ?Sized),
+        account: usize,
+        slot: &U256,
+    ) -> Option<[U256; 2]> {
+        let place = self.slot(source, account, slot)?;
+        let gas = if self.warm_slot(facts, place) { 0 } else { COSTS.cold_storage_additional_cost() };
+        let value = self.slots[place].present;
+        self.journal.loaded(StorageAccess { address: self.accounts[account].address, slot: *slot, value });
+        Some([value, U256::from(gas)])
+    }
+
+    /// Gives the gas and the refund.
+    #[inline]
+    pub fn sstore(
+        &mut self,
+        facts: &Facts,
+        source: &(impl StateReader + ?Sized),
+        account: usize,
+        slot: &U256,
+        value: U256,
+    ) -> Option<[U256; 2]> {
+        let place = self.slot(source, account, slot)?;
+        let is_cold = !self.warm_slot(facts, place);
+        let cell = &mut self.slots[place];
+        let store =
+            SStoreResult { original_value: cell.original, present_value: cell.present, new_value: value };
+        self.undo.push(Undo::Store(place, std::mem::replace(&mut cell.present, value)));
+        self.journal.stored(StorageAccess { address: self.accounts[account].address, slot: *slot, value });
+        Some(
+            [COSTS.sstore_dynamic_gas(true, &store, is_cold), COSTS.sstore_refund(true, &store) as u64]
+                .map(U256::from),
+        )
+    }
+
+    pub fn tload(&self, account: usize, slot: &U256) -> U256 {
+        self.transient.get(&cell_key(account as u64, slot)).copied().unwrap_or_default()
+    }
+
+    pub fn tstore(&mut self, account: usize, slot: &U256, value: U256) {
+        let old = self.transient.insert(cell_key(account as u64, slot), value);
+        self.undo.push(Undo::Transient(account, *slot, old.unwrap_or_default()));
+    }
+
+    /// `write` appends the topics and then the data.
+    #[inline]
+    pub fn log(&mut self, chain: Chain, address: Address, topics: usize, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.logged.len();
+        write(&mut self.logged);
+        self.logs.push(RawLog { chain, address, topics, bytes: start..self.logged.len() });
+    }
+
+    #[inline]
+    pub fn checkpoint(&mut self) -> usize {
+        self.checkpoints.push((self.undo.len(), self.logs.len(), self.journal.mark()));
+        self.checkpoints.len() - 1
+    }
+
+    pub fn revert(&mut self, checkpoint: usize) {
+        let (undo, logs, mark) = self.checkpoints[checkpoint];
+        self.logs.truncate(logs);
+        self.journal.revert(mark);
+        for undo in self.undo.drain(undo..).rev() {
+            match undo {
+                Undo::WarmAccount(account) => self.accounts[account].is_warm = false,
+                Undo::Balance(account, balance) => self.accounts[account].balance = balance,
+                Undo::Proxy(account) => self.accounts[account].proxy = None,
+                Undo::WarmSlot(place) => self.slots[place].is_warm = false,
+                Undo::Store(place, word) => self.slots[place].present = word,
+                Undo::Transient(account, slot, word) => {
+                    _ = self.transient.insert(cell_key(account as u64, &slot), word)
+                }
+            }
+        }
+    }
+
+    pub fn logs(&self, arena: &mut Arena) -> Vec<(Chain, Log)> {
+        let log = |RawLog { chain, address, topics, bytes }: &RawLog| {
+            let (topics, data) = self.logged[bytes.clone()].split_at(32 * topics);
+            let topics = topics.chunks_exact(32).map(B256::from_slice).collect();
+            (*chain, Log { address: *address, topics, data: arena.copy(data) })
+        };
+        self.logs.iter().map(log).collect()
+    }
+
+    /// The transaction's reads and writes, once it has ended having used this much gas.
+    pub fn touches(&mut self, facts: &Facts, source: &impl StateReader, gas_used: u64) -> Option<Vec<Touch>> {
+        let signer = &mut self.accounts[SIGNER];
+        signer.balance = signer.balance.checked_add(facts.input(Input::Prepaid))?;
+        let mut touches = Vec::with_capacity(2 * self.accounts.len() + self.slots.len());
+        for (place, cell) in self.accounts.iter().enumerate() {
+            let (chain, mut after) = (cell.chain, Account { balance: cell.balance, ..cell.before });
+            let reads_code = |cell: &AccountCell| cell.before.code_hash.filter(|_| cell.is_code_read);
+            if let Some(code) = cell.proxy.map(|word| word.to_be_bytes_trimmed_vec()) {
+                let hash = keccak256(&code);
+                after = Account { nonce: 1, code_hash: Some(hash), ..after };
+                touches.push(Touch {
+                    chain,
+                    key: Key::Code(hash),
+                    before: Value::Absent,
+                    after: Some(Value::Code(code.into())),
+                });
+            } else if let Some(hash) = reads_code(cell)
+                && !self.accounts[..place]
+                    .iter()
+                    .any(|other| other.chain == chain && reads_code(other) == Some(hash))
+            {
+                let key = Key::Code(hash);
+                touches.push(Touch { chain, key, before: source.get(chain, &key)?, after: None });
+            }
+            let after = match place {
+                SIGNER => Some(facts.charge(&Value::account(after), gas_used)),
+                _ => (cell.proxy.is_some() || cell.balance != cell.before.balance)
+                    .then(|| Value::account(after)),
+            };
+            touches.push(Touch {
+                chain,
+                key: Key::Account(cell.address),
+                before: Value::account(cell.before),
+                after,
+            });
+        }
+        touches.extend(self.slots.iter().map(|cell| {
+            let AccountCell { chain, address, .. } = self.accounts[cell.account];
+            let after = (cell.present != cell.original).then(|| Value::word(cell.present));
+            Touch { chain, key: Key::Storage(address, cell.slot), before: Value::word(cell.original), after }
+        }));
+        Some(touches)
+    }
+}

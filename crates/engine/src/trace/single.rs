@@ -1,0 +1,325 @@
+//! The world of a call program, which knows nothing of the state in advance. Each use of it becomes an [`Effect`], and
+//! is done here too, to get this run's values.
+
+use super::{
+    Tracer, Unsupported,
+    call::{Callee, Ending, Message},
+    graph::Graph,
+    meter::Meter,
+    world::{AccountId, SlotKey, World},
+};
+use crate::{
+    calls::{self, Effect, Entry, Node, State, Trace},
+    facts::{Facts, MAX_CALLDATA},
+    program::{Byte, EndingShape, LogShape, Reg, RequestShape, Template, word_at},
+};
+use alloy_primitives::{Address, B256, Bytes, U256};
+use flotilla_protocol::{CallOutcome, Chain, Key, StateReader};
+
+/// In all of one transaction's frames.
+const MAX_NODES: usize = 400_000;
+/// Of a frame's [parameters](calls::Params).
+const PARAM_BITS: [usize; 6] = [256, 256, 160, 160, 256, 64];
+
+/// What the frames of one transaction share.
+struct Shared<'a> {
+    facts: &'a Facts<'a>,
+    source: &'a dyn StateReader,
+    state: State,
+    traces: Vec<Trace>,
+    nodes: usize,
+}
+
+pub struct Single<'s, 'a> {
+    shared: &'s mut Shared<'a>,
+    effects: Vec<Effect>,
+    /// The nodes of chains, of addresses and of their accounts.
+    accounts: Vec<[Reg; 3]>,
+    /// Accounts that are known to have this code. No instruction that programs cover can change it.
+    codes: Vec<(AccountId, (B256, Bytes))>,
+}
+
+/// How a call ended in this run: its outcome and output, the gas spent and the refund.
+type Returned = (CallOutcome, Vec<u8>, [U256; 2]);
+
+/// Gives a trace for the transaction itself, and one for each frame of bytecode.
+pub fn trace_calls(
+    facts: &Facts,
+    source: &dyn StateReader,
+    merge_branches: bool,
+) -> Result<Vec<Trace>, Unsupported> {
+    let mut shared = Shared { facts, source, state: State::default(), traces: Vec::new(), nodes: 0 };
+    shared.state.start(facts, source).ok_or(Unsupported::Unread)?;
+    let mut tracer = Single::tracer(&mut shared, facts.calldata, merge_branches);
+    let ending = tracer.transaction((0..facts.calldata.len() as u16).map(Byte::Calldata).collect())?;
+    tracer.finish(Entry::transaction(facts.calldata), ending)?;
+    Ok(shared.traces)
+}
+
+impl<'s, 'a> Single<'s, 'a> {
+    fn tracer(shared: &'s mut Shared<'a>, input: &[u8], merge_branches: bool) -> Tracer<'a, Self> {
+        let facts = shared.facts;
+        Tracer::new(
+            facts,
+            input,
+            merge_branches,
+            Self { shared, effects: Vec::new(), accounts: Vec::new(), codes: Vec::new() },
+        )
+    }
+
+    /// Each result comes with its length in bits.
+    fn emit<const N: usize>(
+        &mut self,
+        graph: &mut Graph,
+        effect: Effect,
+        results: [(U256, usize); N],
+    ) -> [Reg; N] {
+        let index = self.effects.len() as u16;
+        self.effects.push(effect);
+        let (first, bits) = results.first().copied().unwrap_or_default();
+        let first = graph.effect(index, first, bits);
+        std::array::from_fn(|at| if at == 0 { first } else { graph.given(results[at].0, results[at].1) })
+    }
+
+    fn emit_one(&mut self, graph: &mut Graph, effect: Effect, result: U256, bits: usize) -> Reg {
+        self.emit(graph, effect, [(result, bits)])[0]
+    }
+
+    /// A slot's account, as a node and as a place in the state, and the slot's node and value.
+    fn slot(
+        &mut self,
+        graph: &mut Graph,
+        [chain, address, slot]: SlotKey,
+    ) -> Result<(Reg, usize, Reg, U256), Unsupported> {
+        let account = self.account(graph, chain, address)?;
+        Ok((account, graph.value(account).to(), slot, graph.value(slot)))
+    }
+}
+
+impl Tracer<'_, Single<'_, '_>> {
+    fn finish(self, entry: Entry, ending: EndingShape) -> Result<(), Unsupported> {
+        let Single { shared, effects, .. } = self.world;
+        let nodes =
+            self.graph.nodes.iter().map(|node| Node { op: node.op, value: node.value, known: node.known() });
+        shared.nodes += nodes.len();
+        shared.traces.push(Trace {
+            entry,
+            nodes: nodes.collect(),
+            hashed: self.graph.hashed,
+            effects,
+            ending,
+        });
+        if shared.nodes > MAX_NODES { Err(Unsupported::TooLong) } else { Ok(()) }
+    }
+
+    fn concrete(&self, bytes: &[Byte]) -> Result<Vec<u8>, Unsupported> {
+        let values = bytes.iter().map(|byte| self.graph.byte_value(*byte));
+        if bytes.len() > MAX_CALLDATA { Err(Unsupported::TooLong) } else { Ok(values.collect()) }
+    }
+
+    /// Traces a callee's frame by itself, with parameters that have the values of `message`'s.
+    fn trace_callee(&mut self, message: &Message, callee: &Callee) -> Result<Returned, Unsupported> {
+        let input = self.concrete(&message.input)?;
+        let entry = Entry::call(callee.code_hash, &input, message.depth, message.is_static);
+        let mut tracer = Single::tracer(self.world.shared, &input, self.merge_branches);
+        let mut values = params(message).into_iter().map(|param| self.graph.value(param));
+        let [chain, origin_chain, caller, target, value, gas] =
+            PARAM_BITS.map(|bits| tracer.graph.given(values.next().expect("each has a length"), bits));
+        let selector = if input.len() < 4 { 0 } else { 4 };
+        let byte =
+            |(at, byte): (u16, &u8)| if at < selector { Byte::Const(*byte) } else { Byte::Calldata(at) };
+        let input = (0..).zip(&input).map(byte).collect();
+        let message = Message { chain, origin_chain, caller, target, value, gas, input, ..*message };
+        let ending = tracer.run_code(&message, &callee.code)?;
+        let (shape, output) = (tracer.shape_of(&ending), tracer.concrete(&ending.output)?);
+        let gas = [shape.spent, shape.refund].map(|reg| tracer.graph.value(reg));
+        tracer.finish(entry, shape).map(|()| (ending.outcome, output, gas))
+    }
+
+    /// Makes a call whose results are unknown but for its outcome and the length of its output.
+    fn invoke(
+        &mut self,
+        callee: calls::Callee,
+        message: &Message,
+        (outcome, output, [spent, refund]): Returned,
+    ) -> Ending {
+        let effect = Effect::Invoke(Box::new((callee, params(message), Template::new(&message.input))));
+        let results = [U256::ZERO, U256::from(Effect::shape(outcome, output.len())), spent, refund];
+        let [place, shape, spent, refund] =
+            self.world.emit(&mut self.graph, effect, results.map(|value| (value, 64)));
+        self.graph.pin(shape);
+        let mut bytes = Vec::new();
+        for offset in (0..output.len()).step_by(32) {
+            let word = self.graph.returned(place, offset as u16, word_at(&output, offset));
+            bytes.extend((0..32).map(|at| Byte::Of(word, at)).take(output.len() - offset));
+        }
+        Ending { outcome, output: bytes, meter: Meter::having_spent(message.gas, spent, refund) }
+    }
+}
+
+fn params(message: &Message) -> calls::Params {
+    [message.chain, message.origin_chain, message.caller, message.target, message.value, message.gas]
+}
+
+impl World for Single<'_, '_> {
+    type Checkpoint = Reg;
+    type Crossing = ();
+
+    const HAS_HALTS: bool = true;
+
+    fn account(&mut self, graph: &mut Graph, chain: Reg, address: Reg) -> Result<AccountId, Unsupported> {
+        if let Some([.., account]) = self.accounts.iter().find(|known| known[..2] == [chain, address]) {
+            return Ok(*account);
+        }
+        let on = Chain::from_word(graph.value(chain)).ok_or(Unsupported::Halt)?;
+        let place = self
+            .shared
+            .state
+            .account(self.shared.source, on, &graph.value(address))
+            .ok_or(Unsupported::Unread)?;
+        let account = self.emit_one(graph, Effect::Account { chain, address }, U256::from(place), 64);
+        self.accounts.push([chain, address, account]);
+        Ok(account)
+    }
+
+    fn address(&self, account: AccountId) -> Reg {
+        self.accounts.iter().find(|known| known[2] == account).expect("this world named it")[1]
+    }
+
+    fn warm(&mut self, graph: &mut Graph, account: AccountId) -> Reg {
+        let is_free = self.shared.state.warm(self.shared.facts, graph.value(account).to());
+        self.emit_one(graph, Effect::Warm { account }, U256::from(is_free), 1)
+    }
+
+    fn balance(&mut self, graph: &mut Graph, account: AccountId) -> Reg {
+        let balance = self.shared.state.balance(graph.value(account).to());
+        self.emit_one(graph, Effect::Balance { account }, balance, 256)
+    }
+
+    fn set_balance(&mut self, graph: &mut Graph, account: AccountId, value: Reg) {
+        self.shared.state.set_balance(graph.value(account).to(), graph.value(value));
+        self.emit(graph, Effect::SetBalance { account, value }, []);
+    }
+
+    fn nonce(&mut self, graph: &mut Graph, account: AccountId) -> Reg {
+        let nonce = self.shared.state.nonce(graph.value(account).to());
+        self.emit_one(graph, Effect::Nonce { account }, nonce, 256)
+    }
+
+    fn code(&mut self, graph: &mut Graph, account: AccountId) -> Result<(B256, Bytes), Unsupported> {
+        if let Some((_, code)) = self.codes.iter().find(|(known, _)| *known == account) {
+            return Ok(code.clone());
+        }
+        let place = graph.value(account).to();
+        let hash = self.shared.state.code_hash(place).ok_or(Unsupported::Native)?;
+        let hash = self.emit_one(graph, Effect::Code { account }, hash, 256);
+        let hash = B256::from(graph.pin(hash));
+        if hash.is_zero() {
+            return Ok((hash, Bytes::new()));
+        }
+        let code = self
+            .shared
+            .source
+            .get(self.shared.state.chain(place), &Key::Code(hash))
+            .ok_or(Unsupported::Unread)?;
+        Ok(self.codes.push_mut((account, (hash, code.as_code()))).1.clone())
+    }
+
+    fn open_proxy(&mut self, graph: &mut Graph, account: AccountId, code: Reg) -> Reg {
+        let was_open = self.shared.state.open_proxy(graph.value(account).to(), graph.value(code));
+        self.emit_one(graph, Effect::OpenProxy { account, code }, U256::from(was_open), 1)
+    }
+
+    fn peek(&mut self, graph: &mut Graph, key: SlotKey) -> Result<Reg, Unsupported> {
+        let (account, place, slot, number) = self.slot(graph, key)?;
+        let word = self.shared.state.peek(self.shared.source, place, &number).ok_or(Unsupported::Unread)?;
+        Ok(self.emit_one(graph, Effect::Peek { account, slot }, word, 256))
+    }
+
+    fn sload(&mut self, graph: &mut Graph, meter: &mut Meter, key: SlotKey) -> Result<Reg, Unsupported> {
+        let (account, place, slot, number) = self.slot(graph, key)?;
+        let Shared { facts, source, state, .. } = self.shared;
+        let [word, gas] = state.sload(facts, *source, place, &number).ok_or(Unsupported::Unread)?;
+        let [word, gas] = self.emit(graph, Effect::Sload { account, slot }, [(word, 256), (gas, 64)]);
+        meter.charge_node(graph, gas);
+        Ok(word)
+    }
+
+    fn sstore(
+        &mut self,
+        graph: &mut Graph,
+        meter: &mut Meter,
+        key: SlotKey,
+        value: Reg,
+    ) -> Result<(), Unsupported> {
+        let (account, place, slot, number) = self.slot(graph, key)?;
+        let Shared { facts, source, state, .. } = self.shared;
+        let results =
+            state.sstore(facts, *source, place, &number, graph.value(value)).ok_or(Unsupported::Unread)?;
+        let [gas, refund] =
+            self.emit(graph, Effect::Sstore { account, slot, value }, results.map(|result| (result, 64)));
+        meter.charge_node(graph, gas);
+        meter.add_refund(graph, refund);
+        Ok(())
+    }
+
+    fn tload(&mut self, graph: &mut Graph, key: SlotKey) -> Result<Reg, Unsupported> {
+        let (account, place, slot, number) = self.slot(graph, key)?;
+        let word = self.shared.state.tload(place, &number);
+        Ok(self.emit_one(graph, Effect::Tload { account, slot }, word, 256))
+    }
+
+    fn tstore(&mut self, graph: &mut Graph, key: SlotKey, value: Reg) -> Result<(), Unsupported> {
+        let (account, place, slot, number) = self.slot(graph, key)?;
+        self.shared.state.tstore(place, &number, graph.value(value));
+        self.emit(graph, Effect::Tstore { account, slot, value }, []);
+        Ok(())
+    }
+
+    fn log(&mut self, graph: &mut Graph, log: LogShape) {
+        self.emit(graph, Effect::Log(log.into()), []);
+    }
+
+    fn checkpoint(&mut self, graph: &mut Graph) -> Reg {
+        let checkpoint = self.shared.state.checkpoint();
+        self.emit_one(graph, Effect::Checkpoint, U256::from(checkpoint), 64)
+    }
+
+    fn revert(&mut self, graph: &mut Graph, checkpoint: Reg) {
+        self.shared.state.revert(graph.value(checkpoint).to());
+        self.emit(graph, Effect::Revert { checkpoint }, []);
+    }
+
+    fn enter(&mut self, graph: &mut Graph, request: RequestShape, input: Template) {
+        self.emit(graph, Effect::Enter((request, input).into()), []);
+    }
+
+    fn exit(&mut self, graph: &mut Graph, (): (), ending: EndingShape) {
+        self.emit(graph, Effect::Exit(ending.into()), []);
+    }
+
+    fn run_code(
+        tracer: &mut Tracer<Self>,
+        message: &Message,
+        callee: &Callee,
+    ) -> Result<Ending, Unsupported> {
+        let returned = tracer.trace_callee(message, callee)?;
+        let callee = calls::Callee::Code {
+            hash: callee.code_hash,
+            depth: message.depth,
+            is_static: message.is_static,
+        };
+        Ok(tracer.invoke(callee, message, returned))
+    }
+
+    fn run_precompile(
+        tracer: &mut Tracer<Self>,
+        message: &Message,
+        address: Address,
+    ) -> Result<Ending, Unsupported> {
+        let (input, gas) = (tracer.concrete(&message.input)?, tracer.graph.value(message.gas).to());
+        let (spent, output) = calls::precompile(&address, &input, gas).ok_or(Unsupported::Native)?;
+        let returned = (CallOutcome::Success, output.into(), [U256::from(spent), U256::ZERO]);
+        Ok(tracer.invoke(calls::Callee::Precompile(address), message, returned))
+    }
+}
