@@ -4,8 +4,11 @@
 //! eighth of what it does in libsecp256k1. The lanes can only propose a key. libsecp256k1 takes every signature
 //! that they give none for, and all of them on other processors, so the result is always that of [`recover_key`].
 //!
+//! Whoever must catch a mistake of the lanes has their keys checked as a [`batch`], which shares no arithmetic with them.
+//!
 //! Everything here is public data, and nothing runs in constant time. It must never sign.
 
+pub mod batch;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 pub mod scalar;
@@ -21,6 +24,20 @@ pub type Signed = (Signature, B256);
 /// Who signed each transaction, whatever its `signer` says.
 pub fn recover_signers<'a>(transactions: impl IntoIterator<Item = &'a Transaction>) -> Vec<Option<Address>> {
     addresses(&recover_keys(&signatures(transactions)))
+}
+
+/// The same, without taking the lanes' word for any key. It costs three or four times as much.
+pub fn recover_signers_checked<'a>(
+    transactions: impl IntoIterator<Item = &'a Transaction>,
+) -> Vec<Option<Address>> {
+    let signed = signatures(transactions);
+    let mut keys = Vec::from_iter(propose_keys(&signed).into_iter().map(|key| key.map(scalar::to_bytes)));
+    let claim = |(&signed, key): (_, &Option<_>)| Some(batch::Claim { signed, key: (*key)? });
+    let proposals_hold = batch::all_hold(Vec::from_iter(signed.iter().zip(&keys).filter_map(claim)).iter());
+    for (key, (signature, hash)) in keys.iter_mut().zip(&signed) {
+        *key = key.filter(|_| proposals_hold).or_else(|| recover_key(signature, *hash));
+    }
+    addresses(&keys)
 }
 
 /// What [`recover_key`] gives for each. Batches of 32 are near the best speed.

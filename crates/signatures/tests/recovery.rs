@@ -8,7 +8,7 @@ use ark_ff::PrimeField;
 use ark_secp256k1::{Affine, Fq};
 use flotilla_protocol::{Chain, Transaction, recover_key};
 use flotilla_signatures::{
-    Signed, propose_keys, propose_nonce_points, recover_keys, recover_signers,
+    Signed, propose_keys, propose_nonce_points, recover_keys, recover_signers, recover_signers_checked,
     scalar::{ORDER, to_bytes, word},
 };
 use rayon::prelude::*;
@@ -101,4 +101,5 @@ fn every_type_of_transaction_has_its_signer() {
     let expected = Vec::from_iter(transactions.iter().map(alone));
     assert!(expected.contains(&None) && expected.iter().any(Option::is_some));
     assert_eq!(recover_signers(&transactions), expected);
+    assert_eq!(recover_signers_checked(&transactions), expected);
 }

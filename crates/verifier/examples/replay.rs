@@ -6,8 +6,8 @@
 mod fixture;
 
 use flotilla_load::{Workload, population::Uniswap};
-use flotilla_protocol::{Chain, Links, Shard};
-use flotilla_verifier::{Block, Export, Witnessed, replay_chain};
+use flotilla_protocol::{Chain, Links, Shard, codec};
+use flotilla_verifier::{Block, Export, Segment, Signers, Witnessed, check_claims, replay_chain, segments};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use std::{
@@ -57,8 +57,12 @@ fn verify(export: &Export, chains: &[Chain]) {
     let mut blocks: Vec<_> =
         chains.par_iter().map(|&chain| Block::decode(record, chain).expect("a block")).collect();
     lap("decode");
-    blocks.par_iter_mut().for_each(|block| assert!(block.check_signers(None).is_ok()));
+    let signers = Signers::new(64 << 20);
+    let check = |block: &mut Block| block.check_signers(Some(&signers)).expect("true signers");
+    let claims: Vec<_> = blocks.par_iter_mut().flat_map_iter(check).collect();
     lap("signers");
+    check_claims(&claims).expect("true claims");
+    lap("claims");
     blocks.par_iter().for_each(|block| drop(std::hint::black_box(Links::of(&block.parts))));
     lap("links");
     let open = |block: Block| {
@@ -76,6 +80,19 @@ fn verify(export: &Export, chains: &[Chain]) {
         assert_eq!(chain.roots.after, trusted.roots[&chain.block.chain].after);
     });
     lap("replay");
+
+    // What the owner of a block and its helpers would do in place of signers, claims and replay.
+    let [busiest] = &witnessed[..] else { return };
+    let cut = |places| Segment::cut(record, busiest, places).map(|segment| codec::encode(&segment));
+    let lent: Vec<_> =
+        segments(&busiest.block.parts, Duration::from_millis(500)).into_par_iter().filter_map(cut).collect();
+    lap("lending");
+    let replays = |bytes: &Vec<u8>| {
+        codec::decode(bytes).is_ok_and(|segment: Segment| segment.replays(&trusted.params, &signers))
+    };
+    assert!(lent.par_iter().all(replays));
+    lap("helping");
+    println!("{:.1} MB of segments", lent.iter().map(Vec::len).sum::<usize>() as f64 / 1e6);
 }
 
 fn cpu_time() -> Duration {

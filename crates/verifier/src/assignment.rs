@@ -1,7 +1,10 @@
 //! Which verifier takes which chain. Each works this out for itself, so there is no coordinator to fail.
 
-use flotilla_protocol::{BlockSummary, ChainSet, RecordHeader};
+use flotilla_protocol::{BlockSummary, Chain, ChainSet, RecordHeader, Totals};
 use std::{cmp::Reverse, time::Duration};
+
+/// The owner of a block keeps about a fifth of its work, so more would wait for that.
+const MOST_HELPERS: usize = 6;
 
 /// Splits a record's chains into one share for each verifier, given their cores: the costliest block first, each
 /// to the verifier that would then finish soonest.
@@ -22,7 +25,12 @@ fn shares(record: &RecordHeader, cores: &[u16]) -> Vec<ChainSet> {
 
 /// Roughly the microseconds that a block takes: signatures, execution, and proofs for the keys it lists.
 fn cost(BlockSummary { totals, bytes, .. }: &BlockSummary) -> u64 {
-    totals.home.saturating_mul(55).saturating_add(totals.gas_used / 1_500 + bytes / 20 + 100)
+    execution_cost(totals).saturating_add(bytes / 20 + 100)
+}
+
+/// The part of that which goes on signatures and execution.
+pub fn execution_cost(totals: &Totals) -> u64 {
+    totals.home.saturating_mul(25).saturating_add(totals.gas_used / 1_500)
 }
 
 /// The chains that the verifier at `place` should take in `round`. In round 0 the shares are disjoint. Each later
@@ -31,19 +39,51 @@ pub fn share(record: &RecordHeader, place: usize, cores: &[u16], round: usize) -
     shares(record, cores)[(place + round) % cores.len()]
 }
 
-/// About how long the longest share takes, once its witnesses are there.
-pub fn longest(record: &RecordHeader, cores: &[u16]) -> Duration {
-    let time = |(share, cores): (ChainSet, &u16)| {
-        let work = share.iter().map(|chain| cost(&record.blocks[chain.index()])).fold(0, u64::saturating_add);
-        Duration::from_micros(work / u64::from(*cores).max(1))
-    };
-    shares(record, cores).into_iter().zip(cores).map(time).max().unwrap_or_default()
+/// How many rounds have passed for a verifier that saw a record `age` ago, and took `own` over its own share.
+///
+/// A round is long enough that a healthy verifier is rarely overtaken. What slowed this one, such as late witnesses
+/// or a full machine, has probably slowed the rest, and doing their work again would only slow them more.
+pub fn round(record: &RecordHeader, cores: &[u16], slot: Duration, own: Duration, age: Duration) -> usize {
+    let least = (slot * 3 / 2).max(Duration::from_secs(2));
+    let expected = least + times(record, cores).into_iter().max().unwrap_or_default().min(2 * least);
+    age.div_duration_f32((2 * own).clamp(expected, 4 * expected)) as usize
+}
+
+/// Who may replay segments of a block for the verifier at `place`, the least busy first. There is nobody unless it
+/// would take over half a slot, since lending has a cost.
+pub fn helpers(
+    record: &RecordHeader,
+    chain: Chain,
+    place: usize,
+    cores: &[u16],
+    slot: Duration,
+) -> Vec<usize> {
+    let alone = time(record, ChainSet::only(chain), cores[place]);
+    if alone <= slot / 2 {
+        return Vec::new();
+    }
+    let times = times(record, cores);
+    let mut others =
+        Vec::from_iter((0..cores.len()).filter(|&other| other != place && times[other] < alone * 3 / 4));
+    others.sort_by_key(|&other| (times[other], Reverse(cores[other])));
+    others.truncate(MOST_HELPERS);
+    others
+}
+
+/// About how long each verifier's share takes, once its witnesses are there.
+fn times(record: &RecordHeader, cores: &[u16]) -> Vec<Duration> {
+    shares(record, cores).into_iter().zip(cores).map(|(share, cores)| time(record, share, *cores)).collect()
+}
+
+fn time(record: &RecordHeader, chains: ChainSet, cores: u16) -> Duration {
+    let work = chains.iter().map(|chain| cost(&record.blocks[chain.index()])).fold(0, u64::saturating_add);
+    Duration::from_micros(work / u64::from(cores).max(1))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use flotilla_protocol::{Chain, Params};
+    use flotilla_protocol::Params;
 
     fn skewed_record() -> RecordHeader {
         let mut record = RecordHeader::genesis(&Params::default());
@@ -84,5 +124,24 @@ mod tests {
     fn a_later_round_moves_a_share_to_another_verifier() {
         let record = skewed_record();
         assert!(share(&record, 0, &[8; 3], 0).intersection(share(&record, 0, &[8; 3], 1)).is_empty());
+    }
+
+    #[test]
+    fn a_verifier_that_was_slow_itself_waits_longer_for_others_but_not_for_ever() {
+        let (record, seconds) = (RecordHeader::genesis(&Params::default()), Duration::from_secs);
+        let first_handover =
+            |own| (0..).find(|&age| round(&record, &[8; 3], seconds(2), seconds(own), seconds(age)) > 0);
+        assert_eq!([0, 1, 4, 600].map(first_handover), [4, 4, 8, 13].map(Some));
+    }
+
+    #[test]
+    fn only_a_block_that_would_be_late_gets_help_and_only_from_those_with_time() {
+        let (record, hot) = (skewed_record(), Chain::new(7).unwrap());
+        let helpers =
+            |cores: &[u16], slot_ms| helpers(&record, hot, 0, cores, Duration::from_millis(slot_ms));
+        assert_eq!(helpers(&[1; 5], 500).len(), 4);
+        assert_eq!(helpers(&[1; 20], 500).len(), MOST_HELPERS);
+        assert!(!helpers(&[1; 20], 500).contains(&0));
+        assert!(helpers(&[1; 5], 2_500).is_empty() && helpers(&[1; 3], 500).is_empty());
     }
 }

@@ -1,6 +1,9 @@
 //! One chain's block, decoded and checked against its record's header.
 
-use crate::{Claim, Fault, Invalid, Signers};
+use crate::{
+    Claim, Fault, Invalid, Signers,
+    signers::{check_signers, decode_trusting},
+};
 use flotilla_protocol::{Chain, Entry, EntryKind, Part, Record, Totals, Transaction};
 use flotilla_trie::Accesses;
 use rayon::prelude::*;
@@ -10,8 +13,8 @@ pub struct Block {
     /// In strictly ascending order of frame.
     pub parts: Vec<Part>,
     pub accesses: Accesses,
-    /// Whether a replay may take each entry's word for its signer.
-    signers_checked: bool,
+    /// Whether a replay may take each entry's word for its signer and hash.
+    pub(crate) signers_checked: bool,
 }
 
 impl Block {
@@ -21,43 +24,26 @@ impl Block {
         Ok(Self { chain, accesses, parts, signers_checked: false })
     }
 
-    /// Checks who signed each transaction now, so that a replay need not. That is a third of the work, and needs
+    /// Checks who signed each transaction now, so that a replay need not. That is a quarter of the work, and needs
     /// no witness. With `known` signers, a replay proves nothing unless the returned claims hold too.
     pub fn check_signers(&mut self, known: Option<&Signers>) -> Result<Vec<Claim>, Invalid> {
-        let check_part = |part: &Part| {
-            let mut claims = Vec::new();
-            for Entry { kind, context, .. } in &part.entries {
-                let EntryKind::Home { raw, .. } = kind else { continue };
-                let signed = match known {
-                    Some(signers) => signers.decode(raw.clone(), context.signer, &mut claims),
-                    None => Transaction::recover(raw.clone()),
-                };
-                if signed.map_err(|refusal| Fault::Refused(context.hash, refusal))?.signer != context.signer {
-                    return Err(Fault::Diverged(context.hash, "another account signed it".into()));
-                }
-            }
-            Ok(claims)
-        };
-        // Collected in order, so that the fault is always the first.
-        let parts: Vec<_> = self.parts.par_iter().map(check_part).collect();
-        let claims =
-            parts.into_iter().collect::<Result<Vec<_>, _>>().map_err(|fault| fault.on(self.chain))?;
+        let claims = check_signers(&self.parts, known).map_err(|fault| fault.on(self.chain))?;
         self.signers_checked = true;
-        Ok(claims.into_iter().flatten().collect())
+        Ok(claims)
     }
+}
 
-    /// The transaction of one of this block's entries, if that is at home.
-    pub(crate) fn transaction(
-        &self,
-        Entry { kind, context, .. }: &Entry,
-    ) -> Result<Option<Transaction>, Fault> {
-        let EntryKind::Home { raw, .. } = kind else { return Ok(None) };
-        let decoded = match self.signers_checked {
-            true => Transaction::with_signer(raw.clone(), context.signer),
-            false => Transaction::recover(raw.clone()),
-        };
-        decoded.map(Some).map_err(|refusal| Fault::Refused(context.hash, refusal))
+/// An entry's transaction, if that is at home.
+pub(crate) fn transaction(
+    Entry { kind, context, .. }: &Entry,
+    signers_checked: bool,
+) -> Result<Option<Transaction>, Fault> {
+    let EntryKind::Home { raw, .. } = kind else { return Ok(None) };
+    match signers_checked {
+        true => decode_trusting((raw, context)),
+        false => Transaction::recover(raw.clone()).map_err(|refusal| Fault::Refused(context.hash, refusal)),
     }
+    .map(Some)
 }
 
 fn checked_parts(record: &Record, chain: Chain) -> Result<Vec<Part>, Fault> {

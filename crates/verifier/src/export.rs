@@ -1,8 +1,6 @@
 //! A record with all that is needed to verify it, with no network and no state.
 
-use crate::{
-    Block, Fault, FetchError, Invalid, Sources, Witnessed, fetch::compute, replay_chain, replay_record,
-};
+use crate::{Block, Fault, FetchError, Invalid, Sources, Witnessed, replay_chain, replay_record};
 use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_log::LogError;
@@ -94,8 +92,10 @@ impl Export {
             let (offers, record) =
                 (sources.offers(slot, header.hash(), chain, |_| false).await?, record.clone());
             // The record is verified, so a block that does not decode is not the one that was.
-            let block =
-                compute(move || Block::decode(&record, chain)).await.map_err(|_| LogError::Corrupt)?;
+            let block = sources
+                .compute(move || Block::decode(&record, chain))
+                .await
+                .map_err(|_| LogError::Corrupt)?;
             Ok::<_, FetchError>((chain, sources.witnessed(block, offers, previous).await?.1))
         }))
         .await?;

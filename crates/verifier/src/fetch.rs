@@ -11,7 +11,7 @@ use flotilla_protocol::{
 };
 use flotilla_view::Shards;
 use futures::future::try_join_all;
-use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use std::{sync::Arc, time::Duration};
 
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -22,6 +22,7 @@ pub struct Sources {
     pub log: LogClient,
     shards: Shards,
     pub cluster: Arc<Cluster>,
+    threads: Arc<ThreadPool>,
 }
 
 /// Says nothing about the record, and is worth another try.
@@ -63,7 +64,31 @@ pub(crate) struct Offer {
 
 impl Sources {
     pub fn new(net: &Network, cluster: Arc<Cluster>) -> Self {
-        Self { log: LogClient::new(net, cluster.clone()), shards: Shards::new(net, &cluster), cluster }
+        // An operator, who is no node, gets one for each core.
+        let count = cluster.node(net.name()).map_or(0, |spec| spec.threads);
+        let threads = ThreadPoolBuilder::new().num_threads(count).thread_name(|_| "verify".into());
+        let threads = threads.build().expect("threads can be started").into();
+        Self {
+            log: LogClient::new(net, cluster.clone()),
+            shards: Shards::new(net, &cluster),
+            cluster,
+            threads,
+        }
+    }
+
+    /// Runs `work` on the thread pool, in turn with other such work.
+    pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (done, result) = tokio::sync::oneshot::channel();
+        self.threads.spawn_fifo(move || {
+            if !done.is_closed() {
+                _ = done.send(work());
+            }
+        });
+        result.await.expect("a panic in the pool aborts the process")
+    }
+
+    pub(crate) fn threads(&self) -> usize {
+        self.threads.current_num_threads()
     }
 
     /// Asks for a block's witnesses, which chain nodes take a while to make. They are not checked yet.
@@ -111,7 +136,7 @@ impl Sources {
                 offers.iter().map(|offer| (offer.request.shard, offer.witness.clone())).collect();
             let previous = previous.clone();
             let faulty;
-            (block, faulty) = match compute(move || open(block, &given, previous.as_ref())).await {
+            (block, faulty) = match self.compute(move || open(block, &given, previous.as_ref())).await {
                 Ok(witnessed) => {
                     return Ok((witnessed, offers.into_iter().map(|offer| offer.witness).collect()));
                 }
@@ -148,15 +173,4 @@ fn open(
         return Err((block, faulty));
     }
     Ok(Witnessed::new(block, transitions.into_iter().flatten().collect()))
-}
-
-/// Runs `work` on the thread pool, in turn with other such work.
-pub(crate) async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let (done, result) = tokio::sync::oneshot::channel();
-    rayon::spawn_fifo(move || {
-        if !done.is_closed() {
-            _ = done.send(work());
-        }
-    });
-    result.await.expect("a panic in the pool aborts the process")
 }

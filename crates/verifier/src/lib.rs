@@ -6,7 +6,7 @@
 //! the combined machine. Both use plain serial execution and recover every signature. None of this does I/O.
 //!
 //! [`run`] is the verifier node, and [`Export`] is a record that can be verified offline. The node checks
-//! the signatures of senders that it has met before in batches.
+//! signatures in batches, and lends [`Segment`]s of a large block to other verifiers.
 
 mod assignment;
 mod block;
@@ -18,8 +18,11 @@ mod node;
 mod record_replay;
 mod report;
 mod room;
+mod segment;
 mod signers;
+mod spread;
 mod task;
+mod versions;
 mod witnessed;
 
 pub use block::Block;
@@ -31,5 +34,6 @@ pub use node::{Error, run};
 pub use record_replay::replay_record;
 pub use report::{GetReport, Obstacle, Report};
 pub use room::footprint;
+pub use segment::{Segment, segments};
 pub use signers::{Claim, Signers, check_claims};
 pub use witnessed::Witnessed;

@@ -1,15 +1,15 @@
 //! The verifier node: asks the log what is unverified, takes its share, and posts what it finds.
 
 use crate::{
-    FetchError, GetReport, Report, Signers, Sources, assignment,
+    FetchError, GetReport, Report, Segment, Signers, Sources, assignment,
     fetch::RETRY_DELAY,
     report::Obstacles,
     room::Room,
-    task::{Shared, Task, judge},
+    task::{Helpers, Shared, Task, judge},
 };
 use flotilla_log::{Unverified, Work};
-use flotilla_net::{Node, Router, ServeError};
-use flotilla_protocol::{ChainSet, RecordHash, UnknownRules};
+use flotilla_net::{Node, Peer, Router, ServeError};
+use flotilla_protocol::{ChainSet, RecordHash, UnknownRules, cluster::Role};
 use std::{
     collections::HashMap,
     sync::Arc,
@@ -30,16 +30,31 @@ pub enum Error {
 
 pub async fn run(node: Node) -> Result<(), Error> {
     let (reporter, report) = watch::channel(None);
-    let router = Router::new().route_operator(move |GetReport| std::future::ready(report.borrow().clone()));
+    let sources = Sources::new(&node.net, node.cluster.clone());
+    let signers = Arc::new(Signers::new((node.spec.cache_mib as usize) << 19));
+    let shared = Arc::new(Shared { sources, signers, room: Room::new() });
+    let helping = shared.clone();
+    let router = Router::new()
+        .route_operator(move |GetReport| std::future::ready(report.borrow().clone()))
+        .route_role(Role::Verifier, move |_, segment| help(helping.clone(), segment));
     tokio::select! {
         stopped = node.serve(router) => Ok(stopped?),
-        unknown = take_work(&node, reporter) => Err(unknown.into()),
+        unknown = take_work(&node, shared, reporter) => Err(unknown.into()),
     }
+}
+
+async fn help(shared: Arc<Shared>, segment: Segment) -> bool {
+    let (cluster, signers) = (shared.sources.cluster.clone(), shared.signers.clone());
+    let replays = shared.sources.compute(move || segment.replays(&cluster.params, &signers)).await;
+    metrics::counter!("flotilla_verifier_helped_segments_total").increment(replays.into());
+    replays
 }
 
 /// What this verifier has under way for one record. Dropping it abandons that.
 struct Job {
     first_seen: Instant,
+    /// How long this verifier took to finish its first task on it.
+    own_time: Option<Duration>,
     /// Chains that are being verified, or were.
     taken: ChainSet,
     replaying_whole: bool,
@@ -48,11 +63,14 @@ struct Job {
 }
 
 /// Ends only at a record whose rules this release lacks, since it would call that invalid.
-async fn take_work(node: &Node, reporter: watch::Sender<Option<Report>>) -> UnknownRules {
-    let sources = Sources::new(&node.net, node.cluster.clone());
-    let signers = Arc::new(Signers::new((node.spec.cache_mib as usize) << 19));
-    let shared = Arc::new(Shared { sources, signers, room: Room::new() });
-    let least_round = Duration::from_millis(node.cluster.params.slot_ms * 3 / 2).max(Duration::from_secs(2));
+async fn take_work(
+    node: &Node,
+    shared: Arc<Shared>,
+    reporter: watch::Sender<Option<Report>>,
+) -> UnknownRules {
+    let slot = Duration::from_millis(node.cluster.params.slot_ms);
+    let verifiers = node.cluster.with_role(Role::Verifier).filter(|spec| spec.name != node.spec.name);
+    let peers: HashMap<&str, Peer> = verifiers.map(|spec| (&*spec.name, node.net.peer(spec))).collect();
     let mut jobs = HashMap::<RecordHash, Job>::new();
     let mut last: Option<Work> = None;
     loop {
@@ -81,16 +99,24 @@ async fn take_work(node: &Node, reporter: watch::Sender<Option<Report>>) -> Unkn
                 let judged = job.replaying_whole || record.judged_by.contains(&node.spec.name);
                 (can_judge && !judged).then_some(Task::Whole)
             } else {
-                // Stuck shares move on every round. It is long enough that a healthy verifier is rarely overtaken.
-                let round = least_round + assignment::longest(&record.header, &cores).min(2 * least_round);
-                let rounds = if idle { job.first_seen.elapsed().div_duration_f32(round) as usize } else { 0 };
+                // Stuck shares move on every round.
+                let age = job.first_seen.elapsed();
+                let round = |own| assignment::round(&record.header, &cores, slot, own, age);
+                let rounds = if idle { round(job.own_time.unwrap_or_default()) } else { 0 };
                 let share = |place, round| assignment::share(&record.header, place, &cores, round);
                 let mine = place.map(|place| share(place, 0).union(share(place, rounds))).unwrap_or_default();
                 let chains = mine.intersection(record.missing).difference(job.taken);
                 (!chains.is_empty()).then_some(Task::Chains(chains))
             };
             if let Some(task) = task {
-                job.start(task, shared.clone(), record.clone());
+                let peer =
+                    |other: usize| Some((peers.get(&*work.verifiers[other].0)?.clone(), cores[other].into()));
+                let helpers = record.missing.iter().filter_map(|chain| {
+                    let others = assignment::helpers(&record.header, chain, place?, &cores, slot);
+                    Some((chain, Vec::from_iter(others.into_iter().filter_map(peer))))
+                        .filter(|(_, peers)| !peers.is_empty())
+                });
+                job.start(task, helpers.collect(), shared.clone(), record.clone());
             }
         }
         reporter.send_replace(records.first().map(|oldest| jobs[&oldest.hash].report(oldest)));
@@ -102,6 +128,7 @@ impl Job {
     fn new() -> Self {
         Self {
             first_seen: Instant::now(),
+            own_time: None,
             taken: ChainSet::EMPTY,
             replaying_whole: false,
             obstacles: Obstacles::default(),
@@ -109,14 +136,14 @@ impl Job {
         }
     }
 
-    fn start(&mut self, task: Task, shared: Arc<Shared>, record: Unverified) {
+    fn start(&mut self, task: Task, helpers: Helpers, shared: Arc<Shared>, record: Unverified) {
         match task {
             Task::Chains(chains) => self.taken = self.taken.union(chains),
             Task::Whole => self.replaying_whole = true,
         }
         let obstacles = self.obstacles.clone();
         self.tasks.spawn(async move {
-            let outcome = judge(&shared, &record, task, &obstacles).await;
+            let outcome = judge(&shared, &record, task, &helpers, &obstacles).await;
             if let Err(error) = &outcome {
                 obstacles.note(error);
                 tracing::warn!(slot = record.header.slot(), ?task, %error, "cannot verify yet");
@@ -140,7 +167,7 @@ impl Job {
     fn release_failed(&mut self) {
         while let Some(finished) = self.tasks.try_join_next() {
             match finished.expect("a verifier that panics must stop") {
-                (_, Ok(())) => {}
+                (_, Ok(())) => _ = self.own_time.get_or_insert(self.first_seen.elapsed()),
                 (Task::Chains(chains), Err(_)) => self.taken = self.taken.difference(chains),
                 (Task::Whole, Err(_)) => self.replaying_whole = false,
             }

@@ -1,6 +1,10 @@
 //! Replaying a whole record in the combined machine, which takes nothing from the journal.
 
-use crate::{Fault, Invalid, Witnessed, chain_replay::MACHINE, witnessed::FrameStart};
+use crate::{
+    Fault, Invalid, Witnessed,
+    block::transaction,
+    chain_replay::{FrameStart, MACHINE},
+};
 use flotilla_machine::{Env, Machine, Overlay};
 use flotilla_protocol::{Chain, Entry, EntryKind, Included, Params, Part, RecordHeader};
 use rayon::prelude::*;
@@ -13,9 +17,13 @@ pub fn replay_record(params: &Params, header: &RecordHeader, chains: &[Witnessed
     for part in chains.iter().flat_map(|witnessed| &witnessed.block.parts) {
         frames.entry(part.frame).or_default().push(part);
     }
+    let signers_checked = chains.iter().all(|witnessed| witnessed.block.signers_checked);
+    let chains = &Vec::from_iter(chains.iter().map(Witnessed::frames));
     let replay = |(&frame, parts): (_, &Vec<_>)| {
         MACHINE
-            .with_borrow_mut(|machine| replay_frame(machine, &env, &FrameStart { chains, frame }, parts))
+            .with_borrow_mut(|machine| {
+                replay_frame(machine, &env, &FrameStart { chains, frame }, parts, signers_checked)
+            })
             .err()
     };
     frames.par_iter().find_map_first(replay).map_or(Ok(()), Err)
@@ -26,6 +34,7 @@ fn replay_frame(
     env: &Env,
     start: &FrameStart,
     parts: &[&Part],
+    signers_checked: bool,
 ) -> Result<(), Invalid> {
     let mut unmatched: BTreeMap<Chain, slice::Iter<Entry>> =
         parts.iter().map(|part| (part.chain, part.entries.iter())).collect();
@@ -36,9 +45,9 @@ fn replay_frame(
     for entry in order {
         let (home, hash) = (entry.context.home, entry.context.hash);
         let EntryKind::Home { revisions, .. } = entry.kind else { continue };
-        // A block has only its own chain's home entries.
-        let block = &start.chains[home.index()].block;
-        let Some(transaction) = block.transaction(entry).map_err(|fault| fault.on(home))? else { continue };
+        let Some(transaction) = transaction(entry, signers_checked).map_err(|fault| fault.on(home))? else {
+            continue;
+        };
         let outcome = machine
             .execute(env, &state, &transaction)
             .map_err(|error| Fault::Diverged(hash, error.to_string()).on(home))?;
@@ -57,9 +66,8 @@ fn replay_frame(
     }
 
     let mut changes = state.into_changes();
-    start.chains.iter().try_for_each(|witnessed| {
-        let chain = witnessed.block.chain;
-        let writes = changes.remove(&chain).unwrap_or_default().writes;
-        witnessed.check_writes(start.frame, &writes).map_err(|fault| fault.on(chain))
+    start.chains.iter().try_for_each(|frames| {
+        let writes = changes.remove(&frames.chain).unwrap_or_default().writes;
+        frames.check_writes(start.frame, &writes).map_err(|fault| fault.on(frames.chain))
     })
 }

@@ -3,20 +3,36 @@
 //! No step has a time limit but single requests, so a slow replay ends in the same finding as a quick one.
 
 use crate::{
-    Block, Claim, FetchError, Invalid, Signers, Sources, Witnessed, check_claims,
-    fetch::compute,
-    replay_chain, replay_record,
+    Block, Claim, FetchError, Invalid, Segment, Signers, Sources, Witnessed, check_claims, replay_chain,
+    replay_record,
     report::Obstacles,
     room::{Room, footprint},
+    segment::{self, segments},
     signers::MOST_IN_BATCH,
+    spread::spread,
 };
 use flotilla_log::Unverified;
+use flotilla_machine::Env;
+use flotilla_net::Peer;
 use flotilla_protocol::{Chain, ChainSet, Links, Record, Verdict};
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
-use std::{cmp::Reverse, sync::Arc, time::Instant};
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// How many blocks of one record are fetched or replayed at once.
 const BLOCKS_AT_ONCE: usize = 16;
+/// A segment is this fraction of a slot on one core: enough for a batch of signatures, and little to wait for.
+const SEGMENTS_IN_SLOT: u32 = 5;
+/// A helper has two slots for a segment, and at least this.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+
+/// For each block that is too large for one verifier: others that have time for it, with their threads.
+pub(crate) type Helpers = BTreeMap<Chain, Vec<(Peer, usize)>>;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Task {
@@ -38,6 +54,7 @@ pub(crate) async fn judge(
     Shared { sources, signers, room }: &Shared,
     unverified: &Unverified,
     task: Task,
+    helpers: &Helpers,
     obstacles: &Obstacles,
 ) -> Result<(), FetchError> {
     let (started, slot) = (Instant::now(), unverified.header.slot());
@@ -47,7 +64,7 @@ pub(crate) async fn judge(
     };
     let record = sources.log.read_record(slot, unverified.hash, chains).await?.into();
     obstacles.clear(None);
-    let case = Case { sources, room, unverified, record, obstacles };
+    let case = Case { sources, room, unverified, record, helpers, obstacles };
     let finding = match task {
         Task::Chains(chains) => case.verify_chains(chains, signers).await?,
         Task::Whole => case.verify_whole(chains).await?,
@@ -70,6 +87,7 @@ struct Case<'a> {
     room: &'a Room,
     unverified: &'a Unverified,
     record: Arc<Record>,
+    helpers: &'a Helpers,
     obstacles: &'a Obstacles,
 }
 
@@ -95,7 +113,7 @@ impl Case<'_> {
                 Err(error) => failure = Some(error),
             }
         }
-        if let Err(invalid) = compute(move || check_claims(&claims)).await {
+        if let Err(invalid) = self.sources.compute(move || check_claims(&claims)).await {
             return Ok(Err(invalid));
         }
         if !verdicts.is_empty() {
@@ -115,13 +133,55 @@ impl Case<'_> {
             Err(invalid) => return Ok(Err(invalid)),
         };
         let room = self.room.take(footprint(&block)).await;
-        let prepared = self.prepare(block, Some(signers)).await?;
+        if let Some(helpers) = self.helpers.get(&chain) {
+            return Ok(match self.prepare(block, |_| Ok(Vec::new())).await? {
+                Ok((witnessed, pending)) => {
+                    self.verify_segments(witnessed, signers, helpers).await.map(|()| pending)
+                }
+                Err(invalid) => Err(invalid),
+            });
+        }
+        let prepared = self.prepare(block, move |block| block.check_signers(Some(&signers))).await?;
         let replay = move || {
             let _room = room;
             let (witnessed, pending) = prepared?;
             replay_chain(&params, &header, &witnessed).map(|()| pending)
         };
-        Ok(compute(replay).await)
+        Ok(self.sources.compute(replay).await)
+    }
+
+    /// Checks the signatures and replays the block, with help.
+    async fn verify_segments(
+        &self,
+        witnessed: Witnessed,
+        signers: Arc<Signers>,
+        helpers: &[(Peer, usize)],
+    ) -> Finding<()> {
+        let (witnessed, params) = (Arc::new(witnessed), &self.sources.cluster.params);
+        let verify = |places| {
+            let (witnessed, signers, env) =
+                (witnessed.clone(), signers.clone(), Env::new(params, &self.record.header.env));
+            self.sources.compute(move || segment::verify(witnessed.frames(), places, &env, &signers))
+        };
+        let slot = Duration::from_millis(params.slot_ms);
+        let patience = (2 * slot).max(LEAST_PATIENCE);
+        let lend = |helper: &Peer, places: Range<usize>| {
+            let (helper, record, witnessed) = (helper.clone(), self.record.clone(), witnessed.clone());
+            async move {
+                let cut = self.sources.compute(move || Segment::cut(&record, &witnessed, places));
+                let Some(segment) = cut.await else { return false };
+                let answer = helper.call(&segment, patience).await;
+                if answer != Ok(true) {
+                    tracing::warn!(helper = helper.name(), ?answer, "a segment comes back unverified");
+                }
+                answer == Ok(true)
+            }
+        };
+        // One segment keeps about three threads busy, and another covers the time between two.
+        let at_once = |threads: usize| threads / 3 + 2;
+        let helpers = helpers.iter().flat_map(|(peer, threads)| vec![peer.clone(); at_once(*threads)]);
+        let segments = segments(&witnessed.block.parts, slot / SEGMENTS_IN_SLOT);
+        spread(segments, (at_once(self.sources.threads()), verify), (helpers.collect(), lend)).await
     }
 
     /// Recovers every signature, and so leaves no claims.
@@ -131,7 +191,7 @@ impl Case<'_> {
         let _room = self.room.take(usize::MAX).await;
         let preparing = stream::iter(chains.iter()).map(|chain| async move {
             match self.decode(chain).await {
-                Ok(block) => self.prepare(block, None).await,
+                Ok(block) => self.prepare(block, |block| block.check_signers(None)).await,
                 Err(invalid) => Ok(Err(invalid)),
             }
         });
@@ -141,7 +201,7 @@ impl Case<'_> {
             replay_record(&params, &header, &chains)?;
             Ok(pending.into_iter().map(|pending| pending.verdict).collect())
         };
-        Ok(match compute(replay).await {
+        Ok(match self.sources.compute(replay).await {
             Ok(verdicts) => Ok(self.sources.log.post_verdicts(verdicts).await?),
             Err(invalid) => Err(invalid),
         })
@@ -149,7 +209,7 @@ impl Case<'_> {
 
     async fn decode(&self, chain: Chain) -> Finding<Block> {
         let record = self.record.clone();
-        compute(move || Block::decode(&record, chain)).await
+        self.sources.compute(move || Block::decode(&record, chain)).await
     }
 
     /// Gets a block ready to replay. All that needs no witness is done
@@ -157,11 +217,11 @@ impl Case<'_> {
     async fn prepare(
         &self,
         mut block: Block,
-        known: Option<Arc<Signers>>,
+        check_signers: impl FnOnce(&mut Block) -> Finding<Vec<Claim>> + Send + 'static,
     ) -> Result<Finding<(Witnessed, Pending)>, FetchError> {
         let (slot, hash, chain) = (self.record.header.slot(), self.unverified.hash, block.chain);
-        let read = compute(move || {
-            let mut claims = block.check_signers(known.as_deref())?;
+        let read = self.sources.compute(move || {
+            let mut claims = check_signers(&mut block)?;
             // Fewer are cheaper to check together with other chains'.
             if claims.len() >= MOST_IN_BATCH {
                 check_claims(&std::mem::take(&mut claims))?;

@@ -4,6 +4,7 @@ use super::claims::Claim;
 use crate::{digest, pending::Sender};
 use alloy_primitives::{Bytes, TxHash, keccak256};
 use flotilla_protocol::{Chain, Frame, SignedEntry, SignedPart, Transaction};
+use flotilla_signatures::recover_signers_checked;
 use flotilla_view::ChainKey;
 use std::{ops::Range, sync::Arc};
 
@@ -92,23 +93,26 @@ impl Chunk {
             homes.extend(transactions.into_iter().map(|entry| (chain, entry)));
         }
         homes.sort_unstable_by_key(|(home, entry)| (entry.rank, *home));
-        let item = |place: usize| {
-            let Some((home, SignedEntry { signer, raw, revisions, .. })) = homes.get(place) else {
-                return Item::default();
+        let homes = homes.get(places.start..places.end.min(homes.len())).unwrap_or_default();
+        let decode =
+            |(_, entry): &(_, SignedEntry)| Transaction::with_signer(entry.raw.clone(), entry.signer).ok();
+        let mut transactions = Vec::from_iter(homes.iter().map(decode));
+        if recover_signers {
+            correct_signers(&mut transactions);
+        }
+        let item =
+            |((home, SignedEntry { raw, revisions, .. }), transaction): (&(_, _), Option<Transaction>)| {
+                let hash =
+                    transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
+                Item {
+                    transaction: transaction.map(Arc::new),
+                    revoked: Some((*home, hash)),
+                    revisions: revisions.saturating_add(1),
+                    listed: Vec::new(),
+                }
             };
-            let transaction = match recover_signers {
-                true => Transaction::recover(raw.clone()),
-                false => Transaction::with_signer(raw.clone(), *signer),
-            };
-            let hash = transaction.as_ref().map_or_else(|_| keccak256(raw), |transaction| transaction.hash);
-            Item {
-                transaction: transaction.ok().map(Arc::new),
-                revoked: Some((*home, hash)),
-                revisions: revisions.saturating_add(1),
-                listed: Vec::new(),
-            }
-        };
-        chunk.items = places.clone().map(item).collect();
+        chunk.items = homes.iter().zip(transactions).map(item).collect();
+        chunk.items.resize_with(places.len(), Item::default);
         if places.contains(&0) {
             chunk.items[0].listed = listed;
         }
@@ -131,5 +135,14 @@ impl Chunk {
     /// Has a transaction dropped without being executed.
     pub(super) fn strike(&mut self, hash: &TxHash) {
         self.items.iter_mut().for_each(|item| _ = item.transaction.take_if(|it| it.hash == *hash));
+    }
+}
+
+/// Recovers each signer, and takes out the transactions that have none. A gateway's mistake may be why the record was
+/// rejected, so its way of recovering is not enough here.
+fn correct_signers(transactions: &mut [Option<Transaction>]) {
+    let signers = recover_signers_checked(transactions.iter().flatten());
+    for (place, signer) in transactions.iter_mut().filter(|place| place.is_some()).zip(signers) {
+        *place = place.take().zip(signer).map(|(transaction, signer)| Transaction { signer, ..transaction });
     }
 }

@@ -8,6 +8,7 @@ mod harness;
 mod load;
 mod recovery;
 mod restore;
+mod segments;
 mod signers;
 mod stalls;
 mod upgrade;

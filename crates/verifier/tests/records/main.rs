@@ -5,10 +5,16 @@ mod mutation;
 
 use fixture::Fixture;
 use flotilla_load::Workload;
-use flotilla_protocol::{Chain, Record, codec};
-use flotilla_verifier::{Block, Export, ExportError, Fault, Invalid, Signers, check_claims};
+use flotilla_protocol::{Chain, Record, Shard, codec};
+use flotilla_verifier::{
+    Block, Export, ExportError, Fault, Invalid, Segment, Signers, Witnessed, check_claims, replay_chain,
+    segments,
+};
 use proptest::{prelude::*, sample::Index};
-use std::sync::{Arc, LazyLock};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 const WORKLOAD: &str = "
     name = 'mixed'
@@ -83,6 +89,42 @@ fn every_lie_of_a_builder_is_rejected_both_ways() {
         }
         assert!(tried > 0, "the fixture has no place for {name}");
     }
+}
+
+/// A segment is another machine's word, so it must say yes to no more than the block's owner would.
+#[test]
+fn segments_all_replay_just_when_their_block_does() {
+    let (signers, mut outcomes) = (Signers::new(1 << 20), [0; 2]);
+    let mut compare = |export: &Export, chain| {
+        let Ok(block) = Block::decode(&export.record, chain) else { return };
+        let witnesses = &export.witnesses[&chain];
+        let open = |(shard, witness): (_, &bytes::Bytes)| {
+            flotilla_trie::verify(shard, witness, &block.accesses).unwrap()
+        };
+        let shards = Shard::all(chain, witnesses.len().ilog2() as u8).zip(witnesses).map(open).collect();
+        let witnessed = Witnessed::new(block, shards);
+        let whole = replay_chain(&FIXTURE.params, &export.record.header, &witnessed).is_ok();
+        for work in [Duration::ZERO, Duration::from_millis(1)] {
+            let runs = segments(&witnessed.block.parts, work);
+            assert!(runs.iter().cloned().flatten().eq(0..witnessed.block.parts.len()));
+            let replays = |places| {
+                Segment::cut(&export.record, &witnessed, places).unwrap().replays(&FIXTURE.params, &signers)
+            };
+            let lent = runs.into_iter().all(replays);
+            // A key that only another frame lists is missing from a segment. Its owner then decides.
+            assert!(lent == whole || (whole && export.record != TRUE.record), "chain {chain}");
+            outcomes[usize::from(lent)] += 1;
+        }
+    };
+    FIXTURE.params.all_chains().iter().for_each(|chain| compare(&TRUE, chain));
+    for ((_, mutate), pick) in mutation::MUTATIONS.iter().flat_map(|lie| [(lie, 0), (lie, 37), (lie, 74)]) {
+        let mut parts = FIXTURE.parts.clone();
+        if mutate(&mut parts, pick) {
+            let export = FIXTURE.publish(&parts);
+            FIXTURE.params.all_chains().iter().for_each(|chain| compare(&export, chain));
+        }
+    }
+    assert!(outcomes.iter().all(|count| *count > 20), "{outcomes:?}");
 }
 
 #[test]

@@ -1,0 +1,80 @@
+//! A run of a block's parts that can be replayed by itself, on another machine.
+//!
+//! The verifier that owns the block has checked the parts against the header, and the starting state against the
+//! witnesses. What is left is most of the work: signatures and execution.
+
+use crate::{
+    Fault, Invalid, Signers, Witnessed, assignment, chain_replay::Frames, check_claims,
+    signers::check_signers, versions::Versions,
+};
+use alloy_primitives::map::HashSet;
+use flotilla_machine::Env;
+use flotilla_protocol::{Chain, EncodedPart, Key, Params, Part, Record, SlotEnv, Value, request};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use std::{ops::Range, time::Duration};
+
+/// A segment that needs more keys or code than these is not sent, so a helper's memory is bounded.
+const MOST_KEYS: usize = 1 << 18;
+const MOST_CODE_BYTES: usize = 16 << 20;
+
+/// Asks another verifier whether these parts replay. Only a yes counts: after anything else, the owner replays them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Segment {
+    env: SlotEnv,
+    chain: Chain,
+    parts: Vec<EncodedPart>,
+    /// Every key that the parts list, with its value before the first.
+    start: Vec<(Key, Value)>,
+}
+request!(Segment, "verifier.segment", bool);
+
+/// Cuts a block into consecutive runs of parts. Each but the last takes one core about `work` or more.
+pub fn segments(parts: &[Part], work: Duration) -> Vec<Range<usize>> {
+    let (mut runs, mut start, mut held) = (Vec::new(), 0, 0);
+    for (end, part) in (1..).zip(parts) {
+        held += u128::from(assignment::execution_cost(&part.totals()));
+        if held >= work.as_micros() || end == parts.len() {
+            runs.push(start..end);
+            (start, held) = (end, 0);
+        }
+    }
+    runs
+}
+
+impl Segment {
+    /// `None` if it is too large to send.
+    pub fn cut(record: &Record, witnessed: &Witnessed, places: Range<usize>) -> Option<Self> {
+        let frames = witnessed.frames();
+        let parts = &frames.parts[places.clone()];
+        let (first_frame, listed) =
+            (parts.first()?.frame, || parts.iter().flat_map(|part| part.changes.keys()));
+        let keys: HashSet<_> = (listed().count() <= MOST_KEYS).then(|| listed().collect())?;
+        let value = |key: &Key| Some((*key, frames.before_frame(first_frame, key)?.clone()));
+        let start: Vec<_> = keys.into_iter().map(value).collect::<Option<_>>()?;
+        let code = start.iter().map(|(_, value)| if let Value::Code(code) = value { code.len() } else { 0 });
+        let (env, parts) = (record.header.env.clone(), record.blocks.get(&frames.chain)?[places].to_vec());
+        (code.sum::<usize>() <= MOST_CODE_BYTES).then_some(Self { env, chain: frames.chain, parts, start })
+    }
+
+    pub fn replays(self, params: &Params, signers: &Signers) -> bool {
+        let decoded: Result<Vec<_>, _> = self.parts.par_iter().map(EncodedPart::decode).collect();
+        let (Ok(parts), Ok(())) = (decoded, self.env.rules.check()) else { return false };
+        let versions = Versions::new(&parts, self.start.len(), self.start.into_iter());
+        let frames = Frames { chain: self.chain, parts: &parts, versions: &versions };
+        verify(frames, 0..parts.len(), &Env::new(params, &self.env), signers).is_ok()
+    }
+}
+
+/// Checks the signatures of some parts, and replays them.
+pub(crate) fn verify(
+    frames: Frames,
+    places: Range<usize>,
+    env: &Env,
+    signers: &Signers,
+) -> Result<(), Invalid> {
+    let claims = check_signers(&frames.parts[places.clone()], Some(signers));
+    let claims = claims.map_err(|fault: Fault| fault.on(frames.chain))?;
+    let (signed, replayed) = rayon::join(|| check_claims(&claims), || frames.replay(env, places, true));
+    signed.and(replayed)
+}
