@@ -58,6 +58,8 @@ pub struct Session {
     unsettled: Unsettled,
     seeker: Seeker,
     records_reorgs: bool,
+    /// The connected gateways that refused the subscription to reorgs, as one does while it cannot reach the log.
+    unsubscribed: Vec<GatewayId>,
 }
 
 impl Session {
@@ -72,6 +74,7 @@ impl Session {
             unsettled: Unsettled::default(),
             seeker: Seeker::default(),
             records_reorgs,
+            unsubscribed: Vec::new(),
         }
     }
 
@@ -130,17 +133,23 @@ impl Session {
                 self.leave(now, gateway, "the gateway went silent");
             }
         }
+        std::mem::take(&mut self.unsubscribed).into_iter().for_each(|gateway| self.subscribe(gateway));
         self.settle(now, 0);
+    }
+
+    fn subscribe(&self, gateway: GatewayId) {
+        self.gateways.ask(gateway, SUBSCRIBE, "eth_subscribe", format_args!(r#""flotilla_reorgs""#));
     }
 
     pub fn handle(&mut self, now: Micros, gateway: GatewayId, event: LinkEvent) {
         match event {
             LinkEvent::Up(requests) => {
                 self.gateways.set_link(gateway, Some(requests));
-                self.gateways.ask(gateway, SUBSCRIBE, "eth_subscribe", format_args!(r#""flotilla_reorgs""#));
+                self.subscribe(gateway);
             }
             LinkEvent::Down => {
                 self.gateways.set_link(gateway, None);
+                self.unsubscribed.retain(|other| *other != gateway);
                 self.leave(now, gateway, "the connection was lost");
             }
             LinkEvent::Reply(at, text) => match serde_json::from_str::<Receipted>(&text) {
@@ -177,6 +186,7 @@ impl Session {
                 id,
                 ReplyError { code: 0, message: "not a receipt".into(), data: Value::Null },
             ),
+            (OWN, Some(_)) if request == SUBSCRIBE => self.unsubscribed.push(gateway),
             (OWN, _) => {}
             (kind, _) => self.sought(at, gateway, id, kind, reply.result),
         }

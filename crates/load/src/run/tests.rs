@@ -271,3 +271,17 @@ fn only_a_window_of_revoked_transactions_is_asked_after_and_oldest_first() {
     assert_eq!(poll(&mut seeker, 1), [SEEK_WINDOW as u64], "a miss keeps its place");
     assert_eq!(poll(&mut seeker, SECOND), [1]);
 }
+
+#[test]
+fn a_refused_subscription_to_reorgs_is_asked_for_again() {
+    let mut script = Script::new();
+    let [taken, refused] = &script.requests("eth_subscribe")[..] else { panic!("one for each gateway") };
+    script.answer(taken, json!("0x1"));
+    script.fail(refused, -32002, "this gateway cannot reach the log");
+    script.session.tend(script.now);
+    let again = script.only("eth_subscribe");
+    assert_eq!(again.gateway, refused.gateway);
+    script.answer(&again, json!("0x2"));
+    script.session.tend(script.now);
+    assert!(script.requests("eth_subscribe").is_empty());
+}
