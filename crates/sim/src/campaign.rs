@@ -73,6 +73,7 @@ pub fn main() -> Result<()> {
         |summary: &Summary| !summary.failures.is_empty() || (strict && !summary.misses.is_empty());
     let failed: Vec<_> =
         runs.iter().filter(|(_, summary)| has_failed(summary)).map(|(seed, _)| seed).collect();
+    ensure!(!runs.is_empty(), "no seed was run");
     ensure!(failed.is_empty(), "failed seeds: {failed:?}");
     Ok(())
 }

@@ -7,6 +7,7 @@
 #[path = "."]
 mod simulation {
     pub mod campaign;
+    mod disk_image;
     mod invariants;
     mod nemesis;
     mod os;

@@ -1,6 +1,7 @@
 //! Breaks the cluster and mends it again. Faults overlap, but never lose more data than the cluster has copies of.
 
 use super::{
+    disk_image,
     os::{self, Host},
     scenario::{FAULTS, Random, pick},
     world::{Member, World},
@@ -30,6 +31,8 @@ enum Kind {
     Kill,
     PowerLoss,
     Wipe,
+    /// The node restarts with its disk as it was a little earlier.
+    OldDisk,
     Pause,
     /// From every other node. Clients still reach it.
     Partition,
@@ -46,12 +49,13 @@ enum Kind {
 }
 
 impl Kind {
-    const ALL: [Self; 13] = {
+    const ALL: [Self; 14] = {
         use Kind::*;
         [
             Kill,
             PowerLoss,
             Wipe,
+            OldDisk,
             Pause,
             Partition,
             PartialPartition,
@@ -65,11 +69,21 @@ impl Kind {
         ]
     };
 
+    /// In one run, each role loses at most one disk and has at most one wrong clock.
+    fn allowance(self) -> Option<&'static str> {
+        match self {
+            Self::Wipe | Self::OldDisk => Some("disk"),
+            Self::WrongClock => Some("clock"),
+            _ => None,
+        }
+    }
+
     fn name(self) -> &'static str {
         match self {
             Self::Kill => "kill",
             Self::PowerLoss => "power_loss",
             Self::Wipe => "wipe",
+            Self::OldDisk => "old_disk",
             Self::Pause => "pause",
             Self::Partition => "partition",
             Self::PartialPartition => "partial_partition",
@@ -91,7 +105,7 @@ pub struct Nemesis<'a> {
     random: Mutex<Random>,
     /// No fault picks a host that another has yet to mend.
     broken: Mutex<BTreeSet<Host>>,
-    /// Each role loses at most one disk in a run, and has at most one wrong clock.
+    /// See [`Kind::allowance`].
     spent: Mutex<BTreeSet<(&'static str, Role)>>,
     history: Mutex<Vec<Item>>,
 }
@@ -101,10 +115,10 @@ impl<'a> Nemesis<'a> {
     pub async fn run(world: &'a World, origin: Instant, mut random: Random) -> Result<Vec<Item>> {
         // Each run has only some kinds, so that rare combinations come up (swarm testing).
         let mut kinds = Kind::ALL.to_vec();
-        kinds.retain(|kind| random.random_bool(if *kind == Kind::Blackout { 0.15 } else { 0.4 }));
+        kinds.retain(|_| random.random_bool(0.4));
         kinds.push(pick(&mut random, &[Kind::Kill, Kind::Pause, Kind::Reorg]));
         let (mut plan, mut at) = (Vec::new(), FAULTS.start);
-        for _ in 0..pick(&mut random, &[0, 1, 2, 4, 6, 8, 12]) {
+        for _ in 0..pick(&mut random, &[0, 2, 4, 6, 8, 12, 16]) {
             // Half of them land in the recovery from the one before.
             let is_close = random.random_bool(0.5) && at < FAULTS.end;
             at = if is_close { at + random.random::<f64>().powi(2) } else { random.random_range(FAULTS) };
@@ -175,17 +189,22 @@ impl<'a> Nemesis<'a> {
             let weight = |(member, target): &(&Member, Target)| match (kind, target) {
                 (Kind::WrongWrite | Kind::HalfCall, Target::Builder) => 1,
                 (Kind::WrongWrite | Kind::HalfCall | Kind::Reorg | Kind::Blackout, _) => 0,
-                (Kind::Wipe | Kind::SlowDisk, _) if !matches!(member.spec.role, Role::Log | Role::Chain) => 0,
-                (Kind::Wipe | Kind::WrongClock, _) if spent.contains(&(kind.name(), member.spec.role)) => 0,
+                (Kind::Wipe | Kind::OldDisk | Kind::SlowDisk, _)
+                    if !matches!(member.spec.role, Role::Log | Role::Chain) =>
+                {
+                    0
+                }
+                _ if kind.allowance().is_some_and(|it| spent.contains(&(it, member.spec.role))) => 0,
                 (_, Target::Builder) => 5,
                 (_, Target::LogLeader) => 3,
+                (_, Target::Gateway) => 2,
                 _ => 1,
             };
             let tickets: Vec<_> = victims.iter().flat_map(|victim| vec![*victim; weight(victim)]).collect();
             victims = Vec::from_iter((!tickets.is_empty()).then(|| pick(&mut self.random.lock(), &tickets)));
         }
         broken.extend(victims.iter().map(|(member, _)| member.host));
-        spent.extend(victims.iter().map(|(member, _)| (kind.name(), member.spec.role)));
+        spent.extend(victims.iter().filter_map(|(member, _)| Some((kind.allowance()?, member.spec.role))));
         victims
     }
 
@@ -211,6 +230,13 @@ impl<'a> Nemesis<'a> {
                 self.world.start(member);
                 // Its process makes its directory before another fault looks for it.
                 fs::create_dir_all(&member.disk)?;
+            }
+            Kind::OldDisk => {
+                let backup = disk_image::take(&member.disk)?;
+                sleep(lasting).await;
+                host.cut_power();
+                disk_image::restore(&member.disk, backup)?;
+                self.world.start(member);
             }
             Kind::Pause => {
                 host.set_paused(true);
