@@ -81,8 +81,11 @@ impl Kernel {
         }
     }
 
-    pub(super) fn close_all(&mut self, process: usize) {
-        let own = self.table.descriptors.iter().filter(|(_, (_, owner))| *owner == process);
+    /// Its other descriptors stay, since a thread of the shared pool may yet wake a task of the ended process.
+    pub(super) fn close_sockets(&mut self, process: usize) {
+        let is_socket = |id: usize| matches!(self.table.objects[id].kind, Kind::Socket(_));
+        let own =
+            self.table.descriptors.iter().filter(|(_, (id, owner))| *owner == process && is_socket(*id));
         for descriptor in own.map(|(descriptor, _)| *descriptor).collect::<Vec<_>>() {
             self.close(descriptor);
         }

@@ -170,7 +170,7 @@ impl Kernel {
         let ended = std::mem::replace(&mut self.machines[host.0].process, self.processes.len());
         self.processes.push(Process::new(host));
         self.processes[ended].is_dead = true;
-        self.close_all(ended);
+        self.close_sockets(ended);
         self.disks.close_all(ended);
     }
 }
