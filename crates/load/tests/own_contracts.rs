@@ -46,6 +46,10 @@ contract = "coin"
 chain = 1
 function = "transfer(address to, uint amount)"
 args = ["$sink", 5]
+[[setup]]
+contract = "coin"
+function = "approve"
+args = ["$coin", 1.05e36]
 [[phase]]
 seconds = 1
 rate = 1000
@@ -180,6 +184,22 @@ fn calls_carry_every_kind_of_argument() {
     assert!(other.iter().all(|(sent, _)| (sent.class, sent.plan) == (Class::Other, Plan::MayRevert)));
     let ends: BTreeSet<_> = other.iter().map(|(sent, it)| (sent.signed.home, it.context.success)).collect();
     assert_eq!(ends.len(), 8, "at each home, users without coins can send 0 and cannot send 1");
+}
+
+#[test]
+fn users_delegate_on_the_contracts_chains_and_can_still_send() {
+    let text = GOOD.replace("chains = [3]", "chains = [3]\ndelegate = true");
+    let state = genesis(&Population::of(&read(&text).unwrap(), false));
+    let code = [&[0xef, 1, 0], own_address("sink").as_slice()].concat();
+    let hash = alloy_primitives::keccak256(&code);
+    assert_eq!(state.get(chain(3), &Key::Code(hash)), Some(Value::Code(code.into())));
+    for (Generated { signed, .. }, _) in execute(&text) {
+        let account = state.get(signed.home, &Key::Account(signed.signer));
+        let Some(Value::Account(account)) = account else { panic!("{account:?}") };
+        assert_eq!(account.code_hash, (signed.home == chain(3)).then_some(hash));
+    }
+    let twice = read(&text.replace("Token.json\"", "Token.json\"\ndelegate = true")).unwrap_err();
+    assert!(twice.starts_with("w.toml: contract[1].delegate: an earlier contract"), "{twice}");
 }
 
 #[test]

@@ -2,9 +2,11 @@
 
 use super::{Population, User, deploy::DeployError, site::Site};
 use crate::{
-    contracts::{DEPLOYER, own_nonce},
+    contracts::{DEPLOYER, own_address, own_nonce},
     workload::{Caller, Mistake, Setup, each, require, within},
 };
+use alloy_dyn_abi::DynSolValue;
+use alloy_eips::eip7702::constants::EIP7702_DELEGATION_DESIGNATOR;
 use alloy_primitives::{Address, Bytes, TxKind, U256};
 use flotilla_protocol::{Chain, ChainSet};
 use rand::Rng;
@@ -33,6 +35,8 @@ pub struct Creation {
     /// Linked, and followed by the constructor's arguments.
     pub init_code: Bytes,
     pub value: U256,
+    #[serde(default)]
+    pub delegate: bool,
 }
 
 /// The deployer, or a user with its number from 1.
@@ -52,6 +56,10 @@ impl Caller for GenesisCaller {
     }
 
     fn recipient(&mut self) -> Address {
+        unreachable!("the arguments of genesis are not random")
+    }
+
+    fn user_operation(&mut self, _: Vec<u8>) -> DynSolValue {
         unreachable!("the arguments of genesis are not random")
     }
 
@@ -75,6 +83,12 @@ impl Deployment {
 
     pub(crate) fn validate(&self, chains: u8) -> Result<(), Mistake> {
         each("contract", &self.contracts, |contract| {
+            let first = |chain: &Chain| self.delegate_on(*chain) == Some(contract);
+            require(
+                !contract.delegate || contract.chains.iter().all(first),
+                "delegate",
+                "an earlier contract on its chain has it too",
+            )?;
             contract.chains.iter().try_for_each(|chain| within("chains", chain.number(), 1..=chains))
         })?;
         each("setup", &self.setup, |setup| {
@@ -89,7 +103,8 @@ impl Deployment {
         each("contract", &needed.contracts, |wanted| {
             let absent = format_args!("the cluster's genesis has no {}; {REMEDY}", wanted.name);
             let held = self.find(&wanted.name).map_err(|_| Mistake::new("name", absent))?;
-            let same = (&held.init_code, held.value) == (&wanted.init_code, wanted.value);
+            let same = (&held.init_code, held.value, held.delegate)
+                == (&wanted.init_code, wanted.value, wanted.delegate);
             require(same, "artifact", format_args!("the cluster has other code or `args`; {REMEDY}"))?;
             let everywhere = wanted.chains.is_subset(&held.chains);
             require(everywhere, "chains", format_args!("the cluster has it on fewer; {REMEDY}"))
@@ -102,6 +117,16 @@ impl Deployment {
 
     pub(super) fn needs_users(&self) -> bool {
         self.setup.iter().any(|setup| setup.each_user)
+    }
+
+    fn delegate_on(&self, chain: Chain) -> Option<&Creation> {
+        self.contracts.iter().find(|contract| contract.delegate && contract.chains.contains(&chain))
+    }
+
+    /// The code of users' accounts, if they have any.
+    pub(super) fn delegation(&self, chain: Chain) -> Option<Bytes> {
+        let delegate = own_address(&self.delegate_on(chain)?.name);
+        Some([&EIP7702_DELEGATION_DESIGNATOR[..], delegate.as_slice()].concat().into())
     }
 
     fn setup_on(&self, chain: Chain) -> impl Iterator<Item = (usize, &Setup)> {

@@ -7,7 +7,7 @@
 
 use super::{NATIVE_GRANT, Population, User, Users, users::SplitMix};
 use crate::{contracts::Contract, workload::Pool};
-use alloy_primitives::U256;
+use alloy_primitives::{U256, keccak256};
 use flotilla_protocol::{
     Account, Chain, Key, Value,
     genesis::{Filler, Genesis, GenesisState},
@@ -66,7 +66,12 @@ impl PopulationState {
         let population = &self.population;
         let at_home = population.grants(population.pools_on(chain));
         let away = population.grants(population.named_on(chain).collect::<Vec<Pool>>());
-        let account = Value::account(Account { balance: U256::from(NATIVE_GRANT), ..Account::default() });
+        let delegation = population.own.delegation(chain);
+        let code_hash = delegation.as_ref().map(keccak256);
+        if let Some((hash, code)) = code_hash.zip(delegation).filter(|_| chunk == 0) {
+            sink(Key::Code(hash), Value::Code(code));
+        }
+        let account = Value::account(Account { balance: U256::from(NATIVE_GRANT), code_hash, nonce: 0 });
         let users = self.users().chunks(USERS_PER_CHUNK).nth(chunk).unwrap_or_default();
         let everyone = !away.0.is_empty() || population.own.called.contains(&chain);
         for user in users.iter().filter(|user| everyone || user.chains.contains(chain)) {

@@ -1,16 +1,18 @@
 //! What each kind of transaction calls.
 
 use super::{
-    Traffic, Unsigned,
+    Traffic, Unsigned, operation,
     schedule::{PhasePlan, Random, Turn},
 };
 use crate::{
     contracts::{self, Contract, Credit, IFees, Market, init_code},
     history::{Class, Plan},
+    keys::Signer,
     population::{RESERVE, SHARE_GRANT},
-    workload::{Caller, Kind, Mix, Pool},
+    workload::{Call, Caller, Kind, Mix, Pool},
 };
-use alloy_primitives::{Address, U256};
+use alloy_dyn_abi::DynSolValue;
+use alloy_primitives::{Address, U256, aliases::U192};
 use alloy_sol_types::SolValue;
 use flotilla_protocol::{Chain, ChainSet, MAX_CHAINS};
 use rand::{Rng, RngExt, SeedableRng, distr::Distribution, seq::SliceRandom};
@@ -103,7 +105,12 @@ impl ColdKeys {
     }
 }
 
-pub fn compose(traffic: &Traffic, turn: &Turn, cold_keys: &mut ColdKeys) -> (Unsigned, Class, Plan) {
+pub fn compose(
+    traffic: &Traffic,
+    turn: &Turn,
+    cold_keys: &mut ColdKeys,
+    signer: &mut Signer,
+) -> (Unsigned, Class, Plan) {
     let phase = &traffic.workload.phases[turn.phase];
     let mix = &phase.mix[turn.mix];
     let mut random = Random::seed_from_u64(turn.seed);
@@ -114,7 +121,7 @@ pub fn compose(traffic: &Traffic, turn: &Turn, cold_keys: &mut ColdKeys) -> (Uns
         _ => Plan::Succeed,
     };
     let cold = random.random_bool(phase.cold_share);
-    let mut composer = Composer { traffic, phase: &traffic.phases[turn.phase], turn, mix, random };
+    let mut composer = Composer { traffic, phase: &traffic.phases[turn.phase], turn, mix, random, signer };
     let mut unsigned = composer.transaction(plan == Plan::Fail);
     composer.spoil(&mut unsigned, plan);
     if cold {
@@ -135,9 +142,10 @@ struct Composer<'a> {
     turn: &'a Turn,
     mix: &'a Mix,
     random: Random,
+    signer: &'a mut Signer,
 }
 
-impl Composer<'_> {
+impl<'a> Composer<'a> {
     /// `reject` applies to the cross-chain kinds, whose last step is on another chain.
     fn transaction(&mut self, reject: bool) -> Unsigned {
         let (home, token) = (self.turn.home, Contract::Token(0).address());
@@ -220,7 +228,7 @@ impl Composer<'_> {
                 gas + 80_000,
             ),
             Kind::Call => {
-                let call = &self.phase.calls[self.turn.mix].as_ref().expect("each call has a plan").call;
+                let call = self.call();
                 let (value, input) = (call.value.draw(self), call.input.draw(self));
                 Unsigned::new(home, call.to, value, input, self.mix.gas.unwrap_or(CALL_GAS))
                     .declaring(self.mix.declare.iter().copied().collect())
@@ -248,6 +256,10 @@ impl Composer<'_> {
                 unsigned.then(home, Contract::Probe.address(), 0, read);
             }
         }
+    }
+
+    fn call(&self) -> &'a Call {
+        &self.phase.calls[self.turn.mix].as_ref().expect("each call has a plan").call
     }
 
     fn pool(&self) -> Pool {
@@ -313,6 +325,12 @@ impl Caller for Composer<'_> {
 
     fn random(&mut self) -> &mut dyn Rng {
         &mut self.random
+    }
+
+    fn user_operation(&mut self, call_data: Vec<u8>) -> DynSolValue {
+        let wallet = self.traffic.users.wallet(self.phase.senders.sample(&mut self.random) as u32 - 1);
+        let key = U192::from_limbs(self.random.random());
+        operation::sign((self.turn.home, self.call().to), (wallet, key), call_data, self.signer)
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod compose;
 mod nonces;
+mod operation;
 mod prices;
 mod schedule;
 mod unsigned;
@@ -116,7 +117,8 @@ impl Iterator for Lane {
 
     fn next(&mut self) -> Option<Generated> {
         let turn = self.schedule.next()?;
-        let (unsigned, class, plan) = compose::compose(&self.traffic, &turn, &mut self.cold);
+        let (unsigned, class, plan) =
+            compose::compose(&self.traffic, &turn, &mut self.cold, &mut self.signer);
         let Turn { id, scheduled, user, home, .. } = turn;
         let signed =
             unsigned.sign(self.traffic.users.wallet(user), self.nonces.take((user, home)), &mut self.signer);

@@ -24,7 +24,7 @@ pub type Random = Xoshiro256PlusPlus;
 pub struct PhasePlan {
     start: Micros,
     first_id: SendId,
-    senders: Zipf<f64>,
+    pub senders: Zipf<f64>,
     pub recipients: Zipf<f64>,
     pub chains: ChainWeights,
     mix: WeightedIndex<f64>,

@@ -11,12 +11,16 @@ use toml::Value;
 /// The words after `$` that are not the name of a contract.
 pub(super) const VARIABLES: [&str; 6] = ["sender", "recipient", "bool", "uniform", "zipf", "sequence"];
 
+const USER_OPERATION: &str = "(address,uint256,bytes,bytes,bytes32,uint256,bytes32,bytes,bytes)";
+
 /// What varies from one call to the next.
 pub trait Caller {
     fn sender(&self) -> Address;
     fn recipient(&mut self) -> Address;
     fn sequence(&self) -> u64;
     fn random(&mut self) -> &mut dyn Rng;
+    /// An ERC-4337 operation for the called contract, signed by a user drawn as senders are.
+    fn user_operation(&mut self, call_data: Vec<u8>) -> DynSolValue;
 }
 
 /// Where arguments stand, which decides what they may refer to.
@@ -52,6 +56,8 @@ enum Argument {
     /// Or an array of fixed length, which is encoded alike.
     Tuple(Vec<Argument>),
     Encoded(Encoding),
+    /// Has this as its `callData`.
+    UserOperation(Encoding),
 }
 
 /// The native coin sent with a call, in wei.
@@ -113,6 +119,10 @@ impl Argument {
             Self::Array(items) => DynSolValue::Array(draw_all(items, caller)),
             Self::Tuple(items) => DynSolValue::Tuple(draw_all(items, caller)),
             Self::Encoded(encoding) => DynSolValue::Bytes(encoding.draw(caller)),
+            Self::UserOperation(encoding) => {
+                let call_data = encoding.draw(caller);
+                caller.user_operation(call_data)
+            }
         }
     }
 }
@@ -146,6 +156,18 @@ impl Scope<'_> {
                 return self.list(key, types.iter(), values).map(Argument::Tuple);
             }
             (Type::Bytes, Value::Table(table)) => return self.encoded(key, table).map(Argument::Encoded),
+            (Type::Tuple(_), Value::Table(table))
+                if !self.genesis && ty.sol_type_name() == USER_OPERATION =>
+            {
+                match (table.get("user_operation"), table.len()) {
+                    (Some(Value::Table(call)), 1) => {
+                        return self
+                            .encoded(&format!("{key}.user_operation"), call)
+                            .map(Argument::UserOperation);
+                    }
+                    _ => Err("expected { user_operation = { function = …, args = […] } }".into()),
+                }
+            }
             (Type::Array(_) | Type::FixedArray(..) | Type::Tuple(_), _) => Err(format!("{ty} needs a list")),
             (_, Value::String(text)) => match text.strip_prefix('$') {
                 Some(rest) if rest.starts_with('$') => literal(ty, rest).map(Argument::Literal),
@@ -156,12 +178,9 @@ impl Scope<'_> {
             (Type::Uint(_) | Type::Int(_), Value::Integer(number)) => {
                 literal(ty, &number.to_string()).map(Argument::Literal)
             }
-            // A float keeps 15 digits for certain, which is enough for the likes of 1e18.
-            (Type::Uint(_) | Type::Int(_), Value::Float(number)) => match number.to_string() {
-                digits if digits.trim_matches(['-', '0']).len() <= 15 => {
-                    literal(ty, &digits).map(Argument::Literal)
-                }
-                _ => Err("put a number of so many digits in quotes".into()),
+            (Type::Uint(_) | Type::Int(_), Value::Float(number)) => match exact_digits(*number) {
+                Some(digits) => literal(ty, &digits).map(Argument::Literal),
+                None => Err("put a number of so many digits in quotes".into()),
             },
             _ => Err(format!("{value} is no {ty}")),
         };
@@ -209,6 +228,21 @@ impl Scope<'_> {
                 None => Err(format!("${text} is neither a contract nor one of ${}", VARIABLES.join(", $"))),
             },
         }
+    }
+}
+
+/// A float keeps 15 digits for certain, which is enough for the likes of 1e18.
+fn exact_digits(number: f64) -> Option<String> {
+    Some(number.to_string()).filter(|digits| digits.trim_matches(['-', '0']).len() <= 15)
+}
+
+/// Turns floats into text, since JSON would not bring each of them back unchanged.
+pub(super) fn spell_out(value: &mut Value) {
+    match value {
+        Value::Float(number) => *value = exact_digits(*number).map_or(Value::Float(*number), Value::String),
+        Value::Array(items) => items.iter_mut().for_each(spell_out),
+        Value::Table(table) => table.iter_mut().for_each(|(_, item)| spell_out(item)),
+        _ => {}
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::{
     Kind, Mistake, Mix, Workload,
-    arguments::{Amount, Encoding, Scope, VARIABLES},
+    arguments::{Amount, Encoding, Scope, VARIABLES, spell_out},
     artifact::Artifact,
     require, within,
 };
@@ -27,6 +27,9 @@ pub struct OwnContract {
     #[serde(default)]
     pub args: Vec<Value>,
     pub value: Option<Value>,
+    /// Whether users' accounts delegate to it, as by EIP-7702.
+    #[serde(default)]
+    pub delegate: bool,
 }
 
 /// A call that genesis makes on each of a contract's chains, once all contracts exist.
@@ -121,6 +124,7 @@ impl Workload {
             artifacts[contract].signature(function).map_err(|cause| Mistake::new("function", cause))
         };
         for (index, setup) in self.setup.iter_mut().enumerate() {
+            setup.args.iter_mut().chain(&mut setup.value).for_each(spell_out);
             setup.function = signature(&setup.contract, &setup.function)
                 .map_err(|mistake| mistake.under("setup", index))?;
         }
@@ -166,6 +170,15 @@ impl Workload {
         };
         let value =
             alloy_primitives::U256::from(Amount::new(contract.value.as_ref(), scope)?.draw(&mut deployer));
-        Ok((Creation { name: name.clone(), chains, init_code: code.into(), value }, artifact))
+        Ok((
+            Creation {
+                name: name.clone(),
+                chains,
+                init_code: code.into(),
+                value,
+                delegate: contract.delegate,
+            },
+            artifact,
+        ))
     }
 }
