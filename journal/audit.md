@@ -208,3 +208,72 @@ that copy can be refused definitely while the other executes.
 
 Not tested here: commits after c7cb6a8, a storm with gateways to spare, 50 GB chains, the archive, and slow disks or links. `verify` was tried only on an empty slot,
 where it rejected the same three changes. No errors were planted again in the judge's records.
+
+## The fourth audit, of 645e16d: heavy users on one machine
+
+A model that had written none of the system audited the fixes to the known faults.
+**Nothing final was lost, changed or half applied in 4.7 million replayed transactions, and every known case gave its right outcome.
+But valid transactions still stopped a redo and finality, and promise 8's time limits were broken beside heavy users.**
+
+### Method
+
+Each run had a fresh `flotilla up` with all its clients on one 8-core machine. Six ran side by side, for 16 core-hours. `load` sent Tidewater's
+mix with Uniswap's bytecode and 100,000 users, and a seed drew overlapping faults. A second client, with its own judge, ran beside it:
+
+- Heavy senders, each with one transaction in flight and half a second between them, drew from 29 kinds at up to the gas cap. They include costly
+  precompiles, long outputs, logs, crossings of 400 KB, big code, 600 authorizations and dependent cold reads.
+- Twenty payers paid a new address on three chains at once. A follower fetched blocks by number. Some runs added heavy readers.
+- Its judge compared each receipt, block and trace with the final one, both gateways' statuses, each payment's three balances, timestamps and waits.
+  It required that nothing whose every send was refused had executed. No faults were planted in it, but it did flag the open blocks that 0.1.0 serves.
+
+### Runs
+
+"Judged" is the percentage of sends whose outcome time `check` held to the strict limit, to the widened one, and to none. The rule on rates judged every send, and the rule on takeovers each of the 18.
+
+| Seed | Tx/s | Heavy senders | Faults | Replayed | Judged | `check`'s violations |
+|---|---|---|---|---|---|---|
+| 60786906 | 4,000 | 4 | None | 163,079 | 100, 0, 0 | 0 |
+| 117410979 | 4,000 | 4, and readers | None | 162,800 | 100, 0, 0 | 0 |
+| 1219702575 | 10,000 | 0 | Overlapping | 1,207,185 | 37, 63, 0 | 0 |
+| 710480596 | 6,000 | 4 | Overlapping | 727,328 | 35, 65, 0 | 0 |
+| 541173547 | 6,000 | 4, and readers | Overlapping | 726,510 | 38, 62, 0 | 4,093 `slow-outcome` |
+| 1618751865 | 4,000 | 4, of computation | Overlapping | 325,203 | 43, 57, 0 | 788 `slow-outcome` |
+| 975035274 | 4,000 | 8 | Reorgs, a takeover | 362,184 | 51, 42, 7 | 11,732 `slow-outcome`, 18 `slow-refusal`, 1 `slow-takeover` (2.3 s) |
+| 1411842922 | 4,000 | 8, of bytes | Reorgs, a takeover | 407,761 | 51, 49, 0 | 0 |
+| 251688878 | 4,000 | 4, of cold reads | Reorgs | 325,319 | 58, 42, 0 | 0 |
+| 966324343 | 3,000 | 4 | Two `half_call` | 184,120 | 53, 47, 0 | 0 |
+| 965366514 | 2,000 | 4, of cold reads in a redo | Reorgs, a takeover | 41,180 | 67, 25, 8 | 20,245 `revocation-hidden`, 564 `silently-dropped`, 2 `slow-refusal`, 1 `no-recovery` |
+| 885186379 | 2,000 | 4, of P-256 in a redo | A reorg, a takeover | 87,852 | 68, 30, 2 | 23,321 `slow-outcome`, 2 `slow-refusal` |
+
+`never-sent` never exceeded the second client's count, and is left out. In five earlier runs a mistake of mine voided the second client's comparisons.
+`check` found 6,664 and 35 `slow-outcome` in two of them, and nothing in the others.
+
+These also passed: `restore` after every node was killed under load, with all disks lost, the voters' lost, and old disks; an upgrade of 0.1.0 under load,
+with a reorg just before or just after; the resumption of a cluster that 0.1.0 had left stuck; and poison through three gateways, which the standby survived 8 times in 8.
+
+### What fell short
+
+**One cheap transaction freezes a redo.** Its contract stops at once if `prevrandao` equals its argument, and otherwise follows dependent keys up to the gas cap.
+It pays 28,100 gas. After a reorg it needs about 7,600 rounds of fetching, which nothing limits in a redo. On an idle cluster, another user's payment behind it
+was not redone after 100 s. With P-256 in place of the keys, a redo of 16,000 took 70 s, and other users' new sends waited that long with no refusal.
+
+**Ordinary heavy work makes a redo longer than 10 s.** It first ran on several side threads, and is redone in strict order. Every signer with a revoked transaction
+waits meanwhile, and is not refused while the redo moves. With eight heavy senders a redo took up to 15 s. With none, one at 10,000 tx/s took at most 3.9 s.
+
+**A stream of P-256 stops finality, and then everyone.** With 16 senders at the gas cap, verifiers fell steadily behind. After two minutes 32 slots were not final, and
+a bystander was refused. The known case runs for 8 s, so it passes. `up` gives verifiers a lower priority, and they got 1.7 of the 8 cores, so separate machines may keep up.
+
+**Dependent cold reads that are in flight at a takeover get no outcome.** Two such sends got code 4 three times over 90 s. With no takeover they are refused in 0.4 s.
+From the source: a trial fetches one key a round and gives up after 10 s, the gateway retries twice, and the hash stays suspect for the epoch.
+
+**Long transactions starve each other.** Of 16 senders that each read 7,900 independent keys at a time, two or three had no outcome after 25 s, with no fault, while the rest were served.
+
+One P-256 transaction at the gas cap takes 1.1 to 1.7 s, so it cannot have its outcome within 1 s. Sixteen log queries of 44 MB took a gateway from 76 MB to 1.4 GB, where reads may hold 1 GiB.
+
+### Changed tests
+
+Of the existing tests that changed since 0.1.0, all but one are as strict as before. `a_result_from_aside_is_dropped_if_its_state_or_slot_has_changed` disturbed
+every call and required inclusion within 20. It now disturbs one, and its helper allows 600. A new test covers state that keeps changing, but none covers a slot that does.
+The golden record hash is still that of version 1 of the rules, and version 2 has none.
+
+Not tested here: later commits, a wrong clock, S3, `plan`, power cuts, and rates over 10,000 tx/s.
