@@ -228,7 +228,7 @@ mix with Uniswap's bytecode and 100,000 users, and a seed drew overlapping fault
 
 ### Runs
 
-"Judged" is the percentage of sends whose outcome time `check` held to the strict limit, to the widened one, and to none. The rule on rates judged every send, and the rule on takeovers each of the 18.
+"Judged" is the percentage of sends whose outcome time `check` held to the strict limit, to the widened one, and to none. The rule on rates judged every send, and the rule on takeovers each of the 19.
 
 | Seed | Tx/s | Heavy senders | Faults | Replayed | Judged | `check`'s violations |
 |---|---|---|---|---|---|---|
