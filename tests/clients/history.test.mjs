@@ -5,8 +5,8 @@ import { test } from "node:test";
 import { toHex } from "viem";
 import { SYSTEM, calldata, chainId, failure, newCounter, newUser, reached, rpc } from "./support.mjs";
 
-/** A gateway holds at most 16 final slots itself, and chain nodes serve state for 32. */
-const [PAST_MEMORY, PAST_STATE] = [18n, 48n];
+/** A gateway holds at most 16 final slots itself, and `run --start` has chain nodes serve state for 48, not the default 32. */
+const [PAST_MEMORY, PAST_STATE] = [process.env.FLOTILLA_DIR ? 36n : 18n, 56n];
 
 test("answers stay the same after a gateway has let their slot go", async () => {
   const [near, far, { sign }] = [await newCounter(1), await newCounter(2), await newUser(1)];

@@ -8,7 +8,7 @@
 //!
 //! | It serves | For |
 //! |---|---|
-//! | state | the newest final slot and the [`READ_WINDOW`] before it |
+//! | state and proofs | the newest final slot and at least the [`READ_WINDOW`] before it |
 //! | witnesses | every sealed record, and [`MIN_WITNESS_SLOTS`] to [`MAX_WITNESS_SLOTS`] final ones |
 //! | blocks | every final slot: recent ones from its disk, and older ones from the log |
 //! | the transaction index | every final slot |
@@ -27,6 +27,7 @@ mod follow;
 mod history;
 mod ledger;
 mod os;
+mod proof;
 mod recall;
 mod service;
 mod state;
@@ -53,7 +54,7 @@ use std::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-/// How many slots before its newest final one a node can read state at.
+/// How many slots before its newest final one a node can read state at, unless its `state_slots` is more.
 pub const READ_WINDOW: u64 = 32;
 /// The most keys in one read.
 pub const MAX_READ_KEYS: usize = 16 << 10;
@@ -139,6 +140,7 @@ pub struct Settings {
     shards: Vec<Shard>,
     threads: usize,
     block_bytes: u64,
+    read_window: u64,
     budget: Budget,
 }
 
@@ -151,6 +153,7 @@ impl Settings {
             data_dir,
             threads: spec.threads.max(1),
             block_bytes: spec.blocks_mib.unwrap_or(DEFAULT_BLOCKS_MIB).saturating_mul(1 << 20),
+            read_window: spec.state_slots.unwrap_or(READ_WINDOW),
             budget: Budget::new(spec.cache_mib, shards.len()),
             shards,
         }

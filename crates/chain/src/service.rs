@@ -15,7 +15,7 @@ use flotilla_net::Router;
 use flotilla_protocol::{
     Shard, Slot,
     rpc::shard::{
-        Locate, Page, Parts, Piece, Progress, Read, ShardError, Sighting, Sought, Values, Witness,
+        Locate, Page, Parts, Piece, Progress, Prove, Read, ShardError, Sighting, Sought, Values, Witness,
         WitnessPiece,
     },
 };
@@ -34,6 +34,8 @@ const RECORD_WAIT: Duration = Duration::from_secs(3);
 const KEYS_PER_JOB: usize = 128;
 const READ_THREADS: usize = 32;
 const BULK_THREADS: usize = 8;
+/// How long a proof waits for its turn.
+const PROOF_WAIT: Duration = Duration::from_secs(2);
 
 pub type Reply<T> = Result<T, ShardError>;
 
@@ -54,6 +56,8 @@ pub struct Service {
     published: Published,
     lanes: [Arc<Semaphore>; 3],
     copiers: Arc<rayon::ThreadPool>,
+    /// Anyone can ask for proofs, so they are made one at a time.
+    proving: Arc<Semaphore>,
     recall: Arc<Recall>,
     failures: mpsc::Sender<Error>,
 }
@@ -69,14 +73,22 @@ impl Service {
         // One more, for the time that they wait for the disk.
         let copiers = Arc::new(pool("copies", cores + 1, Priority::Upkeep)?);
         let lanes = [READ_THREADS, BULK_THREADS, 2 * (cores + 1)].map(|jobs| Arc::new(Semaphore::new(jobs)));
-        Ok(Self { published, lanes, copiers, recall: recall.into(), failures })
+        Ok(Self {
+            published,
+            lanes,
+            copiers,
+            proving: Semaphore::new(1).into(),
+            recall: recall.into(),
+            failures,
+        })
     }
 
     pub fn router(self) -> Router {
-        let [reads, witnesses, index, blocks] = std::array::from_fn(|_| self.clone());
+        let [reads, witnesses, proofs, index, blocks] = std::array::from_fn(|_| self.clone());
         Router::new()
             .route(move |request| reads.clone().read(request))
             .route(move |request| witnesses.clone().witness(request))
+            .route(move |request| proofs.clone().prove(request))
             .route(move |request| index.clone().locate(request))
             .route(move |request| blocks.clone().parts(request))
             .route(move |_: Progress| std::future::ready(self.newest().map(|stored| stored.slot)))
@@ -123,6 +135,16 @@ impl Service {
                 return Err(refusal);
             }
         }
+    }
+
+    async fn prove(self, request: Prove) -> Reply<bytes::Bytes> {
+        if request.keys.len() > Prove::MOST_KEYS {
+            return Err(ShardError::TooLarge);
+        }
+        let stored = self.reaching(request.slot).await?;
+        let turn =
+            timeout(PROOF_WAIT, self.proving.clone().acquire_owned()).await.or(Err(ShardError::Busy))?;
+        self.on_disk(Lane::Copy, move || (stored.prove(&request), turn).0).await
     }
 
     async fn locate(self, Locate(sought): Locate) -> Reply<Vec<Sighting>> {

@@ -20,6 +20,8 @@ pub struct Stored {
     pub(crate) shards: Vec<Shard>,
     /// By tablet.
     pub(crate) states: BTreeMap<Shard, State>,
+    /// By tablet: each root with the slot from which it holds, oldest first.
+    pub(crate) roots: BTreeMap<Shard, Vec<(Slot, B256)>>,
     pub(crate) history: History,
     pub(crate) dir: StoreDir,
 }

@@ -8,7 +8,7 @@ use flotilla_net::testing::spec;
 use flotilla_protocol::{
     cluster::Role,
     genesis::{Filler, GenesisState},
-    rpc::shard::ShardError,
+    rpc::shard::{Prove, ShardError},
     *,
 };
 use rand::RngExt;
@@ -141,6 +141,15 @@ fn roots_and_reads_follow_the_model_through_reorgs_checkpoints_and_restarts() {
         for slot in [stored.oldest_readable, stored.oldest_readable.midpoint(stored.slot), stored.slot] {
             let (keys, values) = rig.model.sample(slot, 300);
             assert_eq!(stored.read(slot, &keys).unwrap(), Ok(values), "at slot {slot}");
+            let keys = Vec::from_iter(keys.iter().take(4).map(|(_, key)| *key));
+            let shard = all_shards()[rig.model.random.random_range(0..all_shards().len())];
+            let state = &rig.model.at(slot).states[shard.chain.index()];
+            let expected = state.witness(shard, &flotilla_trie::Accesses::reading(&keys));
+            assert_eq!(
+                stored.prove(&Prove { shard, slot, keys }).unwrap(),
+                Ok(expected.into()),
+                "at slot {slot}"
+            );
         }
     }
     assert_ne!(fs::read(rig.table()).unwrap(), first_table, "no checkpoint was exercised");

@@ -79,8 +79,13 @@ impl Gateways {
         }
     }
 
-    fn call<T: DeserializeOwned>(&self, method: &str, slot: &str) -> Result<T, SourceError> {
-        let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": [slot]}).to_string();
+    /// A `null` result is an error.
+    pub fn call<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: serde_json::Value,
+    ) -> Result<T, SourceError> {
+        let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).to_string();
         let mut cause = "no gateway was named".to_owned();
         for _ in 0..ROUNDS * self.urls.len() {
             let current = self.current.load(Ordering::Relaxed);
@@ -92,7 +97,7 @@ impl Gateways {
             self.current.fetch_max(current + 1, Ordering::Relaxed);
             thread::sleep(RETRY_PAUSE);
         }
-        Err(SourceError { request: format!("{method}({slot})"), cause })
+        Err(SourceError { request: format!("{method}{params}"), cause })
     }
 
     fn post<T: DeserializeOwned>(&self, url: &str, request: &str) -> Result<T, Box<dyn std::error::Error>> {
@@ -107,7 +112,7 @@ impl Source for Gateways {
     fn newest_final(&self, wanted: Slot) -> Result<Slot, SourceError> {
         let deadline = Instant::now() + FINALITY_PATIENCE;
         loop {
-            let newest = self.call::<SlotReply>("flotilla_getSlot", "finalized")?.slot.to();
+            let newest = self.call::<SlotReply>("flotilla_getSlot", json!(["finalized"]))?.slot.to();
             if newest >= wanted || Instant::now() >= deadline {
                 return Ok(newest);
             }
@@ -117,10 +122,10 @@ impl Source for Gateways {
 
     fn fetch(&self, slot: Slot) -> Result<FinalSlot, SourceError> {
         let number = format!("{slot:#x}");
-        let SlotReply { hash, blocks, .. } = self.call("flotilla_getSlot", &number)?;
+        let SlotReply { hash, blocks, .. } = self.call("flotilla_getSlot", json!([number]))?;
         let record = match &self.reader {
             Some(read) => read(slot, hash),
-            None => codec::decode(&self.call::<Bytes>("flotilla_getRecord", &number)?)
+            None => codec::decode(&self.call::<Bytes>("flotilla_getRecord", json!([number]))?)
                 .map_err(|error| error.to_string()),
         };
         let record = record.map_err(|cause| SourceError { request: format!("record {slot}"), cause })?;

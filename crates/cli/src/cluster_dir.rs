@@ -75,6 +75,10 @@ impl ClusterDir {
         self.path.join("population.json")
     }
 
+    pub fn genesis_files(&self) -> flotilla_gateway::GenesisFiles {
+        flotilla_gateway::GenesisFiles { genesis: self.genesis_file(), population: self.population_file() }
+    }
+
     pub fn holds_cluster(&self) -> bool {
         self.config().exists()
     }

@@ -9,6 +9,7 @@ mod alloc;
 mod cluster_dir;
 mod commands;
 mod export_dir;
+mod export_rpc;
 mod files;
 mod layout;
 mod local;

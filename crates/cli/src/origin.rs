@@ -46,6 +46,9 @@ pub struct Origin {
     /// Fund the first ten accounts of the public "test test … junk" mnemonic. `up` always does
     #[arg(long)]
     pub dev_accounts: bool,
+    /// Keep state and traces for this many final slots. Chain nodes hold those slots' writes in memory [default: 32]
+    #[arg(long, value_name = "N")]
+    pub state_slots: Option<u64>,
     /// Let the operator cut nodes off and make builders misbehave
     #[arg(long)]
     pub fault_injection: bool,
@@ -113,7 +116,7 @@ impl Origin {
 
 impl Blueprint<'_> {
     /// Writes a new cluster's config, keys and genesis.
-    pub fn create(&self, dir: &ClusterDir, nodes: Vec<NodeSpec>, archive: Option<String>) -> Result<()> {
+    pub fn create(&self, dir: &ClusterDir, mut nodes: Vec<NodeSpec>, archive: Option<String>) -> Result<()> {
         let Self { chains, population, origin } = self;
         let defaults = Params::default();
         let params = Params {
@@ -122,6 +125,10 @@ impl Blueprint<'_> {
             timestamp: SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs(),
             ..defaults
         };
+        nodes
+            .iter_mut()
+            .filter(|node| !node.shards.is_empty())
+            .for_each(|node| node.state_slots = origin.state_slots);
         let fault_injection = origin.fault_injection;
         let cluster = Cluster { version: CONFIG_VERSION, params, archive, fault_injection, nodes };
         cluster.validate()?;

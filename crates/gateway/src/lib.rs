@@ -23,6 +23,7 @@ mod send;
 mod workers;
 
 pub use follow::Events;
+pub use methods::GenesisFiles;
 
 use flotilla_log::{LogClient, Select};
 use flotilla_net::{Node, Router, ServeError, listen_ip};
@@ -51,13 +52,22 @@ pub enum Error {
 
 /// Runs a gateway. Returns only on a fatal error.
 pub async fn run(node: Node) -> Result<(), Error> {
+    run_with_genesis(node, None).await
+}
+
+/// Like [`run`], and serves the genesis too.
+pub async fn run_with_genesis(node: Node, genesis: Option<GenesisFiles>) -> Result<(), Error> {
     let follower = LogClient::new(&node.net, node.cluster.clone()).follow(Select::Frames);
     let events = stream::unfold(follower, async |mut follower| Some((follower.next().await, follower)));
-    run_on(node, events.boxed()).await
+    serve(node, events.boxed(), genesis).await
 }
 
 /// Like [`run`], given what a [`Select::Frames`] follower of the log sees.
 pub async fn run_on(node: Node, events: Events) -> Result<(), Error> {
+    serve(node, events, None).await
+}
+
+async fn serve(node: Node, events: Events, genesis: Option<GenesisFiles>) -> Result<(), Error> {
     let port = node.spec.rpc_port.ok_or_else(|| Error::NoPort(node.spec.name.clone()))?;
     let address = SocketAddr::new(listen_ip(&node.spec.host), port);
 
@@ -68,7 +78,7 @@ pub async fn run_on(node: Node, events: Events) -> Result<(), Error> {
     let workers = workers::Workers::start(node.spec.threads.div_ceil(2)).map_err(Error::Threads)?;
     let mirror = Arc::new(mirror::Mirror::new(node.cluster.params.clone(), log, view, slot_bytes));
     let sender = Arc::new(send::Sender::new(node.clone(), mirror.clone()));
-    let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers));
+    let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers, genesis));
 
     tokio::select! {
         result = node.serve(Router::new()) => Ok(result?),

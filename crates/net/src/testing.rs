@@ -24,6 +24,7 @@ pub fn spec(name: &str, role: Role) -> NodeSpec {
         threads: 2,
         cache_mib: 64,
         blocks_mib: None,
+        state_slots: None,
     }
 }
 

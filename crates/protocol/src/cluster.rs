@@ -47,6 +47,9 @@ pub struct NodeSpec {
     /// How much disk a chain node gives to recent blocks. It fetches older ones from the log when asked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub blocks_mib: Option<u64>,
+    /// How many slots before its newest final one a chain node can read state at. It keeps their writes in memory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state_slots: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -124,6 +127,7 @@ impl Cluster {
             let rules = [
                 (names.insert(&node.name), "`name` is used twice"),
                 (own_ports.all(|port| ports.insert((&node.host, port))), "a port is used twice on its host"),
+                (node.state_slots.is_none_or(|slots| slots >= 32), "`state_slots` must be at least 32"),
                 (node.threads > 0, "`threads` must be above 0"),
                 (
                     node.rpc_port.is_some() == (node.role == Role::Gateway),

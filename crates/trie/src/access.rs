@@ -48,6 +48,11 @@ impl Accesses {
         Self(order.into_iter().map(access).collect())
     }
 
+    /// Those of a block that only reads.
+    pub fn reading(keys: &[Key]) -> Self {
+        Self::new([&Changes { reads: keys.to_vec(), writes: Vec::new() }])
+    }
+
     pub fn all(&self) -> &[Access] {
         &self.0
     }

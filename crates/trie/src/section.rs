@@ -16,6 +16,13 @@ pub struct Section {
     pub(crate) lone_leaf: Option<(B256, Vec<u8>)>,
 }
 
+impl Section {
+    /// That of a tree which the block does not touch, if its root is enough to give it.
+    pub fn untouched(root: B256) -> Option<Self> {
+        (Kind::of(&root) != Kind::Leaf).then(|| Self { root, nodes: Writer::default(), lone_leaf: None })
+    }
+}
+
 /// A shard's witness, from the sections of all its trees in order, and all its accesses.
 ///
 /// # Panics

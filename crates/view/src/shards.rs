@@ -17,7 +17,10 @@ use flotilla_protocol::{
     cluster::Cluster,
     rpc::{
         Request,
-        shard::{Locate, Parts, Progress, Relay, ShardError, Sighting, Sought, StoredPart, Values, Witness},
+        shard::{
+            Locate, PIECE_BYTES, Parts, Progress, Prove, Relay, ShardError, Sighting, Sought, StoredPart,
+            Values, Witness,
+        },
     },
 };
 use futures::{
@@ -139,6 +142,20 @@ impl Shards {
             }
             tried.push(id);
         }
+    }
+
+    /// About the most that a witness can take.
+    pub async fn witness_bytes(&self, request: &Witness) -> Result<usize, FetchError> {
+        let (first, _) = self.ask(request.shard, &request.piece(0), WITNESS, Vec::new()).await?;
+        Ok(first.bytes.len() + first.count.saturating_sub(1).saturating_mul(PIECE_BYTES))
+    }
+
+    pub async fn prove(&self, request: &Prove) -> Result<bytes::Bytes, FetchError> {
+        Ok(self.ask(request.shard, request, WITNESS, Vec::new()).await?.0)
+    }
+
+    pub fn of_chain(&self, chain: flotilla_protocol::Chain) -> impl Iterator<Item = Shard> + use<> {
+        Shard::all(chain, self.replicas.bits(chain))
     }
 
     /// Looks for a transaction in a chain's final blocks.

@@ -5,7 +5,7 @@ mod checkpoint;
 mod tablet;
 
 use crate::{
-    READ_WINDOW, Settings,
+    Settings,
     blocks::{self, Block},
     budget::Budget,
     error::{At, Error, Result},
@@ -97,9 +97,10 @@ impl Ledger {
         let tables = states.values().map(|state| state.table.slot);
         Stored {
             slot: self.head.slot,
-            oldest_readable: tables.fold(self.head.slot.saturating_sub(READ_WINDOW), Slot::max),
+            oldest_readable: tables.fold(self.head.slot.saturating_sub(self.settings.read_window), Slot::max),
             oldest_witnessed: self.witnesses.oldest().unwrap_or(self.head.slot + 1),
             shards: self.settings.shards.clone(),
+            roots: self.tablets.iter().map(|tablet| (tablet.shard, tablet.final_roots())).collect(),
             states,
             history: self.history.clone(),
             dir: StoreDir::of(&self.settings.data_dir),
@@ -193,7 +194,7 @@ impl Ledger {
     /// Takes finished tables and starts the next. Waits for them only while memory is over its budget.
     fn tend_checkpoints(&mut self) -> Result<()> {
         let (oldest, budget) =
-            (self.head.slot.saturating_sub(READ_WINDOW), self.settings.budget.settled_writes());
+            (self.head.slot.saturating_sub(self.settings.read_window), self.settings.budget.settled_writes());
         loop {
             let settled = Vec::from_iter(self.tablets.iter().map(|tablet| tablet.settled_bytes(oldest)));
             if self.checkpoint.is_none() {

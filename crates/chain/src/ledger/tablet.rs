@@ -1,7 +1,7 @@
 //! One tablet: its final state, the layers of later slots, and the tree over all of them.
 
 use crate::{
-    READ_WINDOW, Settings,
+    Settings,
     error::{Error, Result},
     files::StoreDir,
     history::{Hashes, Head, History, SlotWrites},
@@ -32,6 +32,8 @@ pub struct Tablet {
     pub shard: Shard,
     /// Final slots only.
     pub state: State,
+    read_window: u64,
+    table_root: B256,
     /// Oldest first.
     logged: Vec<Logged>,
     /// Oldest first.
@@ -48,8 +50,15 @@ impl Tablet {
         if table.grid.shard != shard || table.slot > head.slot {
             return Err(corrupt());
         }
-        let mut tablet =
-            Self { shard, state: State::new(table), logged: vec![], layers: VecDeque::new(), tree };
+        let mut tablet = Self {
+            shard,
+            read_window: settings.read_window,
+            table_root: tree.root(),
+            state: State::new(table),
+            logged: vec![],
+            layers: VecDeque::new(),
+            tree,
+        };
         let (grid, mut root) = (tablet.state.table.grid, tablet.tree.root());
         let (mut bucket_roots, mut on_other_grids) = (Vec::new(), Vec::new());
         for row in history.writes(shard, tablet.state.table.slot + 1..=Slot::MAX) {
@@ -91,6 +100,15 @@ impl Tablet {
         self.logged.iter().rfind(|logged| logged.slot <= slot).map(|logged| logged.root)
     }
 
+    /// Each root that a readable slot can have, with the slot from which it holds, oldest first.
+    pub fn final_roots(&self) -> Vec<(Slot, B256)> {
+        let logged = self.logged.iter().map(|logged| (logged.slot, logged.root));
+        let newest = self.logged.last().map_or(0, |logged| logged.slot);
+        let settled =
+            self.logged.partition_point(|logged| logged.slot <= newest.saturating_sub(self.read_window));
+        [(self.state.table.slot, self.table_root)].into_iter().chain(logged).skip(settled).collect()
+    }
+
     /// The size of the writes that no read needs any more apart from the rest of the state.
     pub fn settled_bytes(&self, oldest_readable: Slot) -> u64 {
         self.logged
@@ -126,6 +144,7 @@ impl Tablet {
     /// Swaps in a newer table.
     pub fn rebase(&mut self, table: Table, tree: Tree) -> Result<()> {
         self.logged.retain(|logged| logged.slot > table.slot);
+        self.table_root = tree.root();
         self.state.rebase(table);
         if tree.bucket_bits() == self.tree.bucket_bits() {
             return Ok(());
@@ -136,7 +155,7 @@ impl Tablet {
 
     fn settle(&mut self, slot: Slot, writes: Arc<Run>, root: B256, newest: Slot) {
         self.logged.push(Logged { slot, root, bytes: writes.memory_bytes() });
-        self.state.push(writes, newest.saturating_sub(READ_WINDOW));
+        self.state.push(writes, newest.saturating_sub(self.read_window));
     }
 
     /// The final state under all the layers.

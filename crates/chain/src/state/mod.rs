@@ -177,19 +177,24 @@ impl State {
 
     /// The buckets after every write here.
     pub fn newest(&self) -> impl Buckets<Error = Error> {
-        Newest { state: self, buffer: ReadBuffer::default() }
+        self.after(Slot::MAX)
+    }
+
+    pub fn after(&self, slot: Slot) -> impl Buckets<Error = Error> {
+        After { state: self, slot, buffer: ReadBuffer::default() }
     }
 }
 
-struct Newest<'a> {
+struct After<'a> {
     state: &'a State,
+    slot: Slot,
     buffer: ReadBuffer,
 }
 
-impl Buckets for Newest<'_> {
+impl Buckets for After<'_> {
     type Error = Error;
 
     fn leaves(&mut self, bucket: usize) -> Result<Vec<Leaf<'_>>> {
-        self.state.leaves(bucket..bucket + 1, Slot::MAX, &mut self.buffer)
+        self.state.leaves(bucket..bucket + 1, self.slot, &mut self.buffer)
     }
 }

@@ -91,6 +91,12 @@ impl Table {
         (Self { grid, slot, leaves, offsets, cold, file, path }, Tree::new(grid.shard.bits, bucket_roots))
     }
 
+    /// The tree as of the table's slot, read from the footer again.
+    pub fn tree(&self) -> Result<Tree> {
+        let footer: Footer = files::read_footer(&self.file, &self.path)?;
+        Ok(Tree::new(self.grid.shard.bits, footer.bucket_roots))
+    }
+
     pub fn bytes(&self) -> u64 {
         self.offsets[self.grid.buckets()]
     }

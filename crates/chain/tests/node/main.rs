@@ -48,6 +48,7 @@ impl Rig {
             shards: shards.into(),
             cache_mib: 1,
             blocks_mib,
+            state_slots: None,
             ..spec(name, Role::Chain)
         };
         let shards = all_shards();

@@ -246,6 +246,7 @@ static NODES: std::sync::LazyLock<Vec<NodeSpec>> = std::sync::LazyLock::new(|| {
         threads: 1,
         cache_mib: 0,
         blocks_mib: None,
+        state_slots: None,
     };
     names.into_iter().flat_map(|(role, names)| names.iter().map(move |name| node(role, name))).collect()
 });

@@ -1,6 +1,6 @@
 //! `flotilla export`: writes one record with its roots and witnesses, for `flotilla verify`.
 
-use crate::{cluster_dir::ClusterDir, export_dir, operator::Operator};
+use crate::{cluster_dir::ClusterDir, export_dir, export_rpc::VERDICT_PATIENCE, operator::Operator};
 use anyhow::{Context, Result, ensure};
 use flotilla_protocol::Slot;
 use flotilla_verifier::{Export, Sources};
@@ -8,9 +8,6 @@ use std::{
     path::PathBuf,
     time::{Duration, Instant},
 };
-
-/// How long to wait for the verdicts on a slot that is sealed.
-const VERDICT_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {

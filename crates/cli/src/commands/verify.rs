@@ -1,27 +1,47 @@
-//! `flotilla verify`: replays an export with no network and no state.
+//! `flotilla verify`: replays one slot with no state and no keys, from an export or a public gateway.
 
-use crate::export_dir;
+use crate::{export_dir, export_rpc};
 use anyhow::{Context, Result, ensure};
-use flotilla_protocol::Chain;
-use std::{io, path::PathBuf};
+use flotilla_protocol::{Chain, Slot};
+use flotilla_verifier::Export;
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A directory that `flotilla export` wrote
-    #[arg(value_name = "E")]
-    export: PathBuf,
+    #[arg(value_name = "E", required_unless_present = "gateway", conflicts_with = "gateway")]
+    export: Option<PathBuf>,
+    /// Fetch the slot from this gateway, such as http://127.0.0.1:8545
+    #[arg(long, value_name = "URL", requires = "slot")]
+    gateway: Option<String>,
+    /// A sealed slot
+    #[arg(long, value_name = "N", requires = "gateway", conflicts_with = "export", value_parser = clap::value_parser!(u64).range(1..))]
+    slot: Option<Slot>,
+    /// Work out the witnesses from genesis and the earlier records, as is done when the network no longer has them
+    #[arg(long, requires = "gateway", conflicts_with = "export")]
+    rebuild: bool,
     /// Replay only this chain, from its own witness and the journal
     #[arg(long, value_name = "N")]
     chain: Option<Chain>,
 }
 
-pub fn run(Args { export, chain }: Args) -> Result<()> {
+fn read(export: &Path, chain: Option<Chain>) -> Result<Export> {
     ensure!(export.is_dir(), "{} is not a directory; `flotilla export` writes one", export.display());
-    let export = export_dir::read(&export, chain).map_err(|error| {
+    export_dir::read(export, chain).map_err(|error| {
         // A file that cannot be read says nothing about the record.
         let verdict = if error.is::<io::Error>() { "not checked" } else { "invalid" };
         error.context(verdict)
-    })?;
+    })
+}
+
+pub fn run(Args { export, gateway, slot, rebuild, chain }: Args) -> Result<()> {
+    let export = match gateway.zip(slot) {
+        Some((url, slot)) => export_rpc::fetch(url, slot, chain, rebuild).context("not checked")?,
+        None => read(&export.context("name an export or a gateway")?, chain)?,
+    };
     if let Some(chain) = chain {
         ensure!(
             export.trusted.params.all_chains().contains(chain),

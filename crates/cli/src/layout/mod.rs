@@ -92,6 +92,7 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
             threads: cores.clamp(1, 8),
             cache_mib: (machine.memory_gib * 1024 / CACHE_SHARE / sharers as u64).clamp(64, most_cache),
             blocks_mib: None,
+            state_slots: None,
         });
     }
 }

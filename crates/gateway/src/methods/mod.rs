@@ -4,6 +4,7 @@ mod accounts;
 mod activity;
 mod blocks;
 mod calls;
+mod evidence;
 mod filters;
 mod logs;
 mod network;
@@ -14,6 +15,7 @@ mod traces;
 mod turns;
 mod watch;
 
+pub use evidence::GenesisFiles;
 pub use subscriptions::{Push, Subscriptions};
 
 use crate::{
@@ -43,6 +45,7 @@ pub struct Api {
     mirror: Arc<Mirror>,
     sender: Arc<Sender>,
     workers: Workers,
+    genesis: Option<GenesisFiles>,
     reads: Arc<Semaphore>,
     reads_total: metrics::Counter,
     overloaded_total: metrics::Counter,
@@ -126,11 +129,17 @@ fn errors_total(error: &RpcError) -> metrics::Counter {
 }
 
 impl Api {
-    pub fn new(mirror: Arc<Mirror>, sender: Arc<Sender>, workers: Workers) -> Self {
+    pub fn new(
+        mirror: Arc<Mirror>,
+        sender: Arc<Sender>,
+        workers: Workers,
+        genesis: Option<GenesisFiles>,
+    ) -> Self {
         Self {
             mirror,
             sender,
             workers,
+            genesis,
             reads: Arc::new(Semaphore::new(limits::CONCURRENT_READS)),
             reads_total: metrics::counter!("flotilla_gateway_reads_total"),
             overloaded_total: errors_total(&RpcError::OVERLOADED),

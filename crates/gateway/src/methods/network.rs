@@ -65,13 +65,14 @@ impl Api {
         })))
     }
 
+    pub(super) fn chain_with_id(&self, id: U64) -> Result<Chain, RpcError> {
+        let chain = Chain::from_id(id.to()).filter(|chain| self.has_chain(*chain));
+        chain.ok_or_else(|| RpcError::InvalidParams(format!("no chain has the id {id}")))
+    }
+
     pub(super) async fn record(&self, params: &Params<'_>) -> Reply {
-        let chain = |id: U64| {
-            let chain = Chain::from_id(id.to()).filter(|chain| self.has_chain(*chain));
-            chain.ok_or_else(|| RpcError::InvalidParams(format!("no chain has the id {id}")))
-        };
         let chains = match params.optional::<Vec<U64>>(1)? {
-            Some(ids) => ids.into_iter().map(chain).collect::<Result<_, _>>()?,
+            Some(ids) => ids.into_iter().map(|id| self.chain_with_id(id)).collect::<Result<_, _>>()?,
             None => self.mirror.params.all_chains(),
         };
         let slot = self.mirror.resolve_sealed(params.required(0)?).await?;

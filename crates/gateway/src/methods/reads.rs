@@ -21,6 +21,7 @@ const ATTEMPTS: usize = 3;
 fn weight(method: &str) -> u32 {
     match method {
         "flotilla_getRecord" | "debug_traceTransaction" => 256,
+        "flotilla_getWitness" | "flotilla_getGenesis" | "flotilla_getProof" => 256,
         "debug_traceBlockByNumber" | "debug_traceBlockByHash" => 256,
         "eth_getBlockReceipts" | "debug_traceCall" | "flotilla_getBusiestContracts" => 64,
         "eth_getLogs" | "eth_getFilterLogs" | "eth_getFilterChanges" => 32,
@@ -35,6 +36,8 @@ pub(super) fn arity(method: &str) -> Option<usize> {
     Some(match method {
         "eth_call" | "eth_estimateGas" => 4,
         "eth_createAccessList" | "eth_getStorageAt" | "eth_feeHistory" | "debug_traceCall" => 3,
+        "flotilla_getProof" => 3,
+        "flotilla_getWitness" => 2,
         "eth_getBalance" | "eth_getTransactionCount" | "eth_getCode" | "flotilla_getRecord" => 2,
         "eth_getBlockByNumber" | "eth_getBlockByHash" | "debug_traceTransaction" => 2,
         "debug_traceBlockByNumber" | "debug_traceBlockByHash" => 2,
@@ -45,7 +48,7 @@ pub(super) fn arity(method: &str) -> Option<usize> {
         "eth_getLogs" | "eth_newFilter" | "eth_newPendingTransactionFilter" => 1,
         "eth_getFilterChanges" | "eth_getFilterLogs" | "eth_uninstallFilter" => 1,
         "flotilla_getSlot" | "flotilla_getTransactionStatus" | "flotilla_getJournal" => 1,
-        "eth_blockNumber" | "eth_gasPrice" | "eth_newBlockFilter" => 0,
+        "eth_blockNumber" | "eth_gasPrice" | "eth_newBlockFilter" | "flotilla_getGenesis" => 0,
         _ => return None,
     })
 }
@@ -186,6 +189,9 @@ impl Api {
             "flotilla_getBusiestContracts" => self.busiest_contracts().await,
             "flotilla_getSlot" => self.slot(params).await,
             "flotilla_getRecord" => self.record(params).await,
+            "flotilla_getWitness" => self.witness(params).await,
+            "flotilla_getGenesis" => self.genesis().await,
+            "flotilla_getProof" => self.proof(chain?, params).await,
             "flotilla_getTransactionStatus" => self.transaction_status(url, params).await,
             "flotilla_getJournal" => self.journal(url, params).await,
             _ => Err(RpcError::MethodNotFound(method.chars().take(64).collect())),

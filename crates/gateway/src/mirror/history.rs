@@ -9,7 +9,7 @@ use crate::{
     rpc::RpcError,
 };
 use alloy_eips::{BlockId, BlockNumberOrTag};
-use flotilla_protocol::{Chain, ChainSet, Record, Slot, SlotEnv, slot_of_block_hash};
+use flotilla_protocol::{Chain, ChainRoots, ChainSet, Record, Slot, SlotEnv, slot_of_block_hash};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use std::ops::RangeInclusive;
 
@@ -89,6 +89,25 @@ impl Mirror {
     }
 
     pub(super) async fn final_header(&self, slot: Slot) -> Result<SlotHeader, RpcError> {
+        let header = self.logged_header(slot).await?;
+        if slot > 0 {
+            return Ok(header);
+        }
+        // Nobody verifies genesis. Its roots are those from which slot 1 started.
+        let held = {
+            let ledger = self.ledger()?;
+            ledger.slot(1).map(|(header, _)| header)
+        };
+        let first = match held {
+            Some(first) => first,
+            None => self.logged_header(1).await?,
+        };
+        let start =
+            |roots: &ChainRoots| ChainRoots { before: roots.before, after: roots.before, shards: Vec::new() };
+        Ok(SlotHeader { roots: first.roots.map(|roots| roots.iter().map(start).collect()), ..header })
+    }
+
+    async fn logged_header(&self, slot: Slot) -> Result<SlotHeader, RpcError> {
         let fetch = async {
             let found = self.log.header(slot).await.map_err(RpcError::unavailable)?;
             let found = found.filter(|found| found.is_final);

@@ -100,6 +100,10 @@ impl Mirror {
         &self.log
     }
 
+    pub fn shards(&self) -> &flotilla_view::Shards {
+        self.view.shards()
+    }
+
     /// Adds a frame to the ledger.
     pub fn extend(&self, frame: &Frame, parts: Vec<Outline>) -> Result<Vec<PlacedPart>, ExtendError> {
         let (parts, is_redoing) = {

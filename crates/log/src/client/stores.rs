@@ -148,6 +148,7 @@ impl Stores {
             threads: 0,
             cache_mib: 0,
             blocks_mib: None,
+            state_slots: None,
         };
         Arc::new(Store {
             id,

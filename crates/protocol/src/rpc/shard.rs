@@ -27,7 +27,7 @@ pub enum ShardError {
     TooLarge,
     #[error("this node failed: {0}")]
     Failed(String),
-    #[error("too many old blocks are being asked for; try again")]
+    #[error("too many old blocks or proofs are being asked for; try again")]
     Busy,
 }
 
@@ -103,6 +103,20 @@ pub struct WitnessPiece {
     pub number: usize,
 }
 request!(WitnessPiece, "shard.witness", Result<Piece, ShardError>);
+
+/// Asks for a shard's witness for a block that would only read these keys, after a final slot in the read window.
+/// Keys of other shards are ignored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prove {
+    pub shard: Shard,
+    pub slot: Slot,
+    pub keys: Vec<Key>,
+}
+request!(Prove, "shard.prove", Result<bytes::Bytes, ShardError>);
+
+impl Prove {
+    pub const MOST_KEYS: usize = 65;
+}
 
 /// One of the pieces of some bytes. They are numbered from 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,150 @@
+//! An export put together from a public gateway.
+
+use alloy_primitives::{B256, Bytes, U64};
+use anyhow::{Context, Result, ensure};
+use flotilla_check::Gateways;
+use flotilla_load::Population;
+use flotilla_protocol::{
+    Chain, ChainSet, MAX_CHAINS, Params, Record, RecordHash, Shard, Slot, codec,
+    genesis::{Genesis, GenesisState},
+};
+use flotilla_trie::{Accesses, MemoryState};
+use flotilla_verifier::{Block, Export, RootPair, Trusted};
+use indicatif::ProgressIterator;
+use rayon::prelude::*;
+use serde::Deserialize;
+use serde_json::json;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+/// How long to wait for the verdicts on a slot that is sealed.
+pub const VERDICT_PATIENCE: Duration = Duration::from_secs(30);
+/// A larger record is fetched a chain at a time, to stay within a gateway's limits.
+const WHOLE_RECORD_BYTES: u64 = 16 << 20;
+
+type Witnesses = BTreeMap<Chain, Vec<bytes::Bytes>>;
+
+#[derive(Deserialize)]
+struct Network {
+    params: Params,
+    genesis: Genesis,
+    population: Option<Population>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Header {
+    hash: RecordHash,
+    record_bytes: U64,
+    blocks: Vec<Roots>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Roots {
+    parent_state_root: Option<B256>,
+    state_root: Option<B256>,
+}
+
+struct Gateway(Gateways);
+
+/// Fetches a slot, with the witness of `only` that chain, or else of all.
+pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Result<Export> {
+    let gateway = Gateway(Gateways::new(&[url], None));
+    let network: Network = gateway.0.call("flotilla_getGenesis", json!([]))?;
+    let params = network.params.clone();
+    ensure!((1..=MAX_CHAINS).contains(&params.chains), "no network has {} chains", params.chains);
+    let (header, roots) = gateway.verified(slot)?;
+    let record = gateway.record(slot, &header, params.all_chains())?;
+    ensure!(record.header.hash() == header.hash, "the slot changed while it was being fetched");
+    ensure!(record.header.slot() == slot, "the gateway gave slot {}", record.header.slot());
+    let trusted = Trusted::new(&record, params.clone(), params.all_chains().iter().zip(roots).collect());
+
+    let chains = only.map_or(params.all_chains(), ChainSet::only).intersection(params.all_chains());
+    let kept =
+        (!rebuild).then(|| gateway.witnesses(slot, chains).inspect_err(|error| eprintln!("{error:#}")));
+    let witnesses = match kept {
+        Some(Ok(witnesses)) => witnesses,
+        _ => gateway.rebuild(network, &record, chains)?,
+    };
+    Ok(Export { trusted, record, witnesses })
+}
+
+impl Gateway {
+    fn header(&self, slot: Slot) -> Result<Header> {
+        Ok(self.0.call("flotilla_getSlot", json!([U64::from(slot)]))?)
+    }
+
+    fn verified(&self, slot: Slot) -> Result<(Header, Vec<RootPair>)> {
+        let deadline = Instant::now() + VERDICT_PATIENCE;
+        loop {
+            let header = self.header(slot)?;
+            let pair =
+                |roots: &Roots| Some(RootPair { before: roots.parent_state_root?, after: roots.state_root? });
+            if let Some(roots) = header.blocks.iter().map(pair).collect() {
+                return Ok((header, roots));
+            }
+            ensure!(Instant::now() < deadline, "the network has not verified slot {slot} yet");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    fn record(&self, slot: Slot, header: &Header, chains: ChainSet) -> Result<Record> {
+        let ids = Vec::from_iter(chains.iter().map(|chain| U64::from(chain.id())));
+        let at_once = if header.record_bytes > WHOLE_RECORD_BYTES { 1 } else { MAX_CHAINS.into() };
+        let mut pieces = ids.chunks(at_once).map(|ids| -> Result<Record> {
+            Ok(codec::decode(&self.0.call::<Bytes>("flotilla_getRecord", json!([U64::from(slot), ids]))?)?)
+        });
+        let mut record = pieces.next().context("the network has no such chain")??;
+        for piece in pieces {
+            record.blocks.extend(piece?.blocks);
+        }
+        Ok(record)
+    }
+
+    fn witnesses(&self, slot: Slot, chains: ChainSet) -> Result<Witnesses> {
+        let witness = |chain: Chain| {
+            let params = json!([U64::from(slot), U64::from(chain.id())]);
+            Ok((chain, codec::decode(&self.0.call::<Bytes>("flotilla_getWitness", params)?)?))
+        };
+        chains.iter().map(witness).collect()
+    }
+
+    /// Applies the earlier records' writes to genesis, in memory. None of that needs trust, since a witness must
+    /// prove the slot's own root.
+    fn rebuild(&self, network: Network, record: &Record, chains: ChainSet) -> Result<Witnesses> {
+        let slot = record.header.slot();
+        eprintln!("rebuilding the witnesses from genesis and {} records", slot - 1);
+        let genesis: Box<dyn GenesisState> = match network.population {
+            Some(population) => {
+                population.validate()?;
+                Box::new(population.state(network.genesis))
+            }
+            None => Box::new(network.genesis),
+        };
+        let start = |chain| {
+            let mut keys = Vec::new();
+            genesis.produce_all(chain, &mut |key, value| keys.push((key, value)));
+            (chain, MemoryState::from_iter(keys))
+        };
+        let mut states: Vec<_> = Vec::from_iter(chains.iter()).into_par_iter().map(start).collect();
+        let accesses =
+            |record: &Record, chain| -> Result<Accesses> { Ok(Block::decode(record, chain)?.accesses) };
+        for earlier in (1..slot).progress_count(slot - 1) {
+            let header = self.header(earlier)?;
+            if !header.record_bytes.is_zero() {
+                let record = self.record(earlier, &header, chains)?;
+                states.par_iter_mut().try_for_each(|(chain, state)| {
+                    accesses(&record, *chain).map(|accesses| state.apply(&accesses))
+                })?;
+            }
+        }
+        let witness = |&(chain, ref state): &(Chain, MemoryState)| {
+            let whole = Shard { chain, bits: 0, index: 0 };
+            Ok((chain, vec![state.witness(whole, &accesses(record, chain)?).into()]))
+        };
+        states.par_iter().map(witness).collect()
+    }
+}

@@ -1,0 +1,133 @@
+//! What lets anyone verify the network: witnesses, proofs and the genesis.
+
+use super::{Api, Reply};
+use crate::{
+    block::Stage,
+    clients::hold,
+    render::Json,
+    rpc::{Params, RpcError},
+};
+use alloy_primitives::{Address, B256, Bytes, U64, U256};
+use flotilla_protocol::{
+    Chain, Key, Shard, Slot, codec,
+    rpc::shard::{PIECE_BYTES, Prove, ShardError, Witness},
+};
+use flotilla_trie::{Accesses, combine};
+use flotilla_view::FetchError;
+use futures::future::try_join_all;
+use serde::Serialize;
+use serde_json::{json, value::RawValue};
+use std::{collections::HashMap, fs, io, path::PathBuf, time::Duration};
+
+const FINALITY_POLL: Duration = Duration::from_millis(50);
+
+/// The JSON files from which chain nodes made slot 0. They can be large, so they are read only when asked for.
+#[derive(Clone, Debug)]
+pub struct GenesisFiles {
+    pub genesis: PathBuf,
+    pub population: PathBuf,
+}
+
+#[derive(Serialize)]
+struct GenesisReply {
+    params: flotilla_protocol::Params,
+    genesis: Box<RawValue>,
+    population: Box<RawValue>,
+}
+
+impl Api {
+    pub(super) async fn witness(&self, params: &Params<'_>) -> Reply {
+        let chain = self.chain_with_id(params.required(1)?)?;
+        let slot = self.mirror.resolve_sealed(params.required(0)?).await?;
+        let header = self.mirror.header(slot).await?;
+        let Some(header) = header.filter(|header| header.stage != Stage::Open && slot > 0) else {
+            return Ok(Json::null());
+        };
+        hold(PIECE_BYTES)?;
+        let (shards, mut witnesses) = (self.mirror.shards(), Vec::new());
+        for shard in shards.of_chain(chain) {
+            let request = Witness { shard, slot, record: header.hash };
+            // The witness, its encoding, and that in hex.
+            hold(shards.witness_bytes(&request).await.map_err(no_witness)?.saturating_mul(4))?;
+            witnesses.push(shards.witness(&request, &[]).await.map_err(no_witness)?.0);
+        }
+        self.workers.run(move || Ok(Json::of(&Bytes::from(codec::encode(&witnesses))))).await
+    }
+
+    pub(super) async fn genesis(&self) -> Reply {
+        let unreadable = |error: io::Error| {
+            RpcError::unavailable(format!("this gateway cannot read the genesis: {error}"))
+        };
+        let files = self.genesis.clone().ok_or_else(|| unreadable(io::ErrorKind::NotFound.into()))?;
+        hold(2 * fs::metadata(&files.genesis).map_err(unreadable)?.len() as usize)?;
+        let read = move |path| {
+            let json = fs::read_to_string(path).and_then(|text| Ok(RawValue::from_string(text)?));
+            json.map_err(unreadable)
+        };
+        let params = self.mirror.params.clone();
+        let reply = move || {
+            let (genesis, population) = (read(files.genesis)?, read(files.population)?);
+            Ok(Json::of(&GenesisReply { params, genesis, population }))
+        };
+        self.workers.run(reply).await
+    }
+
+    pub(super) async fn proof(&self, chain: Chain, params: &Params<'_>) -> Reply {
+        let (address, words): (Address, Vec<U256>) = (params.required(0)?, params.required(1)?);
+        if words.len() >= Prove::MOST_KEYS {
+            let most = Prove::MOST_KEYS - 1;
+            return Err(RpcError::InvalidParams(format!("a proof has at most {most} storage keys")));
+        }
+        let slot = self.mirror.resolve(params.required(2)?).await?;
+        let root = self.final_root(chain, slot).await?;
+
+        let storage = words.iter().map(|word| Key::Storage(address, *word));
+        let keys = Vec::from_iter(storage.chain([Key::Account(address)]));
+        let (shards, accesses) = (self.mirror.shards(), Accesses::reading(&keys));
+        let prove = async |shard: Shard| {
+            let witness = shards.prove(&Prove { shard, slot, keys: keys.clone() }).await?;
+            let read = flotilla_trie::verify(shard, &witness, &accesses).map_err(RpcError::unavailable)?;
+            Ok::<_, RpcError>((Bytes::from(witness), read))
+        };
+        let (proof, read): (Vec<_>, Vec<_>) =
+            try_join_all(shards.of_chain(chain).map(prove)).await?.into_iter().unzip();
+        if combine(&Vec::from_iter(read.iter().map(|read| read.before))) != root {
+            return Err(RpcError::unavailable("a chain node gave a false proof"));
+        }
+
+        let values: HashMap<_, _> = read.into_iter().flat_map(|read| read.old).collect();
+        let account = values[&Key::Account(address)].as_account();
+        let item = |word: &U256| json!({ "key": B256::from(*word), "value": values[&Key::Storage(address, *word)].as_word() });
+        Ok(Json::of(&json!({
+            "address": address,
+            "balance": account.balance,
+            "nonce": U64::from(account.nonce),
+            "codeHash": account.evm_code_hash(),
+            "storage": Vec::from_iter(words.iter().map(item)),
+            "slot": U64::from(slot),
+            "stateRoot": root,
+            "proof": proof,
+        })))
+    }
+
+    /// Chain nodes prove only what they have stored, so this waits until a verified slot is final.
+    async fn final_root(&self, chain: Chain, slot: Slot) -> Result<B256, RpcError> {
+        loop {
+            let header = self.mirror.header(slot).await?.ok_or(RpcError::UnknownBlock)?;
+            match header.roots_of(chain) {
+                None => return Err(RpcError::Execution(format!("slot {slot} is not verified yet"))),
+                Some(roots) if header.stage == Stage::Final => return Ok(roots.after),
+                Some(_) => tokio::time::sleep(FINALITY_POLL).await,
+            }
+        }
+    }
+}
+
+fn no_witness(error: FetchError) -> RpcError {
+    match error {
+        FetchError::Refused { error: ShardError::Pruned { oldest }, .. } => RpcError::Execution(format!(
+            "witnesses are kept from slot {oldest}: `flotilla verify --gateway` rebuilds older ones"
+        )),
+        error => error.into(),
+    }
+}

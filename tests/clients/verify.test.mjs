@@ -1,0 +1,89 @@
+// What an outsider with no keys can check. `verify` needs FLOTILLA_BINARY.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { json } from "node:stream/consumers";
+import { test } from "node:test";
+import { promisify } from "node:util";
+import { toHex, zeroHash } from "viem";
+import { GATEWAY, SYSTEM, ask, calldata, chainId, failure, httpUrl, newCounter, newUser, reached, rpc } from "./support.mjs";
+
+const { FLOTILLA_BINARY: binary = "" } = process.env;
+const skip = !binary && "no binary was given";
+
+const [near, far, { sign }] = [await newCounter(1), await newCounter(2), await newUser(1)];
+const accessList = [{ address: SYSTEM, storageKeys: [toHex(chainId(2), { size: 32 })] }];
+/** @param {number} nonce @returns {Promise<string>} Its slot. */
+async function addBoth(nonce) {
+  const raw = await sign(nonce, { to: near, data: calldata("addBoth", BigInt(chainId(2)), far, 1n, 2n), accessList });
+  const { blockNumber } = await rpc(1, "eth_sendRawTransactionSync", raw);
+  await reached("latest", blockNumber);
+  return blockNumber;
+}
+const [first, second] = [await addBoth(0), await addBoth(1)];
+
+/** @param {string} gateway @param {string[]} flags */
+const verify = (gateway, ...flags) => promisify(execFile)(binary, ["verify", "--gateway", gateway, "--slot", String(Number(second)), ...flags]);
+
+/** A gateway that passes each reply through `change`.
+ * @param {import("node:test").TestContext} t @param {(method: string, reply: import("./support.mjs").Reply) => object} change */
+async function tampering(t, change) {
+  const server = createServer(async (request, response) => {
+    const { method, params } = /** @type {any} */ (await json(request));
+    response.end(JSON.stringify(change(method, await ask(httpUrl(1), method, ...params))));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close());
+  return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+}
+
+test("`verify --gateway` replays a slot, whole or on one chain", { skip }, async () => {
+  const { hash } = await rpc(1, "flotilla_getSlot", second);
+  for (const flags of [[], ["--chain", "2"]]) {
+    const { stdout, stderr } = await verify(GATEWAY, ...flags);
+    assert.match(stdout, new RegExp(`^valid: slot ${Number(second)}, .* record ${hash}`));
+    assert.equal(stderr, "");
+  }
+});
+
+test("it rebuilds witnesses that the network no longer has", { skip }, async (t) => {
+  const pruned = { error: { code: -32000, message: "witnesses are kept from slot 9999" } };
+  const { stdout, stderr } = await verify(await tampering(t, (method, reply) => (method === "flotilla_getWitness" ? pruned : reply)));
+  assert.match(stderr, /rebuilding the witnesses/);
+  assert.match(stdout, /^valid/);
+});
+
+test("it rejects a false root, and a false genesis proves nothing", { skip }, async (t) => {
+  const falseRoot = await tampering(t, (method, reply) => {
+    if (method === "flotilla_getSlot") reply.result.blocks[1].stateRoot = reply.result.blocks[1].parentStateRoot;
+    return reply;
+  });
+  await assert.rejects(verify(falseRoot), /invalid[^]*chain 2: the record does not lead to the root/);
+  const falseGenesis = await tampering(t, (method, reply) => {
+    if (method === "flotilla_getGenesis") reply.result.genesis.alloc[`0x${"77".repeat(20)}`] = { balance: "0x1" };
+    return reply;
+  });
+  await assert.rejects(verify(falseGenesis, "--rebuild"), /does not prove the root before/);
+});
+
+test("block 0 has the root from which slot 1 started", async () => {
+  await reached("safe", "0x1");
+  const { stateRoot } = await rpc(2, "eth_getBlockByNumber", "0x0", false);
+  assert.notEqual(stateRoot, zeroHash);
+  assert.equal(stateRoot, (await rpc(2, "flotilla_getSlot", "0x1")).blocks[1].parentStateRoot);
+});
+
+test("a proof gives the values and the root of its own slot", async () => {
+  await reached("safe", second);
+  for (const [slot, count] of [[second, "0x4"], [first, "0x2"]]) {
+    const proof = await rpc(2, "flotilla_getProof", far, ["0x0", "0x5"], slot);
+    assert.deepEqual(proof.storage.map((/** @type {any} */ item) => item.value), [count, "0x0"]);
+    assert.equal(proof.nonce, "0x1");
+    assert.equal(proof.stateRoot, (await rpc(2, "eth_getBlockByNumber", slot, false)).stateRoot);
+  }
+  assert.equal((await failure(2, "flotilla_getProof", far, Array(65).fill("0x0"), first)).code, -32602);
+  assert.match((await failure(2, "flotilla_getProof", far, [], "pending")).message, /not verified yet/);
+});
