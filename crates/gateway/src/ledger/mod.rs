@@ -3,12 +3,14 @@
 //! Parts stay compressed, as the log sent them, beside an index of about 80 bytes a transaction. Nothing
 //! here does I/O, and nothing is durable: a restarted gateway rebuilds it from the log.
 
+mod frames;
 mod index;
 mod owed;
 mod slot;
 #[cfg(test)]
 mod tests;
 
+pub use frames::{FrameCursor, FrameStep};
 pub use index::Place;
 pub use owed::Inherited;
 pub use slot::HeldSlot;

@@ -99,7 +99,7 @@ fn overrides(params: &Params) -> Result<Overrides, RpcError> {
     Ok(Overrides { state: params.or_default(2)?, block: params.or_default(3)? })
 }
 
-fn failure(status: Status, output: Bytes) -> RpcError {
+pub(super) fn failure(status: Status, output: Bytes) -> RpcError {
     match status {
         Status::Revert | Status::Undeclared => RpcError::Reverted(output),
         status => RpcError::Execution(status.to_string()),
@@ -107,7 +107,11 @@ fn failure(status: Status, output: Bytes) -> RpcError {
 }
 
 /// The nonce is ignored, so a client may estimate a transaction that has to wait for others.
-fn unsigned(chain: Chain, request: TransactionRequest, base_fee: u64) -> Result<Unsigned, RpcError> {
+pub(super) fn unsigned(
+    chain: Chain,
+    request: TransactionRequest,
+    base_fee: u64,
+) -> Result<Unsigned, RpcError> {
     let invalid = |message: String| Err(RpcError::Execution(message));
     if let Some(id) = request.chain_id.filter(|id| *id != chain.id()) {
         return invalid(format!("chainId does not match node's (have={id}, want={})", chain.id()));

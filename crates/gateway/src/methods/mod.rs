@@ -5,11 +5,13 @@ mod activity;
 mod blocks;
 mod calls;
 mod evidence;
+mod executed_logs;
 mod filters;
 mod logs;
 mod network;
 mod reads;
 mod sends;
+mod simulate;
 mod subscriptions;
 mod traces;
 mod turns;
@@ -37,6 +39,7 @@ use tokio::sync::Semaphore;
 
 const RENDERED_BYTES: u64 = 64 << 20;
 const LOGGED_BYTES: u64 = 128 << 20;
+const PART_LOGS_BYTES: u64 = 32 << 20;
 const FETCHED_BYTES: u64 = 64 << 20;
 
 type Reply = Result<Json, RpcError>;
@@ -52,6 +55,7 @@ pub struct Api {
     filters: filters::Filters,
     rendered: Arc<blocks::Rendered>,
     logged: Arc<watch::Logged>,
+    part_logs: Arc<executed_logs::PartLogs>,
     fetched: logs::Fetched,
 }
 
@@ -146,6 +150,7 @@ impl Api {
             filters: filters::Filters::default(),
             rendered: Arc::new(sized_cache(RENDERED_BYTES)),
             logged: Arc::new(sized_cache(LOGGED_BYTES)),
+            part_logs: Arc::new(sized_cache(PART_LOGS_BYTES)),
             fetched: sized_cache(FETCHED_BYTES),
         }
     }

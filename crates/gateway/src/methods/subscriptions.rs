@@ -7,13 +7,16 @@ use super::{
 };
 use crate::{
     clients::Connection,
+    ledger::FrameCursor,
     limits,
     mirror::{Cursor, Upheaval},
     render::Json,
     rpc::{Params, RpcError, notification},
 };
 use alloy_primitives::{U64, U128};
+use alloy_rpc_types_eth::{Filter, FilterBlockOption};
 use bytes::Bytes;
+use flotilla_protocol::ChainSet;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -22,6 +25,9 @@ use tokio::{
     sync::{broadcast, mpsc},
     task::AbortHandle,
 };
+
+/// A subscription that wakes at every frame counts as this many.
+const EXECUTED_LOGS_PLACES: usize = 8;
 
 /// What a subscription tells its socket.
 pub enum Push {
@@ -54,7 +60,10 @@ impl Subscriptions {
 
     pub(super) async fn subscribe(&self, client: &Client, params: &Params<'_>) -> Reply {
         let Client { api, chain, connection, .. } = client;
-        let (watch, arity) = match params.required::<&str>(0)? {
+        let name = params.required::<&str>(0)?;
+        let by_frame = name == "flotilla_executedLogs";
+        let (watch, arity) = match name {
+            _ if by_frame => (Some(Watch::logs(without_range(params.or_default(1)?)?)?), 2),
             "logs" => (Some(Watch::new_logs(params.or_default(1)?)?), 2),
             "newHeads" => (Some(Watch::Headers), 1),
             "newPendingTransactions" => (Some(Watch::Transactions { in_full: params.or_default(1)? }), 2),
@@ -67,6 +76,12 @@ impl Subscriptions {
         let (socket, turn) = (self.socket.clone(), self.turn.clone());
         let subscriber = Subscriber { connection: connection.clone(), turn, id: Json::of(&id), socket };
         let feed = match watch {
+            Some(Watch::Logs(filter)) if by_frame => {
+                api.mirror.catch_up().await?;
+                let chains = chain.map_or(api.mirror.params.all_chains(), ChainSet::only);
+                let cursor = api.mirror.ledger()?.frames_end();
+                subscriber.follow_frames(api.clone(), chains, filter, cursor).boxed()
+            }
             Some(watch) => {
                 let cursor = Cursor::now(&api.mirror, chain.ok_or(RpcError::NoChain)?).await?;
                 subscriber.follow_blocks(api.clone(), watch, cursor).boxed()
@@ -78,7 +93,10 @@ impl Subscriptions {
             }
         };
         let mut tasks = self.tasks.lock();
-        let place = (tasks.len() < limits::SOCKET_SUBSCRIPTIONS).then(|| connection.subscribe()).flatten();
+        let places = (0..if by_frame { EXECUTED_LOGS_PLACES } else { 1 }).map(|_| connection.subscribe());
+        let place = (tasks.len() < limits::SOCKET_SUBSCRIPTIONS)
+            .then(|| places.collect::<Option<Vec<_>>>())
+            .flatten();
         let place = place.ok_or_else(|| RpcError::Limit("too many subscriptions".into()))?;
         let feed = feed.map(move |()| drop((place, charge)));
         tasks.insert(id, tokio::spawn(feed).abort_handle());
@@ -89,6 +107,13 @@ impl Subscriptions {
         let task = self.tasks.lock().remove(&params.required::<U128>(0)?);
         Ok(Json::of(&task.inspect(AbortHandle::abort).is_some()))
     }
+}
+
+fn without_range(filter: Filter) -> Result<Filter, RpcError> {
+    if filter.block_option != FilterBlockOption::default() {
+        return Err(RpcError::invalid_params("this subscription takes only `address` and `topics`"));
+    }
+    Ok(filter)
 }
 
 impl Drop for Subscriptions {
@@ -132,6 +157,30 @@ impl Subscriber {
         }
         *report = None;
         Ok(true)
+    }
+
+    async fn follow_frames(
+        self,
+        api: Arc<Api>,
+        chains: ChainSet,
+        filter: Arc<Filter>,
+        mut cursor: FrameCursor,
+    ) {
+        let mut executed = api.mirror.watch_executed();
+        loop {
+            self.connection.room_for_replies().await;
+            match self.connection.scope(api.executed_logs(&mut cursor, chains, &filter)).await {
+                Ok(Some(items)) => {
+                    for item in &items.list {
+                        self.notify(item).await;
+                    }
+                }
+                Err(RpcError::UnknownFilter) => {
+                    return self.break_off("a subscription fell too far behind").await;
+                }
+                Ok(None) | Err(_) => _ = executed.changed().await,
+            }
+        }
     }
 
     async fn follow_reorgs(self, mut reorgs: broadcast::Receiver<Upheaval>) {

@@ -94,7 +94,11 @@ pub struct Items {
 }
 
 impl Items {
-    fn push(&mut self, item: Json) -> Result<(), RpcError> {
+    pub fn for_current_client() -> Self {
+        Self { list: Vec::new(), charge: Connection::current().charge(0) }
+    }
+
+    pub fn push(&mut self, item: Json) -> Result<(), RpcError> {
         self.charge.try_grow(size_of::<Json>() + item.as_str().len())?;
         self.list.push(item);
         Ok(())
@@ -107,7 +111,7 @@ impl Api {
         let (Some(first), step) = (report.next_part, report.step.clone()) else { return Ok(None) };
         let Step { block, removed } = &*report.step;
         let (hash, totals) = (block.header.block(block.chain).hash, block.header.totals(block.chain));
-        let mut items = Items { list: Vec::new(), charge: Connection::current().charge(0) };
+        let mut items = Items::for_current_client();
         let mut next_part = block.parts.len();
         match report.watch.clone() {
             Watch::Logs(filter) if totals.logs > 0 && covers(&filter, block) => {

@@ -51,6 +51,8 @@ pub struct Mirror {
     position: Arc<Position>,
     /// Marked changed when the sealed slots do.
     sealed: watch::Sender<()>,
+    /// Marked changed with them, and at each frame.
+    executed: watch::Sender<()>,
     reorgs: broadcast::Sender<Upheaval>,
     headers: Cache<Slot, SlotHeader>,
     /// Final transactions that a client was lately told of, which the ledger may not hold.
@@ -88,6 +90,7 @@ impl Mirror {
             head: RwLock::new(Head { ledger, lease: Lease::default(), caught_up: false }),
             slot_bytes,
             sealed: watch::Sender::new(()),
+            executed: watch::Sender::new(()),
             reorgs: broadcast::Sender::new(UNREAD_REORGS),
             headers: Cache::new(CACHED_HEADERS),
             shown_final: Cache::new(SHOWN_FINAL),
@@ -120,6 +123,7 @@ impl Mirror {
     /// Adds to the view a frame that the ledger has.
     pub fn write(&self, parts: &[PlacedPart]) {
         self.view.write().apply(parts.iter().map(|part| (part.outline.chain, &part.outline.changes)));
+        self.executed.send_replace(());
     }
 
     /// Comes before the `CaughtUp` that names the redo.
@@ -157,6 +161,7 @@ impl Mirror {
         drop(evicted);
         if matches!(event, Event::CaughtUp { .. } | Event::Sealed { .. } | Event::Reorg(_)) {
             self.sealed.send_replace(());
+            self.executed.send_replace(());
         }
     }
 
@@ -197,6 +202,10 @@ impl Mirror {
 
     pub fn watch_sealed(&self) -> watch::Receiver<()> {
         self.sealed.subscribe()
+    }
+
+    pub fn watch_executed(&self) -> watch::Receiver<()> {
+        self.executed.subscribe()
     }
 
     pub fn watch_reorgs(&self) -> broadcast::Receiver<Upheaval> {

@@ -53,6 +53,18 @@ pub fn log(place: &LogPlace, log: &Log, removed: bool) -> Json {
     json
 }
 
+/// A log with its chain, and its transaction's place in the slot's one order.
+pub fn executed_log(place: &LogPlace, log: &Log, (frame, rank): (u32, u32), removed: bool) -> Json {
+    let (mut json, block) = (self::log(place, log, removed), place.transaction.block);
+    json.0.pop();
+    json.number(r#","chainId":"#, block.chain.id())
+        .number(r#","branch":"#, block.branch)
+        .number(r#","frame":"#, frame)
+        .number(r#","rank":"#, rank)
+        .text("}");
+    json
+}
+
 fn write_log(json: &mut Json, place: &LogPlace, log: &Log, removed: bool) {
     json.fixed(r#"{"address":"#, &log.address.0).text(r#","topics":["#);
     for topic in &log.topics {

@@ -43,6 +43,9 @@ pub enum RpcError {
     /// A call that was invalid, or that stopped without reverting.
     #[error("{0}")]
     Execution(String),
+    /// An error to which `eth_simulateV1` gives a code of its own.
+    #[error("{1}")]
+    Simulation(i32, String),
     #[error("header not found")]
     UnknownBlock,
     #[error("transaction not found")]
@@ -95,6 +98,7 @@ impl RpcError {
             Self::OutcomeUnknown { .. } => 4,
             Self::NotReady(_) => 5,
             Self::NonceGap { .. } => 6,
+            Self::Simulation(code, _) => *code,
             Self::Parse => -32700,
             Self::InvalidRequest(_) | Self::NoChain => -32600,
             Self::MethodNotFound(_) => -32601,

@@ -20,9 +20,9 @@ pub struct Overrides {
 #[serde(default, rename_all = "camelCase", deny_unknown_fields)]
 pub struct BlockOverrides {
     #[serde(alias = "blockNumber")]
-    number: Option<U64>,
+    pub number: Option<U64>,
     #[serde(alias = "timestamp")]
-    time: Option<U64>,
+    pub time: Option<U64>,
     gas_limit: Option<U64>,
     #[serde(alias = "coinbase")]
     fee_recipient: Option<Address>,

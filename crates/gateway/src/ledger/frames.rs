@@ -1,0 +1,86 @@
+//! Walks the ledger a frame at a time, backwards out of a branch that a reorg abandoned.
+
+use super::{HeldSlot, Ledger};
+use crate::block::BlockRef;
+use flotilla_protocol::{Branch, ChainSet, Slot, SlotEnv, rpc::shard::StoredPart};
+
+/// A place between two frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FrameCursor {
+    slot: Slot,
+    /// A slot opens at most once on each branch.
+    branch: Branch,
+    /// How many of its frames lie behind.
+    frames: u32,
+}
+
+/// Some chains' parts of one frame.
+pub struct FrameStep {
+    pub frame: u32,
+    pub parts: Vec<(BlockRef, StoredPart)>,
+    /// A reorg abandoned it.
+    pub removed: bool,
+}
+
+/// The ledger no longer holds the cursor's slot.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Lost;
+
+impl FrameCursor {
+    fn new(env: &SlotEnv, frames: usize) -> Self {
+        Self { slot: env.slot, branch: env.branch, frames: frames as u32 }
+    }
+
+    fn is_in(&self, env: &SlotEnv) -> bool {
+        (self.slot, self.branch) == (env.slot, env.branch)
+    }
+}
+
+impl Ledger {
+    pub fn frames_end(&self) -> FrameCursor {
+        FrameCursor::new(self.open_env(), self.open.frames.len())
+    }
+
+    /// Moves over the next frame to report, which may have no part on `chains`. `None` at the end.
+    pub fn next_frame(&self, cursor: &mut FrameCursor, chains: ChainSet) -> Result<Option<FrameStep>, Lost> {
+        let step = |held: &HeldSlot, frame, removed| {
+            let parts =
+                chains.iter().filter_map(|chain| Some((held.block(chain), held.part(chain, frame)?.clone())));
+            Ok(Some(FrameStep { frame, parts: parts.collect(), removed }))
+        };
+        loop {
+            if let Some((_, held)) = self.current(cursor.slot).filter(|(env, _)| cursor.is_in(env)) {
+                if (cursor.frames as usize) < held.frames.len() {
+                    cursor.frames += 1;
+                    return step(held, cursor.frames - 1, false);
+                }
+                let Some((next, _)) = self.current(cursor.slot + 1) else { return Ok(None) };
+                *cursor = FrameCursor::new(next, 0);
+                continue;
+            }
+            let gone =
+                self.abandoned.iter().find(|gone| cursor.is_in(&gone.header.record.env)).ok_or(Lost)?;
+            if cursor.frames > 0 {
+                cursor.frames -= 1;
+                return step(&gone.held, cursor.frames, true);
+            }
+            let parent = gone.header.record.env.parent;
+            *cursor = match self.current(cursor.slot).filter(|(env, _)| env.parent == parent) {
+                Some((sibling, _)) => FrameCursor::new(sibling, 0),
+                None => {
+                    let parent = self.abandoned.iter().find(|gone| gone.header.hash == parent).ok_or(Lost)?;
+                    FrameCursor::new(&parent.header.record.env, parent.held.frames.len())
+                }
+            };
+        }
+    }
+
+    fn current(&self, slot: Slot) -> Option<(&SlotEnv, &HeldSlot)> {
+        let sealed = || {
+            self.index_of(slot)
+                .map(|index| &self.sealed[index])
+                .map(|(header, held)| (&header.record.env, held))
+        };
+        if slot == self.open_env().slot { Some((self.open_env(), &self.open)) } else { sealed() }
+    }
+}

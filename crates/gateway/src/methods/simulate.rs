@@ -1,0 +1,257 @@
+//! `eth_simulateV1`: made-up blocks of calls, each of which sees what the earlier ones did on every chain.
+
+use super::{
+    Api, Reply,
+    calls::{
+        failure,
+        overrides::{BlockOverrides, Overrides},
+        unsigned,
+    },
+};
+use crate::{
+    clients::hold,
+    mirror::State,
+    render::Json,
+    rpc::{Params, RpcError},
+};
+use alloy_consensus::{Header, Signed, TxEip1559, TxEnvelope, transaction::Recovered};
+use alloy_eips::BlockId;
+use alloy_primitives::{B256, Signature, U64, U256, keccak256};
+use alloy_rpc_types_eth::{Transaction, TransactionRequest, state::StateOverride};
+use flotilla_machine::{Env, Error, Machine, Outcome, Status, Unsigned};
+use flotilla_protocol::{Chain, Log, Refusal, TX_GAS_CAP};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::{collections::BTreeMap, sync::Arc};
+
+const MOST_BLOCKS: u64 = 256;
+const MOST_CALLS: usize = 1_024;
+const MOST_GAS: u64 = 16 * TX_GAS_CAP;
+/// What one log or call takes as a JSON tree, apart from its data.
+const ITEM_BYTES: usize = 4 << 10;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct Request {
+    block_state_calls: Vec<BlockRequest>,
+    #[serde(default)]
+    validation: bool,
+    #[serde(default)]
+    return_full_transactions: bool,
+    #[serde(default)]
+    trace_transfers: bool,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase", deny_unknown_fields)]
+struct BlockRequest {
+    block_overrides: Option<BlockOverrides>,
+    state_overrides: Option<StateOverride>,
+    calls: Vec<TransactionRequest>,
+}
+
+struct Ran {
+    call: Unsigned,
+    nonce: u64,
+    outcome: Outcome,
+}
+
+impl Api {
+    pub(super) async fn simulate_blocks(&self, chain: Chain, params: &Params<'_>) -> Reply {
+        let (request, base): (Request, BlockId) = (params.required(0)?, params.or_default(1)?);
+        if request.trace_transfers {
+            return Err(RpcError::invalid_params("traceTransfers is not supported"));
+        }
+        if request.block_state_calls.iter().map(|block| block.calls.len()).sum::<usize>() > MOST_CALLS {
+            return Err(beyond_limit(MOST_CALLS as u64, "calls"));
+        }
+        let mut state = self.mirror.state(chain, base).await?;
+        // The newest state lies within the open block, so the first made-up block takes that one's place.
+        let is_open = base.is_latest() || base.is_pending();
+        let parent = self.mirror.env(state.slot - u64::from(is_open)).await?;
+        let mut env = Env::new(&self.mirror.params, &self.mirror.env(state.slot).await?);
+        let (mut hash, mut first_time) = (parent.block_hash(chain), is_open.then_some(env.timestamp));
+        let (step, mut gas_left, mut blocks) =
+            (self.mirror.params.slot_ms.div_ceil(1_000), MOST_GAS, Vec::new());
+        (env.slot, env.timestamp) = (parent.slot, parent.timestamp);
+
+        for BlockRequest { block_overrides, state_overrides, calls } in request.block_state_calls {
+            let block = block_overrides.unwrap_or_default();
+            let number = block.number.map_or(env.slot + 1, |number| number.to());
+            if number <= env.slot {
+                return Err(RpcError::Simulation(-38020, "block numbers must increase".into()));
+            }
+            if number - parent.slot > MOST_BLOCKS {
+                return Err(beyond_limit(MOST_BLOCKS, "blocks"));
+            }
+            let mut advance = |env: &mut Env| {
+                let time = first_time.take().unwrap_or(env.timestamp.saturating_add(step));
+                (env.slot, env.timestamp) = (env.slot + 1, time);
+            };
+            while env.slot + 1 < number {
+                advance(&mut env);
+                blocks.push(render(&env, &mut hash, &[], false));
+            }
+            if block.time.is_some_and(|time| time <= env.timestamp) {
+                return Err(RpcError::Simulation(-38021, "block timestamps must increase".into()));
+            }
+            advance(&mut env);
+            Overrides { state: state_overrides.unwrap_or_default(), block }
+                .apply(chain, &mut env, &mut state)
+                .await?;
+
+            let (shared, mut ran) = (Arc::new(env.clone()), Vec::new());
+            for call in calls {
+                let one;
+                (one, state) =
+                    self.simulate_call(chain, shared.clone(), state, call, request.validation).await?;
+                gas_left = gas_left
+                    .checked_sub(one.outcome.gas_spent)
+                    .ok_or_else(|| beyond_limit(MOST_GAS, "gas"))?;
+                ran.push(one);
+            }
+            blocks.push(render(&env, &mut hash, &ran, request.return_full_transactions));
+        }
+        self.workers.run(move || Ok(Json::of(&blocks))).await
+    }
+
+    async fn simulate_call(
+        &self,
+        url: Chain,
+        env: Arc<Env>,
+        mut state: State,
+        request: TransactionRequest,
+        validates: bool,
+    ) -> Result<(Ran, State), RpcError> {
+        let home = request.chain_id.map_or(Ok(url), |id| self.chain_with_id(U64::from(id)))?;
+        let claimed = request.nonce;
+        let mut call = unsigned(home, request, env.base_fee)?;
+        let nonce = state.account(home, call.from).await?.nonce;
+        if validates {
+            call.access_list.get_or_insert_default();
+            match claimed.unwrap_or(nonce) {
+                got if got < nonce => return Err(refused(Refusal::NonceTooLow { expected: nonce, got })),
+                got if got > nonce => return Err(refused(Refusal::NonceTooHigh { expected: nonce, got })),
+                _ if call.max_fee_per_gas < env.base_fee.into() => {
+                    return Err(refused(Refusal::FeeCapTooLow));
+                }
+                _ => {}
+            }
+        }
+        let attempted = call.clone();
+        let attempt =
+            move |machine: &mut Machine, state: &mut State| match machine.call(&env, state, &attempted) {
+                Err(Error::Refused(refusal)) => Ok(Err(refusal)),
+                result => result.inspect(|outcome| state.commit(&outcome.access)).map(Ok),
+            };
+        let (outcome, state) = self.run_until_complete(state, attempt).await?;
+        let mut outcome = outcome.map_err(refused)?;
+        let written = size_of_val(&std::mem::take(&mut outcome.access.touches)[..]);
+        outcome.executed.journal = Vec::new();
+        let logs = outcome.executed.logs.iter().map(|(_, log)| ITEM_BYTES + 5 * log.data.len());
+        hold(ITEM_BYTES + written + 9 * outcome.executed.output.len() + logs.sum::<usize>())?;
+        Ok((Ran { call, nonce, outcome }, state))
+    }
+}
+
+fn beyond_limit(most: u64, what: &str) -> RpcError {
+    RpcError::Simulation(-38026, format!("a simulation has at most {most} {what}"))
+}
+
+fn refused(refusal: Refusal) -> RpcError {
+    let code = match refusal {
+        Refusal::NonceTooLow { .. } => -38010,
+        Refusal::NonceTooHigh { .. } => -38011,
+        Refusal::FeeCapTooLow => -38012,
+        Refusal::IntrinsicGas { .. } => -38013,
+        Refusal::InsufficientFunds { .. } => -38014,
+        _ => -32000,
+    };
+    RpcError::Simulation(code, refusal.to_string())
+}
+
+/// One block, after the one with this `hash`, which becomes its own.
+fn render(env: &Env, hash: &mut B256, ran: &[Ran], in_full: bool) -> Value {
+    let header = alloy_rpc_types_eth::Header::new(Header {
+        parent_hash: *hash,
+        number: env.slot,
+        timestamp: env.timestamp,
+        beneficiary: env.coinbase,
+        mix_hash: env.prevrandao,
+        gas_limit: env.gas_limit,
+        gas_used: ran.iter().map(|ran| ran.outcome.executed.gas_used).sum(),
+        base_fee_per_gas: Some(env.base_fee),
+        ..Header::default()
+    });
+    *hash = header.hash;
+    let (mut transactions, mut calls, mut log_counts) =
+        (Vec::new(), Vec::new(), BTreeMap::<Chain, u64>::new());
+    for (index, ran) in (0u64..).zip(ran) {
+        let tx_hash = keccak256([header.hash.as_slice(), &index.to_be_bytes()].concat());
+        transactions.push(if in_full {
+            json!(ran.transaction(tx_hash, &header, index))
+        } else {
+            json!(tx_hash)
+        });
+        let Outcome { executed, status, .. } = &ran.outcome;
+        let (mut logs, mut remote_logs) = (Vec::new(), Vec::new());
+        for (chain, Log { address, topics, data }) in &executed.logs {
+            let count = log_counts.entry(*chain).or_default();
+            (if *chain == ran.call.chain { &mut logs } else { &mut remote_logs }).push(json!({
+                "address": address,
+                "topics": topics,
+                "data": data,
+                "chainId": U64::from(chain.id()),
+                "blockHash": header.hash,
+                "blockNumber": U64::from(env.slot),
+                "blockTimestamp": U64::from(env.timestamp),
+                "transactionHash": tx_hash,
+                "transactionIndex": U64::from(index),
+                "logIndex": U64::from(*count),
+                "removed": false,
+            }));
+            *count += 1;
+        }
+        let mut call = json!({
+            "status": U64::from(executed.context.success),
+            "returnData": executed.output,
+            "gasUsed": U64::from(executed.gas_used),
+        });
+        (call["logs"], call["remoteLogs"]) = (logs.into(), remote_logs.into());
+        if *status != Status::Success {
+            let error = failure(*status, executed.output.clone());
+            let code = if matches!(error, RpcError::Reverted(_)) { error.code() } else { -32015 };
+            call["error"] = json!({ "code": code, "message": error.to_string(), "data": executed.output });
+        }
+        calls.push(call);
+    }
+    let mut block = json!(header);
+    (block["transactions"], block["calls"], block["uncles"]) = (transactions.into(), calls.into(), json!([]));
+    block
+}
+
+impl Ran {
+    fn transaction(&self, hash: B256, block: &alloy_rpc_types_eth::Header, index: u64) -> Transaction {
+        let call = &self.call;
+        let fields = TxEip1559 {
+            chain_id: call.chain.id(),
+            nonce: self.nonce,
+            gas_limit: call.gas,
+            max_fee_per_gas: call.max_fee_per_gas,
+            max_priority_fee_per_gas: call.max_priority_fee_per_gas,
+            to: call.to,
+            value: call.value,
+            access_list: call.access_list.clone().unwrap_or_default(),
+            input: call.input.clone(),
+        };
+        let unsigned = Signed::new_unchecked(fields, Signature::new(U256::ZERO, U256::ZERO, false), hash);
+        Transaction {
+            inner: Recovered::new_unchecked(TxEnvelope::from(unsigned), call.from),
+            block_hash: Some(block.hash),
+            block_number: Some(block.number),
+            block_timestamp: Some(block.timestamp),
+            transaction_index: Some(index),
+            effective_gas_price: Some(self.outcome.executed.context.gas_price),
+        }
+    }
+}
