@@ -16,9 +16,9 @@ test("viem simulates blocks whose calls build on each other across chains, and n
 
   const outcomes = [...first.calls, ...second.calls].map(({ status, result }) => [status, result]);
   assert.deepEqual(outcomes, [["success", 10n], ["failure", undefined], ["success", 20n]]);
-  assert.match(String(first.calls[1].error), /unlucky/);
+  assert.match(String(first.calls[1]?.error), /unlucky/);
   assert.deepEqual([second.parentHash, second.number, second.timestamp], [first.hash, BigInt(first.number ?? 0) + 1n, time]);
-  assert.deepEqual(first.calls[0].logs?.map((log) => [log.address, log.logIndex]), [[near, 0], [near, 1]]);
+  assert.deepEqual(first.calls[0]?.logs?.map((log) => [log.address, log.logIndex]), [[near, 0], [near, 1]]);
   assert.equal(Number(await rpc(2, "eth_call", { to: far, data: calldata("count") }, "latest")), 0);
 });
 

@@ -20,6 +20,7 @@ mod operator;
 mod origin;
 mod pauses;
 mod startup;
+mod well_known;
 
 use clap::Parser;
 use commands::*;

@@ -1,7 +1,7 @@
 //! The flags that say what a new network starts from, and turning them into its directory.
 
-use crate::{alloc, cluster_dir::ClusterDir, files};
-use anyhow::{Result, anyhow, ensure};
+use crate::{alloc, cluster_dir::ClusterDir, files, well_known};
+use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::{
     Population, Workload, dev_accounts,
     population::{COLD_KEY_BYTES, Uniswap},
@@ -28,6 +28,9 @@ pub struct Origin {
     /// Accounts to start with, as geth's `alloc` or a genesis file that has one. Without CHAIN=, on every chain
     #[arg(long, value_name = "[CHAIN=]FILE")]
     pub alloc: Vec<String>,
+    /// Run this signed creation with no chain id, such as CreateX's, on every chain. The file holds it as hex
+    #[arg(long, value_name = "FILE")]
+    pub keyless: Vec<PathBuf>,
     /// Fund this many load-test users, whose keys anyone can derive, and deploy the Tidewater contracts
     #[arg(long, value_name = "N")]
     pub users: Option<u32>,
@@ -142,6 +145,11 @@ impl Blueprint<'_> {
             }
             None => Genesis::default(),
         };
+        well_known::add_defaults(&mut genesis)?;
+        for path in &origin.keyless {
+            well_known::deploy(&mut genesis, &cluster.params, path)
+                .with_context(|| format!("--keyless {}", path.display()))?;
+        }
         for argument in &origin.alloc {
             alloc::add(&mut genesis, argument, cluster.params.chains)?;
         }

@@ -1,0 +1,100 @@
+//! Contracts that tools expect at fixed addresses.
+//!
+//! Elsewhere they get there by transactions with no chain id. Those have no home chain, so here they can run only
+//! while a genesis is being made.
+
+use crate::files;
+use alloy_consensus::{Transaction as _, TxEnvelope};
+use alloy_eips::Decodable2718;
+use alloy_primitives::{Address, Bytes, TxKind, U64, address};
+use anyhow::{Context, Result, ensure};
+use flotilla_machine::{Env, Machine, MemoryState, Status, Unsigned};
+use flotilla_protocol::{
+    Account, Chain, Key, Params, RecordHeader, Value,
+    genesis::{Alloc, CREATE2_FACTORY_CODE, Genesis, GenesisAccount},
+    recover_signer,
+};
+use serde::Deserialize;
+use std::{collections::BTreeMap, path::Path};
+
+/// It works as the usual CREATE2 factory does.
+const SAFE_FACTORY: Address = address!("0x914d7Fec6aaC8cd542e72Bca78B30650d45643d7");
+/// The project's own implementations, by their names in `contracts/genesis`.
+const COMPILED: [(&str, Address); 2] = [
+    ("Multicall", address!("0xcA11bde05977b3631167028862bE2a173976CA11")),
+    ("Registry", address!("0x1820a4B7618BdE71Dce8cdc73aAB6C95905faD24")),
+];
+
+#[derive(Deserialize)]
+struct Artifact {
+    bytecode: Bytes,
+}
+
+/// Fills those of the usual addresses that the genesis leaves empty.
+pub fn add_defaults(genesis: &mut Genesis) -> Result<()> {
+    let artifacts: BTreeMap<String, Artifact> =
+        serde_json::from_str(include_str!("../../../contracts/genesis/compiled.json"))?;
+    let compiled = COMPILED.map(|(name, address)| (address, artifacts[name].bytecode.clone()));
+    for (address, code) in compiled.into_iter().chain([(SAFE_FACTORY, CREATE2_FACTORY_CODE)]) {
+        genesis.alloc.entry(address).or_insert(GenesisAccount::contract(code));
+    }
+    Ok(())
+}
+
+/// Runs the signed creation in a file of hex on each chain, as if that were empty, and adds what it leaves.
+pub fn deploy(genesis: &mut Genesis, params: &Params, path: &Path) -> Result<()> {
+    let raw: Bytes = String::from_utf8(files::read(path)?)?.trim().parse().context("it is not hex")?;
+    let signed = TxEnvelope::decode_2718_exact(&raw).context("it is not a signed transaction")?;
+    ensure!(signed.chain_id().is_none() && signed.is_create(), "it is not a creation with no chain id");
+    let from =
+        recover_signer(signed.signature(), signed.signature_hash()).context("its signature is invalid")?;
+
+    let (env, mut machine) = (Env::new(params, &RecordHeader::genesis(params).env), Machine::new());
+    let create = |chain| {
+        let mut state = MemoryState::default();
+        state.set(
+            chain,
+            Key::Account(from),
+            Value::account(Account { nonce: signed.nonce(), ..Account::default() }),
+        );
+        let (input, access_list) = (signed.input().clone(), Some(Default::default()));
+        let call = Unsigned {
+            from,
+            value: signed.value(),
+            access_list,
+            ..Unsigned::new(chain, TxKind::Create, input)
+        };
+        let outcome = machine.call(&env, &state, &call)?;
+        ensure!(outcome.status == Status::Success, "on chain {chain}: {}", outcome.status);
+        state.commit(&outcome.access);
+        Ok((chain, contracts_of(&state, chain)))
+    };
+    let created: Vec<_> = params.all_chains().iter().map(create).collect::<Result<_>>()?;
+    if created.iter().all(|(_, contracts)| *contracts == created[0].1) {
+        genesis.alloc.extend(created[0].1.clone());
+    } else {
+        for (chain, contracts) in created {
+            genesis.chain_alloc.entry(chain).or_default().extend(contracts);
+        }
+    }
+    Ok(())
+}
+
+fn contracts_of(state: &MemoryState, chain: Chain) -> Alloc {
+    let mut contracts = Alloc::new();
+    for (_, key, value) in state.iter() {
+        match (*key, value.as_account()) {
+            (Key::Account(address), Account { nonce, code_hash: Some(hash), .. }) => {
+                let contract = contracts.entry(address).or_default();
+                (contract.nonce, contract.code) =
+                    (U64::from(nonce), state.value(chain, &Key::Code(hash)).as_code());
+            }
+            (Key::Storage(address, slot), _) => {
+                _ = contracts.entry(address).or_default().storage.insert(slot, value.as_word())
+            }
+            _ => {}
+        }
+    }
+    contracts.retain(|_, contract| !contract.code.is_empty());
+    contracts
+}
