@@ -41,7 +41,7 @@ test("a trace shows SELFDESTRUCT, no address for a failed CREATE, and the logs t
   assert.ok((await trace({})).every((frame) => !frame.logs));
 });
 
-test("a block's trace is that of each transaction it lists, with logs as in each chain's receipts", async () => {
+test("a block's trace is its chain's share of each transaction it lists, with logs as in each chain's receipts", async () => {
   const [near, far] = [await newCounter(1), await newCounter(2)];
   const [crossing, local] = [await newUser(1), await newUser(2)];
   const accessList = [{ address: SYSTEM, storageKeys: [word(chainId(2))] }];
@@ -60,8 +60,11 @@ test("a block's trace is that of each transaction it lists, with logs as in each
     const [traces, receipts] = await Promise.all([rpc(chain, "debug_traceBlockByNumber", block, options), rpc(chain, "eth_getBlockReceipts", block)]);
     assert.equal(traces.length, receipts.length);
     for (const [index, { transactionHash: txHash, logs, blockHash }] of receipts.entries()) {
-      assert.deepEqual(traces[index], { txHash, result: await rpc(chain, "debug_traceTransaction", txHash, options) });
-      const traced = flatten(traces[index].result).filter((frame) => Number(frame.chainId) === chainId(chain)).flatMap((frame) => frame.logs ?? []);
+      const [share, whole] = [flatten(traces[index].result), flatten(await rpc(chain, "debug_traceTransaction", txHash, options))];
+      const alone = (/** @type {any} */ frame) => ({ ...frame, calls: undefined });
+      const ranHere = whole.filter((frame) => Number(frame.chainId) === chainId(chain));
+      assert.deepEqual([traces[index].txHash, share.filter((frame) => frame.from !== SYSTEM).map(alone)], [txHash, ranHere.map(alone)]);
+      const traced = share.flatMap((frame) => frame.logs ?? []);
       // A frame's later logs come after those of its calls.
       traced.sort((a, b) => a.index - b.index);
       assert.deepEqual(traced.map((log) => [log.index, log.data]), logs.map((/** @type {any} */ log) => [log.logIndex, log.data]));

@@ -148,7 +148,13 @@ fn plan_writes_a_cluster_and_mistakes_name_the_file_and_key() {
     assert!(misspelt.contains("machines.toml") && misspelt.contains("`cpus`"), "{misspelt}");
     assert!(plan(1, &six.replace("m1.", "m0."), &[]).contains("`host` m0.invalid is listed twice"));
     assert!(plan(0, &six, &[]).contains("m0.invalid builder-0"));
-    assert_eq!(read_json(&dir.join("genesis.json"))["alloc"], json!({}), "nobody is funded unless asked");
+    let funded = read_json(&dir.join("genesis.json"))["alloc"]
+        .as_object()
+        .unwrap()
+        .values()
+        .filter(|account| account["balance"] != "0x0")
+        .count();
+    assert_eq!(funded, 0, "nobody is funded unless asked");
     assert!(plan(1, &six, &[]).contains("already holds a cluster"));
     assert!(plan(0, &(machine(6) + "roles = ['log']"), &["--add"]).contains("m6.invalid log-5"));
     assert!(dir.join("keys/log-5.pem").exists());

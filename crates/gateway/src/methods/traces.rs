@@ -1,4 +1,4 @@
-//! The `debug_trace` methods, with geth's call tracer: one tree across all chains.
+//! The `debug_trace` methods, with geth's call tracer: one tree across all chains, or in a block one chain's share of it.
 
 mod replay;
 mod tree;
@@ -170,7 +170,10 @@ impl Api {
             let attempt = move |machine: &mut Machine, state: &mut State| {
                 while let Some(next) = stack.last() {
                     let outcome = if next.is_traced {
-                        let (outcome, root) = machine.trace(&env, state, &next.transaction)?;
+                        let (outcome, mut root) = machine.trace(&env, state, &next.transaction)?;
+                        if only.is_none() {
+                            tree::confine(&mut root, block.chain);
+                        }
                         let trace = tree::render(&root, tracing.config, &next.earlier_logs);
                         if let Err(error) = trace.and_then(|trace| traces.push(next.transaction.hash, trace))
                         {

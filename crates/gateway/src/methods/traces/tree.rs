@@ -6,7 +6,7 @@ use crate::{
 };
 use alloy_primitives::{Address, B256, Bytes, U64, U256};
 use flotilla_machine::{CallFrame, MAX_TRACE_BYTES, Scheme, Status, TracedLog};
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, SYSTEM_ADDRESS};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -49,6 +49,18 @@ struct Log<'a> {
     data: &'a Bytes,
     index: U64,
     position: U64,
+}
+
+/// Leaves only what ran on `chain`, since indexers take every frame of a block for a call on that block's chain.
+/// A frame elsewhere that leads here becomes an empty call of the system contract, which still shows a failure.
+pub fn confine(frame: &mut CallFrame, chain: Chain) -> bool {
+    frame.calls.retain_mut(|inner| confine(inner, chain));
+    if frame.chain == chain {
+        return true;
+    }
+    (frame.chain, frame.scheme, frame.from, frame.to) = (chain, Scheme::Call, SYSTEM_ADDRESS, SYSTEM_ADDRESS);
+    (frame.value, frame.input, frame.output, frame.logs) = Default::default();
+    !frame.calls.is_empty()
 }
 
 /// Logs are numbered on from `earlier_logs`, as in each chain's block.
