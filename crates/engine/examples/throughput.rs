@@ -33,8 +33,9 @@ struct Args {
     row: String,
     #[arg(long, default_value_t = 1_000_000)]
     transactions: usize,
-    #[arg(long, default_value_t = 2_000_000)]
-    users: u32,
+    /// Omitted: the file's, or else 2 million.
+    #[arg(long)]
+    users: Option<u32>,
     /// Transactions in each call.
     #[arg(long, default_value_t = 1024)]
     frame: usize,
@@ -43,6 +44,9 @@ struct Args {
     /// How many times a fresh parallel engine runs the same frames.
     #[arg(long, default_value_t = 1)]
     passes: usize,
+    /// Keep one engine for all passes, so that only the first has to learn.
+    #[arg(long)]
+    warm: bool,
     /// Omitted: a fresh one.
     #[arg(long)]
     seed: Option<u32>,
@@ -64,13 +68,14 @@ fn workload(args: &Args, seed: u32) -> Workload {
     };
     let pool =
         |version| format!("kind = 'swap', slippage_bps = 100, pool = {{ chain = 1, version = '{version}' }}");
-    let text = match &args.row[..] {
-        "mix" => include_str!("../../../workloads/tidewater.toml").into(),
-        version @ ("v2" | "v3") => one_chain(0.8, &pool(version)),
-        "erc20" => one_chain(0.0, "kind = 'token_transfer'"),
-        file => std::fs::read_to_string(file).expect("cannot read the workload"),
+    let parse = |text: &str| Workload { users: 2_000_000, ..Workload::parse(text).unwrap() };
+    let given = match &args.row[..] {
+        "mix" => parse(include_str!("../../../workloads/tidewater.toml")),
+        version @ ("v2" | "v3") => parse(&one_chain(0.8, &pool(version))),
+        "erc20" => parse(&one_chain(0.0, "kind = 'token_transfer'")),
+        file => Workload::read(file.as_ref()).unwrap(),
     };
-    let mut workload = Workload { seed: seed.into(), users: args.users, ..Workload::parse(&text).unwrap() };
+    let mut workload = Workload { seed: seed.into(), users: args.users.unwrap_or(given.users), ..given };
     workload.phases.sort_by(|a, b| b.rate.total_cmp(&a.rate));
     workload.phases.truncate(1);
     workload.set_rate(args.transactions as f64);
@@ -176,8 +181,10 @@ fn main() {
         merge_branches: !args.no_merging,
         ..Options::new(args.threads)
     };
+    let mut kept = None;
     for passes_left in (0..args.passes).rev() {
-        let mut parallel = Pass::start(Engine::parallel(market.params.clone(), options).unwrap(), &market);
+        let engine = kept.take().unwrap_or_else(|| Engine::parallel(market.params.clone(), options).unwrap());
+        let mut parallel = Pass::start(engine, &market);
         for (number, (offer, expected)) in frames.iter().enumerate() {
             assert!(
                 parallel.execute(&mut market, offer) == *expected,
@@ -189,5 +196,6 @@ fn main() {
             println!("all batches equal; {:?}", engine.stats());
             time_scout(&mut engine, &market, frames.iter().map(|(offer, _)| &offer[..]));
         }
+        kept = args.warm.then_some(engine);
     }
 }

@@ -8,12 +8,14 @@ use crate::{
     program::{Code, EndingShape, Exit, Op, Reg, Template},
     routine::{Known, Routine},
 };
-use alloy_primitives::U256;
-use foldhash::HashMap;
+use alloy_primitives::{B256, U256};
+use foldhash::{HashMap, HashSet};
 use std::sync::Arc;
 
 /// A frame whose paths keep multiplying within itself gets no more fragments than this.
 const MAX_FRAGMENTS: usize = 1024;
+/// One that takes in its calls is split from them once it has this many.
+const MAX_INLINED_FRAGMENTS: usize = 24;
 const PARAMS: usize = size_of::<Params>() / size_of::<Reg>();
 /// Copying or hashing this many bytes takes about as long as an operation.
 const BYTES_PER_OP: usize = 2;
@@ -29,6 +31,8 @@ pub struct Node {
 /// One run of one frame. Its registers are places in `nodes`, and the first that are [`Code::Given`] are its parameters.
 pub struct Trace {
     pub entry: Entry,
+    /// That of the [`Split`] that it followed.
+    pub generation: usize,
     pub nodes: Vec<Node>,
     pub hashed: Vec<Template>,
     pub effects: Vec<Effect>,
@@ -42,10 +46,31 @@ struct Branch {
     registers: Vec<Option<Reg>>,
 }
 
+/// The functions that have proved to have many paths, or long ones. Their programs are kept apart from those of their
+/// callers and callees, so that paths add up. Any other call becomes part of its caller's program, which is faster.
+#[derive(Default)]
+pub struct Split(HashSet<(B256, [u8; 4])>);
+
+impl Split {
+    pub fn contains(&self, entry: &Entry) -> bool {
+        self.0.contains(&(entry.code_hash, entry.selector))
+    }
+
+    pub fn insert(&mut self, entry: &Entry) {
+        self.0.insert((entry.code_hash, entry.selector));
+    }
+
+    /// Traces of different generations may differ anywhere.
+    pub fn generation(&self) -> usize {
+        self.0.len()
+    }
+}
+
 /// The learner's side of [`Calls`].
 #[derive(Default)]
 pub struct Forest {
     pub calls: Calls,
+    pub split: Split,
     /// By fragment.
     branches: Vec<Branch>,
     sizes: HashMap<Entry, usize>,
@@ -62,8 +87,17 @@ impl Forest {
             // A pinned value is a constant just before its guard.
             let at = first + usize::from(trace.nodes[first].op.is_none());
             let guard_of = |trace: &Trace| trace.nodes.get(at)?.op.filter(|op| op.code.is_guard());
-            let (ours, theirs) =
-                guard_of(&trace).zip(guard_of(known)).filter(|(a, b)| a.args == b.args).ok_or(())?;
+            let Some((ours, theirs)) =
+                guard_of(&trace).zip(guard_of(known)).filter(|(a, b)| a.args == b.args)
+            else {
+                if known.generation == trace.generation {
+                    return Err(());
+                }
+                // The tree is out of date, and a new one takes its place.
+                (route, inherited, next) = (Route::Entry(trace.entry), &[], PARAMS as Reg);
+                self.sizes.remove(&trace.entry);
+                break;
+            };
             let out = registers[at].ok_or(())?;
             let exit = Exit::at(&Op { out, ..theirs }, trace.nodes[usize::from(ours.args[0])].value);
             (route, inherited, next) = (Route::Exit(*id, exit), &registers[..first], out + 1);
@@ -73,6 +107,9 @@ impl Forest {
             return Ok(None);
         }
         *size += 1;
+        if *size >= MAX_INLINED_FRAGMENTS {
+            self.split.insert(&trace.entry);
+        }
         let (fragment, registers) = trace.fragment(route, inherited, next);
         let fragment = Arc::new(fragment);
         self.calls.add(fragment.clone());
@@ -86,6 +123,7 @@ impl Forest {
             return;
         }
         self.branches.truncate(self.branches.len() - count);
+        self.calls.added -= count as FragmentId;
         self.calls.routes.retain(|_, (id, _)| *id < self.branches.len() as FragmentId);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A whole program covers one path through a transaction, so a transaction that makes several calls has as many as
 //! the product of theirs. A call program covers one frame, and invokes whichever program suits each call that it
-//! makes. It acts on a [state](state) of the transaction's own, so its keys may coincide and its loops may go round
+//! makes, unless that has so few paths that it is [taken in](Split). It acts on a [state](state) of the transaction's own, so its keys may coincide and its loops may go round
 //! any number of times.
 //!
 //! A frame's paths form a tree of [`Fragment`]s. One whose guard fails hands its registers to the next, so nothing is
@@ -14,7 +14,7 @@ mod run;
 mod state;
 
 pub use effect::{Callee, Effect, Params};
-pub use grow::{Forest, Node, Trace};
+pub use grow::{Forest, Node, Split, Trace};
 pub use run::{Buffers, precompile};
 pub use state::State;
 
@@ -86,20 +86,22 @@ impl Fragment {
 /// The fragments learned so far. Unlike the routes between whole programs, theirs are relied on.
 pub struct Calls {
     routes: HashMap<Route, (FragmentId, Arc<Fragment>)>,
+    added: FragmentId,
     /// The gas and the output for each input's hash. What a worker has computed, the committer need not.
     precompiled: Cache<(Address, B256), (u64, Bytes)>,
 }
 
 impl Default for Calls {
     fn default() -> Self {
-        Self { routes: HashMap::default(), precompiled: Cache::new(REMEMBERED_PRECOMPILE_CALLS) }
+        Self { routes: HashMap::default(), added: 0, precompiled: Cache::new(REMEMBERED_PRECOMPILE_CALLS) }
     }
 }
 
 impl Calls {
     /// Fragments must come in the order in which their [`Forest`] made them.
     pub fn add(&mut self, fragment: Arc<Fragment>) {
-        self.routes.insert(fragment.route, (self.routes.len() as FragmentId, fragment));
+        self.routes.insert(fragment.route, (self.added, fragment));
+        self.added += 1;
     }
 
     #[cfg(test)]

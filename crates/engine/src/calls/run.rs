@@ -23,7 +23,10 @@ const INVOKE_RESULTS: Reg = 4;
 /// One thread's.
 #[derive(Default)]
 pub struct Buffers {
-    state: State,
+    /// That of the last transaction.
+    pub state: State,
+    /// What it paid to precompiles.
+    pub precompile_gas: u64,
     /// Every call's output so far, end to end.
     returned: Vec<u8>,
     spare_inputs: Vec<Vec<u8>>,
@@ -53,7 +56,6 @@ struct Run<'a, S> {
     source: &'a S,
     buffers: &'a mut Buffers,
     cost: usize,
-    precompile_gas: u64,
 }
 
 impl Calls {
@@ -65,11 +67,25 @@ impl Calls {
         regs: &mut Registers,
         buffers: &mut Buffers,
     ) -> Result<Outcome, Option<Route>> {
+        let mut outcome = self.run_in_place(facts, source, regs, buffers)?;
+        outcome.access.touches =
+            buffers.state.touches(facts, source, outcome.executed.gas_used).ok_or(None)?;
+        Ok(outcome)
+    }
+
+    /// The same, but leaves the reads and writes in [`Buffers::state`].
+    pub fn run_in_place(
+        &self,
+        facts: &Facts,
+        source: &impl StateReader,
+        regs: &mut Registers,
+        buffers: &mut Buffers,
+    ) -> Result<Outcome, Option<Route>> {
         buffers.state.start(facts, source).ok_or(None)?;
         buffers.returned.clear();
         buffers.crossings.clear();
-        regs.base = 0;
-        let mut run = Run { calls: self, facts, source, buffers, cost: 0, precompile_gas: 0 };
+        (regs.base, buffers.precompile_gas) = (0, 0);
+        let mut run = Run { calls: self, facts, source, buffers, cost: 0 };
         let Ended { outcome, output, spent, refund } =
             match run.frame(Entry::transaction(facts.calldata), regs, facts.calldata) {
                 Ok(ended) => ended,
@@ -80,9 +96,9 @@ impl Calls {
         let gas_used = facts.gas_used(spent, refund);
         let tip =
             Tip { chain: facts.context.home, coinbase: facts.env.coinbase, amount: facts.tip(gas_used) };
-        let touches = state.touches(facts, source, gas_used).ok_or(None)?;
+        state.finish(facts).ok_or(None)?;
         Ok(Outcome {
-            access: Access { touches, tip: (!tip.amount.is_zero()).then_some(tip) },
+            access: Access { touches: Vec::new(), tip: (!tip.amount.is_zero()).then_some(tip) },
             executed: Executed {
                 context: TxContext { success: outcome == CallOutcome::Success, ..facts.context },
                 gas_used,
@@ -241,7 +257,7 @@ impl<S: StateReader> Run<'_, S> {
     }
 
     fn precompile(&mut self, address: Address, input: &[u8], gas: u64) -> Option<Ended> {
-        let gas = gas.min(MAX_PRECOMPILE_GAS - self.precompile_gas);
+        let gas = gas.min(MAX_PRECOMPILE_GAS - self.buffers.precompile_gas);
         let (spent, bytes) = if address != ECRECOVER && address <= LAST_HASHING_PRECOMPILE {
             precompile(&address, input, gas)?
         } else {
@@ -251,7 +267,7 @@ impl<S: StateReader> Run<'_, S> {
                     .inspect(|result| self.calls.precompiled.insert(key, result.clone()))
             })?
         };
-        self.precompile_gas += spent;
+        self.buffers.precompile_gas += spent;
         let output = self.buffers.returned.len();
         self.buffers.returned.extend_from_slice(&bytes);
         (spent <= gas).then_some(Ended { outcome: CallOutcome::Success, output, spent, refund: 0 })

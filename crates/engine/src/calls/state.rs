@@ -16,6 +16,8 @@ use std::{collections::hash_map::Entry, ops::Range};
 const SIGNER: usize = 0;
 
 struct AccountCell {
+    /// How many keys were read before it.
+    read: usize,
     chain: Chain,
     address: Address,
     before: Account,
@@ -27,6 +29,7 @@ struct AccountCell {
 }
 
 struct SlotCell {
+    read: usize,
     account: usize,
     slot: U256,
     original: U256,
@@ -119,6 +122,7 @@ impl State {
                 let before = source.get(chain, &Key::Account(address))?.as_account();
                 let balance = before.balance;
                 let cell = AccountCell {
+                    read: self.accounts.len() + self.slots.len(),
                     chain,
                     address,
                     before,
@@ -187,6 +191,7 @@ impl State {
                 let AccountCell { chain, address, .. } = self.accounts[account];
                 let word = source.get(chain, &Key::Storage(address, *slot))?.as_word();
                 self.slots.push(SlotCell {
+                    read: self.accounts.len() + self.slots.len(),
                     account,
                     slot: *slot,
                     original: word,
@@ -307,48 +312,93 @@ impl State {
         self.logs.iter().map(log).collect()
     }
 
-    /// The transaction's reads and writes, once it has ended having used this much gas.
-    pub fn touches(&mut self, facts: &Facts, source: &impl StateReader, gas_used: u64) -> Option<Vec<Touch>> {
+    /// Gives back the fee that [`Self::start`] took.
+    pub fn finish(&mut self, facts: &Facts) -> Option<()> {
         let signer = &mut self.accounts[SIGNER];
-        signer.balance = signer.balance.checked_add(facts.input(Input::Prepaid))?;
+        signer.balance.checked_add(facts.input(Input::Prepaid)).map(|balance| signer.balance = balance)
+    }
+
+    /// How many keys it has read.
+    pub fn reads(&self) -> usize {
+        self.accounts.len() + self.slots.len()
+    }
+
+    pub fn has_opened_a_proxy(&self) -> bool {
+        self.accounts.iter().any(|cell| cell.proxy.is_some())
+    }
+
+    /// The values that change, apart from any proxy's code, each with how many keys were read before its own.
+    pub fn writes(&self, facts: &Facts, gas_used: u64) -> impl Iterator<Item = (usize, Value)> {
+        let accounts =
+            self.accounts.iter().filter_map(move |cell| Some((cell.read, cell.after(facts, gas_used)?)));
+        accounts.chain(self.slots.iter().filter_map(|cell| Some((cell.read, cell.after()?))))
+    }
+
+    /// The accounts whose code was read, numbered in the same way, with its hash.
+    pub fn codes(&self) -> impl Iterator<Item = (usize, B256)> {
+        self.accounts.iter().filter_map(|cell| Some((cell.read, cell.code_read()?)))
+    }
+
+    /// All reads and writes, as the machine gives them.
+    pub fn touches(&self, facts: &Facts, source: &impl StateReader, gas_used: u64) -> Option<Vec<Touch>> {
         let mut touches = Vec::with_capacity(2 * self.accounts.len() + self.slots.len());
         for (place, cell) in self.accounts.iter().enumerate() {
-            let (chain, mut after) = (cell.chain, Account { balance: cell.balance, ..cell.before });
-            let reads_code = |cell: &AccountCell| cell.before.code_hash.filter(|_| cell.is_code_read);
-            if let Some(code) = cell.proxy.map(|word| word.to_be_bytes_trimmed_vec()) {
-                let hash = keccak256(&code);
-                after = Account { nonce: 1, code_hash: Some(hash), ..after };
+            let (chain, earlier) = (cell.chain, &self.accounts[..place]);
+            if let Some(code) = cell.proxy_code() {
+                let key = Key::Code(keccak256(&code));
                 touches.push(Touch {
                     chain,
-                    key: Key::Code(hash),
+                    key,
                     before: Value::Absent,
                     after: Some(Value::Code(code.into())),
                 });
-            } else if let Some(hash) = reads_code(cell)
-                && !self.accounts[..place]
-                    .iter()
-                    .any(|other| other.chain == chain && reads_code(other) == Some(hash))
+            } else if let Some(hash) = cell.code_read()
+                && !earlier.iter().any(|other| other.chain == chain && other.code_read() == Some(hash))
             {
                 let key = Key::Code(hash);
                 touches.push(Touch { chain, key, before: source.get(chain, &key)?, after: None });
             }
-            let after = match place {
-                SIGNER => Some(facts.charge(&Value::account(after), gas_used)),
-                _ => (cell.proxy.is_some() || cell.balance != cell.before.balance)
-                    .then(|| Value::account(after)),
-            };
-            touches.push(Touch {
-                chain,
-                key: Key::Account(cell.address),
-                before: Value::account(cell.before),
-                after,
-            });
+            let (before, after) = (Value::account(cell.before), cell.after(facts, gas_used));
+            touches.push(Touch { chain, key: Key::Account(cell.address), before, after });
         }
         touches.extend(self.slots.iter().map(|cell| {
             let AccountCell { chain, address, .. } = self.accounts[cell.account];
-            let after = (cell.present != cell.original).then(|| Value::word(cell.present));
-            Touch { chain, key: Key::Storage(address, cell.slot), before: Value::word(cell.original), after }
+            Touch {
+                chain,
+                key: Key::Storage(address, cell.slot),
+                before: Value::word(cell.original),
+                after: cell.after(),
+            }
         }));
         Some(touches)
+    }
+}
+
+impl AccountCell {
+    fn code_read(&self) -> Option<B256> {
+        self.before.code_hash.filter(|_| self.is_code_read)
+    }
+
+    fn proxy_code(&self) -> Option<Vec<u8>> {
+        self.proxy.map(|word| word.to_be_bytes_trimmed_vec())
+    }
+
+    #[inline]
+    fn after(&self, facts: &Facts, gas_used: u64) -> Option<Value> {
+        let after = || Account { balance: self.balance, ..self.before };
+        match self.proxy_code() {
+            Some(code) => {
+                Some(Value::account(Account { nonce: 1, code_hash: Some(keccak256(code)), ..after() }))
+            }
+            None if self.read == SIGNER => Some(facts.charge(&Value::account(after()), gas_used)),
+            None => (self.balance != self.before.balance).then(|| Value::account(after())),
+        }
+    }
+}
+
+impl SlotCell {
+    #[inline]
+    fn after(&self) -> Option<Value> {
+        (self.present != self.original).then(|| Value::word(self.present))
     }
 }

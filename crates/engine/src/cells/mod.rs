@@ -5,15 +5,17 @@
 mod changes;
 
 use crate::{
-    Load,
+    Load, calls,
     facts::Facts,
     place::{Mark, Place},
-    program::{self, Field, Found, Program, Registers},
+    program::{Field, Found, Program, Registers},
 };
 use alloy_primitives::{U256, keccak256};
 use flotilla_machine::{Access, Tip};
 use flotilla_protocol::{Account, Chain, Key, MAX_CHAINS, StateReader, Value, weight};
 use hashbrown::HashTable;
+use revm::primitives::eip170::MAX_CODE_SIZE;
+use std::cell::RefCell;
 
 /// A worker's, or a place among the cells' own.
 enum Held<'c, T> {
@@ -64,6 +66,29 @@ impl<S: StateReader> StateReader for Current<'_, '_, S> {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
         let cell = self.0.find(&Place::new(chain, *key));
         cell.map(|cell| self.0.now(cell).clone()).or_else(|| self.1.get(chain, key))
+    }
+}
+
+/// Where one read found its value.
+pub enum Read {
+    Cell(u32),
+    State(Found),
+}
+
+/// Like [`Current`], but notes each read, so that its key need not be looked up again.
+pub struct Noting<'a, 'c, S>(pub &'a Cells<'c>, pub &'a S, pub RefCell<&'a mut Vec<Read>>);
+
+impl<S: StateReader> StateReader for Noting<'_, '_, S> {
+    #[inline]
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        let place = Place::new(chain, *key);
+        if let Some(cell) = self.0.find(&place) {
+            self.2.borrow_mut().push(Read::Cell(cell));
+            return Some(self.0.now(cell).clone());
+        }
+        let value = self.1.get(chain, key)?;
+        self.2.borrow_mut().push(Read::State(Found { place, value: value.clone() }));
+        Some(value)
     }
 }
 
@@ -120,11 +145,46 @@ impl<'c> Cells<'c> {
         }
     }
 
+    /// Applies a transaction that programs for single calls ran and that opened no proxy, apart from its tip.
+    pub fn commit_calls(
+        &mut self,
+        reads: &mut [Read],
+        ran: &calls::State,
+        facts: &Facts,
+        gas_used: u64,
+        state: &impl StateReader,
+    ) {
+        let mut cell = |this: &mut Self, read: usize| match &reads[read] {
+            Read::Cell(cell) => *cell,
+            Read::State(found) => {
+                let first =
+                    Held::keep(&mut this.found, Found { place: found.place, value: found.value.clone() });
+                let cell = this.add(found.place.mark, first);
+                reads[read] = Read::Cell(cell);
+                cell
+            }
+        };
+        (0..ran.reads()).for_each(|read| _ = cell(self, read));
+        for (read, value) in ran.writes(facts, gas_used) {
+            let cell = cell(self, read);
+            self.set(cell, value);
+        }
+        for (read, hash) in ran.codes() {
+            let cell = cell(self, read);
+            let chain = self.cells[cell as usize].mark.chain();
+            let bytes =
+                || state.get(chain, &Key::Code(hash)).map(|code| code.as_code().len()).filter(|len| *len > 0);
+            self.note_code(cell, || bytes().unwrap_or(MAX_CODE_SIZE) as u64);
+        }
+    }
+
     /// Gives a cell to each key of a worker's run that has none.
     pub fn borrow(&mut self, program: &Program, found: &'c [Found], marks: &[Mark], slots: &mut [Slot]) {
         for (((found, mark), slot), access) in found.iter().zip(marks).zip(slots).zip(&program.accesses) {
             let cell = *slot.get_or_insert_with(|| self.add(*mark, Held::Lent(found)));
-            self.note_code(cell, access);
+            if access.with_code {
+                self.note_code(cell, || access.code_bytes.into());
+            }
         }
     }
 
@@ -132,7 +192,9 @@ impl<'c> Cells<'c> {
     pub fn copy(&mut self, program: &Program, found: &[Found], slots: &mut [Slot]) {
         for ((found, slot), access) in found.iter().zip(slots).zip(&program.accesses) {
             let cell = *slot.insert(self.open(&found.place, &found.value));
-            self.note_code(cell, access);
+            if access.with_code {
+                self.note_code(cell, || access.code_bytes.into());
+            }
         }
     }
 
@@ -171,9 +233,9 @@ impl<'c> Cells<'c> {
 
     /// Code that a program stands for has no cell, but the changes list it.
     #[inline]
-    fn note_code(&mut self, cell: u32, access: &program::Access) {
-        if access.with_code && !std::mem::replace(&mut self.cells[cell as usize].with_code, true) {
-            self.code = self.code + Load { weight: weight::KEY, code_bytes: access.code_bytes.into() };
+    fn note_code(&mut self, cell: u32, bytes: impl FnOnce() -> u64) {
+        if !std::mem::replace(&mut self.cells[cell as usize].with_code, true) {
+            self.code = self.code + Load { weight: weight::KEY, code_bytes: bytes() };
         }
     }
 

@@ -2,7 +2,8 @@
 
 use super::shares::{Marked, target};
 use crate::{
-    LeftOut, Options, calls,
+    LeftOut, Options,
+    calls::{self, Calls, Route},
     facts::Facts,
     library::{Fork, Library, Path, PathId, Walk},
     place::Mark,
@@ -39,7 +40,7 @@ pub struct Scratch {
     pub machine: Machine,
     pub regs: Registers,
     arena: Arena,
-    calls: calls::Buffers,
+    pub calls: calls::Buffers,
     /// Used buffers. Freeing them on one thread and allocating on another costs far more.
     spare_carried: Vec<Vec<U256>>,
     spare_findings: Vec<Findings>,
@@ -84,6 +85,8 @@ pub enum Guess<'a> {
     Program(Run<'a>),
     /// No whole program covers it, and the worker did not try anything else.
     Skipped(Option<Fork>),
+    /// Its target is so contended that the worker did not try at all.
+    Unguessed,
     /// The result of programs for single calls, or of the machine.
     Plain(Box<Outcome>, Lacking),
 }
@@ -120,6 +123,8 @@ pub struct Setting<'a, S> {
     pub library: &'a Library,
     /// Targets that are being throttled because the machine's results for them go stale.
     pub futile: &'a Marked,
+    /// Targets for which guessing has lately been in vain.
+    pub unguessable: &'a Marked,
     /// Targets that have had long transactions.
     pub long: &'a Marked,
     /// Transactions that have gone aside.
@@ -157,6 +162,9 @@ impl<'a, S: StateReader> Setting<'a, S> {
         if !self.aside.is_empty() && self.aside.contains(&transaction.hash) {
             return Guess::Aside;
         }
+        if self.unguessable.contains(&target(transaction)) {
+            return Guess::Unguessed;
+        }
         let fork = match self.by_program(self.state, transaction, None, findings, scratch) {
             Ok(guess) => return guess,
             Err(fork) => fork,
@@ -184,6 +192,20 @@ impl<'a, S: StateReader> Setting<'a, S> {
         transaction: &Transaction,
         scratch: &mut Scratch,
     ) -> Result<Outcome, Option<Fork>> {
+        self.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
+            calls.run(facts, state, regs, buffers)
+        })
+    }
+
+    pub fn with_calls<'t, T>(
+        &self,
+        transaction: &'t Transaction,
+        scratch: &mut Scratch,
+        run: impl FnOnce(&Calls, &Facts<'t>, &mut Registers, &mut calls::Buffers) -> Result<T, Option<Route>>,
+    ) -> Result<T, Option<Fork>>
+    where
+        'a: 't,
+    {
         let Scratch { machine, regs, calls, .. } = scratch;
         let facts = self
             .options
@@ -191,7 +213,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
             .then(|| Facts::new(machine, self.plain.env, transaction))
             .flatten()
             .ok_or(None)?;
-        let run = AssertUnwindSafe(|| self.library.calls.run(&facts, state, regs, calls));
+        let run = AssertUnwindSafe(|| run(&self.library.calls, &facts, regs, calls));
         catch_unwind(run).or(Err(None))?.map_err(|route| route.map(Fork::Call))
     }
 

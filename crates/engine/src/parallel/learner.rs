@@ -112,7 +112,7 @@ impl Learner {
         mut expected: Outcome,
     ) -> Result<Vec<Arc<Fragment>>, Failure> {
         let forest = &mut self.forest.1;
-        for trace in trace_calls(facts, lesson, lesson.merge_branches)? {
+        for trace in trace_calls(facts, lesson, &mut forest.split, lesson.merge_branches)? {
             self.grown.extend(forest.grow(trace).or(Err(Failure::Rejected))?);
         }
         // It may pass a limit that only running it applies.

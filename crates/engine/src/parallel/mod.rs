@@ -26,7 +26,7 @@ use guess::{Scratch, Setting};
 use learner::{Failure, Learned, Learner, Lesson, Programs};
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use shares::{Marked, Shares};
+use shares::{Marked, Shares, Unguessable};
 use std::{io, sync::Arc, time::Duration};
 
 /// How many keys of its own a transaction tends to bring to a call.
@@ -47,6 +47,7 @@ pub struct Parallel {
     shares: Shares,
     futile: Marked,
     long: Marked,
+    unguessable: Unguessable,
     pub stats: Stats,
 }
 
@@ -69,6 +70,7 @@ impl Parallel {
             shares: Shares::default(),
             futile: Marked::default(),
             long: Marked::default(),
+            unguessable: Unguessable::default(),
             stats: Stats::default(),
         })
     }
@@ -120,7 +122,8 @@ impl Parallel {
         let isolate = limits.order == Order::Free && limits.time != Duration::MAX;
         self.shares.start_call(isolate.then_some(limits.time), transactions.len());
 
-        let Self { options, pool, scratch, library, aside, shares, futile, long, stats, .. } = self;
+        let Self { options, pool, scratch, library, aside, shares, futile, long, unguessable, stats, .. } =
+            self;
         let setting = Setting {
             plain,
             state,
@@ -128,6 +131,7 @@ impl Parallel {
             futile,
             aside: aside.start_call(plain, state, limits, long),
             long,
+            unguessable: &unguessable.targets,
             time: limits.time,
             deadlines: roll.deadlines.clone(),
             options: *options,
@@ -142,6 +146,10 @@ impl Parallel {
 
         self.futile.next_call(notes.futile);
         self.long.next_call(notes.long);
+        self.unguessable.next_call(notes.in_vain, &batch.transactions);
+        if !notes.garbage.is_empty() {
+            self.pool.spawn(|| drop(notes.garbage));
+        }
         notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));
         for (lacking, position, access) in notes.unlearned {
             for fork in lacking.into_iter().flatten() {

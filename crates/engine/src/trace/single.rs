@@ -4,12 +4,12 @@
 use super::{
     Tracer, Unsupported,
     call::{Callee, Ending, Message},
-    graph::Graph,
+    graph::{Graph, ONE},
     meter::Meter,
     world::{AccountId, SlotKey, World},
 };
 use crate::{
-    calls::{self, Effect, Entry, Node, State, Trace},
+    calls::{self, Effect, Entry, Node, Split, State, Trace},
     facts::{Facts, MAX_CALLDATA},
     program::{Byte, EndingShape, LogShape, Reg, RequestShape, Template, word_at},
 };
@@ -25,6 +25,9 @@ const PARAM_BITS: [usize; 6] = [256, 256, 160, 160, 256, 64];
 struct Shared<'a> {
     facts: &'a Facts<'a>,
     source: &'a dyn StateReader,
+    split: &'a Split,
+    /// The innermost frame that grew too long with the calls that it took in.
+    too_long: Option<Entry>,
     state: State,
     traces: Vec<Trace>,
     nodes: usize,
@@ -32,9 +35,13 @@ struct Shared<'a> {
 
 pub struct Single<'s, 'a> {
     shared: &'s mut Shared<'a>,
+    /// Whether the calls that it makes become part of its own program.
+    inlines: bool,
     effects: Vec<Effect>,
     /// The nodes of chains, of addresses and of their accounts.
     accounts: Vec<[Reg; 3]>,
+    /// Accounts that are known to be warm.
+    warm: Vec<AccountId>,
     /// Accounts that are known to have this code. No instruction that programs cover can change it.
     codes: Vec<(AccountId, (B256, Bytes))>,
 }
@@ -42,28 +49,47 @@ pub struct Single<'s, 'a> {
 /// How a call ended in this run: its outcome and output, the gas spent and the refund.
 type Returned = (CallOutcome, Vec<u8>, [U256; 2]);
 
-/// Gives a trace for the transaction itself, and one for each frame of bytecode.
+/// Gives a trace for the transaction itself, and one for each frame of bytecode that is not part of its caller's.
 pub fn trace_calls(
     facts: &Facts,
     source: &dyn StateReader,
+    split: &mut Split,
     merge_branches: bool,
 ) -> Result<Vec<Trace>, Unsupported> {
-    let mut shared = Shared { facts, source, state: State::default(), traces: Vec::new(), nodes: 0 };
-    shared.state.start(facts, source).ok_or(Unsupported::Unread)?;
-    let mut tracer = Single::tracer(&mut shared, facts.calldata, merge_branches);
-    let ending = tracer.transaction((0..facts.calldata.len() as u16).map(Byte::Calldata).collect())?;
-    tracer.finish(Entry::transaction(facts.calldata), ending)?;
-    Ok(shared.traces)
+    loop {
+        let (state, traces) = (State::default(), Vec::new());
+        let mut shared = Shared { facts, source, split, too_long: None, state, traces, nodes: 0 };
+        shared.state.start(facts, source).ok_or(Unsupported::Unread)?;
+        let mut tracer = Single::tracer(&mut shared, facts.calldata, false, merge_branches);
+        let ending = tracer.transaction((0..facts.calldata.len() as u16).map(Byte::Calldata).collect());
+        let result = ending.and_then(|ending| tracer.finish(Entry::transaction(facts.calldata), ending));
+        match shared.too_long {
+            Some(entry) => split.insert(&entry),
+            None => return result.map(|()| shared.traces),
+        }
+    }
 }
 
 impl<'s, 'a> Single<'s, 'a> {
-    fn tracer(shared: &'s mut Shared<'a>, input: &[u8], merge_branches: bool) -> Tracer<'a, Self> {
+    fn tracer(
+        shared: &'s mut Shared<'a>,
+        input: &[u8],
+        inlines: bool,
+        merge_branches: bool,
+    ) -> Tracer<'a, Self> {
         let facts = shared.facts;
         Tracer::new(
             facts,
             input,
             merge_branches,
-            Self { shared, effects: Vec::new(), accounts: Vec::new(), codes: Vec::new() },
+            Self {
+                shared,
+                inlines,
+                warm: Vec::new(),
+                effects: Vec::new(),
+                accounts: Vec::new(),
+                codes: Vec::new(),
+            },
         )
     }
 
@@ -104,6 +130,7 @@ impl Tracer<'_, Single<'_, '_>> {
         shared.nodes += nodes.len();
         shared.traces.push(Trace {
             entry,
+            generation: shared.split.generation(),
             nodes: nodes.collect(),
             hashed: self.graph.hashed,
             effects,
@@ -118,19 +145,28 @@ impl Tracer<'_, Single<'_, '_>> {
     }
 
     /// Traces a callee's frame by itself, with parameters that have the values of `message`'s.
-    fn trace_callee(&mut self, message: &Message, callee: &Callee) -> Result<Returned, Unsupported> {
-        let input = self.concrete(&message.input)?;
-        let entry = Entry::call(callee.code_hash, &input, message.depth, message.is_static);
-        let mut tracer = Single::tracer(self.world.shared, &input, self.merge_branches);
+    fn trace_callee(
+        &mut self,
+        entry: Entry,
+        input: &[u8],
+        message: &Message,
+        callee: &Callee,
+    ) -> Result<Returned, Unsupported> {
+        let inlines = !self.world.shared.split.contains(&entry);
+        let mut tracer = Single::tracer(self.world.shared, input, inlines, self.merge_branches);
         let mut values = params(message).into_iter().map(|param| self.graph.value(param));
         let [chain, origin_chain, caller, target, value, gas] =
             PARAM_BITS.map(|bits| tracer.graph.given(values.next().expect("each has a length"), bits));
         let selector = if input.len() < 4 { 0 } else { 4 };
         let byte =
             |(at, byte): (u16, &u8)| if at < selector { Byte::Const(*byte) } else { Byte::Calldata(at) };
-        let input = (0..).zip(&input).map(byte).collect();
+        let input = (0..).zip(input).map(byte).collect();
         let message = Message { chain, origin_chain, caller, target, value, gas, input, ..*message };
-        let ending = tracer.run_code(&message, &callee.code)?;
+        let ending = tracer.run_code(&message, &callee.code).inspect_err(|why| {
+            if inlines && *why == Unsupported::TooLong {
+                tracer.world.shared.too_long.get_or_insert(entry);
+            }
+        })?;
         let (shape, output) = (tracer.shape_of(&ending), tracer.concrete(&ending.output)?);
         let gas = [shape.spent, shape.refund].map(|reg| tracer.graph.value(reg));
         tracer.finish(entry, shape).map(|()| (ending.outcome, output, gas))
@@ -162,7 +198,8 @@ fn params(message: &Message) -> calls::Params {
 }
 
 impl World for Single<'_, '_> {
-    type Checkpoint = Reg;
+    /// With how many accounts were known to be warm.
+    type Checkpoint = (Reg, usize);
     type Crossing = ();
 
     const HAS_HALTS: bool = true;
@@ -187,6 +224,10 @@ impl World for Single<'_, '_> {
     }
 
     fn warm(&mut self, graph: &mut Graph, account: AccountId) -> Reg {
+        if self.warm.contains(&account) {
+            return ONE;
+        }
+        self.warm.push(account);
         let is_free = self.shared.state.warm(self.shared.facts, graph.value(account).to());
         self.emit_one(graph, Effect::Warm { account }, U256::from(is_free), 1)
     }
@@ -280,12 +321,13 @@ impl World for Single<'_, '_> {
         self.emit(graph, Effect::Log(log.into()), []);
     }
 
-    fn checkpoint(&mut self, graph: &mut Graph) -> Reg {
+    fn checkpoint(&mut self, graph: &mut Graph) -> Self::Checkpoint {
         let checkpoint = self.shared.state.checkpoint();
-        self.emit_one(graph, Effect::Checkpoint, U256::from(checkpoint), 64)
+        (self.emit_one(graph, Effect::Checkpoint, U256::from(checkpoint), 64), self.warm.len())
     }
 
-    fn revert(&mut self, graph: &mut Graph, checkpoint: Reg) {
+    fn revert(&mut self, graph: &mut Graph, (checkpoint, warm): Self::Checkpoint) {
+        self.warm.truncate(warm);
         self.shared.state.revert(graph.value(checkpoint).to());
         self.emit(graph, Effect::Revert { checkpoint }, []);
     }
@@ -303,7 +345,12 @@ impl World for Single<'_, '_> {
         message: &Message,
         callee: &Callee,
     ) -> Result<Ending, Unsupported> {
-        let returned = tracer.trace_callee(message, callee)?;
+        let input = tracer.concrete(&message.input)?;
+        let entry = Entry::call(callee.code_hash, &input, message.depth, message.is_static);
+        if tracer.world.inlines && !tracer.world.shared.split.contains(&entry) {
+            return tracer.run_code(message, &callee.code);
+        }
+        let returned = tracer.trace_callee(entry, &input, message, callee)?;
         let callee = calls::Callee::Code {
             hash: callee.code_hash,
             depth: message.depth,

@@ -3,6 +3,7 @@
 //! It takes the cheapest way that is exact: keep a program's draft, redo its slice, keep a machine result whose
 //! reads are current, run other programs in full, or run the machine.
 
+mod calls;
 mod runs;
 
 use super::{
@@ -12,8 +13,8 @@ use super::{
 };
 use crate::{
     LeftOut, Stats,
-    cells::{Cells, Current, Slot},
-    library::{Fork, PathId},
+    cells::{Cells, Current, Read, Slot},
+    library::PathId,
     place::Place,
     plain::Stopped,
     program::{Found, Program, Reg},
@@ -49,6 +50,10 @@ pub struct Notes {
     pub contended: HashSet<(PathId, Reg)>,
     pub futile: HashSet<Contract>,
     pub long: HashSet<Contract>,
+    /// For each target, how many guesses were of no use.
+    pub in_vain: HashMap<Contract, usize>,
+    /// Guesses that another thread is to free.
+    pub garbage: Vec<Outcome>,
     /// Short transactions that found no program: where, their places in the batch, and what the machine read and wrote.
     pub unlearned: Vec<(Lacking, usize, Access)>,
 }
@@ -57,6 +62,7 @@ pub struct Buffers {
     /// The path that the last transaction took whose redo failed at the same guard.
     detours: HashMap<(PathId, Reg), PathId>,
     slots: Vec<Slot>,
+    reads: Vec<Read>,
     coinbases: Vec<Option<Found>>,
     is_first: bool,
     /// Where this transaction's redo failed.
@@ -68,6 +74,7 @@ impl Default for Buffers {
         Self {
             detours: HashMap::default(),
             slots: Vec::new(),
+            reads: Vec::new(),
             coinbases: (0..MAX_CHAINS).map(|_| None).collect(),
             is_first: true,
             diverged: None,
@@ -174,11 +181,16 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
             Guess::Aside if !self.nonce_is_next(transaction) => {
                 return self.by_machine(transaction, guess, [None; 2], None, scratch);
             }
-            Guess::Aside | Guess::Long(_) | Guess::None | Guess::Skipped(_) | Guess::Missing(_) => None,
+            Guess::Aside
+            | Guess::Long(_)
+            | Guess::None
+            | Guess::Skipped(_)
+            | Guess::Unguessed
+            | Guess::Missing(_) => None,
         };
         let deadlines = &self.setting.deadlines;
         let is_late = match guess {
-            Guess::None | Guess::Skipped(_) => deadlines.stops_new_work(),
+            Guess::None | Guess::Skipped(_) | Guess::Unguessed => deadlines.stops_new_work(),
             // A call that is late for want of a core would only fall further behind by wasting its guesses.
             Guess::Program(_) if self.shares.is_quiet() => false,
             _ => deadlines.stops_all_work(),
@@ -219,6 +231,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         }
         match *guess {
             Guess::Aside => return self.by_aside(transaction, guess, scratch),
+            Guess::Unguessed => return self.by_calls(transaction, guess, None, scratch),
             Guess::Skipped(fork) | Guess::Plain(_, [_, fork]) => {
                 return self.by_calls(transaction, guess, fork, scratch);
             }
@@ -241,6 +254,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         let result = match rerun {
             Ok(Guess::Program(run)) if run.facts.is_admissible(&fresh.found[0].value.as_account()) => {
                 self.stats.rerun += 1;
+                *self.notes.in_vain.entry(target(transaction)).or_default() += 1;
                 self.buffers.detours.extend(self.buffers.diverged.zip(Some(run.path)));
                 self.buffers.slots.resize(fresh.found.len(), None);
                 let open = |cells: &mut Cells, program: &Program, slots: &mut [Slot]| {
@@ -256,25 +270,6 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         };
         scratch.give_back(fresh);
         result
-    }
-
-    /// `fork` is where a whole program is lacking.
-    fn by_calls(
-        &mut self,
-        transaction: &Arc<Transaction>,
-        guess: &mut Guess,
-        fork: Option<Fork>,
-        scratch: &mut Scratch,
-    ) -> Result<(), LeftOut> {
-        match self.setting.by_calls(&Current(&self.cells, self.setting.state), transaction, scratch) {
-            Ok(outcome) => {
-                self.commit_plain(transaction, &outcome)?;
-                self.stats.composed += 1;
-                *guess = Guess::Plain(Box::new(outcome), [None, fork]);
-                Ok(())
-            }
-            Err(route) => self.by_machine(transaction, guess, [route, fork], None, scratch),
-        }
     }
 
     /// It goes aside if it takes longer than `time`, or else than a worker would give it.

@@ -1,0 +1,72 @@
+//! Running a transaction on the true state with programs for single calls.
+
+use super::Committer;
+use crate::{
+    LeftOut,
+    cells::{Current, Noting},
+    library::Fork,
+    parallel::{
+        guess::{Guess, Scratch},
+        shares::target,
+    },
+};
+use flotilla_machine::Outcome;
+use flotilla_protocol::{StateReader, Transaction, weight};
+use std::sync::Arc;
+
+impl<'a, S: StateReader> Committer<'_, 'a, S> {
+    /// Falls back on the machine. `fork` is where a whole program is lacking.
+    pub(super) fn by_calls(
+        &mut self,
+        transaction: &'a Arc<Transaction>,
+        guess: &mut Guess,
+        fork: Option<Fork>,
+        scratch: &mut Scratch,
+    ) -> Result<(), LeftOut> {
+        let was_guessed = !matches!(guess, Guess::Unguessed);
+        if let Guess::Plain(stale, _) = std::mem::take(guess) {
+            self.notes.garbage.push(*stale);
+        }
+        let outcome = match self.commit_calls(transaction, fork.is_some(), scratch) {
+            Ok(committed) => committed?,
+            Err(route) => return self.by_machine(transaction, guess, [route, fork], None, scratch),
+        };
+        self.stats.composed += 1;
+        // A guess has at least done the work of any precompiles.
+        if was_guessed && scratch.calls.precompile_gas == 0 {
+            *self.notes.in_vain.entry(target(transaction)).or_default() += 1;
+        }
+        *guess = Guess::Plain(Box::new(outcome), [None, fork]);
+        Ok(())
+    }
+
+    /// Listing the touches takes time, so the outcome has them only if they are needed.
+    fn commit_calls(
+        &mut self,
+        transaction: &'a Transaction,
+        needs_touches: bool,
+        scratch: &mut Scratch,
+    ) -> Result<Result<Outcome, LeftOut>, Option<Fork>> {
+        let (state, mut reads) = (self.setting.state, std::mem::take(&mut self.buffers.reads));
+        reads.clear();
+        let source = Noting(&self.cells, state, (&mut reads).into());
+        let (mut outcome, facts) =
+            self.setting.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
+                Ok((calls.run_in_place(facts, &source, regs, buffers)?, *facts))
+            })?;
+        let (ran, gas_used) = (&scratch.calls.state, outcome.executed.gas_used);
+        let committed =
+            if needs_touches || ran.has_opened_a_proxy() || self.aside.reservation.holder().is_some() {
+                outcome.access.touches =
+                    ran.touches(&facts, &Current(&self.cells, state), gas_used).ok_or(None)?;
+                self.commit_plain(transaction, &outcome)
+            } else {
+                let weight = weight::entries(transaction, &outcome.executed);
+                self.commit(gas_used, weight, outcome.access.tip, |cells, _| {
+                    cells.commit_calls(&mut reads, ran, &facts, gas_used, state)
+                })
+            };
+        self.buffers.reads = reads;
+        Ok(committed.map(|()| outcome))
+    }
+}
