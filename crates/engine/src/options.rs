@@ -38,6 +38,8 @@ pub struct Stats {
     pub aside: u64,
     /// The committer ran the machine.
     pub serial: u64,
+    /// Offers that were guessed in order with others to their target, on a thread of their own.
+    pub sequenced: u64,
     pub programs: u64,
     /// Pieces of programs for single calls.
     pub fragments: u64,

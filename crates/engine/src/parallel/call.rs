@@ -6,6 +6,7 @@
 use super::{
     commit::{Committer, Notes},
     guess::{Findings, Guess, Scratch, Setting},
+    sequences::Sequences,
 };
 use crate::{cells::Cells, roll::Roll};
 use flotilla_protocol::{Chain, Changes, Included, StateReader, Transaction};
@@ -76,6 +77,7 @@ pub struct Call<'c, 'a, S> {
     setting: &'c Setting<'a, S>,
     pool: &'c ThreadPool,
     chunks: &'c [Chunk<'a>],
+    sequences: &'c Sequences<'a>,
     /// How many the work seems worth at the start.
     threads: usize,
     /// The first chunk that no thread has taken to guess.
@@ -94,11 +96,17 @@ impl<T: Default> Drop for Release<'_, T> {
 }
 
 impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
-    pub fn new(setting: &'c Setting<'a, S>, pool: &'c ThreadPool, chunks: &'c [Chunk<'a>]) -> Self {
+    pub fn new(
+        setting: &'c Setting<'a, S>,
+        pool: &'c ThreadPool,
+        chunks: &'c [Chunk<'a>],
+        sequences: &'c Sequences<'a>,
+    ) -> Self {
         Self {
             setting,
             pool,
-            threads: threads_for(chunks.len(), USUAL_CHUNK_TIME),
+            threads: sequences.len() + threads_for(chunks.len(), USUAL_CHUNK_TIME),
+            sequences,
             chunks,
             next: AtomicUsize::new(0),
             committed: AtomicUsize::new(0),
@@ -135,7 +143,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                     && let Some(took) = self.guess_next(0, &mut own, scratch)
                 {
                     let unclaimed = self.chunks.len().saturating_sub(self.next.load(Ordering::Relaxed));
-                    recruit(threads_for(unclaimed, took));
+                    recruit(self.sequences.len() + threads_for(unclaimed, took));
                 }
                 let mut guesses = chunk.guesses.wait().lock();
                 let (_, findings) = chunk.findings.get().expect("the chunk's guesser has not panicked");
@@ -143,6 +151,9 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 for ((guess, transaction), index) in
                     guesses.iter_mut().zip(chunk.transactions).zip(&mut indexes)
                 {
+                    if let Some(sequenced) = self.sequences.take(index) {
+                        *guess = sequenced;
+                    }
                     committer.take_turn(index, transaction, guess, findings, scratch);
                 }
                 drop(guesses);
@@ -160,6 +171,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     }
 
     fn help(&self, thread: usize, scratch: &mut Scratch) {
+        self.sequences.run_next(self.setting, scratch);
         let mut own = VecDeque::new();
         let mut is_guessing = true;
         loop {

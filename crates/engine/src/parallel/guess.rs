@@ -1,6 +1,6 @@
 //! A worker's part: running a transaction on the state from before the call.
 
-use super::shares::{Marked, target};
+use super::shares::{Contract, Marked, target};
 use crate::{
     LeftOut, Options,
     calls::{self, Calls, Route},
@@ -87,6 +87,8 @@ pub enum Guess<'a> {
     Skipped(Option<Fork>),
     /// Its target is so contended that the worker did not try at all.
     Unguessed,
+    /// Its sequence ran out of time.
+    Excess,
     /// The result of programs for single calls, or of the machine.
     Plain(Box<Outcome>, Lacking),
 }
@@ -123,8 +125,8 @@ pub struct Setting<'a, S> {
     pub library: &'a Library,
     /// Targets that are being throttled because the machine's results for them go stale.
     pub futile: &'a Marked,
-    /// Targets for which guessing has lately been in vain.
-    pub unguessable: &'a Marked,
+    /// Targets that workers leave to the committer or to a sequence.
+    pub unguessed: HashSet<Contract>,
     /// Targets that have had long transactions.
     pub long: &'a Marked,
     /// Transactions that have gone aside.
@@ -162,7 +164,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
         if !self.aside.is_empty() && self.aside.contains(&transaction.hash) {
             return Guess::Aside;
         }
-        if self.unguessable.contains(&target(transaction)) {
+        if !self.unguessed.is_empty() && self.unguessed.contains(&target(transaction)) {
             return Guess::Unguessed;
         }
         let fork = match self.by_program(self.state, transaction, None, findings, scratch) {
@@ -172,12 +174,23 @@ impl<'a, S: StateReader> Setting<'a, S> {
         if self.isolate && (hurried() || self.futile.contains(&target(transaction))) {
             return Guess::Skipped(fork);
         }
-        let (state, time) = (AsIfNext(self.state, transaction), self.run_time(transaction));
-        let lacking = match self.by_calls(&state, transaction, scratch) {
+        self.in_full(&AsIfNext(self.state, transaction), transaction, fork, scratch)
+    }
+
+    /// Guesses with programs for single calls, or else with the machine. `fork` is where a whole program is lacking.
+    pub fn in_full(
+        &self,
+        state: &impl StateReader,
+        transaction: &Transaction,
+        fork: Option<Fork>,
+        scratch: &mut Scratch,
+    ) -> Guess<'a> {
+        let lacking = match self.by_calls(state, transaction, scratch) {
             Ok(outcome) => return Guess::Plain(Box::new(outcome), [None, fork]),
             Err(route) => [route, fork],
         };
-        match self.plain.execute_within(&mut scratch.machine, &state, transaction, time) {
+        match self.plain.execute_within(&mut scratch.machine, state, transaction, self.run_time(transaction))
+        {
             Ok(outcome) => Guess::Plain(Box::new(outcome), lacking),
             Err(Stopped::Long(keys)) => Guess::Long(keys),
             Err(Stopped::LeftOut(LeftOut::Missing(keys))) => Guess::Missing(keys),
@@ -186,7 +199,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
     }
 
     /// Gives the result of programs for single calls, or else where one is lacking.
-    pub fn by_calls(
+    fn by_calls(
         &self,
         state: &impl StateReader,
         transaction: &Transaction,

@@ -7,9 +7,13 @@
 mod aside;
 mod call;
 mod commit;
+mod contention;
 mod crew;
 mod guess;
 mod learner;
+mod lookahead;
+mod sequences;
+mod shadow;
 mod shares;
 
 use crate::{
@@ -20,13 +24,15 @@ use alloy_primitives::Address;
 use aside::Aside;
 use call::{Call, Chunk};
 use commit::{Buffers, Committer, Notes};
+use contention::Contention;
 use crew::Crew;
 use flotilla_protocol::{Batch, ChainSet, Rules, StateReader, Transaction};
 use guess::{Scratch, Setting};
 use learner::{Failure, Learned, Learner, Lesson, Programs};
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use shares::{Marked, Shares, Unguessable};
+use sequences::Sequences;
+use shares::{Marked, Shares};
 use std::{io, sync::Arc, time::Duration};
 
 /// How many keys of its own a transaction tends to bring to a call.
@@ -47,7 +53,7 @@ pub struct Parallel {
     shares: Shares,
     futile: Marked,
     long: Marked,
-    unguessable: Unguessable,
+    contention: Contention,
     pub stats: Stats,
 }
 
@@ -70,7 +76,7 @@ impl Parallel {
             shares: Shares::default(),
             futile: Marked::default(),
             long: Marked::default(),
-            unguessable: Unguessable::default(),
+            contention: Contention::default(),
             stats: Stats::default(),
         })
     }
@@ -122,8 +128,10 @@ impl Parallel {
         let isolate = limits.order == Order::Free && limits.time != Duration::MAX;
         self.shares.start_call(isolate.then_some(limits.time), transactions.len());
 
-        let Self { options, pool, scratch, library, aside, shares, futile, long, unguessable, stats, .. } =
+        let Self { options, pool, scratch, library, aside, shares, futile, long, contention, stats, .. } =
             self;
+        let sequences =
+            Sequences::new(transactions, &contention.contended, options.threads.get().saturating_sub(2));
         let setting = Setting {
             plain,
             state,
@@ -131,7 +139,7 @@ impl Parallel {
             futile,
             aside: aside.start_call(plain, state, limits, long),
             long,
-            unguessable: &unguessable.targets,
+            unguessed: contention.unguessable.iter().chain(sequences.targets.iter().copied()).collect(),
             time: limits.time,
             deadlines: roll.deadlines.clone(),
             options: *options,
@@ -141,12 +149,19 @@ impl Parallel {
         let (chunks, cells) =
             (Chunk::split(transactions), Cells::with_capacity(USUAL_KEYS * transactions.len()));
         let committer = Committer { setting: &setting, cells, shares, aside, stats, roll, notes, buffers };
-        let (changes, roll, notes) = Call::new(&setting, pool, &chunks).run(scratch, committer);
+        let (changes, roll, notes) = Call::new(&setting, pool, &chunks, &sequences).run(scratch, committer);
         let batch = Batch { transactions: Chunk::join(chunks, scratch), changes, dropped: Vec::new() };
+
+        let mut outcome = roll.into_outcome(batch);
+        if limits.time != Duration::MAX {
+            lookahead::look_ahead(&setting, transactions, &mut outcome, scratch[0].get_mut());
+        }
+        self.stats.sequenced += sequences.transactions() as u64;
+        let sequenced = sequences.targets;
 
         self.futile.next_call(notes.futile);
         self.long.next_call(notes.long);
-        self.unguessable.next_call(notes.in_vain, &batch.transactions);
+        self.contention.next_call(notes.in_vain, &sequenced, &outcome.batch.transactions);
         if !notes.garbage.is_empty() {
             self.pool.spawn(|| drop(notes.garbage));
         }
@@ -158,13 +173,13 @@ impl Parallel {
                         edition: self.library.edition,
                         fork,
                         env: env.clone(),
-                        transaction: batch.transactions[position].transaction.clone(),
+                        transaction: outcome.batch.transactions[position].transaction.clone(),
                         access: access.clone(),
                         merge_branches: self.options.merge_branches,
                     });
                 }
             }
         }
-        roll.into_outcome(batch)
+        outcome
     }
 }

@@ -2,15 +2,12 @@
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
-use flotilla_protocol::{Chain, Included, Transaction};
+use flotilla_protocol::{Chain, Transaction};
 use foldhash::HashMap;
 use std::time::Duration;
 
 pub type Contract = (Chain, Address);
 
-/// Workers stop guessing for a target if, in two calls running, this many guesses were in vain and under a fifth were not.
-/// One such call may be only the first of a slot.
-const MANY_IN_VAIN: usize = 12;
 /// For how many calls a target stays marked.
 const MARKED_CALLS: u8 = 64;
 
@@ -103,28 +100,19 @@ impl Marked {
         self.0.extend(newly.into_iter().map(|target| (target, MARKED_CALLS)));
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Contract> {
+        self.0.keys().copied()
+    }
+
     pub fn remove(&mut self, target: &Contract) {
         self.0.remove(target);
     }
 
     pub fn contains(&self, target: &Contract) -> bool {
         !self.0.is_empty() && self.0.contains_key(target)
-    }
-}
-
-/// Targets so contended that guessing for them only makes work.
-#[derive(Default)]
-pub struct Unguessable {
-    pub targets: Marked,
-    last_call: Vec<Contract>,
-}
-
-impl Unguessable {
-    pub fn next_call(&mut self, mut in_vain: HashMap<Contract, usize>, included: &[Included]) {
-        let all =
-            |contract: &Contract| included.iter().filter(|it| target(&it.transaction) == *contract).count();
-        in_vain.retain(|contract, vain| *vain >= MANY_IN_VAIN && 5 * *vain > 4 * all(contract));
-        self.targets.next_call(self.last_call.drain(..).filter(|contract| in_vain.contains_key(contract)));
-        self.last_call.extend(in_vain.into_keys());
     }
 }

@@ -10,7 +10,7 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256, keccak256};
 use flotilla_engine::{Clock, Engine, LeftOut, Limits, Options, Order, Pulse};
 use flotilla_machine::MemoryState;
-use flotilla_protocol::{Chain, Key, Params, StateReader, TX_GAS_CAP, Transaction, Value};
+use flotilla_protocol::{Chain, Key, Params, Refusal, StateReader, TX_GAS_CAP, Transaction, Value};
 use std::{collections::HashSet, num::NonZeroUsize, sync::Arc, time::Duration};
 
 const HOME: Chain = CHAINS[0];
@@ -204,6 +204,45 @@ fn rounds_of_dependent_cold_keys_stay_small_and_those_of_independent_ones_grow()
     let first = asm().ops(&[PUSH32]).ops(&keccak256([]).0);
     let independent = fetches(until_spent(first, asm().ops(&[DUP1, SLOAD, POP]).push(1).ops(&[ADD])), 64);
     assert!(independent.len() < 16 && independent.iter().sum::<usize>() > 7000, "{independent:?}");
+}
+
+#[test]
+fn mints_whose_cold_keys_follow_a_counter_share_one_round_of_fetching() {
+    let duel = &mut duel();
+    let next = asm().load(0).push(1).ops(&[ADD, DUP1]).save(0);
+    duel.install(
+        HOME,
+        OTHER,
+        &next.ops(&[PUSH0, MSTORE, CALLER]).push(32).ops(&[PUSH0, KECCAK256, SSTORE]).0,
+        0,
+    );
+    let offer = Vec::from_iter((0..40).map(|number| send(duel, number % 16, OTHER, 100_000)));
+    for order in [Order::Free, Order::Strict] {
+        let mut fetched = HashSet::from([(HOME, Key::Storage(OTHER, U256::ZERO))]);
+        let limits = Limits { time: Duration::from_secs(10), order, ..FREE };
+        for (_, why) in
+            duel.parallel.execute(&Cold(&duel.state, &fetched), &duel.slot, &offer, limits).left_out
+        {
+            let LeftOut::Missing(keys) = why else { panic!("{why:?}") };
+            fetched.extend(keys);
+        }
+        let outcome = duel.parallel.execute(&Cold(&duel.state, &fetched), &duel.slot, &offer, limits);
+        assert_eq!(outcome.left_out, []);
+        assert_eq!(outcome.batch, duel.serial.execute(&duel.state, &duel.slot, &offer, Limits::NONE).batch);
+    }
+}
+
+/// Their runs each wait for a key at every step, so that they go on for as many calls as the test likes.
+#[test]
+fn long_transactions_that_get_no_thread_are_refused() {
+    let duel = &mut duel();
+    duel.install(HOME, OTHER, &chaser().0, 0);
+    let offer = Vec::from_iter((0..4).map(|sender| send(duel, sender, OTHER, TX_GAS_CAP)));
+    let is_refused =
+        |(_, why): &(usize, LeftOut)| matches!(why, LeftOut::Refused(Refusal::Overloaded { .. }));
+    let refused =
+        (0..600).map(|_| frame(duel, &offer, FREE)).find(|left_out| left_out.iter().any(is_refused));
+    assert_eq!(refused.expect("three wait behind the first")[0], (0, LeftOut::Running));
 }
 
 #[test]

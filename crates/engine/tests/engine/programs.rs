@@ -1,7 +1,15 @@
 //! Random contracts on contended state. `FLOTILLA_SEEDS` sets how many networks are tried.
 
-use crate::{duel::apart, random::play};
+use crate::{
+    asm::*,
+    duel::{CHAINS, Duel, apart, call, user},
+    random::play,
+};
+use alloy_primitives::Address;
+use flotilla_engine::{Engine, Options};
+use flotilla_protocol::Params;
 use rayon::prelude::*;
+use std::num::NonZeroUsize;
 
 #[test]
 fn random_networks_equal_serial_execution() {
@@ -19,4 +27,35 @@ fn random_networks_equal_serial_execution() {
     ];
     println!("redone, rerun, composed, speculated, serial: {ways:?}; programs: {}", total(|s| s.programs));
     assert!(ways.iter().all(|way| *way > seeds), "every way to a result must be exercised: {ways:?}");
+}
+
+/// Each call writes to a key that its contract's counter gives, so no worker's guess is of use.
+#[test]
+fn unrelated_contended_contracts_run_side_by_side_and_related_ones_still_equal_serial_execution() {
+    for are_related in [false, true] {
+        let mut duel = Duel::new();
+        let options = Options { patience: 0, ..Options::new(NonZeroUsize::new(6).unwrap()) };
+        duel.parallel =
+            Engine::parallel(Params { chains: 3, base_fee: 7, ..Params::default() }, options).unwrap();
+        let (contracts, shared) =
+            ([0xc0, 0xc1, 0xc2, 0xc3].map(Address::repeat_byte), Address::repeat_byte(0xcc));
+        let count = || asm().load(0).push(1).ops(&[ADD, DUP1]).save(0).ops(&[CALLER, SWAP1, SSTORE]);
+        let relation = asm().ops(&[PUSH0; 5]).address(shared).ops(&[GAS, CALL]);
+        let code = if are_related { count().then(relation) } else { count() };
+        duel.install(CHAINS[0], shared, &count().0, 0);
+        contracts.iter().for_each(|contract| duel.install(CHAINS[0], *contract, &code.0, 0));
+        for _ in 0..20 {
+            let send = |number: u8| {
+                duel.sign(user(number % 16), call(CHAINS[0], contracts[usize::from(number % 4)], Vec::new()))
+            };
+            let offer = Vec::from_iter((0..100).map(send));
+            duel.frame(&offer);
+        }
+        let stats = duel.parallel.stats();
+        let expected = if are_related { 100..=100 } else { 1500..=2000 };
+        assert!(
+            expected.contains(&stats.sequenced) && (are_related || stats.speculated >= 1500),
+            "{stats:?}"
+        );
+    }
 }

@@ -26,13 +26,20 @@ const ANSWERING_SHARE: u32 = 10;
 /// takes the committer instead.
 const MAX_RUNS: u32 = 4;
 const MAX_WASTED: Duration = Duration::from_secs(3);
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Unless the order is strict, one is also refused once it has waited this long for a thread, or has been aside for this
+/// long and needs another run.
+const MAX_WAIT_FOR_THREAD: Duration = Duration::from_millis(600);
+const MAX_STAY: Duration = Duration::from_secs(5);
+const OVERLOADED: LeftOut = LeftOut::Refused(Overload::Execution.retry_in(Duration::from_secs(1)));
 /// A transaction that is not offered for this long is forgotten. That outlasts a wait for its keys.
 const ABANDONED_AFTER: Duration = Duration::from_secs(5);
 /// It loses its reservation much sooner.
 const RESERVATION_LAPSES_AFTER: Duration = Duration::from_millis(200);
 
 struct Entry {
+    admitted: Duration,
+    /// When its last run was given to the threads.
+    given: Duration,
     offered: Duration,
     runs: u32,
     wasted: Duration,
@@ -124,8 +131,15 @@ impl Aside {
                 entry.stage = stage;
             }
             None => {
-                let entry =
-                    Entry { offered: self.now, runs: 0, wasted: Duration::ZERO, is_contended: false, stage };
+                let entry = Entry {
+                    admitted: self.now,
+                    given: self.now,
+                    offered: self.now,
+                    runs: 0,
+                    wasted: Duration::ZERO,
+                    is_contended: false,
+                    stage,
+                };
                 self.entries.insert(transaction.hash, entry);
             }
         }
@@ -171,7 +185,7 @@ impl Aside {
             }
             if entry.runs >= MAX_RUNS && entry.wasted >= MAX_WASTED {
                 if self.limits.order == Order::Free {
-                    return Progress::Waiting(LeftOut::Refused(Overload::Execution.retry_in(RETRY_AFTER)));
+                    return Progress::Waiting(OVERLOADED);
                 }
                 inline = Some(Duration::MAX);
             }
@@ -189,7 +203,14 @@ impl Aside {
         let throttled = LeftOut::Throttled { chain, contract };
         let Some(entry) = self.entries.get_mut(&hash) else { return throttled };
         entry.offered = self.now;
-        let Stage::Ready(keys) = &entry.stage else { return LeftOut::Running };
+        let is_overdue = |since: Duration, most| self.limits.order == Order::Free && self.now > since + most;
+        let Stage::Ready(keys) = &entry.stage else {
+            let gives_up = is_overdue(entry.given, MAX_WAIT_FOR_THREAD) && self.threads.withdraw(hash);
+            return if gives_up { OVERLOADED } else { LeftOut::Running };
+        };
+        if is_overdue(entry.admitted, MAX_STAY) {
+            return OVERLOADED;
+        }
         if !self.threads.has_room(&(chain, contract))
             || (entry.is_contended && !self.reservation.take(hash, keys, self.now))
         {
@@ -198,7 +219,7 @@ impl Aside {
         match copy(state, keys) {
             Ok(copies) => {
                 self.threads.give(plain, transaction.clone(), copies);
-                (entry.stage, entry.runs) = (Stage::Running, entry.runs + 1);
+                (entry.stage, entry.runs, entry.given) = (Stage::Running, entry.runs + 1, self.now);
                 LeftOut::Running
             }
             Err(missing) => {

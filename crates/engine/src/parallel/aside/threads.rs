@@ -105,6 +105,13 @@ impl Threads {
         self.queue.1.notify_one();
     }
 
+    /// Takes a job back unless it has started, and says whether it did.
+    pub fn withdraw(&mut self, hash: TxHash) -> bool {
+        let jobs = &mut self.queue.0.lock().jobs;
+        let job = jobs.iter().position(|(transaction, _)| transaction.hash == hash).map(|at| jobs.remove(at));
+        job.inspect(|(transaction, _)| count_down(&mut self.outstanding, &target(transaction))).is_some()
+    }
+
     /// Takes in finished runs, and answers questions until they stop coming or `time` has passed.
     pub fn serve(&mut self, plain: Plain, state: &impl StateReader, time: Duration) {
         if self.outstanding.is_empty() {

@@ -178,6 +178,10 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
                 }
                 contended(self.stale_places(outcome))
             }
+            Guess::Excess => {
+                let (chain, contract) = target(transaction);
+                return Err(LeftOut::Throttled { chain, contract });
+            }
             Guess::Aside if !self.nonce_is_next(transaction) => {
                 return self.by_machine(transaction, guess, [None; 2], None, scratch);
             }
