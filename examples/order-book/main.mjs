@@ -1,0 +1,49 @@
+// An order book on chain 7 settles on chain 12, and a bot makes its market.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { getContractAddress } from "viem";
+import { call, chainId, compile, connect, declare, deploy, devAccount, printJournal, read, send } from "../flotilla.mjs";
+import { FAIR_PRICE, HALF_SPREAD, startMaker } from "./maker.mjs";
+
+const [COINS, SHARES] = [0, 1];
+const [maker, taker] = [devAccount(5), devAccount(6)];
+const [market, ledger, takerClient] = [connect(7, maker), connect(12, maker), connect(7, taker)];
+const { Book, Clearing } = compile(new URL("OrderBook.sol", import.meta.url));
+const accessList = declare(ledger);
+
+// The book and the clearing name each other, so one address is worked out ahead.
+const bookAddress = getContractAddress({ from: maker.address, nonce: BigInt(await market.getTransactionCount(maker)) });
+const clearing = await deploy(ledger, Clearing, [chainId(market), bookAddress, maker.address, 1000n]);
+const book = await deploy(market, Book, [chainId(ledger), clearing.address]);
+await send(ledger, { ...call(clearing, "deposit", [maker.address]), value: 1_000_000n });
+const bot = await startMaker(book, accessList);
+
+// An order that matches on chain 7 but cannot be paid for on chain 12 leaves the book as it was.
+await assert.rejects(send(takerClient, { ...call(book, "place", [true, 2000n, 1n]), accessList }), /not enough funds/);
+await send(ledger, { ...call(clearing, "deposit", [taker.address]), value: 100_000n });
+
+let [shares, coins] = [0n, 100_000n];
+for (const amount of [3n, 10n, -4n, 7n, -10n, -6n]) {
+  const buys = amount > 0n;
+  const price = await read(book, "bestPrice", [!buys]);
+  assert.equal(price, FAIR_PRICE + shares + (buys ? HALF_SPREAD : -HALF_SPREAD));
+  const heard = once(bot.events, "fill").then(([log]) => ({ log, at: performance.now() }));
+  const quoted = once(bot.events, "quoted");
+
+  const receipt = await send(takerClient, { ...call(book, "place", [buys, price, buys ? amount : -amount]), accessList });
+  const receiptAt = performance.now();
+
+  [shares, coins] = [shares + amount, coins - amount * price];
+  const { log, at } = await heard;
+  assert.equal(log.transactionHash, receipt.transactionHash);
+  assert.deepEqual(await quoted, [-shares]);
+  const lag = at - receiptAt;
+  console.log(`${buys ? "bought" : "sold"} ${buys ? amount : -amount} at ${price}; the maker knew ${Math.abs(lag).toFixed(1)} ms ${lag < 0 ? "before" : "after"} the taker`);
+  assert.deepEqual([await read(clearing, "balanceOf", [SHARES, taker.address]), await read(clearing, "balanceOf", [COINS, taker.address])], [shares, coins]);
+}
+await bot.stop();
+
+console.log(`the taker withdraws its ${coins} wei on chain 12`);
+await printJournal(market, await send(takerClient, { ...call(book, "withdraw", [taker.address, coins]), accessList }));
+assert.equal(await ledger.getBalance(clearing), 1_100_000n - coins);
