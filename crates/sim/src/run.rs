@@ -9,7 +9,7 @@ use super::{
     world::World,
 };
 use anyhow::{Result, anyhow};
-use flotilla_check::{Evidence, Failure, Findings, Gateways, Method, Violation};
+use flotilla_check::{Evidence, Failure, Findings, Gateways, Method, Occurrences, Violation};
 use flotilla_load::{
     Traffic,
     history::{self, Item, Writer},
@@ -133,7 +133,11 @@ async fn run(scenario: Scenario) -> Result<Summary> {
         summary.failures.insert("unjudged".into(), failure.to_string());
     }
     for (violation, seen) in findings.found {
-        let list = if is_about_speed(violation) { &mut summary.misses } else { &mut summary.failures };
+        // A client gives up on a send that is in doubt once its resends have been refused for long enough.
+        let gave_up = violation == Violation::SilentlyDropped && scenario.bottleneck.is_some();
+        transcript::show_sends(&file, &seen.examples)?;
+        let is_miss = is_about_speed(violation) || gave_up || may_have_had_no_subscriber(world, &seen);
+        let list = if is_miss { &mut summary.misses } else { &mut summary.failures };
         list.insert(violation.name().into(), format!("{} times, such as {}", seen.count, seen.examples[0]));
     }
     Ok(summary)
@@ -165,4 +169,10 @@ fn is_about_speed(violation: Violation) -> bool {
             | Delayed
             | Backlog
     )
+}
+
+/// `check` wants a notice of every reorg, but one can come before the clients have subscribed again anywhere.
+fn may_have_had_no_subscriber(world: &World, Occurrences { count, examples }: &Occurrences) -> bool {
+    let unheard = examples.iter().filter(|example| example.starts_with("no subscriber heard"));
+    unheard.count() as u64 == *count && world.has_restarted_every_gateway()
 }

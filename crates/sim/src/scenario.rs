@@ -28,8 +28,6 @@ pub fn pick<T: Clone>(random: &mut Random, choices: &[T]) -> T {
 pub struct Scenario {
     pub params: Params,
     pub nodes: Vec<(NodeSpec, Hardware)>,
-    /// Rayon's global pool, in which verifiers compute. There is one for all hosts.
-    pub shared_pool: Hardware,
     pub log_tuning: Tuning,
     pub has_archive: bool,
     pub workload: Workload,
@@ -68,7 +66,6 @@ impl Scenario {
         let specs = nodes(&params, &mut Random::seed_from_u64(!seed));
         Self {
             nodes: specs.into_iter().map(equip).collect(),
-            shared_pool: hardware(2, random),
             log_tuning: Tuning {
                 segment_bytes: pick(random, &[8 << 10, 256 << 10, 64 << 20]),
                 snapshot_entries: pick(random, &[16, 256, 4096]),

@@ -1,7 +1,8 @@
 //! Every node's log lines, with the simulated time and the host, on standard error.
 
 use super::os::{self, Host};
-use std::fmt;
+use flotilla_load::history::{HistoryError, Item, Reader};
+use std::{collections::BTreeSet, fmt, path::Path};
 use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
 
 /// The same for every run, since writing a line takes simulated time.
@@ -18,4 +19,21 @@ impl FormatTime for Stamp {
 pub fn start() {
     let lines = tracing_subscriber::fmt().with_env_filter(FILTER).with_timer(Stamp).with_ansi(false);
     lines.with_target(false).with_writer(std::io::stderr).init();
+}
+
+/// Writes what clients were told of each transaction that the examples of a violation name.
+pub fn show_sends(history: &Path, examples: &[String]) -> Result<(), HistoryError> {
+    let (examples, mut named) = (examples.concat(), BTreeSet::new());
+    for item in Reader::open(history)?.items()? {
+        let is_named = match &item {
+            Item::Sent(sent) => examples.contains(&sent.hash.to_string()) && named.insert(sent.id),
+            Item::Answer(answer) => named.contains(&answer.id),
+            Item::Resend(resend) => named.contains(&resend.id),
+            _ => false,
+        };
+        if is_named {
+            eprintln!("{item:?}");
+        }
+    }
+    Ok(())
 }

@@ -34,28 +34,25 @@ pub struct World {
     pub net: Network,
     pub log: LogClient,
     log_tuning: server::Tuning,
-    shared_pool: Host,
 }
 
 pub struct Member {
     pub spec: NodeSpec,
     pub host: Host,
     pub disk: PathBuf,
-    /// That of its newest process.
-    pub ready: Mutex<Ready>,
+    /// The readiness of each of its processes, oldest first.
+    lives: Mutex<Vec<Ready>>,
 }
 
 impl World {
     /// Its files go in the current directory.
     pub fn create(scenario: &Scenario) -> Result<Self> {
-        let shared_pool = Host::add("pool", scenario.shared_pool.clone());
-        let (started, has_started) = std::sync::mpsc::channel();
-        shared_pool.spawn(move || _ = started.send(rayon::current_num_threads()));
-        has_started.recv()?;
+        // Rayon's global pool starts here, so that its threads do not die with a node.
+        rayon::current_num_threads();
         let members = scenario.nodes.iter().map(|(spec, hardware)| {
             let host = Host::add(&spec.name, hardware.clone());
             let spec = NodeSpec { host: host.ip().to_string(), ..spec.clone() };
-            Member { disk: Path::new("data").join(&spec.name), spec, host, ready: Mutex::default() }
+            Member { disk: Path::new("data").join(&spec.name), spec, host, lives: Mutex::default() }
         });
         let members: Vec<_> = members.collect();
         let params = Params { timestamp: UNIX_EPOCH.elapsed()?.as_secs(), ..scenario.params.clone() };
@@ -72,13 +69,13 @@ impl World {
         let genesis = Arc::new(population.state(population.genesis(None, &[])?));
         let (net, cluster) = (network(&cluster, OPERATOR)?, Arc::new(cluster));
         let (log, log_tuning) = (LogClient::new(&net, cluster.clone()), scenario.log_tuning.clone());
-        Ok(Self { cluster, population, genesis, members, net, log, log_tuning, shared_pool })
+        Ok(Self { cluster, population, genesis, members, net, log, log_tuning })
     }
 
     /// A node that stops by itself fails the run.
     pub fn start(&self, member: &Member) {
         let (spec, data_dir, ready) = (member.spec.clone(), member.disk.clone(), Ready::default());
-        *member.ready.lock() = ready.clone();
+        member.lives.lock().push(ready.clone());
         let (cluster, genesis, tuning) =
             (self.cluster.clone(), self.genesis.clone(), self.log_tuning.clone());
         let run = move || -> Result<()> {
@@ -97,9 +94,8 @@ impl World {
 
     /// Slows a role's machines during the surge of a load that begins at `origin`.
     pub async fn throttle(&self, role: Role, origin: Instant) {
-        let members = self.members.iter().filter(|member| member.spec.role == role).map(|member| member.host);
-        let hosts = members.chain((role == Role::Verifier).then_some(self.shared_pool));
-        let mut speeds: Vec<_> = hosts.map(|host| (host, scenario::slow_work_ns(role))).collect();
+        let members = self.members.iter().filter(|member| member.spec.role == role);
+        let mut speeds: Vec<_> = members.map(|member| (member.host, scenario::slow_work_ns(role))).collect();
         for at in [SURGE.start, SURGE.end] {
             sleep_until(origin + Duration::from_secs(at)).await;
             for (host, other) in &mut speeds {
@@ -108,8 +104,14 @@ impl World {
         }
     }
 
+    pub fn has_restarted_every_gateway(&self) -> bool {
+        let mut gateways = self.members.iter().filter(|member| member.spec.role == Role::Gateway);
+        gateways.all(|gateway| gateway.lives.lock().len() > 1)
+    }
+
     pub fn unready(&self) -> Vec<&str> {
-        let unready = self.members.iter().filter(|member| !member.ready.lock().get());
+        let unready =
+            self.members.iter().filter(|member| !member.lives.lock().last().is_some_and(Ready::get));
         unready.map(|member| member.spec.name.as_str()).collect()
     }
 }

@@ -81,7 +81,7 @@ impl Kernel {
         }
     }
 
-    /// Its other descriptors stay, since a thread of the shared pool may yet wake a task of the ended process.
+    /// Its other descriptors stay, since a thread of Rayon's global pool may yet wake a task of the ended process.
     pub(super) fn close_sockets(&mut self, process: usize) {
         let is_socket = |id: usize| matches!(self.table.objects[id].kind, Kind::Socket(_));
         let own =
