@@ -24,6 +24,7 @@ pub const TARGETS: &[Target] = &[
     records::BLOCK,
     records::RECORD,
     records::WITNESS,
+    records::SEGMENT,
     records::ROOTS,
     rpc::RPC,
     messages::WIRE,

@@ -2,7 +2,7 @@
 
 use crate::{Target, choose, choosing, cluster, fixture::Fixture};
 use flotilla_protocol::{EncodedPart, PART_VERSION, Part, Record, Shard, codec};
-use flotilla_verifier::{Block, Export, Trusted};
+use flotilla_verifier::{Block, Export, Segment, Signers, Trusted, Witnessed};
 use std::sync::LazyLock;
 
 pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| Fixture::new(cluster::workload(), None, 3, 10));
@@ -87,6 +87,26 @@ pub const WITNESS: Target = Target {
         let truth = flotilla_trie::verify(*shard, true_witness, &block.accesses).unwrap();
         assert!(found.before != truth.before || found == truth);
         true
+    },
+};
+
+/// What one verifier asks another to replay.
+pub const SEGMENT: Target = Target {
+    name: "segment",
+    seeds: || {
+        let whole_block = |&chain| {
+            let of_chain = WITNESSES.iter().filter(|(shard, ..)| shard.chain == chain);
+            let shards = of_chain.map(|(shard, block, witness)| {
+                flotilla_trie::verify(*shard, witness, &block.accesses).unwrap()
+            });
+            let witnessed = Witnessed::new(Block::decode(&EXPORT.record, chain).unwrap(), shards.collect());
+            Some(codec::encode(&Segment::cut(&EXPORT.record, &witnessed, 0..witnessed.block.parts.len())?))
+        };
+        EXPORT.witnesses.keys().filter_map(whole_block).collect()
+    },
+    run: |input| {
+        codec::decode(input)
+            .is_ok_and(|segment: Segment| segment.replays(&FIXTURE.params, &Signers::new(1 << 16)))
     },
 };
 
