@@ -8,12 +8,20 @@
 
 use super::{Sender, pending::Pending};
 use alloy_primitives::{Address, TxHash};
-use flotilla_protocol::{Transaction, recover_signer};
-use std::{sync::Arc, time::Instant};
+use flotilla_protocol::Transaction;
+use flotilla_signatures::recover_signers;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-/// About 1.5 ms of work.
-const CHUNK: usize = 32;
+/// About 0.4 ms of work, or 3 ms on a processor that recovers one at a time.
+const CHUNK: usize = 64;
+/// A chunk has a fixed cost, in its eight lanes and in waking a thread. So in a steady stream, fewer than this
+/// wait a moment for more. A transaction that comes alone does not wait.
+const FEW: usize = 16;
+const LINGER: Duration = Duration::from_millis(1);
 /// So that a thread has work while the tasks that feed it wait for their turn.
 const CHUNKS_PER_THREAD: usize = 4;
 const NICENESS: i32 = 8;
@@ -59,29 +67,36 @@ impl Recoverer {
 
     pub fn start(self) {
         tokio::spawn(async move {
-            let mut signers = Vec::new();
-            while let Some(chunk) = self.exchange(signers) {
+            while let Some(chunk) = self.take() {
                 let recovered = self.0.recovery.handle.spawn_blocking(|| recover(chunk)).await;
-                signers = recovered.expect("recovery does not panic, and its threads never stop");
+                let waiting =
+                    self.hand_in(recovered.expect("recovery does not panic, and its threads never stop"));
+                if (1..FEW).contains(&waiting) {
+                    tokio::time::sleep(LINGER).await;
+                }
             }
         });
     }
 
-    /// Hands in one chunk's signers for the next chunk. If nothing waits, this task is no longer counted.
-    fn exchange(&self, signers: Vec<(TxHash, Option<Address>)>) -> Option<Vec<Transaction>> {
+    /// If nothing waits, this task is no longer counted.
+    fn take(&self) -> Option<Vec<Transaction>> {
         let mut pending = self.0.pending();
-        signers.iter().for_each(|&(hash, signer)| pending.recovered(hash, signer));
         let chunk = pending.take_unrecovered(CHUNK, Instant::now());
         pending.recoverers -= usize::from(chunk.is_empty());
-        drop(pending);
-        if !signers.is_empty() {
-            self.0.queued.notify_one();
-        }
         (!chunk.is_empty()).then_some(chunk)
+    }
+
+    /// Returns how many more wait for their signers.
+    fn hand_in(&self, signers: Vec<(TxHash, Option<Address>)>) -> usize {
+        let mut pending = self.0.pending();
+        signers.into_iter().for_each(|(hash, signer)| pending.recovered(hash, signer));
+        let waiting = pending.unrecovered();
+        drop(pending);
+        self.0.queued.notify_one();
+        waiting
     }
 }
 
 fn recover(chunk: Vec<Transaction>) -> Vec<(TxHash, Option<Address>)> {
-    let signer = |tx: &Transaction| recover_signer(tx.envelope.signature(), tx.envelope.signature_hash());
-    chunk.iter().map(|transaction| (transaction.hash, signer(transaction))).collect()
+    chunk.iter().map(|transaction| transaction.hash).zip(recover_signers(&chunk)).collect()
 }
