@@ -34,6 +34,7 @@ pub use clock::{Clock, Pulse};
 pub use load::Load;
 pub use options::{Options, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
+pub use plain::GasProbe;
 pub use scout::Scout;
 
 use flotilla_machine::{Env, Machine};

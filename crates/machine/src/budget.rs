@@ -39,9 +39,29 @@ impl Machine {
         let outcome = run.transact(&tx)?;
         Ok((!run.is_stopped).then_some(outcome))
     }
+
+    /// Whether the transaction's code would spend more than `gas`, which takes no longer than that to find out.
+    /// False if it is invalid, or if a key is missing by then.
+    pub fn burns_over(
+        &mut self,
+        env: &Env,
+        state: &impl StateReader,
+        transaction: &Transaction,
+        gas: u64,
+    ) -> bool {
+        let tx = Tx::signed(env, transaction);
+        let mut run = self.start(env, state, tx.context(env), tx.base_fee);
+        (run.budget.precompile_gas, run.gas_to_burn) = (gas, gas);
+        run.transact(&tx).is_ok() && run.is_stopped
+    }
 }
 
 impl Run<'_> {
+    pub(crate) fn burn(&mut self, gas: u64) {
+        self.is_stopped |= gas > self.gas_to_burn;
+        self.gas_to_burn = self.gas_to_burn.saturating_sub(gas);
+    }
+
     /// Once this is true, every frame ends as if out of gas, and the result is thrown away.
     pub(crate) fn must_stop(&mut self) -> bool {
         self.is_stopped = self.is_stopped || (self.budget.is_spent)();

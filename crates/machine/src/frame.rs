@@ -31,6 +31,8 @@ pub(crate) struct Run<'a> {
     pub spare_stacks: &'a mut Vec<Stack>,
     pub budget: Budget<'a>,
     pub is_stopped: bool,
+    /// The run stops once its instructions and precompiles have spent this much more.
+    pub gas_to_burn: u64,
     /// Present when one chain is replayed alone.
     pub script: Option<Script<'a>>,
     pub tracer: Option<Tracer>,
@@ -234,6 +236,7 @@ impl Run<'_> {
         };
         let result = precompile_output_to_interpreter_result(output, message.gas);
         self.is_stopped = gas < message.gas && result.result == InstructionResult::PrecompileOOG;
+        self.burn(message.gas - result.gas.remaining());
         result.into()
     }
 
@@ -323,7 +326,15 @@ impl Run<'_> {
             if self.must_stop() {
                 break Exit::OUT_OF_GAS;
             }
-            match instructions::run(&mut interpreter, &mut self.world) {
+            let before = interpreter.gas.remaining();
+            let action = instructions::run(&mut interpreter, &mut self.world);
+            let passed_on = match &action {
+                Some(InterpreterAction::NewFrame(FrameInput::Call(call))) => call.gas_limit,
+                Some(InterpreterAction::NewFrame(FrameInput::Create(create))) => create.gas_limit(),
+                _ => 0,
+            };
+            self.burn(before.saturating_sub(interpreter.gas.remaining() + passed_on));
+            match action {
                 None => {}
                 Some(InterpreterAction::Return(result)) => {
                     if result.result == InstructionResult::SelfDestruct {

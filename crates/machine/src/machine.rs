@@ -155,6 +155,7 @@ impl Machine {
             spare_memory: &mut self.memory,
             spare_stacks: &mut self.stacks,
             budget: Budget::UNLIMITED,
+            gas_to_burn: u64::MAX,
             is_stopped: false,
             script: None,
             tracer: None,

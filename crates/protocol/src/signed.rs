@@ -27,6 +27,7 @@ pub struct SignedEntry {
     pub rank: u32,
     pub signer: Address,
     pub raw: Bytes,
+    pub gas_used: u64,
     pub revisions: u16,
 }
 

@@ -241,8 +241,8 @@ fn a_redo_resumes_from_its_cursor() {
 
 fn signed(Part { chain, changes, entries, dropped, .. }: Part) -> SignedPart {
     let at_home = |Entry { rank, context, kind, .. }| match kind {
-        EntryKind::Home { raw, revisions, .. } => {
-            Some(SignedEntry { rank, signer: context.signer, raw, revisions })
+        EntryKind::Home { raw, gas_used, revisions, .. } => {
+            Some(SignedEntry { rank, signer: context.signer, raw, gas_used, revisions })
         }
         EntryKind::Guest => None,
     };

@@ -13,7 +13,7 @@ mod offer;
 #[cfg(test)]
 mod tests;
 
-pub use offer::FRAME_TRANSACTIONS;
+pub use offer::{FRAME_TRANSACTIONS, MAX_FETCH_ROUNDS};
 
 use crate::pending::{Pending, Sender};
 use flotilla_lanes::{Lines, Tuning};

@@ -22,7 +22,7 @@ const TURN: usize = 64;
 const CONTINUING_EVERY: usize = 2 * TURN;
 /// Each round of fetching costs an execution, so a long chain of dependent cold reads is cut short.
 /// What was fetched stays cached, and sending the transaction again continues from there.
-const MAX_FETCH_ROUNDS: u8 = 64;
+pub const MAX_FETCH_ROUNDS: u8 = 64;
 /// A long call takes up to this long if it has a thread to itself.
 const USUAL_RUN: Duration = Duration::from_millis(100);
 

@@ -1,6 +1,6 @@
 //! A redo's transactions, as they come out of its sources. No I/O.
 
-use super::claims::Claim;
+use super::{claims::Claim, effort::Effort};
 use crate::{digest, pending::Sender};
 use alloy_primitives::{Bytes, TxHash, keccak256};
 use flotilla_protocol::{Chain, Frame, SignedEntry, SignedPart, Transaction};
@@ -55,6 +55,7 @@ pub(super) struct Item {
     /// What to report if it is no longer valid. A competing transaction never had a receipt.
     revoked: Option<(Chain, TxHash)>,
     pub revisions: u16,
+    pub effort: Effort,
     /// What its abandoned frame listed as dropped, if it has that frame's first place. The new branch says so
     /// again, once, in the frame whose cursor passes this item.
     pub listed: Vec<(Chain, TxHash)>,
@@ -100,17 +101,19 @@ impl Chunk {
         if recover_signers {
             correct_signers(&mut transactions);
         }
-        let item =
-            |((home, SignedEntry { raw, revisions, .. }), transaction): (&(_, _), Option<Transaction>)| {
-                let hash =
-                    transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
-                Item {
-                    transaction: transaction.map(Arc::new),
-                    revoked: Some((*home, hash)),
-                    revisions: revisions.saturating_add(1),
-                    listed: Vec::new(),
-                }
-            };
+        let item = |((home, SignedEntry { raw, gas_used, revisions, .. }), transaction): (
+            &(_, _),
+            Option<Transaction>,
+        )| {
+            let hash = transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
+            Item {
+                transaction: transaction.map(Arc::new),
+                revoked: Some((*home, hash)),
+                revisions: revisions.saturating_add(1),
+                effort: Effort::after_using(*gas_used),
+                listed: Vec::new(),
+            }
+        };
         chunk.items = homes.iter().zip(transactions).map(item).collect();
         chunk.items.resize_with(places.len(), Item::default);
         if places.contains(&0) {

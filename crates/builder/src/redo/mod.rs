@@ -9,12 +9,14 @@
 
 mod chunk;
 mod claims;
+mod effort;
 mod load;
 #[cfg(test)]
 mod tests;
 
 pub use chunk::{Chunk, Content, Source};
 pub use claims::Claims;
+pub use effort::LENIENCE;
 pub use load::Loader;
 
 use alloy_primitives::TxHash;
@@ -33,6 +35,8 @@ const FRAME_BYTES: usize = 1 << 20;
 pub const RUN_AHEAD: u64 = 8 * FRAME_TRANSACTIONS as u64;
 /// How many transactions are loaded ahead, so that their keys arrive before they are needed.
 const LOOKAHEAD: usize = 12 * FRAME_TRANSACTIONS;
+/// Costly transactions come in runs, so those after one are tried too, for about this much gas in one frame.
+const TRIED_GAS: u64 = 1_000_000;
 /// How long after a reorg all new transactions wait for its redo.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// A longer redo than this is unlikely to end in that time, so nothing is gained by waiting for it.
@@ -124,6 +128,26 @@ impl RedoQueue {
         self.items.iter().take(FRAME_TRANSACTIONS).take_while(fits).count().max(1)
     }
 
+    /// Marks the next transactions to be dropped, for as long as they [cost too much](effort). `burns_over` says whether
+    /// one would now spend more than so much gas.
+    pub fn strike_costly(&mut self, mut burns_over: impl FnMut(&Transaction, u64) -> bool) -> u64 {
+        let (mut struck, mut tried) = (0, 0);
+        for Item { transaction, effort, .. } in &mut self.items {
+            let Some(next) = transaction else { continue };
+            let is_suspect = struck > 0 && tried < TRIED_GAS;
+            let burns_over = |gas| {
+                tried += gas;
+                burns_over(next, gas)
+            };
+            if !effort.is_excessive(is_suspect, burns_over) {
+                break;
+            }
+            (*transaction, struck) = (None, struck + 1);
+            self.blocked_on.clear();
+        }
+        struck
+    }
+
     /// The next transactions, to be executed in strict order.
     pub fn offer(&mut self) -> Vec<Arc<Transaction>> {
         let mut room = self.room();
@@ -157,6 +181,8 @@ impl RedoQueue {
             Some((_, LeftOut::Missing(keys))) => keys.clone(),
             _ => Vec::new(),
         };
+
+        left_out.iter().for_each(|(place, verdict)| self.items[*place].effort.note(verdict, dealt_with > 0));
 
         let mut invalid = left_out.iter().map(|(place, _)| *place).peekable();
         let mut included = batch.transactions.iter_mut();

@@ -9,9 +9,9 @@ use crate::{
     executor::Executor,
     head::Head,
     pending::Pending,
-    redo::{Chunk, Claims, RedoQueue, RedoStart},
+    redo::{Chunk, Claims, LENIENCE, RedoQueue, RedoStart},
 };
-use flotilla_engine::Order;
+use flotilla_engine::{GasProbe, Order};
 use flotilla_protocol::{Overload, RedoSource, Refusal, SlotEnv};
 use std::time::{Duration, Instant};
 
@@ -32,7 +32,9 @@ pub struct Redoing {
     pub passed: u32,
     /// When to try again, after an attempt that got nowhere.
     retry_at: Option<Instant>,
+    began_at: Instant,
     moved_at: Instant,
+    probe: GasProbe,
 }
 
 impl Redoing {
@@ -44,7 +46,9 @@ impl Redoing {
             is_surveyed: false,
             passed: 0,
             retry_at: None,
+            began_at: now,
             moved_at: now,
+            probe: GasProbe::default(),
         }
     }
 
@@ -117,11 +121,19 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         let limits = self.limits(head, FRAME_TIME, Order::Strict, now);
-        let Some(Redoing { queue, passed, retry_at, moved_at, .. }) = &mut self.run.redo else { return };
+        let Some(Redoing { queue, passed, retry_at, began_at, moved_at, probe, .. }) = &mut self.run.redo
+        else {
+            return;
+        };
         let Some(limits) = limits else {
             (*passed, *retry_at) = (0, Some(now + RETRY_GAP));
             return;
         };
+        if now >= *began_at + LENIENCE {
+            let struck =
+                queue.strike_costly(|next, gas| probe.burns_over((&head.params, env), &head.view, next, gas));
+            metrics::counter!("flotilla_builder_too_costly_total").increment(struck);
+        }
         let mut offer = queue.offer();
         let outcome = executor.execute(&head.view, env, &offer, limits, queue.after_invalid_record);
         let load = outcome.load;

@@ -140,6 +140,7 @@ impl Court {
             let refusal = match ruling {
                 Ruling::Innocent => None,
                 Ruling::Guilty => Some(Refusal::Poisonous),
+                Ruling::TooCold => Some(Overload::ColdReads.retry_in(IDLE)),
                 Ruling::Untried => Some(Overload::Untried.retry_in(IDLE)),
             };
             self.discharge(epoch, transactions, refusal).await;

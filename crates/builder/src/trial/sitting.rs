@@ -4,7 +4,7 @@ use super::{
     Court, Evidence,
     child::{self, Round, Survived},
 };
-use crate::offload::offload;
+use crate::{offload::offload, pool::MAX_FETCH_ROUNDS};
 use flotilla_engine::Order;
 use flotilla_protocol::{Transaction, Value, codec};
 use flotilla_view::ChainKey;
@@ -20,6 +20,8 @@ use tokio::{
 const HUNG: Duration = Duration::from_secs(5);
 /// How long suspects that need not keep their order wait for their keys.
 const GIVE_UP: Duration = Duration::from_secs(10);
+/// A redo's suspects wait for theirs without limit, but go on untried after this long of executing.
+const STRICT_TIME: Duration = Duration::from_secs(3);
 /// A round that lacks keys is mostly wasted, so it waits for cold ones this many times.
 const KEY_WAITS: usize = 8;
 const KEY_WAIT: Duration = Duration::from_millis(3);
@@ -40,6 +42,8 @@ pub enum Ruling {
     Guilty,
     /// No child could be started, or their keys could not be had.
     Untried,
+    /// They have had more rounds of fetching than any transaction may.
+    TooCold,
 }
 
 pub struct Sitting {
@@ -57,12 +61,22 @@ pub struct Hearing<S> {
     /// Asked for in each round, until the view has them.
     wanted: HashSet<ChainKey>,
     deadline: Instant,
+    /// Rounds in a row that had all their keys, and only found more missing.
+    fetch_rounds: u8,
+    /// Spent in rounds that had all their keys, since a child last died.
+    executing: Duration,
 }
 
 impl<S> Hearing<S> {
     /// `hints` are keys that they will probably need.
     pub fn new(suspects: Vec<S>, hints: HashSet<ChainKey>) -> Self {
-        Self { groups: vec![(suspects, 0)], wanted: hints, deadline: Instant::now() + GIVE_UP }
+        Self {
+            groups: vec![(suspects, 0)],
+            wanted: hints,
+            deadline: Instant::now() + GIVE_UP,
+            fetch_rounds: 0,
+            executing: Duration::ZERO,
+        }
     }
 }
 
@@ -75,8 +89,14 @@ impl Sitting {
     pub async fn rule<S: Suspect>(&mut self, hearing: &mut Hearing<S>) -> Option<(Vec<S>, Ruling)> {
         loop {
             let (mut group, deaths) = hearing.groups.pop()?;
-            if self.order == Order::Free && Instant::now() >= hearing.deadline {
-                return Some((group, Ruling::Untried));
+            let started = Instant::now();
+            match self.order {
+                Order::Free if hearing.fetch_rounds > MAX_FETCH_ROUNDS => {
+                    return Some((group, Ruling::TooCold));
+                }
+                Order::Free if started >= hearing.deadline => return Some((group, Ruling::Untried)),
+                Order::Strict if hearing.executing >= STRICT_TIME => return Some((group, Ruling::Untried)),
+                _ => {}
             }
             let raw = |suspect: &S| (suspect.transaction().raw.clone(), suspect.transaction().signer);
             let transactions = group.iter().map(raw).collect();
@@ -85,6 +105,12 @@ impl Sitting {
             };
             let error = match self.play(evidence, transactions).await {
                 Ok(Survived { unfinished, missing, writes }) => {
+                    if hearing.wanted.is_empty() {
+                        hearing.executing += started.elapsed();
+                        let is_stuck = unfinished.len() == group.len();
+                        let rounds = hearing.fetch_rounds.saturating_add((!missing.is_empty()).into());
+                        hearing.fetch_rounds = if is_stuck { rounds } else { 0 };
+                    }
                     self.values.extend(writes);
                     hearing.wanted.extend(missing);
                     let mut places = 0..;
@@ -97,7 +123,7 @@ impl Sitting {
                 }
                 Err(error) => error,
             };
-            hearing.deadline = Instant::now() + GIVE_UP;
+            (hearing.deadline, hearing.executing) = (Instant::now() + GIVE_UP, Duration::ZERO);
             if self.child.take().is_none() {
                 tracing::error!(%error, "cannot start a process for trials");
                 return Some((group, Ruling::Untried));

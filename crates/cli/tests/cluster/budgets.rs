@@ -10,6 +10,7 @@ use crate::harness::{Cluster, Gateway, Node, exits, flotilla, slot_of};
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, Bytes, U256};
+use asm::*;
 use flotilla_load::{
     dev_accounts,
     keys::Signer,
@@ -26,21 +27,29 @@ const FAR: Chain = Chain::new(2).unwrap();
 /// The most memory that any node may have held at once.
 const MOST_MIB: u64 = 1_024;
 
-fn heaviest(kind: Kind, nonce: u64, rng: &mut StdRng) -> Signed {
-    let (wallet, max_fee_per_gas) = (dev_accounts()[0], 1_000_000_000);
-    let tx = TxEip1559 {
+/// From a development account, with all the gas that it may have.
+fn at_the_cap(account: usize, nonce: u64, shape: impl FnOnce(TxEip1559) -> TxEip1559) -> Signed {
+    let (wallet, max_fee_per_gas) = (dev_accounts()[account], 1_000_000_000);
+    let tx = shape(TxEip1559 {
         chain_id: HOME.id(),
         nonce,
         gas_limit: TX_GAS_CAP,
         max_fee_per_gas,
         ..Default::default()
-    };
-    let tx = kind.shape(tx, FAR, rng);
+    });
     let signature = Signer::new(tx.signature_hash()).sign(wallet.secret, tx.signature_hash());
     let envelope = TxEnvelope::from(tx.into_signed(signature));
     let (raw, hash) = (envelope.encoded_2718().into(), *envelope.tx_hash());
     let (gas_limit, declared) = (TX_GAS_CAP, ChainSet::first(2));
     Signed { raw, hash, signer: wallet.address, home: HOME, nonce, gas_limit, declared }
+}
+
+fn cluster_with(contracts: Vec<(Address, Vec<u8>)>) -> Cluster {
+    let alloc = tempfile::NamedTempFile::new().unwrap();
+    let account =
+        |(address, code): (Address, Vec<u8>)| (address.to_string(), json!({"code": Bytes::from(code)}));
+    fs::write(&alloc, Value::Object(Map::from_iter(contracts.into_iter().map(account))).to_string()).unwrap();
+    Cluster::up(&["--chains", "2", "--alloc", alloc.path().to_str().unwrap()])
 }
 
 fn peak_mib(node: &Node) -> u64 {
@@ -60,15 +69,7 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
     let seed = std::env::var("FLOTILLA_SEED").map_or(1, |seed| seed.parse().unwrap());
     let rng = &mut StdRng::seed_from_u64(seed);
     let dir = tempfile::tempdir().unwrap();
-    let alloc = dir.path().join("alloc.json");
-    let account =
-        |(address, code): (Address, Vec<u8>)| (address.to_string(), json!({"code": Bytes::from(code)}));
-    fs::write(
-        &alloc,
-        Value::Object(Map::from_iter(heavy::contracts(FAR).into_iter().map(account))).to_string(),
-    )
-    .unwrap();
-    let cluster = Cluster::up(&["--chains", "2", "--alloc", alloc.to_str().unwrap()]);
+    let cluster = cluster_with(heavy::contracts(FAR));
     let gateway = cluster.gateway(0);
 
     // Each gets a frame of its own. The last ones run so fast that a redo has time for more than a part holds.
@@ -78,7 +79,8 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
     let (payee, signer) = (Address::repeat_byte(9), &mut Signer::new(seed));
     let (mut sent, mut first_slot) = (Vec::new(), None);
     for (nonce, kind) in (0..).zip(&kinds) {
-        let (heavy, payment) = (heaviest(*kind, nonce, rng), Unsigned::transfer(HOME, payee, 1));
+        let (heavy, payment) =
+            (at_the_cap(0, nonce, |tx| kind.shape(tx, FAR, rng)), Unsigned::transfer(HOME, payee, 1));
         let payment = payment.sign(dev_accounts()[1], nonce, signer);
         let receipt = gateway.call(HOME, "eth_sendRawTransactionSync", json!([heavy.raw]));
         assert_eq!(receipt["status"] == "0x1", *kind != Kind::RevertData, "{kind:?}");
@@ -101,5 +103,35 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
     for node in cluster.nodes() {
         println!("{}: {} MiB", node.name, peak_mib(&node));
         assert!(peak_mib(&node) <= MOST_MIB, "{} held {} MiB", node.name, peak_mib(&node));
+    }
+}
+
+#[test]
+fn a_redo_drops_what_has_become_far_costlier_and_nothing_else() {
+    let [flag, chaser, spinner, steady] = [0xf0, 0xf1, 0xf2, 0xf3].map(Address::repeat_byte);
+    let repeat = |start: Asm, body: Asm| {
+        let again = asm().push(20_000).ops(&[GAS, GT]).push(start.0.len() as u64).ops(&[JUMPI, STOP]);
+        start.ops(&[JUMPDEST]).then(body).then(again).0
+    };
+    let once_flagged = || asm().address(flag).ops(&[BALANCE]).if_zero(asm().ops(&[STOP]));
+    // Each slot's value is part of the next one's key.
+    let chase = asm().ops(&[DUP1, SLOAD, ADD, PUSH0, MSTORE]).push(32).ops(&[PUSH0, KECCAK256]);
+    let cluster = cluster_with(vec![
+        (chaser, repeat(once_flagged().push(1), chase)),
+        (spinner, repeat(once_flagged(), asm())),
+        (steady, repeat(asm(), asm())),
+    ]);
+    let (gateway, signer) = (cluster.gateway(0), &mut Signer::new(1));
+    let call = |account, to: Address| at_the_cap(account, 0, |tx| TxEip1559 { to: to.into(), ..tx });
+    let payment = Unsigned::transfer(HOME, Address::repeat_byte(9), 1).sign(dev_accounts()[3], 0, signer);
+    let sent = [call(0, chaser), call(1, spinner), call(2, steady), payment];
+    let slots = sent.each_ref().map(|signed| slot_of(&gateway.send(signed)));
+
+    let first = Unsigned::transfer(HOME, flag, 1).sign(dev_accounts()[4], 0, signer).raw.to_string();
+    let depth = cluster.status()["sealed_slot"].as_u64().unwrap() + 1 - slots[0];
+    exits(0, &mut cluster.command(&["reorg", "--depth", &(depth + 1).min(3).to_string(), "--first", &first]));
+
+    for (signed, state) in sent.iter().zip(["dropped", "dropped", "final", "final"]) {
+        assert_eq!(gateway.reaches(state, signed)["revisions"], 1);
     }
 }

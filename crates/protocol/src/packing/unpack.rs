@@ -93,8 +93,14 @@ impl Reader<'_, '_> {
         for _ in 0..self.count()? {
             let (entry, _) = self.entry_up_to_calls(&mut scratch, TxHash::ZERO)?;
             self.skim(Self::calls)?;
-            if let EntryKind::Home { raw, revisions, .. } = entry.kind {
-                signed.push(SignedEntry { rank: entry.rank, signer: entry.context.signer, raw, revisions });
+            if let EntryKind::Home { raw, gas_used, revisions, .. } = entry.kind {
+                signed.push(SignedEntry {
+                    rank: entry.rank,
+                    signer: entry.context.signer,
+                    raw,
+                    gas_used,
+                    revisions,
+                });
             }
         }
         Ok(signed)
