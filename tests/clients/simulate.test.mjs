@@ -3,16 +3,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { toHex } from "viem";
+import { call, system } from "./contracts.mjs";
 import { Counter, calldata, chainId, failure, newCounter, newUser, rpc } from "./support.mjs";
 
 const [near, far, { client, address: from }] = [await newCounter(1), await newCounter(2), await newUser(1)];
 const addBoth = { from, to: near, data: calldata("addBoth", BigInt(chainId(2)), far, 1n, 10n) };
 
 test("viem simulates blocks whose calls build on each other across chains, and nothing is kept", async () => {
-  const call = { account: from, to: near, abi: Counter.abi, functionName: "addBoth", args: [BigInt(chainId(2)), far, 1n, 10n] };
-  const unlucky = { ...call, functionName: "add", args: [13n] };
+  const both = { account: from, to: near, abi: Counter.abi, functionName: "addBoth", args: [BigInt(chainId(2)), far, 1n, 10n] };
+  const unlucky = { ...both, functionName: "add", args: [13n] };
   const time = 4_000_000_000n;
-  const [first, second] = await client.simulateBlocks({ blocks: [{ calls: [call, unlucky] }, { blockOverrides: { time }, calls: [call] }] });
+  const [first, second] = await client.simulateBlocks({ blocks: [{ calls: [both, unlucky] }, { blockOverrides: { time }, calls: [both] }] });
 
   const outcomes = [...first.calls, ...second.calls].map(({ status, result }) => [status, result]);
   assert.deepEqual(outcomes, [["success", 10n], ["failure", undefined], ["success", 20n]]);
@@ -34,9 +35,21 @@ test("a call may name another home chain, and skipped blocks are filled in", asy
   assert.deepEqual([blocks.length, blocks[0].parentHash, blocks[2].transactions[0].from], [3, base.hash, from.toLowerCase()]);
 });
 
+test("traceTransfers shows the payments that stood, on both chains and in order with the logs", async () => {
+  /** @param {bigint} amount */
+  const payFar = (amount) => ({ ...call(system, "callOn", BigInt(chainId(2)), far, calldata("add", amount)), from, value: "0x9" });
+  const [{ calls }] = await rpc(1, "eth_simulateV1", { traceTransfers: true, blockStateCalls: [{ calls: [payFar(1n), payFar(13n)] }] });
+  const coin = `0x${"ee".repeat(20)}`;
+  const [[paid], [received, ...emitted]] = [calls[0].logs, calls[0].remoteLogs];
+  assert.deepEqual([paid.address, BigInt(paid.topics[1]), Number(paid.data)], [coin, BigInt(from), 9]);
+  assert.deepEqual([received.address, BigInt(received.topics[2]), Number(received.data)], [coin, BigInt(far), 9]);
+  assert.deepEqual(emitted.map((/** @type {any} */ log) => log.address), [far, far]);
+  assert.deepEqual([calls[1].logs, calls[1].remoteLogs], [[], []]);
+});
+
 test("validation enforces fees, nonces and the declaration, and limits are refused", async () => {
-  /** @param {object} call */
-  const validated = (call) => ({ validation: true, blockStateCalls: [{ calls: [call] }] });
+  /** @param {object} only */
+  const validated = (only) => ({ validation: true, blockStateCalls: [{ calls: [only] }] });
   const paid = { ...addBoth, maxFeePerGas: await rpc(1, "eth_gasPrice") };
   assert.match((await rpc(1, "eth_simulateV1", validated(paid)))[0].calls[0].error.message, /is not declared/);
   /** @type {[number, object][]} */
@@ -48,7 +61,6 @@ test("validation enforces fees, nonces and the declaration, and limits are refus
     [-38021, { blockStateCalls: [{}, { blockOverrides: { time: "0x1" } }] }],
     [-38026, { blockStateCalls: [{ blockOverrides: { number: "0xffffffffffffffff" } }] }],
     [-38026, { blockStateCalls: [{ calls: Array(1025).fill({ to: from }) }] }],
-    [-32602, { blockStateCalls: [], traceTransfers: true }],
   ];
   for (const [code, request] of refused) assert.equal((await failure(1, "eth_simulateV1", request)).code, code);
 });

@@ -9,6 +9,7 @@ import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import { toHex, zeroHash } from "viem";
+import { openProof } from "./proof.mjs";
 import { GATEWAY, SYSTEM, ask, calldata, chainId, failure, httpUrl, newCounter, newUser, reached, rpc } from "./support.mjs";
 
 const { FLOTILLA_BINARY: binary = "" } = process.env;
@@ -81,6 +82,7 @@ test("a proof gives the values and the root of its own slot", async () => {
   for (const [slot, count] of [[second, "0x4"], [first, "0x2"]]) {
     const proof = await rpc(2, "flotilla_getProof", far, ["0x0", "0x5"], slot);
     assert.deepEqual(proof.storage.map((/** @type {any} */ item) => item.value), [count, "0x0"]);
+    assert.deepEqual(openProof(proof), { stateRoot: proof.stateRoot, values: [count, "0x0"] });
     assert.equal(proof.nonce, "0x1");
     assert.equal(proof.stateRoot, (await rpc(2, "eth_getBlockByNumber", slot, false)).stateRoot);
   }

@@ -9,6 +9,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
+use ureq::tls::{RootCerts, TlsConfig};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const FINALITY_PATIENCE: Duration = Duration::from_secs(30);
@@ -71,11 +72,21 @@ struct BlockReply {
 impl Gateways {
     /// Takes base URLs, such as `http://127.0.0.1:8545`. With a `reader`, they are asked only for hashes and roots.
     pub fn new(urls: &[String], reader: Option<RecordReader>) -> Self {
+        #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
+        let provider = rustls::crypto::ring::default_provider().into();
+        let tls = TlsConfig::builder()
+            .root_certs(RootCerts::PlatformVerifier)
+            .unversioned_rustls_crypto_provider(provider);
         Self {
             reader,
             urls: urls.iter().map(|url| format!("{}/chain/1", url.trim_end_matches('/'))).collect(),
             current: AtomicUsize::new(0),
-            agent: ureq::Agent::config_builder().timeout_global(Some(TIMEOUT)).proxy(None).build().into(),
+            agent: ureq::Agent::config_builder()
+                .timeout_global(Some(TIMEOUT))
+                .proxy(None)
+                .tls_config(tls.build())
+                .build()
+                .into(),
         }
     }
 

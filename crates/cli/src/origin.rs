@@ -49,7 +49,7 @@ pub struct Origin {
     /// Fund the first ten accounts of the public "test test … junk" mnemonic. `up` always does
     #[arg(long)]
     pub dev_accounts: bool,
-    /// Keep state and traces for this many final slots. Chain nodes hold those slots' writes in memory [default: 32]
+    /// Keep state and traces for this many final slots. Chain nodes hold those slots' writes in memory [default: 32; in `up` with no load-test users, 128]
     #[arg(long, value_name = "N")]
     pub state_slots: Option<u64>,
     /// Let the operator cut nodes off and make builders misbehave
@@ -73,6 +73,11 @@ impl Origin {
         let chains =
             population.as_ref().map_or(self.chains.unwrap_or(MAX_CHAINS), |population| population.chains);
         Ok(Blueprint { chains, population, origin: self })
+    }
+
+    /// Whether the network is meant for load tests.
+    pub fn has_users(&self) -> bool {
+        self.users.is_some() || self.workload.is_some() || self.population.is_some() || self.given.is_some()
     }
 
     /// Refuses flags that ask for another network than the one that exists.

@@ -13,6 +13,9 @@ use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
 
 const DEFAULT_PORT: u16 = 8545;
 
+/// Indexers trace from about 30 blocks back when they start. Under load, the writes of so many slots take gigabytes.
+const DEVELOPMENT_STATE_SLOTS: u64 = 128;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -78,7 +81,8 @@ pub async fn run(args: Args) -> Result<()> {
 pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cluster)> {
     let resumes = dir.holds_cluster();
     if !resumes {
-        let origin = Origin { dev_accounts: true, ..origin.clone() };
+        let state_slots = origin.state_slots.or((!origin.has_users()).then_some(DEVELOPMENT_STATE_SLOTS));
+        let origin = Origin { dev_accounts: true, state_slots, ..origin.clone() };
         let blueprint = origin.blueprint()?;
         let nodes = size.lay_out(blueprint.chains, port.unwrap_or(DEFAULT_PORT))?;
         let archive = size.archive.clone().map_or_else(|| own_archive(&dir), Ok)?;

@@ -159,3 +159,42 @@ fn only_final_slots_are_evicted_and_the_budget_decides_how_many() {
         assert_eq!(story.ledger.slot(21).unwrap().0.stage, Stage::Sealed);
     }
 }
+
+#[test]
+fn a_frame_cursor_that_slept_through_two_reorgs_unwinds_only_what_it_had_passed() {
+    let mut story = Story::new(1 << 20);
+    let mut cursor = story.ledger.frames_end();
+    let mut walk = |story: &Story, most| {
+        let steps = std::iter::from_fn(|| story.ledger.next_frame(&mut cursor, ChainSet::only(FAR)).unwrap());
+        Vec::from_iter(
+            steps
+                .take(most)
+                .map(|step| (step.parts[0].0.slot, step.parts[0].0.branch, step.frame, step.removed)),
+        )
+    };
+    for nonce in 0..3 {
+        story.execute(vec![crossing(2 * nonce, true)]);
+        story.execute(vec![crossing(2 * nonce + 1, true)]);
+        story.seal();
+    }
+    assert_eq!(walk(&story, 5).last(), Some(&(3, 0, 0, false)));
+
+    story.reorg(2);
+    story.execute(vec![crossing(4, true)]);
+    story.seal();
+    story.reorg(1);
+    story.execute(vec![crossing(2, true)]);
+    assert_eq!(walk(&story, 9), [(3, 0, 0, true), (2, 0, 1, true), (2, 0, 0, true), (2, 2, 0, false)]);
+}
+
+#[test]
+fn a_frame_cursor_whose_slot_has_left_memory_is_lost() {
+    let mut story = Story::new(0);
+    let mut cursor = story.ledger.frames_end();
+    for nonce in 0..4 {
+        story.execute(vec![crossing(nonce, true)]);
+        story.seal();
+    }
+    story.ledger.finalize(4);
+    assert!(story.ledger.next_frame(&mut cursor, ChainSet::only(FAR)).is_err());
+}

@@ -1,5 +1,7 @@
 //! `eth_simulateV1`: made-up blocks of calls, each of which sees what the earlier ones did on every chain.
 
+mod transfers;
+
 use super::{
     Api, Reply,
     calls::{
@@ -50,6 +52,12 @@ struct BlockRequest {
     calls: Vec<TransactionRequest>,
 }
 
+#[derive(Clone, Copy)]
+struct Options {
+    validates: bool,
+    traces_transfers: bool,
+}
+
 struct Ran {
     call: Unsigned,
     nonce: u64,
@@ -59,9 +67,7 @@ struct Ran {
 impl Api {
     pub(super) async fn simulate_blocks(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let (request, base): (Request, BlockId) = (params.required(0)?, params.or_default(1)?);
-        if request.trace_transfers {
-            return Err(RpcError::invalid_params("traceTransfers is not supported"));
-        }
+        let options = Options { validates: request.validation, traces_transfers: request.trace_transfers };
         if request.block_state_calls.iter().map(|block| block.calls.len()).sum::<usize>() > MOST_CALLS {
             return Err(beyond_limit(MOST_CALLS as u64, "calls"));
         }
@@ -103,8 +109,7 @@ impl Api {
             let (shared, mut ran) = (Arc::new(env.clone()), Vec::new());
             for call in calls {
                 let one;
-                (one, state) =
-                    self.simulate_call(chain, shared.clone(), state, call, request.validation).await?;
+                (one, state) = self.simulate_call(chain, shared.clone(), state, call, options).await?;
                 gas_left = gas_left
                     .checked_sub(one.outcome.gas_spent)
                     .ok_or_else(|| beyond_limit(MOST_GAS, "gas"))?;
@@ -121,7 +126,7 @@ impl Api {
         env: Arc<Env>,
         mut state: State,
         request: TransactionRequest,
-        validates: bool,
+        Options { validates, traces_transfers }: Options,
     ) -> Result<(Ran, State), RpcError> {
         let home = request.chain_id.map_or(Ok(url), |id| self.chain_with_id(U64::from(id)))?;
         let claimed = request.nonce;
@@ -139,11 +144,18 @@ impl Api {
             }
         }
         let attempted = call.clone();
-        let attempt =
-            move |machine: &mut Machine, state: &mut State| match machine.call(&env, state, &attempted) {
-                Err(Error::Refused(refusal)) => Ok(Err(refusal)),
-                result => result.inspect(|outcome| state.commit(&outcome.access)).map(Ok),
-            };
+        let run = move |machine: &mut Machine, state: &State| {
+            if !traces_transfers {
+                return machine.call(&env, state, &attempted);
+            }
+            let (mut outcome, root) = machine.trace_call(&env, state, &attempted)?;
+            outcome.executed.logs = transfers::with_logs(root);
+            Ok(outcome)
+        };
+        let attempt = move |machine: &mut Machine, state: &mut State| match run(machine, state) {
+            Err(Error::Refused(refusal)) => Ok(Err(refusal)),
+            result => result.inspect(|outcome| state.commit(&outcome.access)).map(Ok),
+        };
         let (outcome, state) = self.run_until_complete(state, attempt).await?;
         let mut outcome = outcome.map_err(refused)?;
         let written = size_of_val(&std::mem::take(&mut outcome.access.touches)[..]);

@@ -1,0 +1,36 @@
+//! `traceTransfers`: each payment of the native coin as an ERC-20 `Transfer` log, as ERC-7528 has it.
+
+use alloy_primitives::{Address, keccak256};
+use flotilla_machine::{CallFrame, Scheme, Status};
+use flotilla_protocol::{Chain, Log};
+
+const NATIVE_COIN: Address = Address::repeat_byte(0xee);
+
+/// The payments that stood and the real logs, in the order that they happened.
+pub fn with_logs(root: CallFrame) -> Vec<(Chain, Log)> {
+    let mut logs = Vec::new();
+    visit(root, &mut logs);
+    logs
+}
+
+fn visit(frame: CallFrame, logs: &mut Vec<(Chain, Log)>) {
+    let CallFrame { chain, scheme, from, to, value, status: Status::Success, calls, logs: own, .. } = frame
+    else {
+        return;
+    };
+    if !value.is_zero() && !matches!(scheme, Scheme::DelegateCall | Scheme::CallCode) {
+        let topics = [keccak256("Transfer(address,address,uint256)"), from.into_word(), to.into_word()];
+        logs.push((
+            chain,
+            Log { address: NATIVE_COIN, topics: topics.into(), data: value.to_be_bytes_vec().into() },
+        ));
+    }
+    let mut own = own.into_iter().peekable();
+    for (position, call) in calls.into_iter().enumerate() {
+        while let Some(earlier) = own.next_if(|log| log.position <= position) {
+            logs.push((chain, earlier.log));
+        }
+        visit(call, logs);
+    }
+    logs.extend(own.map(|later| (chain, later.log)));
+}
