@@ -12,6 +12,7 @@ fn stock_viem_crosses_chains_and_every_example_runs() {
         "examples/swap-settle-fee/main.mjs",
         "examples/token/main.mjs",
         "examples/flash-loan/main.mjs",
+        "examples/order-book/main.mjs",
     ] {
         exits(0, Command::new("node").arg(repository.join(script)).arg(cluster.url(0)));
     }
