@@ -17,7 +17,11 @@ mod shadow;
 mod shares;
 
 use crate::{
-    Limits, Options, Order, Outcome, Stats, cells::Cells, library::Library, plain::Plain, roll::Roll,
+    Limits, Options, Order, Outcome, Stats,
+    cells::Cells,
+    library::{Fork, Library},
+    plain::Plain,
+    roll::Roll,
     scout::Guide,
 };
 use alloy_primitives::Address;
@@ -47,7 +51,8 @@ pub struct Parallel {
     pub library: Library,
     /// What the library's programs take to be constant.
     constants: Option<Constants>,
-    learner: Crew<Lesson, Learned>,
+    /// For whole programs, and for those of single calls, which must not wait behind them.
+    learners: [Crew<Lesson, Learned>; 2],
     pub guide: Guide,
     aside: Aside,
     shares: Shares,
@@ -64,13 +69,14 @@ impl Parallel {
         let helpers = options.threads.get() - 1;
         let pool =
             ThreadPoolBuilder::new().num_threads(helpers.max(1)).thread_name(|at| format!("engine-{at}"));
+        let learner = || Crew::start("engine-learner", 1, MAX_LESSONS, Learner::learn);
         Ok(Self {
             options,
             pool: pool.build().map_err(io::Error::other)?,
             scratch: (0..options.threads.get()).map(|_| Mutex::default()).collect(),
             library: Library::default(),
             constants: None,
-            learner: Crew::start("engine-learner", 1, MAX_LESSONS, Learner::learn)?,
+            learners: [learner()?, learner()?],
             guide: Guide::default(),
             aside: Aside::start(options.threads.get())?,
             shares: Shares::default(),
@@ -88,7 +94,9 @@ impl Parallel {
 
     /// Takes in what the learner has finished. With `wait`, that is everything that it was given.
     fn collect(&mut self, wait: bool) {
-        while let Some(Learned { edition, fork, result }) = self.learner.collect(wait) {
+        while let Some(Learned { edition, fork, result }) =
+            self.learners.iter_mut().find_map(|learner| learner.collect(wait))
+        {
             match result {
                 Ok(Programs::Calls(fragments)) if edition == self.library.edition => {
                     self.stats.fragments += fragments.len() as u64;
@@ -168,8 +176,9 @@ impl Parallel {
         notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));
         for (lacking, position, access) in notes.unlearned {
             for fork in lacking.into_iter().flatten() {
-                if self.learner.has_room() && self.library.wants(fork, self.options.patience) {
-                    self.learner.give(Lesson {
+                let learner = &mut self.learners[usize::from(matches!(fork, Fork::Call(_)))];
+                if learner.has_room() && self.library.wants(fork, self.options.patience) {
+                    learner.give(Lesson {
                         edition: self.library.edition,
                         fork,
                         env: env.clone(),

@@ -36,13 +36,34 @@ impl Known {
 pub struct Routine {
     ops: Vec<Op>,
     native: Option<Native>,
+    /// All that a run reads of the operations unless a guard fails, close together.
+    steps: Vec<Step>,
 }
+
+#[derive(Clone, Copy)]
+struct Step {
+    /// The machine code that comes first.
+    stretch: Option<Stretch>,
+    /// `None` only in the last.
+    op: Option<Op>,
+}
+
+/// Where some machine code starts.
+#[derive(Clone, Copy)]
+struct Stretch(u32);
 
 impl Routine {
     /// `known` is by register. Every run's data will be `calldata_len` long.
     pub fn new(ops: Vec<Op>, known: &[Known], calldata_len: usize) -> Self {
         let known = |reg: Reg| known.get(usize::from(reg)).copied().unwrap_or(Known::NOTHING);
-        Self { native: Native::compile(&ops, known, calldata_len), ops }
+        match Native::compile(&ops, known, calldata_len) {
+            Some((native, steps)) => Self { ops, native: Some(native), steps },
+            None => Self {
+                steps: ops.iter().map(|op| Step { stretch: None, op: Some(*op) }).collect(),
+                ops,
+                native: None,
+            },
+        }
     }
 
     pub fn ops(&self) -> &[Op] {
@@ -51,7 +72,9 @@ impl Routine {
 
     /// How much memory it takes.
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.ops[..]) + self.native.as_ref().map_or(0, Native::bytes)
+        size_of_val(&self.ops[..])
+            + size_of_val(&self.steps[..])
+            + self.native.as_ref().map_or(0, Native::bytes)
     }
 
     /// Has the effect of giving each operation in turn to `interpret`, which must stop at a failed guard.
@@ -62,15 +85,26 @@ impl Routine {
         calldata: &[u8],
         mut interpret: impl FnMut(&Op, &mut Registers) -> Result<(), Stop>,
     ) -> Result<(), Stop> {
-        let mut next = 0;
-        loop {
-            if let Some(native) = &self.native {
-                next = native.run(next, regs.frame(), calldata);
+        for step in &self.steps {
+            if let Some((native, stretch)) = self.native.as_ref().zip(step.stretch)
+                && let Some(guard) = native.run(stretch, regs.frame(), calldata)
+            {
+                return Err(Self::failure(&self.ops[guard], regs, &mut interpret));
             }
-            let Some(op) = self.ops.get(next) else { return Ok(()) };
-            interpret(op, regs)?;
-            next += 1;
+            if let Some(op) = &step.op {
+                interpret(op, regs)?;
+            }
         }
+        Ok(())
+    }
+
+    #[cold]
+    fn failure<Stop>(
+        guard: &Op,
+        regs: &mut Registers,
+        interpret: &mut impl FnMut(&Op, &mut Registers) -> Result<(), Stop>,
+    ) -> Stop {
+        interpret(guard, regs).expect_err("the machine code found that it fails")
     }
 }
 
@@ -80,7 +114,7 @@ enum Native {}
 
 #[cfg(not(target_arch = "x86_64"))]
 impl Native {
-    fn compile(_: &[Op], _: impl Fn(Reg) -> Known, _: usize) -> Option<Self> {
+    fn compile(_: &[Op], _: impl Fn(Reg) -> Known, _: usize) -> Option<(Self, Vec<Step>)> {
         None
     }
 
@@ -88,7 +122,7 @@ impl Native {
         match *self {}
     }
 
-    fn run(&self, _: usize, _: &mut [U256], _: &[u8]) -> usize {
+    fn run(&self, _: Stretch, _: &mut [U256], _: &[u8]) -> Option<usize> {
         match *self {}
     }
 }

@@ -3,7 +3,7 @@
 //! Operands and results stay in memory, whole, so the code can stop after any operation. It has no loops, and its only
 //! addresses are fixed offsets from the registers (`rdi`) and from the data (`rsi`). `xmm0` is kept zero.
 
-use super::Known;
+use super::{Known, Step, Stretch};
 use crate::program::{Code, Op, Pure, Reg};
 use alloy_primitives::U256;
 use dynasmrt::{
@@ -12,12 +12,11 @@ use dynasmrt::{
 };
 
 const WORD: usize = size_of::<U256>();
-const NO_ENTRY: u32 = u32::MAX;
 /// `r8` to `r11` hold a product's limbs.
 const PRODUCT: u8 = 8;
 
-/// Gives the index of the first operation that it has not done.
-type Stretch = unsafe extern "sysv64" fn(registers: *mut U256, calldata: *const u8) -> u32;
+/// A stretch gives the index of a guard that has failed, or else -1.
+type Function = unsafe extern "sysv64" fn(registers: *mut U256, calldata: *const u8) -> i32;
 
 macro_rules! asm {
     ($emitter:expr; $($instructions:tt)*) => { dynasm!($emitter.code; .arch x64; $($instructions)*) };
@@ -25,8 +24,6 @@ macro_rules! asm {
 
 pub struct Native {
     code: ExecutableBuffer,
-    /// For each operation, where the stretch that it begins is.
-    entries: Vec<u32>,
     /// The code touches nothing past these.
     registers: usize,
     calldata_len: usize,
@@ -34,21 +31,29 @@ pub struct Native {
 
 impl Native {
     /// `None` if the system gives no executable memory.
-    pub fn compile(ops: &[Op], known: impl Fn(Reg) -> Known, calldata_len: usize) -> Option<Self> {
+    pub(super) fn compile(
+        ops: &[Op],
+        known: impl Fn(Reg) -> Known,
+        calldata_len: usize,
+    ) -> Option<(Self, Vec<Step>)> {
         let mut emitter = Emitter { code: VecAssembler::new(0), known, exits: Vec::new() };
         let is_native = |op: &Op| match op.code {
             Code::Calldata => usize::from(op.imm) + WORD <= calldata_len,
             code => code.is_guard() || matches!(code, Code::Pure(_)),
         };
-        let mut entries = vec![NO_ENTRY; ops.len()];
-        for (index, op) in ops.iter().enumerate().filter(|(_, op)| is_native(op)) {
-            if index == 0 || !is_native(&ops[index - 1]) {
-                entries[index] = emitter.code.offset().0 as u32;
-                asm!(emitter; xorps xmm0, xmm0);
-            }
-            emitter.operation(op, index);
-            if !ops.get(index + 1).is_some_and(is_native) {
-                asm!(emitter; mov eax, index as i32 + 1; ret);
+        let (mut steps, mut stretch) = (Vec::new(), None);
+        for (index, op) in ops.iter().copied().map(Some).chain([None]).enumerate() {
+            if let Some(op) = op.filter(is_native) {
+                if stretch.is_none() {
+                    stretch = Some(Stretch(emitter.code.offset().0 as u32));
+                    asm!(emitter; xorps xmm0, xmm0);
+                }
+                emitter.operation(&op, index);
+            } else {
+                if stretch.is_some() {
+                    asm!(emitter; or eax, -1; ret);
+                }
+                steps.push(Step { stretch: stretch.take(), op });
             }
         }
         for (label, index) in std::mem::take(&mut emitter.exits) {
@@ -60,26 +65,31 @@ impl Native {
         code.copy_from_slice(&bytes);
         let named = ops.iter().flat_map(|op| op.args.into_iter().chain([op.out]));
         let registers = named.max().map_or(0, |last| usize::from(last) + 1);
-        Some(Self { code: code.make_exec().ok()?, entries, registers, calldata_len })
+        Some((Self { code: code.make_exec().ok()?, registers, calldata_len }, steps))
     }
 
     pub fn bytes(&self) -> usize {
-        self.code.len().next_multiple_of(4096) + size_of_val(&self.entries[..])
+        self.code.len().next_multiple_of(4096)
     }
 
-    /// Does operations from `first` on, up to a failed guard or one that has no code. Gives that one's index.
+    /// Gives the index of the guard at which it stopped, if any. The stretch must be one of its own.
     #[inline(always)]
     #[expect(unsafe_code, reason = "it calls generated code")]
-    pub fn run(&self, first: usize, registers: &mut [U256], calldata: &[u8]) -> usize {
-        let Some(&entry) = self.entries.get(first).filter(|entry| **entry != NO_ENTRY) else { return first };
+    pub(super) fn run(
+        &self,
+        Stretch(start): Stretch,
+        registers: &mut [U256],
+        calldata: &[u8],
+    ) -> Option<usize> {
         assert!(registers.len() >= self.registers && calldata.len() >= self.calldata_len);
-        // SAFETY: `entry` is the start of a stretch in executable memory that `self` owns. A stretch follows the System V
-        // convention, and touches only its stack, the registers that its operations name and whole words of the data,
-        // all of which were just found to be in bounds.
-        unsafe {
-            let stretch: Stretch = std::mem::transmute(self.code.ptr(AssemblyOffset(entry as usize)));
-            stretch(registers.as_mut_ptr(), calldata.as_ptr()) as usize
-        }
+        // SAFETY: a routine keeps its steps with the code that they came with, so `start` is that of a stretch in
+        // executable memory that `self` owns. A stretch follows the System V convention, and touches only its stack, the
+        // registers that its operations name and whole words of the data, all of which were just found to be in bounds.
+        let failed = unsafe {
+            let function: Function = std::mem::transmute(self.code.ptr(AssemblyOffset(start as usize)));
+            function(registers.as_mut_ptr(), calldata.as_ptr())
+        };
+        usize::try_from(failed).ok()
     }
 }
 
