@@ -152,7 +152,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                     guesses.iter_mut().zip(chunk.transactions).zip(&mut indexes)
                 {
                     if let Some(sequenced) = self.sequences.take(index) {
-                        *guess = sequenced;
+                        *guess = committer.adopt(sequenced);
                     }
                     committer.take_turn(index, transaction, guess, findings, scratch);
                 }

@@ -8,7 +8,7 @@ use super::{
     shadow::Shadow,
     shares::{Contract, Marked, target},
 };
-use crate::plain::AsIfNext;
+use crate::{place::Place, plain::AsIfNext};
 use flotilla_protocol::{StateReader, Transaction};
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -22,6 +22,9 @@ const SHORTEST: usize = 8;
 /// A sequence leaves one part in this many of a call's time limit to what comes after it.
 const SPARE_TIME: u32 = 5;
 
+/// A guess, and the keys for which it saw its sequence's values.
+pub type Sequenced<'a> = (Guess<'a>, Vec<Place>);
+
 #[derive(Default)]
 pub struct Sequences<'a> {
     offer: &'a [Arc<Transaction>],
@@ -30,7 +33,7 @@ pub struct Sequences<'a> {
     sequences: Vec<Vec<usize>>,
     next: AtomicUsize,
     /// By place in the offer, for the transactions that are in a sequence.
-    guesses: Vec<Option<OnceLock<Mutex<Guess<'a>>>>>,
+    guesses: Vec<Option<OnceLock<Mutex<Sequenced<'a>>>>>,
 }
 
 impl<'a> Sequences<'a> {
@@ -82,15 +85,17 @@ impl<'a> Sequences<'a> {
             } else {
                 setting.in_full(&AsIfNext(&state, transaction), transaction, None, scratch)
             };
+            let mut supplied = Vec::new();
             if let Guess::Plain(outcome, _) = &guess {
+                supplied = state.supplied(&outcome.access);
                 state.commit(&outcome.access);
             }
-            _ = self.guesses[*index].as_ref().expect("it is in a sequence").set(guess.into());
+            _ = self.guesses[*index].as_ref().expect("it is in a sequence").set((guess, supplied).into());
         }
     }
 
     /// Waits for the transaction's guess, if it is in a sequence.
-    pub fn take(&self, index: usize) -> Option<Guess<'a>> {
+    pub fn take(&self, index: usize) -> Option<Sequenced<'a>> {
         Some(std::mem::take(&mut self.guesses.get(index)?.as_ref()?.wait().lock()))
     }
 }

@@ -2,9 +2,10 @@
 
 use crate::{
     asm::*,
-    duel::{CHAINS, Duel, apart, call, user},
+    duel::{CHAINS, Duel, apart, call, signed, user},
     random::play,
 };
+use alloy_consensus::TxEip1559;
 use alloy_primitives::Address;
 use flotilla_engine::{Engine, Options};
 use flotilla_protocol::Params;
@@ -44,12 +45,15 @@ fn unrelated_contended_contracts_run_side_by_side_and_related_ones_still_equal_s
         let code = if are_related { count().then(relation) } else { count() };
         duel.install(CHAINS[0], shared, &count().0, 0);
         contracts.iter().for_each(|contract| duel.install(CHAINS[0], *contract, &code.0, 0));
-        for _ in 0..20 {
+        for frame in 0..20 {
             let send = |number: u8| {
                 duel.sign(user(number % 16), call(CHAINS[0], contracts[usize::from(number % 4)], Vec::new()))
             };
             let offer = Vec::from_iter((0..100).map(send));
-            duel.frame(&offer);
+            // Its sequence runs it, but the committer refuses it, so what follows it there has read what was never written.
+            let early = TxEip1559 { nonce: 1 << 20, ..call(CHAINS[0], contracts[0], Vec::new()) };
+            let early = (frame == 19).then(|| signed(user(15), early));
+            duel.frame(&Vec::from_iter(early.into_iter().chain(offer)));
         }
         let stats = duel.parallel.stats();
         let expected = if are_related { 100..=100 } else { 1500..=2000 };

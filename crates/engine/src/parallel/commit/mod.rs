@@ -9,6 +9,7 @@ mod runs;
 use super::{
     aside::{Aside, Progress},
     guess::{Findings, Guess, Lacking, Scratch, Setting},
+    sequences::Sequenced,
     shares::{Contract, Shares, target},
 };
 use crate::{
@@ -134,6 +135,13 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
                 ));
             }
         }
+    }
+
+    /// A guess is checked only against the keys that this call has written, since a worker's sees the rest as they are.
+    /// So one from a sequence is of no use if it saw a write that never came.
+    pub fn adopt(&self, (guess, supplied): Sequenced<'a>) -> Guess<'a> {
+        let is_written = |place| self.cells.written(self.cells.find(place)).is_some();
+        if supplied.iter().all(is_written) { guess } else { Guess::Skipped(None) }
     }
 
     fn settle(
