@@ -1,6 +1,7 @@
 //! The engines, and the choice between them.
 
 use crate::{
+    checked::{Checked, Checker},
     faults::{self, Faults},
     stage::Stage,
 };
@@ -18,8 +19,11 @@ const REHEARSAL_TIME: Duration = Duration::from_millis(5);
 
 pub struct Executor {
     fast: Engine,
-    /// Rebuilds a record that verifiers found invalid, in case the fast engine was the cause.
-    serial: Engine,
+    /// For the redo of a record that verifiers found invalid, in case the fast engine was the cause.
+    /// `None` if that engine is itself serial.
+    checker: Option<Checker>,
+    /// How to start the engine that takes the fast one's place if that gives a wrong result.
+    spare: Option<(Params, Options)>,
     faults: Arc<Faults>,
     pulse: Pulse,
 }
@@ -30,7 +34,8 @@ impl Executor {
         let pulse = Pulse::default();
         Ok(Self {
             fast: Engine::parallel(params.clone(), options)?.with_pulse(pulse.clone()),
-            serial: Engine::serial(params.clone()).with_pulse(pulse.clone()),
+            checker: Some(Checker::start(params, options.threads.get(), &pulse)?),
+            spare: Some((params.clone(), Options { use_programs: false, ..options })),
             faults,
             pulse,
         })
@@ -40,8 +45,13 @@ impl Executor {
     #[cfg(test)]
     pub fn serial(params: &Params) -> Self {
         let clock = flotilla_engine::Clock::stepping(Duration::from_micros(50));
-        let engine = || Engine::serial(params.clone()).with_clock(clock.clone());
-        Self { fast: engine(), serial: engine(), faults: Arc::default(), pulse: Pulse::default() }
+        Self {
+            fast: Engine::serial(params.clone()).with_clock(clock),
+            checker: None,
+            spare: None,
+            faults: Arc::default(),
+            pulse: Pulse::default(),
+        }
     }
 
     pub fn pulse(&self) -> Pulse {
@@ -81,24 +91,68 @@ impl Executor {
         self.fast.execute(state, env, transactions, Limits { time: REHEARSAL_TIME, ..Limits::NONE });
     }
 
+    /// With `is_checked` the order is strict, and every result is one that the plain machine has given too.
     pub fn execute(
         &mut self,
         state: &(impl StateReader + Sync),
         env: &SlotEnv,
         transactions: &[Arc<Transaction>],
         limits: Limits,
-        serial: bool,
+        is_checked: bool,
     ) -> Outcome {
         faults::crash_if_called(self.faults.crash_address(), transactions);
         metrics::counter!("flotilla_builder_engine_offers_total").increment(transactions.len() as u64);
         let started = Instant::now();
-        let engine = if serial { &mut self.serial } else { &mut self.fast };
-        let outcome = engine.execute(state, env, transactions, limits);
+        let Checked { outcome, found_fault } = match self.checker.as_ref().filter(|_| is_checked) {
+            Some(checker) => checker.execute(state, env, transactions, limits, |state, run, limits| {
+                self.fast.execute(state, env, run, limits)
+            }),
+            None => {
+                Checked { outcome: self.fast.execute(state, env, transactions, limits), found_fault: false }
+            }
+        };
+        if found_fault {
+            self.give_up_programs();
+        }
         Stage::Execution.record(started.elapsed());
         metrics::counter!("flotilla_builder_engine_microseconds_total")
             .increment(started.elapsed().as_micros() as u64);
         metrics::counter!("flotilla_builder_transactions_total")
             .increment(outcome.batch.transactions.len() as u64);
         outcome
+    }
+
+    /// New work is not checked, and the same path would be traced into the same program again. So all programs go.
+    fn give_up_programs(&mut self) {
+        metrics::counter!("flotilla_builder_engine_faults_total").increment(1);
+        let Some((params, options)) = self.spare.take() else { return };
+        tracing::error!("the engine gave a wrong result, and runs no programs until this builder restarts");
+        let spare = Engine::parallel(params.clone(), options).unwrap_or_else(|_| Engine::serial(params));
+        self.fast = spare.with_pulse(self.pulse.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{address, home, sign};
+    use alloy_primitives::U256;
+    use flotilla_machine::MemoryState;
+    use flotilla_protocol::{Account, Key, RecordHeader, Value};
+
+    #[test]
+    fn an_engine_that_a_check_finds_wrong_is_replaced() {
+        let params = Params::default();
+        let mut executor = Executor::new(&params, 2, Arc::default()).unwrap();
+        executor.fast = Engine::serial(Params { base_fee: params.base_fee - 1, ..params.clone() });
+        let mut state = MemoryState::default();
+        let rich = Account { balance: U256::from(u128::MAX), ..Account::default() };
+        state.set(home(0), Key::Account(address(0)), Value::account(rich));
+        let (env, offer) = (RecordHeader::genesis(&params).child(0, 0), [sign(0, 0, address(1), 1)]);
+        let right = Engine::serial(params).execute(&state, &env, &offer, Limits::NONE).batch;
+
+        let mut is_right =
+            |is_checked| executor.execute(&state, &env, &offer, Limits::NONE, is_checked).batch == right;
+        assert_eq!([false, true, false].map(&mut is_right), [false, true, true]);
     }
 }

@@ -13,6 +13,7 @@
 mod admission;
 mod assembler;
 mod budget;
+mod checked;
 mod clock;
 mod cold;
 mod digest;

@@ -81,6 +81,9 @@ struct Args {
     /// Afterwards, abandon every slot and time the redo.
     #[arg(long)]
     reorg: bool,
+    /// The same, but because verifiers reject the first record. The standby takes over and redoes it.
+    #[arg(long, conflicts_with = "reorg", requires = "standby")]
+    reject: bool,
     /// Check one frame in this many against serial execution.
     #[arg(long, default_value_t = 25)]
     check_every: usize,
@@ -165,19 +168,37 @@ async fn main() {
         "{rate:.0} tx/s in {} frames; wait p50 {median:.1?}, p90 {p90:.1?}, p99 {p99:.1?}",
         frames.len()
     );
-    if args.reorg {
-        let (operator, start, cpu_before) = (log.operator(), Instant::now(), cpu_times());
-        let reorg = operator.reorg(operator.status().await.unwrap().sealed, Vec::new()).await.unwrap();
-        let frames = gather(&mut follower, reorg.open.clone(), start + QUIET, &recorder).await;
+    if args.reorg || args.reject {
+        let (start, cpu_before) = (Instant::now(), cpu_times());
+        abandon_all(&log, args.reject).await;
+        let open = loop {
+            if let (_, Event::Reorg(reorg)) = follower.next().await {
+                break reorg.open.clone();
+            }
+        };
+        let frames = gather(&mut follower, open, start + WARM_UP, &recorder).await;
         print_cpu(&cpu_before, cpu_times(), executed);
         let redone = audit::audit(&params, &genesis, &frames, args.check_every).receipts.len();
         let took = frames[frames.len() - 1].2 - start;
         let rate = redone as f64 / took.as_secs_f64();
         println!("{redone} of {executed} redone in {took:.2?} and {} frames: {rate:.0} tx/s", frames.len());
+        println!("the first frame came after {:.2?}", frames[0].2 - start);
     }
     // The nodes are still running, and need not be stopped in order.
     drop(log);
     std::process::exit(0);
+}
+
+async fn abandon_all(log: &TestLog, by_rejection: bool) {
+    let operator = log.operator();
+    if by_rejection {
+        let record = operator.header(1).await.unwrap().expect("a slot is sealed").header.hash();
+        for name in ["verifier-0", "verifier-1"] {
+            log.verifier(name).reject(1, record, true, "asked to").await.unwrap();
+        }
+    } else {
+        operator.reorg(operator.status().await.unwrap().sealed, Vec::new()).await.unwrap();
+    }
 }
 
 /// The frames that come before `until`, and after that until they stop.

@@ -73,7 +73,7 @@ pub struct RedoQueue {
     /// How many transactions are dealt with, in committed frames or not.
     cursor: u64,
     total: u64,
-    /// Then it is executed serially.
+    /// Then the plain machine [checks](crate::checked) every result.
     pub after_invalid_record: bool,
     items: VecDeque<Item>,
     dropped: Vec<(Chain, TxHash)>,
