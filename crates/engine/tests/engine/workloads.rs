@@ -4,10 +4,10 @@ use crate::{
     duel::{difference, eager},
     market::Market,
 };
-use flotilla_engine::{Engine, LeftOut, Limits, Stats};
+use flotilla_engine::{Engine, LeftOut, Limits, Options, Stats};
 use flotilla_load::Workload;
 use flotilla_protocol::{Chain, Key, StateReader, Value};
-use std::collections::HashSet;
+use std::{collections::HashSet, num::NonZeroUsize, time::Duration};
 
 fn play(users: u32, frame: usize, mix: &str) -> Stats {
     let phase = "seconds = 1\nrate = 6000\nuser_skew = 0.8\nrecipient_skew = 1.0\nchain_skew = 0.6\ncold_share = 0.02";
@@ -128,6 +128,39 @@ fn tidewater_from_an_empty_cache() {
     // Calls to `run` of one length have several layouts, which must not lead to a program for each amount.
     assert!(parallel.stats().programs < 200, "{:?}", parallel.stats());
     assert_mostly_by_programs(parallel.stats());
+}
+
+/// Calls are short of time and offers have gaps, so every way to a result meets transactions that are left out.
+#[test]
+fn bots_in_calls_that_leave_transactions_out() {
+    let mut workload = Workload::parse(include_str!("../../../../workloads/bots.toml")).unwrap();
+    workload.scale(0.005);
+    let mut market = Market::open(workload);
+    let options = Options { patience: 0, ..Options::new(NonZeroUsize::new(6).unwrap()) };
+    let mut parallel = Engine::parallel(market.params.clone(), options).unwrap();
+    let (mut serial, mut waiting) = (Engine::serial(market.params.clone()), Vec::new());
+    for number in 0..60 {
+        waiting.extend(market.offer(200usize.saturating_sub(waiting.len())));
+        let limits =
+            Limits { time: Duration::from_millis([1000, 1000, 1000, 3][number % 4]), ..Limits::NONE };
+        // Some come ahead of their senders' earlier ones, and all of those come again.
+        let offer = [&waiting[waiting.len() - 40..], &waiting[..]].concat();
+        let outcome = parallel.execute(&market.state(), &market.slot, &offer, limits);
+        let published = Vec::from_iter(outcome.batch.transactions.iter().map(|it| it.transaction.clone()));
+        let expected = serial.execute(&market.state(), &market.slot, &published, Limits::NONE);
+        assert!(outcome.batch == expected.batch, "frame {number}");
+        market.apply(&outcome.batch);
+        waiting.retain(|transaction| !published.iter().any(|it| it.hash == transaction.hash));
+        parallel.wait_for_background();
+        if number % 10 == 9 {
+            market.next_slot();
+        }
+    }
+    let stats = parallel.stats();
+    assert!(
+        stats.composed > 2 * stats.serial && stats.sequenced > 0 && stats.rejected_traces == 0,
+        "{stats:?}"
+    );
 }
 
 #[test]
