@@ -63,11 +63,10 @@ impl Executor {
     }
 
     pub fn report(&self) {
-        let Stats { redone, rerun, composed, speculated, aside, serial, programs, rejected_traces, .. } =
+        let Stats { redone, composed, speculated, aside, serial, programs, rejected_traces, .. } =
             self.fast.stats();
         let ways = [
             ("redone", redone),
-            ("rerun", rerun),
             ("composed", composed),
             ("speculated", speculated),
             ("aside", aside),

@@ -88,11 +88,10 @@ impl Library {
         &self.paths[id as usize]
     }
 
-    /// Tries programs until one's guards all hold. What that one read is then added to `found`. `hint` is tried first.
+    /// Tries programs until one's guards all hold. What that one read is then added to `found`.
     pub fn walk(
         &self,
         facts: &Facts,
-        hint: Option<PathId>,
         state: &impl StateReader,
         regs: &mut Registers,
         found: &mut Vec<Found>,
@@ -101,11 +100,6 @@ impl Library {
         let mut run = |program: &Program, regs: &mut Registers| {
             program.run(facts, state, regs, found).inspect_err(|_| found.truncate(start))
         };
-        if let Some(id) = hint
-            && run(&self.path(id).program, regs).is_ok()
-        {
-            return Walk::Arrived(id);
-        }
         let target = state.get(facts.context.home, &Key::Account(facts.to)).unwrap_or_default();
         let mut fork = Fork::entry(facts, target.as_account().code_hash);
         let mut missing = Vec::new();

@@ -23,13 +23,11 @@ impl Options {
     }
 }
 
-/// Counts since the engine started. The first six say how included transactions got their results.
+/// Counts since the engine started. The first five say how included transactions got their results.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
     /// A worker ran a program, and the committer at most its slice.
     pub redone: u64,
-    /// The committer ran a whole program.
-    pub rerun: u64,
     /// The committer ran programs for single calls.
     pub composed: u64,
     /// A worker ran those or the machine, and nothing that it read had changed.

@@ -6,9 +6,9 @@ use foldhash::HashMap;
 
 /// A call says nothing of a target with fewer guesses in vain than this.
 const MANY: usize = 8;
-/// In percent of a target's guesses, in two calls running. One call may be only the first of a slot.
-const CONTENDED: usize = 30;
-const UNGUESSABLE: usize = 80;
+/// In percent of a target's guesses, and for how many calls running. One call may be only the first of a slot.
+const CONTENDED: (usize, u32) = (30, 2);
+const UNGUESSABLE: (usize, u32) = (80, 4);
 
 #[derive(Default)]
 pub struct Contention {
@@ -18,7 +18,8 @@ pub struct Contention {
     pub unguessable: Marked,
     /// Their sequences have gone stale, so they depend on other targets.
     entangled: Marked,
-    last_call: HashMap<Contract, usize>,
+    /// For how many calls running each has reached those two shares.
+    streaks: HashMap<Contract, [u32; 2]>,
 }
 
 impl Contention {
@@ -37,20 +38,25 @@ impl Contention {
         in_vain.iter_mut().for_each(|(contract, count)| *count = 100 * *count / all[contract].max(1));
         let stale = sequenced
             .iter()
-            .filter(|contract| in_vain.remove(*contract).is_some_and(|share| share >= CONTENDED));
+            .filter(|contract| in_vain.remove(*contract).is_some_and(|share| share >= CONTENDED.0));
         self.entangled.next_call(stale.copied());
         self.entangled.iter().for_each(|contract| self.contended.remove(&contract));
 
-        let last_call = std::mem::replace(&mut self.last_call, in_vain);
-        let above = |least: usize| {
-            let twice =
-                last_call.iter().filter(move |(_, share)| **share >= least).map(|(contract, _)| *contract);
-            Vec::from_iter(
-                twice.filter(|contract| self.last_call.get(contract).is_some_and(|share| *share >= least)),
-            )
+        let last = std::mem::take(&mut self.streaks);
+        for (contract, share) in in_vain {
+            let [contended, unguessable] = last.get(&contract).copied().unwrap_or_default();
+            let longer = |streak: u32, least: usize| if share >= least { streak + 1 } else { 0 };
+            self.streaks
+                .insert(contract, [longer(contended, CONTENDED.0), longer(unguessable, UNGUESSABLE.0)]);
+        }
+        let having = |which: usize, calls: u32| {
+            self.streaks
+                .iter()
+                .filter(move |(_, streaks)| streaks[which] >= calls)
+                .map(|(contract, _)| *contract)
         };
-        let (contended, unguessable) = (above(CONTENDED), above(UNGUESSABLE));
-        self.contended.next_call(contended.into_iter().filter(|contract| !self.entangled.contains(contract)));
-        self.unguessable.next_call(unguessable);
+        self.contended
+            .next_call(having(0, CONTENDED.1).filter(|contract| !self.entangled.contains(contract)));
+        self.unguessable.next_call(having(1, UNGUESSABLE.1));
     }
 }

@@ -167,7 +167,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
         if !self.unguessed.is_empty() && self.unguessed.contains(&target(transaction)) {
             return Guess::Unguessed;
         }
-        let fork = match self.by_program(self.state, transaction, None, findings, scratch) {
+        let fork = match self.by_program(transaction, findings, scratch) {
             Ok(guess) => return guess,
             Err(fork) => fork,
         };
@@ -236,12 +236,10 @@ impl<'a, S: StateReader> Setting<'a, S> {
         if self.time == Duration::MAX { self.time } else { (self.time / share).max(LEAST_RUN_TIME) }
     }
 
-    /// Gives a run, whose results are also in the registers, or missing keys, or else where a program is lacking.
-    pub fn by_program(
+    /// Gives a run, or missing keys, or else where a program is lacking.
+    fn by_program(
         &self,
-        state: &impl StateReader,
         transaction: &'a Transaction,
-        hint: Option<PathId>,
         findings: &mut Findings,
         scratch: &mut Scratch,
     ) -> Result<Guess<'a>, Option<Fork>> {
@@ -252,7 +250,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
         let start = marks.len();
         // A run that panicked may have left some behind.
         found.truncate(start);
-        match catch_unwind(AssertUnwindSafe(|| self.library.walk(&facts, hint, state, regs, found)))
+        match catch_unwind(AssertUnwindSafe(|| self.library.walk(&facts, self.state, regs, found)))
             .or(Err(None))?
         {
             Walk::Arrived(path) => {

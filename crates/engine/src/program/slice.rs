@@ -31,8 +31,8 @@ struct Observed {
 pub enum Stale {
     /// This register holds a value that the slice takes for granted, and it has changed.
     Uncovered(Reg),
-    /// At this guard, the true values lead down another path or to other keys.
-    Diverged(Reg),
+    /// The true values lead down another path or to other keys.
+    Diverged,
 }
 
 impl Slice {
@@ -133,7 +133,7 @@ impl Slice {
             } else {
                 program.step(op, facts, regs).is_ok()
             };
-            if holds { Ok(()) } else { Err(Stale::Diverged(op.out)) }
+            if holds { Ok(()) } else { Err(Stale::Diverged) }
         })?;
         for (reg, value) in self.carried[..self.redone].iter().zip(carried) {
             *value = regs[*reg];

@@ -79,7 +79,7 @@ fn ethereums_state_tests_equal_serial_execution_from_stale_state() {
     let files = find_files(std::env::var("STATE_TESTS").unwrap().as_ref()).unwrap();
     let count = |path: &std::path::PathBuf| {
         let (cases, stats) = apart(|| run_file(path));
-        [cases, stats.redone + stats.rerun, stats.speculated + stats.serial]
+        [cases, stats.redone + stats.composed, stats.speculated + stats.serial]
     };
     let add = |a: [u64; 3], b: [u64; 3]| std::array::from_fn(|at| a[at] + b[at]);
     let [cases, by_programs, by_machine] = files.par_iter().map(count).reduce(|| [0; 3], add);

@@ -146,8 +146,5 @@ fn native_multi_hop_and_fee_on_transfer_swaps() {
         succeeded.iter().all(|count| *count > 100) && succeeded.iter().sum::<u32>() < 3000,
         "{succeeded:?}"
     );
-    assert!(
-        stats.redone + stats.rerun + stats.composed - before.redone - before.rerun - before.composed > 2000,
-        "{stats:?}"
-    );
+    assert!(stats.redone + stats.composed - before.redone - before.composed > 2000, "{stats:?}");
 }

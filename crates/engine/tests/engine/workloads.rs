@@ -33,7 +33,7 @@ fn play(users: u32, frame: usize, mix: &str) -> Stats {
 }
 
 fn assert_mostly_by_programs(stats: Stats) {
-    assert!(stats.redone + stats.rerun + stats.composed > 2 * (stats.speculated + stats.serial), "{stats:?}");
+    assert!(stats.redone + stats.composed > 2 * (stats.speculated + stats.serial), "{stats:?}");
 }
 
 fn pool_mix(version: &str) -> String {

@@ -1,7 +1,7 @@
 //! The committer's part: giving each transaction, in order, its result on the true state.
 //!
 //! It takes the cheapest way that is exact: keep a program's draft, redo its slice, keep a machine result whose
-//! reads are current, run other programs in full, or run the machine.
+//! reads are current, run programs for single calls, or run the machine.
 
 mod calls;
 mod runs;
@@ -18,7 +18,7 @@ use crate::{
     library::PathId,
     place::Place,
     plain::Stopped,
-    program::{Found, Program, Reg},
+    program::{Found, Reg},
     roll::Roll,
 };
 use flotilla_machine::{Access, Outcome, Tip};
@@ -31,8 +31,6 @@ const FREE_SLICE_OPS: usize = 64;
 /// Only a path that has spent no more than this gets programs for single calls, or a whole one, which has no other bound
 /// on its time.
 const MAX_TRACED_GAS: [u64; 2] = [6_000_000, 1_000_000];
-/// Each whole program that is tried starts from the beginning. Past this many operations, single calls are quicker.
-const MAX_RETRIED_OPS: usize = 400;
 
 pub struct Committer<'c, 'a, S> {
     pub setting: &'c Setting<'a, S>,
@@ -60,25 +58,22 @@ pub struct Notes {
 }
 
 pub struct Buffers {
-    /// The path that the last transaction took whose redo failed at the same guard.
-    detours: HashMap<(PathId, Reg), PathId>,
     slots: Vec<Slot>,
     reads: Vec<Read>,
     coinbases: Vec<Option<Found>>,
     is_first: bool,
-    /// Where this transaction's redo failed.
-    diverged: Option<(PathId, Reg)>,
+    /// Whether this transaction's redo has failed a guard.
+    has_diverged: bool,
 }
 
 impl Default for Buffers {
     fn default() -> Self {
         Self {
-            detours: HashMap::default(),
             slots: Vec::new(),
             reads: Vec::new(),
             coinbases: (0..MAX_CHAINS).map(|_| None).collect(),
             is_first: true,
-            diverged: None,
+            has_diverged: false,
         }
     }
 }
@@ -93,7 +88,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         findings: &'c Findings,
         scratch: &mut Scratch,
     ) {
-        (self.buffers.is_first, self.buffers.diverged) = (index == 0, None);
+        (self.buffers.is_first, self.buffers.has_diverged) = (index == 0, false);
         self.shares.turns_left -= 1;
         let was_aside = matches!(guess, Guess::Aside);
         if let Guess::Long(keys) = guess {
@@ -236,52 +231,18 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         scratch: &mut Scratch,
     ) -> Result<(), LeftOut> {
         if let Guess::Program(run) = guess
-            && self.buffers.diverged.is_none()
+            && !self.buffers.has_diverged
             && self.redo(run, findings, scratch)?
         {
             return Ok(());
         }
         match *guess {
-            Guess::Aside => return self.by_aside(transaction, guess, scratch),
-            Guess::Unguessed => return self.by_calls(transaction, guess, None, scratch),
+            Guess::Aside => self.by_aside(transaction, guess, scratch),
             Guess::Skipped(fork) | Guess::Plain(_, [_, fork]) => {
-                return self.by_calls(transaction, guess, fork, scratch);
+                self.by_calls(transaction, guess, fork, scratch)
             }
-            Guess::Program(ref run)
-                if self.setting.library.path(run.path).program.ops.len() > MAX_RETRIED_OPS =>
-            {
-                return self.by_calls(transaction, guess, None, scratch);
-            }
-            _ => {}
+            _ => self.by_calls(transaction, guess, None, scratch),
         }
-        let hint = self.buffers.diverged.and_then(|place| self.buffers.detours.get(&place).copied());
-        let mut fresh = scratch.take_findings();
-        let rerun = self.setting.by_program(
-            &Current(&self.cells, self.setting.state),
-            transaction,
-            hint,
-            &mut fresh,
-            scratch,
-        );
-        let result = match rerun {
-            Ok(Guess::Program(run)) if run.facts.is_admissible(&fresh.found[0].value.as_account()) => {
-                self.stats.rerun += 1;
-                *self.notes.in_vain.entry(target(transaction)).or_default() += 1;
-                self.buffers.detours.extend(self.buffers.diverged.zip(Some(run.path)));
-                self.buffers.slots.resize(fresh.found.len(), None);
-                let open = |cells: &mut Cells, program: &Program, slots: &mut [Slot]| {
-                    cells.copy(program, &fresh.found, slots)
-                };
-                let result = self.commit_program(&run, scratch, open);
-                *guess = Guess::Program(run);
-                result
-            }
-            Ok(Guess::Missing(keys)) => Err(LeftOut::Missing(keys)),
-            Ok(_) => self.by_machine(transaction, guess, [None; 2], None, scratch),
-            Err(fork) => self.by_calls(transaction, guess, fork, scratch),
-        };
-        scratch.give_back(fresh);
-        result
     }
 
     /// It goes aside if it takes longer than `time`, or else than a worker would give it.

@@ -3,10 +3,9 @@
 use super::Committer;
 use crate::{
     LeftOut,
-    cells::{Cells, Slot},
     library::Path,
     parallel::guess::{Draft, Findings, Guess, Run, Scratch},
-    program::{Program, Stale},
+    program::Stale,
 };
 use alloy_primitives::U256;
 use flotilla_machine::Tip;
@@ -80,13 +79,16 @@ impl<'c, S: StateReader> Committer<'c, '_, S> {
         match result {
             Ok(()) => {
                 self.stats.redone += 1;
-                let open = |cells: &mut Cells<'c>, program: &Program, slots: &mut [Slot]| {
-                    cells.borrow(program, found, marks, slots)
-                };
-                return self.commit_program(run, scratch, open).map(|()| true);
+                let gas_used = program.effects.gas_used(&run.facts, &scratch.regs);
+                let tip = self.tip(run.facts.context.home, run.facts.tip(gas_used));
+                self.commit(gas_used, run.weight, tip, |cells, slots| {
+                    cells.borrow(program, found, marks, slots);
+                    cells.commit_program(program, &run.facts, &scratch.regs, gas_used, slots);
+                })?;
+                return Ok(true);
             }
             Err(Stale::Uncovered(observed)) => drop(self.notes.contended.insert((run.path, observed))),
-            Err(Stale::Diverged(guard)) => self.buffers.diverged = Some((run.path, guard)),
+            Err(Stale::Diverged) => self.buffers.has_diverged = true,
         }
         Ok(false)
     }
@@ -104,26 +106,6 @@ impl<'c, S: StateReader> Committer<'c, '_, S> {
             cells.borrow(program, &findings.found[run.found.clone()], marks, slots);
             cells.commit_draft(program, &findings.drafted[draft.values..], slots);
         })
-    }
-
-    /// The run's results must be in the registers. `open` gives each of its keys a cell.
-    pub(super) fn commit_program(
-        &mut self,
-        run: &Run,
-        scratch: &Scratch,
-        open: impl FnOnce(&mut Cells<'c>, &Program, &mut [Slot]),
-    ) -> Result<(), LeftOut> {
-        let program = &self.setting.library.path(run.path).program;
-        let gas_used = program.effects.gas_used(&run.facts, &scratch.regs);
-        self.commit(
-            gas_used,
-            run.weight,
-            self.tip(run.facts.context.home, run.facts.tip(gas_used)),
-            |cells, slots| {
-                open(cells, program, slots);
-                cells.commit_program(program, &run.facts, &scratch.regs, gas_used, slots);
-            },
-        )
     }
 
     fn tip(&self, chain: Chain, amount: U256) -> Option<Tip> {
