@@ -22,8 +22,8 @@ mod windows;
 
 pub use drain::Drain;
 pub use line::Turn;
-pub use lines::Lines;
+pub use lines::{LONG_GAS, Lines};
 pub use pace::Pace;
 pub use queue::FairQueue;
-pub use tuning::{Controller, Patience, Tuning};
+pub use tuning::{Patience, Tuning};
 pub use windows::Windows;

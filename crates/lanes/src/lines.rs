@@ -2,8 +2,9 @@
 //!
 //! Each transaction belongs to a [`Lane`], which stands for the contract that it calls. Lanes share the common line,
 //! first come, first served, for as long as that keeps up. Once it is behind, a lane that brings much of the gas gets
-//! a line of its own, as does one that the engine throttles. That takes the room which the common line leaves in each
-//! turn. So a storm waits behind other traffic long before anything has decided that it is too much.
+//! a line of its own, as does one that the engine throttles, and long calls share another. These take the room
+//! which the common line leaves in each turn. So a storm waits behind other traffic long before anything has decided
+//! that it is too much.
 //!
 //! Those lines take turns too. One that cannot be emptied goes to the back once it has had the room. So they share
 //! by the time that their transactions really take, which nobody has to estimate.
@@ -17,6 +18,8 @@ use flotilla_protocol::rpc::builder::{Backlog, Lane, LineId};
 use foldhash::HashMap;
 use std::{collections::BTreeMap, iter::once, time::Instant};
 
+/// A transaction that asks for more gas than this is a long call. Its lane has no others.
+pub const LONG_GAS: u64 = 1_000_000;
 /// With this many lines, further throttled lanes share one. Each gateway may always have a transaction in each line, so
 /// a hundred costly lines would be a backlog of seconds.
 const MOST_THROTTLED_LINES: usize = 6;
@@ -32,7 +35,7 @@ pub struct Lines<Q> {
     tuning: Tuning,
     common: Line<Q>,
     others: BTreeMap<LineId, Line<Q>>,
-    /// The lanes of [`LineId::Overflow`], each with the tick after which it was last throttled.
+    /// The lanes of [`LineId::Overflow`], each with the tick after which it was last separated.
     overflow: HashMap<Lane, u64>,
     arrivals: Arrivals,
     ticks: u64,
@@ -61,8 +64,16 @@ impl<Q: Default> Lines<Q> {
 
     /// Counts a new transaction's gas limit against its lane.
     pub fn arrive(&mut self, lane: Lane, gas: u64) {
-        if self.arrivals.add(lane, gas) && self.common.drain.is_behind(&self.tuning) {
+        let is_heavy = self.arrivals.add(lane, gas);
+        let is_behind = self.common.drain.is_behind(&self.tuning);
+        if is_heavy && is_behind {
             self.open(LineId::Own(lane));
+        } else if gas > LONG_GAS
+            && (is_behind || self.is_storm(LineId::Overflow))
+            && self.line_of(lane) != LineId::Own(lane)
+        {
+            self.overflow.insert(lane, self.ticks);
+            self.open(LineId::Overflow);
         }
     }
 

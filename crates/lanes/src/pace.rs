@@ -29,14 +29,25 @@ pub struct Pace {
     rate: Option<f64>,
     /// The gas that may be spent, as of a time.
     credit: (f64, Option<Instant>),
-    /// Of a transaction in the last frame.
-    usual_gas: f64,
+    /// The gas that recent frames used, and that their transactions asked for.
+    used: f64,
+    asked: f64,
 }
 
 impl Pace {
     pub fn new(tuning: Tuning) -> Self {
         let (unverified, samples, verified_at, seals_since_verdict, rate, credit) = Default::default();
-        Self { tuning, unverified, samples, verified_at, seals_since_verdict, rate, credit, usual_gas: 1.0 }
+        Self {
+            tuning,
+            unverified,
+            samples,
+            verified_at,
+            seals_since_verdict,
+            rate,
+            credit,
+            used: 1.0,
+            asked: 1.0,
+        }
     }
 
     pub fn is_on(&self) -> bool {
@@ -91,23 +102,23 @@ impl Pace {
             self.unverified.front().filter(|(_, oldest, _)| *oldest > gas && self.seals_since_verdict > 1);
         let in_hand =
             oldest.zip(self.at_work(now)).map(|((_, gas, _), time)| *gas as f64 / time.as_secs_f64());
-        shown.max(in_hand.unwrap_or(0.0) / 2.0)
+        shown.max(in_hand.unwrap_or(0.0))
     }
 
-    /// About how many transactions the next frame may have.
-    pub fn room(&mut self, now: Instant) -> usize {
+    /// How much gas the next frame's transactions may ask for. The last may go over.
+    pub fn room(&mut self, now: Instant) -> u64 {
         let elapsed = now.saturating_duration_since(self.credit.1.replace(now).unwrap_or(now));
         let Some(rate) = self.rate else {
             self.credit.0 = f64::INFINITY;
-            return usize::MAX;
+            return u64::MAX;
         };
         let most = rate * self.tuning.target_wait.as_secs_f64();
         self.credit.0 = most.min(self.credit.0 + rate * elapsed.as_secs_f64());
-        (self.credit.0 / self.usual_gas).ceil() as usize
+        (self.credit.0 * self.asked / self.used) as u64
     }
 
-    pub fn spend(&mut self, transactions: usize, gas: u64) {
-        self.credit.0 -= gas as f64;
-        self.usual_gas = (gas as f64 / transactions.max(1) as f64).max(1.0);
+    pub fn spend(&mut self, asked: u64, used: u64) {
+        self.credit.0 -= used as f64;
+        (self.asked, self.used) = (0.9 * self.asked + asked as f64, 0.9 * self.used + used as f64);
     }
 }

@@ -5,11 +5,12 @@ use std::time::Duration;
 /// They must keep this order: `standing <= target_wait < response < calm.overload < calm.deadline`.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    pub controller: Controller,
     pub calm: Patience,
     /// During a takeover, a redo or a stall of the log, and for `recovery` after it. The backlog then is no overload.
     pub recovering: Patience,
     pub recovery: Duration,
+    /// How long a transaction may wait for its signer's revoked ones to be redone.
+    pub redo_wait: Duration,
     /// The wait that a window holds its line to.
     pub target_wait: Duration,
     /// A window corrects an error in that wait over this long. It must exceed the time that work takes to reach
@@ -26,15 +27,6 @@ pub struct Tuning {
     pub heartbeat: Duration,
     /// In gas a second. Verifiers that cannot keep up with this are not held back by load, so less would not help them.
     pub least_pace: f64,
-}
-
-/// How a window follows its line's wait.
-#[derive(Clone, Copy, Debug)]
-pub enum Controller {
-    /// By the work that the error in the wait stands for, as FAST TCP does.
-    Proportional,
-    /// Up by a fixed step and down by a fixed factor, as TCP Reno does.
-    Aimd,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -55,11 +47,11 @@ impl Default for Tuning {
     fn default() -> Self {
         let ms = Duration::from_millis;
         Self {
-            controller: Controller::Proportional,
-            // Clients are promised an outcome in 1 s, and in 10 s near a fault.
+            // Clients are promised an outcome in 1 s. Near a fault that is 10 s, and 2 s for most refusals.
             calm: Patience { overload: ms(300), deadline: ms(600) },
-            recovering: Patience { overload: ms(1_500), deadline: ms(7_000) },
+            recovering: Patience { overload: ms(1_000), deadline: ms(1_700) },
             recovery: ms(3_000),
+            redo_wait: ms(8_000),
             target_wait: ms(30),
             response: ms(80),
             linger: ms(500),

@@ -7,7 +7,7 @@
 //! The limit moves relative to what is in flight. So work that waits for something other than its turn, such as an early
 //! nonce or a distant log, widens the window by as much as it takes of it.
 
-use crate::{Controller, Tuning};
+use crate::Tuning;
 use flotilla_protocol::{
     Overload,
     rpc::builder::{Backlog, Lane, LineId},
@@ -143,17 +143,10 @@ impl Window {
         } else {
             limit.short_for += elapsed;
         }
-        let per_second = match tuning.controller {
-            Controller::Proportional => {
-                let error = target + extra - self.rate * wait.as_secs_f64();
-                // Half of the places that come free are still given out, so a long wait is no blackout.
-                (error / tuning.response.as_secs_f64()).max(-self.rate / 2.0)
-            }
-            Controller::Aimd if wait > tuning.target_wait => {
-                -0.2 * limit.places / tuning.response.as_secs_f64()
-            }
-            Controller::Aimd => 8.0 / tuning.response.as_secs_f64(),
-        };
+        // The limit moves by the work that the error in the wait stands for, as FAST TCP's does. But half of the places
+        // that come free are still given out, so a long wait is no blackout.
+        let error = target + extra - self.rate * wait.as_secs_f64();
+        let per_second = (error / tuning.response.as_secs_f64()).max(-self.rate / 2.0);
         limit.places = (limit.places + per_second * elapsed.as_secs_f64()).max(1.0);
         self.limit.take_if(|limit| limit.short_for >= tuning.linger);
     }

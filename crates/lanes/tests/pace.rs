@@ -19,9 +19,9 @@ fn run(offered: impl Fn(u64) -> u64, is_up: impl Fn(u64) -> bool) -> Vec<(u64, u
         let mut served = 0;
         let at = |step| start + Duration::from_millis(10 * (slot * STEPS_IN_SLOT + step));
         for now in (0..STEPS_IN_SLOT).map(at) {
-            let frame = offered(slot).min(pace.room(now) as u64);
+            let frame = offered(slot).min(pace.room(now).div_ceil(2 * GAS));
             if frame > 0 {
-                pace.spend(frame as usize, frame * GAS);
+                pace.spend(frame * 2 * GAS, frame * GAS);
             }
             served += frame;
             if let Some((_, left)) = unverified.front_mut().filter(|_| is_up(slot)) {

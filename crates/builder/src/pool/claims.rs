@@ -5,7 +5,7 @@ use crate::{pending::Pending, redo::Claims};
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 /// The senders that wait for a redo.
@@ -16,7 +16,11 @@ pub(super) struct Claimed {
     /// With the cursor that each waits for.
     parked: BinaryHeap<Reverse<(u64, Ticket)>>,
     /// Those of them that have deadlines, in the order in which they came.
-    oldest: VecDeque<Ticket>,
+    oldest: VecDeque<(u64, Ticket)>,
+    /// Those that are past them, and whose turn in the redo was near enough to wait for.
+    spared: VecDeque<Ticket>,
+    /// Where the redo was first seen, and when.
+    started: Option<(u64, Instant)>,
 }
 
 impl Pool {
@@ -35,6 +39,10 @@ impl Pool {
         while let Some(&Reverse((_, ticket))) = self.claimed.parked.peek().filter(|first| first.0.0 <= cursor)
         {
             self.claimed.parked.pop();
+            // They now go first in their line, so a refusal would be no quicker than a receipt.
+            if let Some(queue) = self.queues.get_mut(&ticket.sender).filter(|it| it.ticket == ticket.number) {
+                queue.transactions.iter_mut().for_each(|pending| pending.since = None);
+            }
             self.resume(ticket);
         }
     }
@@ -45,12 +53,34 @@ impl Pool {
         parked.into_iter().flat_map(|Reverse((_, ticket))| self.evict(ticket)).collect()
     }
 
-    /// Likewise for those that have waited since `cutoff`.
-    pub fn evict_late_claimed(&mut self, cutoff: Instant) -> Vec<Pending> {
-        let mut late = Vec::new();
-        while let Some(&ticket) = self.claimed.oldest.front().filter(|it| self.is_late_or_stale(**it, cutoff))
+    /// Likewise for those that are past their `deadline`, unless at its present speed the redo will reach them before
+    /// they have waited for `longest`. None waits longer than that.
+    pub fn evict_late_claimed(
+        &mut self,
+        deadline: Duration,
+        longest: Duration,
+        now: Instant,
+    ) -> Vec<Pending> {
+        let (cursor, mut late) = (self.claimed.cursor, Vec::new());
+        let (first, started) = *self.claimed.started.get_or_insert((cursor, now));
+        let reach =
+            (cursor - first) as f64 * longest.saturating_sub(deadline).div_duration_f64(now - started);
+        let has_waited = |pool: &Self, ticket, wait| {
+            now.checked_sub(wait).is_some_and(|at| pool.is_late_or_stale(ticket, at))
+        };
+        while let Some(&(until, ticket)) =
+            self.claimed.oldest.front().filter(|it| has_waited(self, it.1, deadline))
         {
             self.claimed.oldest.pop_front();
+            // A redo that has yet to start has no speed.
+            if cursor > first && until.saturating_sub(cursor) as f64 > reach {
+                late.extend(self.evict(ticket));
+            } else {
+                self.claimed.spared.push_back(ticket);
+            }
+        }
+        while let Some(&ticket) = self.claimed.spared.front().filter(|it| has_waited(self, **it, longest)) {
+            self.claimed.spared.pop_front();
             late.extend(self.evict(ticket));
         }
         late
@@ -69,7 +99,7 @@ impl Pool {
         }
         let has_deadline = transactions[0].since.is_some();
         let ticket = self.seat(ticket.sender, transactions, Wait::Redo);
-        self.claimed.oldest.extend(has_deadline.then_some(ticket));
+        self.claimed.oldest.extend(has_deadline.then_some((until, ticket)));
         self.claimed.parked.push(Reverse((until, ticket)));
         None
     }

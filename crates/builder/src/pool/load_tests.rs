@@ -4,7 +4,7 @@ use super::*;
 use crate::testing::sign;
 use alloy_primitives::{Address, U160};
 use flotilla_engine::LeftOut;
-use flotilla_lanes::{Controller, Windows};
+use flotilla_lanes::Windows;
 use flotilla_protocol::{
     Overload, Transaction,
     rpc::builder::{Backlog, Lane},
@@ -134,7 +134,7 @@ impl Rig {
 
     fn execute(&mut self, sources: &[Source], tallies: &mut [Tally]) {
         let late = self.pool.evict_late(self.now - self.tuning.calm.deadline);
-        let offer = self.pool.offer(FRAME_TRANSACTIONS);
+        let offer = self.pool.offer(u64::MAX);
         let (mut spent, mut left_out) = (vec![Duration::ZERO; sources.len()], Vec::new());
         for (place, transaction) in offer.transactions.iter().enumerate() {
             let number = usize::from(transaction.signer[0]);
@@ -277,27 +277,12 @@ fn traffic_that_needs_four_fifths_of_the_builder_recovers_from_a_backlog_during_
 }
 
 #[test]
-fn compare_controllers() {
-    for controller in [Controller::Proportional, Controller::Aimd] {
-        for (cost, commit_frames, times) in
-            [(8, 2, 3), (25, 2, 3), (25, 20, 3), (25, 2, 10), (500, 2, 3), (500, 2, 10), (5_000, 2, 10)]
-        {
-            let mut rig = Rig::with(Tuning { controller, ..Tuning::default() }, commit_frames);
-            let capacity = 10_000 / cost;
-            let source =
-                Source { per_frame: times * capacity, cost: Duration::from_micros(cost as u64), ..PAYMENTS };
-            let [first] = rig.run(2 * SECOND, [source]);
-            let [steady] = rig.run(4 * SECOND, [source]);
-            let [doubled] = rig.run(SECOND, [Source { cost: source.cost / 2, ..source }]);
-            println!(
-                "{controller:?} {cost} us, commit {commit_frames}0 ms, {times}x: first {}% {:?} late {}; steady {}% {:?}; doubled {}%",
-                first.served * 100 / (2 * SECOND * capacity),
-                first.longest_wait,
-                first.late,
-                steady.served * 100 / (4 * SECOND * capacity),
-                steady.longest_wait,
-                doubled.served * 100 / (SECOND * (2 * capacity).min(FRAME_TRANSACTIONS)),
-            );
-        }
-    }
+fn long_calls_on_many_contracts_are_refused_alone() {
+    let long =
+        Source { per_frame: 10, lanes: 64, gas: 2_000_000, cost: Duration::from_millis(2), is_serial: false };
+    let mut rig = Rig::new();
+    assert_unharmed_at_onset(rig.run(2 * SECOND, [PAYMENTS, long])[0]);
+    let [payments, long] = rig.run(3 * SECOND, [PAYMENTS, long]);
+    assert_unharmed_at_onset(payments);
+    assert!(long.served >= 3 * SECOND * 2 && long.late == 0, "{long:?}");
 }

@@ -34,7 +34,8 @@ pub struct Offer {
     /// For each of `transactions`, its place if they were listed turn by turn.
     places: Vec<usize>,
     len: usize,
-    most: usize,
+    /// How much more gas it may ask for.
+    gas: u64,
     bytes: usize,
 }
 
@@ -58,7 +59,7 @@ pub struct Settled {
 
 impl Offer {
     fn is_full(&self) -> bool {
-        self.len >= self.most || self.bytes >= FRAME_BYTES
+        self.len >= FRAME_TRANSACTIONS || self.gas == 0 || self.bytes >= FRAME_BYTES
     }
 
     /// Lists the turns from `first` on, which are one line's, in order of arrival. A sender's keep their nonce order.
@@ -94,11 +95,12 @@ impl Senders {
 }
 
 impl Pool {
-    /// At most `most` transactions, line after line. If the engine runs out of time, the last lines bear that.
-    pub fn offer(&mut self, most: usize) -> Offer {
+    /// The next transactions, line after line, until they ask for `gas`. If the engine runs out of time, the last lines bear that.
+    pub fn offer(&mut self, gas: u64) -> Offer {
         let order = self.lines.order();
         let senders: usize = order.iter().map(|(line, _)| self.lines.queue(*line).len()).sum();
-        let mut offer = Offer { turns: Vec::with_capacity(senders.min(most)), most, ..Offer::default() };
+        let mut offer =
+            Offer { turns: Vec::with_capacity(senders.min(FRAME_TRANSACTIONS)), gas, ..Offer::default() };
         for (line, quota) in order {
             let (first, start) = (offer.turns.len(), offer.len);
             let room = |offer: &Offer| quota - (offer.len - start);
@@ -136,6 +138,7 @@ impl Pool {
                 return;
             }
             offer.bytes += pending.size as usize;
+            offer.gas = offer.gas.saturating_sub(pending.gas_limit.into());
             offer.len += 1;
             offer.turns[number].offered += 1;
         }

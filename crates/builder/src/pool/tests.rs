@@ -15,7 +15,7 @@ fn fill(transactions: impl IntoIterator<Item = (u8, u64)>, now: Instant) -> Pool
 
 /// Gives the pool a turn with an engine that leaves out what `judge` says. The rest are listed as they were offered.
 fn turn(pool: &mut Pool, now: Instant, judge: impl Fn(&Transaction) -> Option<LeftOut>) -> offer::Settled {
-    let offer = pool.offer(FRAME_TRANSACTIONS);
+    let offer = pool.offer(u64::MAX);
     let verdict = |(place, transaction): (usize, &Arc<Transaction>)| Some((place, judge(transaction)?));
     let left_out = offer.transactions.iter().enumerate().filter_map(verdict).collect();
     let offered = offer.transactions.clone();
@@ -77,6 +77,25 @@ fn a_deadline_runs_only_in_a_congested_line_and_not_while_a_nonce_is_missing() {
     }
     expect(&pool.evict_late(start), &[(1, 0), (1, 1)]);
     expect(&pool.evict_late(now), &[(2, 1)]);
+}
+
+#[test]
+fn a_wait_for_a_redo_ends_early_if_the_redo_is_too_slow_and_is_bounded_if_it_slows_down() {
+    let start = Instant::now();
+    let mut pool = fill([(1, 1), (2, 1), (3, 1)], start);
+    let claims =
+        [(1, 300), (2, 600), (3, 5_000)].map(|(user, until)| (pending(user, 0, 0, start).sender(), until));
+    pool.claim(crate::redo::Claims::of_first_nonces(claims.into_iter()), 0);
+    assert!(turn(&mut pool, start, |_| None).included.is_empty());
+    let mut late_at = |ms: u32, cursor| {
+        pool.redo_reached(cursor);
+        pool.evict_late_claimed(2_000 * MS, 8_000 * MS, start + ms * MS)
+    };
+    expect(&late_at(0, 0), &[]);
+    expect(&late_at(2_000, 200), &[(3, 1)]);
+    expect(&late_at(7_999, 400), &[]);
+    expect(&late_at(8_000, 400), &[(2, 1)]);
+    expect(&turn(&mut pool, start, |_| None).included, &[(1, 1)]);
 }
 
 #[test]

@@ -25,6 +25,12 @@ pub struct Claims {
 }
 
 impl Claims {
+    /// Each sender's first transaction is in the redo, and is dealt with by that cursor.
+    #[cfg(test)]
+    pub fn of_first_nonces(senders: impl Iterator<Item = (Sender, u64)>) -> Self {
+        senders.map(|(sender, until)| (sender, Claim { until, highest_nonce: 0 })).collect()
+    }
+
     pub fn reserve(&mut self, signers: usize) {
         self.signers.reserve(signers);
     }

@@ -33,6 +33,7 @@ struct Bench {
     refusals: Vec<Refusal>,
     /// Its shard never answers for this account.
     unreadable: Option<Key>,
+    after_invalid_record: bool,
 }
 
 impl Bench {
@@ -49,6 +50,7 @@ impl Bench {
             refused: Vec::new(),
             refusals: Vec::new(),
             unreadable: None,
+            after_invalid_record: false,
         };
         bench.follow(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 });
         bench
@@ -65,7 +67,7 @@ impl Bench {
     fn reorg_with(&mut self, source: RedoSource) {
         self.branch += 1;
         let fork = Arc::new(RecordHeader::genesis(&Params::default()));
-        let redo = Redo { sources: vec![source], after_invalid_record: false }.into();
+        let redo = Redo { sources: vec![source], after_invalid_record: self.after_invalid_record }.into();
         self.follow(Event::Reorg(
             Reorg { open: fork.child(self.branch, 0), fork, dropped: Vec::new(), redo }.into(),
         ));
@@ -265,6 +267,20 @@ fn whatever_waits_for_a_stalled_redo_is_refused_and_the_rest_is_served() {
     bench.submit([&passing]);
     assert_eq!((bench.executed, bench.refused), (vec![passing.hash], vec![spending.hash, next.hash]));
     assert!(bench.refusals.iter().all(|refusal| matches!(refusal, Refusal::Overloaded { .. })));
+}
+
+#[test]
+fn a_send_behind_a_rejected_records_redo_is_refused_in_time_too() {
+    let [payer, _, payee] = USERS;
+    let (owed, next) = (sign(payer, 0, address(payee), 1), sign(payer, 1, address(payee), 1));
+
+    let mut bench = Bench { after_invalid_record: true, ..Bench::new() };
+    bench.take_over();
+    bench.reorg(1);
+    bench.survey(&owed);
+    bench.submit([&next]);
+    bench.wait(3);
+    assert_eq!(bench.refused, [next.hash]);
 }
 
 #[test]

@@ -105,15 +105,13 @@ impl Term {
             let evicted = self.pool.evict_all();
             self.shed(evicted, Overload::LogFull);
         }
-        if let Some(cutoff) = now.checked_sub(self.gauge.deadline(now)) {
-            let (crowded_out, behind_redo) =
-                (self.pool.evict_late(cutoff), self.pool.evict_late_claimed(cutoff));
-            self.shed(
-                crowded_out,
-                if head.pace.is_on() { Overload::Verification } else { Overload::Execution },
-            );
-            self.shed(behind_redo, Overload::RedoStalled);
+        let deadline = self.gauge.deadline(now);
+        if let Some(cutoff) = now.checked_sub(deadline) {
+            let evicted = self.pool.evict_late(cutoff);
+            self.shed(evicted, if head.pace.is_on() { Overload::Verification } else { Overload::Execution });
         }
+        let evicted = self.pool.evict_late_claimed(deadline, self.gauge.tuning.redo_wait, now);
+        self.shed(evicted, Overload::RedoStalled);
         let evicted = self.pool.evict_early_excess();
         self.shed(evicted, Overload::EarlyNonces);
     }
@@ -180,12 +178,12 @@ impl Term {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) -> usize {
-        let most = head.pace.room(now).min(FRAME_TRANSACTIONS);
-        let Some(limits) = self.limits(head, FRAME_TIME, Order::Free, now).filter(|_| most > 0) else {
+        let gas = head.pace.room(now);
+        let Some(limits) = self.limits(head, FRAME_TIME, Order::Free, now).filter(|_| gas > 0) else {
             self.pool.lines.end_turn(now);
             return 0;
         };
-        let mut offer = self.pool.offer(most);
+        let mut offer = self.pool.offer(gas);
         let outcome = executor.execute(&head.view, env, &offer.transactions, limits, false);
         effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));
         let Outcome { batch, left_out, load } = outcome;
@@ -202,8 +200,9 @@ impl Term {
             Stage::BeforeExecution.record(now - pending.arrived);
         }
         if !settled.included.is_empty() {
-            let gas = batch.transactions.iter().map(|included| included.executed.gas_used).sum();
-            head.pace.spend(settled.included.len(), gas);
+            let asked = settled.included.iter().map(|pending| u64::from(pending.gas_limit)).sum();
+            let used = batch.transactions.iter().map(|included| included.executed.gas_used).sum();
+            head.pace.spend(asked, used);
             self.issue(head, (batch, load), settled.included, now, effects);
         }
         for (pending, refusal) in settled.refused {

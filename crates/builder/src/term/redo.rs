@@ -90,11 +90,10 @@ impl Term {
     }
 
     /// A refusal for load need not wait for the redo, once its transaction is known not to be in it. Any other may
-    /// rest on what the redo has yet to write, so it becomes one for load if the redo stalls. After an invalid record,
-    /// the signers in the survey may be false.
+    /// rest on what the redo has yet to write, so it becomes one for load if the redo stalls. After an invalid record
+    /// the survey may have a false signer, but gateways know revoked transactions by hash and never call one refused.
     pub(super) fn release_during_redo(&mut self, now: Instant) -> Vec<(Pending, Refusal)> {
-        let is_known = |redo: &&Redoing| redo.is_surveyed && !redo.queue.after_invalid_record;
-        let Some(redo) = self.run.redo.as_ref().filter(is_known) else { return Vec::new() };
+        let Some(redo) = self.run.redo.as_ref().filter(|redo| redo.is_surveyed) else { return Vec::new() };
         let (claims, is_stalled) = (self.pool.claims(), redo.is_stalled(now));
         if is_stalled {
             self.outbox.review_held();

@@ -3,10 +3,12 @@
 //! A lane is a chain and a contract, with the addresses among the arguments that many of the function's recent calls
 //! have named. So a router's calls part by the pool that they trade on, while a token's stay together whoever is paid,
 //! and an order book's cancels keep their place among its orders. A `run` is labelled as its longest leg would be.
+//! Long calls have lanes apart, so that setting them aside holds up nobody else.
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
 use alloy_sol_types::SolCall;
+use flotilla_lanes::LONG_GAS;
 use flotilla_machine::IChains;
 use flotilla_protocol::{SYSTEM_ADDRESS, Transaction, rpc::builder::Lane};
 use foldhash::quality::FixedState;
@@ -34,10 +36,11 @@ impl Marks {
     pub fn of(transaction: &Transaction) -> Self {
         let (to, input) = (transaction.envelope.to(), transaction.envelope.input());
         let run = (to == Some(SYSTEM_ADDRESS)).then(|| IChains::runCall::abi_decode(input).ok()).flatten();
-        match run.iter().flat_map(|run| &run.legs).max_by_key(|leg| leg.data.len()) {
+        let marks = match run.iter().flat_map(|run| &run.legs).max_by_key(|leg| leg.data.len()) {
             Some(leg) => Self::of_call(leg.chainId.saturating_to(), Some(leg.to), &leg.data),
             None => Self::of_call(transaction.home.id(), to, input),
-        }
+        };
+        Self { contract: marks.contract ^ u64::from(transaction.envelope.gas_limit() > LONG_GAS), ..marks }
     }
 
     fn of_call(chain_id: u64, to: Option<Address>, input: &[u8]) -> Self {

@@ -67,7 +67,7 @@ pub struct Lane(pub u32);
 pub enum LineId {
     Common,
     Own(Lane),
-    /// For throttled lanes, once many have lines of their own.
+    /// For long calls, and for throttled lanes once many have lines of their own.
     Overflow,
 }
 
