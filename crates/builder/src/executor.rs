@@ -3,6 +3,7 @@
 use crate::{
     checked::{Checked, Checker},
     faults::{self, Faults},
+    read_ahead::ReadAhead,
     stage::Stage,
 };
 use flotilla_engine::{Engine, Limits, Options, Outcome, Pulse, Scout, Stats};
@@ -26,6 +27,7 @@ pub struct Executor {
     spare: Option<(Params, Options)>,
     faults: Arc<Faults>,
     pulse: Pulse,
+    pub read_ahead: ReadAhead,
 }
 
 impl Executor {
@@ -38,6 +40,7 @@ impl Executor {
             spare: Some((params.clone(), Options { use_programs: false, ..options })),
             faults,
             pulse,
+            read_ahead: ReadAhead::default(),
         })
     }
 
@@ -51,6 +54,7 @@ impl Executor {
             spare: None,
             faults: Arc::default(),
             pulse: Pulse::default(),
+            read_ahead: ReadAhead::default(),
         }
     }
 

@@ -31,6 +31,7 @@ mod outbox;
 mod pending;
 mod pool;
 mod prefetch;
+mod read_ahead;
 mod redo;
 mod run;
 mod sequencer;

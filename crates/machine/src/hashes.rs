@@ -29,6 +29,10 @@ impl Default for Hashes {
 }
 
 impl Hashes {
+    pub(crate) fn recent(&self) -> impl Iterator<Item = (&[u8], U256)> {
+        self.entries.iter().map(|entry| (&entry.preimage[..entry.len.into()], entry.hash))
+    }
+
     pub fn keccak(&mut self, preimage: &[u8]) -> U256 {
         if preimage.len() > MAX_PREIMAGE {
             return keccak256(preimage).into();

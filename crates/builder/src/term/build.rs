@@ -7,9 +7,11 @@ use crate::{
     head::Head,
     pending::Pending,
     pool::FRAME_TRANSACTIONS,
+    read_ahead::Crowd,
     stage::Stage,
 };
 use flotilla_engine::{Limits, Load, Order, Outcome};
+use flotilla_machine::Env;
 use flotilla_protocol::{Batch, Chain, Changes, Overload, SlotEnv};
 use std::time::{Duration, Instant};
 
@@ -185,6 +187,7 @@ impl Term {
         };
         let mut offer = self.pool.offer(gas);
         let outcome = executor.execute(&head.view, env, &offer.transactions, limits, false);
+        let crowds = Crowd::among(&offer.transactions, &outcome.left_out);
         effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));
         let Outcome { batch, left_out, load } = outcome;
         let settle = || self.pool.settle(offer, left_out, now);
@@ -218,6 +221,10 @@ impl Term {
             }
         }
         head.cold.warm(&head.view, settled.needed_later, now);
+        if !crowds.is_empty() {
+            let ahead = executor.read_ahead.keys(&Env::new(&head.params, env), &head.view, &crowds);
+            head.cold.warm(&head.view, ahead, now);
+        }
         dealt_with
     }
 
