@@ -1,5 +1,7 @@
 # Overload and storms
 
+The meters and allowances here were [replaced by windows](flow-control.md).
+
 All figures were measured on one 32-core virtual machine that ran every role, with Uniswap's bytecode and without LTO. Other
 work kept its load average at 40-90 unless a run is called quiet, so only the quiet runs' waits mean much.
 
