@@ -9,11 +9,12 @@
 #[path = "../tests/engine/market.rs"]
 mod market;
 
+use alloy_consensus::TxEnvelope;
 use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
 use flotilla_engine::{Engine, Limits, Options};
 use flotilla_load::Workload;
-use flotilla_protocol::{Batch, Chain, Key, SlotEnv, Transaction, Value};
+use flotilla_protocol::{Batch, Chain, Key, SlotEnv, TX_GAS_CAP, Transaction, Value};
 use market::Market;
 use std::{
     num::NonZeroUsize,
@@ -50,6 +51,9 @@ struct Args {
     /// Omitted: a fresh one.
     #[arg(long)]
     seed: Option<u32>,
+    /// Raise every gas limit to the cap.
+    #[arg(long)]
+    pad_gas: bool,
     /// Only speculate with the machine.
     #[arg(long)]
     no_programs: bool,
@@ -81,6 +85,18 @@ fn workload(args: &Args, seed: u32) -> Workload {
     workload.set_rate(args.transactions as f64);
     workload.set_seconds(1.0);
     workload
+}
+
+/// The engines trust the signer, so it need not be signed again.
+fn padded(transaction: &Transaction) -> Arc<Transaction> {
+    let mut padded = transaction.clone();
+    match &mut padded.envelope {
+        TxEnvelope::Legacy(signed) => signed.tx_mut().gas_limit = TX_GAS_CAP,
+        TxEnvelope::Eip2930(signed) => signed.tx_mut().gas_limit = TX_GAS_CAP,
+        TxEnvelope::Eip1559(signed) => signed.tx_mut().gas_limit = TX_GAS_CAP,
+        _ => {}
+    }
+    padded.into()
 }
 
 /// One engine's run through all the frames.
@@ -168,7 +184,9 @@ fn main() {
     let mut serial = Pass::start(Engine::serial(market.params.clone()), &market);
     let mut frames = Vec::new();
     while let offer @ [_, ..] = &market.offer(args.frame)[..] {
-        frames.push((offer.to_vec(), serial.execute(&mut market, offer)));
+        let offer = if args.pad_gas { offer.iter().map(|it| padded(it)).collect() } else { offer.to_vec() };
+        let batch = serial.execute(&mut market, &offer);
+        frames.push((offer, batch));
     }
     let included = frames.iter().flat_map(|(_, batch)| &batch.transactions);
     let reverted = included.filter(|included| !included.executed.context.success).count();
