@@ -155,10 +155,7 @@ async fn main() {
     let (sent, executed) = (lanes.iter().map(Vec::len).sum::<usize>(), audit.receipts.len());
     let rate = executed as f64 / (frames[frames.len() - 1].2 - start).as_secs_f64();
 
-    let mut lines: Vec<_> =
-        metrics.lines().filter_map(|line| line.strip_prefix("flotilla_builder_")).collect();
-    lines.sort_unstable();
-    lines.into_iter().for_each(|line| println!("{line}"));
+    print_metrics(&metrics);
     print_cpu(&cpu_before, cpu_after, executed);
     let (reverted, replayed) = (audit.reverted, audit.replayed);
     println!(
@@ -177,6 +174,7 @@ async fn main() {
             }
         };
         let frames = gather(&mut follower, open, start + WARM_UP, &recorder).await;
+        print_metrics(&recorder.render());
         print_cpu(&cpu_before, cpu_times(), executed);
         let redone = audit::audit(&params, &genesis, &frames, args.check_every).receipts.len();
         let took = frames[frames.len() - 1].2 - start;
@@ -221,6 +219,13 @@ async fn gather(
         }
     }
     frames
+}
+
+fn print_metrics(metrics: &str) {
+    let mut lines: Vec<_> =
+        metrics.lines().filter_map(|line| line.strip_prefix("flotilla_builder_")).collect();
+    lines.sort_unstable();
+    lines.into_iter().for_each(|line| println!("{line}"));
 }
 
 fn print_cpu(before: &BTreeMap<String, Duration>, after: BTreeMap<String, Duration>, transactions: usize) {

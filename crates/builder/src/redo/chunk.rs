@@ -22,11 +22,11 @@ pub enum Content {
 }
 
 impl Source {
-    pub fn into_chunk(self, recover_signers: bool) -> Chunk {
+    pub fn into_chunk(self) -> Chunk {
         match self.content {
             Content::Competing(raw) => Chunk::competing(raw),
             Content::Abandoned(frame, Range { start, end }) => {
-                Chunk::abandoned(digest::signed(&frame), start as usize..end as usize, recover_signers)
+                Chunk::abandoned(digest::signed(&frame), start as usize..end as usize)
             }
         }
     }
@@ -85,7 +85,7 @@ impl Chunk {
 
     /// Some of an abandoned frame's transactions, by their places in its order. There is an item for each
     /// place even if the frame has too few, since the cursor counts what the log counted.
-    fn abandoned(parts: Vec<SignedPart>, places: Range<usize>, recover_signers: bool) -> Self {
+    fn abandoned(parts: Vec<SignedPart>, places: Range<usize>) -> Self {
         let mut chunk = Self::default();
         let (mut homes, mut listed) = (Vec::new(), Vec::new());
         for SignedPart { chain, changes, transactions, dropped } in parts {
@@ -95,16 +95,8 @@ impl Chunk {
         }
         homes.sort_unstable_by_key(|(home, entry)| (entry.rank, *home));
         let homes = homes.get(places.start..places.end.min(homes.len())).unwrap_or_default();
-        let decode =
-            |(_, entry): &(_, SignedEntry)| Transaction::with_signer(entry.raw.clone(), entry.signer).ok();
-        let mut transactions = Vec::from_iter(homes.iter().map(decode));
-        if recover_signers {
-            correct_signers(&mut transactions);
-        }
-        let item = |((home, SignedEntry { raw, gas_used, revisions, .. }), transaction): (
-            &(_, _),
-            Option<Transaction>,
-        )| {
+        let item = |(home, SignedEntry { raw, signer, gas_used, revisions, .. }): &(_, _)| {
+            let transaction = Transaction::with_signer(raw.clone(), *signer).ok();
             let hash = transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
             Item {
                 transaction: transaction.map(Arc::new),
@@ -114,7 +106,7 @@ impl Chunk {
                 listed: Vec::new(),
             }
         };
-        chunk.items = homes.iter().zip(transactions).map(item).collect();
+        chunk.items = homes.iter().map(item).collect();
         chunk.items.resize_with(places.len(), Item::default);
         if places.contains(&0) {
             chunk.items[0].listed = listed;
@@ -139,13 +131,18 @@ impl Chunk {
     pub(super) fn strike(&mut self, hash: &TxHash) {
         self.items.iter_mut().for_each(|item| _ = item.transaction.take_if(|it| it.hash == *hash));
     }
-}
 
-/// Recovers each signer, and takes out the transactions that have none. A gateway's mistake may be why the record was
-/// rejected, so its way of recovering is not enough here.
-fn correct_signers(transactions: &mut [Option<Transaction>]) {
-    let signers = recover_signers_checked(transactions.iter().flatten());
-    for (place, signer) in transactions.iter_mut().filter(|place| place.is_some()).zip(signers) {
-        *place = place.take().zip(signer).map(|(transaction, signer)| Transaction { signer, ..transaction });
+    /// Recovers each signer, and takes out the transactions that have none. A gateway's mistake may be why the record was
+    /// rejected, so its way of recovering is not enough here. The more there are, the less each costs.
+    pub fn correct_signers(&mut self) {
+        let signers =
+            recover_signers_checked(self.items.iter().filter_map(|item| item.transaction.as_deref()));
+        let places = self.items.iter_mut().map(|item| &mut item.transaction).filter(|place| place.is_some());
+        for (place, signer) in places.zip(signers) {
+            *place = place.take().zip(signer).map(|(mut transaction, signer)| {
+                Arc::make_mut(&mut transaction).signer = signer;
+                transaction
+            });
+        }
     }
 }

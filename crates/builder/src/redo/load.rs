@@ -37,7 +37,10 @@ impl Loader {
         let mut loaded = pin!(self.read(&start, move |sources| {
             let is_suspect = sources[0].start < trusted_from;
             let mut chunk = Chunk::default();
-            sources.into_iter().for_each(|source| chunk.append(source.into_chunk(recover_signers)));
+            sources.into_iter().for_each(|source| chunk.append(source.into_chunk()));
+            if recover_signers {
+                chunk.correct_signers();
+            }
             // Only a trial needs to be told of the keys that the view has.
             if !is_suspect {
                 chunk.keys = census.missing(&chunk.keys);

@@ -121,7 +121,7 @@ impl Bench {
     }
 
     fn load(&mut self, owed: &Transaction) {
-        self.handle(Input::Run(RunNews::Redo(source(owed).into_chunk(false))));
+        self.handle(Input::Run(RunNews::Redo(source(owed).into_chunk())));
     }
 
     fn wait(&mut self, seconds: u64) {
@@ -334,4 +334,15 @@ fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
         listed += part.encode().1.decode().unwrap().dropped.len();
     }
     assert_eq!(listed, frames * each);
+}
+
+#[test]
+fn a_false_signer_is_corrected() {
+    let right = [0, 2, 4].map(|user| sign(user, 0, address(1), 1));
+    let mut chunk = Chunk::default();
+    right.iter().for_each(|transaction| chunk.append(source(transaction).into_chunk()));
+    chunk.items[0].transaction = None;
+    Arc::make_mut(chunk.items[2].transaction.as_mut().unwrap()).signer = address(9);
+    chunk.correct_signers();
+    assert_eq!(Vec::from_iter(chunk.transactions().map(|it| it.signer)), [address(2), address(4)]);
 }

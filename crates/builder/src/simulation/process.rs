@@ -145,7 +145,10 @@ impl Process {
 
     fn load_redo(&mut self, log: &Log) -> Option<Input> {
         let run = self.run.as_mut().filter(|_| self.sequencer.wants_redo())?;
-        let chunk = fetch(run.redo.pop_front()?, log).into_chunk(run.recover_signers);
+        let mut chunk = fetch(run.redo.pop_front()?, log).into_chunk();
+        if run.recover_signers {
+            chunk.correct_signers();
+        }
         Some(Input::Run(RunNews::Redo(chunk)))
     }
 
