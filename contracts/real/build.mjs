@@ -50,8 +50,16 @@ compile(require("solc"), Object.fromEntries(own.map((name) => [name, read(name)]
   evmVersion: "cancun",
   optimizer: { enabled: true, runs: 10_000 },
 });
+// Morpho Blue pins its compiler.
+const morpho = ["Morpho", "mocks/IrmMock", "mocks/OracleMock"].map((name) => `@morpho-org/morpho-blue/src/${name}.sol`);
+compile(require("solc-0.8.19"), Object.fromEntries(morpho.map((path) => [path, packaged(path)])), {
+  evmVersion: "paris",
+  viaIR: true,
+  optimizer: { enabled: true, runs: 999_999 },
+});
 permit2();
 for (const [name, folder] of Object.entries({
+  EntryPoint: "@account-abstraction/contracts/artifacts",
   PoolManager: "@uniswap/v4-core/out/PoolManager.sol",
   PoolModifyLiquidityTest: "@uniswap/v4-core/out/PoolModifyLiquidityTest.sol",
   UniversalRouter: "@uniswap/universal-router/artifacts/contracts/UniversalRouter.sol",
