@@ -29,14 +29,14 @@ Runs of one build differed by more than the builds did. I tried no other compile
 | A batch of known senders, on arkworks | About 23 (a sum of the pieces below) | **Taken, in verifiers** |
 | The same on halo2curves | About 31 | Wins only from about 16,000 points |
 | The sender's key in the record, so that first-timers can be batched too | Not built | 33 more bytes on 400, in the stream that limits the log |
-| Eight recoveries at once with AVX-512 IFMA | 7 to 10 (an estimate; not built) | It would be curve arithmetic of our own. The one crate that does it, `asmcrypto` 0.1, is young and claims 1.4x |
+| Eight recoveries at once with AVX-512 IFMA | 6 to 10 | Built later; see below. It is curve arithmetic of our own. The one crate that does it, `asmcrypto` 0.1, is young and claims 1.4x |
 
 A gateway cannot batch: a signed transaction does not name its sender, so there is no key to look up.
 
 ## The batch
 
 A verifier can, because the entry names the signer. It keeps the key behind each address that it has recovered. The equation and the
-argument are in `crates/verifier/src/signers/batch.rs`. A signature adds one point with a 256-bit scalar (less when a sender repeats), one with a
+argument are in `crates/signatures/src/batch.rs`. A signature adds one point with a 256-bit scalar (less when a sender repeats), one with a
 128-bit scalar, and a square root of 4.9 µs. Multi-scalar multiplication, in µs a point:
 
 | Points | arkworks 0.6: 256, 128, 64 bits | halo2curves: 256, 128, 64 bits |
@@ -60,3 +60,60 @@ little. So replay goes ahead on the entry's word, and one check covers all of a 
 The saving applies only to senders that this verifier has met, and chains rotate among verifiers, so a short run shows little of it. In a
 verifier's profile 20 s into a run of 300,000 users, libsecp256k1 and arkworks together were about 30% of 112 µs. I have no run of one build with and without
 batches. The square root is now a fifth of a batched signature, and only a hint in the record could remove it.
+
+## Eight at a time
+
+Recovery was still half of a gateway's CPU, and a gateway cannot batch. `crates/signatures` (dc3761c) recovers in the eight lanes of AVX-512 IFMA. The figures
+from here on are CPU time on a shared Zen 5 VM with a load average of 70 to 130, so runs differ by half. These are from the `compare` example, in µs a signature:
+
+| libsecp256k1 | Batches of 2 | 8 | 16 | 32 | 128 |
+|---|---|---|---|---|---|
+| 37.6, in the quickest of four runs | 30.1 | 7.6 | 7.0 | 6.6 | 6.3 |
+| 68.1, in the slowest | 47.0 | 13.6 | 11.6 | 9.1 | 9.9 |
+
+A prototype took 5.3 in batches of 32 against 40, and I take that as the floor. The crate gives up some of it to be shorter and easier to trust, though I did not
+time these one by one: a table of 320 KiB for the generator instead of 1.9 MB, arkworks for the last inversion, and a scalar check that each point is on the curve.
+
+A chunk of one costs what a chunk of eight does, so in a steady stream a gateway lets a few wait a millisecond for more (486153a). In a cluster that served 17,000 tx/s, its recovery
+threads took 11 µs for each transaction served, with both hashes. The earlier profile had 36 for recovery alone.
+
+| How it is checked | Result |
+|---|---|
+| The formulas on intervals, from the widest inputs | No limb can wrap. It covers the field and the group law, not the digits or the tables. |
+| 101,306 signatures at the edges of ranges, against libsecp256k1 | The same |
+| Sums crafted to meet their own term | The lanes give no key, and libsecp256k1 does |
+| 10.2 million random inputs, against libsecp256k1 | 5.1 million equal keys, and no key from either for the rest |
+| 100 million signatures of random hashes, by 4,096 random keys, against those keys | All the same. The oracle here is arkworks, which signed them, not libsecp256k1. |
+| The crate's other tests on an emulated processor with no AVX-512 | They pass, on libsecp256k1 |
+
+Three runs of `compare` on another rented machine panicked, and only the ends of their backtraces were kept. Their CPU time shows that every thread stopped at once. That is what the
+example did on a processor without IFMA, where the lanes give no key, and it now says so instead. I have not confirmed that this was such a processor.
+
+## May verifiers use the lanes?
+
+| Option | µs a signature | Verdict |
+|---|---|---|
+| The same recovery as gateways | 6 to 10 | One mistake would pass both sides, and a record that `verify` rejects would be final. |
+| Hints from the lanes, and the arkworks batch decides | 24 to 34 with decoding and hashes, down from 43 to 72 | **Taken** (50b939a). The batch is 15 to 21 of that, which is the price of independence. |
+| The same with a multi-scalar multiplication of our own, in affine batches | About 6 less (an estimate) | Not built. The code that decides would be ours again. |
+
+The redo after a rejected record takes the second way too. With the gateways' way, a mistake that got a record rejected would be made again in each redo.
+
+## Keccak in lanes, and where a verifier stands
+
+`KeccakBatch` (8c5e3a1) hashes four messages at once, and a lane that ends early takes the next. Readers of parts use it for slots and transaction hashes. Verifiers also hashed
+each transaction again for its replay, and no longer do. Keccak took 10.5 µs a transaction in the `replay` example's profile, and now takes 1.9 in a running verifier's.
+
+Two pairs of `replay` runs, old and new at the same time, on 100,000 transactions of `tidewater.toml` with every sender new. In µs for each transaction at home:
+
+| | Decode | Signers and claims | Replay | In all |
+|---|---|---|---|---|
+| Chain 7, before | 9.8, 19.2 | 63.1, 71.6 | 69.2, 62.0 | 147, 160 |
+| Chain 7, after | 6.1, 15.0 | 34.1, 31.7 | 63.0, 50.6 | 110, 103 |
+| The other 63, before | 6.6, 6.3 | 60.9, 43.0 | 31.1, 26.3 | 105, 81 |
+| The other 63, after | 4.7, 7.0 | 26.1, 24.1 | 28.0, 24.1 | 65, 62 |
+
+Over all chains that is 114 and 98 before, and 75 and 71 after. A running cluster reported 65. **The floor is 33, so verifiers are at about twice it.** That floor assumes
+the first option above. The running verifier's profile had 10 µs in the interpreter's loop, about 10 in arkworks, 5 in the lanes, and 5 in the kernel clearing pages, in a run of only 15 s.
+I expected allocation and copying to dominate, but they were about 3, so I left a block's decoded form alone. A gateway still hashes each arrival singly, because it needs the hash at once.
+The load generator signs by additions and hardly showed, so I left that too.

@@ -29,5 +29,22 @@ witnesses and sent them.
   turn, which lets it run a little over a slot.
 - **A share moves on later when it is large.** After a fixed 3.75 s, an idle verifier would have started on the hot chain again in most slots.
 
-Segments over machines would need the log to join partial verdicts, and every segment to fetch the earlier writes. I did not build them. By these figures they are
-needed once one chain passes about 200,000 transactions a slot. **These times are CPU divided by 8.** The run itself took 11 s, on a machine with a load average of 84, and no cluster has sealed such a slot.
+By these figures a block must be spread over machines once one chain passes about 200,000 transactions a slot. **These times are CPU divided by 8.** The run itself took 11 s, on a machine with a load average of 84, and no cluster has sealed such a slot.
+
+## Segments
+
+| Option | Outcome |
+|---|---|
+| Partial verdicts, joined by the log | Not built. It changes the ledger's stored form, and each verifier would fetch the whole block and its witnesses to learn the earlier writes. |
+| The owner lends fixed fractions | Not built. It needs a good model of every helper's load. |
+| The owner keeps one list of segments, and each helper takes the next when it has room | **Kept** (50b939a). The log sees the same verdict as before. |
+
+A segment leaves the list only when it has passed, so they cover the block. They join up because each starts from the owner's own index of the witness and the published writes.
+A helper can only accept: after a no, an error or two slots of silence, the segment goes back and that helper gets no more.
+
+In two runs of `replay` on a crowded machine, cutting and encoding cost the owner 1.3 and 2.0 µs a transaction, and 450 bytes. With decoding, links and witnesses it keeps 15 to 22 µs
+of 103 to 110, so helpers can make a block five to seven times quicker at best. A helper, which had the senders' keys already, took 66 and 83. A test spreads blocks over three
+processes and kills one. **No run on separate machines has timed it.**
+
+A slow share used to be handed on after a fixed time, which repeated 13% of the work in one run where every verifier was slow. A verifier now waits for twice what its own share took, up to four
+of the old rounds. A unit test covers the rule, but I did not measure the repeated work again.
