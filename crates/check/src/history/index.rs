@@ -36,6 +36,8 @@ pub struct Send {
     pub told_dropped: bool,
     /// One of its sends was definitely refused.
     pub was_refused: bool,
+    /// A gateway refused it for load while an earlier attempt was in doubt, so the client could not rely on that.
+    pub was_refused_in_doubt: bool,
     fate: FateId,
     receipted: Micros,
 }
@@ -184,6 +186,7 @@ impl Loader<'_> {
                 told_revoked,
                 told_dropped,
                 was_refused: false,
+                was_refused_in_doubt: false,
                 fate,
                 receipted,
             });
@@ -210,6 +213,8 @@ impl Loader<'_> {
             }
         }
         send.was_refused |= matches!(outcome, Outcome::Refused(_));
+        send.was_refused_in_doubt |=
+            matches!(&outcome, Outcome::Unknown(cause) if cause.starts_with("overloaded"));
         // A definite refusal of that kind is `refused-executed`.
         if matches!(outcome, Outcome::Unknown(_)) && outcome.says_nonce_is_used() && send.fate().is_some() {
             report!(

@@ -10,11 +10,9 @@ pub fn check(case: Case<'_>) {
         let send = &history.sends[*send];
         let (hash, gateway, fate) = (send.hash, asked.gateway, case.fate(send));
         // One that is not final may have been refused or dropped between the two requests.
+        let was_refused = send.was_refused || (send.was_refused_in_doubt && *known_as == TxState::Pending);
         let stayed = *known_as == TxState::Final
-            || (fate.is_some()
-                && !send.was_refused
-                && !send.told_dropped
-                && !ledger.dropped.contains_key(&hash));
+            || (fate.is_some() && !was_refused && !send.told_dropped && !ledger.dropped.contains_key(&hash));
         match outcome {
             Outcome::Refused(cause) if stayed => {
                 report!(
