@@ -129,3 +129,21 @@ fn a_refused_transaction_may_execute_only_through_a_resend_that_was_not_refused(
         assert_finds(&run.judge(), expected);
     }
 }
+
+#[test]
+fn a_pending_transaction_may_be_refused_while_its_sender_is_in_doubt() {
+    let cases = [
+        (OVERLOADED, TxState::Pending, &[][..]),
+        (OVERLOADED, TxState::Executed, &[KnownRefused]),
+        ("timeout", TxState::Pending, &[KnownRefused]),
+    ];
+    for (doubt, known_as, expected) in cases {
+        let mut run = Run::new();
+        let (id, transaction) = run.send(0, Cross);
+        run.answer(id, Outcome::Unknown(doubt.into()));
+        resend(&mut run, id, known_as, Outcome::Refused(OVERLOADED.into()));
+        let receipt = run.execute(&transaction);
+        run.answer(id, receipt);
+        assert_finds(&run.judge(), expected);
+    }
+}
