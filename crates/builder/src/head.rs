@@ -16,6 +16,7 @@ pub struct Head {
     /// Runs ahead of `tip` by the frames and seals that this builder has issued.
     pub view: View,
     pub cold: ColdKeys,
+    pub tuning: Tuning,
     pub pace: Pace,
     /// As committed.
     pub tip: Tip,
@@ -43,6 +44,7 @@ impl Head {
             params,
             view,
             cold,
+            tuning: Tuning::default(),
             pace: Pace::new(Tuning::default()),
             tip,
             opened: now,

@@ -61,6 +61,7 @@ use crate::{
     sequencer::{Input, Sequencer},
     trial::Court,
 };
+use flotilla_lanes::Tuning;
 use flotilla_log::LogClient;
 use flotilla_net::{Node, Router, ServeError};
 use flotilla_protocol::{
@@ -101,6 +102,11 @@ pub async fn run(node: Node) -> Result<(), Error> {
 
 /// Like [`run`], but first tries out in a child process whatever may have stopped the previous builder.
 pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Result<(), Error> {
+    run_tuned(node, command, Tuning::default()).await
+}
+
+/// Like [`run_with_trials`], with other values for flow control. Gateways must have the same.
+pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning) -> Result<(), Error> {
     let Node { spec, cluster, net, .. } = &node;
     let (log, shards) = (LogClient::new(net, cluster.clone()), Shards::new(net, cluster));
 
@@ -109,6 +115,7 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
     let scout = executor.scout();
     let mut sequencer =
         Sequencer::new(spec.name.clone(), cluster.params.clone(), spec.cache_mib, executor, Instant::now());
+    sequencer.tune(tuning);
     if spec.threads >= THREADS_FOR_VIEW_HELPERS {
         sequencer.start_helpers()?;
     }

@@ -16,6 +16,7 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_engine::Pulse;
+use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{Epoch, Event, Lease, LogIndex, Params, Refusal, Slot, SlotEnv, StateReader, codec};
 use flotilla_view::{Census, ChainKey, Fetched};
 use std::{
@@ -118,6 +119,11 @@ impl Sequencer {
             prefetched: VecDeque::new(),
             effects: Vec::new(),
         }
+    }
+
+    /// Call it before the first input.
+    pub fn tune(&mut self, tuning: Tuning) {
+        (self.head.tuning, self.head.pace) = (tuning, Pace::new(tuning));
     }
 
     pub fn standing(&self, now: Instant) -> Standing {

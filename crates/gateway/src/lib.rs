@@ -25,6 +25,7 @@ mod workers;
 pub use follow::Events;
 pub use methods::GenesisFiles;
 
+use flotilla_lanes::Tuning;
 use flotilla_log::{LogClient, Select};
 use flotilla_net::{Node, Router, ServeError, listen_ip};
 use flotilla_protocol::{ExtendError, Slot};
@@ -57,17 +58,27 @@ pub async fn run(node: Node) -> Result<(), Error> {
 
 /// Like [`run`], and serves the genesis too.
 pub async fn run_with_genesis(node: Node, genesis: Option<GenesisFiles>) -> Result<(), Error> {
+    run_tuned(node, genesis, Tuning::default()).await
+}
+
+/// Like [`run_with_genesis`], with other values for flow control. Builders must have the same.
+pub async fn run_tuned(node: Node, genesis: Option<GenesisFiles>, tuning: Tuning) -> Result<(), Error> {
     let follower = LogClient::new(&node.net, node.cluster.clone()).follow(Select::Frames);
     let events = stream::unfold(follower, async |mut follower| Some((follower.next().await, follower)));
-    serve(node, events.boxed(), genesis).await
+    serve(node, events.boxed(), genesis, tuning).await
 }
 
 /// Like [`run`], given what a [`Select::Frames`] follower of the log sees.
 pub async fn run_on(node: Node, events: Events) -> Result<(), Error> {
-    serve(node, events, None).await
+    serve(node, events, None, Tuning::default()).await
 }
 
-async fn serve(node: Node, events: Events, genesis: Option<GenesisFiles>) -> Result<(), Error> {
+async fn serve(
+    node: Node,
+    events: Events,
+    genesis: Option<GenesisFiles>,
+    tuning: Tuning,
+) -> Result<(), Error> {
     let port = node.spec.rpc_port.ok_or_else(|| Error::NoPort(node.spec.name.clone()))?;
     let address = SocketAddr::new(listen_ip(&node.spec.host), port);
 
@@ -77,7 +88,7 @@ async fn serve(node: Node, events: Events, genesis: Option<GenesisFiles>) -> Res
     let slot_bytes = (node.spec.cache_mib as usize / 4) << 20;
     let workers = workers::Workers::start(node.spec.threads.div_ceil(2)).map_err(Error::Threads)?;
     let mirror = Arc::new(mirror::Mirror::new(node.cluster.params.clone(), log, view, slot_bytes));
-    let sender = Arc::new(send::Sender::new(node.clone(), mirror.clone()));
+    let sender = Arc::new(send::Sender::new(node.clone(), mirror.clone(), tuning));
     let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers, genesis));
 
     tokio::select! {

@@ -29,6 +29,7 @@ pub struct Scenario {
     pub params: Params,
     pub nodes: Vec<(NodeSpec, Hardware)>,
     pub log_tuning: Tuning,
+    pub flow_tuning: flotilla_lanes::Tuning,
     pub has_archive: bool,
     pub workload: Workload,
     /// The role whose machines are slowed during the surge.
@@ -71,6 +72,7 @@ impl Scenario {
                 snapshot_entries: pick(random, &[16, 256, 4096]),
                 reserve_bytes: 1,
             },
+            flow_tuning: flow_tuning(&mut Random::seed_from_u64(seed.rotate_left(32))),
             has_archive: random.random_bool(0.5),
             workload: workload(seed, params.chains, bottleneck.is_some(), random),
             wake: Duration::from_micros(pick(random, &[5, 50, 500])),
@@ -89,6 +91,23 @@ pub fn slow_work_ns(role: Role) -> u64 {
             Role::Builder => 300,
             _ => 600,
         }
+}
+
+/// Half of the seeds have the defaults. The rest refuse sooner, so that a light load reaches those paths too.
+fn flow_tuning(random: &mut Random) -> flotilla_lanes::Tuning {
+    let mut tuning = flotilla_lanes::Tuning::default();
+    if random.random_bool(0.5) {
+        let mut shorten = |time: &mut Duration| *time = time.mul_f64(random.random_range(0.5..1.0));
+        let flotilla_lanes::Tuning { calm, recovering, recovery, redo_wait, linger, standing, .. } =
+            &mut tuning;
+        [calm, recovering]
+            .into_iter()
+            .flat_map(|it| [&mut it.overload, &mut it.deadline])
+            .for_each(&mut shorten);
+        [recovery, redo_wait, linger, standing].into_iter().for_each(shorten);
+        tuning.least_pace /= pick(random, &[1.0, 10.0]);
+    }
+    tuning
 }
 
 fn nodes(params: &Params, random: &mut Random) -> Vec<NodeSpec> {

@@ -33,7 +33,7 @@ pub struct World {
     /// The operator's.
     pub net: Network,
     pub log: LogClient,
-    log_tuning: server::Tuning,
+    tunings: Tunings,
 }
 
 pub struct Member {
@@ -68,16 +68,16 @@ impl World {
         let population = Population::of(&scenario.workload, false);
         let genesis = Arc::new(population.state(population.genesis(None, &[])?));
         let (net, cluster) = (network(&cluster, OPERATOR)?, Arc::new(cluster));
-        let (log, log_tuning) = (LogClient::new(&net, cluster.clone()), scenario.log_tuning.clone());
-        Ok(Self { cluster, population, genesis, members, net, log, log_tuning })
+        let log = LogClient::new(&net, cluster.clone());
+        let tunings = (scenario.log_tuning.clone(), scenario.flow_tuning);
+        Ok(Self { cluster, population, genesis, members, net, log, tunings })
     }
 
     /// A node that stops by itself fails the run.
     pub fn start(&self, member: &Member) {
         let (spec, data_dir, ready) = (member.spec.clone(), member.disk.clone(), Ready::default());
         member.lives.lock().push(ready.clone());
-        let (cluster, genesis, tuning) =
-            (self.cluster.clone(), self.genesis.clone(), self.log_tuning.clone());
+        let (cluster, genesis, tuning) = (self.cluster.clone(), self.genesis.clone(), self.tunings.clone());
         let run = move || -> Result<()> {
             fs::create_dir_all(&data_dir)?;
             let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -116,20 +116,22 @@ impl World {
     }
 }
 
+type Tunings = (server::Tuning, flotilla_lanes::Tuning);
+
 fn network(cluster: &Cluster, name: &str) -> Result<Network> {
     Ok(Network::new(Identity::load(KEYS.as_ref(), name)?.with_params(&cluster.params)))
 }
 
-async fn run_role(node: Node, genesis: Arc<dyn GenesisState>, tuning: server::Tuning) -> Result<()> {
+async fn run_role(node: Node, genesis: Arc<dyn GenesisState>, (tuning, flow): Tunings) -> Result<()> {
     match node.spec.role {
         Role::Log => {
             let host = server::Host { tuning, ..server::Host::of(&node).await? };
             server::run_on(&node, host, |router| node.serve(router)).await?;
         }
         Role::Chain => flotilla_chain::run(node, genesis).await?,
-        Role::Builder => flotilla_builder::run(node).await?,
+        Role::Builder => flotilla_builder::run_tuned(node, None, flow).await?,
         Role::Verifier => flotilla_verifier::run(node).await?,
-        Role::Gateway => flotilla_gateway::run(node).await?,
+        Role::Gateway => flotilla_gateway::run_tuned(node, None, flow).await?,
     }
     Ok(())
 }

@@ -18,7 +18,6 @@ use crate::{
     redo::{Claims, RedoStart, patience},
 };
 use alloy_primitives::B256;
-use flotilla_lanes::Tuning;
 use flotilla_protocol::{Epoch, Overload, Refusal, SlotEnv};
 use flotilla_view::Fetched;
 use pressure::Gauge;
@@ -106,7 +105,7 @@ impl Term {
     ) -> Self {
         effects.push(Effect::Serve(Some(epoch)));
         let trusted = head.redo.is_some().then_some(head.redo_untouched);
-        let mut gauge = Gauge::new(Tuning::default(), now);
+        let mut gauge = Gauge::new(head.tuning, now);
         if epoch > 1 {
             gauge.disturb(now);
         }

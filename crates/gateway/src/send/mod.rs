@@ -21,6 +21,7 @@ pub use pending::Nonce;
 
 use crate::{block::PlacedPart, limits, mirror::Mirror, rpc::RpcError};
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
+use flotilla_lanes::Tuning;
 use flotilla_net::Node;
 use flotilla_protocol::{Chain, Event, Lease, Overload, Refusal, Transaction};
 use label::Marks;
@@ -71,12 +72,12 @@ pub struct Sent {
 }
 
 impl Sender {
-    pub fn new(node: Node, mirror: Arc<Mirror>) -> Self {
+    pub fn new(node: Node, mirror: Arc<Mirror>, tuning: Tuning) -> Self {
         Self {
             recovery: recover::Threads::new(node.spec.threads.max(1)),
             node,
             mirror,
-            pending: Default::default(),
+            pending: Pending::new(tuning).into(),
             queued: Notify::new(),
             route: watch::Sender::default(),
             resumed: Notify::new(),

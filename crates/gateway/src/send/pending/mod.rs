@@ -103,9 +103,15 @@ enum Stage {
     Deferred,
 }
 
+#[cfg(test)]
 impl Default for Pending {
     fn default() -> Self {
-        let tuning = Tuning::default();
+        Self::new(Tuning::default())
+    }
+}
+
+impl Pending {
+    pub fn new(tuning: Tuning) -> Self {
         Self {
             waiting: B256Map::default(),
             bytes: 0,
@@ -124,9 +130,7 @@ impl Default for Pending {
             longest_wait: Duration::ZERO,
         }
     }
-}
 
-impl Pending {
     pub fn len(&self) -> usize {
         self.waiting.len()
     }
