@@ -76,7 +76,15 @@ impl Api {
     ) -> Result<impl Future<Output = Outcome> + use<>, RpcError> {
         let hash = transaction.hash;
         let sent = self.sender.send(transaction, is_backlogged).map_err(|error| self.refuse(hash, error))?;
-        Ok(sent.outcome.unwrap_or_else(|_| Outcome::Unknown("the gateway is stopping".into())))
+        let is_repeat = sent.is_repeat;
+        Ok(sent.outcome.map(move |outcome| match outcome {
+            // The gateway held it when this copy came, so only the first is told of a missed deadline.
+            Ok(Outcome::Refused(refusal @ Refusal::Overloaded { .. })) if is_repeat => {
+                Outcome::Unknown(format!("it was already pending, and that send was refused: {refusal}"))
+            }
+            Ok(outcome) => outcome,
+            Err(_) => Outcome::Unknown("the gateway is stopping".into()),
+        }))
     }
 
     /// Only the builder can check nonces and funds, and clients expect those errors from this call. So it waits
