@@ -48,8 +48,21 @@ the large differences in waits count. The first four ran at the same time. The r
 | `stampede.toml --seconds 20` | 32,000 swaps a second; bystanders' p99 77 ms | 26,800; 105 ms, with six times the CPU withheld |
 | `long-calls.toml --seconds 10` | All served; verifiers 1 slot behind | **6% of bystanders refused;** verifiers 4 slots behind, in the same noisy spell |
 
-The last two rows were not repeated, so a real loss in the stampede is not ruled out. `tidewater.toml`, `bots.toml`, `v3-rush.toml` and `pile-up.toml` were not run.
+The last two rows were not repeated, so a real loss in the stampede is not ruled out. `tidewater.toml` was not run.
 `tests/gateway-bound` passed on a crowded machine, with refusals' p99 at 34 ms and the slowest outcome at 624 ms.
+
+Then ec3091e ran scaled down, as a debug-profile build, at a load average of 50 to 90 on 32 cores. The last four had `--builder-threads 1`. One run each.
+
+| Workload | Slowest outcome | Bystanders refused | Violations |
+|---|---|---|---|
+| `pile-up.toml --scale 0.05` | 8.9 s | 0.8% | None |
+| `takeover-during-redo.toml` | 9.0 s | 2.7% | A takeover of 2.9 s, two seconds of slow refusals, and one outcome at 1.09 s |
+| `bots.toml --scale 0.1 --seconds 15` | 905 ms | 2.1% | Slow refusals in the first second |
+| `v3-rush.toml --scale 0.1 --seconds 20` | 1.20 s | 3.9% | The same, and 18 outcomes over 1 s |
+| `long-calls.toml --scale 0.25 --seconds 15` | 1.04 s | 30% | None |
+| `surges/overload.toml` | 1.23 s | 78%, and about a fifth of the calm spells' sends | One outcome over 1 s |
+
+So where cores are short, what was served late is now refused, bystanders included. A cold builder's first second is the weakest moment. None of these has run on a quiet machine.
 
 ## What went wrong on the way
 
@@ -59,6 +72,7 @@ The last two rows were not repeated, so a real loss in the stampede is not ruled
 - **A lane that needed a quarter of the builder was taken for a storm,** since it fell behind in the storm's first frames. A line now goes last once its wait is long, not once it has been behind for a while.
 - **Pacing began in a new cluster,** whose empty first slots awaited verifiers that were still starting. Empty slots no longer count.
 - **A deadline of 7 s near faults** kept the 10 s promise, and the simulation showed it breaking the 2.1 s limit on refusals. It is 1.7 s, and only a wait for a redo that will arrive in time is longer.
+- **A resend that joined a pending transaction shared its refusal** at the deadline, though the gateway had just called it pending. The simulation found it. The resend now gets code 4.
 
 ## Order
 
