@@ -57,7 +57,7 @@ to be absent, four times over, which names the keys of those yet to come too.
 
 ## What is left
 
-An arbitrage is about 2,500 operations, 380 effects and 60 keys. At 1 ns, 10 ns and 50 ns each, with 4 µs for its receipt, the floor is 13 µs. It takes about 38.
+An arbitrage is about 2,500 operations, 380 effects and 60 keys. At 1 ns, 10 ns and 50 ns each, with 4 µs for its receipt, the floor is 13 µs. It takes about 38 at best, and twice that on a slow machine.
 The profile is flat, and its hot instructions are loads: the hot fragments alone are about the size of a core's second-level cache.
 
 | Of the committer's samples, at `dd4315b` | |
@@ -69,6 +69,8 @@ The profile is flat, and its hot instructions are loads: the hot fragments alone
 
 Next would be shorter encodings, constants read in place, and running arbitrages that share no pool at once.
 
+- **`bots.toml` is not yet all served,** and the V3 rush has shown no gain on a cluster ([figures](../docs/execution.md#figures)). That run had 100,000 a second on one
+  slow machine and a rush of only 6 s, which includes learning its paths. I did not find out which of these held the pool back.
 - **Tidewater's mix gained nothing measurable.** It costs the calling thread 2.4 µs, where flat drafts promise 0.8. Those were not built. A draft still
   points into its worker's memory, so it cannot cross a network. A sequence's guess is the nearest thing: keys, values seen and values written, checked by value.
 - **A lone order book gains less than twice.** Its keys follow the state, so the committer does the hashing (12%) and takes the cache misses (9%).
