@@ -38,7 +38,8 @@ of it. So 20,000 seeds would take about 80 core-hours, and were not run.
 | A gateway called a transaction final, and then definitely refused it, once its slot had left memory. 3 of the first 120 seeds. | Fixed in e6ffd36 |
 | `load` never repeated a refused subscription, so `check` called a later reorg hidden. | Fixed in 7e3e98e |
 | `check` wants a notice even of a reorg that came before any client could subscribe again. | Open. The history does not record subscriptions. |
-| Under overload, a send in doubt stays so while its resends are refused for load, until `load` gives up. | Open |
+| `check` reported `known-refused` for a pending transaction that met its deadline while its sender was in doubt. | Fixed in bc627bf |
+| Under overload, a send in doubt stays so while its resends are refused for load, until `load` gives up. After two power cuts in a surge, 438 sends ended as `silently-dropped`, and the three examples were of this kind. | Open |
 | With a slowed builder or chain nodes and no fault, outcomes take up to 1.7 s. Near faults, refusals take up to 7.6 s where `check` allows 2.1. | Open |
 
 | Commit | Seeds | Failed |
@@ -47,8 +48,10 @@ of it. So 20,000 seeds would take about 80 core-hours, and were not run.
 | eae2990, with the second fix | 175 | 3: two unheard reorgs, and a bug in the simulation |
 | 78953df | 151 | 1: the send in doubt |
 | 23f7e3b | 305 | 0. 14 had misses, and 6 of those `slow-outcome` |
+| 5a60910 | Stopped early | 1: the false `known-refused` |
+| 5a60910, with bc627bf's change | 264 | 0. 11 had misses |
 
-Unheard reorgs count as misses from the third row on, and the send in doubt in the last.
+Unheard reorgs count as misses from the third row on, and the send in doubt from the fourth.
 
 ## Taking fixes out
 
