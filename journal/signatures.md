@@ -86,8 +86,8 @@ threads took 11 µs for each transaction served, with both hashes. The earlier p
 | 100 million signatures of random hashes, by 4,096 random keys, against those keys | All the same. The oracle here is arkworks, which signed them, not libsecp256k1. |
 | The crate's other tests on an emulated processor with no AVX-512 | They pass, on libsecp256k1 |
 
-Three runs of `compare` on another rented machine panicked, and only the ends of their backtraces were kept. Their CPU time shows that every thread stopped at once. That is what the
-example did on a processor without IFMA, where the lanes give no key, and it now says so instead. I have not confirmed that this was such a processor.
+**Not every rented machine has the lanes.** `compare` panicked on another one, which proved to be a Zen 3 with no AVX-512. The example now says so instead. On such a processor
+a gateway still pays libsecp256k1's price for each recovery, so say which processor a figure comes from.
 
 ## May verifiers use the lanes?
 
@@ -104,7 +104,8 @@ The redo after a rejected record takes the second way too. With the gateways' wa
 `KeccakBatch` (8c5e3a1) hashes four messages at once, and a lane that ends early takes the next. Readers of parts use it for slots and transaction hashes. Verifiers also hashed
 each transaction again for its replay, and no longer do. Keccak took 10.5 µs a transaction in the `replay` example's profile, and now takes 1.9 in a running verifier's.
 
-Two pairs of `replay` runs, old and new at the same time, on 100,000 transactions of `tidewater.toml` with every sender new. In µs for each transaction at home:
+Two pairs of `replay` runs, old and new at the same time, on 100,000 transactions of `tidewater.toml`. The old example recovered every signature, as a verifier did
+that had met no sender. The new one starts with no keys and remembers them, so a warm verifier gains less than this. In µs for each transaction at home:
 
 | | Decode | Signers and claims | Replay | In all |
 |---|---|---|---|---|
@@ -117,3 +118,6 @@ Over all chains that is 114 and 98 before, and 75 and 71 after. A running cluste
 the first option above. The running verifier's profile had 10 µs in the interpreter's loop, about 10 in arkworks, 5 in the lanes, and 5 in the kernel clearing pages, in a run of only 15 s.
 I expected allocation and copying to dominate, but they were about 3, so I left a block's decoded form alone. A gateway still hashes each arrival singly, because it needs the hash at once.
 The load generator signs by additions and hardly showed, so I left that too.
+
+On the quiet Zen 3, with no lanes, three runs of each gave no gain that I could tell from noise in decoding or replay. For the other 63 chains the medians were 5.7 and 23.4 µs before, and 5.4 and 24.1 after.
+Chain 7's replay was 60.6 before and 66.0 after. Signatures went from 54.5 to 43.1, mostly because the example now remembers keys. So the gains in replay above may be noise too.
