@@ -1,0 +1,84 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, and what failed. An entry's figures are those of its day.
+[The manual](../README.md#documentation) describes the product as it is.
+
+## The shape of the system
+
+- [What really limits datachainlab/cross](datachainlab-cross.md)
+- [The call interface, and how the machine is built](call-interface.md)
+- [Declared access lists](declared-access-lists.md)
+- [Standing declarations](standing-declarations.md)
+- [The shape of a record](frames-and-records.md)
+- [Replaying one chain from the journal](per-chain-journal.md)
+- [Fewer bytes a transaction](record-bytes.md)
+- [Budgets for frames and slots](budgets.md)
+- [Changing the execution rules of a running network](execution-rules.md)
+- [Whose clock sets the timestamp](timestamps.md)
+
+## Execution
+
+- [The hot pool](hot-pool.md)
+- [Executing each transaction once](executing-once.md)
+- [Machine code, and programs for single calls](single-calls.md)
+- [Long transactions](long-transactions.md)
+- [Real workloads, and keys that come from a counter](real-workloads.md)
+- [Why the builder is six times slower in a cluster than its engine alone](builder-in-a-cluster.md)
+- [The view, and cold reads](view-and-cold-reads.md)
+- [Relayed reads](relayed-reads.md)
+
+## Load and refusals
+
+- [One loop for flow](flow-control.md)
+- [Overload and storms](overload.md). Superseded: its meters and allowances are replaced by [windows](flow-control.md).
+- [Receipts and refusals](receipts-and-refusals.md)
+- [Early nonces](early-nonces.md)
+
+## Takeovers and reorgs
+
+- [Builder failover](failover.md)
+- [Naming suspects first](naming-suspects.md)
+- [Redoing a reorg](redo.md)
+- [The redo of a rejected record](checked-redo.md)
+- [A transaction that is cheap at first and costly in a redo](costly-redos.md)
+- [Getting new receipts after a reorg](receipts-after-a-reorg.md)
+- [Long backlogs: a big reorg, and a takeover on top of it](long-backlogs.md)
+
+## The log
+
+- [The log's rules, and how followers and standbys learn of them](log-rules.md)
+- [Moving frames: transport, striping and reads](log-transport.md)
+- [Voters that come back with an empty or old disk](log-old-disks.md)
+- [Keeping what is final when the disks are gone](restore.md)
+
+## State and verification
+
+- [The state store: rows, buckets, or neither](state-store.md)
+- [Chain nodes at full size](full-size-state.md)
+- [Witness design](witness-design.md)
+- [Verifying the largest slot](large-slots.md)
+- [What a signature costs, and paying less](signatures.md)
+- [Can one verifier keep up with chain 7?](verifying-a-hot-chain.md)
+- [Verifying from outside](outside-verification.md)
+
+## Gateways and clients
+
+- [The RPC transport, and what a gateway costs](rpc-transport.md)
+- [Making gateways scale](gateway-costs.md)
+- [Sharing a gateway among its clients](sharing-a-gateway.md)
+- [Naming the open block](the-open-block.md)
+- [Smart accounts across chains](smart-accounts.md)
+
+## Testing and measuring
+
+- [How load is generated and measured](measuring.md)
+- [The baseline](baseline.md)
+- [Scaling out](scale-out.md)
+- [All 64 chains at 50 GB: what 512 chain nodes broke](five-hundred-nodes.md)
+- [Staying flat for thirty minutes](soak.md)
+- [The judge](the-judge.md)
+- [Limits near faults](limits-near-faults.md)
+- [One simulation of the whole cluster](simulation.md)
+- [Testing power cuts without a second machine](power-cuts.md)
+- [Auditing the promises on separate machines](audit.md)
+- [Review](review.md)
