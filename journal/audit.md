@@ -277,3 +277,101 @@ every call and required inclusion within 20. It now disturbs one, and its helper
 The golden record hash is still that of version 1 of the rules, and version 2 has none.
 
 Not tested here: later commits, a wrong clock, S3, `plan`, power cuts, and rates over 10,000 tx/s.
+
+## The fifth audit, of 12e3e6f: the new engine, flow control and redo
+
+A model that had written none of the system repeated the fourth audit with fresh seeds, and added runs that aim at the engine.
+**Nothing final was lost, changed or half applied in 8.6 million replayed transactions. Verifiers rejected the seven planted lies and no other record.
+But a redo drops cheap transactions that it should keep, and promises 8 and 10 are still broken during a long redo.**
+
+### Method
+
+As before, each run had a fresh cluster and its clients on one 8-core machine, here an AMD EPYC with AVX-512 IFMA. Eight ran side by side, for 17 core-hours.
+So the rates are high for the machine, and redo times are not those of separate machines. Each run was made once.
+
+"Random contracts" are six that a seed generates. Each keeps a hash in one hot slot, and mixes in random arithmetic. That hash or an argument decides whether it
+reverts, pays, creates, reads or writes cold keys, or calls another. They use about a dozen cold keys at most. `bots.toml` had 200,000 users.
+
+### Runs
+
+The judged columns are percentages held to the strict limit, to the widened one, and to none. The rule on rates judged every send, that on verification every run, and that on
+takeovers all 44. Unless stated, the faults are 3-slot reorgs, each with a takeover 0.3 or 7 s later. `never-sent` never exceeded the second client's count, and is left out.
+
+| Load | Tx/s | Seed | Replayed | Outcomes judged | Refusals judged | Longest redo, s | `check`'s violations |
+|---|---|---|---|---|---|---|---|
+| Tidewater, 4 heavy senders, readers, no fault | 4,000 | 1615177317 | 162,859 | 100, 0, 0 | | | 0 |
+| Tidewater, overlapping faults | 10,000 | 687293975 | 1,003,632 | 41, 59, 0 | 0, 97, 3 | 3.7 | 0 |
+| The same, 4 heavy senders | 6,000 | 45863458 | 604,812 | 40, 60, 0 | 0, 82, 18 | 5.7 | 0 |
+| The same, and readers | 6,000 | 1309362512 | 601,094 | 38, 62, 0 | 3, 90, 7 | 9.9 | 2 `slow-outcome` |
+| Tidewater, 8 heavy senders, five reorgs, three takeovers | 4,000 | 1850727478 | 385,949 | 45, 53, 2 | 0, 99, 1 | 11.2 | 2,047 `slow-outcome`, 2 `slow-refusal` |
+| Tidewater, 4 senders of cold reads | 4,000 | 1751120647 | 323,952 | 38, 62, 0 | 0, 90, 10 | 4.3 | 1 `slow-refusal` |
+| Tidewater, cold reads in a redo, two reorgs only | 2,000 | 64083467 | 89,931 | 74, 25, 1 | 0, 97, 3 | 15.1 | 3,969 `slow-outcome`, 1 `slow-refusal` |
+| Tidewater, P-256 in a redo, two reorgs, a takeover | 2,000 | 1381594113 | 76,249 | 67, 28, 5 | 47, 53, 0 | 40.2 | 16,471 `slow-outcome`, 16 `slow-refusal`, 1 `no-recovery`, 1 `slow-takeover` |
+| Tidewater, 4 heavy senders, two lies only | 3,000 | 973050616 | 184,023 | 52, 48, 0 | | 3.7 | 0 |
+| Tidewater, eight poisons only | 500 | 1247397789 | 49,401 | 22, 78, 0 | | | 0 |
+| `wrong-builder.toml`, its two lies | 10,000 | 497970561 | 344,863 | 12, 88, 0 | 54, 46, 0 | 6.1 | 0 |
+| The same | 14,000 | 1029944710 | 468,942 | 19, 66, 15 | 8, 92, 0 | 18.5 | 100,733 `slow-outcome`, 9 `slow-refusal`, 1 `silently-dropped`, 1 `no-recovery` |
+| `bots.toml` | 4,000 | 187663324 | 172,846 | 66, 33, 1 | 3, 96, 1 | 7.4 | 0 |
+| `bots.toml` | 8,000 | 1103787452 | 425,940 | 42, 56, 2 | 20, 79, 1 | 12.9 | 6,756 `slow-outcome`, 2 `slow-refusal` |
+| `bots.toml` | 14,000 | 1452604597 | 481,257 | 51, 46, 2 | 35, 65, 0 | 19.5 | 61,738 `slow-outcome` |
+| `bots.toml`, one lie only | 6,000 | 1941651053 | 224,690 | 62, 36, 2 | 9, 89, 2 | 9.1 | 0 |
+| `four-books.toml` | 10,000 | 1663898243 | 341,349 | 49, 51, 0 | 19, 81, 0 | 3.3 | 0 |
+| `mint.toml` | 8,000 | 518795080 | 277,443 | 57, 42, 0 | 0, 99, 1 | 4.9 | 0 |
+| `v4.toml` | 5,000 | 1813914490 | 172,972 | 38, 62, 0 | 0, 100, 0 | 1.1 | 0 |
+| `lending.toml` | 5,000 | 854642012 | 175,702 | 58, 42, 0 | | 3.0 | 0 |
+| `vault.toml` | 8,000 | 86110546 | 280,702 | 44, 56, 0 | | 0.9 | 0 |
+| `bundles.toml` | 600 | 1756043731 | 19,897 | 59, 41, 1 | 0, 97, 3 | 5.1 | 1 `slow-refusal`, 1 `slow-takeover` |
+| Random contracts, eight runs | 2,000 to 16,000 | 1964896059, 1745038199, 1237317752, 614253351, 1477733072, 281236605 | 1,754,620 | 2 to 33 unjudged | 0 to 2 unjudged | 10 to 38 | `slow-outcome` (4 to 141,692) and `slow-refusal` in each, 179 `silently-dropped` in three, 1 `slow-takeover` |
+
+Every known case gave its right outcome, now including the keyless deployment, block traces and the linked list. So did the three restores, both upgrades,
+the resumption of a cluster that 0.1.0 had left stuck, and poison through three gateways. A mistake of mine skipped one of two offline `verify` calls in the shorter runs.
+
+### What fell short
+
+**A redo drops cheap transactions as too costly.** With gas limits of at most 150,000, neither documented condition can hold, yet four runs of random contracts
+dropped 5, 8, 52 and 73. With their senders' later nonces, 27, 21, 422 and 186 receipts never became final. `check` has no rule against it. From the source:
+`RedoQueue::settle` notes a round of fetching for every transaction that was left out, not only for the first that waits. So one far back is charged whenever the head
+stalls and its own guessed keys change.
+
+**Sends wait for a long redo far beyond the 8 s that the manual gives.** The longest waits were 14 s and 23 s with `bots.toml`, and over 40 s with random contracts.
+A send that a gateway has given to a second builder has no deadline, which explains most runs. It does not explain waits of 15 s after two reorgs with no takeover.
+The 180 `silently-dropped` sends were probably given to two builders too, which was not confirmed.
+
+**Cold keys that depend on hot state break the 1 s limit with no fault.** Some runs of random contracts had waits of over 1 s from their start, and slow refusals.
+
+**Three long calls are refused on an idle cluster.** Those of the oversized witness, of about 12 million gas each, ran at 645e16d. Now all three were refused
+after 0.6 s, in three runs of three. With resends two ran within 2 s. So that case no longer builds its witness, and only the resumed cluster tested one.
+
+| The fourth audit's finding | Now |
+|---|---|
+| Heavy work makes a redo longer than 10 s | **Remains,** and contended contracts are enough. See above. |
+| Dependent cold reads at a takeover get no outcome | **Gone.** No such send waited 10 s. |
+| Long transactions starve each other | **Gone.** Each ran or was refused. |
+| One cheap transaction freezes a redo | **Partly gone.** One or fifty hold it for 2.1 s. A stream from four senders held it for 15 s with cold reads, and 40 s with P-256. |
+| A stream of P-256 stops finality | **Gone.** Verifiers were at most five sealed slots behind in two minutes, and the bystander's p99 was at most 41 ms. |
+| A slow takeover in a redo | **Remains.** Three of 44 took 2.1, 2.5 and 4.6 s. |
+| Log queries take a gateway past 1 GiB | **Remains:** 1.6 GB. |
+
+With no fault, the second client saw 11 of 2,003 sends take 1 to 1.9 s, some of them payments. `load`'s slowest took 278 ms, so the client itself may have stalled.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| Bursts that are never refused | Looser by design, as the changelog says: 12 frames of traffic in the pool, not 360, and 500 transactions at a gateway, not 10,000. |
+| Bystanders of a storm or surge | Looser: 8 frames at the onset of equal storms, not 3, and 6 in a surge, not 5. Others pass a storm only once the line is behind. |
+| `traffic_that_needs_four_fifths_…` | Looser, and perhaps not on purpose: it counts refusals on arrival, and not those at the deadline. |
+| `admission_stops_at_the_bound_…` | Removed with that bound. Its successor tests deadlines. |
+| The judge's excuse of a pending transaction's refusal | Looser. Any doubtful refusal of that sender's send excuses it, at any time. 72f93f5 then fixed the gateway with no test of its own, and the excuse could hide its return. |
+| The judge's failed leg, `legs.rs` | As strict, and as the manual says. |
+| `traces.test.mjs` | A little looser: a block's trace is compared frame by frame, without its nesting, system frames or order of logs. |
+| `anvil.test.mjs`, `history.test.mjs` | They no longer cover tips, or the default of 32 slots of state. Another test covers tips. The machine's own tests run with tips forced on. |
+| Ponder | Stricter, but on a cluster that keeps 4,096 slots of state. |
+| `isolation.rs`, `leaving_out.rs`, the pool's order, `commands.rs`, `every_example_is_valid` | As strict. CI runs the workloads that the last leaves out. |
+
+Still no test covers a slot that keeps changing under a long transaction, and version 2 of the rules has no golden record hash.
+
+A reading of `sequences.rs` and the committer found no other way for a guess to stand on a write that never came. A guess that is missing keys, or long, is still taken from such a
+state, which costs only time.
+
+Not tested here: later commits, separate machines, power cuts, S3, a wrong clock, processors without IFMA, and a storm beside unrelated traffic (promise 12).
