@@ -28,8 +28,15 @@ behind them was redone after 2.0 to 2.5 s. That is one run each, on a developmen
 
 Trials had the same hole: a suspect that chased keys got one key a round for 10 s, was ruled untried, and was tried again for ever.
 
+## It first dropped innocent transactions
+
+To deal with many chasers at once, I counted rounds for every waiting transaction whenever the cursor had not moved. But one that is not
+yet at its turn only guesses, and its guesses change as the keys of those before it arrive. The next audit found 52 cheap transactions
+dropped in one redo. Now only rounds at its own turn count, and only if no new frame has changed the state since. After four misses
+nothing passes it, which also lets an honest transaction on a busy counter through.
+
 ## What is left
 
-Independent chasers gather their 64 rounds side by side. Ones that depend on each other cost 64 rounds each, and a transaction that stays
+Chasers that ran ahead are found by their gas at their turn. Ones that depend on each other cost 64 rounds each, and a transaction that stays
 just short of being long costs up to 6 ms. Thousands of those still make a redo slow. Other signers pass it meanwhile, and those who must wait are refused at
 their deadline. A bound on the whole would need a redo that can give up its order.

@@ -16,14 +16,19 @@ const SPARE_GAS: u64 = 200_000;
 /// Finding out takes the execution thread. One that may use more than this can only have grown fourfold.
 const MOST_TRIED_GAS: u64 = flotilla_protocol::TX_GAS_CAP / 4;
 
+/// After this many misses it is tried for its gas, and nothing passes it: what passes may be moving its keys.
+const CONTENDED_MISSES: u8 = 4;
+
 #[derive(Debug, Default)]
 pub struct Effort {
     /// The gas that it may use, until that has been tried. A competing transaction has no such limit.
     allowance: Option<u64>,
     is_long: bool,
-    /// Rounds of fetching, each for keys that the last one revealed, and that last one's keys.
-    rounds: u8,
+    /// How often it has missed other keys at its turn, and the last of those.
+    misses: u8,
     missing: Vec<ChainKey>,
+    /// Those of the misses before which no state had changed, so that only the last round's values can have led to them.
+    rounds: u8,
 }
 
 impl Effort {
@@ -33,16 +38,22 @@ impl Effort {
         Self { allowance, ..Self::default() }
     }
 
-    /// Notes why the engine left it waiting. If the transactions before it `moved`, they may be why its keys changed.
-    pub fn note(&mut self, verdict: &LeftOut, moved: bool) {
+    /// Notes why it waits at its turn. Before that, what it asks for is only a guess.
+    pub fn note(&mut self, verdict: &LeftOut, has_state_changed: bool) {
         match verdict {
             LeftOut::Missing(keys) if keys.first().is_some_and(|key| !self.missing.contains(key)) => {
-                self.rounds = self.rounds.saturating_add((!moved).into());
+                self.misses = self.misses.saturating_add(1);
+                self.rounds = self.rounds.saturating_add((!has_state_changed).into());
+                self.is_long |= self.is_contended();
                 self.missing.clone_from(keys);
             }
             LeftOut::Running | LeftOut::Throttled { .. } => self.is_long = true,
             _ => {}
         }
+    }
+
+    pub fn is_contended(&self) -> bool {
+        self.misses >= CONTENDED_MISSES
     }
 
     /// Asked at its turn. `burns_over` runs it, and says whether it spends more than that much gas.

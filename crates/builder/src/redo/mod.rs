@@ -79,6 +79,8 @@ pub struct RedoQueue {
     dropped: Vec<(Chain, TxHash)>,
     /// Keys that the first item is waiting for.
     pub blocked_on: Vec<ChainKey>,
+    /// New transactions have run since the last offer.
+    pub was_passed: bool,
 }
 
 impl RedoQueue {
@@ -90,6 +92,7 @@ impl RedoQueue {
             items: VecDeque::new(),
             dropped: Vec::new(),
             blocked_on: Vec::new(),
+            was_passed: false,
         }
     }
 
@@ -104,6 +107,11 @@ impl RedoQueue {
     /// Whether a frame can be offered, given the committed cursor.
     pub fn is_ready(&self, committed: u64) -> bool {
         !self.items.is_empty() && self.cursor + FRAME_TRANSACTIONS as u64 <= committed + RUN_AHEAD
+    }
+
+    /// Whether the next transaction keeps missing other keys, and needs the state to stand still.
+    pub fn is_contended(&self) -> bool {
+        self.items.front().is_some_and(|next| next.transaction.is_some() && next.effort.is_contended())
     }
 
     pub fn wants_more(&self) -> bool {
@@ -182,7 +190,10 @@ impl RedoQueue {
             _ => Vec::new(),
         };
 
-        left_out.iter().for_each(|(place, verdict)| self.items[*place].effort.note(verdict, dealt_with > 0));
+        let has_state_changed = std::mem::take(&mut self.was_passed) || dealt_with > 0;
+        if let Some((place, verdict)) = waiting {
+            self.items[*place].effort.note(verdict, has_state_changed);
+        }
 
         let mut invalid = left_out.iter().map(|(place, _)| *place).peekable();
         let mut included = batch.transactions.iter_mut();

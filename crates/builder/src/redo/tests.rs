@@ -9,6 +9,7 @@ use crate::{
     testing::{address, home, sign, sign_abroad, sign_sponsored},
 };
 use alloy_primitives::{B256, Bytes, TxHash, U256};
+use flotilla_engine::{LeftOut, Outcome};
 use flotilla_protocol::{
     Account, Chain, ChainSet, Entry, EntryKind, Event, FRAME_DROPPED, Key, Lease, Overload, Params, Part,
     RecordHeader, Redo, RedoSource, Refusal, Reorg, Transaction, TxContext, Value,
@@ -345,4 +346,26 @@ fn a_false_signer_is_corrected() {
     Arc::make_mut(chunk.items[2].transaction.as_mut().unwrap()).signer = address(9);
     chunk.correct_signers();
     assert_eq!(Vec::from_iter(chunk.transactions().map(|it| it.signer)), [address(2), address(4)]);
+}
+
+#[test]
+fn only_rounds_at_its_turn_on_unchanged_state_get_a_transaction_dropped() {
+    let struck_after_100_rounds = |was_passed| {
+        let sources = vec![RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: 2 }];
+        let mut queue = RedoQueue::new(&Redo { sources, after_invalid_record: false }, 0);
+        for user in [0, 2] {
+            queue.extend(source(&sign(user, 0, address(4), 1)).into_chunk(), u64::MAX);
+        }
+        for round in 0..100 {
+            let missing = LeftOut::Missing(vec![(home(0), Key::Storage(address(4), U256::from(round)))]);
+            let outcome =
+                Outcome { left_out: vec![(0, missing.clone()), (1, missing)], ..Outcome::default() };
+            let mut offer = queue.offer();
+            queue.was_passed = was_passed;
+            queue.settle(&mut offer, outcome);
+        }
+        assert!(queue.is_contended());
+        queue.strike_costly(|_, _| false)
+    };
+    assert_eq!([false, true].map(struck_after_100_rounds), [1, 0]);
 }

@@ -46,7 +46,7 @@ impl Term {
     }
 
     fn new_due(&self, head: &Head, now: Instant) -> Option<Instant> {
-        let may_pass = self.run.redo.as_ref().is_none_or(Redoing::lets_others_pass);
+        let may_pass = self.run.redo.as_ref().is_none_or(|redo| redo.lets_others_pass(now));
         (may_pass && self.pool.has_work() && self.can_build(head, now))
             .then(|| if self.has_full_frame() && !self.run.stalled { now } else { self.run.frame_at })
     }
@@ -98,7 +98,7 @@ impl Term {
     fn give_up_waits(&mut self, head: &Head, now: Instant) {
         let stalled = self.run.redo.as_ref().filter(|redo| redo.is_stalled(now));
         let is_closed = self.is_closed(head);
-        let blocks_all = stalled.is_some_and(|redo| is_closed || !redo.lets_others_pass());
+        let blocks_all = stalled.is_some_and(|redo| is_closed || !redo.lets_others_pass(now));
         self.admission.tick(is_closed || blocks_all, now);
         if stalled.is_some() {
             let evicted = if blocks_all { self.pool.evict_all() } else { self.pool.evict_claimed() };

@@ -52,8 +52,9 @@ impl Redoing {
         }
     }
 
-    pub fn lets_others_pass(&self) -> bool {
-        self.is_surveyed && self.queue.cursor() >= self.leading
+    pub fn lets_others_pass(&self, now: Instant) -> bool {
+        let needs_stillness = self.queue.is_contended() && !self.is_stalled(now);
+        self.is_surveyed && self.queue.cursor() >= self.leading && !needs_stillness
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {
@@ -124,6 +125,7 @@ impl Term {
         else {
             return;
         };
+        queue.was_passed |= *passed > 0;
         let Some(limits) = limits else {
             (*passed, *retry_at) = (0, Some(now + RETRY_GAP));
             return;
