@@ -81,7 +81,7 @@ pub struct Reorg {
 pub struct Redo {
     /// Competing transactions, the abandoned frames, and then what an earlier redo had not reached.
     pub sources: Vec<RedoSource>,
-    /// Verifiers found a record invalid. Builders distrust their views, execute these serially, and
+    /// Verifiers found a record invalid. Builders distrust their views, check every result, and
     /// recover every signature themselves.
     pub after_invalid_record: bool,
 }

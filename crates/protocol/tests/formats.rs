@@ -312,3 +312,14 @@ fn a_parts_changes_decode_alone() {
     assert_eq!(part().encode().1.decode_changes(), Ok((part().chain, part().changes)));
     assert_eq!(part().encode().1.outline_with_reads().unwrap().changes, part().changes);
 }
+
+#[test]
+fn a_record_under_the_second_rules_keeps_its_hash() {
+    let params = Params { rules: flotilla_protocol::Rules::V2, ..Params::default() };
+    let mut tip = Tip::open(RecordHeader::genesis(&params).child(0, 1_800_000_000), 64);
+    tip.extend(&frame_at(&tip)).unwrap();
+    assert_eq!(
+        tip.record().hash().to_string(),
+        "0x2d4d38ac5dff2a2bb4a59665108395f40296ace3e64173187b9d5df7baa4fe79"
+    );
+}
