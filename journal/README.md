@@ -74,6 +74,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [How load is generated and measured](measuring.md)
 - [The baseline](baseline.md)
 - [Scaling out](scale-out.md)
+- [The rebuilt system on separate machines](slow-machines.md)
 - [All 64 chains at 50 GB: what 512 chain nodes broke](five-hundred-nodes.md)
 - [Staying flat for thirty minutes](soak.md)
 - [The judge](the-judge.md)
