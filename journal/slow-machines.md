@@ -33,6 +33,8 @@ Performance has each one, and [reports/](../reports/README.md) their seeds. What
 - We chose 50,000 for ten minutes although 60,000 had missed in the short runs. Before that we replaced two of set A's gateways, whose clients had been refused with `slow_connection`. The host of one was withholding 19% of its CPU.
 - **Short runs from a cold start understate a set.** A's p99 fell from about 65 ms to 52 over the ten minutes. The same cluster then had 79 ms at 80,000 and 118 at 100,000, and refused 1.4 to 1.9% at 120,000, for 20 s each with a new seed. So 80,000 may hold there. We did not try it for ten minutes.
 - **We disturbed B's run at 50,000.** Twice we ran `flotilla report` on a generator's machine, to see how it was going, and three of its four slow windows are at those times. We count it as missed.
+- B's run at 40,000 came next, undisturbed by us, and was much worse. Hosts withheld up to 48% of a gateway's CPU, and the commit took about 45 ms. One slow gateway is enough to fail the p99, since it has a quarter of the sends.
+- 0.1.0 met the waits on A at 50,000 for two minutes, on the same builder, with a p50 of 46 ms, none refused and 465 µs of CPU a transaction. The current build had 37 ms and 386 µs over its ten.
 - **Something stalls 71 to 74 s into a run.** B refused 639 sends in second 71, D 1,131 in second 74, and A's p99 for second 74 was 97 ms. No stage's mean shows it. A table that grows or a first checkpoint would fit; we have not looked.
 - On set C the commit took 47 to 70 ms, with one core for each log node. Even 20,000 had a p99 of 100 to 131 ms, so that layout is a poor use of 32 cores. We tried no other.
 - In `v3-rush.toml` the verifiers' pace refused more than the builder did, while no verifier used over 2.5 of its 8 cores. One of D's three verifiers had a slow link.
@@ -58,7 +60,7 @@ will double it. The pool, the cache's updates and the engine's parallel phases h
 
 **For the conditions, it is the tail.** At 50,000 the median window's p99 is under 70 ms, and single windows fail. A frame's commit is 20 to 35 ms of a median wait of 40 to 60.
 
-**Short stalls now cost refusals.** From a cold start at 40,000 the current build refused 8,800 to 30,000 sends in the first 10 s on sets A, B and D, where 0.1.0 refused none on A and B and served them within about half a second. On set C the first second broke
+**Short stalls now cost refusals.** From a cold start at 40,000 the current build refused 8,800 to 30,000 sends in the first 10 s on sets A, B and D, where 0.1.0 refused none on A and B and served them within about half a second. On set C, and once on B, the first second broke
 promise 8. Warming the builder before it takes work, or giving its first seconds the patience of a takeover, would be the thing to try.
 
 **Bystanders of `bots.toml` wait three times as long as on 0.1.0,** on the same builder: 190 ms against 61. 0.1.0 left the arbitrage out. Now more of it is served, a frame's execution takes 13 ms against 3, and
