@@ -375,3 +375,44 @@ A reading of `sequences.rs` and the committer found no other way for a guess to 
 state, which costs only time.
 
 Not tested here: later commits, separate machines, power cuts, S3, a wrong clock, processors without IFMA, and a storm beside unrelated traffic (promise 12).
+
+## The sixth audit, of a0b79c6: the fix for wrongly dropped transactions
+
+One short round by the fifth audit's method, with 12e3e6f run beside it on the same machines.
+**The wrong drops are gone, and nothing final was lost, changed or half applied in 7.3 million replayed transactions. But the fix makes transactions that
+chase keys far costlier to a redo, and an older fault can stop a redo for good.**
+
+Twelve runs of random contracts dropped nothing and left no receipt short of final: seven that had failed, and five with fresh seeds.
+Three of them repeated on 12e3e6f dropped 18, 13 and 12. Their redos took about as long on both, and `slow-outcome` and `slow-refusal` remain in all twelve.
+Five had `silently-dropped` sends, 5 to 269. The fifth audit's three had 1, 1 and 177, and two pairs here gave 99 against 15 and 50 against 3, so that may be worse.
+
+### A redo that never ends
+
+In one run with overlapping faults and heavy senders (seed 1797196091), a redo stood still for three minutes, until the run ended. It outlasted three takeovers and the end
+of the load. 38,885 receipts never became final, and their signers were refused throughout: `revocation-hidden`, `never-final`, `silently-dropped`. Four repeats of the seed did not hang.
+
+Three transactions reproduce it, three times of three on each commit. The first turns costly and is dropped. Its sender's next carries 50 or 600 EIP-7702 authorizations.
+The third, another user's payment, was still revoked after 20 s. With no drop, all three are redone in 0.3 s.
+
+From the source: the committer gives a transaction that is aside, and whose nonce is not next, a short run to have it refused. `Machine::execute_within` calls it long for
+its authorizations before it looks at the nonce. So it goes aside again, for ever. Anything else that takes away the earlier nonce should do the same, which was not tried.
+
+### What the fix made worse
+
+| Case | 12e3e6f | a0b79c6 |
+|---|---|---|
+| One chaser, or fifty that turn to P-256: a later payment is redone after | 2.1 s | 2.1 s |
+| Fifty chasers | 2.1 s | 11.7 to 13.8 s in four runs |
+| 500 chasers | 5.6 s | Not in 30 s, with the builder at 1.5 GB |
+| A stream of chasers from four senders: the redo takes | 15 s | 54 and 55 s, with `no-recovery` |
+| The first redo of seed 1797196091, with heavy senders of every kind | 2.3 to 3.5 s in three runs | 4.3 to 7.4 s in four |
+| One chaser: longest wait of a signer with nothing to redo | 0.5 s | 2.0 s, twice |
+| Fifty chasers | 0.5 s | 2.9 s, twice |
+
+Chasers now gather their rounds one after another. Their one trial for gas comes after four misses, and says no if a key is still missing, which is probably why it rarely catches them.
+And nothing passes a chaser during the 2 s in which nothing may be dropped, however many rounds that is. The manual says half a second, and 64 rounds.
+
+Two suspicions from reading were not borne out. Killing the builder while a chaser held the redo gave receipts again within 0.5 s. And a transaction whose keys follow a busy
+counter was redone at once after a stall of 3.5 s, though others may pass it then.
+
+A stream of P-256 held a redo for 40 s, as before, and a takeover in it took 2.1 s. Verifiers rejected one planted lie and no other record.
