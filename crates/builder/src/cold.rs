@@ -51,6 +51,11 @@ impl ColdKeys {
         })
     }
 
+    /// Whether a key of its chain has just been given up on.
+    pub fn is_failing(&self, (chain, _): &ChainKey, now: Instant) -> bool {
+        self.given_up.get(chain).is_some_and(|outage| now < outage.last + OUTAGE)
+    }
+
     pub fn is_wanted(&self, key: &ChainKey) -> bool {
         self.wanted.contains_key(key)
     }

@@ -2,7 +2,7 @@
 //!
 //! Everything behind it waits. It was admitted for what it cost on the old branch, and on the new one it can take
 //! another path, even on purpose. So once a redo has run for a while, one that has become far costlier is dropped.
-//! One that does what it did before never is: its keys are fetched together, and it needs the same gas.
+//! One that does what it did before passes those tests: its keys are fetched together, and it needs the same gas.
 
 use crate::pool::MAX_FETCH_ROUNDS;
 use flotilla_engine::LeftOut;
@@ -19,6 +19,9 @@ const MOST_TRIED_GAS: u64 = flotilla_protocol::TX_GAS_CAP / 4;
 /// After this many misses it is tried for its gas, and nothing passes it: what passes may be moving its keys.
 const CONTENDED_MISSES: u8 = 4;
 
+/// Whatever the cause, no transaction holds a redo up for longer. That is many times what the costliest takes.
+const LONGEST_TURN: Duration = Duration::from_secs(20);
+
 #[derive(Debug, Default)]
 pub struct Effort {
     /// The gas that it may use, until that has been tried. A competing transaction has no such limit.
@@ -29,6 +32,8 @@ pub struct Effort {
     missing: Vec<ChainKey>,
     /// Those of the misses before which no state had changed, so that only the last round's values can have led to them.
     rounds: u8,
+    /// How long it has been tried at its turn, with the shards up.
+    pub turn: Duration,
 }
 
 impl Effort {
@@ -60,6 +65,7 @@ impl Effort {
     /// With `is_suspect` it need not have proved long first.
     pub fn is_excessive(&mut self, is_suspect: bool, burns_over: impl FnOnce(u64) -> bool) -> bool {
         self.rounds > MAX_FETCH_ROUNDS
+            || self.turn > LONGEST_TURN
             || self.allowance.take_if(|_| self.is_long || is_suspect).is_some_and(burns_over)
     }
 }

@@ -114,6 +114,11 @@ impl RedoQueue {
         self.items.front().is_some_and(|next| next.transaction.is_some() && next.effort.is_contended())
     }
 
+    /// Counts time in which the next transaction was tried in vain.
+    pub fn charge_turn(&mut self, time: Duration) {
+        self.items.front_mut().into_iter().for_each(|next| next.effort.turn += time);
+    }
+
     pub fn wants_more(&self) -> bool {
         self.items.len() < LOOKAHEAD
     }
@@ -150,6 +155,7 @@ impl RedoQueue {
             if !effort.is_excessive(is_suspect, burns_over) {
                 break;
             }
+            tracing::warn!(transaction = %next.hash, ?effort.turn, "dropping a transaction that is too costly to redo");
             (*transaction, struck) = (None, struck + 1);
             self.blocked_on.clear();
         }

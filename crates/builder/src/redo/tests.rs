@@ -369,3 +369,16 @@ fn only_rounds_at_its_turn_on_unchanged_state_get_a_transaction_dropped() {
     };
     assert_eq!([false, true].map(struck_after_100_rounds), [1, 0]);
 }
+
+#[test]
+fn a_transaction_that_never_gets_through_is_dropped_in_the_end() {
+    let sources = vec![RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: 1 }];
+    let mut queue = RedoQueue::new(&Redo { sources, after_invalid_record: false }, 0);
+    queue.extend(source(&sign(0, 0, address(4), 1)).into_chunk(), u64::MAX);
+    let struck_after = [19, 2].map(|seconds| {
+        queue.charge_turn(Duration::from_secs(seconds));
+        queue.strike_costly(|_, _| false)
+    });
+    assert_eq!(struck_after, [0, 1]);
+    assert!(queue.offer().is_empty() && queue.is_finished());
+}

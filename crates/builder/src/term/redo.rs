@@ -22,6 +22,9 @@ const PASSING_FRAMES: u32 = 3;
 /// A redo that has not moved for this long is stalled, as by a shard that is down. Nothing new waits for it then.
 const STALL: Duration = Duration::from_secs(3);
 
+/// A longer time between two attempts is the log's or a shard's doing, and not the next transaction's.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
 pub struct Redoing {
     queue: RedoQueue,
     /// The pool knows whose transactions must wait, so the others may pass.
@@ -34,6 +37,7 @@ pub struct Redoing {
     retry_at: Option<Instant>,
     began_at: Instant,
     moved_at: Instant,
+    tried_at: Instant,
     probe: GasProbe,
 }
 
@@ -48,6 +52,7 @@ impl Redoing {
             retry_at: None,
             began_at: now,
             moved_at: now,
+            tried_at: now,
             probe: GasProbe::default(),
         }
     }
@@ -121,7 +126,8 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         let limits = self.limits(head, FRAME_TIME, Order::Strict, now);
-        let Some(Redoing { queue, passed, retry_at, began_at, moved_at, probe, .. }) = &mut self.run.redo
+        let Some(Redoing { queue, passed, retry_at, began_at, moved_at, tried_at, probe, .. }) =
+            &mut self.run.redo
         else {
             return;
         };
@@ -145,6 +151,10 @@ impl Term {
         let (moved, is_finished) = (queue.cursor() - self.run.redo_cursor, queue.is_finished());
         (*passed, *retry_at) = (0, (moved == 0).then(|| now + RETRY_GAP));
         self.run.redo_cursor = queue.cursor();
+        let since_last = now.saturating_duration_since(std::mem::replace(tried_at, now));
+        if moved == 0 && !queue.blocked_on.iter().any(|key| head.cold.is_failing(key, now)) {
+            queue.charge_turn(since_last.min(LONGEST_PAUSE));
+        }
         if moved > 0 {
             *moved_at = now;
             metrics::counter!("flotilla_builder_redone_total").increment(moved);
