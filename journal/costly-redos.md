@@ -35,8 +35,17 @@ yet at its turn only guesses, and its guesses change as the keys of those before
 dropped in one redo. Now only rounds at its own turn count, and only if no new frame has changed the state since. After four misses
 nothing passes it, which also lets an honest transaction on a busy counter through.
 
+That made chasers dearer: fifty took 12.4 s where they had taken 2.1, and a stream of them held a redo for 54 s where it had held it for 15.
+
+## A redo that never ended
+
+A third audit met a redo that stood still through three takeovers. Its next transaction had many EIP-7702 authorizations and a nonce that
+was no longer next. The engine asks the machine, with a small budget, why such a transaction is invalid. The machine answered "too long" for
+the authorizations before it had looked at the nonce, so the question was asked for ever. It now checks the sender first. And since
+no list of causes will be complete, a transaction that has held a redo up for 20 s is dropped.
+
 ## What is left
 
-Chasers that ran ahead are found by their gas at their turn. Ones that depend on each other cost 64 rounds each, and a transaction that stays
+Chasers cost up to 64 rounds each, and a transaction that stays
 just short of being long costs up to 6 ms. Thousands of those still make a redo slow. Other signers pass it meanwhile, and those who must wait are refused at
 their deadline. A bound on the whole would need a redo that can give up its order.

@@ -31,9 +31,6 @@ impl Machine {
         budget: Budget,
     ) -> Result<Option<Outcome>, Error> {
         let tx = Tx::signed(env, transaction);
-        if tx.authorizations.unwrap_or_default().len() as u64 * RECOVERY_GAS > budget.precompile_gas {
-            return Ok(None);
-        }
         let mut run = self.start(env, state, tx.context(env), tx.base_fee);
         run.budget = budget;
         let outcome = run.transact(&tx)?;
@@ -57,6 +54,12 @@ impl Machine {
 }
 
 impl Run<'_> {
+    /// Stops the run if recovering this many signers, which cannot be cut short either, would take too long.
+    pub(crate) fn affords_recoveries(&mut self, count: usize) -> bool {
+        self.is_stopped |= count as u64 * RECOVERY_GAS > self.budget.precompile_gas;
+        !self.is_stopped
+    }
+
     pub(crate) fn burn(&mut self, gas: u64) {
         self.is_stopped |= gas > self.gas_to_burn;
         self.gas_to_burn = self.gas_to_burn.saturating_sub(gas);

@@ -30,7 +30,9 @@ impl Run<'_> {
         for key in tx.listed_keys() {
             self.world.state.listed.find_or_add((tx.home, key), || ());
         }
-        let authorizations = tx.authorizations.unwrap_or_default().iter();
+        // Only now, so that an invalid transaction is refused within any budget.
+        let authorizations = tx.authorizations.filter(|list| self.affords_recoveries(list.len()));
+        let authorizations = authorizations.unwrap_or_default().iter();
         let existing =
             authorizations.filter(|authorization| self.authorize(authorization) == Some(true)).count();
 

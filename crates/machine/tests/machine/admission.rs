@@ -1,10 +1,10 @@
 //! Refusals, missing keys, the tip, and what one transaction may leave for the next: nothing.
 
 use crate::{asm::*, network::*};
-use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
-use alloy_eips::{Encodable2718, eip2930::AccessListItem};
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEip7702, TxEnvelope};
+use alloy_eips::{Encodable2718, eip2930::AccessListItem, eip7702::Authorization};
 use alloy_primitives::{B256, Signature, U256, keccak256};
-use flotilla_machine::{Error, Machine, Overlay};
+use flotilla_machine::{Budget, Error, Machine, Overlay};
 use flotilla_protocol::{Key, Refusal, SYSTEM_ADDRESS, Transaction, Value};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -190,4 +190,35 @@ fn a_tip_is_charged_only_under_version_1() {
         assert_eq!(network.balance(A, USER), FUNDS - executed.gas_used * price);
         assert_eq!(network.balance(A, network.env.coinbase), executed.gas_used * (price - BASE_FEE));
     }
+}
+
+#[test]
+fn a_wrong_nonce_is_refused_even_if_the_budget_cannot_pay_for_the_authorizations() {
+    let mut network = Network::new();
+    let signature = Signature::test_signature();
+    let authorization = Authorization { chain_id: U256::ZERO, address: X, nonce: 0 }.into_signed(signature);
+    let TxEip1559 { chain_id, max_fee_per_gas, .. } = network.tx(A, X, &[], &[]);
+    let mut within_no_budget = |nonce| {
+        let authorization_list = vec![authorization.clone(); 2];
+        let tx = TxEip7702 {
+            chain_id,
+            nonce,
+            gas_limit: 100_000,
+            max_fee_per_gas,
+            authorization_list,
+            ..Default::default()
+        };
+        let budget = Budget { is_spent: &|| false, precompile_gas: 0 };
+        network.machine.execute_within(
+            &network.env,
+            &network.state,
+            &signed_by(USER, tx.into_signed(signature)),
+            budget,
+        )
+    };
+    assert!(matches!(within_no_budget(0), Ok(None)));
+    assert!(matches!(
+        within_no_budget(1),
+        Err(Error::Refused(Refusal::NonceTooHigh { expected: 0, got: 1 }))
+    ));
 }
