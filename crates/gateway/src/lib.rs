@@ -3,18 +3,20 @@
 //! - `mirror` follows the log's committed frames into a `ledger` of recent slots and a view of the state,
 //!   and asks the log and the chain nodes for anything older.
 //! - `send` recovers signatures, batches transactions to the builder and holds them until they have an outcome.
-//! - `rpc` is the transport, `methods` the API, and `render` the JSON.
+//! - `rpc` is the transport, `methods` the API, and `message` and `render` the JSON.
 //! - `clients` and `workers` share the gateway's memory and threads among connections.
 //!
 //! A gateway stores nothing. Receipts come only from frames that the log has committed.
 
 mod block;
 mod clients;
+mod error;
 #[cfg(test)]
 mod fixtures;
 mod follow;
 mod ledger;
 mod limits;
+mod message;
 mod methods;
 mod mirror;
 mod render;

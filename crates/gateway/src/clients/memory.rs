@@ -4,7 +4,7 @@
 //! Eviction is for what waiting cannot bound, such as many connections that each hold a little.
 
 use super::{CURRENT, Connection, Holdings, Open, evict};
-use crate::{limits, rpc::RpcError};
+use crate::{error::RpcError, limits};
 use bytes::Bytes;
 use std::sync::atomic::Ordering::Relaxed;
 

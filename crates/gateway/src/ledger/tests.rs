@@ -17,7 +17,7 @@ fn indexes_run_on_across_frames_and_skip_failed_guests() {
         block
             .try_for_each_listed(|tx| {
                 seen.push((tx.before.listed, tx.before.logs, tx.before.gas_used));
-                Ok::<_, crate::rpc::RpcError>(())
+                Ok::<_, crate::error::RpcError>(())
             })
             .unwrap();
         seen

@@ -1,10 +1,7 @@
 //! Balances, nonces, code and storage.
 
 use super::{Api, Reply, reads::arity};
-use crate::{
-    render::Json,
-    rpc::{Params, RpcError},
-};
+use crate::{error::RpcError, message::Params, render::Json};
 use alloy_eips::BlockId;
 use alloy_primitives::{B256, U256};
 use flotilla_protocol::{Chain, Key, Value};

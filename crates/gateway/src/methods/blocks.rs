@@ -4,9 +4,10 @@ use super::{Api, Reply};
 use crate::{
     block::{Block, Placed, PlacedPart, Stage},
     clients::Connection,
+    error::RpcError,
     limits,
+    message::Params,
     render::{self, Array, Contents, Json},
-    rpc::{Params, RpcError},
 };
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{B256, TxHash, U64};

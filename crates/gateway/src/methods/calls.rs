@@ -3,12 +3,7 @@
 pub(super) mod overrides;
 
 use super::{Api, Reply};
-use crate::{
-    limits,
-    mirror::State,
-    render::Json,
-    rpc::{Params, RpcError},
-};
+use crate::{error::RpcError, limits, message::Params, mirror::State, render::Json};
 use alloy_primitives::{Bytes, TxKind, U64};
 use alloy_rpc_types_eth::TransactionRequest;
 use flotilla_machine::{Env, Error, Estimate, Machine, Status, Unsigned};

@@ -1,12 +1,7 @@
 //! What lets anyone verify the network: witnesses, proofs and the genesis.
 
 use super::{Api, Reply};
-use crate::{
-    block::Stage,
-    clients::hold,
-    render::Json,
-    rpc::{Params, RpcError},
-};
+use crate::{block::Stage, clients::hold, error::RpcError, message::Params, render::Json};
 use alloy_primitives::{Address, B256, Bytes, U64, U256};
 use flotilla_protocol::{
     Chain, Key, Shard, Slot, codec,

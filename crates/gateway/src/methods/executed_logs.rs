@@ -3,9 +3,9 @@
 use super::{Api, watch::Items};
 use crate::{
     block::{BlockRef, LogPlace, PlacedPart},
+    error::RpcError,
     ledger::{FrameCursor, FrameStep},
     render,
-    rpc::RpcError,
 };
 use alloy_primitives::B256;
 use alloy_rpc_types_eth::Filter;

@@ -3,10 +3,11 @@
 use super::{Api, Reply, watch::Watch};
 use crate::{
     clients::{ClientId, Connection, heaviest},
+    error::RpcError,
     limits,
+    message::Params,
     mirror::Cursor,
     render::{Array, Json},
-    rpc::{Params, RpcError},
 };
 use alloy_primitives::U128;
 use flotilla_protocol::Chain;

@@ -4,10 +4,10 @@ use super::{Api, Reply, watch::Watch};
 use crate::{
     block::Block,
     clients::{Charge, Connection, hold},
+    error::RpcError,
     limits,
     mirror::Step,
     render::Array,
-    rpc::RpcError,
 };
 use alloy_eips::BlockNumberOrTag;
 use alloy_rpc_types_eth::Filter;

@@ -22,10 +22,11 @@ pub use subscriptions::{Push, Subscriptions};
 
 use crate::{
     clients::Connection,
+    error::RpcError,
     limits,
+    message::{Call, Params},
     mirror::Mirror,
     render::Json,
-    rpc::{Call, Params, RpcError},
     send::Sender,
     workers::Workers,
 };

@@ -1,12 +1,7 @@
 //! The `flotilla_` methods, which speak of the whole network.
 
 use super::{Api, Reply};
-use crate::{
-    block::Stage,
-    mirror::Fate,
-    render::Json,
-    rpc::{Params, RpcError},
-};
+use crate::{block::Stage, error::RpcError, message::Params, mirror::Fate, render::Json};
 use alloy_primitives::{B256, Bytes, U64};
 use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainSet, Refusal, StorageAccess, codec};
 use serde_json::{Value, json};

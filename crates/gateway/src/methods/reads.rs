@@ -1,12 +1,7 @@
 //! Every method that only reads: which does what, and the bounds that they share.
 
 use super::{Api, Client, Reply, accounts::Lookup, watch::Watch};
-use crate::{
-    clients::hold,
-    limits,
-    render::Json,
-    rpc::{Params, RpcError},
-};
+use crate::{clients::hold, error::RpcError, limits, message::Params, render::Json};
 use alloy_primitives::{Bytes, keccak256};
 use flotilla_protocol::Chain;
 use futures::{FutureExt, TryFutureExt};

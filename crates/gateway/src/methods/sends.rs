@@ -3,9 +3,10 @@
 use super::{Api, Reply};
 use crate::{
     block::Placed,
+    error::RpcError,
     limits,
+    message::Params,
     render::{self, Json},
-    rpc::{Params, RpcError},
     send::{Nonce, Outcome},
 };
 use alloy_primitives::{Address, TxHash, U64};

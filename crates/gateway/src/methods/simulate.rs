@@ -10,12 +10,7 @@ use super::{
         unsigned,
     },
 };
-use crate::{
-    clients::hold,
-    mirror::State,
-    render::Json,
-    rpc::{Params, RpcError},
-};
+use crate::{clients::hold, error::RpcError, message::Params, mirror::State, render::Json};
 use alloy_consensus::{Header, Signed, TxEip1559, TxEnvelope, transaction::Recovered};
 use alloy_eips::BlockId;
 use alloy_primitives::{B256, Signature, U64, U256, keccak256};

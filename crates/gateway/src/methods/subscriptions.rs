@@ -7,11 +7,12 @@ use super::{
 };
 use crate::{
     clients::Connection,
+    error::RpcError,
     ledger::FrameCursor,
     limits,
+    message::{Params, notification},
     mirror::{Cursor, Upheaval},
     render::Json,
-    rpc::{Params, RpcError, notification},
 };
 use alloy_primitives::{U64, U128};
 use alloy_rpc_types_eth::{Filter, FilterBlockOption};

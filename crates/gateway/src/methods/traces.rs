@@ -8,12 +8,7 @@ use super::{
     calls::overrides::{BlockOverrides, Overrides},
 };
 use crate::{
-    block::BlockRef,
-    clients::hold,
-    limits,
-    mirror::State,
-    render::Json,
-    rpc::{Params, RpcError},
+    block::BlockRef, clients::hold, error::RpcError, limits, message::Params, mirror::State, render::Json,
 };
 use alloy_primitives::TxHash;
 use alloy_rpc_types_eth::state::StateOverride;

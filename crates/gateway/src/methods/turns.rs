@@ -1,6 +1,6 @@
 //! The turns that reads take: one among their client's, and one among the whole gateway's.
 
-use crate::{limits, rpc::RpcError};
+use crate::{error::RpcError, limits};
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},

@@ -7,10 +7,10 @@ use super::{
 use crate::{
     block::{Block, LogPlace, Placed},
     clients::{Charge, Connection},
+    error::RpcError,
     limits,
     mirror::Step,
     render::{self, Contents, Json},
-    rpc::RpcError,
 };
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::B256;

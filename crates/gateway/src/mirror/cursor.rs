@@ -6,7 +6,7 @@
 use super::Mirror;
 use crate::{
     block::{Block, Stage},
-    rpc::RpcError,
+    error::RpcError,
 };
 use flotilla_protocol::{Chain, RecordHash, Slot};
 

@@ -4,9 +4,9 @@ use super::Mirror;
 use crate::{
     block::{Block, SlotHeader, Stage},
     clients::hold,
+    error::RpcError,
     ledger::Heights,
     limits::BLOCKS_FETCHED_AT_ONCE,
-    rpc::RpcError,
 };
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use flotilla_protocol::{Chain, ChainRoots, ChainSet, Record, Slot, SlotEnv, slot_of_block_hash};

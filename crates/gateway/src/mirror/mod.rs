@@ -17,8 +17,8 @@ pub use transactions::Fate;
 
 use crate::{
     block::{PlacedPart, SlotHeader},
+    error::RpcError,
     ledger::{Inherited, Ledger},
-    rpc::RpcError,
 };
 use alloy_primitives::TxHash;
 use flotilla_log::LogClient;

@@ -6,7 +6,7 @@
 
 use crate::{
     block::{BlockRef, Placed, PlacedPart},
-    rpc::RpcError,
+    error::RpcError,
 };
 use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::rpc::shard::StoredPart;

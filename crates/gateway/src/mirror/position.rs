@@ -1,6 +1,6 @@
 //! How far through the log the gateway is, and waiting for it to get further.
 
-use crate::{limits, rpc::RpcError};
+use crate::{error::RpcError, limits};
 use flotilla_log::LogClient;
 use flotilla_protocol::LogIndex;
 use futures::{

@@ -1,7 +1,7 @@
 //! The state of all chains at one point, with cold keys fetched on demand.
 
 use super::{Mirror, history::only_as_pending};
-use crate::{clients::hold, limits, rpc::RpcError};
+use crate::{clients::hold, error::RpcError, limits};
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, Bytes};
 use flotilla_machine::{Access, Overlay};

@@ -3,9 +3,9 @@
 use super::Mirror;
 use crate::{
     block::{BlockRef, Placed},
+    error::RpcError,
     ledger::Place,
     limits,
-    rpc::RpcError,
 };
 use alloy_primitives::TxHash;
 use flotilla_protocol::{

@@ -60,7 +60,7 @@ fn blocks_link_to_their_parents_and_list_what_succeeded() {
     let read = |slot, contents| -> Block {
         let held = story.ledger.block(FAR, slot).unwrap();
         from_str(
-            block(&held, &Params::default(), contents, |_| Ok::<_, crate::rpc::RpcError>(()))
+            block(&held, &Params::default(), contents, |_| Ok::<_, crate::error::RpcError>(()))
                 .unwrap()
                 .as_str(),
         )

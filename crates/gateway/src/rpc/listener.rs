@@ -1,9 +1,10 @@
 //! Accepts connections, serves HTTP on those that have a place, and refuses the rest before reading their requests.
 
-use super::{RpcError, message::rejection};
 use crate::{
     clients::{Clients, Connection},
+    error::RpcError,
     limits,
+    message::rejection,
 };
 use axum::{Extension, Router, serve::Listener};
 use flotilla_protocol::Overload;

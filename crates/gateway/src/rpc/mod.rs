@@ -7,20 +7,17 @@
 //! | `/` | The status page. |
 
 mod backlog;
-mod error;
 mod listener;
 #[cfg(test)]
 mod listener_tests;
-mod message;
 mod socket;
 mod wire;
 
-pub use error::{RpcError, revert_reason};
-pub use message::{Call, Params, notification};
-
 use crate::{
     clients::{Capacity, Clients, Connection},
+    error::RpcError,
     limits,
+    message::{Call, Message, rejection, reply},
     methods::{Api, Client},
 };
 use axum::{
@@ -35,7 +32,6 @@ use backlog::Kind;
 use bytes::Bytes;
 use flotilla_protocol::Chain;
 use futures::{StreamExt, stream::FuturesUnordered};
-use message::{Message, rejection, reply};
 use std::{io, net::SocketAddr, sync::Arc};
 use tokio::{task::coop::unconstrained, time::timeout};
 use tokio_util::sync::CancellationToken;

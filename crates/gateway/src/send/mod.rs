@@ -19,7 +19,7 @@ mod recover;
 pub use outcome::Outcome;
 pub use pending::Nonce;
 
-use crate::{block::PlacedPart, limits, mirror::Mirror, rpc::RpcError};
+use crate::{block::PlacedPart, error::RpcError, limits, mirror::Mirror};
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use flotilla_lanes::Tuning;
 use flotilla_net::Node;

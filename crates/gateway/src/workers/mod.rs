@@ -2,7 +2,7 @@
 
 mod fair;
 
-use crate::{clients::Connection, rpc::RpcError};
+use crate::{clients::Connection, error::RpcError};
 use fair::FairJobs;
 use flotilla_machine::Machine;
 use parking_lot::Mutex;

@@ -1,6 +1,6 @@
 //! Geth's overrides of the state and the block that a call runs in.
 
-use crate::{mirror::State, rpc::RpcError};
+use crate::{error::RpcError, mirror::State};
 use alloy_primitives::{Address, B256, U64, U256, keccak256};
 use alloy_rpc_types_eth::state::StateOverride;
 use flotilla_machine::Env;

@@ -1,7 +1,7 @@
 //! What must run again to trace transactions. A record holds each frame's net writes, so a replay can start at
 //! any frame, and only on the chains that the frame's calls connect.
 
-use crate::{mirror::State, rpc::RpcError};
+use crate::{error::RpcError, mirror::State};
 use alloy_primitives::TxHash;
 use flotilla_machine::Access;
 use flotilla_protocol::{Chain, ChainSet, EntryKind, Key, Part, Record, StateReader, Transaction, Value};

@@ -1,8 +1,8 @@
 //! Call trees, as geth's call tracer writes them.
 
 use crate::{
+    error::{RpcError, revert_reason},
     render::Json,
-    rpc::{RpcError, revert_reason},
 };
 use alloy_primitives::{Address, B256, Bytes, U64, U256};
 use flotilla_machine::{CallFrame, MAX_TRACE_BYTES, Scheme, Status, TracedLog};

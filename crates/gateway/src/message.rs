@@ -1,7 +1,6 @@
 //! JSON-RPC 2.0 envelopes. Requests are parsed in place, and replies are built round finished JSON.
 
-use super::RpcError;
-use crate::{limits, render::Json};
+use crate::{error::RpcError, limits, render::Json};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use std::borrow::Cow;
