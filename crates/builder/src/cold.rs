@@ -45,15 +45,17 @@ impl ColdKeys {
         self.wanted.len() >= MAX_KEYS
     }
 
-    pub fn is_hopeless(&self, (chain, _): &ChainKey, now: Instant) -> bool {
-        self.given_up.get(chain).is_some_and(|outage| {
-            now < outage.last + OUTAGE && outage.first.is_some_and(|first| outage.last >= first + HOPELESS)
-        })
+    fn outage(&self, (chain, _): &ChainKey, now: Instant) -> Option<&Outage> {
+        self.given_up.get(chain).filter(|outage| now < outage.last + OUTAGE)
+    }
+
+    pub fn is_hopeless(&self, key: &ChainKey, now: Instant) -> bool {
+        self.outage(key, now).is_some_and(|it| it.first.is_some_and(|first| it.last >= first + HOPELESS))
     }
 
     /// Whether a key of its chain has just been given up on.
-    pub fn is_failing(&self, (chain, _): &ChainKey, now: Instant) -> bool {
-        self.given_up.get(chain).is_some_and(|outage| now < outage.last + OUTAGE)
+    pub fn is_failing(&self, key: &ChainKey, now: Instant) -> bool {
+        self.outage(key, now).is_some()
     }
 
     pub fn is_wanted(&self, key: &ChainKey) -> bool {
@@ -112,7 +114,7 @@ impl ColdKeys {
         let mut disappointed = Vec::new();
         for key in keys {
             let Some(wanted) = self.wanted.get(&key) else { continue };
-            let outage = self.given_up.get(&key.0).filter(|outage| now < outage.last + OUTAGE);
+            let outage = self.outage(&key, now);
             if outage.is_none() && now < wanted.since + GIVE_UP {
                 self.unsent.push(key);
             } else {

@@ -246,7 +246,7 @@ fn decode(submissions: Vec<Submission>, session: Session) -> (Vec<Pending>, Vec<
                 let mut pending = Pending::new(Arc::new(transaction), session, arrived);
                 pending.lane = lane;
                 pending.since =
-                    waited_ms.and_then(|ms| arrived.checked_sub(Duration::from_millis(ms.into())));
+                    arrived.checked_sub(Duration::from_millis(waited_ms.into())).unwrap_or(arrived);
                 decoded.push(pending);
             }
             Err(refusal) => malformed.push((hash, refusal)),
@@ -272,7 +272,7 @@ mod tests {
                 signer: it.signer,
                 hash: it.hash,
                 lane: Default::default(),
-                waited_ms: None,
+                waited_ms: 0,
             })
             .into();
         let early = async {

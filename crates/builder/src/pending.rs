@@ -30,8 +30,10 @@ pub struct Pending {
     /// Who must be told of a refusal.
     pub sessions: SmallVec<[Session; 2]>,
     pub arrived: Instant,
-    /// What its deadline counts from, if it has one: when it reached the gateway, or when its sender's earlier ones did.
-    pub since: Option<Instant>,
+    /// What its deadlines count from: when it reached the gateway, or when its sender's earlier ones did.
+    pub since: Instant,
+    /// It has waited out a redo and now goes first in its line, so a refusal would be no quicker than a receipt.
+    pub is_spared: bool,
     /// Its number in the pool's order of arrival.
     pub place: u64,
     pub fetch_rounds: u8,
@@ -53,7 +55,8 @@ impl Pending {
             transaction,
             sessions: smallvec::smallvec![session],
             arrived,
-            since: Some(arrived),
+            since: arrived,
+            is_spared: false,
             place: 0,
             fetch_rounds: 0,
             is_set_aside: false,
@@ -77,7 +80,7 @@ impl Pending {
         Ok(())
     }
 
-    /// Takes on the sessions that sent a copy.
+    /// Takes on the sessions that sent a copy. The earlier deadline stands.
     pub fn join(&mut self, copy: &Self) {
         for session in &copy.sessions {
             if !self.sessions.contains(session) {
@@ -85,12 +88,12 @@ impl Pending {
             }
         }
         self.arrived = self.arrived.max(copy.arrived);
-        self.since = self.since.zip(copy.since).map(|(own, copy)| own.max(copy));
+        self.since = self.since.min(copy.since);
     }
 
     /// Starts its deadline no earlier than `start`. Time spent waiting for an earlier nonce does not count.
-    pub fn postpone(&mut self, start: Option<Instant>) {
-        self.since = self.since.and(self.since.max(start));
+    pub fn postpone(&mut self, start: Instant) {
+        self.since = self.since.max(start);
     }
 }
 

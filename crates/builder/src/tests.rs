@@ -128,7 +128,7 @@ impl Rig {
         let (builder, epoch) = self.builder();
         let submission = |tx: &Arc<Transaction>| Submission {
             lane: Default::default(),
-            waited_ms: Some(0),
+            waited_ms: 0,
             raw: tx.raw.clone(),
             signer: tx.signer,
             hash: tx.hash,

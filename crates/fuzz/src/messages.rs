@@ -103,7 +103,7 @@ fn message_seeds() -> Vec<Vec<u8>> {
         hash: signed.hash,
         signer: signed.signer,
         lane: Lane(0),
-        waited_ms: Some(0),
+        waited_ms: 0,
     };
     let transactions = cluster::traffic().lane(0, 1).take(2).map(submission).collect();
     let chains = params.all_chains();

@@ -9,8 +9,8 @@ pub struct Tuning {
     /// During a takeover, a redo or a stall of the log, and for `recovery` after it. The backlog then is no overload.
     pub recovering: Patience,
     pub recovery: Duration,
-    /// How long a transaction may wait for its signer's revoked ones to be redone.
-    pub redo_wait: Duration,
+    /// The last deadline, whatever a transaction waits for: a redo, cold state or its turn.
+    pub longest_wait: Duration,
     /// The wait that a window holds its line to.
     pub target_wait: Duration,
     /// A window corrects an error in that wait over this long. It must exceed the time that work takes to reach
@@ -51,7 +51,7 @@ impl Default for Tuning {
             calm: Patience { overload: ms(300), deadline: ms(600) },
             recovering: Patience { overload: ms(1_000), deadline: ms(1_700) },
             recovery: ms(3_000),
-            redo_wait: ms(8_000),
+            longest_wait: ms(8_000),
             target_wait: ms(30),
             response: ms(80),
             linger: ms(500),

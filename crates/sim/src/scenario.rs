@@ -98,13 +98,13 @@ fn flow_tuning(random: &mut Random) -> flotilla_lanes::Tuning {
     let mut tuning = flotilla_lanes::Tuning::default();
     if random.random_bool(0.5) {
         let mut shorten = |time: &mut Duration| *time = time.mul_f64(random.random_range(0.5..1.0));
-        let flotilla_lanes::Tuning { calm, recovering, recovery, redo_wait, linger, standing, .. } =
+        let flotilla_lanes::Tuning { calm, recovering, recovery, longest_wait, linger, standing, .. } =
             &mut tuning;
         [calm, recovering]
             .into_iter()
             .flat_map(|it| [&mut it.overload, &mut it.deadline])
             .for_each(&mut shorten);
-        [recovery, redo_wait, linger, standing].into_iter().for_each(shorten);
+        [recovery, longest_wait, linger, standing].into_iter().for_each(shorten);
         tuning.least_pace /= pick(random, &[1.0, 10.0]);
     }
     tuning

@@ -43,7 +43,7 @@ impl Market {
         let lane = |index| {
             let submit = |Generated { scheduled, signed: Signed { raw, signer, hash, .. }, .. }| {
                 let lane = Default::default();
-                (Duration::from_micros(scheduled), Submission { raw, signer, hash, lane, waited_ms: None })
+                (Duration::from_micros(scheduled), Submission { raw, signer, hash, lane, waited_ms: 0 })
             };
             traffic.lane(index, lanes).map(submit).collect()
         };

@@ -15,10 +15,8 @@ pub(super) struct Claimed {
     cursor: u64,
     /// With the cursor that each waits for.
     parked: BinaryHeap<Reverse<(u64, Ticket)>>,
-    /// Those of them that have deadlines, in the order in which they came.
+    /// Those of them whose first deadline is yet to come, in the order in which they came.
     oldest: VecDeque<(u64, Ticket)>,
-    /// Those that are past them, and whose turn in the redo was near enough to wait for.
-    spared: VecDeque<Ticket>,
     /// Where the redo was first seen, and when.
     started: Option<(u64, Instant)>,
 }
@@ -39,9 +37,8 @@ impl Pool {
         while let Some(&Reverse((_, ticket))) = self.claimed.parked.peek().filter(|first| first.0.0 <= cursor)
         {
             self.claimed.parked.pop();
-            // They now go first in their line, so a refusal would be no quicker than a receipt.
             if let Some(queue) = self.queues.get_mut(&ticket.sender).filter(|it| it.ticket == ticket.number) {
-                queue.transactions.iter_mut().for_each(|pending| pending.since = None);
+                queue.transactions.iter_mut().for_each(|pending| pending.is_spared = true);
             }
             self.resume(ticket);
         }
@@ -54,7 +51,7 @@ impl Pool {
     }
 
     /// Likewise for those that are past their `deadline`, unless at its present speed the redo will reach them before
-    /// they have waited for `longest`. None waits longer than that.
+    /// they have waited for `longest`.
     pub fn evict_late_claimed(
         &mut self,
         deadline: Duration,
@@ -65,23 +62,15 @@ impl Pool {
         let (first, started) = *self.claimed.started.get_or_insert((cursor, now));
         let reach =
             (cursor - first) as f64 * longest.saturating_sub(deadline).div_duration_f64(now - started);
-        let has_waited = |pool: &Self, ticket, wait| {
-            now.checked_sub(wait).is_some_and(|at| pool.is_late_or_stale(ticket, at))
-        };
+        let Some(cutoff) = now.checked_sub(deadline) else { return late };
         while let Some(&(until, ticket)) =
-            self.claimed.oldest.front().filter(|it| has_waited(self, it.1, deadline))
+            self.claimed.oldest.front().filter(|it| self.is_late_or_stale(it.1, cutoff))
         {
             self.claimed.oldest.pop_front();
             // A redo that has yet to start has no speed.
             if cursor > first && until.saturating_sub(cursor) as f64 > reach {
                 late.extend(self.evict(ticket));
-            } else {
-                self.claimed.spared.push_back(ticket);
             }
-        }
-        while let Some(&ticket) = self.claimed.spared.front().filter(|it| has_waited(self, **it, longest)) {
-            self.claimed.spared.pop_front();
-            late.extend(self.evict(ticket));
         }
         late
     }
@@ -92,14 +81,14 @@ impl Pool {
 
     /// The transactions of a sender whose turn has come, unless it must wait for the redo.
     pub(super) fn take_turn(&mut self, ticket: Ticket) -> Option<VecDeque<Pending>> {
-        let transactions = self.unseat(ticket)?;
+        let mut transactions = self.unseat(ticket)?;
         let until = self.claimed.claims.until(&transactions[0]);
         if until <= self.claimed.cursor {
             return Some(transactions);
         }
-        let has_deadline = transactions[0].since.is_some();
+        transactions[0].is_spared = false;
         let ticket = self.seat(ticket.sender, transactions, Wait::Redo);
-        self.claimed.oldest.extend(has_deadline.then_some((until, ticket)));
+        self.claimed.oldest.push_back((until, ticket));
         self.claimed.parked.push(Reverse((until, ticket)));
         None
     }

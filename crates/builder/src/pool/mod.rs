@@ -74,6 +74,7 @@ pub struct Pool {
     deadlines: BinaryHeap<Reverse<(Instant, Ticket)>>,
     claimed: claims::Claimed,
     early: early::Early,
+    overdue: late::Overdue,
     /// Emptied queues. The allocator would give memory that another core has just freed.
     spare: Vec<VecDeque<Pending>>,
     tickets: u64,
@@ -97,6 +98,7 @@ impl Pool {
             deadlines: BinaryHeap::new(),
             claimed: Default::default(),
             early: Default::default(),
+            overdue: Default::default(),
             spare: Vec::new(),
             tickets: 0,
             arrivals: 0,
@@ -212,7 +214,7 @@ impl Pool {
         while let Some(&Reverse((_, ticket))) = self.deadlines.peek().filter(|first| first.0.0 <= now) {
             self.deadlines.pop();
             if let Some(queue) = self.queues.get_mut(&ticket.sender).filter(|it| it.ticket == ticket.number) {
-                queue.transactions[0].postpone(Some(now));
+                queue.transactions[0].postpone(now);
             }
             self.resume(ticket);
         }

@@ -229,7 +229,8 @@ impl Pool {
             }
             Some(LeftOut::Missing(keys)) if !keys.is_empty() => {
                 queue[0].fetch_rounds = queue[0].fetch_rounds.saturating_add(1);
-                let exhausted = queue[0].fetch_rounds > MAX_FETCH_ROUNDS;
+                let exhausted =
+                    queue[0].fetch_rounds > MAX_FETCH_ROUNDS || self.overdue.is_chasing(&queue[0]);
                 let ticket = self.seat(sender, queue, Wait::Keys(keys.len()));
                 if exhausted {
                     let evicted = self.evict(ticket).into_iter();

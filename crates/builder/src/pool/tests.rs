@@ -89,13 +89,31 @@ fn a_wait_for_a_redo_ends_early_if_the_redo_is_too_slow_and_is_bounded_if_it_slo
     assert!(turn(&mut pool, start, |_| None).included.is_empty());
     let mut late_at = |ms: u32, cursor| {
         pool.redo_reached(cursor);
-        pool.evict_late_claimed(2_000 * MS, 8_000 * MS, start + ms * MS)
+        let mut late = pool.evict_late_claimed(2_000 * MS, 8_000 * MS, start + ms * MS);
+        late.extend(pool.evict_overdue(8_000 * MS, start + ms * MS).unwrap());
+        late
     };
     expect(&late_at(0, 0), &[]);
     expect(&late_at(2_000, 200), &[(3, 1)]);
-    expect(&late_at(7_999, 400), &[]);
-    expect(&late_at(8_000, 400), &[(2, 1)]);
+    expect(&late_at(7_800, 400), &[]);
     expect(&turn(&mut pool, start, |_| None).included, &[(1, 1)]);
+    expect(&pool.evict_overdue(8_000 * MS, start + 8_000 * MS).unwrap(), &[(2, 1)]);
+}
+
+#[test]
+fn a_chase_of_cold_keys_ends_at_the_first_deadline_and_a_few_slow_rounds_do_not() {
+    let now = Instant::now();
+    let rounds_until_refused = |cutoff| {
+        let mut pool = fill([(1, 0)], now);
+        pool.evict_late(cutoff);
+        let missing = LeftOut::Missing(vec![(Chain::new(1).unwrap(), Key::Account(Address::ZERO))]);
+        let answer = |_: &_| {
+            let waiter = turn(&mut pool, now, |_| Some(missing.clone())).missing.pop();
+            waiter.map(|(ticket, _)| pool.answer(ticket)).is_some()
+        };
+        (0..1000).take_while(answer).count()
+    };
+    assert_eq!([now - MS, now].map(rounds_until_refused), [MAX_FETCH_ROUNDS.into(), 8]);
 }
 
 #[test]

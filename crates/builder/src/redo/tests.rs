@@ -1,9 +1,13 @@
 //! A sequencer on its own, with the log and the shards played by hand.
 
+mod deadlines;
+
 use super::{Chunk, Content, RUN_AHEAD, RedoQueue, RedoStart, Source};
 use crate::{
+    assembler::{Linker, Lister},
     effect::{Effect, Job},
     executor::Executor,
+    faults::Faults,
     pending::Pending,
     sequencer::{Input, RunNews, Sequencer},
     testing::{address, home, sign, sign_abroad, sign_sponsored},
@@ -35,6 +39,9 @@ struct Bench {
     /// Its shard never answers for this account.
     unreadable: Option<Key>,
     after_invalid_record: bool,
+    /// Whether the log commits frames.
+    commits: bool,
+    assembler: Option<(Lister, Linker)>,
 }
 
 impl Bench {
@@ -52,6 +59,8 @@ impl Bench {
             refusals: Vec::new(),
             unreadable: None,
             after_invalid_record: false,
+            commits: false,
+            assembler: None,
         };
         bench.follow(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 });
         bench
@@ -91,9 +100,20 @@ impl Bench {
 
     fn perform(&mut self, effect: Effect) {
         match effect {
-            Effect::StartRun(start) => self.start = start.redo,
-            Effect::Publish(Job::Frame { batch, .. }) => {
+            Effect::StartRun(start) => {
+                self.start = start.redo;
+                self.assembler =
+                    Some((Lister::new(&start.tip), Linker { epoch: start.epoch, tip: start.tip }));
+            }
+            Effect::Publish(Job::Frame { id, batch, redo_cursor }) => {
                 self.executed.extend(batch.transactions.iter().map(|included| included.transaction.hash));
+                if let Some((lister, linker)) = self.assembler.as_mut().filter(|_| self.commits) {
+                    let body = lister.draft(batch).share_out(&Faults::default(), 1)[0].encode();
+                    let frame = linker.frame(body, redo_cursor);
+                    id.set(frame.header.hash()).unwrap();
+                    let event = Event::Frame(frame.into());
+                    self.sequencer.handle(Input::Log { index: 0, event, digest: None }, self.now);
+                }
             }
             Effect::Refuse { refusals, .. } => {
                 self.refused.extend(refusals.iter().map(|(pending, _)| pending.transaction.hash));

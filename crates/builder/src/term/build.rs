@@ -87,7 +87,7 @@ impl Term {
         effects.extend(pressure.map(Effect::Report));
         let refusals = match head.redo {
             None => self.outbox.release(|_, _| false),
-            Some(_) => self.release_during_redo(now),
+            Some(_) => self.release_during_redo(head, now),
         };
         if !refusals.is_empty() {
             effects.push(Effect::Refuse { epoch: self.epoch, through: head.index, refusals });
@@ -112,8 +112,14 @@ impl Term {
             let evicted = self.pool.evict_late(cutoff);
             self.shed(evicted, if head.pace.is_on() { Overload::Verification } else { Overload::Execution });
         }
-        let evicted = self.pool.evict_late_claimed(deadline, self.gauge.tuning.redo_wait, now);
+        let evicted = self.pool.evict_late_claimed(deadline, self.gauge.tuning.longest_wait, now);
         self.shed(evicted, Overload::RedoStalled);
+        if let Some(evicted) = self.pool.evict_overdue(self.gauge.tuning.longest_wait, now) {
+            let (cold, rest): (Vec<_>, _) = evicted.into_iter().partition(|pending| pending.fetch_rounds > 0);
+            self.shed(cold, Overload::ShardUnavailable);
+            self.shed(rest, if head.redo.is_some() { Overload::RedoStalled } else { Overload::Execution });
+            self.outbox.review_held();
+        }
         let evicted = self.pool.evict_early_excess();
         self.shed(evicted, Overload::EarlyNonces);
     }

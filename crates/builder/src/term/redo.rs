@@ -96,18 +96,19 @@ impl Term {
     }
 
     /// A refusal for load need not wait for the redo, once its transaction is known not to be in it. Any other may
-    /// rest on what the redo has yet to write, so it becomes one for load if the redo stalls. After an invalid record
-    /// the survey may have a false signer, but gateways know revoked transactions by hash and never call one refused.
-    pub(super) fn release_during_redo(&mut self, now: Instant) -> Vec<(Pending, Refusal)> {
+    /// rest on what the redo has yet to write, so it becomes one for load if the redo stalls, or at its last deadline.
+    /// After an invalid record the survey may have a false signer, but gateways know revoked transactions by hash and
+    /// never call one refused.
+    pub(super) fn release_during_redo(&mut self, head: &Head, now: Instant) -> Vec<(Pending, Refusal)> {
         let Some(redo) = self.run.redo.as_ref().filter(|redo| redo.is_surveyed) else { return Vec::new() };
         let (claims, is_stalled) = (self.pool.claims(), redo.is_stalled(now));
-        if is_stalled {
-            self.outbox.review_held();
-        }
         let is_for_load = |refusal: &Refusal| matches!(refusal, Refusal::Overloaded { .. });
-        let mut released = self
-            .outbox
-            .release(|pending, refusal| !(is_stalled || is_for_load(refusal)) || claims.may_include(pending));
+        let may_wait =
+            |pending: &Pending| !is_stalled && now < pending.since + self.gauge.tuning.longest_wait;
+        let mut released = self.outbox.release(|pending, refusal| {
+            (may_wait(pending) && !is_for_load(refusal))
+                || (claims.may_include(pending) && claims.until(pending) > head.redo_cursor)
+        });
         for (_, refusal) in &mut released {
             // No redo frees a nonce, and the gateway must find out what used it.
             if !is_for_load(refusal) && !matches!(refusal, Refusal::NonceTooLow { .. }) {

@@ -126,7 +126,7 @@ impl Sender {
             loop {
                 tokio::select! {
                     Some((home, hash, refusal)) = to_look_up.recv(), if running.len() < LOOKUPS_AT_ONCE => {
-                        running.push(self.explain_used_nonce(home, hash, refusal).map(move |outcome| (hash, outcome)));
+                        running.push(self.confirm_refusal(home, hash, refusal).map(move |outcome| (hash, outcome)));
                     }
                     Some((hash, outcome)) = running.next() => self.pending().settle(epoch, hash, outcome),
                 }
@@ -151,8 +151,8 @@ impl Sender {
         }
     }
 
-    /// A transaction's nonce may have been used by that very transaction, at any time in the past.
-    async fn explain_used_nonce(&self, home: Chain, hash: TxHash, refusal: Refusal) -> Outcome {
+    /// The refused transaction may itself have executed, at any time in the past.
+    async fn confirm_refusal(&self, home: Chain, hash: TxHash, refusal: Refusal) -> Outcome {
         self.look_up(home, hash).await.unwrap_or(Outcome::Refused(refusal))
     }
 

@@ -151,6 +151,9 @@ impl Sender {
             Event::CaughtUp { lease, .. } | Event::Epoch(lease) => lease.clone(),
             _ => return,
         };
+        if matches!(event, Event::CaughtUp { .. }) {
+            self.pending().skipped_frames();
+        }
         if self.pending().reroute(lease.epoch) {
             self.route.send_replace(lease);
         } else {

@@ -9,12 +9,14 @@
 //!   one whose refusal has not gone out yet, which is then decided again.
 //! - The builder holds a refusal back until every frame that it executed earlier is committed and no redo
 //!   is unfinished. If those frames are abandoned instead, it takes the transaction up again.
-//! - A refusal for load does not wait for a redo that has none of its sender's transactions with that nonce or a higher.
+//! - A refusal for load does not wait for a redo that has left none of its sender's transactions with that nonce or a
+//!   higher. Any other refusal becomes one for load at the transaction's last deadline.
 //! - It then reports the refusal with the log index [`Refused::through`]. Any copy that this builder has
 //!   executed is in a frame at or before that index, and it will execute no other unless sent one again.
 //!
 //! A gateway may therefore report a refusal once it has followed the log to `through` without seeing the
-//! transaction in a frame, provided that it has not since sent the transaction to a later builder.
+//! transaction in a frame, provided that it has not since sent the transaction to a later builder. Earlier builders do
+//! not matter: the log takes no frame of theirs after the new epoch's entry.
 //! A refusal for [`Overload::Untried`](crate::Overload::Untried) is never definite, since a copy may be on trial.
 
 use crate::{Epoch, LogIndex, Refusal, request};
@@ -53,8 +55,8 @@ pub struct Submission {
     pub signer: Address,
     pub hash: TxHash,
     pub lane: Lane,
-    /// How much of its deadline has passed. `None` if it has none, because a refusal would not be definite.
-    pub waited_ms: Option<u16>,
+    /// How much of its deadline has passed, with earlier builders too.
+    pub waited_ms: u16,
 }
 
 /// Stands for the contract that a transaction mainly calls. Gateways work it out from the signed bytes. It decides

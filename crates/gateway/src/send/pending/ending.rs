@@ -1,7 +1,7 @@
 //! How transactions leave the pending set, and what is remembered of them.
 //!
-//! A refusal is definite only if the transaction was never forwarded, or went to one builder and that one
-//! rejected it. Any other rejection is reported as [`Outcome::Unknown`].
+//! The current builder's refusal is definite. The gateway has read every frame of the earlier ones, or else searches the
+//! history first, so it knows that none of them executed the transaction.
 
 use super::{Nonce, Outcome, Pending, Stage, Waiters, Waiting};
 use crate::limits;
@@ -20,30 +20,32 @@ impl Pending {
         waiting.waiters
     }
 
-    /// Takes a builder's refusal. Returns the nonce if the builder found it used or taken: the caller must then find
-    /// out whether this very transaction has executed, and call [`Self::settle`].
+    /// Takes a builder's refusal. Returns the nonce if this very transaction may have used it: the caller must
+    /// then search the history, and call [`Self::settle`].
     pub fn refused(&mut self, epoch: Epoch, hash: TxHash, refusal: Refusal, now: Instant) -> Option<Nonce> {
         let waiting = self.at_stage(epoch, &hash, Stage::Forwarded)?;
         match refusal {
-            Refusal::NonceTooLow { .. } | Refusal::NonceTaken => {
-                waiting.stage = Stage::Suspended;
-                return Some(waiting.nonce);
-            }
             Refusal::NonceTooHigh { .. }
                 if waiting.acknowledged.is_some_and(|since| now < since + ACKNOWLEDGED_NONCE_WAIT) =>
             {
-                (waiting.stage, waiting.deferrals) = (Stage::Queued, 0);
+                (waiting.stage, waiting.deferrals, waiting.offered) = (Stage::Queued, 0, now);
                 let (lane, gas_limit) = (waiting.lane, waiting.gas_limit);
                 self.outbox.push(lane, gas_limit, hash);
             }
             Refusal::Overloaded { reason, .. }
-                if (waiting.acknowledged.is_some() || !waiting.is_definite(&refusal))
+                if (waiting.acknowledged.is_some() || !is_definite(&refusal))
                     && reason != Overload::EarlyNonces
                     && waiting.deferrals < limits::DEFERRALS =>
             {
                 waiting.deferrals += 1;
-                waiting.stage = Stage::Deferred;
+                (waiting.stage, waiting.offered) = (Stage::Deferred, now);
                 self.deferred.push(hash);
+            }
+            _ if waiting.may_be_in_history
+                || matches!(refusal, Refusal::NonceTooLow { .. } | Refusal::NonceTaken) =>
+            {
+                waiting.stage = Stage::Suspended;
+                return Some(waiting.nonce);
             }
             _ => self.conclude(&hash, Outcome::Refused(refusal)),
         }
@@ -68,9 +70,8 @@ impl Pending {
             if waiting.acknowledged.is_some() {
                 self.refused.insert(*hash, (waiting.nonce.home, refusal.clone()));
             }
-            if !waiting.is_definite(refusal) {
-                outcome =
-                    Outcome::Unknown(format!("it went to several builders, and the last said: {refusal}"));
+            if !is_definite(refusal) {
+                outcome = Outcome::Unknown(format!("a copy of it may be on trial: {refusal}"));
             }
         } else {
             self.known.insert(prefix(hash), ());
@@ -95,7 +96,8 @@ impl Pending {
         while let Some(&(deadline, hash)) = self.deadlines.first().filter(|(deadline, _)| *deadline < now) {
             let waiting = self.waiting.get_mut(&hash).expect("a deadline goes with its transaction");
             let last = waiting.since + limits::PENDING_LIFETIME;
-            if waiting.builders == 0 && (waiting.acknowledged.is_none() || deadline == last) {
+            let is_nowhere = waiting.forwarded_in != Some(self.epoch) && !waiting.may_be_in_history;
+            if is_nowhere && (waiting.acknowledged.is_none() || deadline == last) {
                 let retry_after = Duration::from_millis(limits::RETRY_AFTER_MS.into());
                 self.conclude(&hash, Outcome::Refused(Overload::NoBuilder.retry_in(retry_after)));
             } else if deadline == last {
@@ -123,11 +125,9 @@ impl Pending {
     }
 }
 
-impl Waiting {
-    fn is_definite(&self, refusal: &Refusal) -> bool {
-        // Only what another gateway had sent to an earlier builder is tried, and that gateway is still offering it.
-        self.builders <= 1 && !matches!(refusal, Refusal::Overloaded { reason: Overload::Untried, .. })
-    }
+fn is_definite(refusal: &Refusal) -> bool {
+    // Only what another gateway had sent to an earlier builder is tried, and that gateway is still offering it.
+    !matches!(refusal, Refusal::Overloaded { reason: Overload::Untried, .. })
 }
 
 fn prefix(hash: &TxHash) -> B64 {

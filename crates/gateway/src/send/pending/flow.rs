@@ -81,8 +81,9 @@ impl Pending {
     /// Refuses what has waited past its deadline for a signature check, or for the link to the builder.
     pub(super) fn refuse_late(&mut self, now: Instant) {
         let Some(cutoff) = self.flow.cutoff(now) else { return };
-        let is_late =
-            |hash: &_| self.waiting.get(hash).is_none_or(|it| it.builders == 0 && it.since <= cutoff);
+        let is_late = |hash: &_| {
+            self.waiting.get(hash).is_none_or(|it| it.forwarded_in.is_none() && it.since <= cutoff)
+        };
         let unchecked = self.intake.take_late(|transaction| is_late(&transaction.hash));
         let unforwarded = self.outbox.take_late(is_late);
         let unchecked = unchecked.into_iter().map(|transaction| (transaction.hash, Overload::Signatures));

@@ -83,9 +83,12 @@ struct Waiting {
     stage: Stage,
     since: Instant,
     deadline: Instant,
-    /// In how many epochs it was forwarded, and the last of them.
-    builders: u8,
+    /// What the builder's deadlines count from: `since`, or when the gateway offered it again after a refusal.
+    offered: Instant,
+    /// The last epoch in which it was forwarded.
     forwarded_in: Option<Epoch>,
+    /// The follower has skipped frames since it was forwarded, so only the history can show that it has not executed.
+    may_be_in_history: bool,
     deferrals: u8,
     /// When its sender was first told the hash.
     acknowledged: Option<Instant>,
@@ -97,7 +100,7 @@ enum Stage {
     Recovering,
     Queued,
     Forwarded,
-    /// A builder found its nonce used, perhaps by this very transaction.
+    /// A builder has refused it, and the history is being searched for it.
     Suspended,
     /// A builder had no room for it, and its sender cannot be told so. The gateway will offer it again.
     Deferred,
@@ -160,8 +163,9 @@ impl Pending {
             stage: Stage::Recovering,
             since: now,
             deadline,
-            builders: 0,
+            offered: now,
             forwarded_in: None,
+            may_be_in_history: false,
             deferrals: 0,
             acknowledged: None,
             waiters,
@@ -211,22 +215,18 @@ impl Pending {
         if epoch != self.epoch {
             return batch;
         }
+        // However long the last builder took, this one has the usual time to serve it.
+        let most_waited = self.flow.tuning.longest_wait.saturating_sub(self.flow.tuning.calm.deadline);
         self.outbox.serve(now, |hash| {
             let Some(waiting) = self.waiting.get_mut(&hash).filter(|it| it.stage == Stage::Queued) else {
                 return true;
             };
-            // One that is offered again starts afresh.
-            let waited =
-                now.saturating_duration_since(if waiting.builders == 0 { waiting.since } else { now });
-            if waiting.forwarded_in.replace(epoch) != Some(epoch) {
-                waiting.builders = waiting.builders.saturating_add(1);
-            }
-            waiting.stage = Stage::Forwarded;
+            let waited = now.saturating_duration_since(waiting.offered).min(most_waited);
+            (waiting.stage, waiting.forwarded_in) = (Stage::Forwarded, Some(epoch));
             oldest = Some(oldest.map_or(waiting.since, |oldest| waiting.since.min(oldest)));
             bytes += waiting.raw.len();
             let (raw, signer) = (waiting.raw.clone(), waiting.nonce.signer);
             let waited_ms = u16::try_from(waited.as_millis()).unwrap_or(u16::MAX);
-            let waited_ms = (waiting.builders == 1).then_some(waited_ms);
             batch.push(Submission { raw, signer, hash, lane: waiting.lane, waited_ms });
             bytes < most_bytes
         });
@@ -249,9 +249,14 @@ impl Pending {
         is_new
     }
 
+    /// Notes that the follower has started again, and may have skipped frames.
+    pub fn skipped_frames(&mut self) {
+        self.waiting.values_mut().for_each(|it| it.may_be_in_history = it.forwarded_in.is_some());
+    }
+
     /// The transactions that a builder may have received, with their home chains.
     pub fn forwarded(&self) -> Vec<(Chain, TxHash)> {
-        let forwarded = self.waiting.iter().filter(|(_, waiting)| waiting.builders > 0);
+        let forwarded = self.waiting.iter().filter(|(_, waiting)| waiting.forwarded_in.is_some());
         forwarded.map(|(hash, waiting)| (waiting.nonce.home, *hash)).collect()
     }
 

@@ -50,32 +50,47 @@ fn the_only_builders_refusal_is_definite() {
 }
 
 #[test]
-fn a_second_builders_refusal_is_not() {
-    let (mut pending, mut outcome) = forwarded(2);
-    pending.refused(2, hash(0), Refusal::FeeCapTooLow, Instant::now());
-    assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
-}
-
-#[test]
-fn overload_after_a_takeover_is_retried_without_counting_another_builder() {
-    let (mut pending, mut outcome) = forwarded(2);
-    pending.refused(2, hash(0), OVERLOADED, Instant::now());
-    assert!(outcome.try_recv().is_err() && pending.take_batch(2, 1, Instant::now()).is_empty());
-    pending.sweep(Instant::now());
-    assert_eq!(pending.take_batch(2, 1, Instant::now()).len(), 1);
-    assert_eq!(pending.waiting[&hash(0)].builders, 2);
-}
-
-#[test]
-fn those_retries_end() {
-    let (mut pending, mut outcome) = forwarded(2);
-    for _ in 0..=limits::DEFERRALS {
-        assert!(outcome.try_recv().is_err());
-        pending.refused(2, hash(0), OVERLOADED, Instant::now());
-        pending.sweep(Instant::now());
-        pending.take_batch(2, 1, Instant::now());
+fn so_is_a_later_builders() {
+    for refusal in [Refusal::FeeCapTooLow, OVERLOADED] {
+        let (mut pending, mut outcome) = forwarded(3);
+        pending.refused(3, hash(0), refusal.clone(), Instant::now());
+        assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(told)) if told == refusal));
     }
-    assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
+}
+
+#[test]
+fn after_skipped_frames_no_refusal_is_definite_until_the_history_has_been_searched() {
+    let (mut pending, mut outcome) = forwarded(1);
+    pending.skipped_frames();
+    pending.reroute(2);
+    pending.sweep(Instant::now() + 2 * limits::UNFORWARDED_LIFETIME);
+    assert_eq!(pending.take_batch(2, 1, Instant::now()).len(), 1);
+    assert!(pending.refused(2, hash(0), OVERLOADED, Instant::now()).is_some());
+    assert!(outcome.try_recv().is_err());
+    pending.settle(2, hash(0), Outcome::Refused(OVERLOADED));
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(OVERLOADED))));
+}
+
+#[test]
+fn what_a_fenced_builder_had_is_refused_in_time_if_no_other_takes_it() {
+    let (mut pending, mut outcome) = forwarded(1);
+    pending.reroute(2);
+    pending.sweep(Instant::now() + 2 * limits::UNFORWARDED_LIFETIME);
+    assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
+}
+
+#[test]
+fn overload_is_retried_a_few_times_once_the_hash_was_given() {
+    let ((mut pending, _), later) = (forwarded(2), Instant::now() + Duration::from_secs(1));
+    pending.acknowledge(&hash(0), later);
+    for _ in 0..limits::DEFERRALS {
+        pending.refused(2, hash(0), OVERLOADED, later);
+        assert!(pending.take_batch(2, 1, later).is_empty());
+        pending.sweep(later);
+        assert_eq!(pending.take_batch(2, 1, later)[0].waited_ms, 0);
+    }
+    pending.refused(2, hash(0), OVERLOADED, later);
+    assert_eq!(pending.refusal(&hash(0)), Some((HOME, OVERLOADED)));
 }
 
 #[test]
@@ -201,12 +216,14 @@ fn a_place_is_freed_only_by_an_answer_even_while_the_builder_is_silent() {
 }
 
 #[test]
-fn a_deadline_counts_from_arrival_and_a_transaction_that_cannot_be_refused_has_none() {
+fn a_deadline_counts_from_arrival_through_takeovers_and_each_builder_gets_some_time() {
     let (mut pending, now) = (Pending::default(), Instant::now());
     queue(&mut pending, 0, now);
-    assert_eq!(pending.take_batch(0, 1, now + Duration::from_millis(70))[0].waited_ms, Some(70));
-    pending.reroute(1);
-    assert_eq!(pending.take_batch(1, 1, now)[0].waited_ms, None);
+    let waited = [(0, 70), (1, 5_000), (2, 20_000)].map(|(epoch, ms)| {
+        pending.reroute(epoch);
+        pending.take_batch(epoch, 1, now + Duration::from_millis(ms))[0].waited_ms
+    });
+    assert_eq!(waited, [70, 5_000, 7_400]);
 }
 
 #[test]

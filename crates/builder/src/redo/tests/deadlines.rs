@@ -1,0 +1,113 @@
+//! Whatever a transaction waits for, it has its outcome in time.
+
+use super::*;
+
+const REDO: u64 = 16;
+
+fn builder() -> Bench {
+    let mut bench = Bench { commits: true, ..Bench::new() };
+    bench.take_over();
+    bench
+}
+
+/// A redo that has `owed` at `place`.
+fn survey(bench: &mut Bench, owed: &Transaction, place: u64) {
+    let claims = Source { start: place, ..source(owed) }.claims();
+    bench.handle(Input::Run(RunNews::Surveyed(claims.into_iter().collect())));
+}
+
+/// Moves the redo on by one place.
+fn advance(bench: &mut Bench) {
+    bench.handle(Input::Run(RunNews::Redo(Chunk { items: vec![Default::default()], ..Chunk::default() })));
+}
+
+/// Lets 9 s pass, in which the redo is too slow to end but never stalls, and then expects a refusal for load.
+fn expect_refusal(bench: &mut Bench, send: &Transaction, mut each_second: impl FnMut(&mut Bench)) {
+    let ends = bench.now + Duration::from_secs(9);
+    while bench.now < ends && bench.refused.is_empty() {
+        advance(bench);
+        each_second(bench);
+        (0..8).for_each(|_| bench.submit([]));
+    }
+    assert_eq!(bench.refused, [send.hash]);
+    assert!(matches!(bench.refusals[0], Refusal::Overloaded { .. }), "{:?}", bench.refusals);
+    assert!(!bench.executed.contains(&send.hash));
+}
+
+#[test]
+fn behind_competing_transactions() {
+    let [rival, user, _] = USERS;
+    let (first, send) = (sign(rival, 0, address(user), 1), sign(user, 0, address(user), 1));
+    let mut bench = builder();
+    let (sources, fork) = (
+        vec![RedoSource::Competing(first.raw.clone()); REDO as usize],
+        RecordHeader::genesis(&Params::default()),
+    );
+    let redo = Redo { sources, after_invalid_record: false }.into();
+    bench.follow(Event::Reorg(
+        Reorg { open: fork.child(1, 0), fork: fork.into(), dropped: Vec::new(), redo }.into(),
+    ));
+    survey(&mut bench, &first, 0);
+    bench.submit([&send]);
+    expect_refusal(&mut bench, &send, |_| {});
+}
+
+#[test]
+fn when_only_the_redo_could_pay_for_it() {
+    let [payer, _, payee] = USERS;
+    let (owed, spending) = (sign(payer, 0, address(payee), PLENTY), sign(payee, 0, address(payee), 1));
+    let mut bench = builder();
+    bench.reorg(REDO);
+    survey(&mut bench, &owed, REDO - 1);
+    bench.submit([&spending]);
+    expect_refusal(&mut bench, &spending, |_| {});
+}
+
+#[test]
+fn when_a_second_reorg_comes_just_as_its_wait_for_the_first_ends() {
+    let [payer, _, payee] = USERS;
+    let (owed, next) = (sign(payer, 0, address(payee), 1), sign(payer, 1, address(payee), 1));
+    let mut bench = builder();
+    bench.reorg(REDO);
+    survey(&mut bench, &owed, 0);
+    bench.submit([&next]);
+    bench.commits = false;
+    bench.load(&owed);
+    assert_eq!(std::mem::take(&mut bench.executed), [owed.hash, next.hash]);
+
+    bench.commits = true;
+    bench.reorg(REDO);
+    survey(&mut bench, &owed, REDO - 1);
+    expect_refusal(&mut bench, &next, |_| {});
+}
+
+#[test]
+fn however_often_a_copy_comes() {
+    let [payer, _, payee] = USERS;
+    let (owed, next) = (sign(payer, 0, address(payee), 1), sign(payer, 1, address(payee), 1));
+    let mut bench = builder();
+    bench.reorg(REDO);
+    survey(&mut bench, &owed, REDO - 1);
+    expect_refusal(&mut bench, &next, |bench| bench.submit([&next]));
+}
+
+#[test]
+fn when_a_shard_neither_answers_nor_fails() {
+    let [user, ..] = USERS;
+    let send = sign(user, 0, address(user), 1);
+    let mut bench = Bench { unreadable: Some(Key::Account(address(user))), ..builder() };
+    bench.submit([&send]);
+    expect_refusal(&mut bench, &send, |_| {});
+}
+
+#[test]
+fn when_it_takes_the_nonce_of_one_that_the_redo_has_dropped() {
+    let [_, _, poor] = USERS;
+    let (dropped, send) = (sign(poor, 0, address(poor), 1), sign(poor, 0, address(poor), 2));
+    let mut bench = builder();
+    bench.reorg(REDO);
+    survey(&mut bench, &dropped, 0);
+    bench.load(&dropped);
+    bench.submit([&send]);
+    expect_refusal(&mut bench, &send, |_| {});
+}
