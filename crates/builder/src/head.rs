@@ -86,7 +86,7 @@ impl Head {
                 self.open(next, now);
             }
             Event::Verified { slot, .. } => return self.pace.verified(*slot, now),
-            Event::Epoch(_) | Event::Heartbeat | Event::Final { .. } => return,
+            Event::Epoch(_) | Event::Heartbeat | Event::Final { .. } | Event::RedoneAhead(_) => return,
         }
         self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
         if !was_redoing {

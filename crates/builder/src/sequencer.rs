@@ -273,6 +273,7 @@ impl Sequencer {
             Event::Reorg(_)
             | Event::Epoch(_)
             | Event::Heartbeat
+            | Event::RedoneAhead(_)
             | Event::Verified { .. }
             | Event::Final { .. } => {}
         }

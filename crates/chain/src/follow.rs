@@ -129,7 +129,7 @@ impl Feed {
                 }
             }
             Event::Reorg(reorg) => self.send(Step::Rewind(reorg.fork.slot())).await,
-            Event::Epoch(_) | Event::Heartbeat | Event::Frame(_) => {}
+            Event::Epoch(_) | Event::Heartbeat | Event::Frame(_) | Event::RedoneAhead(_) => {}
         }
         Ok(())
     }

@@ -38,6 +38,8 @@ pub enum Order {
     /// Nothing passes a transaction that has to wait, and nothing is throttled.
     /// Later transactions still report their missing keys. Work that has begun may overrun the time limit tenfold.
     Strict,
+    /// Like `Free`, but once a transaction is left out, for any reason, so are its signer's later ones on every chain.
+    BySigner,
 }
 
 #[derive(Debug, Default)]

@@ -36,7 +36,7 @@ pub struct Roll {
     limits: Limits,
     pub deadlines: Deadlines,
     /// Senders that have a transaction waiting.
-    waiting: HashSet<(Chain, Address)>,
+    waiting: HashSet<(Option<Chain>, Address)>,
     left_out: Vec<(usize, LeftOut)>,
     /// Of the included transactions' entries.
     weight: u64,
@@ -66,7 +66,8 @@ impl Roll {
 
     /// Why the transaction cannot be next, if it cannot.
     pub fn obstacle(&self, transaction: &Transaction) -> Option<LeftOut> {
-        let follows = || self.limits.order == Order::Strict || self.waiting.contains(&sender(transaction));
+        let follows =
+            || self.limits.order == Order::Strict || self.waiting.contains(&self.sender(transaction));
         if !self.waiting.is_empty() && follows() {
             Some(LeftOut::Behind)
         } else {
@@ -89,8 +90,8 @@ impl Roll {
     }
 
     pub fn leave_out(&mut self, index: usize, transaction: &Transaction, why: LeftOut) {
-        if why.will_return() {
-            self.waiting.insert(sender(transaction));
+        if why.will_return() || self.limits.order == Order::BySigner {
+            self.waiting.insert(self.sender(transaction));
         }
         self.left_out.push((index, why));
     }
@@ -98,8 +99,8 @@ impl Roll {
     pub fn into_outcome(self, batch: Batch) -> Outcome {
         Outcome { batch, load: self.load(), left_out: self.left_out }
     }
-}
 
-fn sender(transaction: &Transaction) -> (Chain, Address) {
-    (transaction.home, transaction.signer)
+    fn sender(&self, transaction: &Transaction) -> (Option<Chain>, Address) {
+        ((self.limits.order != Order::BySigner).then_some(transaction.home), transaction.signer)
+    }
 }

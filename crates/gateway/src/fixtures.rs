@@ -119,7 +119,8 @@ impl Story {
     pub fn reorg(&mut self, fork: Slot) -> u64 {
         let dropped = self.records.split_off(fork as usize + 1).iter().map(|record| record.hash()).collect();
         let abandoned = self.frames.extract_if(.., |(slot, _)| *slot > fork).map(|(_, source)| source);
-        let sources = abandoned.chain(self.redo.remaining(self.redo_cursor)).collect();
+        let sources =
+            abandoned.chain(self.redo.remaining(self.redo_cursor).map(|(_, source)| source)).collect();
         (self.redo, self.redo_cursor) = (Redo { sources, after_invalid_record: false }.into(), 0);
         let fork = self.records[fork as usize].clone();
         let open = fork.child(self.tip.env().branch + 1, 1);

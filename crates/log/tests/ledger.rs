@@ -227,7 +227,34 @@ fn a_frame_that_only_lists_dropped_transactions_is_redone() {
     assert_eq!(bench.append(&[Item::Frame { header: header.into(), holders }]), (1, None));
 
     let redo = bench.reorg(0, "a").redo.clone();
-    assert_eq!(redo.remaining(1).collect::<Vec<_>>(), [RedoSource::Abandoned { frame, skip: 0, count: 1 }]);
+    assert_eq!(
+        redo.remaining(1).collect::<Vec<_>>(),
+        [(1, RedoSource::Abandoned { frame, skip: 0, count: 1 })]
+    );
+}
+
+#[test]
+fn what_is_redone_ahead_of_the_cursor_is_not_owed_again() {
+    let mut bench = Bench::new();
+    bench.slots(2);
+    let first = bench.reorg(2, "a").redo.clone();
+    let Item::Frame { header, holders } = bench.frame(1) else { panic!() };
+    let ahead = |places| [Item::frame(header.clone(), holders.clone(), places)];
+    assert!(matches!(bench.append(&ahead(vec![6..7, 2..3])), (0, Some(Rejection::Invalid(_)))));
+    assert_eq!(bench.append(&ahead(vec![2..3, 3..5, 6..9])), (1, None));
+
+    let part = |source: usize, skip| match first.sources[source] {
+        RedoSource::Abandoned { frame, .. } => RedoSource::Abandoned { frame, skip, count: 1 },
+        _ => panic!(),
+    };
+    let Some(Notice::Other(Event::CaughtUp { redo: Some(redo), redo_cursor, .. })) =
+        bench.ledger.replay(true).pop()
+    else {
+        panic!()
+    };
+    assert_eq!(Vec::from_iter(redo.remaining(redo_cursor)), [(1, part(1, 0)), (5, part(2, 1))]);
+    assert_eq!(redo.transactions(), first.transactions());
+    assert_eq!(bench.reorg(0, "b").redo.sources[2..], [part(1, 0), part(2, 1)]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::{ChainRoots, Epoch, Frame, FrameHash, RecordHash, RecordHeader, Slot, SlotEnv, UnknownRules};
 use alloy_primitives::Bytes;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 /// A place in the log's committed order. It only grows, reorgs included.
 pub type LogIndex = u64;
@@ -42,7 +42,12 @@ pub enum Event {
         slot: Slot,
     },
     Reorg(Arc<Reorg>),
+    /// The frame that is the next event also deals with these places of the redo, beyond its cursor.
+    RedoneAhead(Places),
 }
+
+/// Places in a redo, ascending.
+pub type Places = Vec<Range<u64>>;
 
 impl Event {
     /// Fails if it opens a slot whose rules this release does not know.
@@ -75,8 +80,8 @@ pub struct Reorg {
     pub redo: Arc<Redo>,
 }
 
-/// The transactions that a new branch must deal with, in order. Frames count their way through them, and a
-/// frame that leaves the count where it was holds new transactions, of other senders.
+/// The transactions that a new branch must deal with, in order. Each has a place, counted from 0. A frame's
+/// cursor is the first place that is still owed, and [`Event::RedoneAhead`] names any later ones that it deals with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Redo {
     /// Competing transactions, the abandoned frames, and then what an earlier redo had not reached.
@@ -92,34 +97,75 @@ pub enum RedoSource {
     Competing(Bytes),
     /// `count` transactions of an abandoned frame, after its first `skip`.
     Abandoned { frame: FrameHash, skip: u64, count: u64 },
+    /// So many places that were dealt with ahead of the cursor.
+    Done(u64),
 }
 
 impl RedoSource {
     pub fn transactions(&self) -> u64 {
         match self {
             Self::Competing(_) => 1,
-            Self::Abandoned { count, .. } => *count,
+            Self::Abandoned { count, .. } | Self::Done(count) => *count,
+        }
+    }
+
+    /// Some of its places, counted from its first. There must be at least one.
+    fn slice(&self, Range { start, end }: Range<u64>) -> Self {
+        match *self {
+            Self::Abandoned { frame, skip, .. } => {
+                Self::Abandoned { frame, skip: skip + start, count: end - start }
+            }
+            Self::Done(_) => Self::Done(end - start),
+            Self::Competing(_) => self.clone(),
         }
     }
 }
 
 impl Redo {
+    /// How many places it has, dealt with or not.
     pub fn transactions(&self) -> u64 {
         self.sources.iter().map(RedoSource::transactions).sum()
     }
 
-    /// What is left once `cursor` transactions are dealt with.
-    pub fn remaining(&self, mut cursor: u64) -> impl Iterator<Item = RedoSource> {
-        self.sources.iter().filter_map(move |source| {
-            let done = cursor.min(source.transactions());
-            cursor -= done;
-            match *source {
-                _ if done == source.transactions() => None,
-                RedoSource::Abandoned { frame, skip, count } => {
-                    Some(RedoSource::Abandoned { frame, skip: skip + done, count: count - done })
-                }
-                RedoSource::Competing(_) => Some(source.clone()),
-            }
+    /// Each source with its places.
+    pub fn placed(&self) -> impl Iterator<Item = (Range<u64>, &RedoSource)> {
+        self.sources.iter().scan(0, |end, source| {
+            let start = *end;
+            *end += source.transactions();
+            Some((start..*end, source))
         })
+    }
+
+    /// What is still owed at `cursor`, each source with its first place.
+    pub fn remaining(&self, cursor: u64) -> impl Iterator<Item = (u64, RedoSource)> {
+        self.placed().filter_map(move |(Range { start, end }, source)| {
+            let first = cursor.max(start);
+            (first < end && !matches!(source, RedoSource::Done(_)))
+                .then(|| (first, source.slice(first - start..end - start)))
+        })
+    }
+
+    /// Notes places as dealt with. Every place keeps its number, whatever `places` holds.
+    pub fn mark_done(&mut self, places: &[Range<u64>]) {
+        let (mut sources, mut places) = (Vec::with_capacity(self.sources.len()), places.iter().peekable());
+        for (Range { start, end }, source) in self.placed() {
+            let mut at = start;
+            while at < end {
+                while places.next_if(|done| done.end <= at).is_some() {}
+                let (stop, is_done) = match places.peek() {
+                    Some(done) if done.start <= at => (done.end.min(end), true),
+                    next => {
+                        (next.map_or(end, |done| done.start.min(end)), matches!(source, RedoSource::Done(_)))
+                    }
+                };
+                match sources.last_mut() {
+                    Some(RedoSource::Done(count)) if is_done => *count += stop - at,
+                    _ if is_done => sources.push(RedoSource::Done(stop - at)),
+                    _ => sources.push(source.slice(at - start..stop - start)),
+                }
+                at = stop;
+            }
+        }
+        self.sources = sources;
     }
 }

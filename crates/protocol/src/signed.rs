@@ -56,7 +56,7 @@ impl EncodedPart {
 }
 
 /// Who signed a transaction's authorizations.
-pub(crate) fn authorities(raw: &[u8]) -> Vec<SenderEntry> {
+pub fn authorities(raw: &[u8]) -> Vec<SenderEntry> {
     let has_some = raw.first() == Some(&(TxType::Eip7702 as u8));
     let Some(Ok(envelope)) = has_some.then(|| TxEnvelope::decode_2718_exact(raw)) else { return Vec::new() };
     let authority = |signed: &SignedAuthorization| {

@@ -232,11 +232,16 @@ fn block_hashes_name_their_slot_and_are_visible_for_256_slots() {
 fn a_redo_resumes_from_its_cursor() {
     let abandoned = |skip, count| RedoSource::Abandoned { frame: B256::ZERO, skip, count };
     let sources = vec![RedoSource::Competing(Bytes::new()), abandoned(0, 5), abandoned(2, 3)];
-    let redo = Redo { sources, after_invalid_record: false };
-    assert_eq!(redo.remaining(0).collect::<Vec<_>>(), redo.sources);
-    assert_eq!(redo.remaining(3).collect::<Vec<_>>(), [abandoned(2, 3), abandoned(2, 3)]);
-    assert_eq!(redo.remaining(8).collect::<Vec<_>>(), [abandoned(4, 1)]);
+    let mut redo = Redo { sources, after_invalid_record: false };
+    assert!(redo.remaining(0).eq([0, 1, 6].into_iter().zip(redo.sources.clone())));
+    assert!(redo.remaining(3).eq([(3, abandoned(2, 3)), (6, abandoned(2, 3))]));
+    assert!(redo.remaining(8).eq([(8, abandoned(4, 1))]));
     assert_eq!(redo.remaining(9).count(), 0);
+
+    redo.mark_done(&[2..3, 5..7]);
+    redo.mark_done(&[0..1, 4..5, 20..30]);
+    assert!(redo.remaining(0).eq([(1, abandoned(0, 1)), (3, abandoned(2, 1)), (7, abandoned(3, 2))]));
+    assert_eq!((redo.transactions(), redo.sources.len()), (9, 6));
 }
 
 fn signed(Part { chain, changes, entries, dropped, .. }: Part) -> SignedPart {

@@ -127,6 +127,7 @@ impl View {
             Event::CaughtUp { .. }
             | Event::Epoch(_)
             | Event::Heartbeat
+            | Event::RedoneAhead(_)
             | Event::Frame(_)
             | Event::Verified { .. } => {}
         }

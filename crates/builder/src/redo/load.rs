@@ -96,6 +96,7 @@ impl Loader {
             RedoSource::Abandoned { frame, skip, count } => {
                 Content::Abandoned(self.frame(frame).await, skip..skip + count)
             }
+            RedoSource::Done(_) => unreachable!("it is not owed"),
         };
         Source { start, content }
     }

@@ -60,11 +60,7 @@ pub struct RedoStart {
 impl RedoStart {
     /// The sources that are left, each with the cursor before it.
     pub fn sources(&self) -> impl Iterator<Item = (u64, RedoSource)> {
-        self.redo.remaining(self.cursor).scan(self.cursor, |cursor, source| {
-            let start = *cursor;
-            *cursor += source.transactions();
-            Some((start, source))
-        })
+        self.redo.remaining(self.cursor)
     }
 }
 

@@ -196,6 +196,7 @@ fn fetch((start, source): (u64, RedoSource), log: &Log) -> Source {
         RedoSource::Abandoned { frame, skip, count } => {
             Content::Abandoned(log.bodies[&frame].clone(), skip..skip + count)
         }
+        RedoSource::Done(_) => unreachable!("it is not owed"),
     };
     Source { start, content }
 }

@@ -133,7 +133,7 @@ impl Parallel {
         }
         self.collect(false);
         self.guide.publish(env, state);
-        let isolate = limits.order == Order::Free && limits.time != Duration::MAX;
+        let isolate = limits.order != Order::Strict && limits.time != Duration::MAX;
         self.shares.start_call(isolate.then_some(limits.time), transactions.len());
 
         let Self { options, pool, scratch, library, aside, shares, futile, long, contention, stats, .. } =

@@ -105,6 +105,19 @@ fn in_strict_order_nothing_passes_a_miss() {
 }
 
 #[test]
+fn by_signer_a_miss_or_a_refusal_holds_up_its_signer_on_every_chain() {
+    let abroad = |sender| signed(user(sender), call(CHAINS[1], COUNTER, Vec::new()));
+    let offer = [count(0, 0, 99), abroad(0), count(1, 1, 0), abroad(1), abroad(2)];
+    let expected = [
+        (0, LeftOut::Missing(vec![slot(100)])),
+        (1, LeftOut::Behind),
+        (2, LeftOut::Refused(Refusal::NonceTooHigh { expected: 0, got: 1 })),
+        (3, LeftOut::Behind),
+    ];
+    assert_left_out(&offer, Limits { order: Order::BySigner, ..Limits::NONE }, is_below_100, &expected);
+}
+
+#[test]
 fn a_transaction_whose_gas_limit_does_not_fit_waits() {
     let offer = [count(0, 0, 0), count(1, 0, 0), count(1, 1, 0)];
     assert_left_out(

@@ -11,6 +11,7 @@ mod parts;
 mod state;
 
 use crate::{Error, ledger::Inherited, mirror::Mirror, send::Sender};
+use alloy_primitives::map::B256Set;
 use flotilla_log::{LogClient, LogError};
 use flotilla_protocol::{Event, Frame, FrameHash, LogIndex, Redo, RedoSource};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream, stream::BoxStream};
@@ -96,10 +97,10 @@ async fn revoked_by(
     log: &LogClient,
     outliners: &Outliners,
 ) -> Result<Inherited, Error> {
-    let frames = redo.remaining(cursor).filter_map(|source| match source {
+    let frames = B256Set::from_iter(redo.remaining(cursor).filter_map(|(_, source)| match source {
         RedoSource::Abandoned { frame, .. } => Some(frame),
-        RedoSource::Competing(_) => None,
-    });
+        _ => None,
+    }));
     let read = async |hash| match abandoned_frame(log, hash).await {
         Some(frame) => (hash, outliners.outline(frame).await),
         None => (hash, Ok(Vec::new())),

@@ -18,8 +18,8 @@ pub use slot::HeldSlot;
 use crate::block::{Block, PlacedPart, SlotHeader, Stage};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
-    Chain, ChainRoots, ChainSet, EncodedPart, ExtendError, Frame, Outline, RecordHash, RecordHeader, Redo,
-    Reorg, Slot, SlotEnv, Tip,
+    Chain, ChainRoots, ChainSet, EncodedPart, ExtendError, Frame, Outline, Places, RecordHash, RecordHeader,
+    Redo, Reorg, Slot, SlotEnv, Tip,
 };
 use owed::Owed;
 use std::{collections::VecDeque, sync::Arc};
@@ -97,6 +97,13 @@ impl Ledger {
         self.owe(Owed::new(&redo, cursor));
     }
 
+    /// Notes places of the redo that the next frame deals with, beyond its cursor.
+    pub fn expect_ahead(&mut self, places: Places) {
+        if let Some(owed) = &mut self.owed {
+            owed.next_ahead = places;
+        }
+    }
+
     fn owe(&mut self, owed: Owed) {
         self.owed = Some(owed).filter(|owed| !owed.is_paid());
         if self.owed.is_none() {
@@ -110,7 +117,7 @@ impl Ledger {
         self.tip.extend(&frame.header)?;
         self.open.frames.push(self.tip.position().previous);
         if let Some(mut owed) = self.owed.take() {
-            owed.cursor = frame.header.redo_cursor;
+            owed.follow(frame.header.redo_cursor);
             self.owe(owed);
         }
         self.open.index.add_frame(&parts);

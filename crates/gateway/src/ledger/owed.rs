@@ -1,11 +1,11 @@
 //! What a reorg has revoked and its redo has yet to reach.
 //!
 //! Each revoked receipt is counted in exactly one place: in the `revisions` of an entry, by one listing among
-//! a part's `dropped`, or here, until the redo's cursor passes it and a new frame takes the count over.
+//! a part's `dropped`, or here, until a new frame deals with its place and takes the count over.
 
 use alloy_primitives::{TxHash, map::B256Map};
-use flotilla_protocol::{Chain, ChainSet, FrameHash, Outline, Redo, RedoSource};
-use std::ops::Range;
+use flotilla_protocol::{Chain, ChainSet, FrameHash, Outline, Places, Redo, RedoSource};
+use std::{collections::BTreeMap, ops::Range};
 
 /// One mention of a transaction in an abandoned frame.
 #[derive(Clone, Copy, Debug)]
@@ -26,10 +26,14 @@ pub struct Inherited(B256Map<Vec<Mention>>);
 
 /// An unfinished redo.
 pub(super) struct Owed {
-    /// Each abandoned frame's places in the redo, and the first of its own that they stand for.
-    frames: B256Map<(Range<u64>, u64)>,
+    /// By an abandoned frame and a place in it: the places in the redo of the run that starts there.
+    runs: BTreeMap<(FrameHash, u64), Range<u64>>,
     total: u64,
-    pub cursor: u64,
+    cursor: u64,
+    /// The start and the end of each run of places that was dealt with ahead of the cursor.
+    ahead: BTreeMap<u64, u64>,
+    /// They count from the next frame on.
+    pub next_ahead: Places,
 }
 
 impl Mention {
@@ -65,21 +69,26 @@ impl Inherited {
 
 impl Owed {
     pub fn new(redo: &Redo, cursor: u64) -> Self {
-        let (mut frames, mut total) = (B256Map::default(), 0);
-        for source in &redo.sources {
-            let start = total;
-            total += source.transactions();
-            if let RedoSource::Abandoned { frame, skip, .. } = source {
-                frames.insert(*frame, (start..total, *skip));
-            }
-        }
-        Self { frames, total, cursor }
+        let run = |(places, source): (_, &RedoSource)| match *source {
+            RedoSource::Abandoned { frame, skip, .. } => Some(((frame, skip), places)),
+            _ => None,
+        };
+        let (runs, total) = (redo.placed().filter_map(run).collect(), redo.transactions());
+        Self { runs, total, cursor, ahead: BTreeMap::new(), next_ahead: Vec::new() }
+    }
+
+    /// Moves past a frame with this cursor.
+    pub fn follow(&mut self, cursor: u64) {
+        self.cursor = cursor;
+        self.ahead.extend(self.next_ahead.drain(..).map(|places| (places.start, places.end)));
     }
 
     pub fn includes(&self, mention: &Mention) -> bool {
-        self.frames.get(&mention.frame).is_some_and(|(places, skip)| {
-            let next = self.cursor.max(places.start);
-            next < places.end && skip + (next - places.start) <= mention.place.into()
+        let (frame, rank) = (mention.frame, u64::from(mention.place));
+        self.runs.range((frame, 0)..=(frame, rank)).next_back().is_some_and(|((_, skip), places)| {
+            let place = places.start + (rank - skip);
+            let is_ahead = self.ahead.range(..=place).next_back().is_some_and(|(_, end)| place < *end);
+            (self.cursor..places.end).contains(&place) && !is_ahead
         })
     }
 

@@ -155,6 +155,7 @@ impl Mirror {
                 metrics::counter!("flotilla_gateway_revoked_total").increment(revoked);
                 _ = self.reorgs.send(Upheaval::Reorg { reorg: reorg.clone(), revoked });
             }
+            Event::RedoneAhead(places) => head.ledger.expect_ahead(places.clone()),
             Event::Heartbeat | Event::Frame(_) => {}
         }
         drop((head, view));

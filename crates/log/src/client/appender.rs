@@ -10,7 +10,7 @@ use crate::{
     body::Body,
     ledger::{Applied, Command, Item, Rejection},
 };
-use flotilla_protocol::{Branch, Epoch, Frame, Lease, Position, Rules};
+use flotilla_protocol::{Branch, Epoch, Frame, Lease, Places, Position, Rules};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, FuturesOrdered, FuturesUnordered},
@@ -68,7 +68,7 @@ enum Input {
 }
 
 enum Unstored {
-    Frame(Arc<Frame>),
+    Frame(Arc<Frame>, Places),
     Seal(Item),
 }
 
@@ -117,7 +117,12 @@ impl Appender {
 
     /// Queues a frame, waiting only if the pipeline is full.
     pub async fn frame(&self, frame: Arc<Frame>) -> Result<(), AppendError> {
-        self.queue(Input::Append(Unstored::Frame(frame))).await
+        self.frame_ahead(frame, Vec::new()).await
+    }
+
+    /// The same for one that deals with these places of the redo, beyond its cursor.
+    pub async fn frame_ahead(&self, frame: Arc<Frame>, ahead: Places) -> Result<(), AppendError> {
+        self.queue(Input::Append(Unstored::Frame(frame, ahead))).await
     }
 
     /// Queues the seal of the slot that ends at `position`. The next slot opens at `next_timestamp`.
@@ -222,7 +227,7 @@ impl Pipeline {
 
     async fn store(&self, input: Unstored, turn: usize) -> Result<Item, AppendError> {
         match input {
-            Unstored::Frame(frame) => {
+            Unstored::Frame(frame, ahead) => {
                 let (body, hash) = (Body::pack(&frame), frame.header.hash());
                 self.log.0.unfinal.lock().insert(hash, &body);
                 let started = Instant::now();
@@ -230,10 +235,7 @@ impl Pipeline {
                 let upload = Upload { stores, leader, frame: hash, body: body.packed, turn };
                 let holders = upload.run(self.large_body).await;
                 metrics::histogram!("flotilla_log_upload_seconds").record(started.elapsed());
-                Ok(Item::Frame {
-                    header: frame.header.clone().into(),
-                    holders: holders.map_err(AppendError::Invalid)?,
-                })
+                Ok(Item::frame(frame.header.clone().into(), holders.map_err(AppendError::Invalid)?, ahead))
             }
             Unstored::Seal(seal) => Ok(seal),
         }

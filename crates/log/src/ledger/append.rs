@@ -1,7 +1,7 @@
 //! Epochs, frames and seals.
 
 use super::{Applied, Effects, FrameRef, Item, Ledger, Notice, Outcome, Rejection, Sealed, StoreId};
-use flotilla_protocol::{Epoch, Event, ExtendError, FrameHeader, Lease, Position, Rules};
+use flotilla_protocol::{Epoch, Event, ExtendError, FrameHeader, Lease, Places, Position, Rules};
 use std::sync::Arc;
 
 impl Ledger {
@@ -61,7 +61,8 @@ impl Ledger {
             _ if item.position().branch != tip.branch => Err(Rejection::Reorged(tip.branch)),
             _ if item.position() != tip && self.already_has(&item) => Ok(()),
             _ if item.position() != tip => Err(Rejection::Extend(ExtendError::NotAtTip)),
-            Item::Frame { header, holders } => self.add_frame(&header, holders, out),
+            Item::Frame { header, holders } => self.add_frame(&header, holders, Vec::new(), out),
+            Item::FrameAhead { header, holders, ahead } => self.add_frame(&header, holders, ahead, out),
             Item::Seal { next_timestamp, .. } => self.seal(next_timestamp, self.tip.env().rules, out),
             Item::Upgrade { next_timestamp, rules, .. } => self.seal(next_timestamp, rules, out),
         }
@@ -81,7 +82,7 @@ impl Ledger {
         let Position { slot, index, previous, .. } = item.position();
         let sealed = self.held(slot);
         match item {
-            Item::Frame { header, .. } => {
+            Item::Frame { header, .. } | Item::FrameAhead { header, .. } => {
                 let frames = sealed.map_or(&self.open_frames[..], |sealed| &sealed.listing.frames);
                 frames.get(index as usize).is_some_and(|frame| frame.hash == header.hash())
             }
@@ -95,6 +96,7 @@ impl Ledger {
         &mut self,
         header: &FrameHeader,
         holders: Vec<StoreId>,
+        ahead: Places,
         out: &mut Effects,
     ) -> Result<(), Rejection> {
         if header.epoch != self.lease.epoch {
@@ -103,6 +105,9 @@ impl Ledger {
         let known = holders.iter().all(|&id| usize::from(id) < self.stores.len());
         if holders.is_empty() || holders.len() > crate::COPIES || !known {
             return Err(Rejection::Invalid("the frame's holders are not nodes of the log".into()));
+        }
+        if !ahead.iter().flat_map(|places| [places.start, places.end]).is_sorted() {
+            return Err(Rejection::Invalid("the frame's places in the redo are not ascending".into()));
         }
         if self.tip.gas_used().saturating_add(header.gas_used()) > self.params.slot_gas_limit {
             return Err(Rejection::GasLimit);
@@ -121,6 +126,10 @@ impl Ledger {
             bytes: header.body_bytes(),
         };
         self.recovery.note_frame(frame.slot, header.redo_cursor);
+        if !ahead.is_empty() {
+            self.recovery.note_ahead(&ahead);
+            self.emit(Notice::Other(Event::RedoneAhead(ahead)), out);
+        }
         self.open_frames.push(frame.clone());
         self.emit(Notice::Frame(frame), out);
         Ok(())

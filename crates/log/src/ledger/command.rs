@@ -3,7 +3,7 @@
 use super::{FrameRef, StoreAddress, StoreId};
 use alloy_primitives::Bytes;
 use flotilla_protocol::{
-    Branch, Epoch, ExtendError, FrameHeader, Lease, Position, RecordHash, Reorg, Rules, Slot, Verdict,
+    Branch, Epoch, ExtendError, FrameHeader, Lease, Places, Position, RecordHash, Reorg, Rules, Slot, Verdict,
 };
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
@@ -81,12 +81,25 @@ pub enum Item {
         next_timestamp: u64,
         rules: Rules,
     },
+    /// A frame that also deals with places of the redo beyond its cursor.
+    FrameAhead {
+        header: Arc<FrameHeader>,
+        holders: Vec<StoreId>,
+        ahead: Places,
+    },
 }
 
 impl Item {
+    pub fn frame(header: Arc<FrameHeader>, holders: Vec<StoreId>, ahead: Places) -> Self {
+        match ahead.is_empty() {
+            true => Self::Frame { header, holders },
+            false => Self::FrameAhead { header, holders, ahead },
+        }
+    }
+
     pub fn position(&self) -> Position {
         match self {
-            Self::Frame { header, .. } => header.position,
+            Self::Frame { header, .. } | Self::FrameAhead { header, .. } => header.position,
             Self::Seal { position, .. } | Self::Upgrade { position, .. } => *position,
         }
     }

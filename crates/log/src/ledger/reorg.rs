@@ -4,7 +4,7 @@ use super::{Applied, Effects, FrameRef, Ledger, Notice, Outcome, Rejection};
 use alloy_primitives::Bytes;
 use flotilla_protocol::{Branch, Event, Redo, RedoSource, Reorg, Slot, SlotEnv, Tip};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 /// The current branch's redo.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,12 @@ impl Recovery {
         self.cursor = cursor.clamp(self.cursor, self.total);
         if self.cursor == self.total {
             self.finished_in.get_or_insert(slot);
+        }
+    }
+
+    pub fn note_ahead(&mut self, places: &[Range<u64>]) {
+        if let Some((reorg, _)) = &mut self.reorg {
+            Arc::make_mut(&mut Arc::make_mut(reorg).redo).mark_done(places);
         }
     }
 
@@ -91,8 +97,9 @@ impl Ledger {
             RedoSource::Abandoned { frame: frame.hash, skip: 0, count: frame.transactions.max(1) }
         });
         let competing = first.into_iter().map(RedoSource::Competing);
+        let owed = earlier.remaining(self.recovery.cursor).map(|(_, source)| source);
         let redo = Arc::new(Redo {
-            sources: competing.chain(abandoned).chain(earlier.remaining(self.recovery.cursor)).collect(),
+            sources: competing.chain(abandoned).chain(owed).collect(),
             after_invalid_record: nonce.is_none() || earlier.after_invalid_record,
         });
 

@@ -25,7 +25,7 @@ struct State {
 }
 
 fn is_of_records(notice: &Notice) -> bool {
-    !matches!(notice, Notice::Frame(_) | Notice::Other(Event::Heartbeat))
+    !matches!(notice, Notice::Frame(_) | Notice::Other(Event::Heartbeat | Event::RedoneAhead(_)))
 }
 
 fn raise(signal: &watch::Sender<u64>, value: u64) {

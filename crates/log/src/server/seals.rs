@@ -19,7 +19,7 @@ const TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) async fn vet(voter: &Voter, items: &[Item]) -> Result<Result<(), Rejection>, NotLeader> {
     for item in items {
         let timestamp = match *item {
-            Item::Frame { .. } => continue,
+            Item::Frame { .. } | Item::FrameAhead { .. } => continue,
             Item::Seal { next_timestamp, .. } => next_timestamp,
             Item::Upgrade { next_timestamp, rules, .. } => match rules.check() {
                 Ok(()) => next_timestamp,

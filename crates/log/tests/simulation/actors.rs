@@ -145,7 +145,8 @@ impl Actor {
         if cursor > 0 && cursor < redo.transactions() {
             self.oracle.lock().mark("a redo was resumed");
         }
-        let load = async |source| match source {
+        let load = async |(_, source)| match source {
+            RedoSource::Done(_) => unreachable!("it is not owed"),
             RedoSource::Competing(raw) => Some(vec![raw.0]),
             RedoSource::Abandoned { frame, skip, count } => {
                 let frame = self.log.read_frame(frame).await.ok()?;

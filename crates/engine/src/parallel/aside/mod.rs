@@ -184,7 +184,7 @@ impl Aside {
                 Err(_) => inline = Some(self.limits.time),
             }
             if entry.runs >= MAX_RUNS && entry.wasted >= MAX_WASTED {
-                if self.limits.order == Order::Free {
+                if self.limits.order != Order::Strict {
                     return Progress::Waiting(OVERLOADED);
                 }
                 inline = Some(Duration::MAX);
@@ -203,7 +203,8 @@ impl Aside {
         let throttled = LeftOut::Throttled { chain, contract };
         let Some(entry) = self.entries.get_mut(&hash) else { return throttled };
         entry.offered = self.now;
-        let is_overdue = |since: Duration, most| self.limits.order == Order::Free && self.now > since + most;
+        let is_overdue =
+            |since: Duration, most| self.limits.order != Order::Strict && self.now > since + most;
         let Stage::Ready(keys) = &entry.stage else {
             let gives_up = is_overdue(entry.given, MAX_WAIT_FOR_THREAD) && self.threads.withdraw(hash);
             return if gives_up { OVERLOADED } else { LeftOut::Running };
