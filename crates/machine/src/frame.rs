@@ -1,6 +1,13 @@
 //! Call and create frames, which are the same on every chain.
 
-use crate::{Budget, host::World, instructions, proxy, replay::Script, trace::Tracer};
+use crate::{
+    Budget,
+    host::World,
+    instructions::{self, Programs},
+    proxy,
+    replay::Script,
+    trace::Tracer,
+};
 use alloy_primitives::{Address, Bytes, U256};
 use flotilla_protocol::{SYSTEM_ADDRESS, genesis::SYSTEM_CODE};
 use revm::{
@@ -29,6 +36,7 @@ pub(crate) struct Run<'a> {
     /// The machine's buffers. They are kept apart from revm's types so that a machine is `Send`.
     pub spare_memory: &'a mut Vec<u8>,
     pub spare_stacks: &'a mut Vec<Stack>,
+    pub programs: &'a mut Programs,
     pub budget: Budget<'a>,
     pub is_stopped: bool,
     /// The run stops once its instructions and precompiles have spent this much more.
@@ -327,7 +335,7 @@ impl Run<'_> {
                 break Exit::OUT_OF_GAS;
             }
             let before = interpreter.gas.remaining();
-            let action = instructions::run(&mut interpreter, &mut self.world);
+            let action = instructions::run(&mut interpreter, &mut self.world, self.programs);
             let passed_on = match &action {
                 Some(InterpreterAction::NewFrame(FrameInput::Call(call))) => call.gas_limit,
                 Some(InterpreterAction::NewFrame(FrameInput::Create(create))) => create.gas_limit(),

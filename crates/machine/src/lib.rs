@@ -1,6 +1,6 @@
 //! The combined EVM, in which one transaction spans many chains. Nothing here does I/O.
 //!
-//! revm supplies the interpreter, the gas schedule and the precompiles. This crate supplies the host under
+//! revm supplies the instructions, the gas schedule and the precompiles. This crate supplies the host under
 //! them, so that all chains share one undo log, and the frames round them, so that a call can change chains.
 //! `docs/contracts.md` states the rules of crossing.
 //!
