@@ -1,15 +1,17 @@
-//! Checks that many signatures recover to given keys, with two multi-scalar multiplications.
+//! Checks that many signatures recover to given keys, with one multi-scalar multiplication.
 //!
 //! A signature `(r, s, v)` of `h` names the point `R` whose x is `r` and whose y has the parity `v`. It recovers
 //! to `Q` exactly if `R = (h/s)·G + (r/s)·Q`. The batch adds these equations up, each weighted by 128 fresh random
 //! bits. The group's order is prime, so a sum with any false term holds with a probability of at most 2⁻¹²⁸.
 //!
-//! arkworks does all the arithmetic that decides, so this can vouch for keys that the lanes proposed. No value here
-//! is secret from the signer but the weights, which are drawn after the signatures are fixed and used once.
+//! This can vouch for keys that the lanes proposed. They may add up the terms in `R` and `Q`, but they never see `h`,
+//! and must arrive at the multiple of `G` that arkworks makes from it. Every number that they see is freshly random, so
+//! no signer can aim at a fault of theirs, and one that happens fails the batch. No value here is secret from the
+//! signer but the random ones, which are drawn after the signatures are fixed and used once.
 
 use crate::{Signed, propose_nonce_points, scalar};
 use alloy_primitives::{Signature, map::HashMap};
-use ark_ec::{AffineRepr, VariableBaseMSM};
+use ark_ec::{PrimeGroup, VariableBaseMSM};
 use ark_ff::{Zero, batch_inversion};
 use ark_secp256k1::{Affine, Fr, Projective};
 use flotilla_protocol::{PublicKey, recover_key};
@@ -42,20 +44,37 @@ fn weighted_difference<'a>(claims: impl Iterator<Item = &'a Claim> + Clone) -> O
         signed.iter().map(|(signature, _)| scalar::r_and_s(signature)).collect::<Option<_>>()?;
     batch_inversion(&mut inverses);
 
-    let (mut weights, mut random) = (Vec::with_capacity(signed.len()), rand::rng());
+    let (mut terms, mut random) = (Vec::with_capacity(2 * signed.len()), rand::rng());
     let (mut of_generator, mut of_keys) = (Fr::zero(), HashMap::<&PublicKey, Fr>::default());
-    for (Claim { signed: (_, hash), key }, (r, inverse)) in claims.zip(rs.into_iter().zip(inverses)) {
+    for ((Claim { signed: (_, hash), key }, point), (r, inverse)) in
+        claims.zip(nonce_points).zip(rs.into_iter().zip(inverses))
+    {
         let weight = Fr::from(random.random::<u128>());
-        weights.push(weight);
+        terms.push((point, weight));
         let over_s = weight * inverse;
         of_generator += over_s * scalar::of_hash(*hash);
-        *of_keys.entry(key).or_default() += over_s * r;
+        *of_keys.entry(key).or_default() -= over_s * r;
     }
-    let terms = of_keys.into_iter().map(|(key, scalar)| Some((scalar::from_bytes(key)?, scalar)));
-    let (keys, scalars): (Vec<_>, Vec<_>) =
-        terms.chain([Some((Affine::generator(), of_generator))]).collect::<Option<_>>()?;
-    // Short scalars take half the time, but only in a multiplication of their own.
-    Some(Projective::msm(&nonce_points, &weights).ok()? - Projective::msm(&keys, &scalars).ok()?)
+    for (key, scalar) in of_keys {
+        terms.push((scalar::from_bytes(key)?, scalar));
+    }
+    Some(weighted_sum(&terms, signed.len()) - Projective::generator() * of_generator)
+}
+
+/// The first `short` scalars have 128 bits.
+fn weighted_sum(terms: &[(Affine, Fr)], short: usize) -> Projective {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(lanes) = crate::ifma::Lanes::detect() {
+        return lanes.weighted_sum(terms);
+    }
+    sum_by_arkworks(terms, short)
+}
+
+/// Short scalars take half the time, but only in a multiplication of their own.
+fn sum_by_arkworks(terms: &[(Affine, Fr)], short: usize) -> Projective {
+    let (points, scalars): (Vec<_>, Vec<_>) = terms.iter().copied().unzip();
+    Projective::msm_unchecked(&points[..short], &scalars[..short])
+        + Projective::msm_unchecked(&points[short..], &scalars[short..])
 }
 
 fn nonce_points(signed: &[Signed]) -> Option<Vec<Affine>> {
@@ -69,4 +88,27 @@ fn nonce_point(signature: &Signature) -> Option<Affine> {
     let [_tag, coordinates @ ..] =
         secp256k1::PublicKey::from_slice(&compressed).ok()?.serialize_uncompressed();
     scalar::from_bytes(&coordinates)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ark_ec::CurveGroup;
+
+    #[test]
+    fn sums_are_those_of_arkworks_even_if_terms_repeat_or_cancel() {
+        let random = || scalar::of_hash(rand::random::<[u8; 32]>().into());
+        let points = [(); 5].map(|()| (Projective::generator() * random()).into_affine());
+        let scalars = [Fr::zero(), Fr::from(1), Fr::from(-1), Fr::from(u128::MAX), random(), random()];
+        for count in [0, 1, 2, 30, 2_000] {
+            let term = |_| {
+                let point = points[rand::random_range(0..points.len())];
+                let scalar = scalars.get(rand::random_range(0..2 * scalars.len())).copied();
+                (if rand::random() { point } else { -point }, scalar.unwrap_or_else(random))
+            };
+            let terms = Vec::from_iter((0..count).map(term));
+            let expected: Projective = terms.iter().map(|&(point, scalar)| point * scalar).sum();
+            assert_eq!([weighted_sum(&terms, 0), sum_by_arkworks(&terms, count / 2)], [expected; 2]);
+        }
+    }
 }

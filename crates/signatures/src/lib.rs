@@ -4,7 +4,7 @@
 //! eighth of what it does in libsecp256k1. The lanes can only propose a key. libsecp256k1 takes every signature
 //! that they give none for, and all of them on other processors, so the result is always that of [`recover_key`].
 //!
-//! Whoever must catch a mistake of the lanes has their keys checked as a [`batch`], which shares no arithmetic with them.
+//! Whoever must catch a mistake of the lanes has their keys checked as a [`batch`], in which arkworks decides.
 //!
 //! Everything here is public data, and nothing runs in constant time. It must never sign.
 

@@ -1,7 +1,7 @@
 //! Recovery in eight lanes: `Q = (s/r)·R − (h/r)·G`.
 //!
 //! [`field`] and [`point`] have the formulas, over any [`word::Word`]. They run on vectors here, and on intervals in
-//! the tests of `bounds`, which prove that no limb overflows. [`multiply`] uses only what those tests cover.
+//! the tests of `bounds`, which prove that no limb overflows. [`multiply`] and [`sum`] use only what those tests cover.
 //! Arithmetic modulo the group's order, the last inversion and the checks of the results are arkworks'.
 
 #[cfg(test)]
@@ -10,6 +10,7 @@ mod digits;
 mod field;
 mod multiply;
 mod point;
+mod sum;
 mod word;
 
 use crate::{Signed, scalar};
@@ -39,6 +40,12 @@ impl Lanes {
     pub fn nonce_points(self, batch: &[Signed]) -> Vec<Option<Affine>> {
         // SAFETY: as above.
         unsafe { nonce_points(batch) }
+    }
+
+    /// The sum of each point times its scalar, if the lanes are sound.
+    pub fn weighted_sum(self, terms: &[(Affine, Fr)]) -> Projective {
+        // SAFETY: as above.
+        unsafe { sum::weighted_sum(terms) }
     }
 }
 

@@ -148,6 +148,6 @@ fn double(point: &mut Jacobian, times: usize) {
 
 #[inline(never)]
 #[target_feature(enable = "avx512ifma")]
-fn add(total: &mut Jacobian, term: &Affine) -> Element {
+pub fn add(total: &mut Jacobian, term: &Affine) -> Element {
     total.add(term)
 }

@@ -61,6 +61,28 @@ impl Vector {
         unsafe { std::mem::transmute(self.0) }
     }
 
+    /// Swaps rows and columns.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn transpose(mut rows: [Self; LANES]) -> [Self; LANES] {
+        // Each round swaps one bit of a word's row with that bit of its lane. The second row's lanes count from 8.
+        let rounds = [
+            (1, [0, 8, 2, 10, 4, 12, 6, 14], [1, 9, 3, 11, 5, 13, 7, 15]),
+            (2, [0, 1, 8, 9, 4, 5, 12, 13], [2, 3, 10, 11, 6, 7, 14, 15]),
+            (4, [0, 1, 2, 3, 8, 9, 10, 11], [4, 5, 6, 7, 12, 13, 14, 15]),
+        ];
+        for (bit, first, second) in rounds {
+            for row in 0..LANES {
+                if row & bit == 0 {
+                    let (a, b) = (rows[row].0, rows[row | bit].0);
+                    rows[row] = Self(_mm512_permutex2var_epi64(a, Self::new(first).0, b));
+                    rows[row | bit] = Self(_mm512_permutex2var_epi64(a, Self::new(second).0, b));
+                }
+            }
+        }
+        rows
+    }
+
     /// Takes the lanes of `mask` from `other`.
     #[inline(always)]
     pub fn blend(self, mask: u8, other: Self) -> Self {
