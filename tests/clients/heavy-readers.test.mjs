@@ -55,6 +55,28 @@ async function stalled(t, requests) {
   return socket;
 }
 
+// It comes first, since a gateway reuses what earlier tests made it take.
+test("large log queries stay within the 1 GiB that clients may hold", { skip }, async () => {
+  const { contractAddress: address } = await connect(1, FAUCET).sendTransactionSync({ data: LOGGER });
+  const { sign } = await newUser(1);
+  const receipts = [];
+  for (let nonce = 0; nonce < 22; nonce++) {
+    receipts.push(await rpc(1, "eth_sendRawTransactionSync", await sign(nonce, { to: address, gas: 2_000_000n })));
+  }
+  const [query] = calls(1, "eth_getLogs", [{ address, fromBlock: receipts[0].blockNumber, toBlock: receipts[21].blockNumber }]);
+  const size = async () => {
+    const [response] = await once(request(httpUrl(1), { method: "POST", agent: new Agent() }).end(JSON.stringify(query)), "response");
+    let bytes = 0;
+    for await (const chunk of response) bytes += chunk.length;
+    return bytes;
+  };
+  const expected = await size();
+  assert.ok(expected > 35e6, `${expected} bytes`);
+  await within(1_024, async () => {
+    assert.deepEqual(await Promise.all(Array.from({ length: 16 }, size)), Array(16).fill(expected));
+  });
+});
+
 test("a socket that reads late gets every reply, and they do not pile up meanwhile", { skip }, (t) =>
   within(700, async () => {
     const socket = await stalled(t, calls(300, "eth_call", RETURN_2_MB));

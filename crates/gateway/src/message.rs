@@ -42,7 +42,7 @@ pub struct Invalid<'a> {
 }
 
 impl Invalid<'_> {
-    pub fn reply(self) -> String {
+    pub fn reply(self) -> Json {
         reply(self.id, Err(self.error))
     }
 }
@@ -96,22 +96,22 @@ impl<'a> Call<'a> {
     }
 }
 
-pub fn reply(id: &RawValue, result: Result<Json, RpcError>) -> String {
+pub fn reply(id: &RawValue, result: Result<Json, RpcError>) -> Json {
     let (field, json) = match result {
         Ok(json) => (r#","result":"#, json),
         Err(error) => (r#","error":"#, error.to_json()),
     };
-    [r#"{"jsonrpc":"2.0","id":"#, id.get(), field, json.as_str(), "}"].concat()
+    json.enclosed(&[r#"{"jsonrpc":"2.0","id":"#, id.get(), field], "}")
 }
 
 /// The reply to a request whose id could not be read.
-pub fn rejection(error: RpcError) -> String {
+pub fn rejection(error: RpcError) -> Json {
     reply(RawValue::NULL, Err(error))
 }
 
-pub fn notification(subscription: &Json, result: &Json) -> String {
+pub fn notification(subscription: &str, result: Json) -> Json {
     let start = r#"{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":"#;
-    [start, subscription.as_str(), r#","result":"#, result.as_str(), "}}"].concat()
+    result.enclosed(&[start, subscription, r#","result":"#], "}}")
 }
 
 /// A call's positional arguments.

@@ -4,7 +4,7 @@
 //! Eviction is for what waiting cannot bound, such as many connections that each hold a little.
 
 use super::{CURRENT, Connection, Holdings, Open, evict};
-use crate::{error::RpcError, limits};
+use crate::{error::RpcError, limits, render::Json};
 use bytes::Bytes;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -21,6 +21,31 @@ pub struct Outgoing<T> {
 }
 
 struct Unwritten(Charge);
+
+/// What the transport has yet to write of one message. Each piece is counted until the transport lets go of it.
+#[derive(Default)]
+pub struct Unsent {
+    next: Bytes,
+    later: std::vec::IntoIter<Bytes>,
+}
+
+impl Unsent {
+    pub fn len(&self) -> usize {
+        self.next.len() + self.later.as_slice().iter().map(Bytes::len).sum::<usize>()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.next.is_empty() && self.later.len() == 0
+    }
+
+    /// The next bytes, up to `most` of them.
+    pub fn take(&mut self, most: usize) -> Bytes {
+        match self.next.len() > most {
+            true => self.next.split_to(most),
+            false => std::mem::replace(&mut self.next, self.later.next().unwrap_or_default()),
+        }
+    }
+}
 
 /// Counts memory against the current [scope](Connection::scope) until that ends.
 pub fn hold(bytes: usize) -> Result<(), RpcError> {
@@ -39,9 +64,10 @@ impl Connection {
         Outgoing { reply, _unwritten: Unwritten(self.charge(bytes)) }
     }
 
-    /// Text for the transport, which lets go of it once it is written.
-    pub fn send(&self, text: String) -> Bytes {
-        Bytes::from_owner(self.outgoing(text.capacity(), text))
+    pub fn send(&self, message: Json) -> Unsent {
+        let mut pieces =
+            message.into_pieces().map(|text| Bytes::from_owner(self.outgoing(text.capacity(), text)));
+        Unsent { next: pieces.next().unwrap_or_default(), later: Vec::from_iter(pieces).into_iter() }
     }
 
     /// Whether it holds less than is free. So the fuller the gateway is, the sooner each connection has to wait,
@@ -92,8 +118,8 @@ impl Charge {
         }
     }
 
-    /// For work that can stop instead. It must leave room to double, since a reply is copied as it is finished.
-    /// That also has equals refuse themselves before they could evict each other.
+    /// For work that can stop instead. It must leave room to double, which has equals
+    /// refuse themselves before they could evict each other.
     pub fn try_grow(&mut self, bytes: usize) -> Result<(), RpcError> {
         let (total, most) = (self.bytes + bytes, self.connection.0.clients.capacity.bytes / 2);
         if total > most {

@@ -49,7 +49,7 @@ impl Api {
                 return render();
             }
             // Other requests wait for this one only while it runs, and never while it waits for its client's turn.
-            let sized = || render().map(|json| (json.clone(), json.as_str().len()));
+            let sized = || render().map(|json| (json.clone(), json.len()));
             Ok(cache.get_or_insert_with(&key, sized)?.0)
         };
         self.workers.run(render).await
@@ -63,7 +63,7 @@ impl Api {
         let render = move || {
             let mut receipts = Array::new();
             block.try_for_each_listed(|transaction| {
-                receipts.push(&render::receipt(&transaction));
+                receipts.push(render::receipt(&transaction));
                 charge.try_grow(receipts.bytes() - charge.bytes())
             })?;
             Ok(receipts.finish())

@@ -46,7 +46,7 @@ impl Api {
             hold(shards.witness_bytes(&request).await.map_err(no_witness)?.saturating_mul(4))?;
             witnesses.push(shards.witness(&request, &[]).await.map_err(no_witness)?.0);
         }
-        self.workers.run(move || Ok(Json::of(&Bytes::from(codec::encode(&witnesses))))).await
+        self.workers.run(move || Ok(Json::long_data(&codec::encode(&witnesses)))).await
     }
 
     pub(super) async fn genesis(&self) -> Reply {

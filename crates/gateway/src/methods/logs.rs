@@ -108,7 +108,7 @@ impl Api {
     ) -> Result<(), RpcError> {
         let mut report = watch.report(step);
         while let Some(items) = self.next_page(&mut report).await? {
-            let bytes = items.list.iter().map(|item| item.as_str().len() + 1).sum::<usize>();
+            let bytes = items.list.iter().map(|item| item.len() + 1).sum::<usize>();
             if reply.bytes() + bytes > most {
                 let most = most >> 20;
                 return Err(RpcError::Limit(format!(
@@ -116,7 +116,7 @@ impl Api {
                 )));
             }
             hold(bytes)?;
-            items.list.iter().for_each(|item| reply.push(item));
+            items.list.into_iter().for_each(|item| reply.push(item));
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use super::{Api, Reply};
 use crate::{block::Stage, error::RpcError, message::Params, mirror::Fate, render::Json};
-use alloy_primitives::{B256, Bytes, U64};
+use alloy_primitives::{B256, U64};
 use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainSet, Refusal, StorageAccess, codec};
 use serde_json::{Value, json};
 
@@ -73,9 +73,7 @@ impl Api {
         let slot = self.mirror.resolve_sealed(params.required(0)?).await?;
         match self.mirror.record(slot, chains).await? {
             None | Some((_, Stage::Open)) => Ok(Json::null()),
-            Some((record, _)) => {
-                self.workers.run(move || Ok(Json::of(&Bytes::from(codec::encode(&record))))).await
-            }
+            Some((record, _)) => self.workers.run(move || Ok(Json::long_data(&codec::encode(&record)))).await,
         }
     }
 

@@ -50,7 +50,7 @@ pub(super) fn arity(method: &str) -> Option<usize> {
 
 fn size_of_reply(reply: &Reply) -> usize {
     match reply {
-        Ok(json) => json.as_str().len(),
+        Ok(json) => json.len(),
         Err(RpcError::Reverted(output)) => 2 * output.len(),
         Err(_) => 0,
     }

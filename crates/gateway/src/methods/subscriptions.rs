@@ -6,7 +6,7 @@ use super::{
     watch::{Report, Watch},
 };
 use crate::{
-    clients::Connection,
+    clients::{Connection, Unsent},
     error::RpcError,
     ledger::FrameCursor,
     limits,
@@ -16,7 +16,6 @@ use crate::{
 };
 use alloy_primitives::{U64, U128};
 use alloy_rpc_types_eth::{Filter, FilterBlockOption};
-use bytes::Bytes;
 use flotilla_protocol::ChainSet;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -32,7 +31,7 @@ const EXECUTED_LOGS_PLACES: usize = 8;
 
 /// What a subscription tells its socket.
 pub enum Push {
-    Notification(Bytes),
+    Notification(Unsent),
     /// Close, giving this reason.
     Broken(&'static str),
 }
@@ -50,7 +49,8 @@ type Turn = Arc<tokio::sync::Mutex<()>>;
 struct Subscriber {
     connection: Connection,
     turn: Turn,
-    id: Json,
+    /// As JSON.
+    id: String,
     socket: mpsc::Sender<Push>,
 }
 
@@ -75,7 +75,8 @@ impl Subscriptions {
         let (id, mut charge) = (random_id(), connection.charge(0));
         charge.try_grow(watch.as_ref().map_or(limits::WATCH_BYTES, Watch::bytes))?;
         let (socket, turn) = (self.socket.clone(), self.turn.clone());
-        let subscriber = Subscriber { connection: connection.clone(), turn, id: Json::of(&id), socket };
+        let subscriber =
+            Subscriber { connection: connection.clone(), turn, id: Json::of(&id).to_string(), socket };
         let feed = match watch {
             Some(Watch::Logs(filter)) if by_frame => {
                 api.mirror.catch_up().await?;
@@ -152,7 +153,7 @@ impl Subscriber {
         }
         let Some(pages) = report else { return Ok(false) };
         while let Some(items) = api.next_page(pages).await? {
-            for item in &items.list {
+            for item in items.list {
                 self.notify(item).await;
             }
         }
@@ -172,7 +173,7 @@ impl Subscriber {
             self.connection.room_for_replies().await;
             match self.connection.scope(api.executed_logs(&mut cursor, chains, &filter)).await {
                 Ok(Some(items)) => {
-                    for item in &items.list {
+                    for item in items.list {
                         self.notify(item).await;
                     }
                 }
@@ -193,12 +194,12 @@ impl Subscriber {
                 "dropped": reorg.dropped,
                 "revoked": U64::from(revoked),
             });
-            self.notify(&Json::of(&event)).await;
+            self.notify(Json::of(&event)).await;
         }
         self.break_off("this gateway may have missed a reorg").await;
     }
 
-    async fn notify(&self, item: &Json) {
+    async fn notify(&self, item: Json) {
         self.connection.room_for_replies().await;
         _ = self.socket.send(Push::Notification(self.connection.send(notification(&self.id, item)))).await;
     }

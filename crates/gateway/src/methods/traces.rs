@@ -15,8 +15,7 @@ use alloy_rpc_types_eth::state::StateOverride;
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Chain, StateReader};
 use replay::{Plan, Replay, Undo};
-use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
+use serde::Deserialize;
 use std::{collections::BTreeMap, mem::take, time::Duration};
 use tokio::time::timeout;
 use tree::TracerConfig;
@@ -122,12 +121,7 @@ impl Api {
             return Ok(Json::array([]));
         }
         let traces = self.replay(block.header.block(chain), None, tracing).await?;
-        let item = |tx_hash, trace: Json| {
-            Json::of(&TracedTransaction {
-                tx_hash,
-                result: serde_json::from_str(trace.as_str()).expect("it is JSON"),
-            })
-        };
+        let item = |hash, trace: Json| trace.enclosed(&[&format!(r#"{{"txHash":"{hash}","result":"#)], "}");
         Ok(Json::array(traces.into_iter().map(|(hash, trace)| item(hash, trace))))
     }
 
@@ -193,13 +187,6 @@ impl Api {
     }
 }
 
-#[derive(Serialize)]
-#[serde(rename_all = "camelCase")]
-struct TracedTransaction<'a> {
-    tx_hash: TxHash,
-    result: &'a RawValue,
-}
-
 #[derive(Default)]
 struct Traces {
     items: Vec<(TxHash, Json)>,
@@ -209,7 +196,7 @@ struct Traces {
 impl Traces {
     /// One trace has a limit of its own.
     fn push(&mut self, hash: TxHash, trace: Json) -> Result<(), RpcError> {
-        self.bytes += trace.as_str().len();
+        self.bytes += trace.len();
         if self.bytes > BLOCK_TRACE_BYTES && !self.items.is_empty() {
             let limit = BLOCK_TRACE_BYTES >> 20;
             return Err(RpcError::Limit(format!(

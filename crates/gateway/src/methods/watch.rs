@@ -99,7 +99,7 @@ impl Items {
     }
 
     pub fn push(&mut self, item: Json) -> Result<(), RpcError> {
-        self.charge.try_grow(size_of::<Json>() + item.as_str().len())?;
+        self.charge.try_grow(item.footprint())?;
         self.list.push(item);
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Block objects.
 
-use super::{Json, bloom::accrue, placed_transaction};
+use super::{Array, Json, bloom::accrue, placed_transaction};
 use crate::block::{Block, Stage};
 use alloy_consensus::{EMPTY_OMMER_ROOT_HASH, EMPTY_ROOT_HASH};
 use alloy_eips::eip7685::EMPTY_REQUESTS_HASH;
@@ -23,28 +23,26 @@ pub fn block<E: From<DecodeError>>(
     contents: Contents,
     mut grew: impl FnMut(usize) -> Result<(), E>,
 ) -> Result<Json, E> {
-    let (mut bloom, mut transactions) = (Bloom::ZERO, Json("[".into()));
+    let (mut bloom, mut transactions) = (Bloom::ZERO, Array::new());
     block.try_for_each_listed(|transaction| {
-        let before = transactions.0.len();
+        let before = transactions.bytes();
         // A busy block fills its bloom within the first few thousand logs.
         if bloom != Bloom::repeat_byte(0xff) {
             accrue(&mut bloom, &transaction.entry().logs);
         }
         match contents {
             Contents::HeaderOnly => {}
-            Contents::Hashes => _ = transactions.next_item().data("", transaction.hash()),
-            Contents::Transactions => {
-                transactions.next_item().text(&placed_transaction(&transaction).to_string());
-            }
+            Contents::Hashes => transactions.push(Json::of(&transaction.hash())),
+            Contents::Transactions => transactions.push(Json::of(&placed_transaction(&transaction))),
         }
-        grew(transactions.0.len() - before)
+        grew(transactions.bytes() - before)
     })?;
 
     let (chain, env) = (block.chain, &block.header.record.env);
     let summary = &block.header.record.blocks[chain.index()];
     // One digest commits to a block's transactions and its receipts. Clients expect the empty root for none.
     let contents_root = if summary.totals.listed == 0 { EMPTY_ROOT_HASH } else { summary.digest };
-    let mut json = Json::of(&json!({
+    let header = Json::of(&json!({
         "number": U64::from(env.slot),
         // As in geth, so that nobody stores a block that is still growing under its hash.
         "hash": (block.header.stage != Stage::Open).then(|| env.block_hash(chain)),
@@ -70,9 +68,9 @@ pub fn block<E: From<DecodeError>>(
         "excessBlobGas": "0x0",
         "extraData": "0x",
     }));
-    if contents != Contents::HeaderOnly {
-        json.0.pop();
-        json.text(r#","uncles":[],"withdrawals":[],"transactions":"#).text(transactions.as_str()).text("]}");
+    if contents == Contents::HeaderOnly {
+        return Ok(header);
     }
-    Ok(json)
+    let fields = &header.last[..header.last.len() - 1];
+    Ok(transactions.finish().enclosed(&[fields, r#","uncles":[],"withdrawals":[],"transactions":"#], "}"))
 }

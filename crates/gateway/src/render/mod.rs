@@ -14,36 +14,80 @@ pub use transaction::{placed_transaction, signed_transaction};
 
 use alloy_primitives::{FixedBytes, hex};
 use serde::Serialize;
+use std::fmt;
+
+/// A long value is kept in pieces of this size. One buffer would be copied each time that it doubled, and again into
+/// its reply, and the allocator would keep every copy that was left behind.
+const PIECE_BYTES: usize = 128 << 10;
 
 /// One finished JSON value, or one being written.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Json(String);
+pub struct Json {
+    earlier: Vec<String>,
+    /// The last piece. For most values it is the only one.
+    last: String,
+}
 
 /// An array being written.
-pub struct Array(Json);
+pub struct Array {
+    json: Json,
+    bytes: usize,
+}
 
 impl Array {
     pub fn new() -> Self {
-        Self(Json("[".into()))
+        Self { json: "[".into(), bytes: 1 }
     }
 
-    pub fn push(&mut self, item: &Json) {
-        self.0.next_item().text(item.as_str());
+    pub fn push(&mut self, item: Json) {
+        let comma = if self.bytes > 1 { "," } else { "" };
+        self.bytes += comma.len() + item.len();
+        self.json.long_text(comma).append(item);
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.0.len()
+        self.bytes
     }
 
     pub fn finish(mut self) -> Json {
-        self.0.text("]");
-        self.0
+        self.json.long_text("]");
+        self.json
+    }
+}
+
+/// The text must be JSON, or the start of it.
+impl<T: Into<String>> From<T> for Json {
+    fn from(text: T) -> Self {
+        Self { earlier: Vec::new(), last: text.into() }
+    }
+}
+
+impl fmt::Display for Json {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.earlier.iter().chain([&self.last]).try_for_each(|piece| f.write_str(piece))
     }
 }
 
 impl Json {
     pub fn of(value: &impl Serialize) -> Self {
-        Self(serde_json::to_string(value).expect("replies have string keys"))
+        serde_json::to_string(value).expect("replies have string keys").into()
+    }
+
+    /// Hex data of any length.
+    pub fn long_data(data: &[u8]) -> Self {
+        let mut json = Self::from("\"0x");
+        data.chunks(PIECE_BYTES / 4).for_each(|chunk| _ = json.long_text(&hex::encode(chunk)));
+        json.long_text("\"");
+        json
+    }
+
+    /// Puts `start` before the value and `end` after it. A long one is not copied.
+    pub fn enclosed(self, start: &[&str], end: &str) -> Self {
+        let around = start.iter().map(|text| text.len()).sum::<usize>() + end.len();
+        let mut json = Self::with_capacity(around + if self.is_long() { 0 } else { self.last.len() });
+        start.iter().for_each(|text| _ = json.text(text));
+        json.append(self).long_text(end);
+        json
     }
 
     pub fn null() -> Self {
@@ -58,27 +102,66 @@ impl Json {
 
     pub fn array(items: impl IntoIterator<Item = Self>) -> Self {
         let mut array = Array::new();
-        items.into_iter().for_each(|item| array.push(&item));
+        items.into_iter().for_each(|item| array.push(item));
         array.finish()
     }
 
-    pub fn as_str(&self) -> &str {
-        &self.0
+    pub fn len(&self) -> usize {
+        self.earlier.iter().map(String::len).sum::<usize>() + self.last.len()
+    }
+
+    /// The memory that it takes.
+    pub fn footprint(&self) -> usize {
+        size_of::<Self>() + self.earlier.iter().map(String::capacity).sum::<usize>() + self.last.capacity()
+    }
+
+    /// In order. There is at least one.
+    pub fn into_pieces(self) -> impl Iterator<Item = String> {
+        self.earlier.into_iter().chain([self.last])
     }
 
     fn with_capacity(bytes: usize) -> Self {
-        Self(String::with_capacity(bytes))
+        String::with_capacity(bytes).into()
+    }
+
+    fn is_long(&self) -> bool {
+        !self.earlier.is_empty() || self.last.len() > PIECE_BYTES
     }
 
     #[inline]
     fn text(&mut self, text: &str) -> &mut Self {
-        self.0.push_str(text);
+        self.last.push_str(text);
         self
+    }
+
+    /// Like [`Self::text`], but starts a new piece whenever one is full.
+    fn long_text(&mut self, mut text: &str) -> &mut Self {
+        while let room = PIECE_BYTES.saturating_sub(self.last.len())
+            && text.len() > room
+        {
+            let fitting;
+            (fitting, text) = text.split_at(text.floor_char_boundary(room));
+            self.last.reserve_exact(fitting.len());
+            self.text(fitting).start_piece(String::with_capacity(PIECE_BYTES));
+        }
+        self.text(text)
+    }
+
+    fn append(&mut self, value: Self) -> &mut Self {
+        if !value.is_long() {
+            return self.long_text(&value.last);
+        }
+        value.into_pieces().for_each(|piece| self.start_piece(piece));
+        self
+    }
+
+    fn start_piece(&mut self, piece: String) {
+        self.earlier.push(std::mem::replace(&mut self.last, piece));
     }
 
     /// Writes a comma, unless an array has just begun.
     fn next_item(&mut self) -> &mut Self {
-        if self.0.ends_with('[') { self } else { self.text(",") }
+        if self.last.ends_with('[') { self } else { self.text(",") }
     }
 
     /// Writes `prefix`, then a hex quantity.

@@ -56,7 +56,7 @@ pub fn log(place: &LogPlace, log: &Log, removed: bool) -> Json {
 /// A log with its chain, and its transaction's place in the slot's one order.
 pub fn executed_log(place: &LogPlace, log: &Log, (frame, rank): (u32, u32), removed: bool) -> Json {
     let (mut json, block) = (self::log(place, log, removed), place.transaction.block);
-    json.0.pop();
+    json.last.pop();
     json.number(r#","chainId":"#, block.chain.id())
         .number(r#","branch":"#, block.branch)
         .number(r#","frame":"#, frame)

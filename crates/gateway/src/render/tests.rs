@@ -22,7 +22,7 @@ fn a_receipt_at_home_counts_from_the_start_of_its_block() {
     let placed =
         story.execute(vec![crossing(1, true)]).remove(0).find(&transaction(1).hash).unwrap().unwrap();
 
-    let read: TransactionReceipt = from_str(receipt(&placed).as_str()).unwrap();
+    let read: TransactionReceipt = from_str(&receipt(&placed).to_string()).unwrap();
 
     assert_eq!((read.from, read.to, read.contract_address), (SIGNER, Some(TARGET), None));
     assert_eq!((read.transaction_index, read.block_number), (Some(1), Some(1)));
@@ -40,7 +40,7 @@ fn away_from_home_it_is_a_free_call_from_the_system_contract() {
     let placed =
         Story::new(0).execute(vec![crossing(5, true)]).remove(1).find(&transaction(5).hash).unwrap().unwrap();
 
-    let read: TransactionReceipt = from_str(receipt(&placed).as_str()).unwrap();
+    let read: TransactionReceipt = from_str(&receipt(&placed).to_string()).unwrap();
     let object = placed_transaction(&placed);
     let shown: Transaction = from_value(object.clone()).unwrap();
 
@@ -60,9 +60,9 @@ fn blocks_link_to_their_parents_and_list_what_succeeded() {
     let read = |slot, contents| -> Block {
         let held = story.ledger.block(FAR, slot).unwrap();
         from_str(
-            block(&held, &Params::default(), contents, |_| Ok::<_, crate::error::RpcError>(()))
+            &block(&held, &Params::default(), contents, |_| Ok::<_, crate::error::RpcError>(()))
                 .unwrap()
-                .as_str(),
+                .to_string(),
         )
         .unwrap()
     };
@@ -72,4 +72,16 @@ fn blocks_link_to_their_parents_and_list_what_succeeded() {
     assert_eq!(child.header.parent_hash, parent.header.hash);
     assert!(child.transactions.hashes().eq([transaction(1).hash]));
     assert!(read(2, Contents::Hashes).transactions.hashes().eq(child.transactions.hashes()));
+}
+
+#[test]
+fn a_long_value_reads_the_same_in_pieces() {
+    let items = Vec::from_iter([1, 70_000, 3, 200_000, 65_535, 0, 40_000].map(|length| "é".repeat(length)));
+    let data = vec![0xab; 3 * super::PIECE_BYTES];
+    let array = super::Json::array(items.iter().map(super::Json::of).chain([super::Json::long_data(&data)]));
+    let (json, data) = (array.enclosed(&["{", r#""a":"#], "}"), alloy_primitives::hex::encode_prefixed(data));
+    let expected = serde_json::json!({ "a": Vec::from_iter(items.iter().chain([&data])) }).to_string();
+    assert!(json.len() == expected.len() && json.to_string() == expected);
+    let long = json.into_pieces().filter(|piece| piece.len() > super::PIECE_BYTES);
+    assert_eq!(long.count(), 2, "only the items that were long already");
 }

@@ -14,24 +14,30 @@ mod socket;
 mod wire;
 
 use crate::{
-    clients::{Capacity, Clients, Connection},
+    clients::{Capacity, Clients, Connection, Unsent},
     error::RpcError,
     limits,
     message::{Call, Message, rejection, reply},
     methods::{Api, Client},
+    render::Json,
 };
 use axum::{
     Extension, Router,
     body::Body,
     extract::{Path, Request, State},
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::{
+        StatusCode,
+        header::{CONTENT_LENGTH, CONTENT_TYPE},
+    },
     response::{Html, IntoResponse, Response},
     routing::{get, post},
 };
 use backlog::Kind;
-use bytes::Bytes;
 use flotilla_protocol::Chain;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    stream::{self, FuturesUnordered},
+};
 use std::{io, net::SocketAddr, sync::Arc};
 use tokio::{task::coop::unconstrained, time::timeout};
 use tokio_util::sync::CancellationToken;
@@ -78,7 +84,11 @@ async fn over_http(
     connection.begin_request();
     let _request = connection.charge(body.capacity());
     let client = Client::new(api, connection, chain, None);
-    json(answer(&client, &body).await.map_or_else(Bytes::new, |answer| answer.text))
+    let mut text = answer(&client, &body).await.map(|answer| answer.text).unwrap_or_default();
+    let length = [(CONTENT_LENGTH, text.len())];
+    let pieces =
+        std::iter::from_fn(move || (!text.is_empty()).then(|| io::Result::Ok(text.take(usize::MAX))));
+    (length, json(Body::from_stream(stream::iter(pieces)))).into_response()
 }
 
 /// Reads a request's body, counting it as it comes.
@@ -113,15 +123,16 @@ fn chain_in<'a>(api: &Api, path: &'a ChainPath) -> Result<Option<Chain>, &'a str
 
 fn no_such_chain(number: &str) -> Response {
     let message = format!("no chain is numbered {number:?}: JSON-RPC is at /chain/<n>, counting from 1");
-    (StatusCode::NOT_FOUND, json(rejection(RpcError::InvalidRequest(message)).into())).into_response()
+    (StatusCode::NOT_FOUND, json(rejection(RpcError::InvalidRequest(message)).to_string().into()))
+        .into_response()
 }
 
-fn json(body: Bytes) -> Response {
+fn json(body: Body) -> Response {
     ([(CONTENT_TYPE, "application/json")], body).into_response()
 }
 
 struct Answer {
-    text: Bytes,
+    text: Unsent,
     kind: Kind,
     is_overloaded: bool,
 }
@@ -147,7 +158,7 @@ async fn answer(client: &Client, message: &[u8]) -> Option<Answer> {
 }
 
 /// Runs a batch's calls concurrently, starting them in order, and replies in order.
-async fn answer_batch(client: &Client, calls: Vec<&str>) -> Option<(String, Kind)> {
+async fn answer_batch(client: &Client, calls: Vec<&str>) -> Option<(Json, Kind)> {
     let mut replies = vec![None; calls.len()];
     let calls_bytes = calls.len() * limits::CALL_BYTES;
     let (mut charge, too_large) = (client.connection.charge(calls_bytes), CancellationToken::new());
@@ -181,10 +192,5 @@ async fn answer_batch(client: &Client, calls: Vec<&str>) -> Option<(String, Kind
         charge.resize(calls_bytes + bytes);
         replies[index] = Some(text);
     }
-    let mut text = String::with_capacity(bytes + replies.len() + 1);
-    for reply in replies.into_iter().flatten() {
-        text.push(if text.is_empty() { '[' } else { ',' });
-        text.push_str(&reply);
-    }
-    (!text.is_empty()).then(|| (text + "]", kind))
+    replies.iter().any(Option::is_some).then(|| (Json::array(replies.into_iter().flatten()), kind))
 }

@@ -1,7 +1,11 @@
 //! The frames of one WebSocket: whole requests in, and replies out in the [`Backlog`]'s order.
 
 use super::backlog::{Backlog, Kind};
-use crate::{clients::Connection, limits, methods::Push};
+use crate::{
+    clients::{Connection, Unsent},
+    limits,
+    methods::Push,
+};
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use parking_lot::Mutex;
@@ -60,14 +64,14 @@ pub struct Wire {
 }
 
 pub enum Out {
-    Text(Bytes),
+    Text(Unsent),
     Control(Message),
 }
 
 struct Writer {
     socket: WebSocketStream<Box<dyn Stream>>,
     /// What is left of a reply in fragments. No other may come between those.
-    rest: Bytes,
+    rest: Unsent,
 }
 
 impl Wire {
@@ -88,7 +92,7 @@ impl Wire {
             WebSocketStream::from_raw_socket(Box::new(stream) as _, Role::Server, Some(config)).await;
         let mut pings = interval_at(Instant::now() + limits::PING_INTERVAL, limits::PING_INTERVAL);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let writer = Writer { socket, rest: Bytes::new() };
+        let writer = Writer { socket, rest: Unsent::default() };
         Self { writer, backlog: Backlog::new(), pushed: 0, unparsed, pings, quiet: 0 }
     }
 
@@ -120,7 +124,7 @@ impl Wire {
         }
     }
 
-    pub fn queue(&mut self, text: Bytes, kind: Kind) {
+    pub fn queue(&mut self, text: Unsent, kind: Kind) {
         let bytes = text.len();
         self.backlog.push((Out::Text(text), false), bytes, kind);
     }
@@ -185,9 +189,7 @@ impl Writer {
     }
 
     fn send_fragment(&mut self, kind: Data) -> tungstenite::Result<()> {
-        let is_last = self.rest.len() <= FRAGMENT_BYTES;
-        let fragment =
-            if is_last { std::mem::take(&mut self.rest) } else { self.rest.split_to(FRAGMENT_BYTES) };
+        let (fragment, is_last) = (self.rest.take(FRAGMENT_BYTES), self.rest.is_empty());
         self.socket.start_send_unpin(Message::Frame(Frame::message(fragment, OpCode::Data(kind), is_last)))
     }
 }
