@@ -38,6 +38,7 @@ use std::{
 };
 use tokio::{
     runtime::Runtime,
+    sync::Semaphore,
     time::{sleep, sleep_until, timeout_at},
 };
 
@@ -65,6 +66,9 @@ struct Args {
     threads: usize,
     #[arg(long, default_value_t = 4096)]
     cache_mib: u64,
+    /// Gateways wait while this many transactions have no frame, as their windows would make them.
+    #[arg(long, default_value_t = 12_000)]
+    in_flight: usize,
     /// How long a cold read takes.
     #[arg(long, default_value_t = 3)]
     read_ms: u64,
@@ -127,21 +131,25 @@ async fn main() {
     let log = runtime("log", 4).spawn(TestLog::start_in(cluster, Tuning::default())).await.unwrap();
     let (others, delay) = (runtime("stand-ins", 4), Duration::from_millis(args.read_ms));
     others.spawn(serve_reads(log.nodes.node("chain-0"), genesis.clone(), delay));
-    builder.spawn(flotilla_builder::run(log.nodes.node("builder-0")));
+    // No verifier sets a pace.
+    let tuning = flotilla_lanes::Tuning { least_pace: 1e15, ..Default::default() };
+    builder.spawn(flotilla_builder::run_tuned(log.nodes.node("builder-0"), None, tuning));
     let mut follower = log.client("gateway-0").follow(Select::Frames);
     let epoch = first_epoch(&mut follower).await;
     if args.standby {
-        runtime("standby", 4).spawn(flotilla_builder::run(log.nodes.node("builder-1")));
+        runtime("standby", 4).spawn(flotilla_builder::run_tuned(log.nodes.node("builder-1"), None, tuning));
     }
 
     eprintln!("sending");
     let (start, cpu_before) = (Instant::now(), cpu_times());
+    let window = Arc::new(Semaphore::new(args.in_flight));
     for (session, lane) in (0..).zip(&lanes) {
         let builder = log.nodes.node("gateway-0").net.peer(log.nodes.cluster.node("builder-0").unwrap());
-        others.spawn(send(builder, epoch, session, lane.clone(), start));
+        others.spawn(send(builder, epoch, session, lane.clone(), start, window.clone()));
     }
     let until = start + Duration::from_secs_f64(args.seconds);
-    let frames = gather(&mut follower, RecordHeader::genesis(&params).child(0, 0), until, &recorder).await;
+    let first = RecordHeader::genesis(&params).child(0, 0);
+    let frames = gather(&mut follower, first, until, &recorder, &window).await;
     let (cpu_after, metrics) = (cpu_times(), recorder.render());
 
     let audit = audit::audit(&params, &genesis, &frames, args.check_every);
@@ -153,7 +161,8 @@ async fn main() {
     waits.sort_unstable();
     let [median, p90, p99] = [50, 90, 99].map(|percent| waits[waits.len() * percent / 100]);
     let (sent, executed) = (lanes.iter().map(Vec::len).sum::<usize>(), audit.receipts.len());
-    let rate = executed as f64 / (frames[frames.len() - 1].2 - start).as_secs_f64();
+    let warm = audit.receipts.values().filter(|at| **at >= start + WARM_UP).count();
+    let rate = warm as f64 / (frames[frames.len() - 1].2 - start - WARM_UP).as_secs_f64();
 
     print_metrics(&metrics);
     print_cpu(&cpu_before, cpu_after, executed);
@@ -173,7 +182,7 @@ async fn main() {
                 break reorg.open.clone();
             }
         };
-        let frames = gather(&mut follower, open, start + WARM_UP, &recorder).await;
+        let frames = gather(&mut follower, open, start + WARM_UP, &recorder, &window).await;
         print_metrics(&recorder.render());
         print_cpu(&cpu_before, cpu_times(), executed);
         let redone = audit::audit(&params, &genesis, &frames, args.check_every).receipts.len();
@@ -205,12 +214,14 @@ async fn gather(
     mut slot: SlotEnv,
     mut until: Instant,
     recorder: &PrometheusHandle,
+    window: &Semaphore,
 ) -> Vec<Seen> {
     let mut frames = Vec::new();
     while let Ok((_, event)) = timeout_at((until + QUIET).into(), follower.next()).await {
         match event {
             Event::Frame(frame) => {
                 recorder.run_upkeep();
+                window.add_permits(frame.header.parts.iter().map(|part| part.totals.home as usize).sum());
                 frames.push((frame, slot.clone(), Instant::now()));
                 until = until.max(Instant::now());
             }
@@ -261,7 +272,7 @@ async fn serve_reads(node: Node, genesis: Arc<Genesis>, delay: Duration) {
     node.serve(Router::new().route(read)).await.unwrap();
 }
 
-async fn send(builder: Peer, epoch: Epoch, session: u64, lane: Lane, start: Instant) {
+async fn send(builder: Peer, epoch: Epoch, session: u64, lane: Lane, start: Instant, window: Arc<Semaphore>) {
     let mut lane = lane.into_iter().peekable();
     let batches = (0..).map_while(|sequence: u32| {
         lane.peek()?;
@@ -270,12 +281,16 @@ async fn send(builder: Peer, epoch: Epoch, session: u64, lane: Lane, start: Inst
         let transactions = due.map(|(_, submission)| submission).collect();
         Some((start + until, Submit { epoch, session, sequence: sequence.into(), transactions }))
     });
-    let builder = &builder;
-    let submit = |(due, batch): (Instant, Submit)| async move {
+    let (builder, window) = (&builder, &window);
+    let admit = |(due, batch): (Instant, Submit)| async move {
         sleep_until(due.into()).await;
+        window.acquire_many(batch.transactions.len() as u32).await.unwrap().forget();
+        batch
+    };
+    let submit = |batch: Submit| async move {
         while !matches!(builder.call(&batch, Duration::from_secs(5)).await, Ok(Ok(()))) {}
     };
-    stream::iter(batches).for_each_concurrent(16, submit).await;
+    stream::iter(batches).then(admit).for_each_concurrent(16, submit).await;
 }
 
 fn confine(cores: Range<usize>) {
