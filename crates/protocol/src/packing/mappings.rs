@@ -4,8 +4,8 @@
 //! balances changed, and balances are a mapping in one of the contract's first few slots. A wrong guess costs one
 //! hash and changes nothing.
 
-use super::{TRANSFER, mapping_slot, words::Words};
-use crate::{Changes, Key};
+use super::{EntrySource, PartSource, TRANSFER};
+use crate::{KeccakBatch, Key};
 use alloy_primitives::{Address, B256, U256};
 use foldhash::{HashMap, HashSet};
 
@@ -19,43 +19,55 @@ pub(super) struct Mappings {
     written: HashSet<u64>,
     /// Where each token seems to keep its balances.
     bases: HashMap<Address, Option<u8>>,
-    /// By a holder's place in the table, a bit for each base that was tried.
-    tried: Vec<u8>,
+    tried: HashSet<(B256, u8)>,
+    preimages: KeccakBatch,
+}
+
+/// A balance that an entry may have changed.
+#[derive(Clone, Copy)]
+pub(super) struct Balance {
+    pub entry: usize,
+    token: Address,
+    pub holder: B256,
+    pub base: u8,
 }
 
 impl Mappings {
-    pub fn start(&mut self, changes: &Changes) {
+    /// The written slots that logs explain, in the order of the entries.
+    pub fn explain(&mut self, part: &PartSource<impl EntrySource>) -> Vec<(B256, Balance)> {
+        let mut balances = Vec::new();
+        for (entry, source) in part.entries.iter().enumerate() {
+            for log in source.logs() {
+                let holders = log.topics.strip_prefix(&[TRANSFER]).unwrap_or_default().iter();
+                let balance = |holder: &B256| Balance { entry, token: log.address, holder: *holder, base: 0 };
+                balances.extend(holders.filter(|holder| !holder.is_zero()).map(balance));
+            }
+        }
         self.written.clear();
         self.bases.clear();
         self.tried.clear();
-        self.written.extend(changes.writes.iter().filter_map(|(key, _)| match key {
+        self.written.extend(part.changes.writes.iter().filter_map(|(key, _)| match key {
             Key::Storage(_, slot) => Some(slot.as_limbs()[0]),
             _ => None,
         }));
+
+        let firsts = balances.iter().filter(|balance| self.bases.insert(balance.token, None).is_none());
+        let trials = firsts.flat_map(|first| (0..BASES).map(|base| Balance { base, ..*first })).collect();
+        for (_, Balance { token, base, .. }) in self.written_among(trials) {
+            self.bases.entry(token).or_default().get_or_insert(base);
+        }
+        balances.retain_mut(|balance| {
+            let base = self.bases[&balance.token].inspect(|base| balance.base = *base);
+            base.is_some_and(|base| self.tried.insert((balance.holder, base)))
+        });
+        self.written_among(balances)
     }
 
-    /// Adds the slots that a log explains.
-    pub fn explain(&mut self, words: &mut Words, token: Address, topics: &[B256]) {
-        let Some(holders) = topics.strip_prefix(&[TRANSFER]) else { return };
-        for holder in holders.iter().filter(|holder| !holder.is_zero()) {
-            let place = words.place(holder) as usize;
-            self.tried.resize(self.tried.len().max(place + 1), 0);
-            let tried = self.tried[place];
-            let mut is_base = |base: &u8| {
-                self.tried[place] |= 1 << base;
-                let base = B256::with_last_byte(*base);
-                let slot = mapping_slot(holder, &base);
-                let is_written = self.written.contains(&U256::from_be_bytes(slot.0).as_limbs()[0]);
-                if is_written {
-                    words.add_mapping(&slot, holder, &base);
-                }
-                is_written
-            };
-            match self.bases.get(&token) {
-                None => _ = self.bases.insert(token, (0..BASES).find(is_base)),
-                Some(Some(base)) if tried >> base & 1 == 0 => _ = is_base(base),
-                Some(_) => {}
-            }
+    fn written_among(&mut self, guesses: Vec<Balance>) -> Vec<(B256, Balance)> {
+        for Balance { holder, base, .. } in &guesses {
+            self.preimages.push(&holder.concat_const::<32, 64>(B256::with_last_byte(*base)).0);
         }
+        let is_written = |slot: &B256| self.written.contains(&U256::from_be_bytes(slot.0).as_limbs()[0]);
+        self.preimages.finish().into_iter().zip(guesses).filter(|(slot, _)| is_written(slot)).collect()
     }
 }

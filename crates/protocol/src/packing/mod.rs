@@ -110,7 +110,3 @@ const COMMON_WORDS: [B256; 28] = {
         number(0x08c379a0),
     ]
 };
-
-fn mapping_slot(key: &B256, base: &B256) -> B256 {
-    alloy_primitives::keccak256(key.concat_const::<32, 64>(*base))
-}

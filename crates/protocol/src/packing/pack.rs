@@ -7,7 +7,7 @@ use super::{
     writer::{Writer, put_integer},
 };
 use crate::{Call, CallEffects, Chain, ChainSet, Changes, Key, StorageAccess, Value};
-use alloy_primitives::U256;
+use alloy_primitives::{B256, U256};
 use std::cell::RefCell;
 
 /// A thread keeps its buffers for the next part, unless this one took more bytes than this.
@@ -21,10 +21,12 @@ pub(crate) fn pack(part: &PartSource<impl EntrySource>) -> Vec<u8> {
     BUFFERS.with_borrow_mut(|(writer, mappings)| {
         writer.out.clear();
         writer.words.start(4 * part.entries.len() + 2 * part.changes.writes.len());
-        mappings.start(part.changes);
+        let mut explained = mappings.explain(part).into_iter().peekable();
         // Entries go first, so that the words that they keep repeating get the short places.
-        writer.list(part.entries, |writer, entry| {
-            entry.logs().for_each(|log| mappings.explain(&mut writer.words, log.address, &log.topics));
+        writer.list(part.entries.iter().enumerate(), |writer, (number, entry)| {
+            while let Some((slot, balance)) = explained.next_if(|(_, balance)| balance.entry == number) {
+                writer.words.add_mapping(&slot, &balance.holder, &B256::with_last_byte(balance.base));
+            }
             writer.entry(part.chain, entry);
         });
         writer.list(part.dropped, |writer, hash| writer.word(hash));

@@ -62,7 +62,7 @@ impl Table {
     }
 }
 
-/// The [`mapping_slot`]s of a table that are yet to be hashed.
+/// The mappings' slots in a table that are yet to be hashed.
 #[derive(Default)]
 struct Slots {
     places: Vec<usize>,

@@ -49,7 +49,7 @@ impl Words {
         self.find(limbs).unwrap_or_else(|cell| self.store(word, limbs, cell))
     }
 
-    /// Adds `slot` as the [`mapping_slot`](super::mapping_slot) of two words, unless it is there.
+    /// Adds `slot` as the hash of two words, unless it is there.
     pub fn add_mapping(&mut self, slot: &[u8; 32], key: &[u8; 32], base: &[u8; 32]) {
         let (places, limbs) = ([self.place(key), self.place(base)], limbs(slot));
         if let Err(cell) = self.find(limbs) {
