@@ -2,7 +2,7 @@
 
 use crate::{
     pending::{Pending, Session},
-    sequencer::Input,
+    prefetch::{Arrival, Predictor},
     trial::{Docket, Summons},
 };
 use alloy_primitives::TxHash;
@@ -32,7 +32,7 @@ const GREETING_WAIT: Duration = Duration::from_millis(300);
 /// How long a request waits for its turn, for refusals or for a report.
 const LONG_POLL: Duration = Duration::from_secs(1);
 /// A batch up to this size is decoded where it arrives, which is quicker than handing it to a thread.
-const INLINE_DECODE: usize = 128;
+const INLINE_DECODE: usize = 64;
 /// The most refusals in one answer.
 const MAX_ANSWER: usize = 16_384;
 /// A session that leaves this many refusals uncollected has lost its gateway, and is told no more.
@@ -42,7 +42,8 @@ const SESSION_IDLE: Duration = Duration::from_secs(600);
 
 pub struct Intake {
     desk: watch::Sender<Option<Arc<Desk>>>,
-    sequencer: mpsc::Sender<Input>,
+    predictor: Arc<Predictor>,
+    arrivals: mpsc::Sender<Arrival>,
     trials: Option<Trials>,
 }
 
@@ -79,8 +80,8 @@ struct Mail {
 }
 
 impl Intake {
-    pub fn new(sequencer: mpsc::Sender<Input>, trials: Option<Trials>) -> Self {
-        Self { desk: watch::Sender::new(None), sequencer, trials }
+    pub fn new(predictor: Predictor, arrivals: mpsc::Sender<Arrival>, trials: Option<Trials>) -> Self {
+        Self { desk: watch::Sender::new(None), predictor: predictor.into(), arrivals, trials }
     }
 
     pub fn serve(&self, epoch: Option<Epoch>) {
@@ -113,16 +114,18 @@ impl Intake {
         if *line.next_sequence.borrow() > sequence {
             return Ok(());
         }
-        let (mut transactions, malformed) = if transactions.len() <= INLINE_DECODE {
-            decode(transactions, session)
-        } else {
-            spawn_blocking(move || decode(transactions, session)).await.map_err(|_| NotBuilding)?
+        let (is_small, predictor) = (transactions.len() <= INLINE_DECODE, self.predictor.clone());
+        let prepare = move || {
+            let (transactions, malformed) = decode(transactions, session);
+            (predictor.missing(&transactions), transactions, malformed)
         };
+        let (missing, mut transactions, malformed) =
+            if is_small { prepare() } else { spawn_blocking(prepare).await.map_err(|_| NotBuilding)? };
 
         let in_turn = async {
             line.next_sequence.subscribe().wait_for(|next| *next >= sequence).await.ok()?;
             let court = OptionFuture::from(self.trials.as_ref().map(|trials| trials.court.reserve())).await;
-            Some((self.sequencer.reserve().await.ok()?, court.transpose().ok()?))
+            Some((self.arrivals.reserve().await.ok()?, court.transpose().ok()?))
         };
         let (place, court) = timeout(LONG_POLL, in_turn).await.ok().flatten().ok_or(NotBuilding)?;
         line.next_sequence.send_if_modified(|next| {
@@ -138,7 +141,7 @@ impl Intake {
                         court.send((epoch, suspects));
                     }
                 }
-                place.send(Input::Submitted { epoch, transactions });
+                place.send(Arrival { epoch, transactions, missing });
                 // No builder would execute these, so they need not wait for the log.
                 line.post(0, malformed);
             }
@@ -263,7 +266,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_copy_that_comes_before_another_gateway_names_it_is_tried_too() {
         let ((sequencer, mut inputs), (court, mut summonses)) = (mpsc::channel(4), mpsc::channel(4));
-        let intake = Intake::new(sequencer, Some(Trials { docket: Arc::default(), court, gateways: 3 }));
+        let scout = flotilla_engine::Engine::serial(Default::default()).scout();
+        let predictor = Predictor::new(scout, flotilla_view::View::new(1).census());
+        let intake =
+            Intake::new(predictor, sequencer, Some(Trials { docket: Arc::default(), court, gateways: 3 }));
         intake.serve(Some(1));
         let [poison, other] = [0, 1].map(|user| sign(user, 0, Default::default(), 1));
         let transactions = [&poison, &other]
@@ -287,9 +293,7 @@ mod tests {
         tokio::try_join!(early, late).unwrap();
 
         let hashes = |all: Vec<Pending>| Vec::from_iter(all.iter().map(|pending| pending.transaction.hash));
-        let Ok(Input::Submitted { transactions, .. }) = inputs.try_recv() else {
-            panic!("no batch was taken")
-        };
+        let Ok(Arrival { transactions, .. }) = inputs.try_recv() else { panic!("no batch was taken") };
         assert_eq!(hashes(transactions), [other.hash]);
         assert_eq!(hashes(summonses.try_recv().unwrap().1), [poison.hash]);
     }

@@ -55,7 +55,7 @@ use crate::{
     fetch::Fetcher,
     follow::Following,
     intake::{Intake, Trials},
-    prefetch::Prefetcher,
+    prefetch::{Predictor, Prefetcher},
     redo::Loader,
     run::Runner,
     sequencer::{Input, Sequencer},
@@ -122,11 +122,11 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
 
     let (standing_sender, standing) = watch::channel(sequencer.standing(Instant::now()));
     let (window_sender, window) = watch::channel(sequencer.window());
-    let [(follower, events), (gateways, arrivals), (stored, answers)] = [QUEUE; 3].map(mpsc::channel);
+    let [(follower, events), (stored, answers)] = [QUEUE; 2].map(mpsc::channel);
+    let (gateways, arrivals) = mpsc::channel(QUEUE);
     let (submitter, submissions) = mpsc::channel(prefetch::ROUNDS);
     let fetcher = Fetcher::new(shards.clone(), stored.clone());
-    let prefetching = Prefetcher { scout, census: sequencer.census(), fetcher: fetcher.clone(), window }
-        .start(arrivals, submitter.clone())?;
+    let prefetching = Prefetcher { fetcher: fetcher.clone(), window }.run(arrivals, submitter.clone());
     let mut tasks = JoinSet::new();
     let court = command.map(|command| {
         let (params, faults, inquiries) = (cluster.params.clone(), faults.clone(), stored.clone());
@@ -140,7 +140,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         Trials { docket, court: summons, gateways: cluster.with_role(Role::Gateway).count() }
     });
     let loader = Loader { log: log.clone(), census: sequencer.census(), court };
-    let intake = Arc::new(Intake::new(gateways, trials));
+    let intake = Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), gateways, trials));
     let builders = cluster.with_role(Role::Builder).map(|builder| builder.name.clone()).collect();
     let following = Following {
         log: log.clone(),

@@ -1,26 +1,29 @@
 //! Brings transactions' keys into the view before the sequencer sees the transactions, so that each is executed once.
 //!
-//! Every few milliseconds one thread takes what has arrived, predicts its keys, and asks the shards for those that the
-//! view lacks. That round goes on to the sequencer, in order, once they have come or have taken too long, and
-//! starts a frame there. Nothing depends on a prediction: the engine still reports what is missing.
+//! The thread that decodes a batch predicts its keys, while it has the transactions in its cache. Every few milliseconds
+//! the batches that have arrived form a round, whose missing keys are asked of the shards. The round goes on to the
+//! sequencer, in order, once they have come or have taken too long, and starts a frame there. Nothing depends on a
+//! prediction: the engine still reports what is missing.
 
 use crate::{fetch::Fetcher, pending::Pending, sequencer::Input, stage::Stage};
 use flotilla_engine::Scout;
-use flotilla_protocol::Slot;
+use flotilla_protocol::{Epoch, Slot};
 use flotilla_view::{Census, ChainKey};
+use foldhash::HashSet;
 use futures::future::OptionFuture;
+use parking_lot::Mutex;
 use std::{
-    io,
     ops::RangeInclusive,
     panic::{AssertUnwindSafe, catch_unwind},
-    time::{Duration, Instant},
+    time::Duration,
 };
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{Instant, timeout_at},
+};
 
 /// Each round costs a frame and a request to each chain node, so they are this far apart unless they are full.
-const ROUND_GAP: Duration = Duration::from_millis(6);
-/// Keys are predicted this often while a round gathers, so that little is left to do when it ends.
-const PREDICTION_GAP: Duration = Duration::from_millis(2);
+const ROUND_GAP: Duration = Duration::from_millis(5);
 /// A round is full with transactions that take this much memory. That is about 700 usual ones, whose frame crosses a
 /// slow link in 10 ms.
 const ROUND_BYTES: usize = 1_150 << 10;
@@ -28,114 +31,107 @@ const ROUND_BYTES: usize = 1_150 << 10;
 pub const ROUNDS: usize = 16;
 /// How long a slow shard may hold up transactions that don't need it.
 const LONGEST_HOLD: Duration = Duration::from_millis(15);
-/// Past this, the rest of a round goes without predictions. So costly ones cannot hold everybody up.
-const PREDICTION_TIME: Duration = Duration::from_millis(15);
+/// Past this, the rest of a batch goes without predictions. So costly ones cannot hold everybody up.
+const PREDICTION_TIME: Duration = Duration::from_millis(10);
+/// The clock is read once for so many predictions.
+const PREDICTIONS_AT_ONCE: usize = 8;
 /// How many of one transaction's keys are fetched before it has shown that it can pay.
 const MAX_HINTS: usize = 256;
 
+/// One gateway's batch.
+pub struct Arrival {
+    pub epoch: Epoch,
+    pub transactions: Vec<Pending>,
+    /// The keys that they will probably need, and that the view lacks.
+    pub missing: Vec<ChainKey>,
+}
+
+pub struct Predictor {
+    /// Those that no thread is using. The first is only copied.
+    scouts: Mutex<Vec<Scout>>,
+    census: Census,
+}
+
 pub struct Prefetcher {
-    pub scout: Scout,
-    pub census: Census,
     pub fetcher: Fetcher,
     /// The final slots at which shards may read.
     pub window: watch::Receiver<RangeInclusive<Slot>>,
 }
 
-#[derive(Default)]
-struct Gathered {
-    /// Batches of one epoch are joined up.
-    inputs: Vec<Input>,
-    keys: Vec<ChainKey>,
-    bytes: usize,
-    predicting: Duration,
-}
-
 struct Round {
-    inputs: Vec<Input>,
+    /// Batches of one epoch are joined up.
+    batches: Vec<(Epoch, Vec<Pending>)>,
     started: Instant,
     /// Closes when the round need wait no longer.
     keys: Option<oneshot::Receiver<()>>,
 }
 
-impl Prefetcher {
-    /// The future passes `arrivals` on to `sequencer`. It ends if either closes, or if the thread panics.
-    pub fn start(
-        self,
-        arrivals: mpsc::Receiver<Input>,
-        sequencer: mpsc::Sender<Input>,
-    ) -> io::Result<impl Future<Output = Option<()>>> {
-        let (rounds, held) = mpsc::channel(ROUNDS);
-        std::thread::Builder::new().name("prefetcher".into()).spawn(|| self.run(arrivals, rounds))?;
-        Ok(release(held, sequencer))
+impl Predictor {
+    pub fn new(scout: Scout, census: Census) -> Self {
+        Self { scouts: vec![scout].into(), census }
     }
 
-    fn run(mut self, mut arrivals: mpsc::Receiver<Input>, rounds: mpsc::Sender<Round>) -> Option<()> {
-        let (mut gathered, mut ends) = (Gathered::default(), Instant::now());
-        loop {
-            let mut next = Some(arrivals.blocking_recv()?);
-            loop {
-                let is_due = Instant::now() >= ends;
-                // Only what is there already, or a steady stream would keep the round open.
-                let waiting = (0..arrivals.len()).map_while(|_| arrivals.try_recv().ok());
-                let mut waiting = next.take().into_iter().chain(waiting);
-                if waiting.any(|input| gathered.add(input, &mut self.scout) >= ROUND_BYTES) || is_due {
-                    break;
-                }
-                std::thread::sleep(PREDICTION_GAP.min(ends.saturating_duration_since(Instant::now())));
-            }
-            let started = Instant::now();
-            ends = started + ROUND_GAP;
-            let (missing, window) = (self.census.missing(&gathered.keys), self.window.borrow().clone());
-            let keys = (!missing.is_empty()).then(|| self.fetcher.prefetch(window, missing, LONGEST_HOLD));
-            rounds.blocking_send(Round { inputs: gathered.take(), started, keys: keys.flatten() }).ok()?;
+    pub fn missing(&self, transactions: &[Pending]) -> Vec<ChainKey> {
+        let mut scout = match &mut *self.scouts.lock() {
+            scouts if scouts.len() == 1 => scouts[0].clone(),
+            scouts => scouts.pop().expect("one is always left"),
+        };
+        let (started, mut keys) = (Instant::now(), Vec::with_capacity(8 * transactions.len()));
+        let in_time =
+            transactions.chunks(PREDICTIONS_AT_ONCE).take_while(|_| started.elapsed() < PREDICTION_TIME);
+        for pending in in_time.flatten() {
+            let most = keys.len() + MAX_HINTS;
+            // A scout starts each transaction afresh, so a panic costs only this prediction.
+            _ = catch_unwind(AssertUnwindSafe(|| scout.keys(&pending.transaction, &mut keys)));
+            keys.truncate(most);
         }
+        self.scouts.lock().push(scout);
+        self.census.missing(&keys)
     }
 }
 
-impl Gathered {
-    /// Returns how much memory the round's transactions now take.
-    fn add(&mut self, mut input: Input, scout: &mut Scout) -> usize {
-        if let Input::Submitted { epoch, transactions } = &mut input {
-            self.predict(transactions, scout);
-            self.bytes += transactions.iter().map(Pending::bytes).sum::<usize>();
-            if let Some(Input::Submitted { epoch: same, transactions: earlier }) = self.inputs.last_mut()
-                && same == epoch
-            {
-                earlier.append(transactions);
-                return self.bytes;
+impl Prefetcher {
+    /// Passes `arrivals` on to `sequencer`, until either closes.
+    pub async fn run(self, arrivals: mpsc::Receiver<Arrival>, sequencer: mpsc::Sender<Input>) {
+        let (rounds, held) = mpsc::channel(ROUNDS);
+        tokio::select! {
+            _ = self.gather(arrivals, rounds) => {}
+            _ = release(held, sequencer) => {}
+        }
+    }
+
+    async fn gather(self, mut arrivals: mpsc::Receiver<Arrival>, rounds: mpsc::Sender<Round>) -> Option<()> {
+        let (mut started, mut asked) = (Instant::now(), HashSet::default());
+        loop {
+            let (mut batches, mut keys, mut bytes) = (Vec::<(Epoch, Vec<_>)>::new(), Vec::new(), 0);
+            let mut next = Some(arrivals.recv().await?);
+            while let Some(Arrival { epoch, mut transactions, missing }) = next.take() {
+                bytes += transactions.iter().map(Pending::bytes).sum::<usize>();
+                keys.extend(missing.into_iter().filter(|key| asked.insert(*key)));
+                match batches.last_mut() {
+                    Some((same, earlier)) if *same == epoch => earlier.append(&mut transactions),
+                    _ => batches.push((epoch, transactions)),
+                }
+                if bytes < ROUND_BYTES {
+                    next = timeout_at(started + ROUND_GAP, arrivals.recv()).await.ok().flatten();
+                }
             }
+            started = Instant::now();
+            asked.clear();
+            let window = self.window.borrow().clone();
+            let keys = (!keys.is_empty()).then(|| self.fetcher.prefetch(window, keys, LONGEST_HOLD));
+            rounds.send(Round { batches, started, keys: keys.flatten() }).await.ok()?;
         }
-        self.inputs.push(input);
-        self.bytes
-    }
-
-    fn predict(&mut self, transactions: &[Pending], scout: &mut Scout) {
-        let started = Instant::now();
-        for pending in
-            transactions.iter().take_while(|_| self.predicting + started.elapsed() < PREDICTION_TIME)
-        {
-            let most = self.keys.len() + MAX_HINTS;
-            // A scout starts each transaction afresh, so a panic costs only this prediction.
-            _ = catch_unwind(AssertUnwindSafe(|| scout.keys(&pending.transaction, &mut self.keys)));
-            self.keys.truncate(most);
-        }
-        self.predicting += started.elapsed();
-    }
-
-    fn take(&mut self) -> Vec<Input> {
-        self.keys.clear();
-        (self.bytes, self.predicting) = (0, Duration::ZERO);
-        std::mem::take(&mut self.inputs)
     }
 }
 
 async fn release(mut held: mpsc::Receiver<Round>, sequencer: mpsc::Sender<Input>) -> Option<()> {
     loop {
-        let Round { inputs, started, keys } = held.recv().await?;
+        let Round { batches, started, keys } = held.recv().await?;
         OptionFuture::from(keys).await;
         Stage::Prefetch.record(started.elapsed());
-        for input in inputs {
-            sequencer.send(input).await.ok()?;
+        for (epoch, transactions) in batches {
+            sequencer.send(Input::Submitted { epoch, transactions }).await.ok()?;
         }
     }
 }

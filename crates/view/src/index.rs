@@ -46,7 +46,8 @@ pub(crate) struct Index {
 pub struct Census {
     /// Randomly seeded, because clients choose the keys.
     hasher: RandomState,
-    segments: Arc<Mutex<[[Words; SEGMENTS]; STRIPES]>>,
+    /// Copied when a segment is replaced while a reader has it.
+    segments: Arc<Mutex<Arc<[[Words; SEGMENTS]; STRIPES]>>>,
 }
 
 impl Index {
@@ -102,7 +103,7 @@ impl Index {
     }
 
     fn replace(&mut self, at: usize, words: Words) {
-        self.census.segments.lock()[self.stripe][at] = words.clone();
+        Arc::make_mut(&mut self.census.segments.lock())[self.stripe][at] = words.clone();
         self.segments[at].0 = words;
     }
 }
@@ -110,7 +111,7 @@ impl Index {
 impl Census {
     pub(crate) fn new() -> Self {
         let segments = from_fn(|_| from_fn(|_| Words::new(SMALLEST_SEGMENT)));
-        Self { hasher: RandomState::default(), segments: Arc::new(Mutex::new(segments)) }
+        Self { hasher: RandomState::default(), segments: Arc::new(Mutex::new(Arc::new(segments))) }
     }
 
     /// The keys that the view seems to lack, once each.
