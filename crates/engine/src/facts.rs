@@ -5,7 +5,7 @@ use alloy_consensus::Transaction as _;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256};
 use flotilla_machine::{Env, Machine, declared_chains};
-use flotilla_protocol::{Account, Chain, Key, SYSTEM_ADDRESS, Transaction, TxContext, Value};
+use flotilla_protocol::{Account, CallOutcome, Chain, Key, SYSTEM_ADDRESS, Transaction, TxContext, Value};
 
 pub const MAX_CALLDATA: usize = 32 << 10;
 /// Programs search the access list from the start for each key.
@@ -83,6 +83,17 @@ impl<'a> Facts<'a> {
             Input::Number => U256::from(self.env.slot),
             Input::Prevrandao => self.env.prevrandao.into(),
         }
+    }
+
+    /// The context in its receipt. `standing` is its signer's standing declaration if it read that, or else zero.
+    #[inline]
+    pub fn final_context(&self, outcome: CallOutcome, standing: &U256) -> TxContext {
+        let mut context = TxContext { success: outcome == CallOutcome::Success, ..self.context };
+        if !standing.is_zero() {
+            let chains = self.env.chains.iter().filter(|chain| standing.bit(chain.index()));
+            context.declared = context.declared.union(chains.collect());
+        }
+        context
     }
 
     pub fn listing(&self) -> Listing {

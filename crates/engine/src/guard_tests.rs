@@ -73,6 +73,11 @@ fn a_missing_check_of_the_datas_shape_is_noticed() {
 }
 
 #[test]
+fn a_standing_declaration_left_out_of_a_receipt_is_noticed() {
+    assert_noticed(|program| program.effects.standing = 0);
+}
+
+#[test]
 fn one_missing_guard_in_each_program_is_noticed() {
     assert_noticed(|program| {
         let is_guard = |op: &&Op| op.code.can_exit() && op.code != Code::Open;
@@ -95,7 +100,8 @@ fn each_kind_of_missing_guard_in_a_program_for_a_single_call_is_noticed() {
 
 #[test]
 fn a_missing_effect_in_a_program_for_a_single_call_is_noticed() {
-    let kinds: [fn(&Effect) -> bool; 5] = [
+    let kinds: [fn(&Effect) -> bool; 6] = [
+        |effect| matches!(effect, Effect::Standing { .. }),
         |effect| matches!(effect, Effect::Revert { .. }),
         |effect| matches!(effect, Effect::Warm { .. }),
         |effect| matches!(effect, Effect::Tstore { .. }),

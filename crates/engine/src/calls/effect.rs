@@ -37,8 +37,8 @@ pub enum Effect {
         account: Reg,
         code: Reg,
     },
-    /// Gives a slot's word, at no cost and with no trace in the journal.
-    Peek {
+    /// Gives the signer's standing declaration, which is in this slot.
+    Standing {
         account: Reg,
         slot: Reg,
     },
@@ -97,7 +97,7 @@ impl Effect {
             Self::Account { chain: a, address: b }
             | Self::SetBalance { account: a, value: b }
             | Self::OpenProxy { account: a, code: b }
-            | Self::Peek { account: a, slot: b }
+            | Self::Standing { account: a, slot: b }
             | Self::Sload { account: a, slot: b }
             | Self::Tload { account: a, slot: b } => [a, b].into_iter().for_each(visit),
             Self::Sstore { account, slot, value } | Self::Tstore { account, slot, value } => {

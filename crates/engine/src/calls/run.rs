@@ -7,7 +7,7 @@ use crate::{
 };
 use alloy_primitives::{Address, Bytes, U256, keccak256};
 use flotilla_machine::{Access, Entered, Outcome, Status, Tip};
-use flotilla_protocol::{CallOutcome, Executed, StateReader, TxContext, kept_output};
+use flotilla_protocol::{CallOutcome, Executed, StateReader, kept_output};
 use revm::precompile::{PrecompileSpecId, PrecompileStatus, Precompiles};
 
 /// A program cannot be interrupted, so a transaction that needs more than this is left to the machine. They are about
@@ -100,7 +100,7 @@ impl Calls {
         Ok(Outcome {
             access: Access { touches: Vec::new(), tip: (!tip.amount.is_zero()).then_some(tip) },
             executed: Executed {
-                context: TxContext { success: outcome == CallOutcome::Success, ..facts.context },
+                context: facts.final_context(outcome, &state.standing),
                 gas_used,
                 output: kept_output(facts.env.rules, arena.copy(&returned[output..])),
                 logs: state.logs(arena),
@@ -183,8 +183,8 @@ impl<S: StateReader> Run<'_, S> {
             Effect::OpenProxy { account, code } => {
                 regs[out] = U256::from(state.open_proxy(regs.small(account), regs[code]))
             }
-            Effect::Peek { account, slot } => {
-                regs[out] = state.peek(source, regs.small(account), &regs[slot]).ok_or(UNFIT)?
+            Effect::Standing { account, slot } => {
+                regs[out] = state.read_standing(source, regs.small(account), &regs[slot]).ok_or(UNFIT)?
             }
             Effect::Sload { account, slot } => {
                 [regs[out], regs[out + 1]] =

@@ -67,6 +67,8 @@ pub struct State {
     logs: Vec<RawLog>,
     logged: Vec<u8>,
     pub journal: Journal,
+    /// The signer's standing declaration, once it has been read.
+    pub standing: U256,
     undo: Vec<Undo>,
     /// The lengths of `undo` and of `logs`.
     checkpoints: Vec<(usize, usize, JournalMark)>,
@@ -90,6 +92,7 @@ impl State {
             logs,
             logged,
             journal,
+            standing,
             undo,
             checkpoints,
         } = self;
@@ -101,6 +104,7 @@ impl State {
         logs.clear();
         logged.clear();
         journal.clear();
+        *standing = U256::ZERO;
         undo.clear();
         checkpoints.clear();
         self.account(source, facts.context.home, &facts.input(Input::Signer))?;
@@ -214,13 +218,15 @@ impl State {
         }
     }
 
-    pub fn peek(
+    pub fn read_standing(
         &mut self,
         source: &(impl StateReader + ?Sized),
         account: usize,
         slot: &U256,
     ) -> Option<U256> {
-        self.slot(source, account, slot).map(|place| self.slots[place].present)
+        let place = self.slot(source, account, slot)?;
+        self.standing = self.slots[place].present;
+        Some(self.standing)
     }
 
     /// Gives the word and the gas.

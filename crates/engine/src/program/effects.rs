@@ -5,7 +5,7 @@ use crate::facts::Facts;
 use alloy_primitives::Bytes;
 use flotilla_protocol::{
     Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, Executed, Log,
-    StorageAccess, Tick, TxContext, Value, kept_output, weight,
+    StorageAccess, Tick, Value, kept_output, weight,
 };
 
 #[derive(Clone)]
@@ -16,6 +16,8 @@ pub struct Effects {
     pub journal: Vec<CallShape>,
     /// The signer's balance is written as it would be if gas were free.
     pub writes: Vec<Write>,
+    /// The signer's standing declaration, or zero if the path does not read it.
+    pub standing: Reg,
 }
 
 #[derive(Clone, Copy)]
@@ -137,6 +139,7 @@ impl RequestShape {
 impl Effects {
     pub fn visit(&mut self, visit: &mut impl FnMut(&mut Reg)) {
         self.ending.visit(visit);
+        visit(&mut self.standing);
         self.writes.iter_mut().for_each(|write| visit(&mut write.value));
         self.logs.iter_mut().for_each(|log| log.visit(visit));
         for CallShape { request, input, ending, reads, writes, .. } in &mut self.journal {
@@ -213,7 +216,7 @@ impl Effects {
             data: log.data.to_bytes(regs, facts.calldata, arena),
         };
         Executed {
-            context: TxContext { success: self.ending.outcome == CallOutcome::Success, ..facts.context },
+            context: facts.final_context(self.ending.outcome, &regs[self.standing]),
             gas_used: self.gas_used(facts, regs),
             output,
             logs: self.logs.iter().map(|shape| (chain(regs, shape.chain), log(shape))).collect(),

@@ -5,10 +5,11 @@ use super::{
     frame::Frame,
     graph::ZERO,
     meter::Meter,
-    world::{World, is_precompile},
+    world::{AccountId, World, is_precompile},
 };
 use crate::program::{Byte, COSTS, EndingShape, Input, Pure, Reg, Template};
-use alloy_primitives::{B256, Bytes, U256};
+use alloy_eips::eip7702::constants::EIP7702_DELEGATION_DESIGNATOR;
+use alloy_primitives::{Address, B256, Bytes, U256};
 use flotilla_machine::proxy;
 use flotilla_protocol::{CallOutcome, SYSTEM_ADDRESS};
 use revm::bytecode::opcode::{CALL, DELEGATECALL, STATICCALL};
@@ -39,6 +40,7 @@ pub struct Ending {
 /// What a caller learns of its callee, and pays, before it can call.
 pub struct Callee {
     address: Reg,
+    /// After any delegation.
     pub code_hash: B256,
     pub code: Bytes,
     pub gas: Reg,
@@ -51,11 +53,16 @@ impl<W: World> Tracer<'_, W> {
         let [home, signer, to, value, gas] =
             [Input::Home, Input::Signer, Input::To, Input::Value, Input::Gas].map(|input| self.input(input));
         let sender = self.warm_account(home, signer)?;
-        if !self.code(sender)?.1.is_empty() {
+        let own_code = self.code(sender)?.1;
+        if !own_code.is_empty() && self.delegate(&own_code).is_none() {
             return Err(Unsupported::Native);
         }
         let target = self.warm_account(home, to)?;
-        let (code_hash, code) = self.code(target)?;
+        let (mut code_hash, mut code) = self.code(target)?;
+        if let Some(delegate) = self.delegate(&code) {
+            let owner = self.warm_account(home, delegate)?;
+            (code_hash, code) = self.delegated_code(owner)?;
+        }
         let callee = Callee { address: to, code_hash, code, gas, stipend: 0 };
         let message = Message {
             chain: home,
@@ -126,11 +133,17 @@ impl<W: World> Tracer<'_, W> {
         asked: Option<Reg>,
     ) -> Result<Callee, Unsupported> {
         let account = self.visit(meter, chain, address)?;
-        let (code_hash, code) = self.code(account)?;
+        let (mut code_hash, mut code) = self.code(account)?;
+        let has_code = !code.is_empty();
+        if let Some(delegate) = self.delegate(&code) {
+            meter.charge(COSTS.warm_storage_read_cost());
+            let owner = self.visit(meter, chain, delegate)?;
+            (code_hash, code) = self.delegated_code(owner)?;
+        }
         let mut stipend = 0;
         if self.graph.truth(value) {
             meter.charge(COSTS.transfer_value_cost());
-            if code.is_empty() {
+            if !has_code {
                 self.pay_if_new(meter, account);
             }
             // An unused stipend comes back, so the frame's last guard would not cover this moment.
@@ -147,6 +160,19 @@ impl<W: World> Tracer<'_, W> {
             gas: self.graph.binary(Pure::AddGas, forwarded, extra),
             stipend,
         })
+    }
+
+    /// Where this code points, if it is an EIP-7702 delegation.
+    fn delegate(&mut self, code: &[u8]) -> Option<Reg> {
+        let address = Address::try_from(code.strip_prefix(&EIP7702_DELEGATION_DESIGNATOR)?).ok()?;
+        Some(self.graph.constant(address.into_word().into()))
+    }
+
+    fn delegated_code(&mut self, owner: AccountId) -> Result<(B256, Bytes), Unsupported> {
+        match self.reserved(self.world.address(owner)) {
+            Some(SYSTEM_ADDRESS) => Err(Unsupported::Native),
+            _ => self.code(owner),
+        }
     }
 
     pub(super) fn call(&mut self, message: &Message, callee: &Callee) -> Result<Ending, Unsupported> {

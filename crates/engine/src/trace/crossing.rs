@@ -113,12 +113,7 @@ impl<W: World> Tracer<'_, W> {
         if self.same(target.chain, message.chain) {
             return Err(Unsupported::Native);
         }
-        let declared = self.input(Input::Declared);
-        if !self.is_member(target.chain, declared) {
-            self.require_known(target.chain)?;
-            if self.facts.env.rules >= Rules::V2 && self.has_standing_declaration()? {
-                return Err(Unsupported::Native);
-            }
+        if !self.declares(target.chain)? {
             let selector = IChains::UndeclaredChain::SELECTOR.map(Byte::Const);
             let output = [&selector[..], &self.graph.node(target.chain).bytes].concat();
             return self.end(CallOutcome::Undeclared, output, meter);
@@ -228,6 +223,20 @@ impl<W: World> Tracer<'_, W> {
         ]
         .concat();
         self.graph.assemble(array::from_fn(|at| word[at]))
+    }
+
+    /// Guards whether the transaction may touch a chain.
+    fn declares(&mut self, chain: Reg) -> Result<bool, Unsupported> {
+        let declared = self.input(Input::Declared);
+        if self.is_member(chain, declared) {
+            return Ok(true);
+        }
+        self.require_known(chain)?;
+        if self.facts.env.rules < Rules::V2 {
+            return Ok(false);
+        }
+        let standing = self.standing_declaration()?;
+        Ok(self.is_member(chain, standing))
     }
 
     /// Guards whether a chain id is in a set of chains.

@@ -41,7 +41,7 @@ pub enum Unsupported {
     Halt,
     #[error("it uses instruction {0:#04x}")]
     Instruction(u8),
-    #[error("it uses a precompile, a delegation or a rare part of the system contract")]
+    #[error("it uses a precompile or a rare part of the system contract")]
     Native,
     #[error("it is too long")]
     TooLong,

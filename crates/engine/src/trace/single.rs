@@ -271,10 +271,11 @@ impl World for Single<'_, '_> {
         self.emit_one(graph, Effect::OpenProxy { account, code }, U256::from(was_open), 1)
     }
 
-    fn peek(&mut self, graph: &mut Graph, key: SlotKey) -> Result<Reg, Unsupported> {
+    fn standing(&mut self, graph: &mut Graph, key: SlotKey) -> Result<Reg, Unsupported> {
         let (account, place, slot, number) = self.slot(graph, key)?;
-        let word = self.shared.state.peek(self.shared.source, place, &number).ok_or(Unsupported::Unread)?;
-        Ok(self.emit_one(graph, Effect::Peek { account, slot }, word, 256))
+        let word =
+            self.shared.state.read_standing(self.shared.source, place, &number).ok_or(Unsupported::Unread)?;
+        Ok(self.emit_one(graph, Effect::Standing { account, slot }, word, 256))
     }
 
     fn sload(&mut self, graph: &mut Graph, meter: &mut Meter, key: SlotKey) -> Result<Reg, Unsupported> {

@@ -38,6 +38,7 @@ pub struct Whole<'a> {
     pub(super) accessed: Vec<Accessed>,
     changes: Changes,
     journal: Journal,
+    standing: Reg,
 }
 
 pub struct Accessed {
@@ -75,6 +76,7 @@ pub fn trace_whole(
             accessed: Vec::new(),
             changes: Changes::default(),
             journal: Journal::default(),
+            standing: ZERO,
         };
         let mut tracer = Tracer::new(facts, facts.calldata, merge_branches, world);
         let byte = |(offset, byte): (u16, &u8)| {
@@ -97,14 +99,20 @@ impl Tracer<'_, Whole<'_>> {
             let prepaid = self.input(Input::Prepaid);
             self.credit(SIGNER, prepaid)?;
         }
-        let Whole { accessed, changes, journal, .. } = &mut self.world;
+        let Whole { accessed, changes, journal, standing, .. } = &mut self.world;
         let write = |(access, accessed): (AccessId, &Accessed)| {
             Some(Write { access, field: accessed.field(), value: *changes.written.get(&access)? })
         };
         let opened =
             changes.opened.iter().map(|(&access, &value)| Write { access, field: Field::CodeHash, value });
         let writes = (0..).zip(&*accessed).filter_map(write).chain(opened).collect();
-        Ok(Effects { ending, writes, logs: std::mem::take(&mut changes.logs), journal: journal.finish() })
+        Ok(Effects {
+            ending,
+            writes,
+            logs: std::mem::take(&mut changes.logs),
+            journal: journal.finish(),
+            standing: *standing,
+        })
     }
 }
 
@@ -166,8 +174,10 @@ impl World for Whole<'_> {
         if is_again { ONE } else { self.observe(graph, account, Field::CodeHash) }
     }
 
-    fn peek(&mut self, graph: &mut Graph, [chain, address, slot]: SlotKey) -> Result<Reg, Unsupported> {
-        self.access(graph, chain, address, Some(slot)).map(|id| self.current(graph, id))
+    fn standing(&mut self, graph: &mut Graph, [chain, address, slot]: SlotKey) -> Result<Reg, Unsupported> {
+        let id = self.access(graph, chain, address, Some(slot))?;
+        self.standing = self.current(graph, id);
+        Ok(self.standing)
     }
 
     fn sload(

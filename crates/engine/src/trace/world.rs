@@ -43,8 +43,8 @@ pub trait World: Sized {
     /// Gives a node that is zero if it was not open yet.
     fn open_proxy(&mut self, graph: &mut Graph, account: AccountId, code: Reg) -> Reg;
 
-    /// Reads a slot as the rules themselves do, and not as an instruction.
-    fn peek(&mut self, graph: &mut Graph, key: SlotKey) -> Result<Reg, Unsupported>;
+    /// Reads the signer's standing declaration, at no cost. The receipt then shows it, whatever is undone.
+    fn standing(&mut self, graph: &mut Graph, key: SlotKey) -> Result<Reg, Unsupported>;
     /// These two charge what is beyond the base cost.
     fn sload(&mut self, graph: &mut Graph, meter: &mut Meter, key: SlotKey) -> Result<Reg, Unsupported>;
     fn sstore(
@@ -129,13 +129,12 @@ impl<W: World> Tracer<'_, W> {
         self.world.code(&mut self.graph, account)
     }
 
-    /// Guards whether the signer has a standing declaration.
-    pub(super) fn has_standing_declaration(&mut self) -> Result<bool, Unsupported> {
+    /// The signer's, as a set of chains.
+    pub(super) fn standing_declaration(&mut self) -> Result<Reg, Unsupported> {
         let (chain, signer) = (self.input(Input::Home), self.input(Input::Signer));
         let address = self.graph.constant(SYSTEM_ADDRESS.into_word().into());
         self.account(chain, address)?;
-        let word = self.world.peek(&mut self.graph, [chain, address, signer])?;
-        Ok(self.graph.truth(word))
+        self.world.standing(&mut self.graph, [chain, address, signer])
     }
 
     pub(super) fn balance(&mut self, account: AccountId) -> Reg {

@@ -14,7 +14,7 @@ use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolCall;
 use flotilla_engine::{Engine, Stats};
 use flotilla_machine::{IChains, proxy, proxy_of};
-use flotilla_protocol::{Chain, Params, SYSTEM_ADDRESS};
+use flotilla_protocol::{Account, Chain, Key, Params, SYSTEM_ADDRESS, Value};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const LEVELS: usize = 3;
@@ -78,6 +78,23 @@ impl Random {
                     );
                 }
             }
+        }
+        let leaf = Address::repeat_byte(0x99);
+        let code = self.leaf();
+        CHAINS.into_iter().for_each(|chain| duel.install(chain, leaf, &code.0, 0));
+        // Users 3 to 5 may have delegated, to each other too, and any may have a standing declaration.
+        for (chain, number) in CHAINS.into_iter().flat_map(|chain| (0..6).map(move |number| (chain, number)))
+        {
+            if number >= 3 && self.0.random_bool(0.5) {
+                let rare = self.pick(&[user(5), user(0), Address::with_last_byte(4), SYSTEM_ADDRESS]);
+                let delegate = if self.0.random_bool(0.8) { leaf } else { rare };
+                let account = Key::Account(user(number));
+                duel.install(chain, user(number), &[&[0xef, 1, 0], &delegate[..]].concat(), 10u128.pow(30));
+                let delegated = Account { nonce: 0, ..duel.state.value(chain, &account).as_account() };
+                duel.state.set(chain, account, Value::account(delegated));
+            }
+            let standing = Value::word(U256::from(self.pick(&[0, 0, 1, 2, 7])));
+            duel.state.set(chain, Key::Storage(SYSTEM_ADDRESS, word(user(number))), standing);
         }
         duel
     }
@@ -151,6 +168,12 @@ impl Random {
         body.push(self.pick(&[0, 32, 45, 96])).ops(&[PUSH0, RETURN])
     }
 
+    /// Code for users to delegate to. Contracts pay users, so it makes no call.
+    fn leaf(&mut self) -> Asm {
+        let store = self.expression(2).then(self.slot()).ops(&[SSTORE]);
+        self.condition().if_zero(store).push(self.pick(&[0, 32])).ops(&[PUSH0, RETURN])
+    }
+
     fn statement(&mut self, level: usize, nesting: u8) -> Asm {
         let value = self.expression(3);
         match self.0.random_range(0..100) {
@@ -196,7 +219,7 @@ impl Random {
             }
             72..80 => {
                 let payment = asm().ops(&[PUSH0; 4]).then(value).push(3).ops(&[AND]).then(argument(2));
-                payment.ops(&[PUSH0, CALL]).then(self.offset()).ops(&[MSTORE])
+                payment.ops(&[self.pick(&[PUSH0, GAS]), CALL]).then(self.offset()).ops(&[MSTORE])
             }
             _ if level + 1 < LEVELS => self.call(level + 1),
             _ => value.then(self.offset()).ops(&[MSTORE]),
