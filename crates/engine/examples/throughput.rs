@@ -12,7 +12,7 @@ mod market;
 use alloy_consensus::TxEnvelope;
 use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
-use flotilla_engine::{Engine, Limits, Options};
+use flotilla_engine::{Engine, Limits, Options, Scheduling};
 use flotilla_load::Workload;
 use flotilla_protocol::{Batch, Chain, Key, SlotEnv, TX_GAS_CAP, Transaction, Value};
 use market::Market;
@@ -60,6 +60,9 @@ struct Args {
     /// Learn only programs for single calls.
     #[arg(long)]
     no_whole_programs: bool,
+    /// Schedule every call, or none. Omitted: whichever is faster.
+    #[arg(long)]
+    schedule: Option<bool>,
     /// Guard every branch.
     #[arg(long)]
     no_merging: bool,
@@ -196,6 +199,11 @@ fn main() {
     let options = Options {
         use_programs: !args.no_programs,
         use_whole_programs: !args.no_whole_programs,
+        scheduling: match args.schedule {
+            None => Scheduling::IfFaster,
+            Some(true) => Scheduling::Always,
+            Some(false) => Scheduling::Never,
+        },
         merge_branches: !args.no_merging,
         ..Options::new(args.threads)
     };

@@ -32,7 +32,7 @@ mod guard_tests;
 
 pub use clock::{Clock, Pulse};
 pub use load::Load;
-pub use options::{Options, Stats};
+pub use options::{Options, Scheduling, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
 pub use plain::GasProbe;
 pub use scout::Scout;

@@ -13,13 +13,29 @@ pub struct Options {
     pub use_whole_programs: bool,
     /// Whether a program takes both arms of a short branch instead of guarding one.
     pub merge_branches: bool,
+    pub scheduling: Scheduling,
     /// How many transactions may find no program at one place before the next is traced.
     pub patience: u32,
 }
 
+/// Which calls are guessed in the order of their conflicts. Tests and benchmarks fix it, so that time plays no part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scheduling {
+    IfFaster,
+    Always,
+    Never,
+}
+
 impl Options {
     pub fn new(threads: NonZeroUsize) -> Self {
-        Self { threads, use_programs: true, use_whole_programs: true, merge_branches: true, patience: 1 }
+        Self {
+            threads,
+            use_programs: true,
+            use_whole_programs: true,
+            merge_branches: true,
+            scheduling: Scheduling::IfFaster,
+            patience: 1,
+        }
     }
 }
 
@@ -36,8 +52,8 @@ pub struct Stats {
     pub aside: u64,
     /// The committer ran the machine.
     pub serial: u64,
-    /// Offers that were guessed in order with others to their target, on a thread of their own.
-    pub sequenced: u64,
+    /// Offers that were guessed in the order of their conflicts.
+    pub scheduled: u64,
     pub programs: u64,
     /// Pieces of programs for single calls.
     pub fragments: u64,

@@ -6,7 +6,7 @@
 use super::{
     commit::{Committer, Notes},
     guess::{Findings, Guess, Scratch, Setting},
-    sequences::Sequences,
+    schedule::Schedule,
 };
 use crate::{cells::Cells, roll::Roll};
 use flotilla_protocol::{Chain, Changes, Included, StateReader, Transaction};
@@ -77,7 +77,7 @@ pub struct Call<'c, 'a, S> {
     setting: &'c Setting<'a, S>,
     pool: &'c ThreadPool,
     chunks: &'c [Chunk<'a>],
-    sequences: &'c Sequences<'a>,
+    schedule: &'c Schedule<'a>,
     /// How many the work seems worth at the start.
     threads: usize,
     /// The first chunk that no thread has taken to guess.
@@ -100,13 +100,17 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         setting: &'c Setting<'a, S>,
         pool: &'c ThreadPool,
         chunks: &'c [Chunk<'a>],
-        sequences: &'c Sequences<'a>,
+        schedule: &'c Schedule<'a>,
     ) -> Self {
         Self {
             setting,
             pool,
-            threads: sequences.len() + threads_for(chunks.len(), USUAL_CHUNK_TIME),
-            sequences,
+            threads: if schedule.len() > 0 {
+                usize::MAX
+            } else {
+                threads_for(chunks.len(), USUAL_CHUNK_TIME)
+            },
+            schedule,
             chunks,
             next: AtomicUsize::new(0),
             committed: AtomicUsize::new(0),
@@ -143,7 +147,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                     && let Some(took) = self.guess_next(0, &mut own, scratch)
                 {
                     let unclaimed = self.chunks.len().saturating_sub(self.next.load(Ordering::Relaxed));
-                    recruit(self.sequences.len() + threads_for(unclaimed, took));
+                    recruit(threads_for(unclaimed, took));
                 }
                 let mut guesses = chunk.guesses.wait().lock();
                 let (_, findings) = chunk.findings.get().expect("the chunk's guesser has not panicked");
@@ -151,8 +155,8 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                 for ((guess, transaction), index) in
                     guesses.iter_mut().zip(chunk.transactions).zip(&mut indexes)
                 {
-                    if let Some(sequenced) = self.sequences.take(index) {
-                        *guess = committer.adopt(sequenced);
+                    if let Some(scheduled) = self.schedule.take(index, self.setting, scratch) {
+                        *guess = committer.adopt(scheduled);
                     }
                     committer.take_turn(index, transaction, guess, findings, scratch);
                 }
@@ -171,7 +175,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     }
 
     fn help(&self, thread: usize, scratch: &mut Scratch) {
-        self.sequences.run_next(self.setting, scratch);
+        self.schedule.help(self.setting, scratch);
         let mut own = VecDeque::new();
         let mut is_guessing = true;
         loop {
@@ -199,7 +203,8 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         own.push_back(number);
         let (clock, deadlines) = (self.setting.plain.clock, &self.setting.deadlines);
         let started = clock.now();
-        let is_late = deadlines.stops_new_work();
+        // A schedule makes its own guesses.
+        let is_late = self.schedule.len() > 0 || deadlines.stops_new_work();
         if !is_late {
             self.setting.prefetch(chunk.transactions);
         }

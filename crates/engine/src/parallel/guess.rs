@@ -87,7 +87,7 @@ pub enum Guess<'a> {
     Skipped(Option<Fork>),
     /// Its target is so contended that the worker did not try at all.
     Unguessed,
-    /// Its sequence ran out of time.
+    /// Its target has run out of time in a schedule.
     Excess,
     /// The result of programs for single calls, or of the machine.
     Plain(Box<Outcome>, Lacking),
@@ -125,7 +125,7 @@ pub struct Setting<'a, S> {
     pub library: &'a Library,
     /// Targets that are being throttled because the machine's results for them go stale.
     pub futile: &'a Marked,
-    /// Targets that workers leave to the committer or to a sequence.
+    /// Targets that workers leave to the committer.
     pub unguessed: HashSet<Contract>,
     /// Targets that have had long transactions.
     pub long: &'a Marked,

@@ -12,12 +12,12 @@ mod crew;
 mod guess;
 mod learner;
 mod lookahead;
-mod sequences;
+mod schedule;
 mod shadow;
 mod shares;
 
 use crate::{
-    Limits, Options, Order, Outcome, Stats,
+    Limits, Options, Order, Outcome, Scheduling, Stats,
     cells::Cells,
     library::{Fork, Library},
     plain::Plain,
@@ -35,12 +35,14 @@ use guess::{Scratch, Setting};
 use learner::{Failure, Learned, Learner, Lesson, Programs};
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use sequences::Sequences;
+use schedule::{Choice, Schedule, Timing};
 use shares::{Marked, Shares};
 use std::{io, sync::Arc, time::Duration};
 
 /// How many keys of its own a transaction tends to bring to a call.
 const USUAL_KEYS: usize = 6;
+/// A schedule does about twice the work.
+const LEAST_THREADS_TO_SCHEDULE: usize = 3;
 const MAX_LESSONS: usize = 64;
 
 pub struct Parallel {
@@ -59,6 +61,8 @@ pub struct Parallel {
     futile: Marked,
     long: Marked,
     contention: Contention,
+    choice: Choice,
+    erratic: Marked,
     pub stats: Stats,
 }
 
@@ -83,6 +87,8 @@ impl Parallel {
             futile: Marked::default(),
             long: Marked::default(),
             contention: Contention::default(),
+            choice: Choice::default(),
+            erratic: Marked::default(),
             stats: Stats::default(),
         })
     }
@@ -138,8 +144,16 @@ impl Parallel {
 
         let Self { options, pool, scratch, library, aside, shares, futile, long, contention, stats, .. } =
             self;
-        let sequences =
-            Sequences::new(transactions, &contention.contended, options.threads.get().saturating_sub(2));
+        let is_scheduled = match options.scheduling {
+            Scheduling::IfFaster => {
+                options.threads.get() >= LEAST_THREADS_TO_SCHEDULE
+                    && self.choice.schedules(transactions.len())
+            }
+            fixed => fixed == Scheduling::Always,
+        };
+        let schedule =
+            if is_scheduled { Schedule::new(transactions, &self.erratic) } else { Schedule::default() };
+        let started = plain.clock.beside().now();
         let setting = Setting {
             plain,
             state,
@@ -147,7 +161,7 @@ impl Parallel {
             futile,
             aside: aside.start_call(plain, state, limits, long),
             long,
-            unguessed: contention.unguessable.iter().chain(sequences.targets.iter().copied()).collect(),
+            unguessed: contention.unguessable.iter().collect(),
             time: limits.time,
             deadlines: roll.deadlines.clone(),
             options: *options,
@@ -157,27 +171,34 @@ impl Parallel {
         let (chunks, cells) =
             (Chunk::split(transactions), Cells::with_capacity(USUAL_KEYS * transactions.len()));
         let committer = Committer { setting: &setting, cells, shares, aside, stats, roll, notes, buffers };
-        let (changes, roll, notes) = Call::new(&setting, pool, &chunks, &sequences).run(scratch, committer);
+        let (changes, roll, notes) = Call::new(&setting, pool, &chunks, &schedule).run(scratch, committer);
         let batch = Batch { transactions: Chunk::join(chunks, scratch), changes, dropped: Vec::new() };
 
         let mut outcome = roll.into_outcome(batch);
+        let time = plain.clock.beside().now().saturating_sub(started);
         if limits.time != Duration::MAX {
             lookahead::look_ahead(&setting, transactions, &mut outcome, scratch[0].get_mut());
         }
-        self.stats.sequenced += sequences.transactions() as u64;
-        let sequenced = sequences.targets;
-
+        if is_scheduled {
+            self.stats.scheduled += transactions.len() as u64;
+            let erratic = schedule.into_erratic();
+            self.erratic.next_call(erratic);
+        } else {
+            self.contention.next_call(notes.in_vain, &outcome.batch.transactions);
+        }
         self.futile.next_call(notes.futile);
         self.long.next_call(notes.long);
-        self.contention.next_call(notes.in_vain, &sequenced, &outcome.batch.transactions);
         if !notes.garbage.is_empty() {
             self.pool.spawn(|| drop(notes.garbage));
         }
         notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));
+        let mut rerun_gas = notes.composed_gas + notes.serial_gas;
         for (lacking, position, access) in notes.unlearned {
             for fork in lacking.into_iter().flatten() {
                 let learner = &mut self.learners[usize::from(matches!(fork, Fork::Call(_)))];
                 if learner.has_room() && self.library.wants(fork, self.options.patience) {
+                    // What ran in the machine may soon have programs, and cost the committer little.
+                    rerun_gas = notes.composed_gas;
                     learner.give(Lesson {
                         edition: self.library.edition,
                         fork,
@@ -189,6 +210,8 @@ impl Parallel {
                 }
             }
         }
+        let gas = outcome.batch.transactions.iter().map(|included| included.executed.gas_used).sum();
+        self.choice.learn(Timing { offered: transactions.len(), time, gas, rerun_gas });
         outcome
     }
 }

@@ -1,6 +1,5 @@
 //! A private copy of what some transactions have written, for guesses that follow one another.
 
-use crate::place::Place;
 use flotilla_machine::Access;
 use flotilla_protocol::{Chain, Key, StateReader, Value};
 use foldhash::HashMap;
@@ -17,13 +16,6 @@ impl<S> Shadow<S> {
 
     pub fn write(&mut self, chain: Chain, key: Key, value: Value) {
         self.written.insert((chain, key), value);
-    }
-
-    /// The keys that a run on this state found here, and not in the base.
-    pub fn supplied(&self, access: &Access) -> Vec<Place> {
-        let touches =
-            access.touches.iter().filter(|touch| self.written.contains_key(&(touch.chain, touch.key)));
-        touches.map(|touch| Place::new(touch.chain, touch.key)).collect()
     }
 
     pub fn commit(&mut self, access: &Access) {

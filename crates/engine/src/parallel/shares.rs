@@ -100,10 +100,6 @@ impl Marked {
         self.0.extend(newly.into_iter().map(|target| (target, MARKED_CALLS)));
     }
 
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = Contract> {
         self.0.keys().copied()
     }

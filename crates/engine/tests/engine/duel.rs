@@ -6,7 +6,7 @@ use alloy_eips::{
     eip2930::{AccessList, AccessListItem},
 };
 use alloy_primitives::{Address, Signature, TxKind, U256, keccak256};
-use flotilla_engine::{Engine, Limits, Options, Outcome};
+use flotilla_engine::{Engine, Limits, Options, Outcome, Scheduling};
 use flotilla_machine::MemoryState;
 use flotilla_protocol::{
     Account, Batch, Chain, EntryKind, Key, Params, Part, RecordHeader, SYSTEM_ADDRESS, SlotEnv, Transaction,
@@ -26,11 +26,16 @@ pub struct Duel {
 
 /// An engine that traces every path at first sight.
 pub fn eager(params: &Params) -> Engine {
-    eager_with(params, true)
+    eager_with(params, true, Scheduling::Never)
 }
 
-fn eager_with(params: &Params, use_whole_programs: bool) -> Engine {
-    let options = Options { patience: 0, use_whole_programs, ..Options::new(NonZeroUsize::new(3).unwrap()) };
+fn eager_with(params: &Params, use_whole_programs: bool, scheduling: Scheduling) -> Engine {
+    let options = Options {
+        patience: 0,
+        use_whole_programs,
+        scheduling,
+        ..Options::new(NonZeroUsize::new(3).unwrap())
+    };
     Engine::parallel(params.clone(), options).unwrap()
 }
 
@@ -125,13 +130,13 @@ fn assert_load_covers_parts(Outcome { batch, load, .. }: &Outcome, state: &Memor
 impl Duel {
     /// Sixteen users are rich on every chain.
     pub fn new() -> Self {
-        Self::with(true)
+        Self::with(true, Scheduling::Never)
     }
 
-    pub fn with(use_whole_programs: bool) -> Self {
+    pub fn with(use_whole_programs: bool, scheduling: Scheduling) -> Self {
         let params = Params { chains: CHAINS.len() as u8, base_fee: 7, ..Params::default() };
         let mut duel = Self {
-            parallel: eager_with(&params, use_whole_programs),
+            parallel: eager_with(&params, use_whole_programs, scheduling),
             slot: RecordHeader::genesis(&params).child(0, 1_800_000_000),
             serial: Engine::serial(params),
             state: MemoryState::default(),

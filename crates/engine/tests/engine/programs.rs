@@ -7,7 +7,7 @@ use crate::{
 };
 use alloy_consensus::TxEip1559;
 use alloy_primitives::Address;
-use flotilla_engine::{Engine, Options};
+use flotilla_engine::{Engine, Options, Scheduling};
 use flotilla_protocol::Params;
 use rayon::prelude::*;
 use std::num::NonZeroUsize;
@@ -26,10 +26,14 @@ fn random_networks_equal_serial_execution() {
 
 /// Each call writes to a key that its contract's counter gives, so no worker's guess is of use.
 #[test]
-fn unrelated_contended_contracts_run_side_by_side_and_related_ones_still_equal_serial_execution() {
+fn a_schedule_spares_the_committer_contended_contracts_whether_related_or_not() {
     for are_related in [false, true] {
         let mut duel = Duel::new();
-        let options = Options { patience: 0, ..Options::new(NonZeroUsize::new(6).unwrap()) };
+        let options = Options {
+            patience: 0,
+            scheduling: Scheduling::Always,
+            ..Options::new(NonZeroUsize::new(6).unwrap())
+        };
         duel.parallel =
             Engine::parallel(Params { chains: 3, base_fee: 7, ..Params::default() }, options).unwrap();
         let (contracts, shared) =
@@ -44,16 +48,12 @@ fn unrelated_contended_contracts_run_side_by_side_and_related_ones_still_equal_s
                 duel.sign(user(number % 16), call(CHAINS[0], contracts[usize::from(number % 4)], Vec::new()))
             };
             let offer = Vec::from_iter((0..100).map(send));
-            // Its sequence runs it, but the committer refuses it, so what follows it there has read what was never written.
+            // The committer refuses it, so nothing may rely on what it would write.
             let early = TxEip1559 { nonce: 1 << 20, ..call(CHAINS[0], contracts[0], Vec::new()) };
             let early = (frame == 19).then(|| signed(user(15), early));
             duel.frame(&Vec::from_iter(early.into_iter().chain(offer)));
         }
         let stats = duel.parallel.stats();
-        let expected = if are_related { 100..=100 } else { 1500..=2000 };
-        assert!(
-            expected.contains(&stats.sequenced) && (are_related || stats.speculated >= 1500),
-            "{stats:?}"
-        );
+        assert!(stats.speculated >= 1900, "{stats:?}");
     }
 }

@@ -12,7 +12,7 @@ use alloy_consensus::TxEip1559;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::SolCall;
-use flotilla_engine::{Engine, Stats};
+use flotilla_engine::{Engine, Scheduling, Stats};
 use flotilla_machine::{IChains, proxy, proxy_of};
 use flotilla_protocol::{Account, Chain, Key, Params, SYSTEM_ADDRESS, Value};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -25,10 +25,11 @@ const CALL_AREA: u64 = 0x100;
 const INPUT_BYTES: u64 = 4 + 4 * 32;
 
 /// Plays one seed's network. `between_frames` may do anything to the parallel engine. With an odd seed, that has
-/// only programs for single calls.
+/// only programs for single calls. With every other odd one, it schedules every call.
 pub fn play(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stats, String> {
     let mut random = Random(StdRng::seed_from_u64(seed));
-    let mut duel = random.network(seed.is_multiple_of(2));
+    let scheduling = if seed % 4 == 3 { Scheduling::Always } else { Scheduling::Never };
+    let mut duel = random.network(Duel::with(seed.is_multiple_of(2), scheduling));
     for _ in 0..FRAMES {
         let sign = |_| duel.sign(user(random.0.random_range(0..6)), random.transaction());
         let offer: Vec<_> = (0..FRAME_TRANSACTIONS).map(sign).collect();
@@ -61,8 +62,7 @@ impl Random {
         *items.choose(&mut self.0).unwrap()
     }
 
-    fn network(&mut self, use_whole_programs: bool) -> Duel {
-        let mut duel = Duel::with(use_whole_programs);
+    fn network(&mut self, mut duel: Duel) -> Duel {
         for level in 0..LEVELS {
             let shared = self.contract(level);
             for chain in CHAINS {

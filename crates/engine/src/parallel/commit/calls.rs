@@ -29,9 +29,13 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         }
         let outcome = match self.commit_calls(transaction, fork.is_some(), scratch) {
             Ok(committed) => committed?,
-            Err(route) => return self.by_machine(transaction, guess, [route, fork], None, scratch),
+            Err(route) => {
+                *self.notes.in_vain.entry(target(transaction)).or_default() += usize::from(was_guessed);
+                return self.by_machine(transaction, guess, [route, fork], None, scratch);
+            }
         };
         self.stats.composed += 1;
+        self.notes.composed_gas += outcome.executed.gas_used;
         // A guess has at least done the work of any precompiles.
         if was_guessed && scratch.calls.precompile_gas == 0 {
             *self.notes.in_vain.entry(target(transaction)).or_default() += 1;

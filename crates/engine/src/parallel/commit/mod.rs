@@ -9,7 +9,7 @@ mod runs;
 use super::{
     aside::{Aside, Progress},
     guess::{Findings, Guess, Lacking, Scratch, Setting},
-    sequences::Sequenced,
+    schedule::Scheduled,
     shares::{Contract, Shares, target},
 };
 use crate::{
@@ -51,6 +51,9 @@ pub struct Notes {
     pub long: HashSet<Contract>,
     /// For each target, how many guesses were of no use.
     pub in_vain: HashMap<Contract, usize>,
+    /// Of the transactions that the committer ran with programs for single calls, and in the machine.
+    pub composed_gas: u64,
+    pub serial_gas: u64,
     /// Guesses that another thread is to free.
     pub garbage: Vec<Outcome>,
     /// Short transactions that found no program: where, their places in the batch, and what the machine read and wrote.
@@ -133,8 +136,8 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
     }
 
     /// A guess is checked only against the keys that this call has written, since a worker's sees the rest as they are.
-    /// So one from a sequence is of no use if it saw a write that never came.
-    pub fn adopt(&self, (guess, supplied): Sequenced<'a>) -> Guess<'a> {
+    /// So one from a schedule is of no use if it saw a write that never came.
+    pub fn adopt(&self, (guess, supplied): Scheduled<'a>) -> Guess<'a> {
         let is_written = |place| self.cells.written(self.cells.find(place)).is_some();
         if supplied.iter().all(is_written) { guess } else { Guess::Skipped(None) }
     }
@@ -260,6 +263,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
             Ok(outcome) => {
                 self.commit_plain(transaction, &outcome)?;
                 self.stats.serial += 1;
+                self.notes.serial_gas += outcome.executed.gas_used;
                 *guess = Guess::Plain(Box::new(outcome), lacking);
                 Ok(())
             }

@@ -1,0 +1,100 @@
+//! What each transaction of a call is guessed to write, for those after it to read. Readers take no lock.
+
+use crate::place::Place;
+use flotilla_machine::Access;
+use flotilla_protocol::{Chain, Key, StateReader, Value};
+use std::{
+    cell::RefCell,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+const BUCKETS_PER_TRANSACTION: usize = 16;
+/// A link is a transaction's place in the offer and then a write's among its own, or else this.
+const END: u64 = u64::MAX;
+
+pub struct Version {
+    place: Place,
+    value: Value,
+    /// The version that came to this bucket before.
+    next: AtomicU64,
+}
+
+#[derive(Default)]
+pub struct Versions {
+    /// The newest version in each.
+    buckets: Vec<AtomicU64>,
+    written: Vec<OnceLock<Vec<Version>>>,
+}
+
+impl Version {
+    pub fn all_of(access: &Access) -> Vec<Self> {
+        let version = |(chain, key, value): (Chain, &Key, &Value)| Self {
+            place: Place::new(chain, *key),
+            value: value.clone(),
+            next: AtomicU64::new(END),
+        };
+        access.writes().map(version).collect()
+    }
+}
+
+impl Versions {
+    pub fn new(transactions: usize) -> Self {
+        let buckets = (transactions * BUCKETS_PER_TRANSACTION).next_power_of_two();
+        Self {
+            buckets: (0..buckets).map(|_| AtomicU64::new(END)).collect(),
+            written: (0..transactions).map(|_| OnceLock::new()).collect(),
+        }
+    }
+
+    /// Once for each transaction. One key's writers should come in order, or else readers may get an older value.
+    pub fn publish(&self, index: usize, versions: Vec<Version>) {
+        for (number, version) in self.written[index].get_or_init(|| versions).iter().enumerate() {
+            _ = self.bucket(&version.place).try_update(Ordering::Release, Ordering::Acquire, |head| {
+                version.next.store(head, Ordering::Relaxed);
+                Some((index as u64) << 32 | number as u64)
+            });
+        }
+    }
+
+    /// The state as the transaction at `index` is guessed to find it.
+    pub fn before<'a, S>(&'a self, index: usize, base: &'a S) -> Before<'a, S> {
+        Before { versions: self, index, base, supplied: RefCell::default() }
+    }
+
+    fn bucket(&self, place: &Place) -> &AtomicU64 {
+        &self.buckets[place.mark.hash() as usize & (self.buckets.len() - 1)]
+    }
+
+    fn get(&self, place: &Place, before: usize) -> Option<&Value> {
+        let mut link = self.bucket(place).load(Ordering::Acquire);
+        while link != END {
+            let writer = (link >> 32) as usize;
+            let version = &self.written[writer].get()?[link as u32 as usize];
+            if writer < before && version.place == *place {
+                return Some(&version.value);
+            }
+            link = version.next.load(Ordering::Relaxed);
+        }
+        None
+    }
+}
+
+pub struct Before<'a, S> {
+    versions: &'a Versions,
+    index: usize,
+    base: &'a S,
+    /// The keys that were read from a version, and not from the base.
+    pub supplied: RefCell<Vec<Place>>,
+}
+
+impl<S: StateReader> StateReader for Before<'_, S> {
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        let place = Place::new(chain, *key);
+        let Some(value) = self.versions.get(&place, self.index) else { return self.base.get(chain, key) };
+        self.supplied.borrow_mut().push(place);
+        Some(value.clone())
+    }
+}
