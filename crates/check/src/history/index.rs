@@ -34,10 +34,6 @@ pub struct Send {
     /// The client learned that a receipt was revoked.
     pub told_revoked: bool,
     pub told_dropped: bool,
-    /// One of its sends was definitely refused.
-    pub was_refused: bool,
-    /// A gateway refused it for load while an earlier attempt was in doubt, so the client could not rely on that.
-    pub was_refused_in_doubt: bool,
     fate: FateId,
     receipted: Micros,
 }
@@ -87,6 +83,8 @@ pub struct History {
     pub statuses: Vec<(usize, StatusPoll)>,
     pub probes: Vec<(usize, ProbeRead)>,
     pub resends: Vec<(usize, Resend)>,
+    /// When each send's client heard of a refusal, in order, even if an earlier attempt in doubt kept it from relying on that.
+    pub refusals: Vec<(u32, Micros)>,
     pub reads: Vec<StateRead>,
     pub faults: Vec<FaultNote>,
     /// Every generator's file is here, to its end.
@@ -185,8 +183,6 @@ impl Loader<'_> {
                 unrefused,
                 told_revoked,
                 told_dropped,
-                was_refused: false,
-                was_refused_in_doubt: false,
                 fate,
                 receipted,
             });
@@ -212,9 +208,11 @@ impl Loader<'_> {
                 report!(tally, NoRetryTime, "{}: {cause}", send.hash);
             }
         }
-        send.was_refused |= matches!(outcome, Outcome::Refused(_));
-        send.was_refused_in_doubt |=
-            matches!(&outcome, Outcome::Unknown(cause) if cause.starts_with("overloaded"));
+        if matches!(&outcome, Outcome::Refused(_))
+            || matches!(&outcome, Outcome::Unknown(cause) if cause.starts_with("overloaded"))
+        {
+            history.refusals.push((index as u32, at));
+        }
         // A definite refusal of that kind is `refused-executed`.
         if matches!(outcome, Outcome::Unknown(_)) && outcome.says_nonce_is_used() && send.fate().is_some() {
             report!(
@@ -288,6 +286,7 @@ impl History {
         }
         let this = &mut loader.history;
         this.complete = ended >= generators;
+        this.refusals.par_sort_unstable();
         this.changed.par_sort_unstable_by_key(|received| (received.send, received.at));
         this.last_slot = this.heads.iter().map(|head| head.sealed).fold(this.last_slot, Slot::max);
         loader.check_all_were_sent();

@@ -147,3 +147,31 @@ fn a_pending_transaction_may_be_refused_while_its_sender_is_in_doubt() {
         assert_finds(&run.judge(), expected);
     }
 }
+
+#[test]
+fn a_resend_that_shared_a_pending_transactions_refusal_is_not_excused_by_any() {
+    let refusals = [Outcome::Refused(OVERLOADED.into()), Outcome::Unknown(OVERLOADED.into())];
+    for (refusal, is_shared) in refusals.iter().flat_map(|refusal| [(refusal, false), (refusal, true)]) {
+        let mut run = Run::new();
+        let (first, transaction) = run.send(0, Cross);
+        let [earlier, id] = [(); 2].map(|()| run.note_send(&transaction, Cross));
+        run.answer(earlier, refusal.clone());
+        let mut asked = run.asked();
+        let wait = |run: &mut Run| (0..300).for_each(|_| _ = run.tick());
+        if is_shared {
+            wait(&mut run);
+        }
+        run.answer(id, refusal.clone());
+        if !is_shared {
+            wait(&mut run);
+        }
+        asked.end = run.tick();
+        let outcome = Outcome::Refused(OVERLOADED.into());
+        run.items.push(Item::Resend(Resend { asked, id, known_as: TxState::Pending, outcome }));
+        let receipt = run.execute(&transaction);
+        for attempt in [first, earlier, id] {
+            run.answer(attempt, receipt.clone());
+        }
+        assert_finds(&run.judge(), if is_shared { &[KnownRefused] } else { &[] });
+    }
+}
