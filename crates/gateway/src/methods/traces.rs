@@ -56,7 +56,8 @@ impl Options {
                 r#"the only tracer is the call tracer: pass {"tracer": "callTracer"}"#,
             ));
         }
-        let timeout = self.timeout.map_or(Some(limits::READ_TIMEOUT), |text| go_duration(&text));
+        let timeout =
+            self.timeout.map_or(Some(limits::READ_TIMEOUT), |text| humantime::parse_duration(&text).ok());
         let timeout =
             timeout.ok_or_else(|| RpcError::invalid_params(r#"invalid timeout: write it like "1m30s""#))?;
         let (state, block) =
@@ -69,23 +70,6 @@ impl Options {
             return Err(RpcError::invalid_params("only debug_traceCall takes overrides"));
         }
         Ok(self.for_call()?.0)
-    }
-}
-
-/// Go's notation: numbers, each with a unit.
-fn go_duration(text: &str) -> Option<Duration> {
-    let is_numeric = |c: char| c.is_ascii_digit() || c == '.';
-    let (mut rest, mut seconds) = (text, 0.0);
-    loop {
-        let (number, tail) = rest.split_at(rest.find(|c| !is_numeric(c))?);
-        let unit;
-        (unit, rest) = tail.split_at(tail.find(is_numeric).unwrap_or(tail.len()));
-        let units =
-            [("h", 3600.0), ("m", 60.0), ("s", 1.0), ("ms", 1e-3), ("us", 1e-6), ("µs", 1e-6), ("ns", 1e-9)];
-        seconds += number.parse::<f64>().ok()? * units.iter().find(|(name, _)| *name == unit)?.1;
-        if rest.is_empty() {
-            return Duration::try_from_secs_f64(seconds).ok();
-        }
     }
 }
 
