@@ -81,7 +81,7 @@ impl Loader {
         decode: impl Fn(Vec<Source>) -> T + Clone + Send + 'static,
     ) -> impl Stream<Item = T> {
         let sources = Vec::from_iter(start.sources());
-        let groups = sources.chunk_by(|(earlier, _), (later, _)| earlier / GROUP == later / GROUP);
+        let groups = sources.chunk_by(share_a_group);
         let read = move |group: Vec<(u64, RedoSource)>| {
             let (sources, decode) =
                 (group.into_iter().map(|(start, source)| self.source(start, source)), decode.clone());
@@ -124,4 +124,23 @@ async fn try_out(sitting: &mut Sitting, chunk: &Chunk) -> Vec<TxHash> {
         }
     }
     guilty
+}
+
+/// Nothing passes a competing transaction, so its trial must not wait for that of the revoked ones after it.
+fn share_a_group(earlier: &(u64, RedoSource), later: &(u64, RedoSource)) -> bool {
+    let is_competing = |source| matches!(source, &RedoSource::Competing(_));
+    earlier.0 / GROUP == later.0 / GROUP && is_competing(&earlier.1) == is_competing(&later.1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn competing_transactions_are_tried_apart_from_revoked_ones() {
+        let competing = RedoSource::Competing(Default::default());
+        let revoked = RedoSource::Abandoned { frame: Default::default(), skip: 0, count: 1 };
+        let sources = Vec::from_iter((0..).zip([competing.clone(), competing, revoked.clone(), revoked]));
+        assert!(sources.chunk_by(share_a_group).map(<[_]>::len).eq([2, 2]));
+    }
 }
