@@ -3,7 +3,7 @@
 use crate::{
     pending::{Pending, Session},
     prefetch::{Arrival, Predictor},
-    trial::{Docket, Summons},
+    trial::Docket,
 };
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
@@ -11,7 +11,6 @@ use flotilla_protocol::{
     rpc::builder::{AwaitPressure, Greet, NotBuilding, Pressure, Refusals, Refused, Submission, Submit},
 };
 use foldhash::{HashMap, HashSet};
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
@@ -19,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{Notify, mpsc, watch},
     task::spawn_blocking,
     time::{timeout, timeout_at},
 };
@@ -50,7 +49,7 @@ pub struct Intake {
 /// Where suspect transactions go instead of the sequencer.
 pub struct Trials {
     pub docket: Arc<Mutex<Docket>>,
-    pub court: mpsc::Sender<Summons>,
+    pub summons: Arc<Notify>,
     /// How many the cluster has.
     pub gateways: usize,
 }
@@ -115,30 +114,32 @@ impl Intake {
             return Ok(());
         }
         let (is_small, predictor) = (transactions.len() <= INLINE_DECODE, self.predictor.clone());
+        let docket = self.trials.as_ref().map(|trials| trials.docket.clone());
         let prepare = move || {
-            let (transactions, malformed) = decode(transactions, session);
-            (predictor.missing(&transactions), transactions, malformed)
+            let (mut transactions, malformed) = decode(transactions, session);
+            // Predicting a suspect's keys may be what stopped the last builder.
+            let suspects = docket.map(|docket| docket.lock().separate(&mut transactions));
+            let missing = predictor.missing(&transactions);
+            transactions.extend(suspects.into_iter().flatten());
+            (missing, transactions, malformed)
         };
         let (missing, mut transactions, malformed) =
             if is_small { prepare() } else { spawn_blocking(prepare).await.map_err(|_| NotBuilding)? };
 
         let in_turn = async {
             line.next_sequence.subscribe().wait_for(|next| *next >= sequence).await.ok()?;
-            let court = OptionFuture::from(self.trials.as_ref().map(|trials| trials.court.reserve())).await;
-            Some((self.arrivals.reserve().await.ok()?, court.transpose().ok()?))
+            self.arrivals.reserve().await.ok()
         };
-        let (place, court) = timeout(LONG_POLL, in_turn).await.ok().flatten().ok_or(NotBuilding)?;
+        let place = timeout(LONG_POLL, in_turn).await.ok().flatten().ok_or(NotBuilding)?;
         line.next_sequence.send_if_modified(|next| {
             let is_first_copy = *next == sequence;
             if is_first_copy {
                 *next += 1;
-                if let Some((trials, court)) = self.trials.as_ref().zip(court) {
+                if let Some(trials) = &self.trials {
                     let mut docket = trials.docket.lock();
-                    let is_suspect =
-                        |pending: &mut Pending| docket.needs_trial(epoch, &pending.transaction.hash);
-                    let suspects: Vec<_> = transactions.extract_if(.., is_suspect).collect();
-                    if !suspects.is_empty() {
-                        court.send((epoch, suspects));
+                    docket.hold(epoch, &mut transactions);
+                    if docket.has_untried() {
+                        trials.summons.notify_one();
                     }
                 }
                 place.send(Arrival { epoch, transactions, missing });
@@ -265,11 +266,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_copy_that_comes_before_another_gateway_names_it_is_tried_too() {
-        let ((sequencer, mut inputs), (court, mut summonses)) = (mpsc::channel(4), mpsc::channel(4));
+        let ((sequencer, mut inputs), docket) = (mpsc::channel(4), Arc::<Mutex<Docket>>::default());
         let scout = flotilla_engine::Engine::serial(Default::default()).scout();
         let predictor = Predictor::new(scout, flotilla_view::View::new(1).census());
-        let intake =
-            Intake::new(predictor, sequencer, Some(Trials { docket: Arc::default(), court, gateways: 3 }));
+        let trials = Trials { docket: docket.clone(), summons: Arc::default(), gateways: 3 };
+        let intake = Intake::new(predictor, sequencer, Some(trials));
         intake.serve(Some(1));
         let [poison, other] = [0, 1].map(|user| sign(user, 0, Default::default(), 1));
         let transactions = [&poison, &other]
@@ -295,6 +296,6 @@ mod tests {
         let hashes = |all: Vec<Pending>| Vec::from_iter(all.iter().map(|pending| pending.transaction.hash));
         let Ok(Arrival { transactions, .. }) = inputs.try_recv() else { panic!("no batch was taken") };
         assert_eq!(hashes(transactions), [other.hash]);
-        assert_eq!(hashes(summonses.try_recv().unwrap().1), [poison.hash]);
+        assert!(docket.lock().take_untried(9).iter().map(|it| it.hash).eq([poison.hash]));
     }
 }

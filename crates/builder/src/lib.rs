@@ -130,14 +130,20 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let mut tasks = JoinSet::new();
     let court = command.map(|command| {
         let (params, faults, inquiries) = (cluster.params.clone(), faults.clone(), stored.clone());
-        Court { command, params, faults, docket: Arc::default(), sequencer: submitter, inquiries }
+        Court {
+            command,
+            params,
+            faults,
+            docket: Arc::default(),
+            summons: Arc::default(),
+            sequencer: submitter,
+            inquiries,
+        }
     });
     let trials = court.clone().map(|court| {
-        // A batch takes about a MiB. New transactions wait while this is full, so it has room for a dead builder's pool.
-        let batches = (spec.cache_mib as usize / 2).max(QUEUE);
-        let (docket, (summons, suspects)) = (court.docket.clone(), mpsc::channel(batches));
-        tasks.spawn(court.run(suspects));
-        Trials { docket, court: summons, gateways: cluster.with_role(Role::Gateway).count() }
+        let (docket, summons) = (court.docket.clone(), court.summons.clone());
+        tasks.spawn(court.run(tuning.longest_wait));
+        Trials { docket, summons, gateways: cluster.with_role(Role::Gateway).count() }
     });
     let loader = Loader { log: log.clone(), census: sequencer.census(), court };
     let intake = Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), gateways, trials));

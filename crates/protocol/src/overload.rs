@@ -44,8 +44,6 @@ pub enum Overload {
     ColdReads,
     /// It would have to wait for a reorg's redo, which is not moving or is taking too long.
     RedoStalled,
-    /// A builder that took over could not try the transaction out.
-    Untried,
 }
 
 impl Overload {
@@ -75,7 +73,6 @@ impl Overload {
             Self::ShardUnavailable => "shard_unavailable",
             Self::ColdReads => "cold_reads",
             Self::RedoStalled => "redo_stalled",
-            Self::Untried => "untried",
         }
     }
 }

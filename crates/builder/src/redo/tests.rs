@@ -316,7 +316,7 @@ fn a_copy_that_missed_its_trial_is_not_refused_while_another_is_in_the_pool() {
     bench.handle(Input::SetAside {
         epoch: 1,
         transactions,
-        refusal: Overload::Untried.retry_in(Duration::ZERO),
+        refusal: Overload::Execution.retry_in(Duration::ZERO),
     });
     bench.submit([&first]);
     assert_eq!((bench.executed, bench.refused), (vec![first.hash, early.hash], vec![]));

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{offload::offload, pool::MAX_FETCH_ROUNDS};
 use flotilla_engine::Order;
-use flotilla_protocol::{Transaction, Value, codec};
+use flotilla_protocol::{Overload, Transaction, Value, codec};
 use flotilla_view::ChainKey;
 use foldhash::{HashMap, HashSet};
 use std::{io, process::Stdio, sync::Arc, time::Duration};
@@ -18,32 +18,22 @@ use tokio::{
 
 /// A child that takes this long over one round has hung.
 const HUNG: Duration = Duration::from_secs(5);
-/// How long suspects that need not keep their order wait for their keys.
-const GIVE_UP: Duration = Duration::from_secs(10);
+/// How long suspects that need not keep their order wait for their keys, while none of them gets through.
+const GIVE_UP: Duration = Duration::from_secs(3);
 /// A redo's suspects wait for theirs without limit, but go on untried after this long of executing.
 const STRICT_TIME: Duration = Duration::from_secs(3);
 /// A round that lacks keys is mostly wasted, so it waits for cold ones this many times.
 const KEY_WAITS: usize = 8;
 const KEY_WAIT: Duration = Duration::from_millis(3);
 
-pub trait Suspect {
-    fn transaction(&self) -> &Transaction;
-}
-
-impl Suspect for Arc<Transaction> {
-    fn transaction(&self) -> &Transaction {
-        self
-    }
-}
+type Suspects = Vec<Arc<Transaction>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ruling {
     Innocent,
     Guilty,
-    /// No child could be started, or their keys could not be had.
-    Untried,
-    /// They have had more rounds of fetching than any transaction may.
-    TooCold,
+    /// No child could be started, or their keys could not be had in time.
+    Untried(Overload),
 }
 
 pub struct Sitting {
@@ -55,9 +45,9 @@ pub struct Sitting {
 }
 
 /// Suspects that await a ruling.
-pub struct Hearing<S> {
+pub struct Hearing {
     /// The next group is last. With each, how many children it has stopped.
-    groups: Vec<(Vec<S>, u8)>,
+    groups: Vec<(Suspects, u8)>,
     /// Asked for in each round, until the view has them.
     wanted: HashSet<ChainKey>,
     deadline: Instant,
@@ -67,9 +57,9 @@ pub struct Hearing<S> {
     executing: Duration,
 }
 
-impl<S> Hearing<S> {
+impl Hearing {
     /// `hints` are keys that they will probably need.
-    pub fn new(suspects: Vec<S>, hints: HashSet<ChainKey>) -> Self {
+    pub fn new(suspects: Suspects, hints: HashSet<ChainKey>) -> Self {
         Self {
             groups: vec![(suspects, 0)],
             wanted: hints,
@@ -86,22 +76,29 @@ impl Sitting {
     }
 
     /// Plays rounds until there is a ruling on some of the suspects. `None` when none is left.
-    pub async fn rule<S: Suspect>(&mut self, hearing: &mut Hearing<S>) -> Option<(Vec<S>, Ruling)> {
+    pub async fn rule(&mut self, hearing: &mut Hearing) -> Option<(Suspects, Ruling)> {
         loop {
             let (mut group, deaths) = hearing.groups.pop()?;
             let started = Instant::now();
             match self.order {
                 Order::Free if hearing.fetch_rounds > MAX_FETCH_ROUNDS => {
-                    return Some((group, Ruling::TooCold));
+                    return Some((group, Ruling::Untried(Overload::ColdReads)));
                 }
-                Order::Free if started >= hearing.deadline => return Some((group, Ruling::Untried)),
-                Order::Strict if hearing.executing >= STRICT_TIME => return Some((group, Ruling::Untried)),
+                Order::Free if started >= hearing.deadline && !hearing.wanted.is_empty() => {
+                    return Some((group, Ruling::Untried(Overload::ShardUnavailable)));
+                }
+                Order::Free if started >= hearing.deadline + HUNG => {
+                    return Some((group, Ruling::Untried(Overload::Execution)));
+                }
+                Order::Strict if hearing.executing >= STRICT_TIME => {
+                    return Some((group, Ruling::Untried(Overload::Execution)));
+                }
                 _ => {}
             }
-            let raw = |suspect: &S| (suspect.transaction().raw.clone(), suspect.transaction().signer);
+            let raw = |suspect: &Arc<Transaction>| (suspect.raw.clone(), suspect.signer);
             let transactions = group.iter().map(raw).collect();
             let Some(evidence) = self.gather(&mut hearing.wanted).await else {
-                return Some((group, Ruling::Untried));
+                return Some((group, Ruling::Untried(Overload::Execution)));
             };
             let error = match self.play(evidence, transactions).await {
                 Ok(Survived { unfinished, missing, writes }) => {
@@ -114,10 +111,13 @@ impl Sitting {
                     self.values.extend(writes);
                     hearing.wanted.extend(missing);
                     let mut places = 0..;
-                    let is_unfinished = |_: &mut S| {
+                    let is_unfinished = |_: &mut _| {
                         places.next().is_some_and(|place| unfinished.binary_search(&place).is_ok())
                     };
                     let rest: Vec<_> = group.extract_if(.., is_unfinished).collect();
+                    if !group.is_empty() {
+                        hearing.deadline = Instant::now() + GIVE_UP;
+                    }
                     hearing.groups.extend((!rest.is_empty()).then_some((rest, deaths)));
                     return Some((group, Ruling::Innocent));
                 }
@@ -126,7 +126,7 @@ impl Sitting {
             (hearing.deadline, hearing.executing) = (Instant::now() + GIVE_UP, Duration::ZERO);
             if self.child.take().is_none() {
                 tracing::error!(%error, "cannot start a process for trials");
-                return Some((group, Ruling::Untried));
+                return Some((group, Ruling::Untried(Overload::Execution)));
             } else if group.len() > 1 {
                 hearing.groups.push((group.split_off(group.len() / 2), 0));
                 hearing.groups.push((group, 0));
@@ -134,7 +134,7 @@ impl Sitting {
                 // A lone suspect must stop two children, since one may have died of something else.
                 hearing.groups.push((group, 1));
             } else {
-                group.iter().for_each(|culprit| self.court.convict(culprit.transaction().hash));
+                group.iter().for_each(|culprit| self.court.convict(culprit.hash));
                 return Some((group, Ruling::Guilty));
             }
         }

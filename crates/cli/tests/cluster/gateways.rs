@@ -197,3 +197,32 @@ fn a_gateway_with_no_builder_gives_the_receipt_of_an_old_transaction_that_it_has
     gateway.reaches("final", &signed);
     assert_eq!(gateway.send(&signed), receipt);
 }
+
+#[test]
+fn a_refusal_is_definite_after_a_takeover_except_for_a_resend_that_found_the_transaction_pending() {
+    let cluster = Cluster::up(&["--chains", "8"]);
+    let (gateway, signed) = (cluster.gateway(0), payment(0, 0, 1, 1));
+    // No builder can read the sender's account.
+    cluster.nodes().iter().filter(|node| node.role == "chain").for_each(|node| node.kill());
+    let builder = cluster.node(cluster.status()["active_builder"].as_str().unwrap());
+    let url = cluster.url(0);
+    let code = || {
+        let http = Http::new(&url, Duration::from_secs(60));
+        match http.call::<Value>(Some(SWAP_ON), "eth_sendRawTransactionSync", json!([signed.raw])) {
+            Err(RpcFailure::Answered(error)) => error.code,
+            other => panic!("{other:?}"),
+        }
+    };
+    let codes = std::thread::scope(|scope| {
+        let first = scope.spawn(code);
+        until("it is pending", || {
+            let known = gateway.call(SWAP_ON, "eth_getTransactionByHash", json!([signed.hash]));
+            (!known.is_null()).then_some(())
+        });
+        let second = scope.spawn(code);
+        builder.kill();
+        [first, second].map(|send| send.join().unwrap())
+    });
+    assert_eq!(codes, [-32005, 4]);
+    assert_eq!(code(), -32005);
+}

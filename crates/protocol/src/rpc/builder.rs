@@ -17,7 +17,6 @@
 //! A gateway may therefore report a refusal once it has followed the log to `through` without seeing the
 //! transaction in a frame, provided that it has not since sent the transaction to a later builder. Earlier builders do
 //! not matter: the log takes no frame of theirs after the new epoch's entry.
-//! A refusal for [`Overload::Untried`](crate::Overload::Untried) is never definite, since a copy may be on trial.
 
 use crate::{Epoch, LogIndex, Refusal, request};
 use alloy_primitives::{Address, Bytes, TxHash};

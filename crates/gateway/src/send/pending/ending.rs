@@ -33,7 +33,7 @@ impl Pending {
                 self.outbox.push(lane, gas_limit, hash);
             }
             Refusal::Overloaded { reason, .. }
-                if (waiting.acknowledged.is_some() || !is_definite(&refusal))
+                if waiting.acknowledged.is_some()
                     && reason != Overload::EarlyNonces
                     && waiting.deferrals < limits::DEFERRALS =>
             {
@@ -63,15 +63,12 @@ impl Pending {
         self.waiting.get_mut(hash).filter(|waiting| epoch == self.epoch && waiting.stage == stage)
     }
 
-    pub fn conclude(&mut self, hash: &TxHash, mut outcome: Outcome) {
+    pub fn conclude(&mut self, hash: &TxHash, outcome: Outcome) {
         let Some(waiting) = self.remove(hash, false) else { return };
         if let Outcome::Refused(refusal) = &outcome {
             // A status shows this only if the log does not have the transaction, so it need not be definite.
             if waiting.acknowledged.is_some() {
                 self.refused.insert(*hash, (waiting.nonce.home, refusal.clone()));
-            }
-            if !is_definite(refusal) {
-                outcome = Outcome::Unknown(format!("a copy of it may be on trial: {refusal}"));
             }
         } else {
             self.known.insert(prefix(hash), ());
@@ -123,11 +120,6 @@ impl Pending {
     pub fn refusal(&self, hash: &TxHash) -> Option<(Chain, Refusal)> {
         self.refused.get(hash).cloned()
     }
-}
-
-fn is_definite(refusal: &Refusal) -> bool {
-    // Only what another gateway had sent to an earlier builder is tried, and that gateway is still offering it.
-    !matches!(refusal, Refusal::Overloaded { reason: Overload::Untried, .. })
 }
 
 fn prefix(hash: &TxHash) -> B64 {

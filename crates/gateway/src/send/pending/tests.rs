@@ -256,17 +256,6 @@ fn a_follower_that_restarts_finds_the_same_builder() {
 }
 
 #[test]
-fn a_missed_trial_is_never_a_definite_refusal() {
-    let (mut pending, mut outcome) = forwarded(1);
-    for _ in 0..=limits::DEFERRALS {
-        pending.refused(1, hash(0), Overload::Untried.retry_in(Duration::ZERO), Instant::now());
-        pending.sweep(Instant::now());
-        pending.take_batch(1, 1, Instant::now());
-    }
-    assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
-}
-
-#[test]
 fn a_refused_rival_leaves_the_nonce_listed() {
     let ((mut pending, _), now) = (forwarded(1), Instant::now());
     let rival = call(HOME, TARGET, vec![1]);

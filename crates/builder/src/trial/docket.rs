@@ -1,0 +1,118 @@
+//! Which transactions are suspect, and the copies of them that wait for a trial. No I/O.
+
+use crate::pending::Pending;
+use alloy_primitives::TxHash;
+use flotilla_protocol::{Epoch, Transaction};
+use foldhash::{HashMap, HashSet};
+use std::{
+    collections::{VecDeque, hash_map::Entry},
+    sync::Arc,
+    time::Instant,
+};
+
+/// The most convicted transactions that are remembered.
+const MAX_CONVICTED: usize = 4096;
+
+#[derive(Default)]
+pub struct Docket {
+    /// The newest that a gateway has named.
+    pub epoch: Epoch,
+    /// Any copy of these is held, whichever gateway sends it. Each stays until it passes a trial.
+    suspects: HashSet<TxHash>,
+    pub convicted: HashSet<TxHash>,
+    /// Copies join here as they do in the pool, so one cannot be refused while another goes on to execute.
+    held: HashMap<TxHash, Pending>,
+    /// Those of them that no child has been given yet, oldest first.
+    untried: VecDeque<TxHash>,
+}
+
+impl Docket {
+    pub fn suspect(&mut self, epoch: Epoch, hashes: Vec<TxHash>) {
+        self.advance(epoch);
+        self.suspects.extend(hashes);
+    }
+
+    /// Takes the suspects out of a batch.
+    pub fn separate(&self, batch: &mut Vec<Pending>) -> Vec<Pending> {
+        let is_suspect = |hash| self.suspects.contains(&hash) || self.convicted.contains(&hash);
+        batch.extract_if(.., |pending| is_suspect(pending.transaction.hash)).collect()
+    }
+
+    /// Likewise, and keeps them for their trial.
+    pub fn hold(&mut self, epoch: Epoch, batch: &mut Vec<Pending>) {
+        self.advance(epoch);
+        for pending in self.separate(batch).into_iter().filter(|_| epoch == self.epoch) {
+            match self.held.entry(pending.transaction.hash) {
+                Entry::Occupied(mut first) => first.get_mut().join(&pending),
+                Entry::Vacant(place) => {
+                    self.untried.push_back(*place.key());
+                    place.insert(pending);
+                }
+            }
+        }
+    }
+
+    pub fn has_untried(&self) -> bool {
+        !self.untried.is_empty()
+    }
+
+    /// They stay held until they are [released](Self::release).
+    pub fn take_untried(&mut self, most: usize) -> Vec<Arc<Transaction>> {
+        let hashes = self.untried.drain(..most.min(self.untried.len()));
+        hashes.filter_map(|hash| Some(self.held.get(&hash)?.transaction.clone())).collect()
+    }
+
+    /// Gives back those of `ruled` that are still held.
+    pub fn release(&mut self, ruled: &[Arc<Transaction>], are_innocent: bool) -> Vec<Pending> {
+        if are_innocent {
+            ruled.iter().for_each(|transaction| _ = self.suspects.remove(&transaction.hash));
+        }
+        ruled.iter().filter_map(|transaction| self.held.remove(&transaction.hash)).collect()
+    }
+
+    /// Gives back those that have waited since `cutoff`. They stay suspect.
+    pub fn release_overdue(&mut self, cutoff: Instant) -> Vec<Pending> {
+        self.held.extract_if(|_, pending| pending.since <= cutoff).map(|(_, pending)| pending).collect()
+    }
+
+    pub fn convict(&mut self, hash: TxHash) {
+        if self.convicted.len() >= MAX_CONVICTED {
+            self.convicted.clear();
+        }
+        self.convicted.insert(hash);
+    }
+
+    /// Gateways send what an earlier epoch held again.
+    fn advance(&mut self, epoch: Epoch) {
+        if epoch > self.epoch {
+            *self = Self { epoch, convicted: std::mem::take(&mut self.convicted), ..Self::default() };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::pending;
+    use std::time::Duration;
+
+    #[test]
+    fn copies_share_one_trial_and_one_refusal_and_a_refusal_clears_nobody() {
+        let (mut docket, start) = (Docket::default(), Instant::now());
+        let later = start + Duration::from_secs(1);
+        let is_held = |docket: &mut Docket, session, now| {
+            let mut batch = vec![pending(1, 0, session, now)];
+            docket.hold(2, &mut batch);
+            batch.is_empty()
+        };
+        docket.suspect(2, vec![pending(1, 0, 0, start).transaction.hash]);
+        assert!(is_held(&mut docket, 1, start));
+        let on_trial = docket.take_untried(9);
+        assert!(is_held(&mut docket, 2, later) && !docket.has_untried());
+        assert!(matches!(&docket.release_overdue(start)[..], [only] if only.sessions[..] == [1, 2]));
+
+        assert!(is_held(&mut docket, 3, later));
+        assert!(matches!(&docket.release(&on_trial, true)[..], [only] if only.sessions[..] == [3]));
+        assert!(docket.take_untried(9).is_empty() && !is_held(&mut docket, 4, later));
+    }
+}
