@@ -112,11 +112,14 @@ struct Pass {
     undo: Vec<(Chain, Key, Value)>,
     first_slot: SlotEnv,
     transactions: usize,
+    /// The committer's time before this pass.
+    committing: Duration,
 }
 
 impl Pass {
     fn start(engine: Engine, market: &Market) -> Self {
         Self {
+            committing: engine.stats().committing,
             engine,
             calls: Vec::new(),
             started: (ProcessTime::now(), ThreadTime::now()),
@@ -150,8 +153,9 @@ impl Pass {
         self.calls.sort_unstable();
         let [median, p99] = [50, 99].map(|percent| self.calls[self.calls.len() * percent / 100]);
         let own = self.own_cpu / self.transactions as u32;
+        let committing = (self.engine.stats().committing - self.committing) / self.transactions as u32;
         println!(
-            "{name:>8}: {rate:>9.0} tx/s, {cpu:.2?} of CPU each ({own:.2?} the caller's); a frame takes {median:.2?} (median), {p99:.2?} (p99)"
+            "{name:>8}: {rate:>9.0} tx/s, {cpu:.2?} of CPU each ({own:.2?} the caller's, {committing:.2?} committing); a frame takes {median:.2?} (median), {p99:.2?} (p99)"
         );
         self.undo.into_iter().rev().for_each(|(chain, key, value)| drop(market.set(chain, key, value)));
         market.slot = self.first_slot;

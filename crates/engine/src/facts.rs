@@ -17,13 +17,24 @@ pub struct Facts<'a> {
     pub context: TxContext,
     pub to: Address,
     pub calldata: &'a [u8],
+    pub terms: Terms,
     value: U256,
-    nonce: u64,
-    gas_limit: u64,
+    access_list: &'a [AccessListItem],
+}
+
+/// What decides whether a transaction may be sent, and what it pays.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub home: Chain,
+    pub signer: Address,
+    pub nonce: u64,
+    pub gas_limit: u64,
     intrinsic_gas: u64,
     floor_gas: u64,
+    gas_price: u128,
+    /// The coinbase's part of that.
+    tip: u128,
     max_cost: U256,
-    access_list: &'a [AccessListItem],
 }
 
 /// How much of the access list a program has to consult.
@@ -46,24 +57,33 @@ impl<'a> Facts<'a> {
         }
         let (value, gas_limit) = (envelope.value(), envelope.gas_limit());
         let (intrinsic_gas, floor_gas) = machine.initial_gas(env, transaction).ok()?;
+        let tip = env.tip(envelope.effective_tip_per_gas(env.base_fee)?);
+        let gas_price = u128::from(env.base_fee) + tip;
+        let max_cost = price(gas_limit, envelope.max_fee_per_gas()).checked_add(value)?;
         Some(Self {
-            intrinsic_gas,
-            floor_gas,
+            terms: Terms {
+                home: *home,
+                signer: *signer,
+                nonce: envelope.nonce(),
+                gas_limit,
+                intrinsic_gas,
+                floor_gas,
+                gas_price,
+                tip,
+                max_cost,
+            },
             context: TxContext {
                 hash: *hash,
                 signer: *signer,
                 home: *home,
                 declared: declared_chains(env, transaction),
-                gas_price: u128::from(env.base_fee) + env.tip(envelope.effective_tip_per_gas(env.base_fee)?),
+                gas_price,
                 success: false,
             },
-            max_cost: price(gas_limit, envelope.max_fee_per_gas()).checked_add(value)?,
             to: envelope.to()?,
-            nonce: envelope.nonce(),
             env,
             calldata,
             value,
-            gas_limit,
             access_list,
         })
     }
@@ -76,9 +96,9 @@ impl<'a> Facts<'a> {
             Input::Value => self.value,
             Input::Home => U256::from(self.context.home.id()),
             Input::Declared => U256::from(self.context.declared.bits()),
-            Input::Gas => U256::from(self.gas_limit - self.intrinsic_gas),
+            Input::Gas => U256::from(self.terms.gas_limit - self.terms.intrinsic_gas),
             Input::GasPrice => U256::from(self.context.gas_price),
-            Input::Prepaid => price(self.gas_limit, self.context.gas_price),
+            Input::Prepaid => self.terms.fee(self.terms.gas_limit),
             Input::Timestamp => U256::from(self.env.timestamp),
             Input::Number => U256::from(self.env.slot),
             Input::Prevrandao => self.env.prevrandao.into(),
@@ -111,7 +131,9 @@ impl<'a> Facts<'a> {
                 Key::Code(_) => false,
             })
     }
+}
 
+impl Terms {
     /// Whether a sender with this account may send the transaction now.
     pub fn is_admissible(&self, sender: &Account) -> bool {
         sender.nonce == self.nonce && sender.balance >= self.max_cost
@@ -134,17 +156,24 @@ impl<'a> Facts<'a> {
         let sender = sender.as_account();
         Value::account(Account {
             nonce: sender.nonce + 1,
-            balance: sender.balance - price(gas_used, self.context.gas_price),
+            balance: sender.balance - self.fee(gas_used),
             ..sender
         })
     }
 
+    #[inline]
+    pub fn fee(&self, gas: u64) -> U256 {
+        price(gas, self.gas_price)
+    }
+
     /// What the coinbase is owed.
+    #[inline]
     pub fn tip(&self, gas_used: u64) -> U256 {
-        price(gas_used, self.context.gas_price - u128::from(self.env.base_fee))
+        price(gas_used, self.tip)
     }
 }
 
+#[inline]
 fn price(gas: u64, per_gas: u128) -> U256 {
     U256::from(gas) * U256::from(per_gas)
 }

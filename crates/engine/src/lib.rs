@@ -10,13 +10,15 @@
 mod calls;
 mod cells;
 mod clock;
+mod draft;
 mod facts;
+mod found;
 mod library;
 mod load;
+mod mark;
 mod options;
 mod outcome;
 mod parallel;
-mod place;
 mod plain;
 mod program;
 mod roll;

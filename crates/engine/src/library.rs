@@ -5,7 +5,8 @@
 use crate::{
     calls::{Calls, Fragment, Route},
     facts::{Facts, Listing},
-    program::{Exit, Found, Program, Reg, Registers, Slice, Stop},
+    found::Found,
+    program::{Exit, Program, Reg, Registers, Slice, Stop},
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Chain, Key, StateReader};

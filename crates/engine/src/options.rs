@@ -1,6 +1,6 @@
 //! How a parallel engine is set up, and what it counts.
 
-use std::num::NonZeroUsize;
+use std::{num::NonZeroUsize, time::Duration};
 
 /// None of these can change a result.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +54,10 @@ pub struct Stats {
     pub serial: u64,
     /// Offers that were guessed in the order of their conflicts.
     pub scheduled: u64,
+    /// Of those redone, how many by a second draft, made as if another transaction had been first in the slot.
+    pub second_drafts: u64,
+    /// How long the committer has been at its own work, by the wall clock.
+    pub committing: Duration,
     pub programs: u64,
     /// Pieces of programs for single calls.
     pub fragments: u64,

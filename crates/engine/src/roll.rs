@@ -66,14 +66,18 @@ impl Roll {
 
     /// Why the transaction cannot be next, if it cannot.
     pub fn obstacle(&self, transaction: &Transaction) -> Option<LeftOut> {
-        let follows =
-            || self.limits.order == Order::Strict || self.waiting.contains(&self.sender(transaction));
+        self.obstacle_for((transaction.home, transaction.signer), transaction.envelope.gas_limit())
+    }
+
+    /// The same for any transaction with this sender and gas limit.
+    #[inline]
+    pub fn obstacle_for(&self, sender: (Chain, Address), gas_limit: u64) -> Option<LeftOut> {
+        let follows = || self.limits.order == Order::Strict || self.waiting.contains(&self.line(sender));
         if !self.waiting.is_empty() && follows() {
             Some(LeftOut::Behind)
         } else {
             let gas = self.limits.gas.min(self.limits.transaction_gas);
-            // The first test spares the committer a read of the transaction, which is not in its cache.
-            let is_too_long = gas < TX_GAS_CAP && transaction.envelope.gas_limit() > gas;
+            let is_too_long = gas < TX_GAS_CAP && gas_limit > gas;
             (is_too_long || self.load().reaches(self.limits.load)).then_some(LeftOut::NoRoom)
         }
     }
@@ -91,7 +95,7 @@ impl Roll {
 
     pub fn leave_out(&mut self, index: usize, transaction: &Transaction, why: LeftOut) {
         if why.will_return() || self.limits.order == Order::BySigner {
-            self.waiting.insert(self.sender(transaction));
+            self.waiting.insert(self.line((transaction.home, transaction.signer)));
         }
         self.left_out.push((index, why));
     }
@@ -100,7 +104,7 @@ impl Roll {
         Outcome { batch, load: self.load(), left_out: self.left_out }
     }
 
-    fn sender(&self, transaction: &Transaction) -> (Option<Chain>, Address) {
-        ((self.limits.order != Order::BySigner).then_some(transaction.home), transaction.signer)
+    fn line(&self, (home, signer): (Chain, Address)) -> (Option<Chain>, Address) {
+        ((self.limits.order != Order::BySigner).then_some(home), signer)
     }
 }

@@ -93,9 +93,12 @@ impl Calls {
                 Err(Stop::Exit(_)) => unreachable!("a frame follows its own exits"),
             };
         let Buffers { state, returned, arena, .. } = buffers;
-        let gas_used = facts.gas_used(spent, refund);
-        let tip =
-            Tip { chain: facts.context.home, coinbase: facts.env.coinbase, amount: facts.tip(gas_used) };
+        let gas_used = facts.terms.gas_used(spent, refund);
+        let tip = Tip {
+            chain: facts.context.home,
+            coinbase: facts.env.coinbase,
+            amount: facts.terms.tip(gas_used),
+        };
         state.finish(facts).ok_or(None)?;
         Ok(Outcome {
             access: Access { touches: Vec::new(), tip: (!tip.amount.is_zero()).then_some(tip) },
@@ -111,7 +114,7 @@ impl Calls {
                 CallOutcome::Failure => Status::Revert,
                 CallOutcome::Undeclared => Status::Undeclared,
             },
-            gas_spent: facts.gas_spent(spent),
+            gas_spent: facts.terms.gas_spent(spent),
         })
     }
 }

@@ -109,7 +109,7 @@ impl State {
         checkpoints.clear();
         self.account(source, facts.context.home, &facts.input(Input::Signer))?;
         let signer = &mut self.accounts[SIGNER];
-        facts.is_admissible(&signer.before).then(|| signer.balance -= facts.input(Input::Prepaid))
+        facts.terms.is_admissible(&signer.before).then(|| signer.balance -= facts.input(Input::Prepaid))
     }
 
     #[inline]
@@ -396,7 +396,7 @@ impl AccountCell {
             Some(code) => {
                 Some(Value::account(Account { nonce: 1, code_hash: Some(keccak256(code)), ..after() }))
             }
-            None if self.read == SIGNER => Some(facts.charge(&Value::account(after()), gas_used)),
+            None if self.read == SIGNER => Some(facts.terms.charge(&Value::account(after()), gas_used)),
             None => (self.balance != self.before.balance).then(|| Value::account(after())),
         }
     }

@@ -1,60 +1,43 @@
 //! The true state during one call: every key that an included transaction has read, and its value now.
 //!
-//! Most cells only point into what workers found and drafted, so the committer need not even read it.
+//! Drafts are committed on the flat [`Table`] alone. Whatever else the committer runs needs keys and whole values, so
+//! each cell also names the place where its key was [found](Found).
 
 mod changes;
+mod table;
+
+pub use table::{CellId, Table};
 
 use crate::{
     Load, calls,
     facts::Facts,
-    place::{Mark, Place},
-    program::{Field, Found, Program, Registers},
+    found::{Found, Kind},
+    mark::Mark,
+    program::Field,
 };
-use alloy_primitives::{U256, keccak256};
+use alloy_primitives::{Bytes, U256, keccak256};
 use flotilla_machine::{Access, Tip};
-use flotilla_protocol::{Account, Chain, Key, MAX_CHAINS, StateReader, Value, weight};
-use hashbrown::HashTable;
+use flotilla_protocol::{Chain, Key, MAX_CHAINS, StateReader, Value, weight};
+use foldhash::HashMap;
 use revm::primitives::eip170::MAX_CODE_SIZE;
 use std::cell::RefCell;
 
-/// A worker's, or a place among the cells' own.
-enum Held<'c, T> {
-    Lent(&'c T),
-    Own(u32),
-}
+/// An origin with this bit is a place in [`Cells::own`]. Any other is a loan's number, and then a place in that loan.
+const OWN: u32 = 1 << 31;
+const LOAN_BITS: u32 = 8;
 
-impl<'c, T> Held<'c, T> {
-    fn keep(own: &mut Vec<T>, item: T) -> Self {
-        own.push(item);
-        Self::Own(own.len() as u32 - 1)
-    }
-
-    #[inline]
-    fn get<'s>(&'s self, own: &'s [T]) -> &'s T {
-        match self {
-            Self::Lent(item) => item,
-            Self::Own(at) => &own[*at as usize],
-        }
-    }
-}
-
-struct Cell<'c> {
-    mark: Mark,
-    first: Held<'c, Found>,
-    written: Option<Held<'c, Value>>,
-    /// Whether a program ran this account's code.
-    with_code: bool,
-}
-
-/// A cell's number, or `None` for a key that has no cell and so still has its value from before the call.
-pub type Slot = Option<u32>;
+/// A cell, or `None` for a key that has no cell and so still has its value from before the call.
+pub type Slot = Option<CellId>;
 
 pub struct Cells<'c> {
-    table: HashTable<u32>,
-    cells: Vec<Cell<'c>>,
-    found: Vec<Found>,
-    values: Vec<Value>,
-    by_chain: Vec<Vec<u32>>,
+    pub table: Table,
+    /// What workers found.
+    loans: Vec<&'c [Found]>,
+    own: Vec<Found>,
+    /// What has been written to keys of code.
+    codes: HashMap<CellId, Bytes>,
+    /// By chain, once a tip has been paid there.
+    coinbases: [Slot; MAX_CHAINS as usize],
     /// What code adds to the load of the cells themselves.
     code: Load,
 }
@@ -64,30 +47,30 @@ pub struct Current<'a, 'c, S>(pub &'a Cells<'c>, pub &'a S);
 
 impl<S: StateReader> StateReader for Current<'_, '_, S> {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let cell = self.0.find(&Place::new(chain, *key));
-        cell.map(|cell| self.0.now(cell).clone()).or_else(|| self.1.get(chain, key))
+        let cell = self.0.table.find(Mark::new(chain, key));
+        cell.and_then(|cell| self.0.now(cell)).or_else(|| self.1.get(chain, key))
     }
 }
 
 /// Where one read found its value.
 pub enum Read {
-    Cell(u32),
-    State(Found),
+    Cell(CellId),
+    State(Mark, Found),
 }
 
-/// Like [`Current`], but notes each read, so that its key need not be looked up again.
+/// Like [`Current`], but notes each read, so that its key need not be looked up again. It does not read code.
 pub struct Noting<'a, 'c, S>(pub &'a Cells<'c>, pub &'a S, pub RefCell<&'a mut Vec<Read>>);
 
 impl<S: StateReader> StateReader for Noting<'_, '_, S> {
     #[inline]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let place = Place::new(chain, *key);
-        if let Some(cell) = self.0.find(&place) {
+        let mark = Mark::new(chain, key);
+        if let Some(cell) = self.0.table.find(mark) {
             self.2.borrow_mut().push(Read::Cell(cell));
-            return Some(self.0.now(cell).clone());
+            return self.0.now(cell);
         }
         let value = self.1.get(chain, key)?;
-        self.2.borrow_mut().push(Read::State(Found { place, value: value.clone() }));
+        self.2.borrow_mut().push(Read::State(mark, Found::new(chain, key, &value)));
         Some(value)
     }
 }
@@ -95,11 +78,11 @@ impl<S: StateReader> StateReader for Noting<'_, '_, S> {
 impl<'c> Cells<'c> {
     pub fn with_capacity(cells: usize) -> Self {
         Self {
-            table: HashTable::with_capacity(cells),
-            cells: Vec::with_capacity(cells),
-            found: Vec::new(),
-            values: Vec::with_capacity(cells / 4),
-            by_chain: vec![Vec::new(); MAX_CHAINS.into()],
+            table: Table::with_capacity(cells),
+            loans: Vec::new(),
+            own: Vec::new(),
+            codes: HashMap::default(),
+            coinbases: [None; MAX_CHAINS as usize],
             code: Load::default(),
         }
     }
@@ -107,41 +90,35 @@ impl<'c> Cells<'c> {
     /// Of the changes so far.
     #[inline]
     pub fn load(&self) -> Load {
-        Load { weight: self.cells.len() as u64 * weight::KEY, code_bytes: 0 } + self.code
+        Load { weight: u64::from(self.table.len()) * weight::KEY, code_bytes: 0 } + self.code
+    }
+
+    /// Gives the origin of the first of these. The others' follow.
+    pub fn borrow(&mut self, found: &'c [Found]) -> u32 {
+        let first = self.loans.len();
+        self.loans.extend(found.chunks(1 << LOAN_BITS));
+        assert!(self.loans.len() < (OWN >> LOAN_BITS) as usize, "no offer has that many keys");
+        (first as u32) << LOAN_BITS
     }
 
     #[inline]
-    pub fn find(&self, place: &Place) -> Slot {
-        self.find_marked(place.mark, place)
-    }
-
-    /// Reads `place` only if some cell has its mark.
-    #[inline]
-    pub fn find_marked(&self, mark: Mark, place: &Place) -> Slot {
-        let is_it = |cell: &u32| self.cells[*cell as usize].mark == mark && self.first(*cell).place == *place;
-        self.table.find(mark.hash(), is_it).copied()
-    }
-
-    /// If a cell has this mark, whether it has been written.
-    #[inline]
-    pub fn peek(&self, mark: Mark) -> Option<bool> {
-        let cell = self.table.find(mark.hash(), |cell| self.cells[*cell as usize].mark == mark)?;
-        Some(self.cells[*cell as usize].written.is_some())
+    pub fn find(&self, mark: Mark) -> Slot {
+        self.table.find(mark)
     }
 
     /// The key's value, if this call has written it.
     #[inline]
-    pub fn written(&self, slot: Slot) -> Option<&Value> {
-        Some(self.cells[slot? as usize].written.as_ref()?.get(&self.values))
+    pub fn written(&self, slot: Slot) -> Option<Value> {
+        self.now(slot.filter(|cell| self.table.is_written(*cell))?)
     }
 
     /// Applies a transaction that the machine ran, apart from its tip.
     pub fn commit_plain(&mut self, access: &Access) {
         for touch in &access.touches {
-            let known = self.cells.len();
-            let cell = self.open(&Place::new(touch.chain, touch.key), &touch.before);
-            self.code = self.code + Load::of_code(touch, self.cells.len() > known);
-            touch.after.iter().for_each(|after| self.set(cell, after.clone()));
+            let known = self.table.len();
+            let cell = self.open(touch.chain, &touch.key, &touch.before);
+            self.code = self.code + Load::of_code(touch, cell == known);
+            touch.after.iter().for_each(|after| self.set(cell, after));
         }
     }
 
@@ -156,10 +133,8 @@ impl<'c> Cells<'c> {
     ) {
         let mut cell = |this: &mut Self, read: usize| match &reads[read] {
             Read::Cell(cell) => *cell,
-            Read::State(found) => {
-                let first =
-                    Held::keep(&mut this.found, Found { place: found.place, value: found.value.clone() });
-                let cell = this.add(found.place.mark, first);
+            Read::State(mark, found) => {
+                let cell = this.open_marked(*mark, || *found);
                 reads[read] = Read::Cell(cell);
                 cell
             }
@@ -167,124 +142,106 @@ impl<'c> Cells<'c> {
         (0..ran.reads()).for_each(|read| _ = cell(self, read));
         for (read, value) in ran.writes(facts, gas_used) {
             let cell = cell(self, read);
-            self.set(cell, value);
+            self.set(cell, &value);
         }
         for (read, hash) in ran.codes() {
             let cell = cell(self, read);
-            let chain = self.cells[cell as usize].mark.chain();
+            let chain = self.table.mark(cell).chain();
             let bytes =
                 || state.get(chain, &Key::Code(hash)).map(|code| code.as_code().len()).filter(|len| *len > 0);
             self.note_code(cell, || bytes().unwrap_or(MAX_CODE_SIZE) as u64);
         }
     }
 
-    /// Gives a cell to each key of a worker's run that has none.
-    pub fn borrow(&mut self, program: &Program, found: &'c [Found], marks: &[Mark], slots: &mut [Slot]) {
-        for (((found, mark), slot), access) in found.iter().zip(marks).zip(slots).zip(&program.accesses) {
-            let cell = *slot.get_or_insert_with(|| self.add(*mark, Held::Lent(found)));
-            if access.with_code {
-                self.note_code(cell, || access.code_bytes.into());
-            }
-        }
-    }
-
-    /// The same for a run whose findings will not last.
-    pub fn copy(&mut self, program: &Program, found: &[Found], slots: &mut [Slot]) {
-        for ((found, slot), access) in found.iter().zip(slots).zip(&program.accesses) {
-            let cell = *slot.insert(self.open(&found.place, &found.value));
-            if access.with_code {
-                self.note_code(cell, || access.code_bytes.into());
-            }
-        }
-    }
-
-    /// Applies the values that a worker drafted for a run of `program`, none of whose keys had been written.
-    pub fn commit_draft(&mut self, program: &Program, values: &'c [Value], slots: &[Slot]) {
-        for (access, value) in program.effects.drafted().zip(values) {
-            self.cells[cell_of(slots, access) as usize].written = Some(Held::Lent(value));
-        }
-    }
-
-    /// Applies a run whose results are in the registers, apart from its tip.
-    pub fn commit_program(
-        &mut self,
-        program: &Program,
-        facts: &Facts,
-        regs: &Registers,
-        gas_used: u64,
-        slots: &[Slot],
-    ) {
-        for write in &program.effects.writes {
-            let cell = cell_of(slots, write.access);
-            match write.field {
-                Field::CodeHash => self.open_proxy(cell, regs[write.value]),
-                _ => self.set(cell, write.apply(regs, || self.now(cell))),
-            }
-        }
-        let sender = cell_of(slots, 0);
-        self.set(sender, facts.charge(self.now(sender), gas_used));
+    /// Whether a tip can be paid on this chain without the coinbase's account.
+    #[inline]
+    pub fn has_coinbase(&self, chain: Chain) -> bool {
+        self.coinbases[chain.index()].is_some()
     }
 
     /// `before` is the coinbase's account from before the call.
-    pub fn credit(&mut self, tip: &Tip, before: &Found) {
-        let cell = self.open(&before.place, &before.value);
-        self.set(cell, tip.credit(self.now(cell)));
+    pub fn open_coinbase(&mut self, tip: &Tip, before: &Value) {
+        let cell = self.open(tip.chain, &tip.key(), before);
+        self.table.set(cell, Field::Balance, self.field(cell, Field::Balance));
+        self.coinbases[tip.chain.index()] = Some(cell);
+    }
+
+    #[inline]
+    pub fn credit(&mut self, tip: &Tip) {
+        let cell = self.coinbases[tip.chain.index()].expect("it has been opened");
+        self.table.set(cell, Field::Balance, self.field(cell, Field::Balance).saturating_add(tip.amount));
     }
 
     /// Code that a program stands for has no cell, but the changes list it.
     #[inline]
-    fn note_code(&mut self, cell: u32, bytes: impl FnOnce() -> u64) {
-        if !std::mem::replace(&mut self.cells[cell as usize].with_code, true) {
+    pub fn note_code(&mut self, cell: CellId, bytes: impl FnOnce() -> u64) {
+        if self.table.note_code(cell) {
             self.code = self.code + Load { weight: weight::KEY, code_bytes: bytes() };
         }
     }
 
-    #[inline]
-    fn first(&self, cell: u32) -> &Found {
-        self.cells[cell as usize].first.get(&self.found)
+    /// Gives an account that has no code the proxy's, in which `code` ends.
+    #[cold]
+    pub fn open_proxy(&mut self, cell: CellId, code: U256) {
+        let code = code.to_be_bytes_trimmed_vec();
+        let hash = keccak256(&code);
+        self.code = self.code + Load { weight: code.len() as u64, code_bytes: code.len() as u64 };
+        self.table.set(cell, Field::Nonce, U256::ONE);
+        self.table.set(cell, Field::CodeHash, hash.into());
+        let cell = self.open(self.table.mark(cell).chain(), &Key::Code(hash), &Value::Absent);
+        self.codes.insert(cell, code.into());
     }
 
     #[inline]
-    fn now(&self, cell: u32) -> &Value {
-        self.written(Some(cell)).unwrap_or_else(|| &self.first(cell).value)
-    }
-
-    fn set(&mut self, cell: u32, value: Value) {
-        match &mut self.cells[cell as usize].written {
-            Some(Held::Own(at)) => self.values[*at as usize] = value,
-            other => *other = Some(Held::keep(&mut self.values, value)),
+    fn first(&self, cell: CellId) -> &Found {
+        match self.table.origin(cell) {
+            own @ OWN.. => &self.own[(own - OWN) as usize],
+            lent => &self.loans[(lent >> LOAN_BITS) as usize][(lent % (1 << LOAN_BITS)) as usize],
         }
     }
 
-    fn open_proxy(&mut self, cell: u32, code: U256) {
-        let account = self.now(cell).as_account();
-        if account.code_hash.is_none() {
-            let code = code.to_be_bytes_trimmed_vec();
-            let hash = keccak256(&code);
-            self.code = self.code + Load { weight: code.len() as u64, code_bytes: code.len() as u64 };
-            self.set(cell, Value::account(Account { nonce: 1, code_hash: Some(hash), ..account }));
-            let cell = self.open(&Place::new(self.first(cell).place.chain, Key::Code(hash)), &Value::Absent);
-            self.set(cell, Value::Code(code.into()));
+    #[inline]
+    pub fn field(&self, cell: CellId, field: Field) -> U256 {
+        self.table.get(cell, field).unwrap_or_else(|| self.first(cell).field(field))
+    }
+
+    /// `None` for code that has only been read.
+    #[inline]
+    fn now(&self, cell: CellId) -> Option<Value> {
+        match self.first(cell) {
+            Found { kind: Kind::Code, .. } => self.codes.get(&cell).cloned().map(Value::Code),
+            first => Some(first.value(|field| self.table.get(cell, field))),
         }
     }
 
-    fn open(&mut self, place: &Place, first: &Value) -> u32 {
-        self.find(place).unwrap_or_else(|| {
-            let first = Held::keep(&mut self.found, Found { place: *place, value: first.clone() });
-            self.add(place.mark, first)
-        })
+    fn set(&mut self, cell: CellId, value: &Value) {
+        match value {
+            Value::Word(word) => self.table.set(cell, Field::Word, *word),
+            Value::Code(code) => drop(self.codes.insert(cell, code.clone())),
+            _ if self.first(cell).kind == Kind::Storage => self.table.set(cell, Field::Word, U256::ZERO),
+            account => {
+                for field in [Field::Balance, Field::Nonce] {
+                    self.table.set(cell, field, field.of(account));
+                }
+                // Drafts do not say which code they saw, so any write of it would spoil them.
+                if self.field(cell, Field::CodeHash) != Field::CodeHash.of(account) {
+                    self.table.set(cell, Field::CodeHash, Field::CodeHash.of(account));
+                }
+            }
+        }
+    }
+
+    fn open(&mut self, chain: Chain, key: &Key, first: &Value) -> CellId {
+        self.open_marked(Mark::new(chain, key), || Found::new(chain, key, first))
     }
 
     #[inline]
-    fn add(&mut self, mark: Mark, first: Held<'c, Found>) -> u32 {
-        let cell = self.cells.len() as u32;
-        self.cells.push(Cell { mark, first, written: None, with_code: false });
-        self.by_chain[mark.chain().index()].push(cell);
-        self.table.insert_unique(mark.hash(), cell, |cell| self.cells[*cell as usize].mark.hash());
+    fn open_marked(&mut self, mark: Mark, first: impl FnOnce() -> Found) -> CellId {
+        let known = self.table.len();
+        let cell = self.table.open(mark, OWN + self.own.len() as u32);
+        if cell == known {
+            self.own.push(first());
+        }
         cell
     }
-}
-
-fn cell_of(slots: &[Slot], access: u16) -> u32 {
-    slots[usize::from(access)].expect("every key has a cell by now")
 }

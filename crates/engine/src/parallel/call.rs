@@ -4,11 +4,15 @@
 //! are committed. It builds the receipts of the chunks that it guessed, which are still in its cache.
 
 use super::{
-    commit::{Committer, Notes},
-    guess::{Findings, Guess, Scratch, Setting},
+    commit::{Committer, Drafted, Notes, Verdicts},
+    drafting::Findings,
+    guess::{Guess, Scratch, Setting},
     schedule::Schedule,
 };
-use crate::{cells::Cells, roll::Roll};
+use crate::{
+    cells::{CellId, Cells},
+    roll::Roll,
+};
 use flotilla_protocol::{Chain, Changes, Included, StateReader, Transaction};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
@@ -18,7 +22,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 /// Transactions that a worker takes at a time.
@@ -35,7 +39,7 @@ const CHUNK_TIME: Duration = Duration::from_millis(2);
 pub struct Chunk<'a> {
     transactions: &'a [Arc<Transaction>],
     /// The committer turns these into true results, or into nothing for transactions that are left out.
-    guesses: OnceLock<Mutex<Vec<Guess<'a>>>>,
+    guesses: OnceLock<Mutex<(Vec<Guess<'a>>, Verdicts)>>,
     /// Set before the guesses, with the number of the thread that made them.
     findings: OnceLock<(usize, Findings)>,
     included: OnceLock<Vec<Included>>,
@@ -57,8 +61,10 @@ impl<'a> Chunk<'a> {
         let mut transactions = Vec::with_capacity(chunks.iter().map(|chunk| chunk.transactions.len()).sum());
         for chunk in chunks {
             transactions.append(&mut chunk.included.into_inner().unwrap_or_default());
-            if let Some((thread, findings)) = chunk.findings.into_inner() {
-                scratch[thread].get_mut().give_back(findings);
+            if let Some(((thread, findings), guesses)) =
+                chunk.findings.into_inner().zip(chunk.guesses.into_inner())
+            {
+                scratch[thread].get_mut().give_back((findings, guesses.into_inner().1));
             }
         }
         transactions
@@ -69,7 +75,7 @@ impl<'a> Chunk<'a> {
 #[derive(Default)]
 struct Ending<'c> {
     cells: Option<Cells<'c>>,
-    chains: Vec<(Chain, OnceLock<Changes>)>,
+    chains: Vec<(Chain, Vec<CellId>, OnceLock<Changes>)>,
     next: AtomicUsize,
 }
 
@@ -141,7 +147,6 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             };
             recruit(self.threads);
             let (scratch, mut own) = (&mut *scratch[0].lock(), VecDeque::new());
-            let mut indexes = 0..;
             for (number, chunk) in self.chunks.iter().enumerate() {
                 while chunk.guesses.get().is_none()
                     && let Some(took) = self.guess_next(0, &mut own, scratch)
@@ -149,29 +154,38 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                     let unclaimed = self.chunks.len().saturating_sub(self.next.load(Ordering::Relaxed));
                     recruit(threads_for(unclaimed, took));
                 }
-                let mut guesses = chunk.guesses.wait().lock();
-                let (_, findings) = chunk.findings.get().expect("the chunk's guesser has not panicked");
-                committer.prefetch(&guesses, findings);
-                for ((guess, transaction), index) in
-                    guesses.iter_mut().zip(chunk.transactions).zip(&mut indexes)
-                {
-                    if let Some(scheduled) = self.schedule.take(index, self.setting, scratch) {
-                        *guess = committer.adopt(scheduled);
-                    }
-                    committer.take_turn(index, transaction, guess, findings, scratch);
-                }
-                drop(guesses);
+                self.commit(number, &mut committer, scratch);
                 self.committed.store(number + 1, Ordering::Release);
             }
             let Committer { cells, roll, notes, .. } = committer;
-            let chains = cells.chains().into_iter().map(|chain| (chain, OnceLock::new())).collect();
+            let chains =
+                cells.by_chain().into_iter().map(|(chain, cells)| (chain, cells, OnceLock::new())).collect();
             self.ending.get_or_init(|| Ending { cells: Some(cells), chains, next: AtomicUsize::new(0) });
             self.finish(own, scratch);
             (roll, notes)
         });
         let chains = self.ending.into_inner().unwrap_or_default().chains.into_iter();
-        let changes = chains.filter_map(|(chain, changes)| Some((chain, changes.into_inner()?))).collect();
+        let changes = chains.filter_map(|(chain, _, changes)| Some((chain, changes.into_inner()?))).collect();
         (changes, roll, notes)
+    }
+
+    fn commit(&self, number: usize, committer: &mut Committer<'c, 'a, S>, scratch: &mut Scratch) {
+        let chunk = &self.chunks[number];
+        let (guesses, verdicts) = &mut *chunk.guesses.wait().lock();
+        let started = Instant::now();
+        let (_, Findings { drafts, ends, found, .. }) =
+            chunk.findings.get().expect("the chunk's guesser has not panicked");
+        drafts.prefetch();
+        let mut drafted =
+            Drafted { drafts, own: 0..0, found, origin: committer.cells.borrow(found), verdicts };
+        for ((turn, guess), end) in (number * CHUNK..).zip(chunk.transactions).zip(guesses).zip(ends) {
+            drafted.own = drafted.own.end..usize::from(*end);
+            if let Some(scheduled) = self.schedule.take(turn.0, self.setting, scratch) {
+                (*guess, drafted.own.start) = (committer.adopt(scheduled), drafted.own.end);
+            }
+            committer.take_turn(turn, guess, &mut drafted, scratch);
+        }
+        committer.stats.committing += started.elapsed();
     }
 
     fn help(&self, thread: usize, scratch: &mut Scratch) {
@@ -208,19 +222,17 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         if !is_late {
             self.setting.prefetch(chunk.transactions);
         }
-        let mut findings = scratch.take_findings();
+        let (mut findings, verdicts) = scratch.take_buffers();
         let guess = |transaction: &'a Arc<Transaction>| {
-            if is_late || deadlines.stops_all_work() {
-                return Guess::None;
-            }
-            self.setting.guess(
-                transaction,
-                || clock.has_reached(started + CHUNK_TIME),
-                &mut findings,
-                scratch,
-            )
+            let is_hurried = || clock.has_reached(started + CHUNK_TIME);
+            let guess = match is_late || deadlines.stops_all_work() {
+                true => Guess::None,
+                false => self.setting.guess(transaction, is_hurried, &mut findings, scratch),
+            };
+            findings.ends.push(findings.drafts.heads.len() as u8);
+            guess
         };
-        let guesses = Mutex::new(chunk.transactions.iter().map(guess).collect());
+        let guesses = Mutex::new((chunk.transactions.iter().map(guess).collect(), verdicts));
         chunk.findings.get_or_init(|| (thread, findings));
         chunk.guesses.get_or_init(|| guesses);
         Some(clock.now() - started)
@@ -229,8 +241,8 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     fn finish(&self, own: VecDeque<usize>, scratch: &mut Scratch) {
         let Ending { cells: Some(cells), chains, next } = self.ending.wait() else { return };
         let sort_next = || {
-            let (chain, changes) = chains.get(next.fetch_add(1, Ordering::Relaxed))?;
-            Some(changes.get_or_init(|| cells.changes_of(*chain, Some(self.pool))))
+            let (chain, own, changes) = chains.get(next.fetch_add(1, Ordering::Relaxed))?;
+            Some(changes.get_or_init(|| cells.changes_of(*chain, own, Some(self.pool))))
         };
         // The largest chains take longest, so they cannot wait for the receipts.
         sort_next();
@@ -239,12 +251,17 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     }
 
     fn build_receipts(&self, chunk: &Chunk<'a>, scratch: &mut Scratch) {
-        let mut guesses = std::mem::take(&mut *chunk.guesses.wait().lock());
+        let (guesses, verdicts) = &mut *chunk.guesses.wait().lock();
+        let (_, findings) = chunk.findings.get().expect("this thread made them");
+        let receipts =
+            self.setting.receipts(std::mem::take(guesses).into_iter(), (findings, verdicts), scratch);
         let mut included = Vec::with_capacity(CHUNK);
-        for (guess, transaction) in guesses.iter_mut().zip(chunk.transactions) {
-            if let Some(executed) = self.setting.executed(guess, scratch) {
-                included.push(Included { transaction: transaction.clone(), executed, revisions: 0 });
-            }
+        for (executed, transaction) in receipts.zip(chunk.transactions) {
+            included.extend(executed.map(|executed| Included {
+                transaction: transaction.clone(),
+                executed,
+                revisions: 0,
+            }));
         }
         chunk.included.get_or_init(|| included);
     }

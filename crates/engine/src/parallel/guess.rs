@@ -1,25 +1,26 @@
 //! A worker's part: running a transaction on the state from before the call.
 
-use super::shares::{Contract, Marked, target};
+use super::{
+    commit::Verdicts,
+    drafting::Findings,
+    shares::{Contract, Marked, target},
+};
 use crate::{
     LeftOut, Options,
     calls::{self, Calls, Route},
     facts::Facts,
-    library::{Fork, Library, Path, PathId, Walk},
-    place::Mark,
+    library::{Fork, Library},
     plain::{AsIfNext, Plain, Stopped},
-    program::{Arena, Found, Registers},
+    program::{Arena, Registers},
     roll::Deadlines,
 };
 use alloy_consensus::Transaction as _;
-use alloy_primitives::{TxHash, U256};
+use alloy_primitives::TxHash;
 use flotilla_machine::{Machine, Outcome};
-use flotilla_protocol::{Chain, Executed, Key, StateReader, Transaction, Value, weight};
+use flotilla_protocol::{Chain, Key, StateReader, Transaction};
 use foldhash::HashSet;
 use std::{
     hint::black_box,
-    mem::take,
-    ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
     time::Duration,
@@ -31,49 +32,37 @@ pub const RUN_SHARE: u32 = 4;
 const SUSPECT_RUN_SHARE: u32 = 40;
 /// A call with hardly any time does not make every transaction long.
 const LEAST_RUN_TIME: Duration = Duration::from_micros(250);
-const MAX_SPARE_RUNS: usize = 4096;
-const MAX_SPARE_FINDINGS: usize = 256;
+const MAX_SPARES: usize = 256;
 
 /// One thread's tools.
 #[derive(Default)]
 pub struct Scratch {
     pub machine: Machine,
     pub regs: Registers,
-    arena: Arena,
+    pub arena: Arena,
     pub calls: calls::Buffers,
     /// Used buffers. Freeing them on one thread and allocating on another costs far more.
-    spare_carried: Vec<Vec<U256>>,
-    spare_findings: Vec<Findings>,
+    spares: Vec<(Findings, Verdicts)>,
 }
 
 impl Scratch {
-    pub fn take_findings(&mut self) -> Findings {
-        let mut findings = self.spare_findings.pop().unwrap_or_default();
-        findings.found.clear();
-        findings.marks.clear();
-        findings.drafted.clear();
-        findings
+    pub fn take_buffers(&mut self) -> (Findings, Verdicts) {
+        let (mut findings, mut verdicts) = self.spares.pop().unwrap_or_default();
+        findings.clear();
+        verdicts.taken.clear();
+        verdicts.redone.clear();
+        (findings, verdicts)
     }
 
-    pub fn give_back(&mut self, findings: Findings) {
-        if self.spare_findings.len() < MAX_SPARE_FINDINGS {
-            self.spare_findings.push(findings);
+    pub fn give_back(&mut self, buffers: (Findings, Verdicts)) {
+        if self.spares.len() < MAX_SPARES {
+            self.spares.push(buffers);
         }
     }
 }
 
-/// What some runs read and would write, end to end. It does not change once they are done, so cells can point into it.
-#[derive(Default)]
-pub struct Findings {
-    pub found: Vec<Found>,
-    /// One for each of `found`, and often all of it that the committer reads.
-    pub marks: Vec<Mark>,
-    pub drafted: Vec<Value>,
-}
-
 /// What a transaction would do if nothing before it in the call mattered. The committer puts it right.
 #[derive(Default)]
-#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub enum Guess<'a> {
     #[default]
     None,
@@ -82,7 +71,8 @@ pub enum Guess<'a> {
     Long(Vec<(Chain, Key)>),
     /// It did so in an earlier call.
     Aside,
-    Program(Run<'a>),
+    /// A whole program ran it, and its drafts are among the chunk's findings.
+    Drafted(Facts<'a>),
     /// No whole program covers it, and the worker did not try anything else.
     Skipped(Option<Fork>),
     /// Its target is so contended that the worker did not try at all.
@@ -96,26 +86,12 @@ pub enum Guess<'a> {
 /// Where a program for a single call was lacking, and where a whole one was.
 pub type Lacking = [Option<Fork>; 2];
 
-/// The committer usually reads only the fields before `facts`.
-#[repr(C)]
-pub struct Run<'a> {
-    pub path: PathId,
-    /// Of its entries.
-    pub weight: u64,
-    /// Its part of [`Findings::found`].
-    pub found: Range<usize>,
-    /// `None` if the sender may not send it yet, or if it opens a proxy.
-    pub draft: Option<Draft>,
-    pub carried: Vec<U256>,
-    pub facts: Facts<'a>,
-}
-
-/// What committing a run comes to, if none of its keys has been written.
-pub struct Draft {
-    /// Where its part of [`Findings::drafted`] starts.
-    pub values: usize,
-    pub gas_used: u64,
-    pub tip: U256,
+impl<'a> Guess<'a> {
+    /// Of one that was drafted.
+    pub fn facts(&self) -> &Facts<'a> {
+        let Self::Drafted(facts) = self else { unreachable!("it has drafts") };
+        facts
+    }
 }
 
 /// All that is fixed during a call.
@@ -234,58 +210,5 @@ impl<'a, S: StateReader> Setting<'a, S> {
     pub fn run_time(&self, transaction: &Transaction) -> Duration {
         let share = if self.long.contains(&target(transaction)) { SUSPECT_RUN_SHARE } else { RUN_SHARE };
         if self.time == Duration::MAX { self.time } else { (self.time / share).max(LEAST_RUN_TIME) }
-    }
-
-    /// Gives a run, or missing keys, or else where a program is lacking.
-    fn by_program(
-        &self,
-        transaction: &'a Transaction,
-        findings: &mut Findings,
-        scratch: &mut Scratch,
-    ) -> Result<Guess<'a>, Option<Fork>> {
-        let Scratch { machine, regs, spare_carried, .. } = scratch;
-        let is_on = self.options.use_programs && self.options.use_whole_programs;
-        let facts = is_on.then(|| Facts::new(machine, self.plain.env, transaction)).flatten().ok_or(None)?;
-        let Findings { found, marks, drafted } = findings;
-        let start = marks.len();
-        // A run that panicked may have left some behind.
-        found.truncate(start);
-        match catch_unwind(AssertUnwindSafe(|| self.library.walk(&facts, self.state, regs, found)))
-            .or(Err(None))?
-        {
-            Walk::Arrived(path) => {
-                let Path { program, slice, weight: effects, .. } = self.library.path(path);
-                let weight = effects + weight::signed(transaction.raw.len());
-                let (mut carried, own, values) =
-                    (spare_carried.pop().unwrap_or_default(), &found[start..], drafted.len());
-                slice.save(regs, &mut carried);
-                marks.extend(own.iter().map(|found| found.place.mark));
-                let draft = (facts.is_admissible(&own[0].value.as_account()))
-                    .then(|| program.effects.draft(&facts, regs, own, drafted))
-                    .flatten()
-                    .map(|gas_used| Draft { values, gas_used, tip: facts.tip(gas_used) });
-                Ok(Guess::Program(Run { path, weight, found: start..found.len(), draft, carried, facts }))
-            }
-            Walk::Missing(keys) => Ok(Guess::Missing(keys)),
-            Walk::DeadEnd(fork) => Err(fork),
-        }
-    }
-
-    /// The receipt of a transaction that the committer has included.
-    pub fn executed(&self, guess: &mut Guess, scratch: &mut Scratch) -> Option<Executed> {
-        match guess {
-            Guess::Program(run) => {
-                let path = self.library.path(run.path);
-                path.slice.restore(&path.program, &run.carried, &mut scratch.regs);
-                if scratch.spare_carried.len() < MAX_SPARE_RUNS {
-                    scratch.spare_carried.push(take(&mut run.carried));
-                }
-                Some(path.program.effects.executed(&run.facts, &scratch.regs, &mut scratch.arena))
-            }
-            _ => match take(guess) {
-                Guess::Plain(outcome, _) => Some(outcome.executed),
-                _ => None,
-            },
-        }
     }
 }

@@ -3,6 +3,7 @@
 use crate::{
     calls::{Buffers, Forest, Fragment},
     cells::Cells,
+    draft::Drafts,
     facts::Facts,
     library::Fork,
     program::{Arena, Program, Registers, Slice},
@@ -95,10 +96,10 @@ impl Learner {
             return self.fragments(&facts, lesson, expected).map(Programs::Calls);
         }
         let program = trace_whole(&facts, lesson, lesson.merge_branches)?;
-        if !self.reproduces(&program, &facts, lesson, &expected) {
+        let slice = Slice::new(&program, None, None);
+        if !self.reproduces((&program, &slice), &facts, lesson, &expected) {
             return Err(Failure::Rejected);
         }
-        let slice = Slice::new(&program, None, None);
         tracing::debug!(ops = program.ops.len(), hashes = program.hashes(), slice = slice.len(), fork = ?lesson.fork, "learned");
         tracing::trace!("the program is:\n{program}");
         let sketch = Sketch::new(&program, &self.regs);
@@ -132,18 +133,30 @@ impl Learner {
         Ok(std::mem::take(&mut self.grown))
     }
 
-    fn reproduces(&mut self, program: &Program, facts: &Facts, lesson: &Lesson, expected: &Outcome) -> bool {
+    fn reproduces(
+        &mut self,
+        (program, slice): (&Program, &Slice),
+        facts: &Facts,
+        lesson: &Lesson,
+        expected: &Outcome,
+    ) -> bool {
         let mut found = Vec::new();
         if program.run(facts, lesson, &mut self.regs, &mut found).is_err() {
             return false;
         }
         let (mut ours, mut theirs) = (Cells::with_capacity(0), Cells::with_capacity(0));
-        let (slots, gas_used) = (&mut vec![None; found.len()], expected.executed.gas_used);
-        ours.copy(program, &found, slots);
-        ours.commit_program(program, facts, &self.regs, gas_used, slots);
+        let (mut drafts, mut cells, gas_used) = (Drafts::default(), Vec::new(), expected.executed.gas_used);
+        drafts.push((0, program, slice), (facts.terms, 0), &self.regs, &found, true);
+        let draft = drafts.locate(
+            (&drafts.heads[0], program, slice),
+            ours.borrow(&found),
+            &mut ours.table,
+            &mut cells,
+        );
+        draft.apply(&mut ours, None, gas_used);
         theirs.commit_plain(&expected.access);
         program.effects.executed(facts, &self.regs, &mut Arena::default()) == expected.executed
-            && facts.tip(gas_used) == expected.access.tip.map_or(U256::ZERO, |tip| tip.amount)
+            && facts.terms.tip(gas_used) == expected.access.tip.map_or(U256::ZERO, |tip| tip.amount)
             && ours.changes() == theirs.changes()
     }
 }

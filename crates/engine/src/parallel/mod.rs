@@ -9,6 +9,7 @@ mod call;
 mod commit;
 mod contention;
 mod crew;
+mod drafting;
 mod guess;
 mod learner;
 mod lookahead;

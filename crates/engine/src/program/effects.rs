@@ -1,11 +1,11 @@
 //! A path's receipt, journal and writes, with registers in place of whatever varies.
 
-use super::{Arena, Field, Found, Reg, Registers, Template};
-use crate::facts::Facts;
+use super::{Arena, Field, Reg, Registers, Template};
+use crate::facts::{Facts, Terms};
 use alloy_primitives::Bytes;
 use flotilla_protocol::{
-    Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, Executed, Log,
-    StorageAccess, Tick, Value, kept_output, weight,
+    Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, Chain, Executed, Log, StorageAccess,
+    Tick, kept_output, weight,
 };
 
 #[derive(Clone)]
@@ -26,17 +26,6 @@ pub struct Write {
     /// A word, a balance, or the code hash of a proxy to be opened if it has none. For that, `value` ends in the code.
     pub field: Field,
     pub value: Reg,
-}
-
-impl Write {
-    /// A word's or a balance's key as this leaves it.
-    #[inline]
-    pub fn apply<'a>(&self, regs: &Registers, before: impl FnOnce() -> &'a Value) -> Value {
-        match self.field {
-            Field::Word => Value::word(regs[self.value]),
-            _ => Value::account(Account { balance: regs[self.value], ..before().as_account() }),
-        }
-    }
 }
 
 #[derive(Clone, PartialEq)]
@@ -156,45 +145,17 @@ impl Effects {
         regs
     }
 
+    pub fn receipt_regs(&self) -> Vec<Reg> {
+        Self { writes: Vec::new(), ..self.clone() }.regs()
+    }
+
     /// The registers that writes and fees need.
     pub fn committed_regs(&self) -> impl Iterator<Item = Reg> {
         self.writes.iter().map(|write| write.value).chain([self.ending.spent, self.ending.refund])
     }
 
-    /// The accesses for which [`Self::draft`] gives values, in its order.
-    pub fn drafted(&self) -> impl Iterator<Item = u16> {
-        self.plain_writes().map(|write| write.access).chain([0])
-    }
-
-    /// Adds to `values` what the run writes if all that it found is still true. `None` if it opens a proxy.
-    pub fn draft(
-        &self,
-        facts: &Facts,
-        regs: &Registers,
-        found: &[Found],
-        values: &mut Vec<Value>,
-    ) -> Option<u64> {
-        let before = |write: &Write| &found[usize::from(write.access)].value;
-        let opens =
-            |write: &Write| write.field == Field::CodeHash && before(write).as_account().code_hash.is_none();
-        if self.writes.iter().any(opens) {
-            return None;
-        }
-        values.extend(self.plain_writes().map(|write| write.apply(regs, || before(write))));
-        let own = self.writes.iter().find(|write| (write.access, write.field) == (0, Field::Balance));
-        let paid = own.map(|write| write.apply(regs, || before(write)));
-        let gas_used = self.gas_used(facts, regs);
-        values.push(facts.charge(paid.as_ref().unwrap_or(&found[0].value), gas_used));
-        Some(gas_used)
-    }
-
-    /// Those of words, and of balances other than the signer's.
-    fn plain_writes(&self) -> impl Iterator<Item = &Write> {
-        self.writes.iter().filter(|write| write.access != 0 && write.field != Field::CodeHash)
-    }
-
-    pub fn gas_used(&self, facts: &Facts, regs: &Registers) -> u64 {
-        facts.gas_used(self.ending.spent(regs), self.ending.refund(regs))
+    pub fn gas_used(&self, terms: &Terms, regs: &Registers) -> u64 {
+        terms.gas_used(self.ending.spent(regs), self.ending.refund(regs))
     }
 
     /// At least [`weight::entries`] of what [`Self::executed`] gives, apart from the signed bytes.
@@ -217,7 +178,7 @@ impl Effects {
         };
         Executed {
             context: facts.final_context(self.ending.outcome, &regs[self.standing]),
-            gas_used: self.gas_used(facts, regs),
+            gas_used: self.gas_used(&facts.terms, regs),
             output,
             logs: self.logs.iter().map(|shape| (chain(regs, shape.chain), log(shape))).collect(),
             journal: self.journal.iter().map(|shape| shape.call(regs, facts.calldata, arena)).collect(),

@@ -1,7 +1,7 @@
 //! Runs a whole program.
 
 use super::{Access, Code, Field, Halves, Op, Program, Reg, Shape, Template};
-use crate::{facts::Facts, place::Place};
+use crate::{facts::Facts, found::Found, mark::Mark};
 use alloy_primitives::{Address, U256};
 use flotilla_machine::Hashes;
 use flotilla_protocol::{Chain, Key, StateReader, Value};
@@ -14,6 +14,8 @@ pub struct Registers {
     pub base: Reg,
     preimage: Vec<u8>,
     hashes: Hashes,
+    /// Of the keys that [`Program::run`] has opened.
+    pub marks: Vec<Mark>,
     /// Those of a prelude.
     keys: Vec<(Chain, Key)>,
     /// What [`Program::explore`] has read.
@@ -28,6 +30,7 @@ impl Default for Registers {
             base: 0,
             preimage: Vec::new(),
             hashes: Hashes::default(),
+            marks: Vec::new(),
             keys: Vec::new(),
             values: Vec::new(),
         }
@@ -101,12 +104,6 @@ pub enum Stop {
     Missing,
 }
 
-/// A key that a run read, and what it held.
-pub struct Found {
-    pub place: Place,
-    pub value: Value,
-}
-
 impl Field {
     #[inline]
     pub fn of(self, value: &Value) -> U256 {
@@ -155,6 +152,7 @@ impl Program {
         self.shape.check(facts).map_err(Stop::Exit)?;
         regs.load_constants(self);
         let start = found.len();
+        regs.marks.clear();
         let [prelude, rest] = &*self.routines;
         if !self.prelude.accesses.is_empty() {
             prelude.run(regs, facts.calldata, |op, regs| self.step(op, facts, regs)).map_err(Stop::Exit)?;
@@ -169,13 +167,14 @@ impl Program {
                 Code::Open => {
                     let exit = |found| Stop::Exit(Exit { guard: op.out, found });
                     let (chain, key) = self.accesses[usize::from(op.imm)].key(regs).ok_or(exit(u64::MAX))?;
-                    let place = Place::new(chain, key);
-                    if let Some(twin) = found[start..].iter().position(|earlier| earlier.place == place) {
+                    let mark = Mark::new(chain, &key);
+                    if let Some(twin) = regs.marks.iter().position(|earlier| *earlier == mark) {
                         return Err(exit(twin as u64));
                     }
-                    found.push(Found { place, value: state.get(chain, &key).ok_or(Stop::Missing)? });
+                    regs.marks.push(mark);
+                    found.push(Found::new(chain, &key, &state.get(chain, &key).ok_or(Stop::Missing)?));
                 }
-                Code::Observe(field) => regs[op.out] = field.of(&found[start + usize::from(op.imm)].value),
+                Code::Observe(field) => regs[op.out] = found[start + usize::from(op.imm)].field(field),
                 _ => self.step(op, facts, regs).map_err(Stop::Exit)?,
             }
             Ok(())

@@ -1,45 +1,50 @@
-//! The part of a program that depends on contended state.
+//! The part of a program that depends on contended state, and which values a draft of it must hold.
 //!
-//! A worker runs the whole program on the state at the start of the call and carries a few registers to the
-//! committer. If only values that the slice covers have changed since, the committer redoes just the slice.
+//! A worker runs the whole program on the state at the start of the call. If only values that the slice covers
+//! have changed since, the committer redoes just the slice.
 
-use super::{Code, Field, Found, Program, Reg, Registers};
-use crate::{facts::Facts, place::Place, routine::Routine};
+use super::{Code, Field, Input, Op, Program, Pure, Reg, Registers, Write};
+use crate::{facts::Facts, mark::Mark, routine::Routine};
 use alloy_primitives::U256;
-use flotilla_protocol::Value;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::atomic::AtomicBool};
+
+/// A slice that is expected to take less than this costs little more than any commit, so it is neither timed nor throttled.
+const FREE_NANOS: usize = 1500;
 
 pub struct Slice {
-    observed: Vec<Observed>,
+    /// A draft holds the value that was found for each of these.
+    pub watched: Vec<Observed>,
+    /// Code that the slice takes for granted. It hardly ever changes, so a draft does not say which it saw.
+    pub pinned: Vec<Observed>,
+    /// The accounts whose code the path runs, with its length.
+    pub codes: Vec<(u16, u32)>,
+    /// The registers that a redo, or the commit after it, takes from the draft.
+    pub inputs: Vec<Reg>,
+    /// The registers that the receipt needs, starting with the `redone` that a redo works out.
+    pub kept: Vec<Reg>,
+    pub redone: usize,
+    pub is_free: bool,
+    /// Whether one of its guards depends on the slot's time or number, and no run has yet followed itself down this path.
+    pub may_be_once: AtomicBool,
+    /// The words that it writes at keys which do not depend on the signer.
+    pub shared_writes: Vec<Write>,
     routine: Routine,
-    /// The registers that travel with a transaction: those that a redo works out, then those that it or the
-    /// commit reads, then those that only the receipt needs.
-    carried: Vec<Reg>,
-    redone: usize,
-    committed: usize,
 }
 
 #[derive(Clone, Copy)]
-struct Observed {
-    access: u16,
-    field: Field,
-    reg: Reg,
-    contended: bool,
-}
-
-/// Why a redo cannot give the transaction's result.
-pub enum Stale {
-    /// This register holds a value that the slice takes for granted, and it has changed.
-    Uncovered(Reg),
-    /// The true values lead down another path or to other keys.
-    Diverged,
+pub struct Observed {
+    pub access: u16,
+    pub field: Field,
+    pub reg: Reg,
+    /// Whether the slice covers it.
+    pub contended: bool,
 }
 
 impl Slice {
     /// Covers what the program writes, what `earlier` covers, and the observation in `also`.
     pub fn new(program: &Program, earlier: Option<&Self>, also: Option<Reg>) -> Self {
         let covered = |reg| {
-            earlier.is_some_and(|slice| slice.observed.iter().any(|seen| seen.contended && seen.reg == reg))
+            earlier.is_some_and(|slice| slice.watched.iter().any(|seen| seen.contended && seen.reg == reg))
         };
         let written = |access, field| {
             program.effects.writes.iter().any(|write| (write.access, write.field) == (access, field))
@@ -61,25 +66,29 @@ impl Slice {
         let is_variable = |reg: &Reg| usize::from(*reg) >= program.constants.len();
         let inputs = ops.iter().flat_map(|op| program.inputs_of(op)).chain(program.effects.committed_regs());
         let inputs: BTreeSet<Reg> = inputs.filter(|reg| is_variable(reg) && !is_dirty(reg)).collect();
-        let effects: BTreeSet<Reg> = program.effects.regs().into_iter().filter(is_variable).collect();
-        let mut carried: Vec<Reg> = effects.iter().copied().filter(is_dirty).collect();
-        let (redone, committed) = (carried.len(), carried.len() + inputs.len());
-        carried.extend(&inputs);
-        carried.extend(effects.difference(&inputs).filter(|reg| !is_dirty(reg)));
-        Self { observed, routine: program.routine(ops), carried, redone, committed }
-    }
-
-    /// The part of `carried` that a redo reads.
-    pub fn inputs<'a>(&self, carried: &'a [U256]) -> &'a [U256] {
-        &carried[self.redone..self.committed]
-    }
-
-    /// Whether a redo would start from the values that were `found`.
-    pub fn is_current<'a>(&self, found: &[Found], written: impl Fn(usize) -> Option<&'a Value>) -> bool {
-        self.observed.iter().all(|&Observed { access, field, .. }| {
-            written(access.into())
-                .is_none_or(|now| field.of(now) == field.of(&found[usize::from(access)].value))
-        })
+        let effects: BTreeSet<Reg> = program.effects.receipt_regs().into_iter().filter(is_variable).collect();
+        let (redone, steady): (Vec<Reg>, Vec<Reg>) = effects.into_iter().partition(is_dirty);
+        let (pinned, watched) =
+            observed.into_iter().partition(|seen| seen.field == Field::CodeHash && !seen.contended);
+        let codes = (0..).zip(&program.accesses).filter(|(_, access)| access.with_code);
+        let timed = program.tainted(|op| matches!(op.code, Code::Input(Input::Timestamp | Input::Number)));
+        let personal = program.tainted(|op| op.code == Code::Input(Input::Signer));
+        let is_shared = |write: &Write| {
+            let mut key = program.accesses[usize::from(write.access)].regs();
+            write.field == Field::Word && !key.any(|reg| personal[usize::from(reg)])
+        };
+        Self {
+            watched,
+            pinned,
+            codes: codes.map(|(at, access)| (at, access.code_bytes)).collect(),
+            inputs: inputs.into_iter().collect(),
+            redone: redone.len(),
+            kept: [redone, steady].concat(),
+            is_free: ops.iter().map(|op| nanos(program, op)).sum::<usize>() < FREE_NANOS,
+            may_be_once: ops.iter().any(|op| op.code.is_guard() && timed[usize::from(op.out)]).into(),
+            shared_writes: program.effects.writes.iter().copied().filter(is_shared).collect(),
+            routine: Routine::new(ops, &program.known, 0),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -91,53 +100,42 @@ impl Slice {
         self.routine.bytes()
     }
 
-    pub fn save(&self, regs: &Registers, carried: &mut Vec<U256>) {
-        carried.clear();
-        carried.extend(self.carried.iter().map(|reg| regs[*reg]));
-    }
-
-    pub fn restore(&self, program: &Program, carried: &[U256], regs: &mut Registers) {
+    /// Leaves in `regs` what the receipt needs. `redone` is empty unless the slice was redone.
+    pub fn restore(&self, program: &Program, kept: &[U256], redone: &[U256], regs: &mut Registers) {
         regs.load_constants(program);
-        for (reg, value) in self.carried.iter().zip(carried) {
+        for (reg, value) in self.kept.iter().zip(redone.iter().chain(&kept[redone.len()..])) {
             regs[*reg] = *value;
         }
     }
 
-    /// Brings `carried` up to date with the true state, and leaves in `regs` what the commit needs. `written` gives
-    /// an access's true value, if that may differ from what was `found`.
-    pub fn redo<'a>(
+    /// Says whether the path still holds, with the same keys. `regs` must have the constants, the inputs and the
+    /// contended values. Few slices need the `facts`: those that hash, or whose keys are contended.
+    #[inline]
+    pub fn run<'f>(
         &self,
         program: &Program,
-        facts: &Facts,
-        found: &[Found],
-        carried: &mut [U256],
+        marks: &[Mark],
+        facts: impl Fn() -> &'f Facts<'f>,
         regs: &mut Registers,
-        written: impl Fn(usize) -> Option<&'a Value>,
-    ) -> Result<(), Stale> {
-        regs.load_constants(program);
-        for &Observed { access, field, reg, contended } in &self.observed {
-            let (access, then) = (usize::from(access), &found[usize::from(access)].value);
-            if contended {
-                regs[reg] = field.of(written(access).unwrap_or(then));
-            } else if written(access).is_some_and(|now| field.of(now) != field.of(then)) {
-                return Err(Stale::Uncovered(reg));
-            }
-        }
-        for (reg, value) in self.carried[self.redone..].iter().zip(self.inputs(carried)) {
-            regs[*reg] = *value;
-        }
-        self.routine.run(regs, facts.calldata, |op, regs| {
-            let holds = if op.code == Code::Open {
-                let Place { chain, key, .. } = found[usize::from(op.imm)].place;
-                program.accesses[usize::from(op.imm)].key(regs) == Some((chain, key))
-            } else {
-                program.step(op, facts, regs).is_ok()
-            };
-            if holds { Ok(()) } else { Err(Stale::Diverged) }
-        })?;
-        for (reg, value) in self.carried[..self.redone].iter().zip(carried) {
-            *value = regs[*reg];
-        }
-        Ok(())
+    ) -> bool {
+        let holds = |op: &Op, regs: &mut Registers| match op.code {
+            Code::Open => (program.accesses[usize::from(op.imm)].key(regs))
+                .is_some_and(|(chain, key)| Mark::new(chain, &key) == marks[usize::from(op.imm)]),
+            Code::Keccak | Code::Listed => program.step(op, facts(), regs).is_ok(),
+            _ => op.compute(regs).is_ok(),
+        };
+        self.routine.run(regs, &[], |op, regs| holds(op, regs).then_some(()).ok_or(())).is_ok()
+    }
+}
+
+/// About how long an operation takes.
+fn nanos(program: &Program, op: &Op) -> usize {
+    use Pure::*;
+    match op.code {
+        Code::Keccak => 300 + 2 * program.hashed[usize::from(op.imm)].len(),
+        Code::Pure(Exp) => 1000,
+        Code::Pure(Div | SDiv | Mod | SMod | AddMod | MulMod) | Code::Open | Code::Listed => 50,
+        Code::Pure(Mul) => 10,
+        _ => 3,
     }
 }

@@ -1,6 +1,6 @@
 //! Running a transaction on the true state with programs for single calls.
 
-use super::Committer;
+use super::{Committer, commit};
 use crate::{
     LeftOut,
     cells::{Current, Noting},
@@ -66,9 +66,13 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
                 self.commit_plain(transaction, &outcome)
             } else {
                 let weight = weight::entries(transaction, &outcome.executed);
-                self.commit(gas_used, weight, outcome.access.tip, |cells, _| {
-                    cells.commit_calls(&mut reads, ran, &facts, gas_used, state)
-                })
+                commit(
+                    (&mut self.cells, &mut self.roll),
+                    state,
+                    (gas_used, weight),
+                    outcome.access.tip,
+                    |cells| cells.commit_calls(&mut reads, ran, &facts, gas_used, state),
+                )
             };
         self.buffers.reads = reads;
         Ok(committed.map(|()| outcome))

@@ -4,30 +4,31 @@
 //! reads are current, run programs for single calls, or run the machine.
 
 mod calls;
-mod runs;
+mod drafts;
+
+pub use drafts::{Drafted, Verdicts};
 
 use super::{
     aside::{Aside, Progress},
-    guess::{Findings, Guess, Lacking, Scratch, Setting},
+    guess::{Guess, Lacking, Scratch, Setting},
     schedule::Scheduled,
     shares::{Contract, Shares, target},
 };
 use crate::{
     LeftOut, Stats,
-    cells::{Cells, Current, Read, Slot},
+    cells::{CellId, Cells, Current, Read},
     library::PathId,
-    place::Place,
+    mark::Mark,
     plain::Stopped,
-    program::{Found, Reg},
+    program::Reg,
     roll::Roll,
 };
+use drafts::Setback;
 use flotilla_machine::{Access, Outcome, Tip};
-use flotilla_protocol::{Chain, Key, MAX_CHAINS, StateReader, Transaction, weight};
+use flotilla_protocol::{Chain, Key, StateReader, Transaction, weight};
 use foldhash::{HashMap, HashSet};
 use std::{sync::Arc, time::Duration};
 
-/// A slice shorter than this costs little more than any commit, so it is neither timed nor throttled.
-const FREE_SLICE_OPS: usize = 64;
 /// Only a path that has spent no more than this gets programs for single calls, or a whole one, which has no other bound
 /// on its time.
 const MAX_TRACED_GAS: [u64; 2] = [6_000_000, 1_000_000];
@@ -60,39 +61,47 @@ pub struct Notes {
     pub unlearned: Vec<(Lacking, usize, Access)>,
 }
 
+#[derive(Default)]
 pub struct Buffers {
-    slots: Vec<Slot>,
+    cells: Vec<CellId>,
     reads: Vec<Read>,
-    coinbases: Vec<Option<Found>>,
     is_first: bool,
-    /// Whether this transaction's redo has failed a guard.
-    has_diverged: bool,
 }
 
-impl Default for Buffers {
-    fn default() -> Self {
-        Self {
-            slots: Vec::new(),
-            reads: Vec::new(),
-            coinbases: (0..MAX_CHAINS).map(|_| None).collect(),
-            is_first: true,
-            has_diverged: false,
-        }
-    }
-}
-
-impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
-    /// Leaves in `guess` the transaction's true result, or nothing if it is left out.
+impl<'a, S: StateReader> Committer<'_, 'a, S> {
+    /// Commits the transaction by one of its drafts, or else leaves in `guess` its true result, or nothing if it is left out.
+    #[inline]
     pub fn take_turn(
         &mut self,
-        index: usize,
-        transaction: &'a Arc<Transaction>,
+        (index, transaction): (usize, &'a Arc<Transaction>),
         guess: &mut Guess<'a>,
-        findings: &'c Findings,
+        drafted: &mut Drafted,
         scratch: &mut Scratch,
     ) {
-        (self.buffers.is_first, self.buffers.has_diverged) = (index == 0, false);
+        self.buffers.is_first = index == 0;
         self.shares.turns_left -= 1;
+        let Some(head) = drafted.drafts.heads[drafted.own.clone()].first() else {
+            return self.take_slow_turn((index, transaction), guess, drafted, Ok(None), scratch);
+        };
+        let tried = match self.roll.obstacle_for((head.terms.home, head.terms.signer), head.terms.gas_limit) {
+            None => self.by_drafts(transaction, (drafted, guess), false, &mut scratch.regs),
+            Some(obstacle) => Err(obstacle),
+        };
+        if !matches!(tried, Ok(None)) {
+            self.take_slow_turn((index, transaction), guess, drafted, tried, scratch);
+        }
+    }
+
+    /// `tried` says what became of its drafts, if it has any.
+    #[inline(never)]
+    fn take_slow_turn(
+        &mut self,
+        (index, transaction): (usize, &'a Arc<Transaction>),
+        guess: &mut Guess<'a>,
+        drafted: &mut Drafted,
+        tried: Result<Option<Setback>, LeftOut>,
+        scratch: &mut Scratch,
+    ) {
         let was_aside = matches!(guess, Guess::Aside);
         if let Guess::Long(keys) = guess {
             self.send_aside(transaction, std::mem::take(keys));
@@ -114,7 +123,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
                 }
             }
             (_, Some(obstacle)) => Err(obstacle),
-            _ => self.settle(transaction, guess, findings, scratch),
+            _ => tried.and_then(|setback| self.settle(transaction, guess, (drafted, setback), scratch)),
         };
         if was_aside && !result.as_ref().is_err_and(LeftOut::will_return) {
             self.aside.forget(transaction.hash);
@@ -138,7 +147,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
     /// A guess is checked only against the keys that this call has written, since a worker's sees the rest as they are.
     /// So one from a schedule is of no use if it saw a write that never came.
     pub fn adopt(&self, (guess, supplied): Scheduled<'a>) -> Guess<'a> {
-        let is_written = |place| self.cells.written(self.cells.find(place)).is_some();
+        let is_written = |mark: &Mark| self.cells.written(self.cells.find(*mark)).is_some();
         if supplied.iter().all(is_written) { guess } else { Guess::Skipped(None) }
     }
 
@@ -146,38 +155,14 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         &mut self,
         transaction: &'a Arc<Transaction>,
         guess: &mut Guess<'a>,
-        findings: &'c Findings,
+        (drafted, setback): (&mut Drafted, Option<Setback>),
         scratch: &mut Scratch,
     ) -> Result<(), LeftOut> {
         let contract = match guess {
-            Guess::Program(run) => {
-                if self.aside.reservation.holder().is_some() {
-                    let (program, found) =
-                        (&self.setting.library.path(run.path).program, &findings.found[run.found.clone()]);
-                    let places = program.effects.drafted().map(|access| found[usize::from(access)].place);
-                    self.yield_to_reservation(transaction, places.map(|place| (place.chain, place.key)))?;
-                }
-                let is_stale = self.locate(run, findings);
-                if !is_stale && let Some(draft) = &run.draft {
-                    self.stats.redone += 1;
-                    return self.commit_draft(run, draft, findings);
-                }
-                if !self.is_admissible(run, findings) {
-                    return self.by_machine(transaction, guess, [None; 2], None, scratch);
-                }
-                let is_short = self.setting.library.path(run.path).slice.len() < FREE_SLICE_OPS;
-                if is_short && self.redo(run, findings, scratch)? {
-                    return Ok(());
-                }
-                let now = |(found, slot): (&'_ Found, &Slot)| {
-                    self.cells.written(*slot).is_some_and(|now| *now != found.value)
-                };
-                let stale = findings.found[run.found.clone()]
-                    .iter()
-                    .zip(&self.buffers.slots)
-                    .filter(|pair| now(*pair));
-                contended(stale.map(|(found, _)| found.place))
-            }
+            Guess::Drafted(_) => match setback {
+                Some(Setback::Costly(blame) | Setback::Spoiled(blame)) => blame,
+                _ => return self.by_machine(transaction, guess, [None; 2], None, scratch),
+            },
             Guess::Plain(outcome, _) => {
                 if self.stale_places(outcome).next().is_none() && self.nonce_is_next(transaction) {
                     return self.commit_plain(transaction, outcome).map(|()| self.stats.speculated += 1);
@@ -202,7 +187,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         let is_late = match guess {
             Guess::None | Guess::Skipped(_) | Guess::Unguessed => deadlines.stops_new_work(),
             // A call that is late for want of a core would only fall further behind by wasting its guesses.
-            Guess::Program(_) if self.shares.is_quiet() => false,
+            Guess::Drafted(_) if self.shares.is_quiet() => false,
             _ => deadlines.stops_all_work(),
         };
         if is_late && !self.buffers.is_first {
@@ -218,7 +203,7 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
 
         let clock = self.setting.plain.clock;
         let started = self.shares.is_enforced().then(|| clock.now());
-        let result = self.work_out(transaction, guess, findings, scratch);
+        let result = self.work_out(transaction, guess, (drafted, setback), scratch);
         if let Some(started) = started {
             self.shares.charge(contract, clock.now() - started);
         }
@@ -230,12 +215,11 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         &mut self,
         transaction: &'a Arc<Transaction>,
         guess: &mut Guess<'a>,
-        findings: &'c Findings,
+        (drafted, setback): (&mut Drafted, Option<Setback>),
         scratch: &mut Scratch,
     ) -> Result<(), LeftOut> {
-        if let Guess::Program(run) = guess
-            && !self.buffers.has_diverged
-            && self.redo(run, findings, scratch)?
+        if let Some(Setback::Costly(_)) = setback
+            && self.by_drafts(transaction, (drafted, guess), true, &mut scratch.regs)?.is_none()
         {
             return Ok(());
         }
@@ -317,11 +301,11 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
         blocked.flatten().map_or(Ok(()), |(chain, contract)| Err(LeftOut::Throttled { chain, contract }))
     }
 
-    fn stale_places(&self, outcome: &Outcome) -> impl Iterator<Item = Place> {
+    fn stale_places(&self, outcome: &Outcome) -> impl Iterator<Item = (Chain, Key)> {
         // A hash names its code for good, so only other keys go stale.
         outcome.access.touches.iter().filter(|touch| !matches!(touch.key, Key::Code(_))).filter_map(|touch| {
-            let place = Place::new(touch.chain, touch.key);
-            (*self.cells.written(self.cells.find(&place))? != touch.before).then_some(place)
+            let cell = self.cells.find(Mark::new(touch.chain, &touch.key));
+            (self.cells.written(cell)? != touch.before).then_some((touch.chain, touch.key))
         })
     }
 
@@ -334,41 +318,35 @@ impl<'c, 'a, S: StateReader> Committer<'c, 'a, S> {
     fn commit_plain(&mut self, transaction: &Transaction, outcome: &Outcome) -> Result<(), LeftOut> {
         self.yield_to_reservation(transaction, outcome.access.writes().map(|(chain, key, _)| (chain, *key)))?;
         let weight = weight::entries(transaction, &outcome.executed);
-        self.commit(outcome.executed.gas_used, weight, outcome.access.tip, |cells, _| {
+        let (used, tip) = ((outcome.executed.gas_used, weight), outcome.access.tip);
+        commit((&mut self.cells, &mut self.roll), self.setting.state, used, tip, |cells| {
             cells.commit_plain(&outcome.access)
         })
     }
+}
 
-    fn commit(
-        &mut self,
-        gas_used: u64,
-        weight: u64,
-        tip: Option<Tip>,
-        write: impl FnOnce(&mut Cells<'c>, &mut [Slot]),
-    ) -> Result<(), LeftOut> {
-        let Buffers { slots, coinbases, .. } = &mut self.buffers;
-        if let Some(tip) = tip {
-            let coinbase = match &mut coinbases[tip.chain.index()] {
-                Some(coinbase) => coinbase,
-                unread => {
-                    let missing = || LeftOut::Missing(vec![(tip.chain, tip.key())]);
-                    let value = self.setting.state.get(tip.chain, &tip.key()).ok_or_else(missing)?;
-                    unread.insert(Found { place: Place::new(tip.chain, tip.key()), value })
-                }
-            };
-            write(&mut self.cells, slots);
-            self.cells.credit(&tip, coinbase);
-        } else {
-            write(&mut self.cells, slots);
-        }
-        self.roll.include(gas_used, weight, self.cells.load());
-        Ok(())
+/// Includes a transaction that has used this gas and weight, unless its tip needs an account that is not in memory.
+#[inline]
+fn commit<'c>(
+    (cells, roll): (&mut Cells<'c>, &mut Roll),
+    state: &impl StateReader,
+    (gas_used, weight): (u64, u64),
+    tip: Option<Tip>,
+    write: impl FnOnce(&mut Cells<'c>),
+) -> Result<(), LeftOut> {
+    if let Some(tip) = tip.filter(|tip| !cells.has_coinbase(tip.chain)) {
+        let missing = || LeftOut::Missing(vec![(tip.chain, tip.key())]);
+        cells.open_coinbase(&tip, &state.get(tip.chain, &tip.key()).ok_or_else(missing)?);
     }
+    write(cells);
+    tip.iter().for_each(|tip| cells.credit(tip));
+    roll.include(gas_used, weight, cells.load());
+    Ok(())
 }
 
 /// The contract to blame for these stale keys: the first whose storage is among them.
-fn contended(mut stale: impl Iterator<Item = Place>) -> Option<Contract> {
+fn contended(mut stale: impl Iterator<Item = (Chain, Key)>) -> Option<Contract> {
     stale.find_map(
-        |place| if let Key::Storage(address, _) = place.key { Some((place.chain, address)) } else { None },
+        |(chain, key)| if let Key::Storage(address, _) = key { Some((chain, address)) } else { None },
     )
 }

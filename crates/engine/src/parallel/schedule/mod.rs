@@ -14,7 +14,7 @@ use super::{
     guess::{Guess, Scratch, Setting},
     shares::{Contract, Marked, target},
 };
-use crate::{place::Place, plain::AsIfNext};
+use crate::{mark::Mark, plain::AsIfNext};
 use board::{Board, Footprint, Task, Writers};
 use flotilla_machine::{Outcome, Touch};
 use flotilla_protocol::{Key, StateReader, Transaction};
@@ -39,12 +39,12 @@ const STRIDE: usize = 16;
 const TOLERANCE: usize = 8;
 
 /// A guess, and the keys for which it saw an earlier guess's values.
-pub type Scheduled<'a> = (Guess<'a>, Vec<Place>);
+pub type Scheduled<'a> = (Guess<'a>, Vec<Mark>);
 
 #[derive(Default)]
 struct Job<'a> {
     guess: Guess<'a>,
-    supplied: Vec<Place>,
+    supplied: Vec<Mark>,
     /// From the first run until it is on the board.
     plan: Option<Plan>,
     /// Its second run wrote storage that the first gave no sign of.
@@ -263,7 +263,7 @@ impl<'a> Schedule<'a> {
     }
 
     fn plan(&self, transaction: &Transaction, guess: &Guess, state: &impl StateReader) -> Plan {
-        let hash = |chain, key| Place::new(chain, key).mark.hash();
+        let hash = |chain, key| Mark::new(chain, &key).hash();
         let sender = Key::Account(transaction.signer);
         let Guess::Plain(outcome, _) = guess else {
             let footprint = vec![(hash(transaction.home, sender), true)];

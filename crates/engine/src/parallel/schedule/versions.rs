@@ -1,6 +1,6 @@
 //! What each transaction of a call is guessed to write, for those after it to read. Readers take no lock.
 
-use crate::place::Place;
+use crate::mark::Mark;
 use flotilla_machine::Access;
 use flotilla_protocol::{Chain, Key, StateReader, Value};
 use std::{
@@ -16,7 +16,7 @@ const BUCKETS_PER_TRANSACTION: usize = 16;
 const END: u64 = u64::MAX;
 
 pub struct Version {
-    place: Place,
+    mark: Mark,
     value: Value,
     /// The version that came to this bucket before.
     next: AtomicU64,
@@ -32,7 +32,7 @@ pub struct Versions {
 impl Version {
     pub fn all_of(access: &Access) -> Vec<Self> {
         let version = |(chain, key, value): (Chain, &Key, &Value)| Self {
-            place: Place::new(chain, *key),
+            mark: Mark::new(chain, key),
             value: value.clone(),
             next: AtomicU64::new(END),
         };
@@ -52,7 +52,7 @@ impl Versions {
     /// Once for each transaction. One key's writers should come in order, or else readers may get an older value.
     pub fn publish(&self, index: usize, versions: Vec<Version>) {
         for (number, version) in self.written[index].get_or_init(|| versions).iter().enumerate() {
-            _ = self.bucket(&version.place).try_update(Ordering::Release, Ordering::Acquire, |head| {
+            _ = self.bucket(&version.mark).try_update(Ordering::Release, Ordering::Acquire, |head| {
                 version.next.store(head, Ordering::Relaxed);
                 Some((index as u64) << 32 | number as u64)
             });
@@ -64,16 +64,16 @@ impl Versions {
         Before { versions: self, index, base, supplied: RefCell::default() }
     }
 
-    fn bucket(&self, place: &Place) -> &AtomicU64 {
-        &self.buckets[place.mark.hash() as usize & (self.buckets.len() - 1)]
+    fn bucket(&self, mark: &Mark) -> &AtomicU64 {
+        &self.buckets[mark.hash() as usize & (self.buckets.len() - 1)]
     }
 
-    fn get(&self, place: &Place, before: usize) -> Option<&Value> {
-        let mut link = self.bucket(place).load(Ordering::Acquire);
+    fn get(&self, mark: &Mark, before: usize) -> Option<&Value> {
+        let mut link = self.bucket(mark).load(Ordering::Acquire);
         while link != END {
             let writer = (link >> 32) as usize;
             let version = &self.written[writer].get()?[link as u32 as usize];
-            if writer < before && version.place == *place {
+            if writer < before && version.mark == *mark {
                 return Some(&version.value);
             }
             link = version.next.load(Ordering::Relaxed);
@@ -87,14 +87,14 @@ pub struct Before<'a, S> {
     index: usize,
     base: &'a S,
     /// The keys that were read from a version, and not from the base.
-    pub supplied: RefCell<Vec<Place>>,
+    pub supplied: RefCell<Vec<Mark>>,
 }
 
 impl<S: StateReader> StateReader for Before<'_, S> {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let place = Place::new(chain, *key);
-        let Some(value) = self.versions.get(&place, self.index) else { return self.base.get(chain, key) };
-        self.supplied.borrow_mut().push(place);
+        let mark = Mark::new(chain, key);
+        let Some(value) = self.versions.get(&mark, self.index) else { return self.base.get(chain, key) };
+        self.supplied.borrow_mut().push(mark);
         Some(value.clone())
     }
 }

@@ -1,0 +1,126 @@
+//! What a call has written, by mark. It knows neither keys nor the state from before the call.
+
+use crate::{mark::Mark, program::Field};
+use alloy_primitives::U256;
+use foldhash::HashMap;
+use hashbrown::{HashTable, hash_table::Entry};
+
+/// Counts from zero in the order opened.
+pub type CellId = u32;
+
+/// One cache line.
+#[repr(align(64))]
+struct Cell {
+    mark: Mark,
+    word: U256,
+    nonce: u64,
+    /// Whoever opened the cell says by this where its key and its first value are.
+    origin: u32,
+    /// A bit for each field that has been written.
+    written: u8,
+    /// Whether a program ran this account's code.
+    with_code: bool,
+}
+
+pub struct Table {
+    index: HashTable<CellId>,
+    cells: Vec<Cell>,
+    /// Those that have been written, which is rare.
+    code_hashes: HashMap<CellId, U256>,
+}
+
+#[inline]
+fn bit(field: Field) -> u8 {
+    match field {
+        Field::Word | Field::Balance => 1,
+        Field::Nonce => 2,
+        Field::CodeHash => 4,
+    }
+}
+
+impl Table {
+    pub fn with_capacity(cells: usize) -> Self {
+        let index = HashTable::with_capacity(cells);
+        Self { index, cells: Vec::with_capacity(cells), code_hashes: HashMap::default() }
+    }
+
+    #[inline]
+    pub fn len(&self) -> CellId {
+        self.cells.len() as CellId
+    }
+
+    #[inline]
+    pub fn find(&self, mark: Mark) -> Option<CellId> {
+        self.index.find(mark.hash(), |cell| self.mark(*cell) == mark).copied()
+    }
+
+    /// Finds the mark's cell, or adds one that has this origin.
+    #[inline]
+    pub fn open(&mut self, mark: Mark, origin: u32) -> CellId {
+        let Self { index, cells, .. } = self;
+        let mark_of = |cell: &CellId| cells[*cell as usize].mark;
+        match index.entry(mark.hash(), |cell| mark_of(cell) == mark, |cell| mark_of(cell).hash()) {
+            Entry::Occupied(entry) => *entry.get(),
+            Entry::Vacant(entry) => {
+                let cell = *entry.insert(cells.len() as CellId).get();
+                cells.push(Cell { mark, word: U256::ZERO, nonce: 0, origin, written: 0, with_code: false });
+                cell
+            }
+        }
+    }
+
+    /// Forgets the cells from `len` on, none of which may have been written.
+    pub fn truncate(&mut self, len: CellId) {
+        for (id, cell) in (len..).zip(self.cells.drain(len as usize..)) {
+            self.index.find_entry(cell.mark.hash(), |other| *other == id).expect("it is indexed").remove();
+        }
+    }
+
+    #[inline]
+    pub fn mark(&self, cell: CellId) -> Mark {
+        self.cells[cell as usize].mark
+    }
+
+    #[inline]
+    pub fn origin(&self, cell: CellId) -> u32 {
+        self.cells[cell as usize].origin
+    }
+
+    #[inline]
+    pub fn is_written(&self, cell: CellId) -> bool {
+        self.cells[cell as usize].written != 0
+    }
+
+    /// `None` for a field that still has its value from before the call.
+    #[inline]
+    pub fn get(&self, id: CellId, field: Field) -> Option<U256> {
+        let cell = &self.cells[id as usize];
+        (cell.written & bit(field) != 0).then(|| match field {
+            Field::Word | Field::Balance => cell.word,
+            Field::Nonce => U256::from(cell.nonce),
+            Field::CodeHash => self.code_hashes[&id],
+        })
+    }
+
+    #[inline]
+    pub fn set(&mut self, id: CellId, field: Field, value: U256) {
+        let cell = &mut self.cells[id as usize];
+        cell.written |= bit(field);
+        match field {
+            Field::Word | Field::Balance => cell.word = value,
+            Field::Nonce => cell.nonce = value.wrapping_to(),
+            Field::CodeHash => drop(self.code_hashes.insert(id, value)),
+        }
+    }
+
+    #[inline]
+    pub fn with_code(&self, cell: CellId) -> bool {
+        self.cells[cell as usize].with_code
+    }
+
+    /// Says whether this is the first time that a program has run the account's code.
+    #[inline]
+    pub fn note_code(&mut self, cell: CellId) -> bool {
+        !std::mem::replace(&mut self.cells[cell as usize].with_code, true)
+    }
+}
