@@ -5,8 +5,13 @@ use crate::{
     hashing::{Placed, Plan, paths},
     prefix,
 };
-use alloy_primitives::{B256, map::HashMap};
+use alloy_primitives::B256;
 use flotilla_protocol::{Changes, Key, Shard, Value};
+use rayon::prelude::*;
+use std::cmp::Reverse;
+
+/// Fewer are not worth another thread.
+const KEYS_IN_JOB: usize = 2_048;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Access {
@@ -23,29 +28,32 @@ pub struct Accesses(Vec<Access>);
 impl Accesses {
     /// From the changes of the block's parts, in frame order.
     pub fn new<'a>(block: impl IntoIterator<Item = &'a Changes>) -> Self {
-        let block = Vec::from_iter(block);
-        let listed = block.iter().map(|changes| changes.reads.len() + changes.writes.len()).sum();
-        let mut last_writes =
-            HashMap::<&Key, Option<&Value>>::with_capacity_and_hasher(listed, Default::default());
-        for changes in block {
-            for key in &changes.reads {
-                last_writes.entry(key).or_default();
-            }
-            last_writes.extend(changes.writes.iter().map(|(key, value)| (key, Some(value))));
+        let mut listed = Vec::new();
+        for Changes { reads, writes } in block {
+            listed.extend(reads.iter().map(|key| (key, None)));
+            listed.extend(writes.iter().map(|(key, value)| (key, Some(value))));
         }
-        let last_writes = Vec::from_iter(last_writes);
-        let paths = Vec::from_iter(paths(last_writes.iter().map(|(key, _)| **key)));
-        let mut order = Vec::from_iter(paths.iter().map(|path| prefix(path, 63)).zip(0..));
-        order.sort_unstable_by(|a: &(u64, usize), b| a.0.cmp(&b.0).then_with(|| paths[a.1].cmp(&paths[b.1])));
+        let mut all_paths = vec![B256::ZERO; listed.len()];
+        all_paths.par_chunks_mut(KEYS_IN_JOB).zip(listed.par_chunks(KEYS_IN_JOB)).for_each(
+            |(out, listed)| {
+                out.iter_mut()
+                    .zip(paths(listed.iter().map(|(key, _)| **key)))
+                    .for_each(|(out, path)| *out = path);
+            },
+        );
+        // Of one key's places, the last write comes first.
+        let rank = |place: usize| Reverse((listed[place].1.is_some(), place));
+        let mut order = Vec::from_iter(all_paths.iter().map(|path| prefix(path, 63)).zip(0..));
+        order.par_sort_unstable_by(|&(a_prefix, a), &(b_prefix, b)| {
+            a_prefix.cmp(&b_prefix).then_with(|| (&all_paths[a], rank(a)).cmp(&(&all_paths[b], rank(b))))
+        });
+        order.dedup_by(|later, kept| later.0 == kept.0 && all_paths[later.1] == all_paths[kept.1]);
         let access = |(_, place): (u64, usize)| {
-            let (key, write) = last_writes[place];
-            Access {
-                path: paths[place],
-                key: *key,
-                write: write.map(|value| value.leaf_bytes().unwrap_or_default()),
-            }
+            let (&key, write) = listed[place];
+            let write = write.map(|value: &Value| value.leaf_bytes().unwrap_or_default());
+            Access { path: all_paths[place], key, write }
         };
-        Self(order.into_iter().map(access).collect())
+        Self(order.into_par_iter().with_min_len(KEYS_IN_JOB).map(access).collect())
     }
 
     /// Those of a block that only reads.

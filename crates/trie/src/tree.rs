@@ -5,10 +5,11 @@ use crate::{
     Access, BucketHasher, Section,
     access::leaves_after,
     hashing::{Node, Placed, Plan, join_pairs},
-    node::{Kind, Leaf, split},
+    node::{Kind, Leaf, prefix, split},
     witness::{Tag, Writer},
 };
 use alloy_primitives::B256;
+use std::hint::black_box;
 
 /// Where a [`Tree`]'s leaves are. Bucket `n` holds the paths that continue the shard's prefix with `n`.
 pub trait Buckets {
@@ -16,8 +17,14 @@ pub trait Buckets {
 
     /// The leaves of one bucket, in order of path.
     fn leaves(&mut self, bucket: usize) -> Result<Vec<Leaf<'_>>, Self::Error>;
+
+    /// Says that the buckets of these few are about to be read.
+    fn expect(&self, _accesses: &[Access]) {}
 }
 
+/// Memory is fetched for up to this many keys at once, and for this many of the lowest levels of each.
+const KEYS_AHEAD: usize = 48;
+const LEVELS_AHEAD: usize = 6;
 const USUAL_BYTES_PER_KEY: usize = 384;
 
 /// The hashes of one subtree of a chain, down to its buckets. They take 64 bytes a bucket.
@@ -107,6 +114,14 @@ impl Tree {
         self.nodes.len() / 2
     }
 
+    /// Brings the nodes above these keys into the processor's cache, so that it waits for them all at once.
+    fn touch(&self, accesses: &[Access]) {
+        let (bits, buckets) = (self.bucket_bits(), self.buckets());
+        let lowest = accesses.iter().map(|access| buckets + prefix(&access.path, bits) as usize % buckets);
+        let nodes = lowest.flat_map(|node| (0..LEVELS_AHEAD).map(move |level| node >> level));
+        black_box(nodes.fold(0, |sum, node| sum ^ self.nodes[node][0]));
+    }
+
     /// Updates the ancestors of `changed`, an ascending list of nodes on one level.
     fn rehash_above(&mut self, mut changed: Vec<usize>) {
         while changed.first().is_some_and(|&node| node > 1) {
@@ -141,6 +156,8 @@ struct Update {
     pending: Vec<(usize, Node)>,
     written: Vec<usize>,
     leaves: Vec<Placed>,
+    /// Whether the memory for the current subtree has been fetched.
+    touched: bool,
 }
 
 impl Update {
@@ -180,6 +197,14 @@ impl Update {
         accesses: &[Access],
     ) -> Result<(), B::Error> {
         if accesses.is_empty() {
+            return Ok(());
+        }
+        if !self.touched && accesses.len() <= KEYS_AHEAD {
+            tree.touch(accesses);
+            state.expect(accesses);
+            self.touched = true;
+            self.descend(tree, state, node, depth, accesses)?;
+            self.touched = false;
             return Ok(());
         }
         if node < tree.buckets() {

@@ -25,7 +25,7 @@ use std::{
 };
 
 /// How many blocks of one record are fetched or replayed at once.
-const BLOCKS_AT_ONCE: usize = 16;
+const BLOCKS_AT_ONCE: usize = 32;
 /// A segment is this fraction of a slot on one core: enough for a batch of signatures, and little to wait for.
 const SEGMENTS_IN_SLOT: u32 = 5;
 /// A helper has two slots for a segment, and at least this.
@@ -143,9 +143,11 @@ impl Case<'_> {
         }
         let prepared = self.prepare(block, move |block| block.check_signers(Some(&signers))).await?;
         let replay = move || {
-            let _room = room;
             let (witnessed, pending) = prepared?;
-            replay_chain(&params, &header, &witnessed).map(|()| pending)
+            let replayed = replay_chain(&params, &header, &witnessed);
+            // Freeing a large block takes a while, and its verdict need not wait.
+            rayon::spawn_fifo(move || drop((witnessed, room)));
+            replayed.map(|()| pending)
         };
         Ok(self.sources.compute(replay).await)
     }

@@ -11,7 +11,10 @@ use flotilla_protocol::{
     rpc::shard::{Location, StoredPart},
 };
 use flotilla_trie::Accesses;
+use rayon::prelude::*;
 use std::collections::BTreeMap;
+
+const PARTS_IN_JOB: usize = 16;
 
 pub struct Taken {
     pub accesses: Accesses,
@@ -42,8 +45,12 @@ pub fn read(shards: &[Shard], slot: Slot, block: &[EncodedPart]) -> Taken {
     let chain = shards[0].chain;
     let mut stored = shards.contains(&Shard::of_block(chain, shards[0].bits, slot)).then(Block::new);
     let (mut rows, mut changes, mut before) = (Rows::default(), Vec::new(), Totals::default());
-    for encoded in block {
-        let part = match encoded.outline_with_reads() {
+    let outline = |encoded: &EncodedPart| {
+        encoded.outline_with_reads().map(|part| (part.frame, part.changes, part.entries, part.dropped))
+    };
+    let outlines: Vec<_> = block.par_iter().with_min_len(PARTS_IN_JOB).map(outline).collect();
+    for (encoded, outline) in block.iter().zip(outlines) {
+        let (frame, changed, entries, dropped) = match outline {
             Ok(part) => part,
             Err(error) => {
                 tracing::warn!(%chain, slot, %error, "skipping a part that does not decode");
@@ -51,21 +58,21 @@ pub fn read(shards: &[Shard], slot: Slot, block: &[EncodedPart]) -> Taken {
             }
         };
         let is_ours = |hash: &&TxHash| shards.iter().any(|shard| shard.contains(hash));
-        for hash in part.entries.iter().map(|entry| &entry.context.hash).filter(is_ours) {
-            rows.index.push((IndexKey::new(chain, hash, 0), Location { slot, frame: part.frame }));
+        for hash in entries.iter().map(|entry| &entry.context.hash).filter(is_ours) {
+            rows.index.push((IndexKey::new(chain, hash, 0), Location { slot, frame }));
         }
-        for hash in part.dropped.iter().filter(is_ours) {
-            rows.drops.entry(*hash).or_default().push(part.frame);
+        for hash in dropped.iter().filter(is_ours) {
+            rows.drops.entry(*hash).or_default().push(frame);
         }
         if let Some(stored) = &mut stored {
-            stored.push((part.frame, StoredPart { before, part: encoded.clone() }));
-            part.entries.iter().for_each(|entry| before += entry.totals);
+            stored.push((frame, StoredPart { before, part: encoded.clone() }));
+            entries.iter().for_each(|entry| before += entry.totals);
         }
-        changes.push(part.changes);
+        changes.push(changed);
     }
     // Rows in order are cheaper to insert. Of two with one key, the later stays.
     rows.index.reverse();
-    rows.index.sort_by_key(|(key, _)| key.order());
+    rows.index.par_sort_by_key(|(key, _)| key.order());
     rows.index.dedup_by_key(|(key, _)| *key);
     Taken { accesses: Accesses::new(&changes), stored, rows }
 }

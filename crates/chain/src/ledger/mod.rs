@@ -22,6 +22,7 @@ use flotilla_protocol::{Chain, ChainRoots, Record, RecordHash, Shard, Slot};
 use flotilla_trie::{combine, witness};
 use rayon::{ThreadPool, prelude::*};
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, VecDeque},
     fs,
 };
@@ -118,18 +119,26 @@ impl Ledger {
         }
         self.rewind(slot - 1)?;
         let settings = &self.settings;
-        let chains = self.tablets.par_chunk_by_mut(|a, b| a.shard.chain == b.shard.chain);
-        let applied: Vec<_> = self.pool.install(|| {
+        // The largest block takes longest, so it starts first.
+        let mut chains = Vec::from_iter(self.tablets.chunk_by_mut(|a, b| a.shard.chain == b.shard.chain));
+        let bytes = |chain: Chain| record.header.blocks.get(chain.index()).map(|block| block.bytes);
+        chains.sort_by_key(|tablets| Reverse(bytes(tablets[0].shard.chain)));
+        let chains = chains.into_iter().par_bridge();
+        let mut applied: Vec<_> = self.pool.install(|| {
             chains.map(|tablets| apply_block(settings, tablets, record)).collect::<Result<_>>()
         })?;
+        applied.sort_by_key(|block| block.chain);
         let (mut rows, mut stored, mut proofs) = (Vec::new(), Vec::new(), Vec::new());
         for block in applied {
             rows.push((block.chain, block.rows));
             stored.extend(block.stored.map(|parts| (block.chain, parts)));
             proofs.extend(block.witnesses);
         }
-        witnesses::write(&self.witnesses, slot, hash, &proofs)?;
-        blocks::write(&self.blocks, slot, &stored)?;
+        let (proved, kept) = self.pool.join(
+            || witnesses::write(&self.witnesses, slot, hash, &proofs),
+            || blocks::write(&self.blocks, slot, &stored),
+        );
+        proved.and(kept)?;
         self.sealed.push_back(Sealed { record: hash, rows, verified: false });
         Ok(())
     }

@@ -12,7 +12,7 @@ pub use table::{ReadBuffer, Table, TableWriter};
 use crate::error::{Error, Result};
 use alloy_primitives::B256;
 use flotilla_protocol::{Shard, Slot, Value, codec};
-use flotilla_trie::{Buckets, Leaf, prefix};
+use flotilla_trie::{Access, Buckets, Leaf, prefix};
 use serde::{Deserialize, Serialize};
 use std::{iter::Sum, ops::Range, sync::Arc};
 
@@ -196,5 +196,11 @@ impl Buckets for After<'_> {
 
     fn leaves(&mut self, bucket: usize) -> Result<Vec<Leaf<'_>>> {
         self.state.leaves(bucket..bucket + 1, self.slot, &mut self.buffer)
+    }
+
+    fn expect(&self, accesses: &[Access]) {
+        let (State { table, runs }, paths) = (self.state, accesses.iter().map(|access| &access.path));
+        table.touch(paths.clone().map(|path| table.grid.bucket_of(path)));
+        runs.iter().for_each(|run| run.touch(paths.clone()));
     }
 }

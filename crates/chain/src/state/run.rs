@@ -4,7 +4,7 @@ use super::{Grid, leaves::order};
 use alloy_primitives::B256;
 use flotilla_protocol::{Shard, Slot};
 use flotilla_trie::{Leaf, prefix};
-use std::ops::Range;
+use std::{hint::black_box, ops::Range};
 
 /// A key's value from one slot on. An empty value is a delete.
 #[derive(Clone, Copy)]
@@ -116,6 +116,13 @@ impl Run {
         }
         let is_it = |&index: &usize| self.entries[index].slot <= slot && self.entries[index].path == *path;
         self.entries_in(cell..cell + 1).rfind(is_it).map(|index| self.write(index).leaf.value)
+    }
+
+    /// Brings what is near these paths into the processor's cache, so that it waits for them all at once.
+    pub fn touch<'a>(&self, paths: impl Iterator<Item = &'a B256>) {
+        let entries =
+            paths.filter_map(|path| self.entries.get(self.cells[self.grid.bucket_of(path)].start as usize));
+        black_box(entries.fold(0, |sum, entry| sum ^ entry.end));
     }
 
     /// The writes that fall in some buckets of another grid over the tablet.

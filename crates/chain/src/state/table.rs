@@ -13,9 +13,11 @@ use crate::{
 use alloy_primitives::B256;
 use flotilla_protocol::{Shard, Slot};
 use flotilla_trie::{BucketHasher, Leaf, Tree};
+use memmap2::Mmap;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::File,
+    hint::black_box,
     io::Write,
     ops::Range,
     os::unix::fs::FileExt,
@@ -25,6 +27,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Room for the writes that a caller adds to the leaves read.
 const SPARE_LEAVES: usize = 8;
+/// The cache lines of a usual bucket.
+const TOUCHED_LINES: usize = 5;
 const WRITE_BYTES: usize = 256 << 10;
 const FLUSH_BYTES: u64 = 4 << 20;
 const SYNC_BYTES: u64 = 64 << 20;
@@ -46,8 +50,8 @@ pub struct Table {
     pub slot: Slot,
     pub leaves: u64,
     offsets: Vec<u64>,
-    /// Whether it is unlikely to be in the page cache. If it is there, a hint costs almost as much as a read.
-    cold: bool,
+    /// The whole file, if it is likely to be in the page cache. A system call would cost more than the rest of a read.
+    mapped: Option<Mmap>,
     file: File,
     path: PathBuf,
 }
@@ -79,16 +83,23 @@ impl Table {
     pub fn open(path: &Path, budget: Budget) -> Result<(Self, Tree)> {
         let file = File::open(path).at(path)?;
         let footer = files::read_footer(&file, path)?;
-        Ok(Self::new(footer, file, path.into(), budget))
+        Self::new(footer, file, path.into(), budget)
     }
 
-    fn new(footer: Footer, file: File, path: PathBuf, budget: Budget) -> (Self, Tree) {
+    fn new(footer: Footer, file: File, path: PathBuf, budget: Budget) -> Result<(Self, Tree)> {
         let Footer { grid, slot, leaves, offsets, bucket_roots } = footer;
-        let cold = budget.is_cold();
-        if cold {
+        let mapped = if budget.is_cold() {
             os::reads_are_random(&file);
-        }
-        (Self { grid, slot, leaves, offsets, cold, file, path }, Tree::new(grid.shard.bits, bucket_roots))
+            None
+        } else {
+            #[expect(unsafe_code)]
+            // SAFETY: nothing writes to a finished table. Bytes are copied out before they are checked or used.
+            Some(unsafe { Mmap::map(&file) }.at(&path)?)
+        };
+        Ok((
+            Self { grid, slot, leaves, offsets, mapped, file, path },
+            Tree::new(grid.shard.bits, bucket_roots),
+        ))
     }
 
     /// The tree as of the table's slot, read from the footer again.
@@ -103,20 +114,34 @@ impl Table {
 
     /// Starts reading these buckets of a cold table, so that the disk works on many at once.
     pub fn prefetch(&self, buckets: impl IntoIterator<Item = usize>) {
-        if self.cold {
+        if self.mapped.is_none() {
             buckets
                 .into_iter()
                 .for_each(|bucket| os::will_read(&self.file, self.offsets[bucket]..self.offsets[bucket + 1]));
         }
     }
 
+    /// Brings these buckets of a mapped table into the processor's cache, so that it waits for them all at once.
+    pub fn touch(&self, buckets: impl Iterator<Item = usize>) {
+        let Some(mapped) = &self.mapped else { return };
+        let starts = Vec::from_iter(buckets.map(|bucket| self.offsets[bucket] as usize));
+        let lines = starts.iter().flat_map(|start| (0..TOUCHED_LINES).map(move |line| start + 64 * line));
+        black_box(lines.filter_map(|place| mapped.get(place)).fold(0, |sum, byte| sum ^ byte));
+    }
+
     /// The leaves of some buckets, in order.
     pub fn read<'a>(&self, buckets: Range<usize>, buffer: &'a mut ReadBuffer) -> Result<Vec<Leaf<'a>>> {
         let ReadBuffer { bytes: buffer, cached_only } = buffer;
-        let start = self.offsets[buckets.start];
-        buffer.resize((self.offsets[buckets.end] - start) as usize, 0);
-        let read = if *cached_only { os::read_cached } else { File::read_exact_at };
-        read(&self.file, buffer, start).at(&self.path)?;
+        let (start, end) = (self.offsets[buckets.start], self.offsets[buckets.end]);
+        // A page of the map may have to come from the disk, and nothing would say so.
+        if let Some(mapped) = self.mapped.as_ref().filter(|_| !*cached_only) {
+            buffer.clear();
+            buffer.extend_from_slice(&mapped[start as usize..end as usize]);
+        } else {
+            buffer.resize((end - start) as usize, 0);
+            let read = if *cached_only { os::read_cached } else { File::read_exact_at };
+            read(&self.file, buffer, start).at(&self.path)?;
+        }
         let mut leaves = Vec::with_capacity(buffer.len() / 32 + SPARE_LEAVES);
         let mut rest = &buffer[..];
         for bucket in buckets {
@@ -215,7 +240,7 @@ impl TableWriter {
         footer.bucket_roots = hasher.finish();
         files::write_footer(&mut file, written, &footer).at(&path)?;
         file.sync_all().at(&path)?;
-        let (table, tree) = Table::new(footer, file, path, budget);
+        let (table, tree) = Table::new(footer, file, path, budget)?;
         check(tree.root())?;
         files::replace(&draft_of(&table.path), &table.path)?;
         Ok((table, tree))
