@@ -108,7 +108,8 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
 /// Like [`run_with_trials`], with other values for flow control. Gateways must have the same.
 pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning) -> Result<(), Error> {
     let Node { spec, cluster, net, .. } = &node;
-    let (log, shards) = (LogClient::new(net, cluster.clone()), Shards::new(net, cluster));
+    let log = LogClient::new(net, cluster.clone());
+    let shards = Shards::following(net, log.placements());
 
     let faults = Arc::<Faults>::default();
     let executor = Executor::new(&cluster.params, spec.threads, faults.clone())?;

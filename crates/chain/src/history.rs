@@ -154,7 +154,7 @@ impl History {
         })
     }
 
-    pub fn sighting(&self, &Sought { chain, ref hash, through }: &Sought) -> Result<Sighting> {
+    pub fn sighting(&self, &Sought { chain, ref hash, through, .. }: &Sought) -> Result<Sighting> {
         let mut sighting = Sighting { location: self.indexed(IndexKey::new(chain, hash, 0))?, drops: 0 };
         for listing in 1..=u8::MAX {
             let Some(listed) = self.indexed(IndexKey::new(chain, hash, listing))? else { break };
@@ -201,7 +201,7 @@ impl Batch<'_> {
 
     /// Adds one slot's listings of a dropped transaction, after those of earlier slots.
     pub fn drops(&mut self, chain: Chain, hash: &TxHash, slot: Slot, frames: &[u32]) -> Result<()> {
-        let earlier = self.history.sighting(&Sought { chain, hash: *hash, through: slot - 1 })?.drops;
+        let earlier = self.history.sighting(&Sought::drops(chain, *hash, slot - 1))?.drops;
         for (listing, &frame) in (earlier..=u8::MAX).skip(1).zip(frames) {
             self.index(IndexKey::new(chain, hash, listing), Location { slot, frame });
         }

@@ -71,7 +71,7 @@ pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
     let recall = recall::Recall::new(log.clone(), budget.recalled_blocks());
     let service = Service::new(published, failures, recall, node.spec.threads)?;
     let router = transfer::add_routes(service.clone().router(), service);
-    let router = flotilla_view::add_relay_routes(router, &node.net, &node.cluster);
+    let router = flotilla_view::add_relay_routes(router, &node.net, log.placements());
     let settings = Settings::new(&node.spec, node.data_dir.clone());
     // The log starts only once it knows that this node is not ahead of it, so the answer waits for nothing else.
     let on_disk = settings.clone();

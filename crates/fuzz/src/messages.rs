@@ -111,9 +111,13 @@ fn message_seeds() -> Vec<Vec<u8>> {
     let requests = [
         seed("log.put", &codec::encode(&(&body, None::<()>))),
         seed_of(&Submit { epoch: 1, session: 1, sequence: 0, transactions }),
-        seed_of(&Locate(chains.iter().map(|chain| Sought { chain, hash, through: 0 }).collect())),
-        seed_of(&Relay { wait: PATIENCE, requests: vec![(0, Read { oldest: 0, newest: u64::MAX, keys })] }),
-        seed_of(&Relay { wait: PATIENCE, requests: vec![(0, Progress), (1, Progress)] }),
+        seed_of(&Locate(chains.iter().map(|chain| Sought::new(chain, hash, 0)).collect())),
+        seed_of(&Relay {
+            placement: 0,
+            wait: PATIENCE,
+            requests: vec![(0, Read { oldest: 0, newest: u64::MAX, keys })],
+        }),
+        seed_of(&Relay { placement: 0, wait: PATIENCE, requests: vec![(0, Progress), (1, Progress)] }),
     ];
     let runs = (0..ROUTES.len()).flat_map(|route| {
         (1..48).map(move |length| choosing(route, &[vec![FORMAT_VERSION], vec![1; length]].concat()))

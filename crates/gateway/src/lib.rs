@@ -84,9 +84,9 @@ async fn serve(
     let port = node.spec.rpc_port.ok_or_else(|| Error::NoPort(node.spec.name.clone()))?;
     let address = SocketAddr::new(listen_ip(&node.spec.host), port);
 
-    // Half the cache is for state, and a quarter each for final and abandoned slots.
-    let view = SharedView::new(Shards::new(&node.net, &node.cluster), node.spec.cache_mib / 2);
     let log = LogClient::new(&node.net, node.cluster.clone());
+    // Half the cache is for state, and a quarter each for final and abandoned slots.
+    let view = SharedView::new(Shards::following(&node.net, log.placements()), node.spec.cache_mib / 2);
     let slot_bytes = (node.spec.cache_mib as usize / 4) << 20;
     let workers = workers::Workers::start(node.spec.threads.div_ceil(2)).map_err(Error::Threads)?;
     let mirror = Arc::new(mirror::Mirror::new(node.cluster.params.clone(), log, view, slot_bytes));

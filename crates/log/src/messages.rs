@@ -5,14 +5,18 @@ use crate::{
     ledger::{Command, FrameRef, Listing, Notice, Outcome, Status, StoreAddress, StoreId, Unverified},
 };
 use bytes::Bytes;
-use flotilla_protocol::{ChainSet, EncodedPart, Epoch, FrameHash, LogIndex, RecordHash, Slot, request};
+use flotilla_protocol::{
+    ChainSet, EncodedPart, Epoch, FrameHash, LogIndex, Placement, RecordHash, Slot, request,
+};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{ops::Range, sync::Arc, time::Duration};
 
 /// The longest that the leader holds a [`Poll`] for frames, and so how stale its report of silence can be.
 const FRAMES_POLL: Duration = Duration::from_millis(50);
 /// The same for records, which hundreds of nodes may be waiting for.
 const RECORDS_POLL: Duration = Duration::from_secs(1);
+/// The longest that the leader holds a [`GetPlacement`].
+pub const PLACEMENT_POLL: Duration = Duration::from_secs(2);
 /// The longest that a log node holds an [`AwaitBodies`].
 pub const BODIES_POLL: Duration = Duration::from_millis(500);
 /// The longest that a log node holds a [`GetPiece`].
@@ -88,8 +92,17 @@ pub struct Work {
     pub records: Vec<Unverified>,
     /// The verifiers that asked for work in the last second or so, sorted, each with its cores.
     pub verifiers: Vec<(String, u16)>,
+    /// The version of the placement, which says what witnesses these records have.
+    pub placement: u64,
     pub(crate) version: u64,
 }
+
+/// Gives the log's placement, if it has one. With no `after` it is linearizable, and otherwise waits for a later version.
+#[derive(Serialize, Deserialize)]
+pub struct GetPlacement {
+    pub after: Option<u64>,
+}
+request!(GetPlacement, "log.placement", Result<Option<Arc<Placement>>, NotLeader>);
 
 /// Lists the frames that are not final, or only the one with this hash.
 #[derive(Serialize, Deserialize)]
@@ -141,6 +154,7 @@ pub struct Reach {
     pub is_new: bool,
     /// The leader has found nobody ahead of the log, and serves.
     pub is_trusted: bool,
+    pub placement: Option<Arc<Placement>>,
 }
 
 /// A voter asks a chain node for the newest final slot on its disk, which is 0 if that is empty.
@@ -259,6 +273,25 @@ request!(ReadArchive, "log.archive_page", Result<Vec<Bytes>, StoreError>);
 #[derive(Serialize, Deserialize)]
 pub struct CheckArchived(pub Slot, pub RecordHash);
 request!(CheckArchived, "log.check_archived", Result<(), StoreError>);
+
+/// Adds a chain node's object to the archive, unless one has that name.
+#[derive(Serialize, Deserialize)]
+pub struct PutObject {
+    pub name: String,
+    pub bytes: Bytes,
+}
+request!(PutObject, "log.put_object", Result<(), StoreError>);
+
+#[derive(Serialize, Deserialize)]
+pub struct GetObject {
+    pub name: String,
+    pub range: Option<Range<u64>>,
+}
+request!(GetObject, "log.object", Result<Option<Bytes>, StoreError>);
+
+#[derive(Serialize, Deserialize)]
+pub struct ListObjects(pub String);
+request!(ListObjects, "log.objects", Result<Vec<String>, StoreError>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum StoreError {

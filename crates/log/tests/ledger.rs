@@ -349,3 +349,32 @@ fn the_rules_change_at_a_seal_and_never_go_back() {
     bench.slots(1);
     assert_eq!([1, 2].map(|slot| rules_of(&bench, slot)), [old, new]);
 }
+
+#[test]
+fn a_placement_must_follow_the_last_and_leave_no_shard_unheld_and_outlives_a_snapshot() {
+    use flotilla_protocol::{Holder, Placement, Shard, Split};
+    let mut bench = Bench::new();
+    assert_eq!(bench.ledger.encode(), codec::encode(&bench.ledger), "the released format, until a change");
+    let chains = bench.ledger.params().all_chains();
+    let placed = |version, bits| {
+        let shards = Vec::from_iter(chains.iter().flat_map(|chain| Shard::all(chain, bits)));
+        let holder = Holder { name: "a".into(), host: "".into(), port: 0, target: shards.clone(), shards };
+        Placement { version, holders: vec![holder], splits: Vec::new() }
+    };
+    let mut place = |placement| bench.apply("operator", Command::Place(placement));
+    let mut short = placed(1, 1);
+    short.holders[0].target.pop();
+    assert!(place(short).unwrap_err().to_string().contains("no node would hold shard 2 of 2"));
+    assert!(place(placed(2, 0)).is_err());
+    assert!(place(placed(1, 0)).is_ok() && place(placed(1, 0)).is_ok());
+    assert!(place(placed(1, 1)).unwrap_err().to_string().contains("meanwhile"));
+
+    bench.slots(2);
+    let chain = chains.iter().next().unwrap();
+    let split = Placement { splits: vec![Split { chain, bits: 0, through: 0 }], ..placed(2, 1) };
+    bench.apply("operator", Command::Place(split)).unwrap();
+    bench.reorg(1, "rival");
+    let ledger = Ledger::decode(&bench.ledger.encode()).unwrap();
+    assert_eq!(ledger, bench.ledger);
+    assert_eq!([2, 3].map(|slot| ledger.placement().unwrap().bits_at(chain, slot)), [0, 1]);
+}

@@ -37,14 +37,14 @@ pub struct NodeSpec {
     /// Whether a log node votes in Raft. All log nodes store frame bodies.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub voter: bool,
-    /// What a chain node holds.
+    /// What a chain node holds, until the log has a [`Placement`](crate::Placement).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub shards: Vec<Shard>,
     /// How many cores the node should keep busy at most.
     pub threads: usize,
     /// How much memory its caches may take.
     pub cache_mib: u64,
-    /// How much disk a chain node gives to recent blocks. It fetches older ones from the log when asked.
+    /// How much disk a chain node gives to recent blocks, and as much to the archived index. It fetches the rest when asked.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub blocks_mib: Option<u64>,
     /// How many slots before its newest final one a chain node can read state at. It keeps their writes in memory.
@@ -133,10 +133,7 @@ impl Cluster {
                     node.rpc_port.is_some() == (node.role == Role::Gateway),
                     "gateways, and only they, have `rpc_port`",
                 ),
-                (
-                    node.shards.is_empty() != (node.role == Role::Chain),
-                    "chain nodes, and only they, have `shards`",
-                ),
+                (node.shards.is_empty() || node.role == Role::Chain, "only chain nodes have `shards`"),
                 (
                     node.shards.iter().all(|shard| all.contains(shard)),
                     "`shards` do not fit the chains' other shards",

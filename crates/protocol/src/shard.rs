@@ -35,6 +35,33 @@ impl Shard {
     pub fn contains(&self, path: &B256) -> bool {
         Self::of(self.chain, self.bits, path) == *self
     }
+
+    /// The shard that this one is part of, in a division that is no finer.
+    pub fn ancestor(self, bits: u8) -> Self {
+        Self { bits, index: (u16::from(self.index) >> (self.bits - bits)) as u8, ..self }
+    }
+
+    /// Its parts in a division that is no coarser, in order.
+    pub fn parts(self, bits: u8) -> impl ExactSizeIterator<Item = Self> + Clone + use<> {
+        let (first, count) = (u16::from(self.index) << (bits - self.bits), 1 << (bits - self.bits));
+        (first..first + count).map(move |index| Self { bits, index: index as u8, ..self })
+    }
+
+    /// Whether `other` is this shard or a part of it.
+    pub fn includes(self, other: Self) -> bool {
+        self.bits <= other.bits && other.bits <= MAX_SHARD_BITS && other.ancestor(self.bits) == self
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.includes(other) || other.includes(self)
+    }
+
+    /// Whether each of its keys is in one of `shards`, whatever their sizes.
+    pub fn is_covered_by(self, shards: &[Self]) -> bool {
+        shards.iter().any(|shard| shard.includes(self))
+            || shards.iter().any(|shard| self.includes(*shard))
+                && self.parts(self.bits + 1).all(|half| half.is_covered_by(shards))
+    }
 }
 
 impl fmt::Display for Shard {

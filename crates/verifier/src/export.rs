@@ -87,6 +87,7 @@ impl Export {
         let params = sources.cluster.params.clone();
         let chains = params.all_chains();
         let record = Arc::new(sources.log.read_record(slot, header.hash(), chains).await?);
+        sources.shards.reach_placement(sources.log.placement().await?.version).await;
         let witnesses = try_join_all(chains.iter().map(async |chain| {
             let previous = previous.as_ref().filter(|_| slot > 1).map(|roots| roots[chain.index()].clone());
             let (offers, record) =

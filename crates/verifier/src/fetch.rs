@@ -20,7 +20,7 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(200);
 #[derive(Clone)]
 pub struct Sources {
     pub log: LogClient,
-    shards: Shards,
+    pub shards: Shards,
     pub cluster: Arc<Cluster>,
     threads: Arc<ThreadPool>,
 }
@@ -68,12 +68,8 @@ impl Sources {
         let count = cluster.node(net.name()).map_or(0, |spec| spec.threads);
         let threads = ThreadPoolBuilder::new().num_threads(count).thread_name(|_| "verify".into());
         let threads = threads.build().expect("threads can be started").into();
-        Self {
-            log: LogClient::new(net, cluster.clone()),
-            shards: Shards::new(net, &cluster),
-            cluster,
-            threads,
-        }
+        let log = LogClient::new(net, cluster.clone());
+        Self { shards: Shards::following(net, log.placements()), log, cluster, threads }
     }
 
     /// Runs `work` on the thread pool, in turn with other such work.
@@ -109,7 +105,7 @@ impl Sources {
                 }
             }
         };
-        try_join_all(Shard::all(chain, self.cluster.shard_bits(chain)).map(offer)).await
+        try_join_all(self.shards.witnessed_in(chain, slot).map(offer)).await
     }
 
     async fn offer(&self, request: Witness, mut asked: Vec<String>) -> Result<Offer, FetchError> {
@@ -161,9 +157,11 @@ fn open(
     witnesses: &[(Shard, Bytes)],
     previous: Option<&ChainRoots>,
 ) -> Result<Witnessed, (Block, Vec<usize>)> {
+    // The first record after a split has more shards than its parent, so only the whole can be compared.
+    let by_shard = previous.filter(|roots| roots.shards.len() == witnesses.len());
     let transitions: Vec<_> = (witnesses.par_iter())
         .map(|&(shard, ref witness)| {
-            let expected = previous.map(|roots| roots.shards.get(usize::from(shard.index)));
+            let expected = by_shard.map(|roots| roots.shards.get(usize::from(shard.index)));
             let transition = flotilla_trie::verify(shard, witness, &block.accesses).ok()?;
             expected.is_none_or(|root| root == Some(&transition.before)).then_some(transition)
         })
@@ -172,5 +170,10 @@ fn open(
     if !faulty.is_empty() {
         return Err((block, faulty));
     }
-    Ok(Witnessed::new(block, transitions.into_iter().flatten().collect()))
+    let transitions = Vec::from_iter(transitions.into_iter().flatten());
+    let before = flotilla_trie::combine(&Vec::from_iter(transitions.iter().map(|shard| shard.before)));
+    if by_shard.is_none() && previous.is_some_and(|roots| roots.after != before) {
+        return Err((block, (0..witnesses.len()).collect()));
+    }
+    Ok(Witnessed::new(block, transitions))
 }

@@ -80,6 +80,7 @@ async fn take_work(
             tokio::time::sleep(RETRY_DELAY).await;
             continue;
         };
+        shared.sources.shards.reach_placement(work.placement).await;
         metrics::gauge!("flotilla_verifier_unverified_slots").set(work.records.len() as f64);
         let records = &work.records[..work.records.len().min(RECORDS_AT_ONCE)];
         if let Err(unknown) = records.iter().try_for_each(|record| record.header.env.rules.check()) {

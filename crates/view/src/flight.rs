@@ -85,7 +85,8 @@ async fn ask_relay(replicas: &Replicas, group: &Group, parts: Vec<Part>, weight:
     metrics::counter!("flotilla_view_read_requests_total", "route" => "relayed").increment(1);
     let (requests, mut readers): (Vec<_>, Vec<_>) =
         parts.into_iter().map(|part| ((part.node, part.request), part.readers)).unzip();
-    let request = Relay { wait: group.wait() + WAIT_PER_KEY * weight as u32, requests };
+    let wait = group.wait() + WAIT_PER_KEY * weight as u32;
+    let request = Relay { placement: replicas.placement.version, wait, requests };
     let started = Instant::now();
     let relay = group.rota.relay(started, |member| !replicas.nodes[member].is_shunned());
 

@@ -92,7 +92,7 @@ mod tests {
     use futures::{FutureExt, future::join_all};
 
     fn sought(through: Slot) -> Sought {
-        Sought { chain: Chain::new(1).unwrap(), hash: TxHash::ZERO, through }
+        Sought::new(Chain::new(1).unwrap(), TxHash::ZERO, through)
     }
 
     fn sighting(sought: &Sought) -> Sighting {

@@ -1,13 +1,17 @@
 //! A chain node's side of [`Relay`]: it asks other nodes, and returns their answers untouched.
 
-use flotilla_net::{Network, Peer, Router};
+use crate::Shards;
+use flotilla_net::{Network, Router};
 use flotilla_protocol::{
-    cluster::{Cluster, Role},
+    Placement,
     rpc::shard::{Progress, Read, Relay, Relayable, ShardError},
 };
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 
 /// The most requests in one [`Relay`].
 pub(crate) const MAX_RELAYED: usize = 256;
@@ -15,25 +19,32 @@ pub(crate) const MAX_RELAYED: usize = 256;
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 /// Makes a chain node a relay.
-pub fn add_relay_routes(router: Router, network: &Network, cluster: &Cluster) -> Router {
-    let peers: Arc<[Peer]> = cluster.with_role(Role::Chain).map(|spec| network.peer(spec)).collect();
-    let [reads, polls] = [peers.clone(), peers];
+pub fn add_relay_routes(
+    router: Router,
+    network: &Network,
+    placements: watch::Receiver<Arc<Placement>>,
+) -> Router {
+    let reads = Shards::following(network, placements);
+    let polls = reads.clone();
     router
-        .route(move |request: Relay<Read>| relay(reads.clone(), request))
-        .route(move |request: Relay<Progress>| relay(polls.clone(), request))
+        .route(move |request: Relay<Read>| relay(reads.newest(), request))
+        .route(move |request: Relay<Progress>| relay(polls.newest(), request))
 }
 
 async fn relay<R: Relayable>(
-    peers: Arc<[Peer]>,
-    Relay { wait, requests }: Relay<R>,
+    shards: Shards,
+    Relay { placement, wait, requests }: Relay<R>,
 ) -> Result<Vec<Option<R::Response>>, ShardError> {
     if requests.len() > MAX_RELAYED {
         return Err(ShardError::TooLarge);
     }
+    if placement != shards.replicas.placement.version {
+        return Ok(Vec::new());
+    }
     metrics::counter!("flotilla_chain_relayed_requests_total").increment(requests.len() as u64);
-    let (peers, deadline) = (&peers, Instant::now() + wait.min(LONGEST_WAIT));
+    let (peers, deadline) = (&shards.replicas.nodes, Instant::now() + wait.min(LONGEST_WAIT));
     let ask = |(node, request): (usize, R)| async move {
-        timeout_at(deadline, peers.get(node)?.call(&request, LONGEST_WAIT)).await.ok()?.ok()
+        timeout_at(deadline, peers.get(node)?.peer.call(&request, LONGEST_WAIT)).await.ok()?.ok()
     };
     Ok(join_all(requests.into_iter().map(ask)).await)
 }

@@ -2,13 +2,13 @@
 
 use crate::{
     groups::{Rota, group_size},
+    lookups::Lookups,
     pacing::{LOOKUPS_IN_FLIGHT, Queue, READS_IN_FLIGHT},
     shards::{FetchError, SMALL, Waits},
 };
 use flotilla_net::{Network, Peer};
 use flotilla_protocol::{
-    Chain, Shard,
-    cluster::{Cluster, Role},
+    Chain, Placement, Shard,
     rpc::{
         Request,
         shard::{Relay, Relayable, ShardError},
@@ -17,6 +17,7 @@ use flotilla_protocol::{
 use parking_lot::Mutex;
 use std::{
     hash::{BuildHasher, RandomState},
+    sync::Arc,
     time::Duration,
 };
 use tokio::{sync::Semaphore, time::Instant};
@@ -32,7 +33,7 @@ pub(crate) type NodeId = usize;
 
 pub(crate) struct Replica {
     pub name: String,
-    peer: Peer,
+    pub peer: Peer,
     health: Mutex<Health>,
 }
 
@@ -131,36 +132,36 @@ impl Replica {
     }
 }
 
+/// The nodes of one placement.
 pub(crate) struct Replicas {
+    pub placement: Arc<Placement>,
     pub nodes: Vec<Replica>,
     pub groups: Vec<Group>,
     pub group_size: usize,
     /// A permit for each request that may be in flight.
     pub reads: Semaphore,
     pub lookups: Semaphore,
+    pub lines: Lookups,
     /// By chain index, then by shard index.
     holders: Vec<Vec<Vec<NodeId>>>,
 }
 
 impl Replicas {
-    pub fn new(network: &Network, cluster: &Cluster) -> Self {
-        let chains = cluster.params.all_chains().iter();
-        let mut holders: Vec<_> =
-            chains.map(|chain| vec![Vec::new(); 1 << cluster.shard_bits(chain)]).collect();
-        let mut nodes = Vec::new();
-        for (id, spec) in cluster.with_role(Role::Chain).enumerate() {
-            for shard in &spec.shards {
-                let chain = holders.get_mut(shard.chain.index());
-                if let Some(copies) = chain.and_then(|shards| shards.get_mut(usize::from(shard.index))) {
-                    copies.push(id);
-                }
+    pub fn new(network: &Network, placement: Arc<Placement>) -> Self {
+        let (mut holders, mut nodes) = (Vec::<Vec<Vec<_>>>::new(), Vec::new());
+        for (id, holder) in placement.holders.iter().enumerate() {
+            for shard in &holder.shards {
+                holders.resize(holders.len().max(shard.chain.index() + 1), Vec::new());
+                let shards = &mut holders[shard.chain.index()];
+                shards.resize(1 << shard.bits, Vec::new());
+                shards[usize::from(shard.index)].push(id);
             }
             let health = Mutex::new(Health {
                 latency: Latency::default(),
                 shunned_until: Instant::now(),
                 lagging: false,
             });
-            nodes.push(Replica { name: spec.name.clone(), peer: network.peer(spec), health });
+            nodes.push(Replica { name: holder.name.clone(), peer: network.peer(&holder.spec()), health });
         }
         let group_size = group_size(nodes.len());
         let group = |first| Group {
@@ -177,7 +178,9 @@ impl Replicas {
             nodes,
             reads: Semaphore::new(READS_IN_FLIGHT),
             lookups: Semaphore::new(LOOKUPS_IN_FLIGHT),
+            lines: Lookups::default(),
             holders,
+            placement,
         }
     }
 
@@ -187,10 +190,12 @@ impl Replicas {
 
     /// The chain has `2^bits` shards.
     pub fn bits(&self, chain: Chain) -> u8 {
-        self.holders.get(chain.index()).map_or(0, |shards| shards.len().ilog2() as u8)
+        self.holders.get(chain.index()).map_or(0, |shards| shards.len().max(1).ilog2() as u8)
     }
 
+    /// A shard from before a split is looked for where its first part is.
     pub fn holders(&self, shard: Shard) -> &[NodeId] {
+        let shard = shard.parts(self.bits(shard.chain).max(shard.bits)).next().unwrap_or(shard);
         let copies = self.holders.get(shard.chain.index()).and_then(|all| all.get(usize::from(shard.index)));
         copies.map_or(&[], Vec::as_slice)
     }

@@ -6,14 +6,13 @@
 use crate::{
     ChainKey, flight,
     groups::Rota,
-    lookups::Lookups,
     pacing::{Seat, requests},
     pieces::{join_pages, join_pieces},
     replicas::{NodeId, Replicas},
 };
 use flotilla_net::Network;
 use flotilla_protocol::{
-    Chain, Shard, Slot, Value,
+    Chain, Placement, Shard, Slot, Value,
     cluster::Cluster,
     rpc::{
         Request,
@@ -28,6 +27,7 @@ use futures::{
     future::{BoxFuture, Either, join_all, ready, select},
     stream::{self, BoxStream, FuturesUnordered},
 };
+use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, HashMap},
     ops::RangeInclusive,
@@ -38,7 +38,10 @@ use std::{
     },
     time::Duration,
 };
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -86,20 +89,44 @@ pub struct Unfetched {
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Shards {
-    replicas: Arc<Replicas>,
-    turn: Arc<AtomicUsize>,
-    polls: Arc<AtomicUsize>,
-    lookups: Arc<Lookups>,
+    /// One request keeps to one placement, so each starts from [`Self::newest`].
+    pub(crate) replicas: Arc<Replicas>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    network: Network,
+    placements: watch::Receiver<Arc<Placement>>,
+    newest: Mutex<Arc<Replicas>>,
+    turn: AtomicUsize,
+    polls: AtomicUsize,
 }
 
 impl Shards {
+    /// Keeps to the config's placement.
     pub fn new(network: &Network, cluster: &Cluster) -> Self {
-        Self {
-            replicas: Arc::new(Replicas::new(network, cluster)),
-            turn: Arc::default(),
-            polls: Arc::default(),
-            lookups: Arc::default(),
+        Self::following(network, watch::channel(Placement::of(cluster).into()).1)
+    }
+
+    pub fn following(network: &Network, placements: watch::Receiver<Arc<Placement>>) -> Self {
+        let replicas = Arc::new(Replicas::new(network, placements.borrow().clone()));
+        let (network, newest) = (network.clone(), replicas.clone().into());
+        let shared = Shared { network, placements, newest, turn: 0.into(), polls: 0.into() };
+        Self { replicas, shared: shared.into() }
+    }
+
+    /// Waits for the placement of this version, or a later one.
+    pub async fn reach_placement(&self, version: u64) {
+        _ = self.shared.placements.clone().wait_for(|placement| placement.version >= version).await;
+    }
+
+    pub(crate) fn newest(&self) -> Self {
+        let mut replicas = self.shared.newest.lock();
+        let placement = self.shared.placements.borrow();
+        if placement.version != replicas.placement.version {
+            *replicas = Replicas::new(&self.shared.network, placement.clone()).into();
         }
+        Self { replicas: replicas.clone(), shared: self.shared.clone() }
     }
 
     /// Reads keys at final slots in `window`, with one request for each node or group of nodes. Answers come as they
@@ -109,7 +136,7 @@ impl Shards {
         window: RangeInclusive<Slot>,
         keys: Vec<ChainKey>,
     ) -> impl Stream<Item = Result<Fetched, Unfetched>> + Send + '_ {
-        self.read_untried(window, keys, Vec::new()).flat_map(stream::iter)
+        self.newest().read_untried(window, keys, Vec::new()).flat_map(stream::iter)
     }
 
     /// Reads keys at exactly one final slot, and returns their values in the same order.
@@ -126,11 +153,13 @@ impl Shards {
         request: &Witness,
         avoid: &[String],
     ) -> Result<(bytes::Bytes, String), FetchError> {
-        let nodes = &self.replicas.nodes;
+        let shards = self.newest();
+        let nodes = &shards.replicas.nodes;
         let mut tried: Vec<_> = (0..nodes.len()).filter(|id| avoid.contains(&nodes[*id].name)).collect();
         let mut failure = FetchError::NoCopy(request.shard);
         loop {
-            let (first, id) = match self.ask(request.shard, &request.piece(0), WITNESS, tried.clone()).await {
+            let (first, id) = match shards.ask(request.shard, &request.piece(0), WITNESS, tried.clone()).await
+            {
                 Ok(answer) => answer,
                 Err(error) => return Err(failure.or_later(error)),
             };
@@ -146,26 +175,31 @@ impl Shards {
 
     /// About the most that a witness can take.
     pub async fn witness_bytes(&self, request: &Witness) -> Result<usize, FetchError> {
-        let (first, _) = self.ask(request.shard, &request.piece(0), WITNESS, Vec::new()).await?;
+        let (first, _) = self.newest().ask(request.shard, &request.piece(0), WITNESS, Vec::new()).await?;
         Ok(first.bytes.len() + first.count.saturating_sub(1).saturating_mul(PIECE_BYTES))
     }
 
     pub async fn prove(&self, request: &Prove) -> Result<bytes::Bytes, FetchError> {
-        Ok(self.ask(request.shard, request, WITNESS, Vec::new()).await?.0)
+        Ok(self.newest().ask(request.shard, request, WITNESS, Vec::new()).await?.0)
     }
 
-    pub fn of_chain(&self, chain: flotilla_protocol::Chain) -> impl Iterator<Item = Shard> + use<> {
-        Shard::all(chain, self.replicas.bits(chain))
+    pub fn of_chain(&self, chain: Chain) -> impl Iterator<Item = Shard> + use<> {
+        self.witnessed_in(chain, Slot::MAX)
+    }
+
+    /// The shards that have a witness for the chain's block of `slot`.
+    pub fn witnessed_in(&self, chain: Chain, slot: Slot) -> impl Iterator<Item = Shard> + use<> {
+        Shard::all(chain, self.shared.placements.borrow().bits_at(chain, slot))
     }
 
     /// Looks for a transaction in a chain's final blocks.
     pub async fn locate(&self, sought: Sought) -> Result<Sighting, FetchError> {
-        let shard = Shard::of(sought.chain, self.replicas.bits(sought.chain), &sought.hash);
-        let ask = {
-            let shards = self.clone();
-            move |batch| async move { Ok(shards.ask(shard, &Locate(batch), SMALL, Vec::new()).await?.0) }
-        };
-        self.lookups.locate(self.replicas.holders(shard), sought, ask).await
+        let shards = self.newest();
+        let replicas = shards.replicas.clone();
+        let shard = Shard::of(sought.chain, replicas.bits(sought.chain), &sought.hash);
+        let ask =
+            move |batch| async move { Ok(shards.ask(shard, &Locate(batch), SMALL, Vec::new()).await?.0) };
+        replicas.lines.locate(replicas.holders(shard), sought, ask).await
     }
 
     /// The parts of one final block, or only the one from `frame`.
@@ -175,19 +209,19 @@ impl Shards {
         slot: Slot,
         frame: Option<u32>,
     ) -> Result<Vec<StoredPart>, FetchError> {
-        let bits = self.replicas.bits(chain);
-        let shard = Shard { chain, bits, index: (slot % (1 << bits)) as u8 };
+        let shards = &self.newest();
+        let shard = Shard::of_block(chain, shards.replicas.bits(chain), slot);
         let waits = if frame.is_some() { SMALL } else { BLOCK };
-        let page = |request| async move { Ok(self.ask(shard, &request, waits, Vec::new()).await?.0) };
+        let page = |request| async move { Ok(shards.ask(shard, &request, waits, Vec::new()).await?.0) };
         join_pages(Parts::of(chain, slot, frame), page).await
     }
 
     /// The newest final slot that some copy of every shard can serve, if each has a copy that answers.
     pub async fn progress(&self) -> Option<Slot> {
-        let poll = self.polls.fetch_add(1, Relaxed);
-        let polls = self.replicas.groups.iter().map(|group| self.progress_of(&group.rota, poll));
+        let (shards, poll) = (self.newest(), self.shared.polls.fetch_add(1, Relaxed));
+        let polls = shards.replicas.groups.iter().map(|group| shards.progress_of(&group.rota, poll));
         let reached = join_all(polls).await.concat();
-        self.replicas.by_shard().map(|holders| holders.iter().filter_map(|id| reached[*id]).max()).min()?
+        shards.replicas.by_shard().map(|holders| holders.iter().filter_map(|id| reached[*id]).max()).min()?
     }
 
     /// Polls [`Self::progress`] for ever. That also finds dead nodes, and those that are back, before a read has to.
@@ -200,7 +234,8 @@ impl Shards {
         let (nodes, mut relayed) = (&self.replicas.nodes, Vec::new());
         if rota.members.len() > 1 {
             let requests = rota.members.clone().map(|member| (member, Progress)).collect();
-            let request = Relay { wait: PROGRESS_INTERVAL / 4, requests };
+            let request =
+                Relay { placement: self.replicas.placement.version, wait: PROGRESS_INTERVAL / 4, requests };
             let answers = nodes[rota.after(rota.first, poll)].relay(&request);
             relayed = timeout(PROGRESS_INTERVAL / 2, answers).await.unwrap_or_default();
         }
@@ -227,8 +262,8 @@ impl Shards {
         window: RangeInclusive<Slot>,
         keys: Vec<ChainKey>,
         tried: Vec<NodeId>,
-    ) -> FuturesUnordered<BoxFuture<'_, Vec<Result<Fetched, Unfetched>>>> {
-        let turn = self.turn.fetch_add(1, Relaxed);
+    ) -> FuturesUnordered<BoxFuture<'static, Vec<Result<Fetched, Unfetched>>>> {
+        let turn = self.shared.turn.fetch_add(1, Relaxed);
         let mut chosen = HashMap::<_, _, foldhash::fast::RandomState>::default();
         let mut by_node = BTreeMap::<_, Vec<_>>::new();
         for key in keys {
@@ -251,7 +286,8 @@ impl Shards {
         let seats: Vec<_> =
             by_group.flat_map(|reads| flight::board(&self.replicas, &window, reads)).collect();
         for ((node, keys), seat) in reads.into_iter().zip(seats) {
-            answers.push(self.read_from(node, seat, window.clone(), keys, tried.clone()).boxed());
+            let (shards, window, tried) = (self.clone(), window.clone(), tried.clone());
+            answers.push(async move { shards.read_from(node, seat, window, keys, tried).await }.boxed());
         }
         answers
     }
@@ -291,7 +327,7 @@ impl Shards {
         mut tried: Vec<NodeId>,
     ) -> BoxFuture<'a, Result<(T, NodeId), FetchError>> {
         Box::pin(async move {
-            let turn = self.turn.fetch_add(1, Relaxed);
+            let turn = self.shared.turn.fetch_add(1, Relaxed);
             let node = self.replicas.choose(shard, turn, &tried).ok_or(FetchError::NoCopy(shard))?;
             tried.push(node);
             let first = self.replicas.nodes[node].call(request, waits).map_ok(|answer| (answer, node));

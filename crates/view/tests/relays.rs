@@ -185,7 +185,8 @@ impl Rig {
             let router = Router::new()
                 .route(move |request: Read| std::future::ready(owner.read(id, shard, request)))
                 .route(move |_: Progress| std::future::ready(Ok(final_slot(id))));
-            add_relay_routes(router, &world.network(id), &cluster)
+            let placement = tokio::sync::watch::channel(flotilla_protocol::Placement::of(&cluster).into()).1;
+            add_relay_routes(router, &world.network(id), placement)
         };
         _ = world.routers.set(cluster.nodes.iter().enumerate().map(router).collect());
         Self { shards: Shards::new(&world.network(READER), &cluster), world, cluster }
@@ -392,8 +393,9 @@ async fn whatever_the_faults_a_key_with_a_good_copy_is_read() {
 async fn a_relay_refuses_too_much_and_answers_nothing_for_a_node_that_does_not_exist() {
     let rig = Rig::new(64, 2);
     let relay = rig.world.network(READER).peer(&rig.cluster.nodes[0]);
-    let ask =
-        async |requests| relay.call(&Relay { wait: Duration::MAX, requests }, millis(9000)).await.unwrap();
+    let ask = async |requests| {
+        relay.call(&Relay { placement: 0, wait: Duration::MAX, requests }, millis(9000)).await.unwrap()
+    };
     rig.set(2, Fault::Paused);
     let answers = ask(vec![(1, Progress), (64, Progress), (2, Progress)]).await;
     assert_eq!(answers, Ok(vec![Some(Ok(6)), None, None]));

@@ -202,12 +202,12 @@ impl Rig {
                 block.push(StoredPart { before, part: part.encode().1 });
                 before += part.totals();
                 for hash in [part.entries[0].context.hash, part.dropped[0]] {
-                    let found = self.locate(Sought { chain, hash, through: last }).await;
+                    let found = self.locate(Sought::new(chain, hash, last)).await;
                     assert_eq!(found.location, Some(Location { slot, frame: part.frame }));
                 }
             }
             let listings: usize = (1..=slot).map(|slot| 2 * self.model.at(slot).block(chain).count()).sum();
-            let counted = self.locate(Sought { chain, hash: OFTEN_DROPPED, through: slot }).await;
+            let counted = self.locate(Sought::drops(chain, OFTEN_DROPPED, slot)).await;
             assert_eq!(counted.drops, listings.try_into().unwrap_or(u8::MAX));
             assert_eq!(self.parts(Parts::of(chain, slot, Some(1))).await.unwrap(), block[1..2]);
             assert_eq!(self.parts(Parts::of(chain, slot, None)).await, Ok(block));
@@ -250,7 +250,7 @@ async fn serves_state_witnesses_and_history_across_a_reorg_and_a_restart() {
     rig.expect_everything().await;
     rig.expect_witnesses("whole", 1).await;
     assert_eq!(rig.ask("whole", abandoned).await, Err(ShardError::OtherBranch));
-    let sought = Sought { chain: CHAINS[0].0, hash: revoked, through: 7 };
+    let sought = Sought::new(CHAINS[0].0, revoked, 7);
     assert_eq!(rig.locate(sought).await, Sighting::default());
     assert_eq!(rig.ask("whole", Locate(vec![sought; Locate::MOST + 1])).await, Err(ShardError::TooLarge));
     let (keys, values) = rig.model.sample(2, 500);

@@ -40,7 +40,7 @@ impl Api {
         };
         hold(PIECE_BYTES)?;
         let (shards, mut witnesses) = (self.mirror.shards(), Vec::new());
-        for shard in shards.of_chain(chain) {
+        for shard in shards.witnessed_in(chain, slot) {
             let request = Witness { shard, slot, record: header.hash };
             // The witness, its encoding, and that in hex.
             hold(shards.witness_bytes(&request).await.map_err(no_witness)?.saturating_mul(4))?;

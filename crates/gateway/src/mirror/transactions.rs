@@ -131,7 +131,7 @@ impl Mirror {
         };
         let Some(home) = found.map(|found| found.home).or(losses.home) else { return Ok(None) };
         let stored_drops = match drops_through {
-            Some(through) => self.view.shards().locate(Sought { chain: home, hash, through }).await?.drops,
+            Some(through) => self.view.shards().locate(Sought::drops(home, hash, through)).await?.drops,
             None => 0,
         };
         let revisions = losses.receipts.saturating_add(stored_drops.into());
@@ -202,7 +202,7 @@ impl Mirror {
     ) -> Result<Option<(Chain, Location)>, RpcError> {
         let Some(through) = through else { return Ok(None) };
         let asked = try_join_all(
-            chains.iter().map(|chain| self.view.shards().locate(Sought { chain, hash, through })),
+            chains.iter().map(|chain| self.view.shards().locate(Sought::new(chain, hash, through))),
         );
         let answers = chains.iter().zip(asked.await?);
         // A chain node may be ahead of this gateway, whose other answers would then contradict this one.

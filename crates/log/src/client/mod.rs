@@ -4,6 +4,8 @@ mod appender;
 mod early;
 mod follower;
 mod leader;
+mod objects;
+mod placement;
 mod read;
 mod stores;
 mod time;
@@ -43,6 +45,8 @@ pub enum LogError {
     Lost,
     #[error("the log returned data that does not match its hash")]
     Corrupt,
+    #[error("cannot use the archive: {0}")]
+    Archive(String),
 }
 
 /// Cheap to clone. Calls find the leader themselves, and retry through elections.
@@ -52,6 +56,7 @@ pub struct LogClient(pub(crate) Arc<Inner>);
 pub(crate) struct Inner {
     pub leader: leader::Leader,
     pub stores: stores::Stores,
+    cluster: Arc<Cluster>,
     /// This node's, as its config gives them.
     cores: u16,
     clock: WallClock,
@@ -80,6 +85,7 @@ impl LogClient {
             clock: network.clock.clone(),
             next_read: None.into(),
             reading: Mutex::default(),
+            cluster,
         }))
     }
 

@@ -41,7 +41,7 @@ const SILENCE: Duration = Duration::from_millis(250);
 pub(crate) struct Store {
     pub id: StoreId,
     pub peer: Peer,
-    address: StoreAddress,
+    pub address: StoreAddress,
     pub alive: AtomicBool,
     pub has_room: AtomicBool,
     /// Bytes of bodies that were sent and are not yet acknowledged.

@@ -3,7 +3,8 @@
 use super::{FrameRef, StoreAddress, StoreId};
 use alloy_primitives::Bytes;
 use flotilla_protocol::{
-    Branch, Epoch, ExtendError, FrameHeader, Lease, Places, Position, RecordHash, Reorg, Rules, Slot, Verdict,
+    Branch, Epoch, ExtendError, FrameHeader, Lease, Placement, Places, Position, RecordHash, Reorg, Rules,
+    Slot, Verdict,
 };
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
@@ -52,6 +53,8 @@ pub enum Command {
     /// Adds a node that stores bodies, or changes its address.
     Join(StoreAddress),
     Archived(Slot),
+    /// Replaces the placement of the version before.
+    Place(Placement),
 }
 
 impl Command {

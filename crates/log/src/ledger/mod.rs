@@ -5,6 +5,7 @@
 
 mod append;
 mod command;
+mod placement;
 mod reorg;
 mod restore;
 mod review;
@@ -14,7 +15,7 @@ pub(crate) use restore::RESTORE_STRIDE;
 pub use review::Unverified;
 
 use flotilla_protocol::{
-    ChainRoots, ChainSet, Event, FINALITY_DEPTH, FrameHash, Lease, LogIndex, Params, RecordHash,
+    ChainRoots, ChainSet, Event, FINALITY_DEPTH, FrameHash, Lease, LogIndex, Params, Placement, RecordHash,
     RecordHeader, Slot, Tip, cluster::NodeSpec,
 };
 use serde::{Deserialize, Serialize};
@@ -125,6 +126,9 @@ pub struct Ledger {
     changed: LogIndex,
     /// Grows whenever verifiers have something new to do.
     work_version: u64,
+    /// See [`Self::encode`].
+    #[serde(skip)]
+    placement: Option<Arc<Placement>>,
 }
 
 impl Ledger {
@@ -146,6 +150,7 @@ impl Ledger {
             index: 1,
             changed: 1,
             work_version: 0,
+            placement: None,
         }
     }
 
@@ -158,6 +163,7 @@ impl Ledger {
             Command::Reorg { branch, depth, first, nonce } => self.inject(branch, depth, first, nonce, out),
             Command::Join(address) => self.join(address),
             Command::Archived(slot) => self.note_archived(slot),
+            Command::Place(placement) => self.place_shards(placement),
         };
         self.advance_verified(out);
         self.advance_final(out);

@@ -12,10 +12,11 @@ const MAX_NOTICES_SENT: usize = 512;
 
 pub(super) struct Feed {
     state: Mutex<State>,
-    /// Three signals, so that hundreds of followers of records sleep through the frames.
+    /// Several signals, so that hundreds of followers of records sleep through the frames.
     newest: watch::Sender<LogIndex>,
     newest_of_records: watch::Sender<LogIndex>,
     work_version: watch::Sender<u64>,
+    placement_version: watch::Sender<u64>,
 }
 
 struct State {
@@ -38,6 +39,7 @@ impl Feed {
             newest: watch::Sender::new(ledger.index()),
             newest_of_records: watch::Sender::new(ledger.index()),
             work_version: watch::Sender::new(ledger.work_version()),
+            placement_version: watch::Sender::new(ledger.placement_version()),
             state: State { ledger, notices: VecDeque::new() }.into(),
         }
     }
@@ -58,6 +60,7 @@ impl Feed {
         state.notices.drain(..state.notices.len().saturating_sub(KEPT_NOTICES));
         raise(&self.newest, state.ledger.index());
         raise(&self.work_version, state.ledger.work_version());
+        raise(&self.placement_version, state.ledger.placement_version());
         (outcome, effects.finals)
     }
 
@@ -65,6 +68,7 @@ impl Feed {
         raise(&self.newest, ledger.index());
         raise(&self.newest_of_records, ledger.index());
         raise(&self.work_version, ledger.work_version());
+        raise(&self.placement_version, ledger.placement_version());
         *self.state.lock() = State { ledger, notices: VecDeque::new() };
     }
 
@@ -83,6 +87,10 @@ impl Feed {
     pub async fn wait_for_work(&self, seen_version: Option<u64>, hold: Duration) {
         _ = timeout(hold, self.work_version.subscribe().wait_for(|version| Some(*version) != seen_version))
             .await;
+    }
+
+    pub async fn wait_for_placement(&self, after: u64, hold: Duration) {
+        _ = timeout(hold, self.placement_version.subscribe().wait_for(|version| *version > after)).await;
     }
 
     /// The next wanted notices and the index that they cover, or `None` if some are no longer kept.

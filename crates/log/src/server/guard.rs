@@ -7,15 +7,16 @@
 use super::{Archive, ArchiveError, Error, store::Store, voter::Voter};
 use crate::messages::{GetFinalSlot, GetReach, NotLeader, Reach};
 use flotilla_net::Node;
-use flotilla_protocol::{
-    Slot,
-    cluster::{NodeSpec, Role},
-};
+use flotilla_protocol::{Holder, Placement, Slot};
 use futures::{
     FutureExt,
     future::{join_all, select_ok, try_join},
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -35,21 +36,24 @@ pub(super) struct Guard<'a> {
     pub node: &'a Node,
     pub voter: &'a Voter,
     pub archive: Option<&'a Archive>,
-    pub chain_nodes: Vec<&'a NodeSpec>,
+    pub has_chain_nodes: bool,
 }
 
 impl<'a> Guard<'a> {
     pub fn new(node: &'a Node, voter: &'a Voter, host: &'a super::Host) -> Self {
-        let chain_nodes = node.cluster.with_role(Role::Chain).filter(|_| host.has_chain_nodes).collect();
-        Self { node, voter, archive: host.archive.as_ref(), chain_nodes }
+        Self { node, voter, archive: host.archive.as_ref(), has_chain_nodes: host.has_chain_nodes }
     }
 
     /// Returns once everyone has answered, or with the reason to stop.
     pub async fn run(self) -> Result<(), Error> {
         let finals = watch::Sender::new(Finals::new());
-        let asking = join_all(self.chain_nodes.iter().map(|node| self.ask_chain_node(node, &finals)));
+        let holders = self.holders().await;
+        let asking = join_all(holders.iter().map(|holder| self.ask_chain_node(holder, &finals)));
         let archive_tried = watch::Sender::new(self.archive.is_none());
-        let checks = try_join(self.check_archive(&archive_tried), self.check_chains(&finals, &archive_tried));
+        let checks = try_join(
+            self.check_archive(&archive_tried),
+            self.check_chains(&holders, &finals, &archive_tried),
+        );
         let outcome = try_join(asking.map(Ok), checks).await.map(drop);
         if let Err(error) = &outcome {
             self.voter.trusted.send_replace(false);
@@ -60,8 +64,17 @@ impl<'a> Guard<'a> {
         outcome
     }
 
-    async fn ask_chain_node(&self, node: &NodeSpec, finals: &watch::Sender<Finals>) {
-        let peer = self.node.net.peer(node);
+    /// The chain nodes that have shards. This node's config may be older than the log's placement.
+    async fn holders(&self) -> Vec<Holder> {
+        let cluster = &self.node.cluster;
+        let placed = self.reach().await.placement.map(Arc::unwrap_or_clone);
+        let mut holders = placed.unwrap_or_else(|| Placement::of(cluster)).addressed_by(cluster).holders;
+        holders.retain(|holder| self.has_chain_nodes && !holder.shards.is_empty());
+        holders
+    }
+
+    async fn ask_chain_node(&self, node: &Holder, finals: &watch::Sender<Finals>) {
+        let peer = self.node.net.peer(&node.spec());
         loop {
             if let Ok(slot) = peer.call(&GetFinalSlot, ASK_TIMEOUT).await {
                 return finals.send_modify(|finals| _ = finals.insert(node.name.clone(), slot));
@@ -85,6 +98,7 @@ impl<'a> Guard<'a> {
 
     async fn check_chains(
         &self,
+        holders: &[Holder],
         finals: &watch::Sender<Finals>,
         archive_tried: &watch::Sender<bool>,
     ) -> Result<(), Error> {
@@ -96,9 +110,9 @@ impl<'a> Guard<'a> {
             if let Some((name, &slot)) = heard.iter().max_by_key(|(_, slot)| **slot) {
                 reach.check_covers(slot, name)?;
             }
-            let heard_all = heard.len() == self.chain_nodes.len();
+            let heard_all = heard.len() == holders.len();
             let heard_enough =
-                heard_all || started.elapsed() > WAIT_FOR_ALL && self.are_enough(&heard, &reach);
+                heard_all || started.elapsed() > WAIT_FOR_ALL && Self::are_enough(holders, &heard, &reach);
             if reach.is_trusted || heard_enough && *archive_tried.borrow() {
                 self.voter.trusted.send_replace(true);
                 if heard_all || finals.changed().await.is_err() {
@@ -113,10 +127,11 @@ impl<'a> Guard<'a> {
     }
 
     /// A new log needs a copy of every shard, without which nothing could become final anyway.
-    fn are_enough(&self, heard: &Finals, reach: &Reach) -> bool {
-        let is_covered = |&shard| self.node.cluster.holders(shard).any(|node| heard.contains_key(&node.name));
-        !heard.is_empty()
-            && (!reach.is_new || self.chain_nodes.iter().flat_map(|node| &node.shards).all(is_covered))
+    fn are_enough(holders: &[Holder], heard: &Finals, reach: &Reach) -> bool {
+        let answered = holders.iter().filter(|holder| heard.contains_key(&holder.name));
+        let covered: HashSet<_> = answered.flat_map(|holder| &holder.shards).collect();
+        let mut shards = holders.iter().flat_map(|holder| &holder.shards);
+        !heard.is_empty() && (!reach.is_new || shards.all(|shard| covered.contains(shard)))
     }
 
     /// A log that has a history serves while its archive is out of reach. A new one does not.
@@ -169,11 +184,11 @@ impl Reach {
 /// Answers [`GetReach`].
 pub(super) async fn reach(voter: &Voter, store: &Store) -> Result<Reach, NotLeader> {
     let is_trusted = *voter.trusted.borrow();
-    let (status, held) = voter
+    let (status, held, placement) = voter
         .read_untrusted(|ledger| {
             let status = ledger.status(String::new());
             let held = ledger.listing(status.archived + 1).cloned();
-            (status, held)
+            (status, held, ledger.placement().cloned())
         })
         .await?;
     let listing = match held {
@@ -186,5 +201,6 @@ pub(super) async fn reach(voter: &Voter, store: &Store) -> Result<Reach, NotLead
         unarchived: header.map(|header| (header.slot(), header.hash())),
         is_new: status.lease.epoch == 0,
         is_trusted,
+        placement,
     })
 }

@@ -18,7 +18,7 @@ use crate::{
 };
 use bytes::Bytes;
 use flotilla_net::{Caller, Router};
-use flotilla_protocol::{EncodedPart, Event, RecordHeader, cluster::Role, rpc::Request};
+use flotilla_protocol::{EncodedPart, Event, Placement, RecordHeader, cluster::Role, rpc::Request};
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -97,6 +97,19 @@ pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
         .add(Some(Role::Log), |node, _, CheckArchived(slot, hash)| async move {
             Ok(node.archive()?.check(slot, hash).await?)
         })
+        .add(Some(Role::Chain), |node, _, PutObject { name, bytes }| async move {
+            node.pacer.pace(bytes.len()).await;
+            Ok(node.archive()?.put_object(&name, bytes).await?)
+        })
+        .add(Some(Role::Chain), |node, _, GetObject { name, range }| async move {
+            let found = node.archive()?.get_object(&name, range).await?;
+            node.pacer.pace(found.as_ref().map_or(0, Bytes::len)).await;
+            Ok(found)
+        })
+        .add(Some(Role::Chain), |node, _, ListObjects(folder)| async move {
+            let Some(archive) = &node.archive else { return Ok(Vec::new()) };
+            Ok(archive.list_objects(&folder).await?)
+        })
         .0
 }
 
@@ -164,6 +177,7 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
             }))
         })
         .add(None, |voter, _, ListStores| async move { stores(&voter) })
+        .add(None, placement)
         .add(Some(Role::Verifier), work)
         .add(Some(Role::Log), report)
         .0;
@@ -178,7 +192,7 @@ fn may_propose(caller: &Caller, command: &Command) -> bool {
     match command {
         Command::TakeEpoch { .. } | Command::Append { .. } => caller.role == Some(Role::Builder),
         Command::Verdicts(_) | Command::Reject { .. } => caller.role == Some(Role::Verifier),
-        Command::Reorg { .. } => caller.is_operator(),
+        Command::Reorg { .. } | Command::Place(_) => caller.is_operator(),
         Command::Archived(_) => caller.role == Some(Role::Log),
         Command::Join(_) => false,
     }
@@ -231,8 +245,20 @@ async fn work(
     Ok(voter.feed.read(|ledger| Work {
         records: ledger.unverified().take(WORK_AHEAD).collect(),
         verifiers,
+        placement: ledger.placement_version(),
         version: ledger.work_version(),
     }))
+}
+
+async fn placement(
+    voter: Arc<Voter>,
+    _: Caller,
+    GetPlacement { after }: GetPlacement,
+) -> Result<Option<Arc<Placement>>, NotLeader> {
+    let Some(after) = after else { return voter.read_confirmed(|ledger| ledger.placement().cloned()).await };
+    voter.lead(|_, _| ())?;
+    voter.feed.wait_for_placement(after, PLACEMENT_POLL).await;
+    Ok(voter.feed.read(|ledger| ledger.placement().filter(|placed| placed.version > after).cloned()))
 }
 
 fn stores(voter: &Voter) -> Result<Vec<StoreInfo>, NotLeader> {

@@ -55,10 +55,12 @@ pub struct Values {
     pub values: Vec<Value>,
 }
 
-/// Has a chain node put requests to others. Each is given with its node's place among the cluster's chain nodes.
+/// Has a chain node put requests to others. Each is given with its node's place in a [`Placement`](crate::Placement).
 /// The response has an item for each: that node's own answer, or `None` if it gave none within `wait`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Relay<R> {
+    /// That placement's version. A relay that has another answers nothing.
+    pub placement: u64,
     pub wait: Duration,
     pub requests: Vec<(usize, R)>,
 }
@@ -141,6 +143,18 @@ pub struct Sought {
     pub hash: TxHash,
     /// The node must have stored every slot up to this one.
     pub through: Slot,
+    /// The answer need not have a location, which spares a search of the archive.
+    pub drops_only: bool,
+}
+
+impl Sought {
+    pub fn new(chain: Chain, hash: TxHash, through: Slot) -> Self {
+        Self { chain, hash, through, drops_only: false }
+    }
+
+    pub fn drops(chain: Chain, hash: TxHash, through: Slot) -> Self {
+        Self { chain, hash, through, drops_only: true }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,3 +207,24 @@ pub struct StoredPart {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Progress;
 request!(Progress, "shard.progress", Result<Slot, ShardError>);
+
+/// What a node has on its disk, whatever the placement says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetHolding;
+request!(GetHolding, "shard.holding", Result<Holding, ShardError>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    /// Its newest final slot.
+    pub slot: Slot,
+    /// Each with the oldest slot at which it can be read.
+    pub shards: Vec<(Shard, Slot)>,
+    /// Roughly the size of its state.
+    pub bytes: u64,
+}
+
+impl Holding {
+    pub fn has(&self, shard: Shard) -> bool {
+        shard.is_covered_by(&Vec::from_iter(self.shards.iter().map(|(held, _)| *held)))
+    }
+}

@@ -4,6 +4,7 @@
 //! little-endian), the encoded [`Index`], and then each chain's encoded list of parts. So one chain can be read
 //! alone. Readers check the parts against the record's hash. An object is created once and never replaced.
 
+mod objects;
 mod open;
 mod survey;
 

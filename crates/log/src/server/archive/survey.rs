@@ -51,12 +51,12 @@ impl Archive {
     /// Reads every record's header and, if `whole`, checks its blocks. Reports each slot, and the last to come.
     pub async fn survey(&self, whole: bool, progress: impl Fn(Slot, Slot)) -> Result<Survey, ArchiveError> {
         self.check_directory().await?;
-        let slot_of = |object: ObjectMeta| async move {
+        let slot_of = |object: &ObjectMeta| {
             let name = object.location.filename().and_then(|name| name.strip_suffix(".record"));
-            Ok(name.and_then(|name| name.parse::<Slot>().ok()))
+            name.and_then(|name| name.parse::<Slot>().ok())
         };
-        let slots: BTreeSet<_> =
-            self.store.list(Some(&self.prefix)).try_filter_map(slot_of).try_collect().await?;
+        let objects = self.store.list_with_delimiter(Some(&self.prefix)).await?.objects;
+        let slots: BTreeSet<_> = objects.iter().filter_map(slot_of).collect();
         let unbroken = (1..).take_while(|slot| slots.contains(slot)).last().unwrap_or(0);
         let read = |slot| async move {
             let info = self.info(slot).await?;

@@ -6,7 +6,6 @@ use crate::{
     server::{Error, feed::Feed, store::Store},
 };
 use bytes::Bytes;
-use flotilla_protocol::codec;
 use futures::{FutureExt, Stream, TryStreamExt, future::BoxFuture};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder,
@@ -32,7 +31,7 @@ impl Machine {
     /// Fails if the disk is from a cluster with another genesis or other voters.
     pub fn new(wal: Wal, store: Arc<Store>, genesis: &Ledger) -> Result<Self, Error> {
         let Snapshot { meta, snapshot } = wal.snapshot();
-        let ledger: Ledger = codec::decode(&snapshot)?;
+        let ledger = Ledger::decode(&snapshot)?;
         let voters = ledger.stores().iter().take(meta.last_membership.membership().voter_ids().count());
         let same_voters =
             voters.map(|voter| &voter.name).eq(genesis.stores().iter().map(|voter| &voter.name));
@@ -83,7 +82,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
-        let ledger = codec::decode(&snapshot).map_err(io::Error::other)?;
+        let ledger = Ledger::decode(&snapshot).map_err(io::Error::other)?;
         self.wal.checkpoint(Snapshot { meta: meta.clone(), snapshot }).await?;
         self.applied = meta.clone();
         self.feed.replace(ledger);
@@ -110,7 +109,7 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
         if let Some(written) = self.listing.get_mut().take() {
             written.await?;
         }
-        let snapshot = Snapshot { meta: self.meta.clone(), snapshot: codec::encode(&self.ledger).into() };
+        let snapshot = Snapshot { meta: self.meta.clone(), snapshot: self.ledger.encode().into() };
         self.wal.checkpoint(snapshot.clone()).await?;
         Ok(snapshot)
     }

@@ -51,7 +51,7 @@ impl State {
         let meta =
             SnapshotMeta { last_log_id: first, last_membership: StoredMembership::new(first, members) };
         let vote = Vote { leader_id: nobody, committed: false };
-        Self { vote, snapshot: (meta, codec::encode(ledger).into()), purged: first, entries: BTreeMap::new() }
+        Self { vote, snapshot: (meta, ledger.encode().into()), purged: first, entries: BTreeMap::new() }
     }
 
     fn apply(&mut self, change: Change) {
@@ -103,7 +103,7 @@ impl Wal {
     /// The ledger after every entry held, committed or not.
     pub fn replay(&self) -> Result<Ledger, Error> {
         let State { snapshot: (_, snapshot), entries, .. } = self.state.lock().compacted();
-        let mut ledger: Ledger = codec::decode(&snapshot)?;
+        let mut ledger = Ledger::decode(&snapshot)?;
         for entry in entries.into_values() {
             if let EntryPayload::Normal(proposal) = entry.payload {
                 _ = ledger.apply(proposal, &mut Effects::default());

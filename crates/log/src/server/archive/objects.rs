@@ -1,0 +1,38 @@
+//! What chain nodes keep in the archive, under `<genesis hash>/shards/`. The log does not look inside these objects.
+
+use super::{Archive, ArchiveError};
+use bytes::Bytes;
+use object_store::{GetOptions, path::Path};
+use std::ops::Range;
+
+impl Archive {
+    /// Each piece of the name is escaped, so none leads out of the folder.
+    fn object(&self, name: &str) -> Path {
+        name.split('/').fold(self.prefix.clone().join("shards"), Path::join)
+    }
+
+    /// An object that exists stays as it is.
+    pub(in crate::server) async fn put_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
+        self.check_directory().await?;
+        let (archive, path) = (self.clone(), self.object(name));
+        self.run(async move { archive.create(&path, bytes.into()).await.map(drop) }).await
+    }
+
+    pub(in crate::server) async fn get_object(
+        &self,
+        name: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Bytes>, ArchiveError> {
+        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        match self.store.get_opts(&self.object(name), options).await {
+            Err(object_store::Error::NotFound { .. }) => self.check_directory().await.map(|()| None),
+            found => Ok(Some(found?.bytes().await?)),
+        }
+    }
+
+    pub async fn list_objects(&self, folder: &str) -> Result<Vec<String>, ArchiveError> {
+        self.check_directory().await?;
+        let listed = self.store.list_with_delimiter(Some(&self.object(folder))).await?.objects;
+        Ok(listed.iter().filter_map(|object| Some(object.location.filename()?.into())).collect())
+    }
+}
