@@ -2,50 +2,55 @@
 
 ## The problem
 
-Admission judges a transaction by what it costs when it first runs. A redo runs it again on other state, in strict order, with everything
+Admission judges a transaction by what it costs when it first runs. A redo ran it again on other state, in strict order, with everything
 else behind it. [An audit](audit.md) wrote a contract that stops at once if `prevrandao` is the one that its caller saw, and otherwise follows
-7,600 dependent storage keys. One such transaction of 28,100 gas and a reorg left the redo unfinished after 100 s. With P-256 calls in
-place of the keys, a redo of 16,000 took 70 s. New work had limits for both. The redo had none, since it had nobody to refuse.
+7,600 dependent storage keys. One such transaction of 28,100 gas and a reorg left the redo unfinished after 100 s.
 
-## Options
+Honest traffic has the same trouble. Contracts whose cold keys depend on hot state first wait for them side by side. In strict order
+each wait is everyone's, and their redos took 10 to 38 s.
+
+## First: keep the order, and drop what costs too much
 
 | Option | Verdict |
 |---|---|
-| Move it to the end of the redo | The only durable progress is one cursor, so a deferred transaction would be lost at a takeover. Its sender's later nonces would have to move too. |
-| Drop whatever takes over some time | It would drop honest heavy transactions, and on a busy machine light ones. An attacker could get others dropped by filling the side threads. |
+| Drop whatever takes over some time | It would drop honest heavy transactions, and on a busy machine light ones. |
 | Blame the contract once it has cost too much | An attacker routes through a popular multicall, and its honest users are dropped. |
 | Run a copy with a lower gas limit first | The contract can read its gas, and behave. |
-| **Compare it with itself** | Chosen. The record says what gas it used and which keys it touched. Those keys are fetched together, so the same path needs no dependent rounds and the same gas. |
+| **Compare it with itself** | Kept. The record says what gas it used. The machine counts gas with a counter that the contract cannot see. |
 
-Only the last was built. Gas is compared by running the machine with a counter that the contract cannot see, and only for a transaction
-that the engine has already found long, so ordinary redos pay nothing. The first 2 s of a redo drop nothing, so a lone honest
-transaction whose path has grown is kept.
+Three audits then found three faults, and each got a patch. Counting rounds for every waiting transaction dropped 52 innocent ones.
+Counting them only at a transaction's turn made fifty chasers take 12 s, 500 over 30 s, and a stream 55 s. A bug in the machine stopped a redo for
+good, which got a backstop of 20 s for each transaction. No limit for one transaction can bound a sum of thousands that are paid one after another.
+
+## Now: give up the order when it gets dear
+
+| Option | Verdict |
+|---|---|
+| One shared budget, and drop whatever waits once it is spent | An attacker spends it, and others are dropped for one cold key. |
+| List a slow one as dropped, and put it in the pool | A takeover loses it, and its client is told `dropped` of something that then executes. |
+| Leave the cursor at the first gap, and let a successor work out what is done | It would need frames that may be final and gone, and a second reorg would count receipts twice. |
+| Never keep the order | A payment that waits for one key is passed by the transaction that spends it. |
+| **The log notes places that are done ahead of the cursor** | Built. `RedoSource::Done` keeps every place's number, so no stored type changed its layout. |
+
+The queue goes through the redo in passes, and one clock (`redo/schedule.rs`) decides how. It stops while a shard is down.
+
+1. **In order,** while it has worked for less than 1 s plus half of what the part that is done first cost. A frame counts as 10 ms.
+2. **Passing.** A transaction that has to wait steps out with its signer's later ones, and gets another turn in each pass. Waits now overlap.
+   One that lacks funds or a nonce is dropped only when nothing before it is owed. One that needs over twice its gas plus 200,000 is dropped.
+3. **Overdue,** after 4 s plus twice the cost. New work first stops for 0.4 s, in case it is what moves a transaction's keys. Then the 200,000 go, and so
+   does whatever has had more rounds than 64 and one for each abandoned frame.
+
+I did not put the stragglers in the pool. Its queues are by home chain, it has deadlines and refuses, and it does not keep the old order, so
+each of those would have needed an exception. A pass is one loop over one list.
+
+I first limited rounds to a constant. That drops honest transactions that move each other's keys, since only one gets through in a round. They
+needed a frame each the first time too, hence the count of frames.
 
 ## Result
 
-The audit's script ran with one transaction that chases keys, with fifty, and with fifty that call P-256. Another user's payment
-behind them was redone after 2.0 to 2.5 s. That is one run each, on a development build and a busy machine.
-
-Trials had the same hole: a suspect that chased keys got one key a round for 10 s, was ruled untried, and was tried again for ever.
-
-## It first dropped innocent transactions
-
-To deal with many chasers at once, I counted rounds for every waiting transaction whenever the cursor had not moved. But one that is not
-yet at its turn only guesses, and its guesses change as the keys of those before it arrive. The next audit found 52 cheap transactions
-dropped in one redo. Now only rounds at its own turn count, and only if no new frame has changed the state since. After four misses
-nothing passes it, which also lets an honest transaction on a busy counter through.
-
-That made chasers dearer: fifty took 12.4 s where they had taken 2.1, and a stream of them held a redo for 54 s where it had held it for 15.
-
-## A redo that never ended
-
-A third audit met a redo that stood still through three takeovers. Its next transaction had many EIP-7702 authorizations and a nonce that
-was no longer next. The engine asks the machine, with a small budget, why such a transaction is invalid. The machine answered "too long" for
-the authorizations before it had looked at the nonce, so the question was asked for ever. It now checks the sender first. And since
-no list of causes will be complete, a transaction that has held a redo up for 20 s is dropped.
+RESULTS
 
 ## What is left
 
-Chasers cost up to 64 rounds each, and a transaction that stays
-just short of being long costs up to 6 ms. Thousands of those still make a redo slow. Other signers pass it meanwhile, and those who must wait are refused at
-their deadline. A bound on the whole would need a redo that can give up its order.
+The bound is in gas and rounds, and gas is a poor measure of time. Thousands of transactions that spend the same gas on slower instructions keep the redo
+open for as long as they run. Only their own signers wait for that, and transactions with authorizations.

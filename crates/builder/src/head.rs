@@ -3,7 +3,8 @@
 use crate::{clock::Clock, cold::ColdKeys, redo::RUN_AHEAD};
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
-    Chain, Changes, Event, FrameHeader, LogIndex, Params, RecordHeader, Redo, SlotEnv, Tip,
+    Chain, Changes, Event, FrameHeader, LogIndex, Params, Places, RecordHeader, Redo, RedoSource, SlotEnv,
+    Tip,
 };
 use flotilla_view::View;
 use std::{
@@ -30,6 +31,10 @@ pub struct Head {
     pub redo: Option<Arc<Redo>>,
     /// As committed.
     pub redo_cursor: u64,
+    /// The places beyond it that frames have dealt with and `redo` does not show, in any order.
+    redo_ahead: Places,
+    /// The place after the furthest that is dealt with.
+    pub redo_reached: u64,
     /// How many transactions at the redo's end no builder can have executed yet. A further reorg keeps that end.
     pub redo_untouched: u64,
     /// When new transactions began to wait for a redo.
@@ -52,6 +57,8 @@ impl Head {
             index: 0,
             redo: None,
             redo_cursor: 0,
+            redo_ahead: Vec::new(),
+            redo_reached: 0,
             redo_untouched: 0,
             redo_since: now,
         }
@@ -78,7 +85,14 @@ impl Head {
             Event::Start { open, .. } => self.branch(open, None, now),
             Event::Reorg(reorg) => self.branch(&reorg.open, Some(&reorg.redo), now),
             Event::CaughtUp { redo, redo_cursor, .. } => {
+                let placed = redo.iter().flat_map(|redo| redo.placed());
+                let done = placed.filter(|(_, source)| matches!(source, RedoSource::Done(_)));
+                self.redo_reached = done.map(|(places, _)| places.end).fold(*redo_cursor, u64::max);
                 (self.redo, self.redo_cursor) = (redo.clone(), *redo_cursor)
+            }
+            Event::RedoneAhead(places) => {
+                self.redo_reached = places.iter().map(|places| places.end).fold(self.redo_reached, u64::max);
+                return self.redo_ahead.extend_from_slice(places);
             }
             Event::Frame(frame) => self.extend(&frame.header),
             Event::Sealed { record, next } => {
@@ -86,15 +100,26 @@ impl Head {
                 self.open(next, now);
             }
             Event::Verified { slot, .. } => return self.pace.verified(*slot, now),
-            Event::Epoch(_) | Event::Heartbeat | Event::Final { .. } | Event::RedoneAhead(_) => return,
+            Event::Epoch(_) | Event::Heartbeat | Event::Final { .. } => return,
         }
         self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
         if !was_redoing {
             self.redo_since = now;
         }
         if !was_redoing || matches!(event, Event::Frame(_)) {
-            self.redo_untouched = self.redo_left().saturating_sub(RUN_AHEAD);
+            let executed = self.redo_reached.saturating_sub(self.redo_cursor) + RUN_AHEAD;
+            self.redo_untouched = self.redo_left().saturating_sub(executed);
         }
+    }
+
+    /// The redo, with every place marked that is dealt with beyond its cursor.
+    pub fn owed_redo(&self) -> Option<Arc<Redo>> {
+        let (mut redo, mut ahead) = (self.redo.clone()?, self.redo_ahead.clone());
+        if !ahead.is_empty() {
+            ahead.sort_unstable_by_key(|places| places.start);
+            Arc::make_mut(&mut redo).mark_done(&ahead);
+        }
+        Some(redo)
     }
 
     /// As committed.
@@ -105,12 +130,14 @@ impl Head {
     fn extend(&mut self, header: &FrameHeader) {
         self.tip.extend(header).expect("the log commits only frames that extend its tip");
         self.redo_cursor = header.redo_cursor;
+        self.redo_reached = self.redo_reached.max(self.redo_cursor);
     }
 
     fn branch(&mut self, env: &SlotEnv, redo: Option<&Arc<Redo>>, now: Instant) {
         self.pace.forked(env.slot.saturating_sub(1));
         self.open(env, now);
         (self.redo, self.redo_cursor) = (redo.cloned(), 0);
+        (self.redo_ahead, self.redo_reached) = (Vec::new(), 0);
     }
 
     fn open(&mut self, env: &SlotEnv, now: Instant) {

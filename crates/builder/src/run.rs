@@ -10,6 +10,7 @@ use crate::{
     stage::Stage,
 };
 use flotilla_log::{AppendError, Appender, LogClient};
+use flotilla_protocol::Places;
 use futures::{
     FutureExt, StreamExt,
     future::{join_all, ready},
@@ -51,7 +52,7 @@ pub struct Run {
 
 /// A [`Job`] whose encoding is done.
 enum Step {
-    Frame { body: Body, redo_cursor: u64 },
+    Frame { body: Body, redo_cursor: u64, redo_ahead: Places },
     Seal { next_timestamp: u64 },
 }
 
@@ -93,9 +94,11 @@ impl Runner {
     ) -> Result<(), AppendError> {
         let mut lister = Lister::new(&linker.tip);
         let prepare = |job| match job {
-            Job::Frame { id, batch, redo_cursor } => {
+            Job::Frame { id, batch, redo_cursor, redo_ahead } => {
                 let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
-                encode(shares).map(move |body| (id, Step::Frame { body, redo_cursor })).left_future()
+                encode(shares)
+                    .map(move |body| (id, Step::Frame { body, redo_cursor, redo_ahead }))
+                    .left_future()
             }
             Job::Seal { id, next_timestamp } => {
                 lister.next_slot();
@@ -105,13 +108,13 @@ impl Runner {
         let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(prepare).buffered(ENCODING);
         while let Some((id, step)) = encoded.next().await {
             match step {
-                Step::Frame { body, redo_cursor } => {
+                Step::Frame { body, redo_cursor, redo_ahead } => {
                     let frame = linker.frame(body, redo_cursor);
                     _ = id.set(frame.header.hash());
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
                     metrics::counter!("flotilla_builder_frame_bytes_total")
                         .increment(frame.header.body_bytes());
-                    appender.frame(frame.into()).await?;
+                    appender.frame_ahead(frame.into(), redo_ahead).await?;
                 }
                 Step::Seal { next_timestamp } => {
                     let old_rules = linker.tip.env().rules;

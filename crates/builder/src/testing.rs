@@ -17,10 +17,14 @@ pub fn address(user: u8) -> Address {
 }
 
 pub fn sign(user: u8, nonce: u64, to: Address, value: u64) -> Arc<Transaction> {
+    sign_with_gas(user, nonce, to, value, 100_000)
+}
+
+pub fn sign_with_gas(user: u8, nonce: u64, to: Address, value: u64, gas_limit: u64) -> Arc<Transaction> {
     let unsigned = TxEip1559 {
         chain_id: home(user).id(),
         nonce,
-        gas_limit: 100_000,
+        gas_limit,
         max_fee_per_gas: Params::default().base_fee.into(),
         to: to.into(),
         value: U256::from(value),

@@ -1,10 +1,15 @@
 //! Keeping a signer's new transactions behind its revoked ones.
 
 use super::{Pool, Ticket, Wait};
-use crate::{pending::Pending, redo::Claims};
+use crate::{
+    pending::Pending,
+    redo::{Claims, Hold},
+};
+use alloy_primitives::Address;
+use foldhash::HashMap;
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, VecDeque},
+    collections::{BinaryHeap, VecDeque, hash_map::Entry},
     time::{Duration, Instant},
 };
 
@@ -13,6 +18,8 @@ use std::{
 pub(super) struct Claimed {
     claims: Claims,
     cursor: u64,
+    /// For each signer, how many of its transactions have stepped out before that cursor, and who waits for them.
+    held: HashMap<Address, (usize, Vec<Ticket>)>,
     /// With the cursor that each waits for.
     parked: BinaryHeap<Reverse<(u64, Ticket)>>,
     /// Those of them whose first deadline is yet to come, in the order in which they came.
@@ -21,11 +28,36 @@ pub(super) struct Claimed {
     started: Option<(u64, Instant)>,
 }
 
+impl Claimed {
+    /// The cursor that it waits for. No cursor tells when a transaction that has stepped out is dealt with.
+    fn until(&self, pending: &Pending) -> u64 {
+        let is_held = !self.held.is_empty()
+            && (pending.has_authorizations || self.held.contains_key(&pending.sender().1));
+        if is_held { u64::MAX } else { self.claims.until(pending) }
+    }
+}
+
 impl Pool {
-    /// Replaces the claims. Senders that waited for the old ones get back in line.
     pub fn claim(&mut self, claims: Claims, cursor: u64) {
+        (self.claimed.claims, self.claimed.started) = (claims, None);
+        self.redo_reached(cursor);
+    }
+
+    /// Senders that waited for the redo get back in line.
+    pub fn end_claims(&mut self) {
         self.redo_reached(u64::MAX);
-        self.claimed = Claimed { claims, cursor, ..Claimed::default() };
+        self.claimed = Claimed::default();
+    }
+
+    pub fn hold(&mut self, hold: Hold) {
+        match hold {
+            Hold::Begin(signer) => self.claimed.held.entry(signer).or_default().0 += 1,
+            Hold::End(signer) => match self.claimed.held.entry(signer) {
+                Entry::Occupied(mut held) if held.get().0 > 1 => held.get_mut().0 -= 1,
+                Entry::Occupied(held) => held.remove().1.into_iter().for_each(|ticket| self.unpark(ticket)),
+                Entry::Vacant(_) => {}
+            },
+        }
     }
 
     pub fn claims(&self) -> &Claims {
@@ -33,15 +65,19 @@ impl Pool {
     }
 
     pub fn redo_reached(&mut self, cursor: u64) {
-        self.claimed.cursor = cursor;
+        self.claimed.cursor = cursor.max(self.claimed.cursor);
         while let Some(&Reverse((_, ticket))) = self.claimed.parked.peek().filter(|first| first.0.0 <= cursor)
         {
             self.claimed.parked.pop();
-            if let Some(queue) = self.queues.get_mut(&ticket.sender).filter(|it| it.ticket == ticket.number) {
-                queue.transactions.iter_mut().for_each(|pending| pending.is_spared = true);
-            }
-            self.resume(ticket);
+            self.unpark(ticket);
         }
+    }
+
+    fn unpark(&mut self, ticket: Ticket) {
+        if let Some(queue) = self.queues.get_mut(&ticket.sender).filter(|it| it.ticket == ticket.number) {
+            queue.transactions.iter_mut().for_each(|pending| pending.is_spared = true);
+        }
+        self.resume(ticket);
     }
 
     /// Removes the transactions of the senders that wait for the redo.
@@ -76,13 +112,13 @@ impl Pool {
     }
 
     pub(super) fn waits_for_redo(&self, pending: &Pending) -> bool {
-        self.claimed.claims.until(pending) > self.claimed.cursor
+        self.claimed.until(pending) > self.claimed.cursor
     }
 
     /// The transactions of a sender whose turn has come, unless it must wait for the redo.
     pub(super) fn take_turn(&mut self, ticket: Ticket) -> Option<VecDeque<Pending>> {
         let mut transactions = self.unseat(ticket)?;
-        let until = self.claimed.claims.until(&transactions[0]);
+        let until = self.claimed.until(&transactions[0]);
         if until <= self.claimed.cursor {
             return Some(transactions);
         }
@@ -90,6 +126,7 @@ impl Pool {
         let ticket = self.seat(ticket.sender, transactions, Wait::Redo);
         self.claimed.oldest.push_back((until, ticket));
         self.claimed.parked.push(Reverse((until, ticket)));
+        self.claimed.held.get_mut(&ticket.sender.1).into_iter().for_each(|held| held.1.push(ticket));
         None
     }
 }

@@ -2,15 +2,17 @@
 
 use super::{claims::Claim, effort::Effort};
 use crate::{digest, pending::Sender};
-use alloy_primitives::{Bytes, TxHash, keccak256};
-use flotilla_protocol::{Chain, Frame, SignedEntry, SignedPart, Transaction};
+use alloy_primitives::{Address, Bytes, TxHash, keccak256};
+use flotilla_protocol::{
+    Chain, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction, authorities,
+};
 use flotilla_signatures::recover_signers_checked;
 use flotilla_view::ChainKey;
 use std::{ops::Range, sync::Arc};
 
 /// One of a redo's sources, at hand.
 pub struct Source {
-    /// The cursor before its first transaction.
+    /// Its first place in the redo.
     pub start: u64,
     pub content: Content,
 }
@@ -22,13 +24,20 @@ pub enum Content {
 }
 
 impl Source {
-    pub fn into_chunk(self) -> Chunk {
-        match self.content {
-            Content::Competing(raw) => Chunk::competing(raw),
-            Content::Abandoned(frame, Range { start, end }) => {
-                Chunk::abandoned(digest::signed(&frame), start as usize..end as usize)
+    pub fn new((start, owed): (u64, RedoSource), body: impl FnOnce(&FrameHash) -> Arc<Frame>) -> Self {
+        let content = match owed {
+            RedoSource::Competing(raw) => Content::Competing(raw),
+            RedoSource::Abandoned { frame, skip, count } => {
+                Content::Abandoned(body(&frame), skip..skip + count)
             }
-        }
+            RedoSource::Done(_) => unreachable!("it is not owed"),
+        };
+        Self { start, content }
+    }
+
+    /// What was redone out of order leaves one frame as many sources.
+    pub fn shares_frame(&self, other: &Self) -> bool {
+        matches!((&self.content, &other.content), (Content::Abandoned(a, _), Content::Abandoned(b, _)) if Arc::ptr_eq(a, b))
     }
 
     /// One for each of its transactions and authorizations.
@@ -50,26 +59,47 @@ impl Source {
 
 #[derive(Debug, Default)]
 pub(super) struct Item {
+    pub place: u64,
     /// `None` if the bytes are not a valid transaction.
     pub transaction: Option<Arc<Transaction>>,
     /// What to report if it is no longer valid. A competing transaction never had a receipt.
     revoked: Option<(Chain, TxHash)>,
     pub revisions: u16,
     pub effort: Effort,
+    /// Who signed its authorizations.
+    authorities: Vec<Address>,
+    /// Once it has stepped out: its signer, and then those.
+    pub held: Option<Vec<Address>>,
     /// What its abandoned frame listed as dropped, if it has that frame's first place. The new branch says so
-    /// again, once, in the frame whose cursor passes this item.
+    /// again, once, in the frame that deals with this item.
     pub listed: Vec<(Chain, TxHash)>,
 }
 
 impl Item {
     /// A dropped transaction is listed once for each receipt that it has lost.
-    pub fn drop_into(self, dropped: &mut Vec<(Chain, TxHash)>) {
-        dropped.extend(self.listed);
+    pub fn drop_into(&mut self, dropped: &mut Vec<(Chain, TxHash)>) {
+        dropped.append(&mut self.listed);
         dropped.extend(self.revoked.into_iter().cycle().take(self.revisions.into()));
+    }
+
+    pub fn strike_as_costly(&mut self) {
+        if let Some(transaction) = self.transaction.take() {
+            tracing::warn!(transaction = %transaction.hash, "dropping a transaction that is too costly to redo");
+            metrics::counter!("flotilla_builder_too_costly_total").increment(1);
+        }
+    }
+
+    pub fn signers(&self) -> Vec<Address> {
+        self.transaction.iter().map(|it| it.signer).chain(self.authorities.iter().copied()).collect()
+    }
+
+    fn new(place: u64, raw: &[u8], transaction: Option<Transaction>) -> Self {
+        let authorities = authorities(raw).into_iter().map(|(signer, _)| signer).collect();
+        Self { place, transaction: transaction.map(Arc::new), authorities, ..Self::default() }
     }
 }
 
-/// Consecutive transactions of a redo.
+/// Some of a redo's transactions, in order.
 #[derive(Debug, Default)]
 pub struct Chunk {
     pub(super) items: Vec<Item>,
@@ -78,49 +108,59 @@ pub struct Chunk {
 }
 
 impl Chunk {
-    fn competing(raw: Bytes) -> Self {
-        let transaction = Transaction::recover(raw).ok().map(Arc::new);
-        Self { items: vec![Item { transaction, ..Item::default() }], ..Self::default() }
+    pub fn of(sources: &[Source]) -> Self {
+        let mut chunk = Self::default();
+        for sources in sources.chunk_by(Source::shares_frame) {
+            match &sources[0].content {
+                Content::Competing(raw) => {
+                    chunk.items.push(Item::new(sources[0].start, raw, Transaction::recover(raw.clone()).ok()))
+                }
+                Content::Abandoned(frame, _) => chunk.add_abandoned(digest::signed(frame), sources),
+            }
+        }
+        chunk
     }
 
-    /// Some of an abandoned frame's transactions, by their places in its order. There is an item for each
-    /// place even if the frame has too few, since the cursor counts what the log counted.
-    fn abandoned(parts: Vec<SignedPart>, places: Range<usize>) -> Self {
-        let mut chunk = Self::default();
+    /// There is an item for each place even if the frame has too few, since the cursor counts what the log counted.
+    fn add_abandoned(&mut self, parts: Vec<SignedPart>, sources: &[Source]) {
         let (mut homes, mut listed) = (Vec::new(), Vec::new());
         for SignedPart { chain, changes, transactions, dropped } in parts {
-            chunk.keys.extend(changes.keys().map(|key| (chain, *key)));
+            self.keys.extend(changes.keys().map(|key| (chain, *key)));
             listed.extend(dropped.into_iter().map(|hash| (chain, hash)));
             homes.extend(transactions.into_iter().map(|entry| (chain, entry)));
         }
         homes.sort_unstable_by_key(|(home, entry)| (entry.rank, *home));
-        let homes = homes.get(places.start..places.end.min(homes.len())).unwrap_or_default();
-        let item = |(home, SignedEntry { raw, signer, gas_used, revisions, .. }): &(_, _)| {
+        let item = |place, (home, SignedEntry { raw, signer, gas_used, revisions, .. }): &(_, _)| {
             let transaction = Transaction::with_signer(raw.clone(), *signer).ok();
             let hash = transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
             Item {
-                transaction: transaction.map(Arc::new),
                 revoked: Some((*home, hash)),
                 revisions: revisions.saturating_add(1),
                 effort: Effort::after_using(*gas_used),
-                listed: Vec::new(),
+                ..Item::new(place, raw, transaction)
             }
         };
-        chunk.items = homes.iter().map(item).collect();
-        chunk.items.resize_with(places.len(), Item::default);
-        if places.contains(&0) {
-            chunk.items[0].listed = listed;
+        for Source { start, content } in sources {
+            let Content::Abandoned(_, ranks) = content else { continue };
+            for (place, rank) in (*start..).zip(ranks.clone()) {
+                let mut item = homes
+                    .get(rank as usize)
+                    .map_or(Item { place, ..Item::default() }, |entry| item(place, entry));
+                if rank == 0 {
+                    item.listed = std::mem::take(&mut listed);
+                }
+                self.items.push(item);
+            }
         }
-        chunk
     }
 
     pub(super) fn len(&self) -> usize {
         self.items.len()
     }
 
-    pub(super) fn append(&mut self, mut next: Self) {
-        self.items.append(&mut next.items);
-        self.keys.append(&mut next.keys);
+    /// The place after its last.
+    pub(super) fn end(&self) -> u64 {
+        self.items.last().map_or(0, |last| last.place + 1)
     }
 
     pub(super) fn transactions(&self) -> impl Iterator<Item = Arc<Transaction>> {

@@ -1,11 +1,14 @@
 //! Reads a redo's abandoned frames back from the log.
 
-use super::{Chunk, Claims, Content, RedoStart, Source};
+use super::{Chunk, Claims, RedoStart, Source, frame_of};
 use crate::{
     offload::offload,
     trial::{Court, Hearing, Ruling, Sitting},
 };
-use alloy_primitives::TxHash;
+use alloy_primitives::{
+    TxHash,
+    map::{B256Map, B256Set},
+};
 use flotilla_engine::Order;
 use flotilla_log::LogClient;
 use flotilla_protocol::{Frame, FrameHash, RedoSource};
@@ -36,8 +39,7 @@ impl Loader {
         let trusted_from = start.cursor + start.suspects;
         let mut loaded = pin!(self.read(&start, move |sources| {
             let is_suspect = sources[0].start < trusted_from;
-            let mut chunk = Chunk::default();
-            sources.into_iter().for_each(|source| chunk.append(source.into_chunk()));
+            let mut chunk = Chunk::of(&sources);
             if recover_signers {
                 chunk.correct_signers();
             }
@@ -51,7 +53,7 @@ impl Loader {
         let (mut cursor, mut guilty) = (start.cursor, Vec::new());
         while let Some(mut chunk) = loaded.next().await {
             sitting.take_if(|_| cursor >= trusted_from);
-            cursor += chunk.len() as u64;
+            cursor = chunk.end();
             if let Some(sitting) = &mut sitting {
                 guilty.extend(try_out(sitting, &chunk).await);
             }
@@ -64,7 +66,10 @@ impl Loader {
     /// Finds every sender that the redo has yet to reach.
     pub async fn survey(self, start: RedoStart) -> Claims {
         sleep(start.patience).await;
-        let claims = |sources: Vec<Source>| Vec::from_iter(sources.iter().flat_map(Source::claims));
+        let claims = |sources: Vec<Source>| {
+            let last_of_each_frame = sources.chunk_by(Source::shares_frame).flat_map(<[_]>::last);
+            Vec::from_iter(last_of_each_frame.flat_map(Source::claims))
+        };
         let mut all = Claims::default();
         all.reserve((start.redo.transactions() - start.cursor).min(USUAL_SENDERS) as usize);
         let mut groups = pin!(self.read(&start, claims));
@@ -83,22 +88,17 @@ impl Loader {
         let sources = Vec::from_iter(start.sources());
         let groups = sources.chunk_by(share_a_group);
         let read = move |group: Vec<(u64, RedoSource)>| {
-            let (sources, decode) =
-                (group.into_iter().map(|(start, source)| self.source(start, source)), decode.clone());
-            join_all(sources).then(|sources| offload(move || decode(sources)))
+            let decode = decode.clone();
+            self.sources(group).then(|sources| offload(move || decode(sources)))
         };
         stream::iter(Vec::from_iter(groups.map(<[_]>::to_vec))).map(read).buffered(LOADING)
     }
 
-    async fn source(&self, start: u64, source: RedoSource) -> Source {
-        let content = match source {
-            RedoSource::Competing(raw) => Content::Competing(raw),
-            RedoSource::Abandoned { frame, skip, count } => {
-                Content::Abandoned(self.frame(frame).await, skip..skip + count)
-            }
-            RedoSource::Done(_) => unreachable!("it is not owed"),
-        };
-        Source { start, content }
+    async fn sources(&self, group: Vec<(u64, RedoSource)>) -> Vec<Source> {
+        let hashes = B256Set::from_iter(group.iter().filter_map(|(_, source)| frame_of(source)));
+        let frames = join_all(hashes.into_iter().map(async |hash| (hash, self.frame(hash).await))).await;
+        let frames = B256Map::from_iter(frames);
+        group.into_iter().map(|owed| Source::new(owed, |hash| frames[hash].clone())).collect()
     }
 
     async fn frame(&self, hash: FrameHash) -> Arc<Frame> {

@@ -1,8 +1,9 @@
 //! A sequencer on its own, with the log and the shards played by hand.
 
 mod deadlines;
+mod passes;
 
-use super::{Chunk, Content, RUN_AHEAD, RedoQueue, RedoStart, Source};
+use super::{Chunk, Phase, RUN_AHEAD, RedoQueue, RedoStart, Source, chunk::Content};
 use crate::{
     assembler::{Linker, Lister},
     effect::{Effect, Job},
@@ -13,9 +14,8 @@ use crate::{
     testing::{address, home, sign, sign_abroad, sign_sponsored},
 };
 use alloy_primitives::{B256, Bytes, TxHash, U256};
-use flotilla_engine::{LeftOut, Outcome};
 use flotilla_protocol::{
-    Account, Chain, ChainSet, Entry, EntryKind, Event, FRAME_DROPPED, Key, Lease, Overload, Params, Part,
+    Account, ChainSet, Entry, EntryKind, Event, FRAME_DROPPED, Key, Lease, Overload, Params, Part,
     RecordHeader, Redo, RedoSource, Refusal, Reorg, Transaction, TxContext, Value,
 };
 use flotilla_view::Fetched;
@@ -41,6 +41,9 @@ struct Bench {
     after_invalid_record: bool,
     /// Whether the log commits frames.
     commits: bool,
+    cursor: u64,
+    /// What the shards hold.
+    state: fn(&Key) -> Value,
     assembler: Option<(Lister, Linker)>,
 }
 
@@ -60,6 +63,8 @@ impl Bench {
             unreadable: None,
             after_invalid_record: false,
             commits: false,
+            cursor: 0,
+            state: only_coin,
             assembler: None,
         };
         bench.follow(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 });
@@ -105,7 +110,8 @@ impl Bench {
                 self.assembler =
                     Some((Lister::new(&start.tip), Linker { epoch: start.epoch, tip: start.tip }));
             }
-            Effect::Publish(Job::Frame { id, batch, redo_cursor }) => {
+            Effect::Publish(Job::Frame { id, batch, redo_cursor, .. }) => {
+                self.cursor = redo_cursor;
                 self.executed.extend(batch.transactions.iter().map(|included| included.transaction.hash));
                 if let Some((lister, linker)) = self.assembler.as_mut().filter(|_| self.commits) {
                     let body = lister.draft(batch).share_out(&Faults::default(), 1)[0].encode();
@@ -121,11 +127,7 @@ impl Bench {
             }
             Effect::Fetch { mut keys, .. } => {
                 keys.retain(|(_, key)| Some(*key) != self.unreadable);
-                let rich = Value::account(Account { balance: U256::from(u64::MAX), ..Account::default() });
-                let is_rich = |key| USERS[..2].iter().any(|user| key == Key::Account(address(*user)));
-                let value =
-                    |(_, key): &(Chain, Key)| if is_rich(*key) { rich.clone() } else { Value::Absent };
-                let values = keys.iter().map(value).collect();
+                let values = keys.iter().map(|(_, key)| (self.state)(key)).collect();
                 self.sequencer.handle(Input::Fetched(Fetched { slot: 0, keys, values }), self.now);
             }
             _ => {}
@@ -142,7 +144,7 @@ impl Bench {
     }
 
     fn load(&mut self, owed: &Transaction) {
-        self.handle(Input::Run(RunNews::Redo(source(owed).into_chunk())));
+        self.handle(Input::Run(RunNews::Redo(Chunk::of(&[source(owed)]))));
     }
 
     fn wait(&mut self, seconds: u64) {
@@ -152,6 +154,15 @@ impl Bench {
 
     fn suspects(&self) -> u64 {
         self.start.as_ref().unwrap().suspects
+    }
+}
+
+fn only_coin(key: &Key) -> Value {
+    let is_rich = USERS[..2].iter().any(|user| *key == Key::Account(address(*user)));
+    if is_rich {
+        Value::account(Account { balance: U256::from(u64::MAX), ..Account::default() })
+    } else {
+        Value::Absent
     }
 }
 
@@ -343,15 +354,16 @@ fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
     // Frames that only listed dropped transactions. Each takes one place in a redo, and is listed again.
     let (frames, each) = (100, FRAME_DROPPED / 2);
     let sources = vec![RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: 1 }; frames];
-    let mut queue = RedoQueue::new(&Redo { sources, after_invalid_record: false }, 0);
+    let redo = Redo { sources, after_invalid_record: false }.into();
+    let mut queue = RedoQueue::new(&RedoStart { redo, cursor: 0, suspects: 0, patience: Duration::ZERO });
     let mut chunk = Chunk::default();
     chunk.items.resize_with(frames, Default::default);
     chunk.items.iter_mut().for_each(|item| item.listed = vec![(home(0), B256::ZERO); each]);
     queue.extend(chunk, u64::MAX);
     let mut listed = 0;
     while !queue.is_finished() {
-        let mut offer = queue.offer();
-        let part = queue.settle(&mut offer, Default::default()).0.into_parts(0).remove(0);
+        let offer = queue.offer(Phase::InOrder, |_| false);
+        let part = queue.settle(offer, Default::default(), &mut Vec::new()).batch.into_parts(0).remove(0);
         listed += part.encode().1.decode().unwrap().dropped.len();
     }
     assert_eq!(listed, frames * each);
@@ -360,45 +372,9 @@ fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
 #[test]
 fn a_false_signer_is_corrected() {
     let right = [0, 2, 4].map(|user| sign(user, 0, address(1), 1));
-    let mut chunk = Chunk::default();
-    right.iter().for_each(|transaction| chunk.append(source(transaction).into_chunk()));
+    let mut chunk = Chunk::of(&right.map(|transaction| source(&transaction)));
     chunk.items[0].transaction = None;
     Arc::make_mut(chunk.items[2].transaction.as_mut().unwrap()).signer = address(9);
     chunk.correct_signers();
     assert_eq!(Vec::from_iter(chunk.transactions().map(|it| it.signer)), [address(2), address(4)]);
-}
-
-#[test]
-fn only_rounds_at_its_turn_on_unchanged_state_get_a_transaction_dropped() {
-    let struck_after_100_rounds = |was_passed| {
-        let sources = vec![RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: 2 }];
-        let mut queue = RedoQueue::new(&Redo { sources, after_invalid_record: false }, 0);
-        for user in [0, 2] {
-            queue.extend(source(&sign(user, 0, address(4), 1)).into_chunk(), u64::MAX);
-        }
-        for round in 0..100 {
-            let missing = LeftOut::Missing(vec![(home(0), Key::Storage(address(4), U256::from(round)))]);
-            let outcome =
-                Outcome { left_out: vec![(0, missing.clone()), (1, missing)], ..Outcome::default() };
-            let mut offer = queue.offer();
-            queue.was_passed = was_passed;
-            queue.settle(&mut offer, outcome);
-        }
-        assert!(queue.is_contended());
-        queue.strike_costly(|_, _| false)
-    };
-    assert_eq!([false, true].map(struck_after_100_rounds), [1, 0]);
-}
-
-#[test]
-fn a_transaction_that_never_gets_through_is_dropped_in_the_end() {
-    let sources = vec![RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: 1 }];
-    let mut queue = RedoQueue::new(&Redo { sources, after_invalid_record: false }, 0);
-    queue.extend(source(&sign(0, 0, address(4), 1)).into_chunk(), u64::MAX);
-    let struck_after = [19, 2].map(|seconds| {
-        queue.charge_turn(Duration::from_secs(seconds));
-        queue.strike_costly(|_, _| false)
-    });
-    assert_eq!(struck_after, [0, 1]);
-    assert!(queue.offer().is_empty() && queue.is_finished());
 }

@@ -8,7 +8,7 @@ use super::{
 use alloy_primitives::{TxHash, keccak256};
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Entry, EntryKind, Event, Frame, RecordHeader, RedoSource, SlotEnv, Transaction};
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 pub fn check(log: &Log, clients: &Clients) {
     assert!(!log.is_redoing());
@@ -25,48 +25,63 @@ pub fn check(log: &Log, clients: &Clients) {
     }
 }
 
-/// Returns the last branch. On the way it checks that each redo keeps the old order, and that new work passes
-/// neither its own sender nor the competing transactions. In the end the branch must count every revoked receipt once.
+/// Returns the last branch. On the way it checks that each frame of a redo keeps the old order, and that nothing passes
+/// its own signer or the competing transactions. In the end the branch must count every revoked receipt once.
 fn follow(log: &Log) -> Vec<(SlotEnv, &Frame)> {
     let mut env = RecordHeader::genesis(&params()).child(0, 0);
     let mut branch = Vec::<(SlotEnv, &Frame)>::new();
     let mut revoked = HashMap::<TxHash, u16>::new();
     let mut senders = HashMap::new();
-    // By place in the redo, from the cursor on.
-    let (mut owed, mut cursor) = (VecDeque::<Option<TxHash>>::new(), 0);
+    // By place in the redo.
+    let (mut owed, mut ahead) = (BTreeMap::<u64, Option<TxHash>>::new(), Vec::new());
     let mut competing = 0;
     let hashes = |frame: &Frame| open(frame).1.into_iter().map(|entry| entry.context.hash);
     for (_, event) in &log.events {
         match event {
             Event::Sealed { next, .. } => env = next.clone(),
             Event::Reorg(reorg) => {
-                (env, cursor) = (reorg.open.clone(), 0);
+                env = reorg.open.clone();
                 let kept = branch.partition_point(|(earlier, _)| earlier.slot < env.slot);
-                for (_, frame) in branch.split_off(kept).into_iter().rev() {
+                let mut rest = Vec::new();
+                for (_, frame) in branch.split_off(kept) {
                     hashes(frame).for_each(|hash| *revoked.entry(hash).or_default() += 1);
                     // A frame that only lists dropped transactions takes one place.
                     if frame.header.transactions() == 0 && !frame.body.is_empty() {
-                        owed.push_front(None);
+                        rest.push(None);
                     }
-                    hashes(frame).rev().for_each(|hash| owed.push_front(Some(hash)));
+                    rest.extend(hashes(frame).map(Some));
                 }
-                competing = reorg.redo.transactions() - owed.len() as u64;
-                for source in reorg.redo.sources[..competing as usize].iter().rev() {
+                rest.extend(owed.into_values());
+                competing = reorg.redo.transactions() - rest.len() as u64;
+                let first = reorg.redo.sources[..competing as usize].iter().map(|source| {
                     let RedoSource::Competing(raw) = source else { panic!("{source:?} is not owed") };
                     senders.extend(Transaction::recover(raw.clone()).map(|first| (first.hash, first.signer)));
-                    owed.push_front(Some(keccak256(raw)));
-                }
+                    Some(keccak256(raw))
+                });
+                owed = (0..).zip(first.chain(rest)).collect();
             }
+            Event::RedoneAhead(places) => ahead = places.clone(),
             Event::Frame(frame) => {
-                if frame.header.redo_cursor == cursor {
-                    assert!(cursor >= competing || frame.body.is_empty(), "new work leads the branch");
-                    let waiting: HashSet<_> =
-                        owed.iter().filter_map(|hash| senders.get(hash.as_ref()?)).collect();
-                    assert!(open(frame).1.iter().all(|entry| !waiting.contains(&entry.context.signer)));
-                } else {
-                    let mut passed = owed.drain(..(frame.header.redo_cursor - cursor) as usize);
-                    assert!(hashes(frame).all(|hash| passed.any(|next| next == Some(hash))), "out of order");
-                    cursor = frame.header.redo_cursor;
+                let cursor = frame.header.redo_cursor;
+                let places = Vec::from_iter(
+                    owed.range(..cursor).map(|(place, _)| *place).chain(ahead.drain(..).flatten()),
+                );
+                let dealt = Vec::from_iter(
+                    places.iter().map(|place| (*place, owed.remove(place).expect("it is owed"))),
+                );
+                let mut rest = dealt.iter();
+                for entry in open(frame).1 {
+                    let (place, _) = match dealt.is_empty() {
+                        true => (u64::MAX, None),
+                        false => {
+                            *rest.find(|(_, hash)| *hash == Some(entry.context.hash)).expect("out of order")
+                        }
+                    };
+                    let is_own = |hash: &TxHash| senders.get(hash) == Some(&entry.context.signer);
+                    let mut passed = owed.range(..place);
+                    assert!(
+                        passed.all(|(place, hash)| *place >= competing && !hash.as_ref().is_some_and(is_own))
+                    );
                 }
                 senders.extend(open(frame).1.iter().map(|entry| (entry.context.hash, entry.context.signer)));
                 branch.push((env.clone(), frame));

@@ -31,6 +31,9 @@ struct Coverage {
     takeovers_during_redo: u32,
     reorgs_during_redo: u32,
     frames_passing_a_redo: u32,
+    frames_ahead: u32,
+    takeovers_out_of_order: u32,
+    reorgs_out_of_order: u32,
     appends_after_reorg: u32,
     appends_after_fence: u32,
     dropped: u32,
@@ -54,7 +57,9 @@ fn simulate(seed: u64) -> Log {
         if tick < TICKS_WITH_FAULTS {
             clients.create(&mut rng);
             // Faults come in bursts during a redo, which is otherwise too short to be hit.
-            let odds = if log.is_redoing() { 100 } else { 700 };
+            // One that waits for slow shards is first left to fall behind.
+            let is_falling_behind = now < log.slow_until && !log.is_out_of_order();
+            let odds = if log.is_redoing() && !is_falling_behind { 100 } else { 700 };
             let victim = &mut processes[rng.random_range(0..BUILDERS.len())];
             match rng.random_range(0..odds) {
                 0 => *victim = Process::start(victim.name, &log, now),
@@ -62,6 +67,7 @@ fn simulate(seed: u64) -> Log {
                 2 | 3 => log.reorg(rng.random_range(0..4), clients.competitor(&log, &mut rng)),
                 4 if rng.random_ratio(1, 3) => log.reject_a_record(),
                 5 => verifiers_return = now + TICK * rng.random_range(100..600),
+                6 => log.slow_until = now + TICK * rng.random_range(300..900),
                 _ => {}
             }
         }
@@ -91,6 +97,9 @@ fn every_transaction_gets_one_right_outcome() {
         ("takeovers during a redo", met(|run| run.takeovers_during_redo)),
         ("reorgs during a redo", met(|run| run.reorgs_during_redo)),
         ("new frames that passed a redo", met(|run| run.frames_passing_a_redo)),
+        ("frames ahead of a redo's cursor", met(|run| run.frames_ahead)),
+        ("takeovers of a redo that is out of order", met(|run| run.takeovers_out_of_order)),
+        ("reorgs of a redo that is out of order", met(|run| run.reorgs_out_of_order)),
         ("appends in flight at a reorg", met(|run| run.appends_after_reorg)),
         ("appends by a deposed builder", met(|run| run.appends_after_fence)),
         ("dropped transactions", met(|run| run.dropped)),

@@ -13,7 +13,7 @@ use crate::{
     executor::Executor,
     failover::Failover,
     faults::Faults,
-    redo::{Content, RedoStart, Source},
+    redo::{Chunk, RedoStart, Source},
     sequencer::{Input, RunNews, Sequencer, seal_id},
 };
 use flotilla_log::ledger::Item;
@@ -109,6 +109,7 @@ impl Process {
         }
         match rng.random_range(0..12) {
             0..6 => self.replay.pop_front().or_else(|| self.next_live_event(log, now)),
+            6..9 if now < log.slow_until && !rng.random_ratio(1, 20) => None,
             6..9 => self.answer_a_fetch(log, rng),
             9..11 => self.load_redo(log),
             11 if rng.random_ratio(1, 4) => self.survey_redo(log),
@@ -145,7 +146,7 @@ impl Process {
 
     fn load_redo(&mut self, log: &Log) -> Option<Input> {
         let run = self.run.as_mut().filter(|_| self.sequencer.wants_redo())?;
-        let mut chunk = fetch(run.redo.pop_front()?, log).into_chunk();
+        let mut chunk = Chunk::of(&[fetch(run.redo.pop_front()?, log)]);
         if run.recover_signers {
             chunk.correct_signers();
         }
@@ -190,21 +191,14 @@ impl Process {
     }
 }
 
-fn fetch((start, source): (u64, RedoSource), log: &Log) -> Source {
-    let content = match source {
-        RedoSource::Competing(raw) => Content::Competing(raw),
-        RedoSource::Abandoned { frame, skip, count } => {
-            Content::Abandoned(log.bodies[&frame].clone(), skip..skip + count)
-        }
-        RedoSource::Done(_) => unreachable!("it is not owed"),
-    };
-    Source { start, content }
+fn fetch(owed: (u64, RedoSource), log: &Log) -> Source {
+    Source::new(owed, |hash| log.bodies[hash].clone())
 }
 
 impl Run {
     fn publish(&mut self, job: Job, log: &mut Log) {
         let item = match job {
-            Job::Frame { id, batch, redo_cursor } => {
+            Job::Frame { id, batch, redo_cursor, redo_ahead } => {
                 let frame = self.linker.frame(
                     self.lister.draft(batch).share_out(&Faults::default(), 1)[0].encode(),
                     redo_cursor,
@@ -212,7 +206,7 @@ impl Run {
                 let header = Arc::new(frame.header.clone());
                 id.set(header.hash()).unwrap();
                 log.bodies.insert(header.hash(), frame.into());
-                Item::Frame { header, holders: vec![0] }
+                Item::frame(header, vec![0], redo_ahead)
             }
             Job::Seal { id, next_timestamp } => {
                 self.lister.next_slot();

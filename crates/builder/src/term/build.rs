@@ -98,7 +98,7 @@ impl Term {
     fn give_up_waits(&mut self, head: &Head, now: Instant) {
         let stalled = self.run.redo.as_ref().filter(|redo| redo.is_stalled(now));
         let is_closed = self.is_closed(head);
-        let blocks_all = stalled.is_some_and(|redo| is_closed || !redo.lets_others_pass(now));
+        let blocks_all = stalled.is_some_and(|redo| is_closed || !redo.may_be_passed());
         self.admission.tick(is_closed || blocks_all, now);
         if stalled.is_some() {
             let evicted = if blocks_all { self.pool.evict_all() } else { self.pool.evict_claimed() };
@@ -251,7 +251,8 @@ impl Term {
     ) {
         self.run.budget.spend(&batch, load, &head.view);
         let id = self.outbox.issue(included, now);
-        effects.push(Effect::Publish(Job::Frame { id, batch, redo_cursor: self.run.redo_cursor }));
+        let (redo_cursor, redo_ahead) = (self.run.redo_cursor, std::mem::take(&mut self.run.redo_ahead));
+        effects.push(Effect::Publish(Job::Frame { id, batch, redo_cursor, redo_ahead }));
     }
 }
 

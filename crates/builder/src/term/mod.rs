@@ -15,10 +15,10 @@ use crate::{
     outbox::Outbox,
     pending::Pending,
     pool::{Fit, Pool, Ticket},
-    redo::{Claims, RedoStart, patience},
+    redo::{RedoStart, patience},
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{Epoch, Overload, Refusal, SlotEnv};
+use flotilla_protocol::{Epoch, Overload, Places, Refusal, SlotEnv};
 use flotilla_view::Fetched;
 use pressure::Gauge;
 use redo::Redoing;
@@ -49,6 +49,8 @@ struct Run {
     budget: Budget,
     redo: Option<Redoing>,
     redo_cursor: u64,
+    /// The places beyond it that the next frame deals with.
+    redo_ahead: Places,
     seal_at: Instant,
     /// When the next frame is due, unless a full one is ready sooner.
     frame_at: Instant,
@@ -66,7 +68,7 @@ impl Run {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) -> Self {
-        let redo = head.redo.clone().map(|redo| RedoStart {
+        let redo = head.owed_redo().map(|redo| RedoStart {
             suspects: trusted.map_or(0, |trusted| head.redo_left().saturating_sub(trusted)),
             patience: (head.redo_since + patience(head.redo_left())).saturating_duration_since(now),
             cursor: head.redo_cursor,
@@ -80,6 +82,7 @@ impl Run {
             budget,
             redo: redo.as_ref().map(|start| Redoing::new(start, now)),
             redo_cursor: head.redo_cursor,
+            redo_ahead: Vec::new(),
             seal_at: if may_continue {
                 head.opened + Duration::from_millis(head.params.slot_ms)
             } else {
@@ -209,7 +212,7 @@ impl Term {
     /// it had not confirmed is decided again.
     pub fn reorged(&mut self, head: &Head, now: Instant, effects: &mut Vec<Effect>) {
         self.run = Run::start(self.epoch, head, self.trusted, now, effects);
-        self.pool.claim(Claims::default(), 0);
+        self.pool.end_claims();
         self.log_has_room = true;
         self.outbox.abandon().into_iter().for_each(|pending| self.admit(pending));
         self.reconsider_refusals(head);

@@ -9,10 +9,12 @@ use crate::{
     executor::Executor,
     head::Head,
     pending::Pending,
-    redo::{Chunk, Claims, LENIENCE, RedoQueue, RedoStart},
+    redo::{Chunk, Claims, Phase, RedoQueue, RedoStart, Schedule, Settled},
 };
-use flotilla_engine::{GasProbe, Order};
-use flotilla_protocol::{Overload, RedoSource, Refusal, SlotEnv};
+use flotilla_engine::{GasProbe, Limits, Order};
+use flotilla_protocol::{Overload, Refusal, SlotEnv, Transaction};
+use flotilla_view::ChainKey;
+use rayon::prelude::*;
 use std::time::{Duration, Instant};
 
 /// How long one of a redo's frames may execute.
@@ -22,44 +24,40 @@ const PASSING_FRAMES: u32 = 3;
 /// A redo that has not moved for this long is stalled, as by a shard that is down. Nothing new waits for it then.
 const STALL: Duration = Duration::from_secs(3);
 
-/// A longer time between two attempts is the log's or a shard's doing, and not the next transaction's.
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
-
 pub struct Redoing {
     queue: RedoQueue,
+    schedule: Schedule,
     /// The pool knows whose transactions must wait, so the others may pass.
     is_surveyed: bool,
-    /// How many competing transactions lead the branch. Nothing passes those.
-    leading: u64,
     /// Frames of new transactions since the last attempt at one of the redo's.
     pub passed: u32,
     /// When to try again, after an attempt that got nowhere.
     retry_at: Option<Instant>,
-    began_at: Instant,
     moved_at: Instant,
-    tried_at: Instant,
-    probe: GasProbe,
+    /// The last key that it missed on a chain whose keys were failing.
+    failing: Option<ChainKey>,
 }
 
 impl Redoing {
     pub fn new(start: &RedoStart, now: Instant) -> Self {
-        let is_competing = |source: &&RedoSource| matches!(source, RedoSource::Competing(_));
         Self {
-            leading: start.redo.sources.iter().take_while(is_competing).count() as u64,
-            queue: RedoQueue::new(&start.redo, start.cursor),
+            queue: RedoQueue::new(start),
+            schedule: Schedule::new(start),
             is_surveyed: false,
             passed: 0,
             retry_at: None,
-            began_at: now,
             moved_at: now,
-            tried_at: now,
-            probe: GasProbe::default(),
+            failing: None,
         }
     }
 
     pub fn lets_others_pass(&self, now: Instant) -> bool {
-        let needs_stillness = self.queue.is_contended() && !self.is_stalled(now);
-        self.is_surveyed && self.queue.cursor() >= self.leading && !needs_stillness
+        let is_still = matches!(self.schedule.phase, Phase::Still(until) if now < until);
+        self.may_be_passed() && !is_still
+    }
+
+    pub fn may_be_passed(&self) -> bool {
+        self.is_surveyed && !self.queue.is_leading()
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {
@@ -71,8 +69,9 @@ impl Redoing {
     }
 
     pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {
-        let is_blocked = self.queue.blocked_on.iter().any(|key| head.cold.is_wanted(key));
-        (self.queue.is_ready(head.redo_cursor) && !is_blocked).then(|| self.retry_at.unwrap_or(now))
+        let is_blocked =
+            self.queue.blocked_on(self.schedule.phase).iter().any(|key| head.cold.is_wanted(key));
+        (self.queue.is_ready(head.redo_reached) && !is_blocked).then(|| self.retry_at.unwrap_or(now))
     }
 }
 
@@ -91,7 +90,7 @@ impl Term {
     pub fn redo_surveyed(&mut self, claims: Claims) {
         if let Some(redo) = &mut self.run.redo {
             redo.is_surveyed = true;
-            self.pool.claim(claims, self.run.redo_cursor);
+            self.pool.claim(claims, redo.queue.next_place());
         }
     }
 
@@ -127,48 +126,49 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         let limits = self.limits(head, FRAME_TIME, Order::Strict, now);
-        let Some(Redoing { queue, passed, retry_at, began_at, moved_at, tried_at, probe, .. }) =
-            &mut self.run.redo
+        let Some(Redoing { queue, schedule, passed, retry_at, moved_at, failing, .. }) = &mut self.run.redo
         else {
             return;
         };
-        queue.was_passed |= *passed > 0;
-        let Some(limits) = limits else {
-            (*passed, *retry_at) = (0, Some(now + RETRY_GAP));
-            return;
-        };
-        if now >= *began_at + LENIENCE {
-            let struck =
-                queue.strike_costly(|next, gas| probe.burns_over((&head.params, env), &head.view, next, gas));
-            metrics::counter!("flotilla_builder_too_costly_total").increment(struck);
-        }
-        let mut offer = queue.offer();
-        let outcome = executor.execute(&head.view, env, &offer, limits, queue.after_invalid_record);
-        let load = outcome.load;
-        let (batch, missing) = queue.settle(&mut offer, outcome);
-        effects.push(Effect::Free(Box::new(offer)));
+        (*passed, *retry_at) = (0, Some(now + RETRY_GAP));
+        let Some(limits) = limits else { return };
+        schedule.advance(queue.share_done(), failing.is_some_and(|key| head.cold.is_failing(&key, now)), now);
+        queue.next_pass(schedule.phase, |trials| burn_over(head, env, trials));
+        let offer = queue.offer(schedule.phase, |key| head.cold.is_wanted(key));
+        let limits = Limits { order: offer.order, ..limits };
+        let outcome =
+            executor.execute(&head.view, env, &offer.transactions, limits, queue.after_invalid_record);
+        let (load, mut garbage) = (outcome.load, Vec::new());
+        let Settled { batch, places, ahead, missing, holds } = queue.settle(offer, outcome, &mut garbage);
+        effects.push(Effect::Free(Box::new(garbage)));
+        *failing = missing.iter().copied().find(|key| head.cold.is_failing(key, now)).or(*failing);
         missing.into_iter().for_each(|key| head.cold.want(key, None, now));
+        holds.into_iter().for_each(|hold| self.pool.hold(hold));
+        self.pool.redo_reached(queue.next_place());
 
-        let (moved, is_finished) = (queue.cursor() - self.run.redo_cursor, queue.is_finished());
-        (*passed, *retry_at) = (0, (moved == 0).then(|| now + RETRY_GAP));
-        self.run.redo_cursor = queue.cursor();
-        let since_last = now.saturating_duration_since(std::mem::replace(tried_at, now));
-        if moved == 0 && !queue.blocked_on.iter().any(|key| head.cold.is_failing(key, now)) {
-            queue.charge_turn(since_last.min(LONGEST_PAUSE));
-        }
-        if moved > 0 {
-            *moved_at = now;
-            metrics::counter!("flotilla_builder_redone_total").increment(moved);
+        let is_finished = queue.is_finished();
+        if places > 0 || is_finished {
+            (*moved_at, *retry_at) = (now, None);
+            (self.run.redo_cursor, self.run.redo_ahead) = (queue.cursor(), ahead);
+            metrics::counter!("flotilla_builder_redone_total").increment(places as u64);
             head.view.apply(changes(&batch));
             self.issue(head, (batch, load), Vec::new(), now, effects);
-            self.pool.redo_reached(self.run.redo_cursor);
         }
         if is_finished {
             tracing::info!(transactions = self.run.redo_cursor, "redone");
             (self.run.redo, self.trusted) = (None, None);
-            self.pool.claim(Claims::default(), 0);
+            self.pool.end_claims();
             // One that passed the redo may have lacked only what the redo has now paid it.
             self.reconsider_refusals(head);
         }
     }
+}
+
+/// Whether each transaction would now spend more than so much gas.
+fn burn_over(head: &Head, env: &SlotEnv, trials: &[(&Transaction, u64)]) -> Vec<bool> {
+    let (params, view) = (&head.params, &head.view);
+    let burns_over = |probe: &mut GasProbe, &(transaction, gas): &_| {
+        probe.burns_over((params, env), view, transaction, gas)
+    };
+    trials.par_iter().map_init(GasProbe::default, burns_over).collect()
 }

@@ -6,7 +6,7 @@ pub mod asm;
 #[path = "../../../engine/tests/engine/heavy.rs"]
 mod heavy;
 
-use crate::harness::{Cluster, Gateway, Node, exits, flotilla, slot_of};
+use crate::harness::{Cluster, Gateway, Node, exits, flotilla, slot_of, until};
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, Bytes, U256};
@@ -131,7 +131,13 @@ fn a_redo_drops_what_has_become_far_costlier_and_nothing_else() {
     let depth = cluster.status()["sealed_slot"].as_u64().unwrap() + 1 - slots[0];
     exits(0, &mut cluster.command(&["reorg", "--depth", &(depth + 1).min(3).to_string(), "--first", &first]));
 
-    for (signed, state) in sent.iter().zip(["dropped", "dropped", "final", "final"]) {
+    let [chaser, spinner, steady, payment] = &sent;
+    for (signed, state) in [(chaser, "dropped"), (steady, "final"), (payment, "final")] {
         assert_eq!(gateway.reaches(state, signed)["revisions"], 1);
     }
+    // It is kept if it has run to its end while the redo waited for the chaser.
+    until("the spinner has an outcome", || {
+        let status = gateway.call(HOME, "flotilla_getTransactionStatus", json!([spinner.hash]));
+        (status["revisions"] == 1 && ["dropped", "final"].contains(&status["state"].as_str()?)).then_some(())
+    });
 }

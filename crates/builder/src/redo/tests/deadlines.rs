@@ -18,7 +18,8 @@ fn survey(bench: &mut Bench, owed: &Transaction, place: u64) {
 
 /// Moves the redo on by one place.
 fn advance(bench: &mut Bench) {
-    bench.handle(Input::Run(RunNews::Redo(Chunk { items: vec![Default::default()], ..Chunk::default() })));
+    let invalid = Source { start: bench.cursor, content: Content::Competing(Bytes::new()) };
+    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&[invalid]))));
 }
 
 /// Lets 9 s pass, in which the redo is too slow to end but never stalls, and then expects a refusal for load.

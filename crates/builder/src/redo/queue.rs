@@ -1,0 +1,319 @@
+//! What is left of a redo. No I/O.
+//!
+//! The builder goes through it in passes, in the old order. While the redo is [on schedule](super::schedule) one pass
+//! does it all. After that a transaction that has to wait steps out, with its signer's later ones, for the next pass.
+
+use super::{Chunk, RedoStart, chunk::Item, schedule::Phase};
+use alloy_primitives::Address;
+use flotilla_engine::{LeftOut, Order, Outcome};
+use flotilla_protocol::{Batch, FRAME_DROPPED, Places, RedoSource, Refusal, Transaction};
+use flotilla_view::ChainKey;
+use foldhash::HashSet;
+use std::{collections::VecDeque, hint::black_box, sync::Arc};
+
+/// The most transactions, and signed bytes, that are offered for one frame. A large frame costs every node
+/// less for each transaction, and nobody is waiting for any one of these.
+const FRAME_TRANSACTIONS: usize = 2048;
+const FRAME_BYTES: usize = 1 << 20;
+/// How far beyond the furthest committed place a builder executes, and so how many its successor must suspect.
+/// When the log is the bottleneck, it is also how many a new frame has to queue behind.
+pub const RUN_AHEAD: u64 = 8 * FRAME_TRANSACTIONS as u64;
+/// How many transactions are loaded ahead, so that their keys arrive before they are needed.
+const LOOKAHEAD: usize = 12 * FRAME_TRANSACTIONS;
+/// One pass tries transactions for about this much gas, and retries those that missed about this many keys.
+const TRIED_GAS: u64 = 4_000_000;
+const RETRIED_KEYS: usize = 1 << 15;
+
+pub struct RedoQueue {
+    /// Then the plain machine [checks](crate::checked) every result, which takes strict order.
+    pub after_invalid_record: bool,
+    total: u64,
+    frames: u32,
+    /// How many competing transactions lead the branch. Nothing passes those.
+    leading: u64,
+    /// How many places this queue has to deal with, has loaded, and has dealt with.
+    owed: u64,
+    loaded: u64,
+    done: u64,
+    /// The place after the last that is loaded, and after the furthest that is dealt with.
+    loaded_to: u64,
+    reached: u64,
+    /// The rest of this pass.
+    coming: VecDeque<Item>,
+    pass: Pass,
+    /// In strict order a whole run of invalid transactions is found in one frame.
+    has_met_invalid: bool,
+    holds: Vec<Hold>,
+}
+
+/// What has stepped out in this pass.
+#[derive(Default)]
+struct Pass {
+    items: Vec<Item>,
+    signers: HashSet<Address>,
+    first_place: Option<u64>,
+    retried_keys: usize,
+}
+
+/// One of a signer's transactions or authorizations has stepped out, or has since been dealt with.
+#[derive(Clone, Copy, Debug)]
+pub enum Hold {
+    Begin(Address),
+    End(Address),
+}
+
+/// Items that are out of the queue until [`RedoQueue::settle`].
+pub struct Offer {
+    pub transactions: Vec<Arc<Transaction>>,
+    pub order: Order,
+    items: Vec<Item>,
+    may_step_out: bool,
+}
+
+pub struct Settled {
+    pub batch: Batch,
+    /// How many places it deals with, and those of them beyond the cursor.
+    pub places: usize,
+    pub ahead: Places,
+    pub missing: Vec<ChainKey>,
+    pub holds: Vec<Hold>,
+}
+
+impl RedoQueue {
+    pub fn new(start: &RedoStart) -> Self {
+        let is_competing = |source: &&RedoSource| matches!(source, RedoSource::Competing(_));
+        Self {
+            after_invalid_record: start.redo.after_invalid_record,
+            total: start.redo.transactions(),
+            frames: start.frames(),
+            leading: start.redo.sources.iter().take_while(is_competing).count() as u64,
+            owed: start.sources().map(|(_, source)| source.transactions()).sum(),
+            loaded: 0,
+            done: 0,
+            loaded_to: start.cursor,
+            reached: start.cursor,
+            coming: VecDeque::new(),
+            pass: Pass::default(),
+            has_met_invalid: false,
+            holds: Vec::new(),
+        }
+    }
+
+    /// The first place that is still owed, whether or not the log has committed those before it.
+    pub fn cursor(&self) -> u64 {
+        self.pass.first_place.map_or(self.next_place(), |first| first.min(self.next_place()))
+    }
+
+    /// Every place before this one is dealt with, or has stepped out.
+    pub fn next_place(&self) -> u64 {
+        let unloaded = if self.loaded < self.owed { self.loaded_to } else { self.total };
+        self.coming.front().map_or(unloaded, |next| next.place)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.done >= self.owed
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.cursor() < self.leading
+    }
+
+    pub fn share_done(&self) -> f64 {
+        self.done as f64 / self.owed.max(1) as f64
+    }
+
+    /// Whether a frame can be offered, given the furthest place that the log has.
+    pub fn is_ready(&self, committed: u64) -> bool {
+        let has_items = !self.coming.is_empty() || self.loaded >= self.owed;
+        has_items && self.reached + FRAME_TRANSACTIONS as u64 <= committed + RUN_AHEAD
+    }
+
+    /// The keys that everything is waiting for, if anything is.
+    pub fn blocked_on(&self, phase: Phase) -> &[ChainKey] {
+        let next = self.coming.front().filter(|_| self.is_in_order(phase));
+        next.map_or(&[], |next| &next.effort.missing)
+    }
+
+    fn is_in_order(&self, phase: Phase) -> bool {
+        phase == Phase::InOrder || self.is_leading()
+    }
+
+    pub fn wants_more(&self) -> bool {
+        self.coming.len() < LOOKAHEAD
+    }
+
+    /// `gas_limit` is a slot's. A transaction that asks for more would never fit.
+    pub fn extend(&mut self, chunk: Chunk, gas_limit: u64) {
+        self.loaded += chunk.len() as u64;
+        self.loaded_to = self.loaded_to.max(chunk.end());
+        self.coming.extend(chunk.items.into_iter().map(|mut item| {
+            item.transaction.take_if(|transaction| crate::pending::exceeds(transaction, gas_limit));
+            item
+        }));
+    }
+
+    /// Starts another pass if this one is over, and marks what [costs too much](super::effort) to be dropped.
+    /// `burn_over` says for each transaction whether it would now spend more than so much gas.
+    pub fn next_pass(&mut self, phase: Phase, burn_over: impl FnOnce(&[(&Transaction, u64)]) -> Vec<bool>) {
+        if !self.coming.is_empty() || self.loaded < self.owed {
+            return;
+        }
+        let mut items = std::mem::take(&mut self.pass).items;
+        items.sort_by_key(|item| item.place);
+        let (mut trials, mut tried_gas) = (Vec::new(), 0);
+        for (at, item) in items.iter_mut().enumerate().filter(|(_, item)| item.transaction.is_some()) {
+            if tried_gas < TRIED_GAS
+                && let Some(gas) = item.effort.take_trial(phase == Phase::Overdue)
+            {
+                tried_gas += gas;
+                trials.push((at, gas));
+            }
+        }
+        let suspects = trials.iter().filter_map(|&(at, gas)| Some((items[at].transaction.as_deref()?, gas)));
+        for ((at, _), is_over) in trials.iter().zip(burn_over(&Vec::from_iter(suspects))) {
+            if is_over {
+                items[*at].strike_as_costly();
+            }
+        }
+        self.coming = items.into();
+    }
+
+    /// The next transactions. `is_wanted` says whether a key is on its way.
+    pub fn offer(&mut self, phase: Phase, is_wanted: impl Fn(&ChainKey) -> bool) -> Offer {
+        let may_step_out = !self.is_in_order(phase);
+        // Strict order could have the execution thread run a long one.
+        let is_long = |item: &Item| item.transaction.is_some() && item.effort.is_long;
+        let seeks_invalid = may_step_out
+            && self.pass.items.is_empty()
+            && !self.coming.front().is_some_and(is_long)
+            && std::mem::take(&mut self.has_met_invalid);
+        let is_strict = !may_step_out || seeks_invalid || self.after_invalid_record;
+        // Each count is in another core's cache. Reads wait for them together, and increments would take turns.
+        let next = self.coming.iter().take(FRAME_TRANSACTIONS).filter_map(|item| item.transaction.as_ref());
+        black_box(next.map(|it| Arc::strong_count(it) + it.raw.len()).sum::<usize>());
+
+        let (mut items, mut hashes, mut bytes) = (Vec::new(), 0, 0);
+        while items.len() < FRAME_TRANSACTIONS
+            && let Some(mut item) = self.coming.pop_front()
+        {
+            if phase == Phase::Overdue && item.effort.is_hopeless(self.frames) {
+                item.strike_as_costly();
+            }
+            if may_step_out && self.pass.holds_back(&item, &is_wanted) {
+                self.step_out(item);
+                continue;
+            }
+            // Any of them may be dropped.
+            hashes += item.listed.len() + usize::from(item.revisions);
+            bytes += item.transaction.as_ref().map_or(0, |transaction| transaction.raw.len());
+            if !items.is_empty()
+                && (hashes > FRAME_DROPPED || bytes > FRAME_BYTES || seeks_invalid && is_long(&item))
+            {
+                self.coming.push_front(item);
+                break;
+            }
+            items.push(item);
+        }
+        let transactions = items.iter().filter_map(|item| item.transaction.clone()).collect();
+        Offer {
+            transactions,
+            order: if is_strict { Order::Strict } else { Order::BySigner },
+            items,
+            may_step_out,
+        }
+    }
+
+    /// Takes an offer back. Its dealt with transactions are added to `garbage`, for another thread to free.
+    pub fn settle(&mut self, offer: Offer, outcome: Outcome, garbage: &mut Vec<Arc<Transaction>>) -> Settled {
+        let Outcome { mut batch, left_out, .. } = outcome;
+        let (mut verdicts, mut offered, mut included) = (left_out.into_iter().peekable(), 0.., 0..);
+        let (mut stayed, mut waiting) = (Vec::<Item>::new(), HashSet::default());
+        let (mut places, mut missing) = (Vec::with_capacity(offer.items.len()), Vec::new());
+        for mut item in offer.items {
+            let index = item.transaction.as_ref().and_then(|_| offered.next());
+            let verdict = verdicts.next_if(|(at, _)| Some(*at) == index).map(|(_, verdict)| verdict);
+            let has_turn = offer.may_step_out || stayed.is_empty();
+            match (&item.transaction, verdict) {
+                (Some(_), None) => {
+                    batch.transactions[included.next().expect("it is endless")].revisions = item.revisions;
+                    batch.dropped.append(&mut item.listed);
+                }
+                (Some(transaction), Some(verdict)) => {
+                    self.has_met_invalid |= !verdict.will_return();
+                    let is_oldest =
+                        stayed.is_empty() && self.pass.first_place.is_none_or(|first| item.place < first);
+                    // In strict order the engine goes on to a refused signer's later transactions.
+                    let is_overtaken = || {
+                        let mut later = batch.transactions[included.start..].iter();
+                        offer.order == Order::Strict
+                            && later.any(|it| it.transaction.signer == transaction.signer)
+                    };
+                    if !is_final(&verdict, || is_oldest || is_overtaken()) {
+                        let is_turn = waiting.insert(transaction.signer) && has_turn;
+                        let is_own_wait = is_turn && !matches!(verdict, LeftOut::Behind | LeftOut::NoRoom);
+                        if is_own_wait {
+                            item.effort.note(&verdict);
+                        }
+                        if let LeftOut::Missing(keys) = verdict {
+                            missing.extend(keys);
+                        }
+                        if is_own_wait && offer.may_step_out {
+                            self.step_out(item)
+                        } else {
+                            stayed.push(item)
+                        }
+                        continue;
+                    }
+                    item.drop_into(&mut batch.dropped);
+                }
+                (None, _) if !has_turn => {
+                    stayed.push(item);
+                    continue;
+                }
+                (None, _) => item.drop_into(&mut batch.dropped),
+            }
+            places.push(item.place);
+            self.holds.extend(item.held.into_iter().flatten().map(Hold::End));
+            garbage.extend(item.transaction);
+        }
+        garbage.extend(offer.transactions);
+        stayed.into_iter().rev().for_each(|item| self.coming.push_front(item));
+        self.done += places.len() as u64;
+        self.reached = places.last().map_or(self.reached, |last| self.reached.max(last + 1));
+
+        let cursor = self.cursor();
+        let runs = places[places.partition_point(|place| *place < cursor)..].chunk_by(|a, b| a + 1 == *b);
+        let ahead = runs.map(|run| run[0]..run[0] + run.len() as u64).collect();
+        Settled { batch, places: places.len(), ahead, missing, holds: std::mem::take(&mut self.holds) }
+    }
+
+    fn step_out(&mut self, mut item: Item) {
+        if item.held.is_none() {
+            let signers = item.signers();
+            self.holds.extend(signers.iter().copied().map(Hold::Begin));
+            item.held = Some(signers);
+        }
+        let Pass { items, signers, first_place, .. } = &mut self.pass;
+        signers.extend(item.held.iter().flat_map(|held| held.first()));
+        *first_place = Some(first_place.map_or(item.place, |first| first.min(item.place)));
+        items.push(item);
+    }
+}
+
+impl Pass {
+    fn holds_back(&mut self, item: &Item, is_wanted: impl Fn(&ChainKey) -> bool) -> bool {
+        let (Some(transaction), missing) = (&item.transaction, &item.effort.missing) else { return false };
+        let is_crowded = !missing.is_empty() && self.retried_keys > RETRIED_KEYS;
+        self.retried_keys += missing.len();
+        is_crowded || self.signers.contains(&transaction.signer) || missing.iter().any(is_wanted)
+    }
+}
+
+/// Whether a transaction is to be dropped. One that lacks funds or a nonce may get them from any that is owed before it.
+fn is_final(verdict: &LeftOut, is_oldest: impl FnOnce() -> bool) -> bool {
+    match verdict {
+        LeftOut::Refused(Refusal::Overloaded { .. }) => false,
+        LeftOut::Refused(Refusal::NonceTooHigh { .. } | Refusal::InsufficientFunds { .. }) => is_oldest(),
+        other => !other.will_return(),
+    }
+}
