@@ -26,6 +26,7 @@ mod routine;
 mod scout;
 mod serial;
 mod trace;
+mod walk;
 
 #[cfg(test)]
 extern crate self as flotilla_engine;

@@ -5,11 +5,10 @@
 use crate::{
     calls::{Calls, Fragment, Route},
     facts::{Facts, Listing},
-    found::Found,
-    program::{Exit, Program, Reg, Registers, Slice, Stop},
+    program::{Exit, Opening, Program, Recipe, Reg, Slice},
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{Chain, Key, StateReader};
+use flotilla_protocol::{Key, StateReader};
 use foldhash::HashMap;
 use std::sync::Arc;
 
@@ -48,6 +47,8 @@ impl Fork {
 pub struct Path {
     pub program: Program,
     pub slice: Slice,
+    /// With a number that paths share if their recipes are equal.
+    pub opening: Option<(u32, Opening)>,
     /// That of the program's effects.
     pub weight: u64,
     /// The first path under the same entry.
@@ -65,14 +66,6 @@ struct Gap {
     is_being_traced: bool,
 }
 
-pub enum Walk {
-    /// The registers hold this path's results.
-    Arrived(PathId),
-    /// With the place, if a program could be added there.
-    DeadEnd(Option<Fork>),
-    Missing(Vec<(Chain, Key)>),
-}
-
 #[derive(Default)]
 pub struct Library {
     /// Counts restarts, each of which makes all earlier forks meaningless.
@@ -80,6 +73,7 @@ pub struct Library {
     pub calls: Calls,
     paths: Vec<Path>,
     routes: HashMap<Fork, PathId>,
+    recipes: HashMap<Recipe, u32>,
     gaps: HashMap<Fork, Gap>,
     bytes: usize,
 }
@@ -89,42 +83,18 @@ impl Library {
         &self.paths[id as usize]
     }
 
-    /// Tries programs until one's guards all hold. What that one read is then added to `found`.
-    pub fn walk(
-        &self,
-        facts: &Facts,
-        state: &impl StateReader,
-        regs: &mut Registers,
-        found: &mut Vec<Found>,
-    ) -> Walk {
-        let start = found.len();
-        let mut run = |program: &Program, regs: &mut Registers| {
-            program.run(facts, state, regs, found).inspect_err(|_| found.truncate(start))
-        };
+    /// The first path that has the transaction's shape, or else the place if a program could be added there.
+    pub fn start(&self, facts: &Facts, state: &impl StateReader) -> Result<PathId, Option<Fork>> {
         let target = state.get(facts.context.home, &Key::Account(facts.to)).unwrap_or_default();
-        let mut fork = Fork::entry(facts, target.as_account().code_hash);
-        let mut missing = Vec::new();
-        while let Some(&id) = self.routes.get(&fork) {
-            let program = &self.path(id).program;
-            let stop = if missing.is_empty() { run(program, regs) } else { Err(Stop::Missing) };
-            let read = |_, place @ (chain, key)| {
-                let value = state.get(chain, &key);
-                if value.is_none() && !missing.contains(&place) {
-                    missing.push(place);
-                }
-                value
-            };
-            let exit = match stop {
-                Ok(()) => return Walk::Arrived(id),
-                Err(Stop::Exit(exit)) => exit,
-                Err(Stop::Missing) => match program.explore(facts, regs, read, |_| true) {
-                    Ok(()) => return Walk::Missing(missing),
-                    Err(exit) => exit,
-                },
-            };
-            fork = Fork::Exit(id, exit);
+        let mut id = self.route(Fork::entry(facts, target.as_account().code_hash))?;
+        while let Err(exit) = self.path(id).program.shape.check(facts) {
+            id = self.route(Fork::Exit(id, exit))?;
         }
-        Walk::DeadEnd(self.has_room(fork).then_some(fork))
+        Ok(id)
+    }
+
+    pub fn route(&self, fork: Fork) -> Result<PathId, Option<Fork>> {
+        self.routes.get(&fork).copied().ok_or_else(|| self.has_room(fork).then_some(fork))
     }
 
     /// Counts a transaction that found no program at `fork`, and says whether it is worth tracing.
@@ -171,7 +141,16 @@ impl Library {
         let (root, depth) = self.lineage(fork).unwrap_or((id, 0));
         // Scouts keep a copy of the program.
         self.bytes += 2 * program.bytes() + slice.bytes();
-        self.paths.push(Path { weight: program.effects.weight(), program, slice, root, depth, family: 0 });
+        let opening = opening(&mut self.recipes, &program);
+        self.paths.push(Path {
+            weight: program.effects.weight(),
+            opening,
+            program,
+            slice,
+            root,
+            depth,
+            family: 0,
+        });
         self.paths[root as usize].family += 1;
         self.routes.insert(fork, id);
         self.gaps.remove(&fork);
@@ -201,6 +180,7 @@ impl Library {
         for path in &mut self.paths {
             change(&mut path.program);
             path.program.compile();
+            path.opening = opening(&mut self.recipes, &path.program);
             path.slice = Slice::new(&path.program, Some(&path.slice), None);
         }
     }
@@ -214,4 +194,9 @@ impl Library {
         let Fork::Exit(parent, _) = fork else { return None };
         Some((self.path(parent).root, self.path(parent).depth + 1))
     }
+}
+
+fn opening(recipes: &mut HashMap<Recipe, u32>, program: &Program) -> Option<(u32, Opening)> {
+    let (opening, next) = (Opening::new(program)?, recipes.len() as u32);
+    Some((*recipes.entry(opening.recipe.clone()).or_insert(next), opening))
 }

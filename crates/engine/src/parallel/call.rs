@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     cells::{CellId, Cells},
+    program::Openings,
     roll::Roll,
 };
 use flotilla_protocol::{Chain, Changes, Included, StateReader, Transaction};
@@ -27,6 +28,7 @@ use std::{
 
 /// Transactions that a worker takes at a time.
 const CHUNK: usize = 16;
+const _: () = assert!(CHUNK <= Openings::MAX_TRANSACTIONS);
 /// While guesses are this many chunks ahead of the committer, receipts come first.
 const LEAD: usize = 16;
 /// Waking a thread for less than this much guessing costs the other roles more than it gains the call.
@@ -169,6 +171,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         (changes, roll, notes)
     }
 
+    #[inline(never)]
     fn commit(&self, number: usize, committer: &mut Committer<'c, 'a, S>, scratch: &mut Scratch) {
         let chunk = &self.chunks[number];
         let (guesses, verdicts) = &mut *chunk.guesses.wait().lock();
@@ -219,20 +222,18 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         let started = clock.now();
         // A schedule makes its own guesses.
         let is_late = self.schedule.len() > 0 || deadlines.stops_new_work();
-        if !is_late {
-            self.setting.prefetch(chunk.transactions);
-        }
+        let starts = if is_late { Vec::new() } else { self.setting.open(chunk.transactions, scratch) };
         let (mut findings, verdicts) = scratch.take_buffers();
-        let guess = |transaction: &'a Arc<Transaction>| {
+        let guess = |(at, transaction): (usize, &'a Arc<Transaction>)| {
             let is_hurried = || clock.has_reached(started + CHUNK_TIME);
-            let guess = match is_late || deadlines.stops_all_work() {
-                true => Guess::None,
-                false => self.setting.guess(transaction, is_hurried, &mut findings, scratch),
+            let guess = match starts.get(at).filter(|_| !deadlines.stops_all_work()) {
+                Some(start) => self.setting.guess((transaction, start), is_hurried, &mut findings, scratch),
+                None => Guess::None,
             };
             findings.ends.push(findings.drafts.heads.len() as u8);
             guess
         };
-        let guesses = Mutex::new((chunk.transactions.iter().map(guess).collect(), verdicts));
+        let guesses = Mutex::new((chunk.transactions.iter().enumerate().map(guess).collect(), verdicts));
         chunk.findings.get_or_init(|| (thread, findings));
         chunk.guesses.get_or_init(|| guesses);
         Some(clock.now() - started)

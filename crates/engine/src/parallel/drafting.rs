@@ -9,14 +9,15 @@ use crate::{
     draft::Drafts,
     facts::Facts,
     found::Found,
-    library::{Fork, PathId, Walk},
+    library::{Fork, Path, PathId},
     program::Registers,
+    walk::{Walk, Walker},
 };
 use alloy_primitives::U256;
 use flotilla_protocol::{Executed, StateReader, Transaction, Value, weight};
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::atomic::Ordering::Relaxed,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 /// What a worker has drafted for one chunk. It does not change once that is done, so cells can point into it.
@@ -42,44 +43,80 @@ impl Findings {
     }
 }
 
+/// A transaction that a whole program may cover.
+pub struct Start<'a> {
+    facts: Facts<'a>,
+    path: PathId,
+    /// The recipe that has been run for it, and its place in that run.
+    opened: Option<(u32, usize)>,
+}
+
+#[derive(Clone, Copy)]
+pub enum NoStart {
+    Aside,
+    Unguessed,
+    /// With the place, if a program could be added there.
+    Lacking(Option<Fork>),
+}
+
 impl<'a, S: StateReader> Setting<'a, S> {
+    /// Finds where each transaction's walk starts, and brings the keys that it will probably read into the cache.
+    pub fn open(
+        &self,
+        transactions: &'a [Arc<Transaction>],
+        scratch: &mut Scratch,
+    ) -> Vec<Result<Start<'a>, NoStart>> {
+        self.prefetch(transactions);
+        let Scratch { machine, shortcuts, openings, .. } = scratch;
+        let start = |transaction: &'a Arc<Transaction>| {
+            self.exempt(transaction).map_or(Ok(()), Err)?;
+            let is_on = self.options.use_programs && self.options.use_whole_programs;
+            let facts = is_on.then(|| Facts::new(machine, self.plain.env, transaction)).flatten();
+            let facts = facts.ok_or(NoStart::Lacking(None))?;
+            let path = catch_unwind(AssertUnwindSafe(|| self.library.start(&facts, self.state)))
+                .unwrap_or(Err(None));
+            Ok(Start { path: path.map_err(NoStart::Lacking)?, facts, opened: None })
+        };
+        let mut starts = Vec::from_iter(transactions.iter().map(start));
+        let mut opening = Vec::with_capacity(starts.len());
+        for Start { path, facts, opened } in starts.iter_mut().flatten() {
+            let first = shortcuts.first(self.library, *path);
+            let Path { program, opening: own, .. } = self.library.path(first);
+            if let Some((recipe, own)) =
+                own.as_ref().filter(|_| first == *path || program.shape.check(facts).is_ok())
+            {
+                *opened = Some((*recipe, opening.len()));
+                opening.push((own, &*facts));
+            }
+        }
+        openings.run(&opening);
+        self.state.prefetch(&openings.keys);
+        starts
+    }
+
     /// Drafts it, or gives its missing keys, or else says where a program is lacking.
     pub fn by_program(
         &self,
-        transaction: &'a Transaction,
+        (transaction, start): (&Transaction, &Start<'a>),
         findings: &mut Findings,
         scratch: &mut Scratch,
     ) -> Result<Guess<'a>, Option<Fork>> {
-        let Scratch { machine, regs, .. } = scratch;
-        let is_on = self.options.use_programs && self.options.use_whole_programs;
-        let facts = is_on.then(|| Facts::new(machine, self.plain.env, transaction)).flatten().ok_or(None)?;
-        let start = findings.found.len();
-        let path = match self.walk(&facts, self.state, regs, &mut findings.found) {
+        let (Scratch { regs, shortcuts, openings, .. }, Start { facts, .. }) = (scratch, start);
+        let opened = start.opened.map(|(recipe, at)| (recipe, openings.results(at)));
+        let (library, first, found) = (self.library, findings.found.len(), &mut findings.found);
+        let walker = Walker { library, facts, state: self.state, opened, regs, found };
+        let path = match guarded(walker, |walker| walker.walk(start.path, shortcuts)) {
             Walk::Arrived(path) => path,
             Walk::Missing(keys) => return Ok(Guess::Missing(keys)),
             Walk::DeadEnd(fork) => return Err(fork),
         };
         let signed = weight::signed(transaction.raw.len());
-        self.draft((path, &facts, signed), regs, (findings, start), true);
+        self.draft((path, facts, signed), regs, (findings, first), true);
         let next = findings.found.len();
-        if let Some(path) = self.follow_up(path, &facts, regs, (&mut findings.found, start)) {
-            self.draft((path, &facts, signed), regs, (findings, next), false);
+        if let Some(path) = self.follow_up(path, (start, opened), regs, (&mut findings.found, first)) {
+            self.draft((path, facts, signed), regs, (findings, next), false);
         }
-        Ok(Guess::Drafted(facts))
-    }
-
-    fn walk(
-        &self,
-        facts: &Facts,
-        state: &impl StateReader,
-        regs: &mut Registers,
-        found: &mut Vec<Found>,
-    ) -> Walk {
-        let start = found.len();
-        catch_unwind(AssertUnwindSafe(|| self.library.walk(facts, state, regs, found))).unwrap_or_else(|_| {
-            found.truncate(start);
-            Walk::DeadEnd(None)
-        })
+        Ok(Guess::Drafted(*facts))
     }
 
     /// The run's keys are those of the findings from `start` on.
@@ -107,7 +144,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
     fn follow_up(
         &self,
         first: PathId,
-        facts: &Facts,
+        (Start { path, facts, .. }, opened): (&Start, Option<(u32, &[U256])>),
         regs: &mut Registers,
         (found, start): (&mut Vec<Found>, usize),
     ) -> Option<PathId> {
@@ -121,7 +158,10 @@ impl<'a, S: StateReader> Setting<'a, S> {
             primed.write(key.chain, key.key(), Value::word(regs[write.value]));
         }
         let start = found.len();
-        let Walk::Arrived(second) = self.walk(facts, &primed, regs, found) else { return None };
+        let walker = Walker { library: self.library, facts, state: &primed, opened, regs, found };
+        let Walk::Arrived(second) = guarded(walker, |walker| walker.by_routes(*path, &[])) else {
+            return None;
+        };
         if second == first {
             slice.may_be_once.store(false, Relaxed);
         }
@@ -165,4 +205,12 @@ impl<'a, S: StateReader> Setting<'a, S> {
             _ => None,
         })
     }
+}
+
+fn guarded<S>(mut walker: Walker<S>, walk: impl FnOnce(&mut Walker<S>) -> Walk) -> Walk {
+    let start = walker.found.len();
+    catch_unwind(AssertUnwindSafe(|| walk(&mut walker))).unwrap_or_else(|_| {
+        walker.found.truncate(start);
+        Walk::DeadEnd(None)
+    })
 }

@@ -2,7 +2,7 @@
 
 use super::{
     commit::Verdicts,
-    drafting::Findings,
+    drafting::{Findings, NoStart, Start},
     shares::{Contract, Marked, target},
 };
 use crate::{
@@ -11,8 +11,9 @@ use crate::{
     facts::Facts,
     library::{Fork, Library},
     plain::{AsIfNext, Plain, Stopped},
-    program::{Arena, Registers},
+    program::{Arena, Openings, Registers},
     roll::Deadlines,
+    walk::Shortcuts,
 };
 use alloy_consensus::Transaction as _;
 use alloy_primitives::TxHash;
@@ -39,6 +40,8 @@ const MAX_SPARES: usize = 256;
 pub struct Scratch {
     pub machine: Machine,
     pub regs: Registers,
+    pub openings: Openings,
+    pub shortcuts: Shortcuts,
     pub arena: Arena,
     pub calls: calls::Buffers,
     /// Used buffers. Freeing them on one thread and allocating on another costs far more.
@@ -129,23 +132,31 @@ impl<'a, S: StateReader> Setting<'a, S> {
         self.state.prefetch(&Vec::from_iter(accounts));
     }
 
-    /// A worker that is `hurried` leaves to the committer whatever needs the machine.
+    /// Says why a worker is not to try the transaction, if it is not.
+    pub fn exempt(&self, transaction: &Transaction) -> Option<NoStart> {
+        if !self.aside.is_empty() && self.aside.contains(&transaction.hash) {
+            return Some(NoStart::Aside);
+        }
+        (!self.unguessed.is_empty() && self.unguessed.contains(&target(transaction)))
+            .then_some(NoStart::Unguessed)
+    }
+
+    /// `start` is from [`Self::open`]. A worker that is `hurried` leaves to the committer whatever needs the machine.
     pub fn guess(
         &self,
-        transaction: &'a Transaction,
+        (transaction, start): (&'a Transaction, &Result<Start<'a>, NoStart>),
         hurried: impl Fn() -> bool,
         findings: &mut Findings,
         scratch: &mut Scratch,
     ) -> Guess<'a> {
-        if !self.aside.is_empty() && self.aside.contains(&transaction.hash) {
-            return Guess::Aside;
-        }
-        if !self.unguessed.is_empty() && self.unguessed.contains(&target(transaction)) {
-            return Guess::Unguessed;
-        }
-        let fork = match self.by_program(transaction, findings, scratch) {
-            Ok(guess) => return guess,
-            Err(fork) => fork,
+        let fork = match start {
+            Ok(start) => match self.by_program((transaction, start), findings, scratch) {
+                Ok(guess) => return guess,
+                Err(fork) => fork,
+            },
+            Err(NoStart::Lacking(fork)) => *fork,
+            Err(NoStart::Aside) => return Guess::Aside,
+            Err(NoStart::Unguessed) => return Guess::Unguessed,
         };
         if self.isolate && (hurried() || self.futile.contains(&target(transaction))) {
             return Guess::Skipped(fork);

@@ -141,7 +141,7 @@ impl Learner {
         expected: &Outcome,
     ) -> bool {
         let mut found = Vec::new();
-        if program.run(facts, lesson, &mut self.regs, &mut found).is_err() {
+        if program.run(facts, None, lesson, &mut self.regs, &mut found).is_err() {
             return false;
         }
         let (mut ours, mut theirs) = (Cells::with_capacity(0), Cells::with_capacity(0));

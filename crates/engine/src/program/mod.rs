@@ -7,12 +7,14 @@
 
 mod effects;
 mod op;
+mod opening;
 mod run;
 mod slice;
 mod template;
 
 pub use effects::*;
 pub use op::*;
+pub use opening::*;
 pub use run::*;
 pub use slice::*;
 pub use template::*;
@@ -41,7 +43,7 @@ pub struct Program {
     pub effects: Effects,
 }
 
-/// The keys that follow from the transaction alone. They are worked out first, to be prefetched together.
+/// The keys and hashes that follow from the transaction alone. They are worked out first, often in an [`Opening`].
 #[derive(Clone, Default)]
 pub struct Prelude {
     /// How many operations that takes. None reads the state, or exits.

@@ -126,7 +126,7 @@ impl Access {
 }
 
 impl Shape {
-    fn check(&self, facts: &Facts) -> Result<(), Exit> {
+    pub fn check(&self, facts: &Facts) -> Result<(), Exit> {
         let calldata = facts.calldata;
         let masked = || calldata.iter().zip(&self.mask).map(|(byte, mask)| byte & mask);
         let differs =
@@ -141,10 +141,12 @@ impl Shape {
 }
 
 impl Program {
-    /// Leaves the results in `regs`, and adds to `found` one item for each access, even if it stops.
+    /// Leaves the results in `regs`, and adds to `found` one item for each access, even if it stops. `opened` has
+    /// the results of the prelude, if that has been run.
     pub fn run(
         &self,
         facts: &Facts,
+        opened: Option<&[U256]>,
         state: &impl StateReader,
         regs: &mut Registers,
         found: &mut Vec<Found>,
@@ -154,7 +156,9 @@ impl Program {
         let start = found.len();
         regs.marks.clear();
         let [prelude, rest] = &*self.routines;
-        if !self.prelude.accesses.is_empty() {
+        if let Some(results) = opened {
+            prelude.ops().iter().zip(results).for_each(|(op, result)| regs[op.out] = *result);
+        } else {
             prelude.run(regs, facts.calldata, |op, regs| self.step(op, facts, regs)).map_err(Stop::Exit)?;
             let mut keys = std::mem::take(&mut regs.keys);
             keys.extend(self.prelude.accesses.iter().filter_map(|access| access.key(regs)));

@@ -56,12 +56,11 @@ fn hoist_keys(program: &mut Program) {
     let is_early = |op: &Op| op.code == Code::Open && op.imm > 1 && !stateful[usize::from(op.out)];
     let opens = program.ops.iter().filter(|op| is_early(op));
     let accesses: Vec<_> = opens.map(|op| program.accesses[usize::from(op.imm)]).collect();
-    if accesses.len() > 1 {
-        let needed = program.needed(is_early);
-        let is_later = |op: &Op| op.code == Code::Open || !needed[usize::from(op.out)];
-        program.ops.sort_by_key(is_later);
-        program.prelude = Prelude { ops: program.ops.partition_point(|op| !is_later(op)), accesses };
-    }
+    let is_early_hash = |op: &Op| op.code == Code::Keccak && !stateful[usize::from(op.out)];
+    let needed = program.needed(|op| is_early(op) || is_early_hash(op));
+    let is_later = |op: &Op| op.code == Code::Open || !needed[usize::from(op.out)];
+    program.ops.sort_by_key(is_later);
+    program.prelude = Prelude { ops: program.ops.partition_point(|op| !is_later(op)), accesses };
 }
 
 fn rename(program: &mut Program, rename: &mut impl FnMut(&mut Reg)) {
