@@ -24,6 +24,8 @@ pub struct Line<Q> {
     /// The most that a turn takes. Workers run all that is offered, so offering a throttled contract more than
     /// it can take would waste everybody's time.
     pub quota: usize,
+    /// The last turn took the whole quota.
+    had_room: bool,
     pub turn: Turn,
     /// Orders the lines that are behind. Zero for one that was emptied when it last had the room.
     pub place: u64,
@@ -40,6 +42,7 @@ impl<Q: Default> Default for Line<Q> {
             queue: Q::default(),
             waiting: 0,
             quota: usize::MAX,
+            had_room: false,
             turn: Turn::default(),
             place: 0,
             is_needed: false,
@@ -68,13 +71,23 @@ impl<Q> Line<Q> {
         }
         self.is_needed |= left > 0;
         self.drain.end_turn(finished, left, tuning, now);
-        let is_long = self.drain.wait(left, tuning) > tuning.calm.overload;
+        let is_long = self.drain.projected_wait(left, tuning) > tuning.calm.overload;
         self.is_overloaded =
             left > 0 && (self.is_overloaded || is_long || self.drain.busy_for() > 2 * tuning.linger);
         if throttled > 0 || offered >= self.quota {
-            let taken = offered.saturating_sub(throttled);
-            let quota = taken + taken / if throttled > 0 { 8 } else { 2 } + 1;
-            self.quota = if quota > LARGEST_QUOTA { usize::MAX } else { quota };
+            self.move_quota(offered, throttled);
         }
+    }
+
+    /// One slow frame throttles a contract that is no storm. So a quota falls by steps, and is soon lifted again.
+    fn move_quota(&mut self, offered: usize, throttled: usize) {
+        let taken = offered.saturating_sub(throttled);
+        let had_room = std::mem::replace(&mut self.had_room, throttled == 0);
+        let quota = match throttled {
+            0 if had_room => 4 * taken,
+            0 => taken + taken / 2,
+            _ => (taken + taken / 8).max(offered / 2),
+        };
+        self.quota = if quota >= LARGEST_QUOTA { usize::MAX } else { quota + 1 };
     }
 }

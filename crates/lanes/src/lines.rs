@@ -178,7 +178,7 @@ impl<Q: Default> Lines<Q> {
     /// Closes the lines that are no longer needed. Call it often, between turns.
     pub fn tick(&mut self, now: Instant) {
         for line in once(&mut self.common).chain(self.others.values_mut()).filter(|line| line.waiting == 0) {
-            line.drain = Default::default();
+            line.drain.emptied();
         }
         if now < *self.ticked.get_or_insert(now) + self.tuning.memory {
             return;

@@ -114,3 +114,15 @@ fn a_busy_lane_keeps_its_share_of_slow_turns() {
     let [others, busy] = served;
     assert!(busy >= 32_000 / 7 && others + busy >= 30_000, "{served:?}");
 }
+
+#[test]
+fn a_queue_that_was_keeping_up_is_not_overloaded_by_a_few_poor_turns() {
+    let (tuning, start) = (Tuning::default(), Instant::now());
+    let mut queue = FairQueue::new(tuning);
+    for turn in 0..100 {
+        let now = start + turn * 10 * MS;
+        (0..100).for_each(|lane| queue.push(Lane(lane), 0, ()));
+        take(&mut queue, if (50..60).contains(&turn) { 1 } else { 200 }, now);
+        assert!(queue.backlog(now).wait(LineId::Common) < tuning.calm.overload, "turn {turn}");
+    }
+}

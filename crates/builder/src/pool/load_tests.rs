@@ -60,6 +60,8 @@ struct Rig {
     served_by_gateway: [usize; GATEWAYS],
     template: Transaction,
     senders: u64,
+    /// How long a serial source may run in a frame.
+    serial_time: Duration,
 }
 
 impl Rig {
@@ -80,6 +82,7 @@ impl Rig {
             served_by_gateway: [0; GATEWAYS],
             template: Transaction::clone(&sign(1, 0, Address::ZERO, 0)),
             senders: 0,
+            serial_time: FRAME / 3,
         }
     }
 
@@ -140,7 +143,7 @@ impl Rig {
             let number = usize::from(transaction.signer[0]);
             if spent.iter().sum::<Duration>() >= FRAME {
                 left_out.push((place, LeftOut::NoRoom));
-            } else if sources[number].is_serial && spent[number] >= FRAME / 3 {
+            } else if sources[number].is_serial && spent[number] >= self.serial_time {
                 left_out
                     .push((place, LeftOut::Throttled { chain: transaction.home, contract: Address::ZERO }));
             } else {
@@ -285,4 +288,18 @@ fn long_calls_on_many_contracts_are_refused_alone() {
     let [payments, long] = rig.run(3 * SECOND, [PAYMENTS, long]);
     assert_unharmed_at_onset(payments);
     assert!(long.served >= 3 * SECOND * 2 && long.late == 0, "{long:?}");
+}
+
+/// As when the committer loses its core for a moment.
+#[test]
+fn a_contract_that_is_throttled_for_a_few_frames_is_not_taken_for_a_storm() {
+    let hot = Source { per_frame: 140, cost: Duration::from_micros(5), is_serial: true, ..SWAPS };
+    for frames in 1..=3 {
+        let mut rig = Rig::new();
+        rig.run(SECOND, [PAYMENTS, hot]);
+        rig.serial_time = Duration::from_micros(1);
+        rig.run(frames, [PAYMENTS, hot]);
+        rig.serial_time = FRAME / 3;
+        rig.run(SECOND, [PAYMENTS, hot]).into_iter().for_each(assert_unharmed_at_onset);
+    }
 }
