@@ -1,12 +1,30 @@
-//! How much memory this process may count on. A container or a service may be limited to far less than its machine has.
+//! This process's memory.
 
+use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+use std::{hint::black_box, io, thread};
 use sysinfo::{Error, Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
-/// In bytes: the least of the machine's memory and the limits of the control groups that the process is in.
+/// How much it may count on, in bytes: the least of the machine's memory and the limits of the control groups that the process is in.
 pub fn limit() -> Result<u64, Error> {
     let (mut system, own) = (System::new()?, Pid::from_u32(std::process::id()));
     system.refresh_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, ProcessRefreshKind::nothing());
     let limits = system.process(own).and_then(|process| process.cgroup_limits());
     Ok(limits.map_or(system.total_memory(), |limits| limits.total_memory))
+}
+
+/// Starts to touch as much memory as the node's cache will take, and leaves it with the allocator.
+///
+/// On a virtual machine the first touch of a huge page can take 7 ms, which the first second of load would pay some
+/// hundred times. Only nodes that receipts wait for do this, and only if they have a machine to themselves.
+pub fn warm(cluster: &Cluster, spec: &NodeSpec) -> io::Result<()> {
+    const MOST_MIB: u64 = 1_024;
+    const BLOCK_MIB: u64 = 32;
+    let is_alone = cluster.nodes.iter().filter(|node| node.host == spec.host).count() == 1;
+    if is_alone && matches!(spec.role, Role::Builder | Role::Gateway | Role::Log) {
+        let blocks = 0..spec.cache_mib.min(MOST_MIB) / BLOCK_MIB;
+        let touch = || drop(black_box(Vec::from_iter(blocks.map(|_| vec![1u8; (BLOCK_MIB << 20) as usize]))));
+        thread::Builder::new().name("warm".into()).spawn(touch)?;
+    }
+    Ok(())
 }

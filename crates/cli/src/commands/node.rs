@@ -33,6 +33,7 @@ pub fn run(Args { dir, name, data_dir }: Args) -> Result<()> {
     start_logging();
     let recorder = monitor::install_recorder()?;
     crate::pauses::watch()?;
+    crate::memory::warm(&cluster, &spec)?;
     // Every connection and shard file takes a descriptor, and the usual soft limit is 1,024.
     rlimit::increase_nofile_limit(u64::MAX)?;
     if spec.role == Role::Verifier {
