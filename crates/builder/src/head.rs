@@ -96,7 +96,12 @@ impl Head {
             }
             Event::Frame(frame) => self.extend(&frame.header),
             Event::Sealed { record, next } => {
-                self.pace.sealed(record.slot(), record.gas_used(), now);
+                self.pace.sealed(
+                    record.slot(),
+                    record.gas_used(),
+                    Duration::from_millis(self.params.slot_ms),
+                    now,
+                );
                 self.open(next, now);
             }
             Event::Verified { slot, .. } => return self.pace.verified(*slot, now),

@@ -1,7 +1,10 @@
 //! Holds the builder to the verifiers' pace while they are behind.
 //!
 //! Their backlog is whole slots, which are sealed on the clock whatever is in them. So the builder takes it on: it
-//! executes a little less gas than they have lately verified, and its own lines then tell the windows.
+//! limits the gas that it executes, and its own lines then tell the windows.
+//!
+//! A slot passes several stages on its way to a verdict, and they overlap with those of other slots. So a verdict that
+//! takes two slots is no sign of overload. The pace holds that delay to [`TARGET_DELAY`].
 
 use crate::Tuning;
 use flotilla_protocol::Slot;
@@ -10,23 +13,28 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// From a seal to its verdict, in slots. At most three slots then await a verdict.
+const TARGET_DELAY: f64 = 2.3;
+/// An error in that delay is corrected over this many slots.
+const RESPONSE: f64 = 5.0;
 /// Verifiers' rate is measured over this many verdicts.
 const SAMPLES: usize = 4;
-/// Pacing starts when this many slots await a verdict, and ends when only one does.
-const BEHIND_SLOTS: usize = 3;
+/// The pace is lifted once it has held nothing back for this many slots.
+const LINGER_SLOTS: usize = 2;
 /// Verifiers that give no verdict while this many slots are sealed are down. Receipts then go on at full speed.
 const OUTAGE_SLOTS: usize = 6;
 
 pub struct Pace {
     tuning: Tuning,
+    slot_time: Duration,
     /// Each with its gas, and when it was sealed.
     unverified: VecDeque<(Slot, u64, Instant)>,
-    /// The gas of each of the last verdicts, and how long verifiers were at it.
-    samples: VecDeque<(u64, Duration)>,
+    /// Newest first.
+    verdicts: VecDeque<Verdict>,
     verified_at: Option<Instant>,
     seals_since_verdict: usize,
-    /// In gas a second.
-    rate: Option<f64>,
+    /// `None` while the pace is off.
+    seals_since_needed: Option<usize>,
     /// The gas that may be spent, as of a time.
     credit: (f64, Option<Instant>),
     /// The gas that recent frames used, and that their transactions asked for.
@@ -34,52 +42,55 @@ pub struct Pace {
     asked: f64,
 }
 
+struct Verdict {
+    gas: u64,
+    /// Since its seal.
+    delay: Duration,
+    /// Since its seal or the verdict before, whichever was later.
+    work: Duration,
+}
+
 impl Pace {
     pub fn new(tuning: Tuning) -> Self {
-        let (unverified, samples, verified_at, seals_since_verdict, rate, credit) = Default::default();
         Self {
             tuning,
-            unverified,
-            samples,
-            verified_at,
-            seals_since_verdict,
-            rate,
-            credit,
+            slot_time: Duration::MAX,
+            unverified: VecDeque::new(),
+            verdicts: VecDeque::new(),
+            verified_at: None,
+            seals_since_verdict: 0,
+            seals_since_needed: None,
+            credit: (f64::INFINITY, None),
             used: 1.0,
             asked: 1.0,
         }
     }
 
     pub fn is_on(&self) -> bool {
-        self.rate.is_some()
+        self.seals_since_needed.is_some()
     }
 
-    pub fn sealed(&mut self, slot: Slot, gas: u64, now: Instant) {
+    /// `slot_time` is how long a slot lasts.
+    pub fn sealed(&mut self, slot: Slot, gas: u64, slot_time: Duration, now: Instant) {
+        self.slot_time = slot_time;
         // An empty slot is no load, and says nothing of capacity.
         self.unverified.extend((gas > 0).then_some((slot, gas, now)));
         self.seals_since_verdict += usize::from(!self.unverified.is_empty());
-        let lag = self.unverified.len();
-        let is_needed = lag >= BEHIND_SLOTS || (lag > 1 && self.is_on());
-        let share = match lag {
-            ..BEHIND_SLOTS => 1.05,
-            BEHIND_SLOTS => 0.95,
-            _ => 0.75,
-        };
-        let rate = (self.capacity(now) * share).max(self.tuning.least_pace);
-        self.rate = (is_needed && self.seals_since_verdict < OUTAGE_SLOTS).then_some(rate);
+        self.seals_since_needed =
+            self.seals_since_needed.map(|seals| seals + 1).filter(|seals| *seals <= LINGER_SLOTS);
     }
 
     /// Every slot up to this one is verified.
     pub fn verified(&mut self, slot: Slot, now: Instant) {
-        let Some(elapsed) = self.at_work(now) else { return };
-        let done = std::iter::from_fn(|| self.unverified.pop_front_if(|(sealed, ..)| *sealed <= slot));
-        let gas = done.map(|(_, gas, _)| gas).sum();
         let was_down = std::mem::take(&mut self.seals_since_verdict) >= OUTAGE_SLOTS;
-        if gas > 0 && (!was_down || self.samples.is_empty()) {
-            self.samples.push_front((gas, elapsed));
-            self.samples.truncate(SAMPLES);
+        while let Some((_, gas, sealed_at)) = self.unverified.pop_front_if(|(sealed, ..)| *sealed <= slot) {
+            let began = self.verified_at.replace(now).map_or(sealed_at, |before| before.max(sealed_at));
+            let [delay, work] = [sealed_at, began].map(|since| now.saturating_duration_since(since));
+            if !was_down || self.verdicts.is_empty() {
+                self.verdicts.push_front(Verdict { gas, delay, work });
+                self.verdicts.truncate(SAMPLES);
+            }
         }
-        self.verified_at = Some(now);
     }
 
     /// The slots after this one are abandoned.
@@ -87,33 +98,36 @@ impl Pace {
         self.unverified.retain(|(sealed, ..)| *sealed <= slot);
     }
 
-    /// How long verifiers have been at the oldest slot.
-    fn at_work(&self, now: Instant) -> Option<Duration> {
-        let (.., sealed_at) = *self.unverified.front()?;
-        Some(now.saturating_duration_since(self.verified_at.map_or(sealed_at, |at| at.max(sealed_at))))
-    }
+    /// In gas a second, and whether verifiers are behind. `None` while they are down.
+    fn rate(&self, now: Instant) -> Option<(f64, bool)> {
+        let oldest = self.unverified.front().map(|(_, gas, at)| (now.saturating_duration_since(*at), *gas));
+        let last = self.verdicts.front().map(|verdict| (verdict.delay, verdict.gas));
+        let (delay, gas) = oldest.max(last).filter(|_| self.seals_since_verdict < OUTAGE_SLOTS)?;
+        let delay = delay.div_duration_f64(self.slot_time);
 
-    fn capacity(&self, now: Instant) -> f64 {
-        let gas: u64 = self.samples.iter().map(|(gas, _)| gas).sum();
-        let time: Duration = self.samples.iter().map(|(_, time)| time).sum();
-        let shown = gas as f64 / time.as_secs_f64().max(f64::EPSILON);
-        // Light slots show little, since most of their time is overhead. A heavy one in hand may show more.
-        let oldest =
-            self.unverified.front().filter(|(_, oldest, _)| *oldest > gas && self.seals_since_verdict > 1);
-        let in_hand =
-            oldest.zip(self.at_work(now)).map(|((_, gas, _), time)| *gas as f64 / time.as_secs_f64());
-        shown.max(in_hand.unwrap_or(0.0))
+        let work: Duration = self.verdicts.iter().map(|verdict| verdict.work).sum();
+        let verified: u64 = self.verdicts.iter().map(|verdict| verdict.gas).sum();
+        let shown = verified as f64 / work.as_secs_f64().max(f64::EPSILON);
+        // That is too low just after a rise in load, while the stages fill. A slot that is nearly on time shows more.
+        let timely = gas as f64 / self.slot_time.as_secs_f64() * (TARGET_DELAY / delay).min(1.0).powi(8);
+        let share = (1.0 + (TARGET_DELAY - delay) / RESPONSE).clamp(0.7, 1.1);
+        let is_behind = oldest.is_some() && delay > TARGET_DELAY;
+        Some(((shown.max(timely) * share).max(self.tuning.least_pace), is_behind))
     }
 
     /// How much gas the next frame's transactions may ask for. The last may go over.
     pub fn room(&mut self, now: Instant) -> u64 {
         let elapsed = now.saturating_duration_since(self.credit.1.replace(now).unwrap_or(now));
-        let Some(rate) = self.rate else {
-            self.credit.0 = f64::INFINITY;
+        let Some((rate, is_behind)) = self.rate(now).filter(|(_, is_behind)| *is_behind || self.is_on())
+        else {
+            (self.credit.0, self.seals_since_needed) = (f64::INFINITY, None);
             return u64::MAX;
         };
-        let most = rate * self.tuning.target_wait.as_secs_f64();
+        let most = rate * self.tuning.memory.as_secs_f64();
         self.credit.0 = most.min(self.credit.0 + rate * elapsed.as_secs_f64());
+        if is_behind || self.credit.0 < most / 2.0 {
+            self.seals_since_needed = Some(0);
+        }
         (self.credit.0 * self.asked / self.used) as u64
     }
 

@@ -11,10 +11,12 @@ const GAS: u64 = 100_000;
 /// In transactions a step.
 const CAPACITY: u64 = 400;
 
+/// Each slot passes `stages` in turn, and each of those has the whole capacity.
 /// Returns each slot's transactions a step, and how many slots were unverified at its seal.
-fn run(offered: impl Fn(u64) -> u64, is_up: impl Fn(u64) -> bool) -> Vec<(u64, usize)> {
+fn run(stages: usize, offered: impl Fn(u64) -> u64, is_up: impl Fn(u64) -> bool) -> Vec<(u64, usize)> {
     let (mut pace, start) = (Pace::new(Tuning::default()), Instant::now());
-    let (mut unverified, mut slots) = (VecDeque::<(u64, u64)>::new(), Vec::new());
+    // A slot, its size, and how much of that the stage has left.
+    let (mut queues, mut slots) = (vec![VecDeque::<(u64, u64, u64)>::new(); stages], Vec::new());
     for slot in 0..60 {
         let mut served = 0;
         let at = |step| start + Duration::from_millis(10 * (slot * STEPS_IN_SLOT + step));
@@ -24,23 +26,27 @@ fn run(offered: impl Fn(u64) -> u64, is_up: impl Fn(u64) -> bool) -> Vec<(u64, u
                 pace.spend(frame * 2 * GAS, frame * GAS);
             }
             served += frame;
-            if let Some((_, left)) = unverified.front_mut().filter(|_| is_up(slot)) {
+            for stage in (0..stages).filter(|_| is_up(slot)) {
+                let Some((.., left)) = queues[stage].front_mut() else { continue };
                 *left = left.saturating_sub(CAPACITY);
-            }
-            if let Some((slot, _)) = unverified.pop_front_if(|(_, left)| *left == 0) {
-                pace.verified(slot, now);
+                if let Some((slot, size, _)) = queues[stage].pop_front_if(|(.., left)| *left == 0) {
+                    match queues.get_mut(stage + 1) {
+                        Some(next) => next.push_back((slot, size, size)),
+                        None => pace.verified(slot, now),
+                    }
+                }
             }
         }
-        unverified.push_back((slot, served));
-        pace.sealed(slot, served * GAS, at(STEPS_IN_SLOT));
-        slots.push((served / STEPS_IN_SLOT, unverified.len()));
+        queues[0].push_back((slot, served, served));
+        pace.sealed(slot, served * GAS, Duration::from_millis(10 * STEPS_IN_SLOT), at(STEPS_IN_SLOT));
+        slots.push((served / STEPS_IN_SLOT, queues.iter().map(VecDeque::len).sum()));
     }
     slots
 }
 
 #[test]
 fn at_three_times_their_capacity_verifiers_catch_up_and_are_kept_busy() {
-    let slots = run(|slot| if slot < 5 { CAPACITY / 2 } else { 3 * CAPACITY }, |_| true);
+    let slots = run(1, |slot| if slot < 5 { CAPACITY / 2 } else { 3 * CAPACITY }, |_| true);
     assert!(slots.iter().all(|(_, lag)| *lag <= 8), "{slots:?}");
     let settled = &slots[30..];
     assert!(settled.iter().all(|(_, lag)| *lag <= 3), "{slots:?}");
@@ -49,6 +55,20 @@ fn at_three_times_their_capacity_verifiers_catch_up_and_are_kept_busy() {
 
 #[test]
 fn a_load_that_they_can_take_is_served_in_full_even_through_their_outage() {
-    let slots = run(|_| CAPACITY * 7 / 10, |slot| !(10..22).contains(&slot));
+    let slots = run(1, |_| CAPACITY * 7 / 10, |slot| !(10..22).contains(&slot));
     assert!(slots.iter().all(|(served, _)| *served == CAPACITY * 7 / 10), "{slots:?}");
+}
+
+#[test]
+fn a_load_that_they_can_take_is_served_in_full_though_each_verdict_takes_over_two_slots() {
+    let slots = run(3, |_| CAPACITY * 3 / 4, |_| true);
+    assert!(slots.iter().all(|(served, _)| *served == CAPACITY * 3 / 4), "{slots:?}");
+}
+
+#[test]
+fn overlapping_stages_are_kept_busy_too() {
+    let slots = run(2, |_| CAPACITY * 3 / 2, |_| true);
+    let settled = &slots[30..];
+    assert!(settled.iter().all(|(_, lag)| *lag <= 3), "{slots:?}");
+    assert!(settled.iter().map(|(served, _)| served).sum::<u64>() >= 30 * CAPACITY * 9 / 10, "{slots:?}");
 }
