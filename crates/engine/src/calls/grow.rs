@@ -10,7 +10,7 @@ use crate::{
 };
 use alloy_primitives::{B256, U256};
 use foldhash::{HashMap, HashSet};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// A frame whose paths keep multiplying within itself gets no more fragments than this.
 const MAX_FRAGMENTS: usize = 1024;
@@ -161,7 +161,6 @@ impl Trace {
         let own = self.needed(inherited.len(), &registers);
         let (constants, ops): (Vec<usize>, Vec<usize>) =
             own.into_iter().partition(|at| self.nodes[*at].op.is_none());
-        let first_constant = next;
         for at in constants.iter().chain(&ops) {
             registers[*at] = Some(next);
             next += 1;
@@ -191,13 +190,24 @@ impl Trace {
         }
         let bytes =
             hashed.iter().chain([&ending.output]).map(Template::len).chain(effects.iter().map(Effect::bytes));
+        let cost = ops.len() + bytes.sum::<usize>() / BYTES_PER_OP;
+        let routine = Routine::new(ops, &known, self.entry.len.into());
+        let mut read = BTreeSet::from_iter(routine.interpreted().flat_map(Op::operands).copied());
+        let note = &mut |reg: &mut Reg| _ = read.insert(*reg);
+        ending.visit(note);
+        hashed.iter_mut().for_each(|template| template.visit(note));
+        effects.iter_mut().for_each(|effect| effect.visit(note));
         let fragment = Fragment {
             route,
-            first_constant,
-            constants: constants.iter().map(|at| self.nodes[*at].value).collect(),
+            constants: read
+                .into_iter()
+                .filter_map(|reg| Some((reg, known[usize::from(reg)].constant?)))
+                .collect(),
+            #[cfg(test)]
+            known,
             registers: next.into(),
-            cost: ops.len() + bytes.sum::<usize>() / BYTES_PER_OP,
-            routine: Routine::new(ops, &known, self.entry.len.into()),
+            cost,
+            routine,
             hashed,
             effects,
             ending,

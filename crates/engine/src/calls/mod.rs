@@ -10,6 +10,7 @@
 
 mod effect;
 mod grow;
+mod places;
 mod run;
 mod state;
 
@@ -25,7 +26,10 @@ use crate::{
 use alloy_primitives::{Address, B256, Bytes, U256};
 use foldhash::HashMap;
 use quick_cache::sync::Cache;
-use std::sync::Arc;
+use std::{
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
 
 const REMEMBERED_PRECOMPILE_CALLS: usize = 8192;
 
@@ -55,17 +59,35 @@ impl Entry {
 }
 
 /// A place where a fragment is looked for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
     Entry(Entry),
     Exit(FragmentId, Exit),
 }
 
+/// Whole integers hash several times faster than the fields would.
+impl Hash for Route {
+    #[inline(always)]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let (low, high) = match *self {
+            Self::Entry(Entry { code_hash, selector, len, depth, .. }) => {
+                let call =
+                    u64::from(u32::from_le_bytes(selector)) << 32 | u64::from(len) << 16 | u64::from(depth);
+                (U256::from_le_bytes(code_hash.0).as_limbs()[0], call)
+            }
+            Self::Exit(id, Exit { guard, found }) => (found, u64::from(id) << 16 | u64::from(guard)),
+        };
+        hasher.write_u128(u128::from(high) << 64 | u128::from(low));
+    }
+}
+
 /// One path from a route to the end of the frame.
 pub struct Fragment {
     route: Route,
-    first_constant: Reg,
-    constants: Vec<U256>,
+    /// Those that machine code does not have within it.
+    constants: Vec<(Reg, U256)>,
+    #[cfg(test)]
+    known: Vec<crate::routine::Known>,
     /// How many it needs, those of the fragments before it included.
     registers: usize,
     routine: Routine,
@@ -111,7 +133,8 @@ impl Calls {
             change(&mut ops, &mut effects);
             *fragment = Arc::new(Fragment {
                 constants: fragment.constants.clone(),
-                routine: Routine::new(ops, &[], 0),
+                routine: Routine::new(ops, &fragment.known, 0),
+                known: fragment.known.clone(),
                 hashed: fragment.hashed.clone(),
                 effects,
                 ending: fragment.ending.clone(),

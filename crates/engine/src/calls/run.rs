@@ -136,8 +136,7 @@ impl<S: StateReader> Run<'_, S> {
             self.cost += fragment.cost;
             let frame =
                 regs.frame().get_mut(..fragment.registers).filter(|_| self.cost <= MAX_COST).ok_or(UNFIT)?;
-            frame[fragment.first_constant.into()..][..fragment.constants.len()]
-                .copy_from_slice(&fragment.constants);
+            fragment.constants.iter().for_each(|(reg, constant)| frame[usize::from(*reg)] = *constant);
             match fragment.routine.run(regs, input, |op, regs| self.step(fragment, op, regs, input)) {
                 Err(Stop::Exit(exit)) => route = Route::Exit(*id, exit),
                 Err(stop) => return Err(stop),

@@ -1,6 +1,7 @@
 //! What one transaction has seen and done so far, with one undo log. A method that gives `None` has met something that
-//! only the machine handles, such as a key that is not in memory.
+//! only the machine handles, such as a key that is not in memory, and only `start` may follow.
 
+use super::places::Places;
 use crate::{
     facts::Facts,
     program::{Arena, COSTS, Input},
@@ -10,7 +11,7 @@ use flotilla_machine::{Journal, JournalMark, Touch};
 use flotilla_protocol::{Account, Chain, Key, Log, StateReader, StorageAccess, Value};
 use foldhash::HashMap;
 use revm::context_interface::context::SStoreResult;
-use std::{collections::hash_map::Entry, ops::Range};
+use std::ops::Range;
 
 /// The signer's account at home is the first.
 const SIGNER: usize = 0;
@@ -54,16 +55,13 @@ enum Undo {
     Transient(usize, U256, U256),
 }
 
-/// An account's place or a chain's number, and a word.
-type CellKey = (u64, u128, u128);
-
 #[derive(Default)]
 pub struct State {
     accounts: Vec<AccountCell>,
     slots: Vec<SlotCell>,
-    account_places: HashMap<CellKey, usize>,
-    slot_places: HashMap<CellKey, usize>,
-    transient: HashMap<CellKey, U256>,
+    account_places: Places,
+    slot_places: Places,
+    transient: HashMap<(usize, U256), U256>,
     logs: Vec<RawLog>,
     logged: Vec<u8>,
     pub journal: Journal,
@@ -72,12 +70,6 @@ pub struct State {
     undo: Vec<Undo>,
     /// The lengths of `undo` and of `logs`.
     checkpoints: Vec<(usize, usize, JournalMark)>,
-}
-
-#[inline(always)]
-fn cell_key(owner: u64, word: &U256) -> CellKey {
-    let [a, b, c, d] = word.into_limbs().map(u128::from);
-    (owner, a | b << 64, c | d << 64)
 }
 
 impl State {
@@ -119,26 +111,22 @@ impl State {
         chain: Chain,
         address: &U256,
     ) -> Option<usize> {
-        match self.account_places.entry(cell_key(chain.number().into(), address)) {
-            Entry::Occupied(known) => Some(*known.get()),
-            Entry::Vacant(place) => {
-                let address = Address::from_word((*address).into());
-                let before = source.get(chain, &Key::Account(address))?.as_account();
-                let balance = before.balance;
-                let cell = AccountCell {
-                    read: self.accounts.len() + self.slots.len(),
-                    chain,
-                    address,
-                    before,
-                    balance,
-                    proxy: None,
-                    is_warm: false,
-                    is_code_read: false,
-                };
-                self.accounts.push(cell);
-                Some(*place.insert(self.accounts.len() - 1))
-            }
+        let place = self.account_places.place(chain.index(), address);
+        if place == self.accounts.len() {
+            let address = Address::from_word((*address).into());
+            let before = source.get(chain, &Key::Account(address))?.as_account();
+            self.accounts.push(AccountCell {
+                read: self.reads(),
+                chain,
+                address,
+                before,
+                balance: before.balance,
+                proxy: None,
+                is_warm: false,
+                is_code_read: false,
+            });
         }
+        Some(place)
     }
 
     /// Says whether that is free.
@@ -189,22 +177,21 @@ impl State {
 
     #[inline]
     fn slot(&mut self, source: &(impl StateReader + ?Sized), account: usize, slot: &U256) -> Option<usize> {
-        match self.slot_places.entry(cell_key(account as u64, slot)) {
-            Entry::Occupied(known) => Some(*known.get()),
-            Entry::Vacant(place) => {
-                let AccountCell { chain, address, .. } = self.accounts[account];
-                let word = source.get(chain, &Key::Storage(address, *slot))?.as_word();
-                self.slots.push(SlotCell {
-                    read: self.accounts.len() + self.slots.len(),
-                    account,
-                    slot: *slot,
-                    original: word,
-                    present: word,
-                    is_warm: false,
-                });
-                Some(*place.insert(self.slots.len() - 1))
-            }
+        let place = self.slot_places.place(account, slot);
+        if place == self.slots.len() {
+            let AccountCell { chain, address, .. } = self.accounts[account];
+            let word = source.get(chain, &Key::Storage(address, *slot))?.as_word();
+            let read = self.reads();
+            self.slots.push(SlotCell {
+                read,
+                account,
+                slot: *slot,
+                original: word,
+                present: word,
+                is_warm: false,
+            });
         }
+        Some(place)
     }
 
     /// Says whether that is free.
@@ -269,11 +256,11 @@ impl State {
     }
 
     pub fn tload(&self, account: usize, slot: &U256) -> U256 {
-        self.transient.get(&cell_key(account as u64, slot)).copied().unwrap_or_default()
+        self.transient.get(&(account, *slot)).copied().unwrap_or_default()
     }
 
     pub fn tstore(&mut self, account: usize, slot: &U256, value: U256) {
-        let old = self.transient.insert(cell_key(account as u64, slot), value);
+        let old = self.transient.insert((account, *slot), value);
         self.undo.push(Undo::Transient(account, *slot, old.unwrap_or_default()));
     }
 
@@ -302,9 +289,7 @@ impl State {
                 Undo::Proxy(account) => self.accounts[account].proxy = None,
                 Undo::WarmSlot(place) => self.slots[place].is_warm = false,
                 Undo::Store(place, word) => self.slots[place].present = word,
-                Undo::Transient(account, slot, word) => {
-                    _ = self.transient.insert(cell_key(account as u64, &slot), word)
-                }
+                Undo::Transient(account, slot, word) => _ = self.transient.insert((account, slot), word),
             }
         }
     }

@@ -215,6 +215,17 @@ impl Pure {
 
     #[inline(never)]
     fn apply_costly(self, a: &U256, b: &U256, c: &U256) -> U256 {
+        self.costly(a, b, c)
+    }
+
+    /// [`Self::apply`] for a caller that knows the operation.
+    #[inline(always)]
+    pub fn apply_inline(self, a: &U256, b: &U256, c: &U256) -> U256 {
+        if matches!(self, Self::Shl | Self::Shr) { self.apply(a, b, c) } else { self.costly(a, b, c) }
+    }
+
+    #[inline(always)]
+    fn costly(self, a: &U256, b: &U256, c: &U256) -> U256 {
         let small = Halves::of(a).small();
         let store = || SStoreResult { original_value: *a, present_value: *b, new_value: *c };
         match self {

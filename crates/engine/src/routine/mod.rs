@@ -11,7 +11,7 @@ use x86_64::Native;
 #[cfg(test)]
 mod tests;
 
-use crate::program::{Op, Reg, Registers};
+use crate::program::{Op, Registers};
 use alloy_primitives::U256;
 
 /// What holds for a register in every run.
@@ -19,16 +19,15 @@ use alloy_primitives::U256;
 pub struct Known {
     /// Its value fits in this many 64-bit limbs, from 1 to 4.
     pub limbs: u8,
-    /// A constant's value, or 256 if that is more. Only shifts use it. The register holds the constant all the same.
-    pub small: Option<u16>,
+    /// The register need only hold this for the operations that are [interpreted](Routine::interpreted).
+    pub constant: Option<U256>,
 }
 
 impl Known {
-    pub const NOTHING: Self = Self { limbs: 4, small: None };
+    pub const NOTHING: Self = Self { limbs: 4, constant: None };
 
     pub fn new(bits: usize, constant: Option<U256>) -> Self {
-        let small = constant.map(|value| value.saturating_to::<u16>().min(256));
-        Self { limbs: bits.div_ceil(64).max(1) as u8, small }
+        Self { limbs: bits.div_ceil(64).max(1) as u8, constant }
     }
 }
 
@@ -55,7 +54,6 @@ struct Stretch(u32);
 impl Routine {
     /// `known` is by register. Every run's data will be `calldata_len` long.
     pub fn new(ops: Vec<Op>, known: &[Known], calldata_len: usize) -> Self {
-        let known = |reg: Reg| known.get(usize::from(reg)).copied().unwrap_or(Known::NOTHING);
         match Native::compile(&ops, known, calldata_len) {
             Some((native, steps)) => Self { ops, native: Some(native), steps },
             None => Self {
@@ -68,6 +66,11 @@ impl Routine {
 
     pub fn ops(&self) -> &[Op] {
         &self.ops
+    }
+
+    /// The operations that have no machine code.
+    pub fn interpreted(&self) -> impl Iterator<Item = &Op> {
+        self.steps.iter().filter_map(|step| step.op.as_ref())
     }
 
     /// How much memory it takes.
@@ -114,7 +117,7 @@ enum Native {}
 
 #[cfg(not(target_arch = "x86_64"))]
 impl Native {
-    fn compile(_: &[Op], _: impl Fn(Reg) -> Known, _: usize) -> Option<(Self, Vec<Step>)> {
+    fn compile(_: &[Op], _: &[Known], _: usize) -> Option<(Self, Vec<Step>)> {
         None
     }
 

@@ -55,23 +55,52 @@ fn machine_code_does_what_the_interpreter_does_however_much_is_known() {
     for code in pure.map(Code::Pure).into_iter().chain(guards).cycle().take(72_000) {
         let op = Op { code, out: 3, args: [0, if random.random_bool(0.1) { 0 } else { 1 }, 2], imm: 0 };
         (0..4).for_each(|reg| regs[reg] = word(random));
+        if random.random_bool(0.1) {
+            regs[2] = regs[random.random_range(0..2)];
+        }
         let (stale, holds) = (regs[3], op.compute(regs).is_ok());
         let expected = std::mem::replace(&mut regs[3], stale);
         let mut know = |value: U256| {
-            Known::new(random.random_range(value.bit_len()..=256), random.random_bool(0.7).then_some(value))
+            Known::new(random.random_range(value.bit_len()..=256), random.random_bool(0.5).then_some(value))
         };
         let known = [regs[0], regs[1], regs[2], expected].map(&mut know);
         let mut interpreted = false;
-        _ = Routine::new(vec![op], &known, 0).run(regs, &[], |op, regs| {
+        let (routine, operands) = (Routine::new(vec![op], &known, 0), [regs[0], regs[1], regs[2]]);
+        if routine.interpreted().next().is_none() {
+            (0..3)
+                .filter(|reg| known[usize::from(*reg)].constant.is_some())
+                .for_each(|reg| regs[reg] = word(random));
+        }
+        _ = routine.run(regs, &[], |op, regs| {
             interpreted = true;
             op.compute(regs)
         });
-        assert_eq!(regs[3], expected, "{op:?} of {:x?}", [regs[0], regs[1], regs[2]]);
-        assert_eq!(
-            interpreted,
-            !holds || !cfg!(target_arch = "x86_64"),
-            "{op:?} of {:x?}",
-            [regs[0], regs[1]]
-        );
+        assert_eq!(regs[3], expected, "{op:?} of {operands:x?}");
+        assert_eq!(interpreted, !holds || !cfg!(target_arch = "x86_64"), "{op:?} of {operands:x?}");
+    }
+}
+
+/// Registers far apart and close together, as in a slice.
+#[test]
+fn long_routines_reach_every_register() {
+    let (random, regs) = (&mut StdRng::seed_from_u64(2), &mut Registers::default());
+    for _ in 0..200 {
+        let (mut assigned, mut ops) = (vec![0, 1, 2], Vec::new());
+        assigned.iter().for_each(|reg| regs[*reg] = word(random));
+        for _ in 0..100 {
+            let code = Code::Pure(*[Add, Sub, Xor, Mul, Div, Shr, Select, MulMod].choose(random).unwrap());
+            let code = if random.random_bool(0.05) { Code::Keccak } else { code };
+            let out = assigned[assigned.len() - 1] + [1, 1, 1, 2, 5, 300].choose(random).unwrap();
+            ops.push(Op { code, out, args: [(); 3].map(|()| *assigned.choose(random).unwrap()), imm: 0 });
+            assigned.push(out);
+        }
+        let interpret = |op: &Op, regs: &mut Registers| match op.code {
+            Code::Keccak => Op { code: Code::Pure(Not), ..*op }.compute(regs),
+            _ => op.compute(regs),
+        };
+        ops.iter().for_each(|op| interpret(op, regs).unwrap());
+        let expected = Vec::from_iter(ops.iter().map(|op| std::mem::take(&mut regs[op.out])));
+        Routine::new(ops.clone(), &[], 0).run(regs, &[], interpret).unwrap();
+        assert!(ops.iter().map(|op| regs[op.out]).eq(expected));
     }
 }

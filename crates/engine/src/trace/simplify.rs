@@ -49,6 +49,12 @@ impl Graph {
             },
             (SignExtend, ..) => (self.operands_of(SignExtend, b)?[0] == a).then_some(b),
             (StoreCost | StoreRefund, ..) if b == c => Some(ZERO),
+            (Mod | MulMod, ..) => {
+                let power = self.known(if pure == Mod { b } else { c }).filter(|it| it.is_power_of_two())?;
+                let (word, mask) =
+                    (if pure == Mod { a } else { self.binary(Mul, a, b) }, self.constant(power - U256::ONE));
+                Some(self.binary(And, word, mask))
+            }
             (Mul | Div, ..) => {
                 let power = self.known(b).filter(|factor| factor.is_power_of_two())?;
                 let distance = self.number(power.trailing_zeros() as u64);

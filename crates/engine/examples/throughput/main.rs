@@ -1,4 +1,5 @@
-//! Times the parallel and the serial engine on the same frames, and checks that their batches are equal.
+//! Times the parallel and the serial engine on the same frames, and checks that their batches are equal. Where no
+//! transaction crosses chains, it times stock revm too.
 //!
 //! `taskset -c 0-7 cargo run --release -p flotilla-engine --example throughput -- mix`
 //!
@@ -6,8 +7,9 @@
 //! state is wound back and the parallel engine runs. Only calls are timed, from the first, so learning is included.
 //! CPU time is that of the calls and of all other threads, their idling between calls included.
 
-#[path = "../tests/engine/market.rs"]
+#[path = "../../tests/engine/market.rs"]
 mod market;
+mod stock;
 
 use alloy_consensus::TxEnvelope;
 use clap::Parser;
@@ -77,7 +79,7 @@ fn workload(args: &Args, seed: u32) -> Workload {
         |version| format!("kind = 'swap', slippage_bps = 100, pool = {{ chain = 1, version = '{version}' }}");
     let parse = |text: &str| Workload { users: 2_000_000, ..Workload::parse(text).unwrap() };
     let given = match &args.row[..] {
-        "mix" => parse(include_str!("../../../workloads/tidewater.toml")),
+        "mix" => parse(include_str!("../../../../workloads/tidewater.toml")),
         version @ ("v2" | "v3") => parse(&one_chain(0.8, &pool(version))),
         "erc20" => parse(&one_chain(0.0, "kind = 'token_transfer'")),
         file => Workload::read(file.as_ref()).unwrap(),
@@ -189,16 +191,22 @@ fn main() {
     let mut market = Market::open(workload(&args, seed));
 
     let mut serial = Pass::start(Engine::serial(market.params.clone()), &market);
-    let mut frames = Vec::new();
+    let (mut frames, mut slots) = (Vec::new(), Vec::new());
     while let offer @ [_, ..] = &market.offer(args.frame)[..] {
         let offer = if args.pad_gas { offer.iter().map(|it| padded(it)).collect() } else { offer.to_vec() };
+        slots.push(market.slot.clone());
         let batch = serial.execute(&mut market, &offer);
         frames.push((offer, batch));
     }
     let included = frames.iter().flat_map(|(_, batch)| &batch.transactions);
     let reverted = included.filter(|included| !included.executed.context.success).count();
     println!("{}, seed {seed}: {} transactions, {reverted} reverted", args.row, serial.transactions);
+    let count = serial.transactions;
     serial.finish("serial", &mut market);
+    let batches = Vec::from_iter(slots.iter().zip(frames.iter().map(|(_, batch)| batch)));
+    if let Some(time) = stock::time(&market, &batches) {
+        println!("    revm: {:>9.0} tx/s", count as f64 / time.as_secs_f64());
+    }
 
     let options = Options {
         use_programs: !args.no_programs,
