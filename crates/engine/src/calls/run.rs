@@ -55,6 +55,7 @@ struct Run<'a, S> {
     facts: &'a Facts<'a>,
     source: &'a S,
     buffers: &'a mut Buffers,
+    records: bool,
     cost: usize,
 }
 
@@ -67,25 +68,27 @@ impl Calls {
         regs: &mut Registers,
         buffers: &mut Buffers,
     ) -> Result<Outcome, Option<Route>> {
-        let mut outcome = self.run_in_place(facts, source, regs, buffers)?;
+        let mut outcome = self.run_in_place(facts, source, regs, buffers, true)?;
         outcome.access.touches =
             buffers.state.touches(facts, source, outcome.executed.gas_used).ok_or(None)?;
         Ok(outcome)
     }
 
-    /// The same, but leaves the reads and writes in [`Buffers::state`].
+    /// The same, but leaves the reads and writes in [`Buffers::state`]. Unless it `records`, the result has no logs
+    /// and no journal.
     pub fn run_in_place(
         &self,
         facts: &Facts,
         source: &impl StateReader,
         regs: &mut Registers,
         buffers: &mut Buffers,
+        records: bool,
     ) -> Result<Outcome, Option<Route>> {
         buffers.state.start(facts, source).ok_or(None)?;
         buffers.returned.clear();
         buffers.crossings.clear();
         (regs.base, buffers.precompile_gas) = (0, 0);
-        let mut run = Run { calls: self, facts, source, buffers, cost: 0 };
+        let mut run = Run { calls: self, facts, source, buffers, records, cost: 0 };
         let Ended { outcome, output, spent, refund } =
             match run.frame(Entry::transaction(facts.calldata), regs, facts.calldata) {
                 Ok(ended) => ended,
@@ -173,6 +176,7 @@ impl<S: StateReader> Run<'_, S> {
         let (facts, source) = (self.facts, self.source);
         let Buffers { state, crossings, arena, .. } = &mut *self.buffers;
         match *effect {
+            Effect::Log(_) | Effect::Enter(_) | Effect::Exit(_) if !self.records => {}
             Effect::Account { chain, address } => {
                 let account = state.account(source, regs.chain(chain).ok_or(UNFIT)?, &regs[address]);
                 regs[out] = U256::from(account.ok_or(UNFIT)?);

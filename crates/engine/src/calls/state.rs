@@ -310,7 +310,7 @@ impl State {
     }
 
     /// How many keys it has read.
-    pub fn reads(&self) -> usize {
+    fn reads(&self) -> usize {
         self.accounts.len() + self.slots.len()
     }
 

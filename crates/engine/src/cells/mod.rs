@@ -5,17 +5,18 @@
 
 mod changes;
 mod table;
+mod trail;
 
 pub use table::{CellId, Table};
+pub use trail::{Seen, Trail};
 
 use crate::{
-    Load, calls,
-    facts::Facts,
+    Load,
     found::{Found, Kind},
     mark::Mark,
     program::Field,
 };
-use alloy_primitives::{Bytes, U256, keccak256};
+use alloy_primitives::{B256, Bytes, U256, keccak256};
 use flotilla_machine::{Access, Tip};
 use flotilla_protocol::{Chain, Key, MAX_CHAINS, StateReader, Value, weight};
 use foldhash::HashMap;
@@ -126,11 +127,11 @@ impl<'c> Cells<'c> {
     pub fn commit_calls(
         &mut self,
         reads: &mut [Read],
-        ran: &calls::State,
-        facts: &Facts,
-        gas_used: u64,
+        writes: impl Iterator<Item = (usize, Value)>,
+        codes: impl Iterator<Item = (usize, B256)>,
         state: &impl StateReader,
     ) {
+        let count = reads.len();
         let mut cell = |this: &mut Self, read: usize| match &reads[read] {
             Read::Cell(cell) => *cell,
             Read::State(mark, found) => {
@@ -139,12 +140,12 @@ impl<'c> Cells<'c> {
                 cell
             }
         };
-        (0..ran.reads()).for_each(|read| _ = cell(self, read));
-        for (read, value) in ran.writes(facts, gas_used) {
+        (0..count).for_each(|read| _ = cell(self, read));
+        for (read, value) in writes {
             let cell = cell(self, read);
             self.set(cell, &value);
         }
-        for (read, hash) in ran.codes() {
+        for (read, hash) in codes {
             let cell = cell(self, read);
             let chain = self.table.mark(cell).chain();
             let bytes =

@@ -201,7 +201,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
                 path.slice.restore(&path.program, kept, own, &mut scratch.regs);
                 Some(path.program.effects.executed(&facts, &scratch.regs, &mut scratch.arena))
             }
-            Guess::Plain(outcome, _) => Some(outcome.executed),
+            Guess::Plain(outcome, _) | Guess::Trailed(outcome, _) => Some(outcome.executed),
             _ => None,
         })
     }

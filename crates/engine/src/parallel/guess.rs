@@ -8,6 +8,7 @@ use super::{
 use crate::{
     LeftOut, Options,
     calls::{self, Calls, Route},
+    cells::Trail,
     facts::Facts,
     library::{Fork, Library},
     plain::{AsIfNext, Plain, Stopped},
@@ -44,6 +45,7 @@ pub struct Scratch {
     pub shortcuts: Shortcuts,
     pub arena: Arena,
     pub calls: calls::Buffers,
+    pub trail: Trail,
     /// Used buffers. Freeing them on one thread and allocating on another costs far more.
     spares: Vec<(Findings, Verdicts)>,
 }
@@ -84,6 +86,8 @@ pub enum Guess<'a> {
     Excess,
     /// The result of programs for single calls, or of the machine.
     Plain(Box<Outcome>, Lacking),
+    /// The former in a schedule, with a trail in place of its touches.
+    Trailed(Box<Outcome>, Trail),
 }
 
 /// Where a program for a single call was lacking, and where a whole one was.
@@ -172,10 +176,19 @@ impl<'a, S: StateReader> Setting<'a, S> {
         fork: Option<Fork>,
         scratch: &mut Scratch,
     ) -> Guess<'a> {
-        let lacking = match self.by_calls(state, transaction, scratch) {
-            Ok(outcome) => return Guess::Plain(Box::new(outcome), [None, fork]),
-            Err(route) => [route, fork],
-        };
+        match self.by_calls(state, transaction, scratch) {
+            Ok(outcome) => Guess::Plain(Box::new(outcome), [None, fork]),
+            Err(route) => self.by_machine(state, transaction, [route, fork], scratch),
+        }
+    }
+
+    pub fn by_machine(
+        &self,
+        state: &impl StateReader,
+        transaction: &Transaction,
+        lacking: Lacking,
+        scratch: &mut Scratch,
+    ) -> Guess<'a> {
         match self.plain.execute_within(&mut scratch.machine, state, transaction, self.run_time(transaction))
         {
             Ok(outcome) => Guess::Plain(Box::new(outcome), lacking),

@@ -36,7 +36,7 @@ use guess::{Scratch, Setting};
 use learner::{Failure, Learned, Learner, Lesson, Programs};
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use schedule::{Choice, Schedule, Timing};
+use schedule::{Choice, Habits, Schedule, Timing};
 use shares::{Marked, Shares};
 use std::{io, sync::Arc, time::Duration};
 
@@ -63,7 +63,7 @@ pub struct Parallel {
     long: Marked,
     contention: Contention,
     choice: Choice,
-    erratic: Marked,
+    habits: Habits,
     pub stats: Stats,
 }
 
@@ -89,7 +89,7 @@ impl Parallel {
             long: Marked::default(),
             contention: Contention::default(),
             choice: Choice::default(),
-            erratic: Marked::default(),
+            habits: Habits::default(),
             stats: Stats::default(),
         })
     }
@@ -153,7 +153,7 @@ impl Parallel {
             fixed => fixed == Scheduling::Always,
         };
         let schedule =
-            if is_scheduled { Schedule::new(transactions, &self.erratic) } else { Schedule::default() };
+            if is_scheduled { Schedule::new(transactions, &self.habits) } else { Schedule::default() };
         let started = plain.clock.beside().now();
         let setting = Setting {
             plain,
@@ -182,8 +182,8 @@ impl Parallel {
         }
         if is_scheduled {
             self.stats.scheduled += transactions.len() as u64;
-            let erratic = schedule.into_erratic();
-            self.erratic.next_call(erratic);
+            let conduct = schedule.into_conduct();
+            self.habits.next_call(conduct, &notes.in_vain);
         } else {
             self.contention.next_call(notes.in_vain, &outcome.batch.transactions);
         }

@@ -3,7 +3,8 @@
 use super::{Committer, commit};
 use crate::{
     LeftOut,
-    cells::{Current, Noting},
+    cells::{Current, Noting, Trail},
+    found::Found,
     library::Fork,
     parallel::{
         guess::{Guess, Scratch},
@@ -24,6 +25,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         scratch: &mut Scratch,
     ) -> Result<(), LeftOut> {
         let was_guessed = !matches!(guess, Guess::Unguessed);
+        let was_scheduled = matches!(guess, Guess::Trailed(..));
         if let Guess::Plain(stale, _) = std::mem::take(guess) {
             self.notes.garbage.push(*stale);
         }
@@ -37,11 +39,30 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         self.stats.composed += 1;
         self.notes.composed_gas += outcome.executed.gas_used;
         // A guess has at least done the work of any precompiles.
-        if was_guessed && scratch.calls.precompile_gas == 0 {
+        if was_guessed && (was_scheduled || scratch.calls.precompile_gas == 0) {
             *self.notes.in_vain.entry(target(transaction)).or_default() += 1;
         }
         *guess = Guess::Plain(Box::new(outcome), [None, fork]);
         Ok(())
+    }
+
+    /// Commits a scheduled run, or else gives a key that it saw wrongly.
+    pub(super) fn by_trail(
+        &mut self,
+        transaction: &Transaction,
+        (outcome, trail): (&Outcome, &Trail),
+    ) -> Result<Option<Found>, LeftOut> {
+        if let Err(stale) = self.cells.check(trail, &mut self.buffers.reads) {
+            return Ok(Some(*stale));
+        }
+        self.yield_to_reservation(transaction, trail.written_keys())?;
+        let (state, executed) = (self.setting.state, &outcome.executed);
+        let used = (executed.gas_used, weight::entries(transaction, executed));
+        commit((&mut self.cells, &mut self.roll), state, used, outcome.access.tip, |cells| {
+            cells.commit_trail(&mut self.buffers.reads, trail, state)
+        })?;
+        self.stats.speculated += 1;
+        Ok(None)
     }
 
     /// Listing the touches takes time, so the outcome has them only if they are needed.
@@ -56,7 +77,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         let source = Noting(&self.cells, state, (&mut reads).into());
         let (mut outcome, facts) =
             self.setting.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
-                Ok((calls.run_in_place(facts, &source, regs, buffers)?, *facts))
+                Ok((calls.run_in_place(facts, &source, regs, buffers, true)?, *facts))
             })?;
         let (ran, gas_used) = (&scratch.calls.state, outcome.executed.gas_used);
         let committed =
@@ -71,7 +92,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
                     state,
                     (gas_used, weight),
                     outcome.access.tip,
-                    |cells| cells.commit_calls(&mut reads, ran, &facts, gas_used, state),
+                    |cells| cells.commit_calls(&mut reads, ran.writes(&facts, gas_used), ran.codes(), state),
                 )
             };
         self.buffers.reads = reads;

@@ -169,6 +169,10 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
                 }
                 contended(self.stale_places(outcome))
             }
+            Guess::Trailed(outcome, trail) => match self.by_trail(transaction, (outcome, trail))? {
+                None => return Ok(()),
+                Some(stale) => contended([(stale.chain, stale.key())].into_iter()),
+            },
             Guess::Excess => {
                 let (chain, contract) = target(transaction);
                 return Err(LeftOut::Throttled { chain, contract });

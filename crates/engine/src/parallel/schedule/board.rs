@@ -6,8 +6,13 @@ use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 /// Transactions that a thread takes at a time for their first runs.
 pub const GROUP: usize = 4;
 
-/// The hashes of what a transaction is expected to read, each with whether it writes that too.
-pub type Footprint = Vec<(u64, bool)>;
+/// Something that a transaction reads.
+#[derive(Clone, Copy)]
+pub struct Use {
+    pub hash: u64,
+    pub is_storage: bool,
+    pub writes: bool,
+}
 
 /// The last transaction that is expected to write each thing.
 #[derive(Default)]
@@ -19,9 +24,9 @@ impl Writers {
     }
 
     /// Takes transactions in order, and gives the earlier ones that this one reads from.
-    pub fn add(&mut self, index: usize, footprint: &Footprint) -> Vec<usize> {
+    pub fn add(&mut self, index: usize, uses: impl Iterator<Item = Use>) -> Vec<usize> {
         let mut sources = Vec::new();
-        for &(hash, writes) in footprint {
+        for Use { hash, writes, .. } in uses {
             let last = if writes { self.0.insert(hash, index) } else { self.0.get(&hash).copied() };
             sources.extend(last.filter(|last| *last != index && !sources.contains(last)));
         }
@@ -114,7 +119,11 @@ mod tests {
         let (mut writers, mut board) = (Writers::default(), Board::new(4));
         assert_eq!(board.next(), Some(Task::FirstRuns(0..4)));
         for (index, writes) in [true, false, true, false].into_iter().enumerate() {
-            board.add(index, &writers.add(index, &vec![(7, writes)]), !writes);
+            board.add(
+                index,
+                &writers.add(index, [Use { hash: 7, is_storage: true, writes }].into_iter()),
+                !writes,
+            );
         }
         let mut finish = |done: Option<usize>| {
             done.into_iter().for_each(|index| board.finish(index));

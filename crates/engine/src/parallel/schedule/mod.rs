@@ -6,20 +6,24 @@
 
 mod board;
 mod choice;
+mod habits;
+mod run;
 mod versions;
 
 pub use choice::{Choice, Timing};
+pub use habits::Habits;
 
 use super::{
     guess::{Guess, Scratch, Setting},
-    shares::{Contract, Marked, target},
+    shares::{Contract, target},
 };
-use crate::{mark::Mark, plain::AsIfNext};
-use board::{Board, Footprint, Task, Writers};
-use flotilla_machine::{Outcome, Touch};
+use crate::mark::Mark;
+use board::{Board, Task, Use, Writers};
 use flotilla_protocol::{Key, StateReader, Transaction};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
+use habits::Conduct;
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use run::{Mode, Ran};
 use std::{
     mem::take,
     ops::Range,
@@ -28,36 +32,34 @@ use std::{
         atomic::{AtomicUsize, Ordering},
     },
 };
-use versions::{Version, Versions};
+use versions::Versions;
 
 /// Costly second runs leave one part in this many of a call's time limit to everyone else.
 const SPARE_TIME: u32 = 4;
 const COSTLY_GAS: u64 = 80_000;
 /// A committer that has caught up sleeps until this many more transactions are done.
 const STRIDE: usize = 16;
-/// A target is erratic if it surprises once for each this many of its transactions that would lose by that.
-const TOLERANCE: usize = 8;
 
 /// A guess, and the keys for which it saw an earlier guess's values.
 pub type Scheduled<'a> = (Guess<'a>, Vec<Mark>);
 
 #[derive(Default)]
 struct Job<'a> {
-    guess: Guess<'a>,
-    supplied: Vec<Mark>,
+    /// Its last run.
+    ran: Ran<'a>,
     /// From the first run until it is on the board.
     plan: Option<Plan>,
-    /// Its second run wrote storage that the first gave no sign of.
-    has_surprised: bool,
-    /// Its second run wrote storage, so it would lose nothing by waiting for the rest of its target's.
-    is_serial: bool,
+    target: Option<Contract>,
+    conduct: Conduct,
 }
 
-struct Plan {
-    footprint: Footprint,
-    /// What it writes, unless it reads from an earlier one. `None` if it must run again in any case.
-    versions: Option<Vec<Version>>,
-    can_change: bool,
+/// Whether a transaction is to run again.
+#[derive(Clone, Copy, PartialEq)]
+enum Plan {
+    Always,
+    /// If it reads from an earlier one.
+    IfStale,
+    Never,
 }
 
 #[derive(Default)]
@@ -74,8 +76,7 @@ struct Shared {
 #[derive(Default)]
 pub struct Schedule<'a> {
     offer: &'a [Arc<Transaction>],
-    /// Targets whose first runs say little of their second. Each one's transactions run one after another.
-    erratic: Option<&'a Marked>,
+    habits: Option<&'a Habits>,
     jobs: Vec<Mutex<Job<'a>>>,
     versions: Versions,
     /// With how many transactions it has.
@@ -103,10 +104,10 @@ impl Drop for Watch<'_, '_> {
 }
 
 impl<'a> Schedule<'a> {
-    pub fn new(offer: &'a [Arc<Transaction>], erratic: &'a Marked) -> Self {
+    pub fn new(offer: &'a [Arc<Transaction>], habits: &'a Habits) -> Self {
         Self {
             offer,
-            erratic: Some(erratic),
+            habits: Some(habits),
             jobs: offer.iter().map(|_| Mutex::default()).collect(),
             versions: Versions::new(offer.len()),
             writers: Mutex::new((0, Writers::with_capacity(4 * offer.len()))),
@@ -160,24 +161,17 @@ impl<'a> Schedule<'a> {
             }
             self.share(&shared);
         }
-        let job = &mut *job.lock();
-        Some((take(&mut job.guess), take(&mut job.supplied)))
+        let ran = &mut job.lock().ran;
+        Some((take(&mut ran.guess), take(&mut ran.supplied)))
     }
 
-    /// The targets that have proved erratic in this call.
-    pub fn into_erratic(self) -> Vec<Contract> {
-        let jobs = Vec::from_iter(self.jobs.into_iter().map(Mutex::into_inner).zip(self.offer));
-        let mut counts = HashMap::<Contract, [usize; 2]>::default();
-        for (_, transaction) in jobs.iter().filter(|(job, _)| job.has_surprised) {
-            counts.entry(target(transaction)).or_default()[0] += 1;
-        }
-        if !counts.is_empty() {
-            for (_, transaction) in jobs.iter().filter(|(job, _)| !job.is_serial) {
-                counts.entry(target(transaction)).and_modify(|[_, free]| *free += 1);
-            }
-        }
-        counts.retain(|_, [surprises, free]| *surprises * TOLERANCE > *free);
-        counts.into_keys().collect()
+    /// What the call has to teach [`Habits`].
+    pub fn into_conduct(self) -> Vec<(Contract, Conduct)> {
+        self.jobs
+            .into_iter()
+            .map(Mutex::into_inner)
+            .filter_map(|job| Some((job.target?, job.conduct)))
+            .collect()
     }
 
     /// Wakes a helper if there is work for one. That one will do the same.
@@ -224,31 +218,28 @@ impl<'a> Schedule<'a> {
     ) -> MutexGuard<'_, Shared> {
         setting.prefetch(&self.offer[group.clone()]);
         for index in group {
-            let transaction = &self.offer[index];
-            let guess = if setting.aside.contains(&transaction.hash) {
-                Guess::Aside
-            } else if is_short_of_time(setting) && self.throttled.lock().contains(&target(transaction)) {
-                Guess::Excess
-            } else if setting.deadlines.stops_new_work() {
-                Guess::Unguessed
-            } else {
-                setting.in_full(&AsIfNext(setting.state, transaction), transaction, None, scratch)
-            };
-            let plan = Some(self.plan(transaction, &guess, setting.state));
-            *self.jobs[index].lock() = Job { guess, plan, ..Job::default() };
+            let (ran, plan) = self.first_run(&self.offer[index], setting, scratch);
+            let target = Some(target(&self.offer[index]));
+            *self.jobs[index].lock() = Job { ran, plan: Some(plan), target, conduct: Conduct::default() };
         }
 
         // Whoever comes last to a stretch of the offer puts it on the board, in order.
         let mut writers = self.writers.lock();
         let mut added = Vec::new();
         while let (index, writers) = &mut *writers
-            && let Some(plan) = self.jobs.get(*index).and_then(|job| job.lock().plan.take())
+            && let Some(mut job) = self.jobs.get(*index).map(Mutex::lock)
+            && let Some((plan, target)) = job.plan.take().zip(job.target)
         {
-            let sources = writers.add(*index, &plan.footprint);
-            let is_leaf = plan.footprint.iter().filter(|(_, writes)| *writes).count() <= 1;
-            let stands = plan.versions.filter(|_| sources.is_empty() || !plan.can_change);
-            added.push((*index, stands.is_none().then_some(sources), is_leaf));
-            stands.into_iter().for_each(|versions| self.versions.publish(*index, versions));
+            let is_erratic = self.habits.is_some_and(|habits| habits.erratic.contains(&target));
+            let uses = || feared_uses(&job.ran.uses, is_erratic.then_some(target));
+            let (sources, is_leaf) =
+                (writers.add(*index, uses()), uses().filter(|it| it.writes).count() <= 1);
+            job.conduct.has_waited = !sources.is_empty();
+            let runs_again = plan == Plan::Always || (plan == Plan::IfStale && job.conduct.has_waited);
+            if !runs_again {
+                self.versions.publish(*index, take(&mut job.ran.versions));
+            }
+            added.push((*index, runs_again.then_some(sources), is_leaf));
             *index += 1;
         }
         drop(writers);
@@ -262,44 +253,46 @@ impl<'a> Schedule<'a> {
         shared
     }
 
-    fn plan(&self, transaction: &Transaction, guess: &Guess, state: &impl StateReader) -> Plan {
-        let hash = |chain, key| Mark::new(chain, &key).hash();
-        let sender = Key::Account(transaction.signer);
-        let Guess::Plain(outcome, _) = guess else {
-            let footprint = vec![(hash(transaction.home, sender), true)];
-            return Plan { footprint, versions: Some(Vec::new()), can_change: matches!(guess, Guess::None) };
-        };
-        let (home, to) = target(transaction);
-        let is_erratic = self.erratic.is_some_and(|erratic| erratic.contains(&(home, to)));
-        let mut footprint = Vec::with_capacity(outcome.access.touches.len() + 1);
-        for touch in outcome.access.touches.iter().filter(|touch| !matches!(touch.key, Key::Code(_))) {
-            let writes = touch.after.is_some() || (is_erratic && is_storage(touch));
-            footprint.push((hash(touch.chain, touch.key), writes));
+    fn first_run<S: StateReader>(
+        &self,
+        transaction: &Transaction,
+        setting: &Setting<'a, S>,
+        scratch: &mut Scratch,
+    ) -> (Ran<'a>, Plan) {
+        let skipped = |guess| (Ran::without_result(transaction, guess), Plan::Never);
+        if setting.aside.contains(&transaction.hash) {
+            return skipped(Guess::Aside);
+        } else if is_short_of_time(setting) && self.throttled.lock().contains(&target(transaction)) {
+            return skipped(Guess::Excess);
+        } else if setting.deadlines.stops_new_work() {
+            return skipped(Guess::Unguessed);
         }
-        footprint.extend(is_erratic.then(|| (!hash(home, Key::Account(to)), true)));
-        // One whose turn never comes must write nothing.
-        let is_next = state.get(home, &sender).is_some_and(|it| it.as_account().nonce == transaction.nonce());
-        Plan { footprint, versions: is_next.then(|| Version::all_of(&outcome.access)), can_change: true }
+        let sender = || setting.state.get(transaction.home, &Key::Account(transaction.signer));
+        let rehearses = self.habits.is_some_and(|habits| habits.contended.contains(&target(transaction)))
+            || sender().is_some_and(|sender| sender.as_account().nonce != transaction.nonce());
+        let ran =
+            Ran::new(setting, transaction, if rehearses { Mode::Rehearsal } else { Mode::First }, scratch);
+        let plan = match ran.guess {
+            Guess::Missing(_) | Guess::Long(_) => Plan::Never,
+            _ if rehearses => Plan::Always,
+            _ => Plan::IfStale,
+        };
+        (ran, plan)
     }
 
     fn second_run<S: StateReader>(&self, index: usize, setting: &Setting<'a, S>, scratch: &mut Scratch) {
         let (transaction, job) = (&self.offer[index], &mut *self.jobs[index].lock());
-        let first = if let Guess::Plain(first, _) = take(&mut job.guess) { Some(first) } else { None };
-        if first.as_ref().is_some_and(|first| first.gas_spent >= COSTLY_GAS) && is_short_of_time(setting) {
+        if job.ran.gas_spent >= COSTLY_GAS && is_short_of_time(setting) {
             self.throttled.lock().insert(target(transaction));
-            job.guess = Guess::Excess;
-            return;
+            job.ran.guess = Guess::Excess;
         } else if setting.deadlines.stops_all_work() {
-            job.guess = Guess::Unguessed;
-            return;
-        }
-        let state = self.versions.before(index, setting.state);
-        job.guess = setting.in_full(&state, transaction, None, scratch);
-        job.supplied = state.supplied.into_inner();
-        if let Guess::Plain(second, _) = &job.guess {
-            self.versions.publish(index, Version::all_of(&second.access));
-            job.is_serial = stores(second).next().is_some();
-            job.has_surprised = first.is_some_and(|first| surprises(&first, second));
+            job.ran.guess = Guess::Unguessed;
+        } else {
+            let mut ran = Ran::new(setting, transaction, Mode::Second(&self.versions, index), scratch);
+            self.versions.publish(index, take(&mut ran.versions));
+            job.conduct.has_stored = ran.stores().next().is_some();
+            job.conduct.has_surprised = ran.surprises(&job.ran);
+            job.ran = Ran { uses: Vec::new(), ..ran };
         }
     }
 }
@@ -308,19 +301,10 @@ fn is_short_of_time<S>(setting: &Setting<S>) -> bool {
     setting.isolate && setting.deadlines.time_left() <= setting.time / SPARE_TIME
 }
 
-fn is_storage(touch: &Touch) -> bool {
-    matches!(touch.key, Key::Storage(..))
-}
-
-fn stores(outcome: &Outcome) -> impl Iterator<Item = &Touch> {
-    outcome.access.touches.iter().filter(|touch| touch.after.is_some() && is_storage(touch))
-}
-
-/// Whether the second run stored where the first stored nothing, or to a key that the first never read.
-fn surprises(first: &Outcome, second: &Outcome) -> bool {
-    let has_stored = stores(first).next().is_some();
-    let was_read = |touch: &Touch| {
-        first.access.touches.iter().any(|earlier| earlier.chain == touch.chain && earlier.key == touch.key)
-    };
-    stores(second).any(|touch| !has_stored || !was_read(touch))
+/// A transaction to an erratic target is taken to write all the storage that it reads, and the target itself.
+fn feared_uses(uses: &[Use], erratic: Option<Contract>) -> impl Iterator<Item = Use> {
+    let feared =
+        move |used: &Use| Use { writes: used.writes || (used.is_storage && erratic.is_some()), ..*used };
+    let target = erratic.map(|(chain, address)| !Mark::new(chain, &Key::Account(address)).hash());
+    uses.iter().map(feared).chain(target.map(|hash| Use { hash, is_storage: false, writes: true }))
 }

@@ -1,14 +1,10 @@
 //! What each transaction of a call is guessed to write, for those after it to read. Readers take no lock.
 
 use crate::mark::Mark;
-use flotilla_machine::Access;
-use flotilla_protocol::{Chain, Key, StateReader, Value};
-use std::{
-    cell::RefCell,
-    sync::{
-        OnceLock,
-        atomic::{AtomicU64, Ordering},
-    },
+use flotilla_protocol::Value;
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicU64, Ordering},
 };
 
 const BUCKETS_PER_TRANSACTION: usize = 16;
@@ -30,13 +26,8 @@ pub struct Versions {
 }
 
 impl Version {
-    pub fn all_of(access: &Access) -> Vec<Self> {
-        let version = |(chain, key, value): (Chain, &Key, &Value)| Self {
-            mark: Mark::new(chain, key),
-            value: value.clone(),
-            next: AtomicU64::new(END),
-        };
-        access.writes().map(version).collect()
+    pub fn new(mark: Mark, value: Value) -> Self {
+        Self { mark, value, next: AtomicU64::new(END) }
     }
 }
 
@@ -52,49 +43,29 @@ impl Versions {
     /// Once for each transaction. One key's writers should come in order, or else readers may get an older value.
     pub fn publish(&self, index: usize, versions: Vec<Version>) {
         for (number, version) in self.written[index].get_or_init(|| versions).iter().enumerate() {
-            _ = self.bucket(&version.mark).try_update(Ordering::Release, Ordering::Acquire, |head| {
+            _ = self.bucket(version.mark).try_update(Ordering::Release, Ordering::Acquire, |head| {
                 version.next.store(head, Ordering::Relaxed);
                 Some((index as u64) << 32 | number as u64)
             });
         }
     }
 
-    /// The state as the transaction at `index` is guessed to find it.
-    pub fn before<'a, S>(&'a self, index: usize, base: &'a S) -> Before<'a, S> {
-        Before { versions: self, index, base, supplied: RefCell::default() }
-    }
-
-    fn bucket(&self, mark: &Mark) -> &AtomicU64 {
+    fn bucket(&self, mark: Mark) -> &AtomicU64 {
         &self.buckets[mark.hash() as usize & (self.buckets.len() - 1)]
     }
 
-    fn get(&self, mark: &Mark, before: usize) -> Option<&Value> {
+    /// The last value written before this place in the offer.
+    #[inline]
+    pub fn get(&self, mark: Mark, before: usize) -> Option<&Value> {
         let mut link = self.bucket(mark).load(Ordering::Acquire);
         while link != END {
             let writer = (link >> 32) as usize;
             let version = &self.written[writer].get()?[link as u32 as usize];
-            if writer < before && version.mark == *mark {
+            if writer < before && version.mark == mark {
                 return Some(&version.value);
             }
             link = version.next.load(Ordering::Relaxed);
         }
         None
-    }
-}
-
-pub struct Before<'a, S> {
-    versions: &'a Versions,
-    index: usize,
-    base: &'a S,
-    /// The keys that were read from a version, and not from the base.
-    pub supplied: RefCell<Vec<Mark>>,
-}
-
-impl<S: StateReader> StateReader for Before<'_, S> {
-    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let mark = Mark::new(chain, key);
-        let Some(value) = self.versions.get(&mark, self.index) else { return self.base.get(chain, key) };
-        self.supplied.borrow_mut().push(mark);
-        Some(value.clone())
     }
 }

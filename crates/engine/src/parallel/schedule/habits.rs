@@ -1,0 +1,64 @@
+//! What scheduled calls have shown of their targets.
+
+use crate::parallel::shares::{Contract, Marked};
+use foldhash::{HashMap, HashSet};
+
+/// A target is suspect if one in this many of its guesses is in vain, and it surprises once for each this many of its
+/// transactions that would lose by waiting. It is erratic if it is suspect in two calls running.
+const TOLERANCE: usize = 8;
+/// A call shows that a target is contended only with this many second runs.
+const MANY: usize = 4;
+
+/// How one transaction went.
+#[derive(Clone, Copy, Default)]
+pub struct Conduct {
+    /// It read from an earlier one.
+    pub has_waited: bool,
+    /// Its second run wrote storage, so it would lose nothing by waiting for the rest of its target's.
+    pub has_stored: bool,
+    /// Its first run gave no sign of that.
+    pub has_surprised: bool,
+}
+
+#[derive(Default)]
+pub struct Habits {
+    /// Most of their transactions need a second run, so the first is only a rehearsal.
+    pub contended: Marked,
+    /// Their first runs say little of their second. Each one's transactions run one after another.
+    pub erratic: Marked,
+    suspects: HashSet<Contract>,
+}
+
+#[derive(Default)]
+struct Counts {
+    all: usize,
+    waited: usize,
+    stored: usize,
+    surprised: usize,
+    in_vain: usize,
+}
+
+impl Habits {
+    pub fn next_call(&mut self, transactions: Vec<(Contract, Conduct)>, in_vain: &HashMap<Contract, usize>) {
+        let mut targets = HashMap::<Contract, Counts>::default();
+        for (target, conduct) in transactions {
+            let counts = targets.entry(target).or_default();
+            counts.all += 1;
+            counts.waited += usize::from(conduct.has_waited);
+            counts.stored += usize::from(conduct.has_stored);
+            counts.surprised += usize::from(conduct.has_surprised);
+        }
+        in_vain.iter().for_each(|(target, count)| targets.entry(*target).or_default().in_vain = *count);
+        let those = |is_one: fn(&Counts) -> bool| {
+            targets.iter().filter(move |(_, counts)| is_one(counts)).map(|(target, _)| *target)
+        };
+        self.contended
+            .next_call(those(|counts| counts.waited >= MANY && 4 * counts.waited >= 3 * counts.all));
+        let suspects = HashSet::from_iter(those(|counts| {
+            counts.in_vain * TOLERANCE > counts.all
+                && counts.surprised * TOLERANCE > counts.all - counts.stored
+        }));
+        self.erratic.next_call(suspects.intersection(&self.suspects).copied());
+        self.suspects = suspects;
+    }
+}

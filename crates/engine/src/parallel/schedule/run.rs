@@ -1,0 +1,142 @@
+//! One run of one transaction in a schedule.
+
+use super::{
+    board::Use,
+    versions::{Version, Versions},
+};
+use crate::{
+    cells::{Seen, Trail},
+    found::{Found, Kind},
+    mark::Mark,
+    parallel::guess::{Guess, Scratch, Setting},
+    plain::AsIfNext,
+};
+use flotilla_machine::Outcome;
+use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value};
+use std::cell::RefCell;
+
+#[derive(Clone, Copy)]
+pub enum Mode<'v> {
+    /// On the state from before the call, only to learn what it uses. It must run again.
+    Rehearsal,
+    /// On the state from before the call.
+    First,
+    /// On what those before this place in the offer have written.
+    Second(&'v Versions, usize),
+}
+
+#[derive(Default)]
+pub struct Ran<'a> {
+    pub guess: Guess<'a>,
+    /// For a [`Guess::Plain`], the keys for which it saw an earlier guess's values.
+    pub supplied: Vec<Mark>,
+    pub uses: Vec<Use>,
+    pub versions: Vec<Version>,
+    pub gas_spent: u64,
+}
+
+/// Notes each read in a trail.
+struct Source<'a, S> {
+    mode: Mode<'a>,
+    base: &'a S,
+    transaction: &'a Transaction,
+    trail: RefCell<&'a mut Trail>,
+}
+
+impl<S: StateReader> StateReader for Source<'_, S> {
+    #[inline]
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        let mark = Mark::new(chain, key);
+        let guessed = match self.mode {
+            Mode::Second(versions, index) => versions.get(mark, index),
+            _ => None,
+        };
+        let value = match (guessed, self.mode) {
+            (Some(value), _) => value.clone(),
+            (None, Mode::Rehearsal) => AsIfNext(self.base, self.transaction).get(chain, key)?,
+            (None, _) => self.base.get(chain, key)?,
+        };
+        let mut trail = self.trail.borrow_mut();
+        trail.reads.push(Seen { mark, is_guessed: guessed.is_some() });
+        trail.found.push(Found::new(chain, key, &value));
+        Some(value)
+    }
+}
+
+impl<'a> Ran<'a> {
+    /// That of a transaction with no result. Its sender's next must still wait for it.
+    pub fn without_result(transaction: &Transaction, guess: Guess<'a>) -> Self {
+        let hash = Mark::new(transaction.home, &Key::Account(transaction.signer)).hash();
+        Self { guess, uses: vec![Use { hash, is_storage: false, writes: true }], ..Self::default() }
+    }
+
+    pub fn new<S: StateReader>(
+        setting: &Setting<'a, S>,
+        transaction: &Transaction,
+        mode: Mode,
+        scratch: &mut Scratch,
+    ) -> Self {
+        let (mut trail, is_rehearsal) = (std::mem::take(&mut scratch.trail), matches!(mode, Mode::Rehearsal));
+        trail.clear();
+        let source = Source { mode, base: setting.state, transaction, trail: (&mut trail).into() };
+        let by_calls = setting.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
+            let mut outcome = calls.run_in_place(facts, &source, regs, buffers, !is_rehearsal)?;
+            let (state, gas_used) = (&buffers.state, outcome.executed.gas_used);
+            if state.has_opened_a_proxy() {
+                outcome.access.touches = state.touches(facts, &source, gas_used).ok_or(None)?;
+            } else {
+                let mut trail = source.trail.borrow_mut();
+                trail.writes.extend(state.writes(facts, gas_used));
+                trail.codes.extend(state.codes());
+            }
+            Ok(outcome)
+        });
+        let guess = match by_calls {
+            Ok(outcome) if outcome.access.touches.is_empty() => {
+                let ran = Self::along(outcome, &trail, is_rehearsal);
+                scratch.trail = trail;
+                return ran;
+            }
+            Ok(outcome) => Guess::Plain(Box::new(outcome), [None; 2]),
+            Err(route) => setting.by_machine(&source, transaction, [route, None], scratch),
+        };
+        let supplied = trail.reads.iter().filter(|seen| seen.is_guessed).map(|seen| seen.mark).collect();
+        scratch.trail = trail;
+        let Guess::Plain(outcome, _) = &guess else { return Self::without_result(transaction, guess) };
+        let (mut uses, mut versions, gas_spent) = (Vec::new(), Vec::new(), outcome.gas_spent);
+        for touch in &outcome.access.touches {
+            let (mark, is_storage) =
+                (Mark::new(touch.chain, &touch.key), matches!(touch.key, Key::Storage(..)));
+            uses.push(Use { hash: mark.hash(), is_storage, writes: touch.after.is_some() });
+            versions.extend(touch.after.clone().map(|value| Version::new(mark, value)));
+        }
+        Self { guess: if is_rehearsal { Guess::None } else { guess }, supplied, uses, versions, gas_spent }
+    }
+
+    fn along(outcome: Outcome, trail: &Trail, is_rehearsal: bool) -> Self {
+        let read = |(seen, found): (&Seen, &Found)| Use {
+            hash: seen.mark.hash(),
+            is_storage: found.kind == Kind::Storage,
+            writes: false,
+        };
+        let mut uses = Vec::from_iter(trail.reads.iter().zip(&trail.found).map(read));
+        trail.writes.iter().for_each(|(read, _)| uses[*read].writes = true);
+        let rehearsed = Self { uses, gas_spent: outcome.gas_spent, ..Self::default() };
+        if is_rehearsal {
+            return rehearsed;
+        }
+        let version = |(read, value): &(usize, Value)| Version::new(trail.reads[*read].mark, value.clone());
+        let versions = trail.writes.iter().map(version).collect();
+        Self { guess: Guess::Trailed(Box::new(outcome), trail.clone()), versions, ..rehearsed }
+    }
+
+    pub fn stores(&self) -> impl Iterator<Item = &Use> {
+        self.uses.iter().filter(|used| used.writes && used.is_storage)
+    }
+
+    /// Whether this stored where `first` stored nothing, or to a key that `first` never read.
+    pub fn surprises(&self, first: &Self) -> bool {
+        let has_stored = first.stores().next().is_some();
+        self.stores().any(|store| !has_stored || first.uses.iter().all(|used| used.hash != store.hash))
+    }
+}
