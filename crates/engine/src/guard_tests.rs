@@ -3,6 +3,8 @@
 #[allow(dead_code)]
 #[path = "../../machine/tests/machine/asm.rs"]
 mod asm;
+#[path = "../tests/engine/drafts.rs"]
+mod drafts;
 #[allow(dead_code)]
 #[path = "../tests/engine/duel.rs"]
 mod duel;
@@ -10,10 +12,10 @@ mod duel;
 mod random;
 
 use crate::{
-    Engine, Kind,
+    Engine, Kind, Stats,
     calls::Effect,
     library::Library,
-    program::{Code, Op, Program, Pure},
+    program::{Code, Op, Program, Pure, Slice},
 };
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -22,15 +24,29 @@ fn assert_noticed(sabotage: impl Fn(&mut Program)) {
 }
 
 fn assert_noticed_in_library(sabotage: impl Fn(&mut Library)) {
+    assert_noticed_by(|seed, tamper| random::play(seed, tamper), sabotage);
+}
+
+fn assert_noticed_in_slices(sabotage: impl Fn(&Program, &mut Slice)) {
+    assert_noticed_by(
+        |seed, tamper| drafts::play(seed, tamper),
+        |library| library.tamper_with_slices(&sabotage),
+    );
+}
+
+fn assert_noticed_by(
+    play: impl Fn(u64, &dyn Fn(&mut Engine)) -> Result<Stats, String>,
+    sabotage: impl Fn(&mut Library),
+) {
     let tamper = |engine: &mut Engine| {
         let Kind::Parallel(parallel) = &mut engine.kind else {
             unreachable!("duels tamper with the parallel engine")
         };
         sabotage(&mut parallel.library);
     };
-    let differs = |seed| matches!(catch_unwind(AssertUnwindSafe(|| random::play(seed, tamper))), Ok(Err(_)));
+    let differs = |seed| matches!(catch_unwind(AssertUnwindSafe(|| play(seed, &tamper))), Ok(Err(_)));
     let seed = (0..200).find(|seed| differs(*seed)).expect("no network noticed");
-    random::play(seed, |_| {}).expect("the same network agrees when the guards are in place");
+    play(seed, &|_| {}).expect("the same network agrees when the guards are in place");
 }
 
 /// Makes the chosen operations do nothing, without renumbering the others.
@@ -113,6 +129,25 @@ fn a_missing_effect_in_a_program_for_a_single_call_is_noticed() {
             library.calls.tamper(|ops, effects| {
                 disarm_ops(ops, |op| op.code == Code::Effect && is_chosen(&effects[usize::from(op.imm)]))
             })
+        });
+    }
+}
+
+#[test]
+fn a_draft_that_does_not_check_its_code_is_noticed() {
+    assert_noticed_in_slices(|_, slice| slice.pinned.clear());
+}
+
+#[test]
+fn a_draft_that_does_not_check_what_it_only_reads_is_noticed() {
+    assert_noticed_in_slices(|_, slice| slice.watched.retain(|seen| seen.contended));
+}
+
+#[test]
+fn a_redo_that_lacks_its_guards_or_does_not_check_its_keys_is_noticed() {
+    for is_chosen in [Code::is_guard, |code| code == Code::Open] {
+        assert_noticed_in_slices(|program, slice| {
+            slice.tamper(program, |ops| disarm_ops(ops, |op| is_chosen(op.code)))
         });
     }
 }

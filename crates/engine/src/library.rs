@@ -185,6 +185,11 @@ impl Library {
         }
     }
 
+    #[cfg(test)]
+    pub fn tamper_with_slices(&mut self, change: impl Fn(&Program, &mut Slice)) {
+        self.paths.iter_mut().for_each(|path| change(&path.program, &mut path.slice));
+    }
+
     pub fn clear(&mut self) {
         *self = Self { edition: self.edition + 1, ..Self::default() };
     }

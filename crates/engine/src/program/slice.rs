@@ -100,6 +100,13 @@ impl Slice {
         self.routine.bytes()
     }
 
+    #[cfg(test)]
+    pub fn tamper(&mut self, program: &Program, change: impl Fn(&mut [Op])) {
+        let mut ops = self.routine.ops().to_vec();
+        change(&mut ops);
+        self.routine = Routine::new(ops, &program.known, 0);
+    }
+
     /// Leaves in `regs` what the receipt needs. `redone` is empty unless the slice was redone.
     pub fn restore(&self, program: &Program, kept: &[U256], redone: &[U256], regs: &mut Registers) {
         regs.load_constants(program);

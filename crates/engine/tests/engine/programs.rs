@@ -24,6 +24,15 @@ fn random_networks_equal_serial_execution() {
     assert!(ways.iter().all(|way| *way > seeds), "every way to a result must be exercised: {ways:?}");
 }
 
+#[test]
+fn drafts_that_go_stale_in_every_way_equal_serial_execution() {
+    for seed in 0..20 {
+        let stats = crate::drafts::play(seed, |_| {})
+            .unwrap_or_else(|difference| panic!("seed {seed}: {difference}"));
+        assert!(stats.redone > 500 && stats.second_drafts > 0, "{stats:?}");
+    }
+}
+
 /// Each call writes to a key that its contract's counter gives, so no worker's guess is of use.
 #[test]
 fn a_schedule_spares_the_committer_contended_contracts_whether_related_or_not() {

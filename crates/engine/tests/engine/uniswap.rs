@@ -147,4 +147,18 @@ fn native_multi_hop_and_fee_on_transfer_swaps() {
         "{succeeded:?}"
     );
     assert!(stats.redone + stats.composed - before.redone - before.composed > 2000, "{stats:?}");
+
+    // Workers take each of a slot's first swaps to update the oracle, though only one does.
+    let mut rerun = Vec::new();
+    for _ in 0..4 {
+        duel.next_slot();
+        let (amount, before) = (U256::from(RESERVE / 100_000), duel.parallel.stats());
+        let offer = Vec::from_iter((0..100).map(|number| user(number % TRADERS)).map(|to| {
+            let swap = swapExactTokensForTokensCall { amount, minOut: zero, path: vec![a, b], to, by };
+            duel.sign(to, paying(router, zero, swap))
+        }));
+        duel.frame(&offer);
+        rerun.push(100 - (duel.parallel.stats().redone - before.redone));
+    }
+    assert_eq!(rerun[3], 0, "{rerun:?}");
 }
