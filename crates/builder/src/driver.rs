@@ -124,7 +124,7 @@ impl Driver {
                     self.intake.serve(epoch);
                 }
                 Effect::StartRun(start) => self.run = Some(self.runner.start(*start)),
-                Effect::Publish(job) => _ = self.run.as_ref().map(|run| run.jobs.send(job)),
+                Effect::Publish(job) => _ = self.run.as_ref().map(|run| run.jobs.send(job).is_ok()),
                 Effect::Fetch { window, keys } => self.fetcher.fetch(window, keys),
                 Effect::Refuse { epoch, through, refusals } => {
                     let intake = self.intake.clone();

@@ -20,6 +20,7 @@ mod digest;
 mod driver;
 mod effect;
 mod executor;
+mod extracts;
 mod failover;
 mod faults;
 mod fetch;
@@ -50,6 +51,7 @@ pub use trial::{TrialCommand, serve_trials};
 use crate::{
     driver::Driver,
     executor::Executor,
+    extracts::Shelf,
     failover::Failover,
     faults::Faults,
     fetch::Fetcher,
@@ -156,12 +158,13 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         sequencer: follower,
         standing: standing.clone(),
     };
-    let router = log.serve_bodies(router(&intake, &faults, cluster.fault_injection));
+    let shelf = Arc::<Shelf>::default();
+    let router = shelf.serve(log.serve_bodies(router(&intake, &faults, cluster.fault_injection)));
     // The next frame is executing meanwhile, and waits for any helper that loses its core.
     let encoders = spec.threads.div_ceil(3).max(1);
     let stopped = spawn_execution_thread(Driver {
         sequencer,
-        runner: Runner { runtime: Handle::current(), log, loader, faults, encoders, standing },
+        runner: Runner { runtime: Handle::current(), log, loader, faults, shelf, encoders, standing },
         run: None,
         fetcher,
         intake,

@@ -3,6 +3,7 @@
 use crate::{
     assembler::{Body, Linker, Lister, Share},
     effect::{Job, RunStart},
+    extracts::{Receipts, Shelf, Submitters},
     failover::{self, HEARTBEAT_INTERVAL},
     faults::Faults,
     redo::{Chunk, Loader},
@@ -12,7 +13,7 @@ use crate::{
 use flotilla_log::{AppendError, Appender, LogClient};
 use flotilla_protocol::Places;
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt, StreamExt, TryFutureExt,
     future::{join_all, ready},
     stream,
 };
@@ -20,7 +21,7 @@ use std::{sync::Arc, time::Instant};
 use tokio::{
     runtime::Handle,
     sync::{mpsc, oneshot, watch},
-    task::{JoinSet, spawn_blocking},
+    task::{JoinHandle, JoinSet, spawn_blocking},
     time::sleep,
 };
 
@@ -36,6 +37,7 @@ pub struct Runner {
     pub log: LogClient,
     pub loader: Loader,
     pub faults: Arc<Faults>,
+    pub shelf: Arc<Shelf>,
     /// The most threads that encode one frame.
     pub encoders: usize,
     pub standing: watch::Receiver<Standing>,
@@ -52,7 +54,7 @@ pub struct Run {
 
 /// A [`Job`] whose encoding is done.
 enum Step {
-    Frame { body: Body, redo_cursor: u64, redo_ahead: Places },
+    Frame { body: Body, receipts: Option<JoinHandle<Receipts>>, redo_cursor: u64, redo_ahead: Places },
     Seal { next_timestamp: u64 },
 }
 
@@ -94,10 +96,11 @@ impl Runner {
     ) -> Result<(), AppendError> {
         let mut lister = Lister::new(&linker.tip);
         let prepare = |job| match job {
-            Job::Frame { id, batch, redo_cursor, redo_ahead } => {
+            Job::Frame { id, batch, submitters, redo_cursor, redo_ahead } => {
                 let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
+                let receipts = self.make_receipts(&shares, submitters);
                 encode(shares)
-                    .map(move |body| (id, Step::Frame { body, redo_cursor, redo_ahead }))
+                    .map(move |body| (id, Step::Frame { body, receipts, redo_cursor, redo_ahead }))
                     .left_future()
             }
             Job::Seal { id, next_timestamp } => {
@@ -108,9 +111,13 @@ impl Runner {
         let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(prepare).buffered(ENCODING);
         while let Some((id, step)) = encoded.next().await {
             match step {
-                Step::Frame { body, redo_cursor, redo_ahead } => {
+                Step::Frame { body, receipts, redo_cursor, redo_ahead } => {
                     let frame = linker.frame(body, redo_cursor);
                     _ = id.set(frame.header.hash());
+                    if let Some(receipts) = receipts {
+                        let (shelf, header) = (self.shelf.clone(), frame.header.clone());
+                        tokio::spawn(receipts.map_ok(move |receipts| shelf.add(header, receipts)));
+                    }
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
                     metrics::counter!("flotilla_builder_frame_bytes_total")
                         .increment(frame.header.body_bytes());
@@ -132,6 +139,13 @@ impl Runner {
             }
         }
         Ok(())
+    }
+
+    /// Starts on the receipts for gateways that only send. The frame does not wait for them.
+    fn make_receipts(&self, shares: &[Share], submitters: Submitters) -> Option<JoinHandle<Receipts>> {
+        let Share::Of(work) = shares.first().filter(|_| self.shelf.is_in_use())? else { return None };
+        let (work, shelf) = (work.clone(), self.shelf.clone());
+        Some(spawn_blocking(move || shelf.receipts(work.batch(), &submitters)))
     }
 
     async fn beat(&self, appender: &Appender, reporter: &mpsc::Sender<RunNews>) -> std::convert::Infallible {

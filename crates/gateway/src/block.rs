@@ -2,12 +2,14 @@
 
 use alloy_consensus::TxEnvelope;
 use alloy_eips::Decodable2718;
-use alloy_primitives::{B256, TxHash};
+use alloy_primitives::{B256, Bytes, TxHash};
 use flotilla_protocol::{
     Branch, Chain, ChainRoots, Entry, EntryKind, EntryOutline, Log, Outline, RecordHash, RecordHeader, Slot,
-    SlotEnv, Totals, codec::DecodeError, rpc::shard::StoredPart,
+    SlotEnv, Totals,
+    codec::DecodeError,
+    rpc::{extracts::Receipt, shard::StoredPart},
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// How far a slot has come.
@@ -53,7 +55,7 @@ impl SlotHeader {
 }
 
 /// What receipts and logs say of their block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockRef {
     pub chain: Chain,
     pub slot: Slot,
@@ -158,13 +160,20 @@ impl PlacedPart {
 }
 
 /// One transaction in one chain's block.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Placed {
     block: BlockRef,
     frame: u32,
     /// The totals of the block's earlier transactions.
     pub before: Totals,
     entry: Entry,
+}
+
+/// Where the open slot's next frame begins.
+pub struct FrameStart {
+    pub frame: u32,
+    /// By chain index, each block with its totals so far.
+    pub blocks: Vec<(BlockRef, Totals)>,
 }
 
 /// Where a transaction is.
@@ -184,6 +193,13 @@ pub struct LogPlace {
 }
 
 impl Placed {
+    /// Places a receipt from the builder, given its transaction's signed bytes.
+    pub fn from_receipt(start: &FrameStart, receipt: Receipt, raw: Bytes) -> Option<Self> {
+        let &(block, mut before) = start.blocks.get(receipt.context.home.index())?;
+        before += receipt.before;
+        Some(Self { block, frame: start.frame, before, entry: receipt.into_entry(raw) })
+    }
+
     pub fn place(&self) -> TxPlace {
         TxPlace { block: *self.block(), hash: self.hash(), index: self.before.listed }
     }

@@ -70,6 +70,9 @@ pub enum RpcError {
     Unsealed(Slot),
     #[error("internal error: {0}")]
     Internal(String),
+    /// The error object that a full gateway gave.
+    #[error("{0}")]
+    Relayed(Box<Json>),
 }
 
 impl RpcError {
@@ -103,7 +106,7 @@ impl RpcError {
             Self::InvalidRequest(_) | Self::NoChain => -32600,
             Self::MethodNotFound(_) => -32601,
             Self::InvalidParams(_) | Self::Refused(Refusal::Malformed(_)) => -32602,
-            Self::Internal(_) => -32603,
+            Self::Internal(_) | Self::Relayed(_) => -32603,
             Self::Unavailable(_) | Self::Superseded | Self::Unsealed(_) => -32002,
             Self::Limit(_) | Self::Refused(Refusal::Overloaded { .. }) => -32005,
             _ => -32000,
@@ -112,6 +115,7 @@ impl RpcError {
 
     pub fn to_json(&self) -> Json {
         let data = match self {
+            Self::Relayed(object) => return Json::clone(object),
             Self::Reverted(output) => Some(Data::Output(output)),
             Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) => Some(Data::Hash(hash)),
             Self::NonceGap { expected, .. } => Some(Data::Nonce(U64::from(*expected))),

@@ -6,6 +6,9 @@
 //! - `rpc` is the transport, `methods` the API, and `message` and `render` the JSON.
 //! - `clients` and `workers` share the gateway's memory and threads among connections.
 //!
+//! A gateway that only sends follows the frames' headers, and gets its own receipts from the builder. Its mirror holds
+//! slots but no transactions or state, and `upstream` passes its reads on to a full gateway.
+//!
 //! A gateway stores nothing. Receipts come only from frames that the log has committed.
 
 mod block;
@@ -22,6 +25,7 @@ mod mirror;
 mod render;
 mod rpc;
 mod send;
+mod upstream;
 mod workers;
 
 pub use follow::Events;
@@ -65,19 +69,26 @@ pub async fn run_with_genesis(node: Node, genesis: Option<GenesisFiles>) -> Resu
 
 /// Like [`run_with_genesis`], with other values for flow control. Builders must have the same.
 pub async fn run_tuned(node: Node, genesis: Option<GenesisFiles>, tuning: Tuning) -> Result<(), Error> {
-    let follower = LogClient::new(&node.net, node.cluster.clone()).follow(Select::Frames);
-    let events = stream::unfold(follower, async |mut follower| Some((follower.next().await, follower)));
-    serve(node, events.boxed(), genesis, tuning).await
+    serve(node, None, genesis, tuning).await
 }
 
 /// Like [`run`], given what a [`Select::Frames`] follower of the log sees.
 pub async fn run_on(node: Node, events: Events) -> Result<(), Error> {
-    serve(node, events, None, Tuning::default()).await
+    serve(node, Some(events), None, Tuning::default()).await
+}
+
+fn follow_log(node: &Node, inbox: &Arc<send::Inbox>) -> Events {
+    let (log, inbox) = (LogClient::new(&node.net, node.cluster.clone()), inbox.clone());
+    let follower = match node.spec.sends_only {
+        true => log.follow_headers(Box::new(move |hash| Box::pin(inbox.clone().claim(hash)))),
+        false => log.follow(Select::Frames),
+    };
+    stream::unfold(follower, async |mut follower| Some((follower.next().await, follower))).boxed()
 }
 
 async fn serve(
     node: Node,
-    events: Events,
+    events: Option<Events>,
     genesis: Option<GenesisFiles>,
     tuning: Tuning,
 ) -> Result<(), Error> {
@@ -92,10 +103,15 @@ async fn serve(
     let mirror = Arc::new(mirror::Mirror::new(node.cluster.params.clone(), log, view, slot_bytes));
     let sender = Arc::new(send::Sender::new(node.clone(), mirror.clone(), tuning));
     let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers, genesis));
+    let events = events.unwrap_or_else(|| follow_log(&node, &sender.inbox));
+    let (clients, mut router) = (rpc::clients(), Router::new());
+    if !node.spec.sends_only {
+        router = rpc::serve_tunnels(upstream::answer_senders(router, &mirror), clients.clone(), api.clone());
+    }
 
     tokio::select! {
-        result = node.serve(Router::new()) => Ok(result?),
-        result = rpc::serve(address, api) => result.map_err(|cause| Error::Listen { address, cause }),
+        result = node.serve(router) => Ok(result?),
+        result = rpc::serve(address, clients, api) => result.map_err(|cause| Error::Listen { address, cause }),
         result = follow::follow(events, mirror, sender.clone(), node.spec.threads) => result,
         never = sender.run() => match never {},
     }

@@ -1,9 +1,12 @@
 //! JSON-RPC 2.0 envelopes. Requests are parsed in place, and replies are built round finished JSON.
 
 use crate::{error::RpcError, limits, render::Json};
+use flotilla_protocol::Chain;
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use std::borrow::Cow;
+
+const REPLY_START: &str = r#"{"jsonrpc":"2.0","id":"#;
 
 /// The body of an HTTP request, or one WebSocket message.
 pub enum Message<'a> {
@@ -23,6 +26,9 @@ pub struct Call<'a> {
     pub method: Cow<'a, str>,
     #[serde(default, borrow)]
     pub params: Option<&'a RawValue>,
+    /// The chain of the client's URL. It counts only in a call that another gateway has passed on.
+    #[serde(default, rename = "flotillaChain")]
+    pub chain: Option<Chain>,
 }
 
 #[derive(Deserialize)]
@@ -101,7 +107,7 @@ pub fn reply(id: &RawValue, result: Result<Json, RpcError>) -> Json {
         Ok(json) => (r#","result":"#, json),
         Err(error) => (r#","error":"#, error.to_json()),
     };
-    json.enclosed(&[r#"{"jsonrpc":"2.0","id":"#, id.get(), field], "}")
+    json.enclosed(&[REPLY_START, id.get(), field], "}")
 }
 
 /// The reply to a request whose id could not be read.
@@ -112,6 +118,36 @@ pub fn rejection(error: RpcError) -> Json {
 pub fn notification(subscription: &str, result: Json) -> Json {
     let start = r#"{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":"#;
     result.enclosed(&[start, subscription, r#","result":"#], "}}")
+}
+
+/// A client's call, as one gateway passes it on to another.
+pub fn relay(id: u64, chain: Option<Chain>, method: &str, params: Option<&str>) -> String {
+    let (chain, method, params) = (Json::of(&chain), Json::of(&method), params.unwrap_or("null"));
+    format!(r#"{{"id":{id},"flotillaChain":{chain},"method":{method},"params":{params}}}"#)
+}
+
+/// What comes back.
+pub enum Relayed {
+    Reply { id: u64, result: Result<Json, RpcError> },
+    Notification(Json),
+}
+
+impl Relayed {
+    /// [`reply`] wrote it, so only its start need be read.
+    pub fn parse(text: Json) -> Self {
+        let envelope = |start: &str| {
+            let (id, rest) = start.strip_prefix(REPLY_START)?.split_once(',')?;
+            let (field, rest) = rest.split_once(':')?;
+            Some((id.parse().ok()?, field == r#""result""#, start.len() - rest.len()))
+        };
+        match envelope(text.start()) {
+            Some((id, true, start)) => Self::Reply { id, result: Ok(text.unwrapped(start)) },
+            Some((id, false, start)) => {
+                Self::Reply { id, result: Err(RpcError::Relayed(text.unwrapped(start).into())) }
+            }
+            None => Self::Notification(text),
+        }
+    }
 }
 
 /// A call's positional arguments.

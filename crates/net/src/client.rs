@@ -5,7 +5,8 @@
 //! of one TCP connection.
 
 use crate::{
-    CallError, Caller, Channel, Identity, Transport, connection::Connection, isolation::Isolation, wire,
+    CallError, Caller, Channel, Identity, Transport, Tunnel, connection::Connection, isolation::Isolation,
+    wire,
 };
 use bytes::Bytes;
 use flotilla_protocol::cluster::NodeSpec;
@@ -23,7 +24,7 @@ use tokio::{
     sync::watch,
     time::{Instant, timeout, timeout_at},
 };
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsConnector, client::TlsStream};
 
 const BULK_BYTES: usize = 32 << 10;
 const BULK_MEMORY: Duration = Duration::from_secs(10);
@@ -139,8 +140,8 @@ impl Dialer {
         let (outcome, attempt) = watch::channel(None);
         tokio::spawn(timeout_at(deadline, async move {
             let NodeSpec { name, host, port, .. } = &self.to;
-            let result =
-                timeout(CONNECT_TIMEOUT, self.connect()).await.unwrap_or_else(|late| Err(late.into()));
+            let start = |stream| Connection::start(stream, self.isolation.clone()).into();
+            let result = self.connect().await.map(start);
             let failed = |error| Outcome::Failed {
                 at: Instant::now(),
                 cause: format!("cannot reach {name} at {host}:{port}: {error}"),
@@ -150,7 +151,11 @@ impl Dialer {
         attempt
     }
 
-    async fn connect(&self) -> io::Result<Arc<Connection>> {
+    async fn connect(&self) -> io::Result<TlsStream<wire::Socket>> {
+        timeout(CONNECT_TIMEOUT, self.shake_hands()).await?
+    }
+
+    async fn shake_hands(&self) -> io::Result<TlsStream<wire::Socket>> {
         self.isolation.wait_out().await;
         let name = Caller::node(&self.to).server_name().map_err(io::Error::other)?;
         let socket = TcpStream::connect((self.to.host.as_str(), self.to.port)).await?;
@@ -163,11 +168,15 @@ impl Dialer {
         let mut stream = stream?;
         self.mismatched.send_if_modified(|nodes| nodes.remove(&self.to.name));
         stream.get_mut().1.set_buffer_limit(Some(wire::WRITE_BYTES));
-        Ok(Connection::start(stream, self.isolation.clone()).into())
+        Ok(stream)
     }
 }
 
 impl Channel for Pool {
+    fn dial(&self) -> BoxFuture<'_, io::Result<Tunnel>> {
+        Box::pin(async { Ok(Tunnel::new(self.dialer.connect().await?, self.dialer.isolation.clone())) })
+    }
+
     fn exchange(
         &self,
         method: &'static str,

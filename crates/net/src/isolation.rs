@@ -10,14 +10,20 @@ pub(crate) struct Isolation {
 }
 
 impl Isolation {
+    /// It is polled, so that a later and shorter isolation ends an earlier one.
+    pub const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
     pub fn start(&self, duration: Duration) {
         *self.until.lock() = Instant::now().checked_add(duration);
     }
 
+    pub fn is_on(&self) -> bool {
+        self.until.lock().is_some_and(|until| Instant::now() < until)
+    }
+
     pub async fn wait_out(&self) {
-        // Polled, so that a later and shorter isolation ends this one.
-        while self.until.lock().is_some_and(|until| Instant::now() < until) {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+        while self.is_on() {
+            tokio::time::sleep(Self::CHECK_INTERVAL).await;
         }
     }
 }

@@ -3,6 +3,7 @@
 //! A role is started with a [`Node`]. It answers requests by serving a [`Router`], and makes them through a
 //! [`Peer`]. Calls are independent: several may be in flight, in any order, and none is ever retried here.
 //! A failed call says whether the other side [may have run it](CallError::may_have_run).
+//! What does not fit calls goes through a [`Tunnel`].
 
 pub mod control;
 pub mod testing;
@@ -16,6 +17,7 @@ mod network;
 mod node;
 mod router;
 mod server;
+mod tunnel;
 mod wire;
 
 pub use clock::WallClock;
@@ -24,4 +26,5 @@ pub use network::{CallError, Channel, Network, Peer, Transport};
 pub use node::{Node, Ready};
 pub use router::{Refusal, Router};
 pub use server::{ServeError, listen_ip};
+pub use tunnel::Tunnel;
 pub use wire::MAX_MESSAGE_BYTES;

@@ -1,14 +1,15 @@
 //! Typed calls to other nodes.
 
 use crate::{
-    Caller, Identity, MAX_MESSAGE_BYTES, Refusal, WallClock,
+    Caller, Identity, MAX_MESSAGE_BYTES, Refusal, Tunnel, WallClock,
     client::{Mismatched, TlsTransport},
     isolation::Isolation,
 };
 use bytes::Bytes;
 use flotilla_protocol::{cluster::NodeSpec, codec, rpc::Request};
 use futures::future::BoxFuture;
-use std::{sync::Arc, time::Duration};
+use serde::Serialize;
+use std::{io, sync::Arc, time::Duration};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
@@ -51,6 +52,11 @@ pub trait Channel: Send + Sync + 'static {
         request: Bytes,
         timeout: Duration,
     ) -> BoxFuture<'_, Result<Bytes, CallError>>;
+
+    /// A new connection.
+    fn dial(&self) -> BoxFuture<'_, io::Result<Tunnel>> {
+        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
+    }
 }
 
 /// One node's, or the operator's, access to the cluster. Clones share connections.
@@ -122,6 +128,12 @@ impl Peer {
         }
         let response = self.channel.exchange(R::METHOD, request.into(), timeout).await?;
         codec::decode(&response).map_err(|error| CallError::Unknown(error.to_string()))
+    }
+
+    /// Connects to the other node's [`Router::tunnels`](crate::Router::tunnels). If that refuses, the tunnel closes.
+    pub async fn tunnel(&self, opening: &impl Serialize) -> io::Result<Tunnel> {
+        let mut tunnel = self.channel.dial().await?;
+        tunnel.write_opening(opening).await.map(|()| tunnel)
     }
 }
 

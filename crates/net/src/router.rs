@@ -1,10 +1,10 @@
 //! Maps requests to their handlers.
 
-use crate::{Caller, MAX_MESSAGE_BYTES};
+use crate::{Caller, MAX_MESSAGE_BYTES, Tunnel};
 use bytes::Bytes;
 use flotilla_protocol::{cluster::Role, codec, rpc::Request};
 use futures::{FutureExt, future::BoxFuture};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::HashMap, panic::AssertUnwindSafe};
 
 /// Why a node gave no response.
@@ -23,11 +23,13 @@ pub enum Refusal {
 
 type Outcome = Result<Bytes, Refusal>;
 type Handler = Box<dyn Fn(&Caller, &[u8]) -> Result<BoxFuture<'static, Bytes>, Refusal> + Send + Sync>;
+type TunnelHandler = Box<dyn Fn(&Caller, &[u8], Tunnel) -> Option<BoxFuture<'static, ()>> + Send + Sync>;
 
 /// Each request runs as its own task, so handlers may wait but must not block.
 #[derive(Default)]
 pub struct Router {
     handlers: HashMap<&'static [u8], Handler>,
+    tunnels: Option<TunnelHandler>,
 }
 
 impl Router {
@@ -82,6 +84,29 @@ impl Router {
         let earlier = self.handlers.insert(R::METHOD.as_bytes(), handler);
         assert!(earlier.is_none(), "{} has two handlers", R::METHOD);
         self
+    }
+
+    /// Takes the tunnels that nodes of one role open, each with its opening.
+    pub fn tunnels<T: DeserializeOwned, F>(
+        mut self,
+        role: Role,
+        handler: impl Fn(T, Tunnel) -> F + Send + Sync + 'static,
+    ) -> Self
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.tunnels = Some(Box::new(move |caller, opening, tunnel| {
+            let opening = codec::decode(opening).ok().filter(|_| caller.role == Some(role))?;
+            Some(handler(opening, tunnel).boxed())
+        }));
+        self
+    }
+
+    pub(crate) async fn serve_tunnel(&self, caller: &Caller, mut tunnel: Tunnel) -> std::io::Result<()> {
+        let opening = tunnel.read_opening().await?;
+        let serving = self.tunnels.as_ref().and_then(|handler| handler(caller, &opening, tunnel));
+        serving.ok_or(std::io::ErrorKind::PermissionDenied)?.await;
+        Ok(())
     }
 
     /// Runs one encoded request.

@@ -1,8 +1,9 @@
 //! The answering end of connections.
 
 use crate::{
-    Caller, Network, Router,
+    Caller, Network, Router, Tunnel,
     isolation::Isolation,
+    tunnel::TUNNEL,
     wire::{self, Kind, MAX_IN_FLIGHT, Message},
 };
 use flotilla_protocol::{cluster::NodeSpec, codec};
@@ -17,6 +18,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
+    io::AsyncBufReadExt,
     net::{TcpListener, TcpSocket, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::JoinSet,
@@ -106,11 +108,14 @@ async fn authenticate(
 }
 
 async fn answer(
-    stream: TlsStream<wire::Socket>,
+    mut stream: TlsStream<wire::Socket>,
     caller: &Caller,
     router: &Arc<Router>,
     isolation: &Isolation,
 ) -> io::Result<()> {
+    if stream.fill_buf().await?.first() == Some(&TUNNEL) {
+        return router.serve_tunnel(caller, Tunnel::new(stream, isolation.clone())).await;
+    }
     let (reader, writer) = tokio::io::split(stream);
     // Each running request reserves its reply's place. The spare places are for beats.
     let (replies, mut queued) = mpsc::channel(MAX_IN_FLIGHT + 64);

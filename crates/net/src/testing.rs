@@ -19,6 +19,7 @@ pub fn spec(name: &str, role: Role) -> NodeSpec {
         port: 0,
         metrics_port: 0,
         rpc_port: (role == Role::Gateway).then_some(0),
+        sends_only: false,
         voter: role == Role::Log,
         shards: Vec::new(),
         threads: 2,

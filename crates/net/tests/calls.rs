@@ -8,7 +8,11 @@ use flotilla_net::{
 use flotilla_protocol::{Params, cluster::Role, request};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tokio::{task::JoinHandle, time::sleep};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    task::JoinHandle,
+    time::sleep,
+};
 
 const LONG: Duration = Duration::from_secs(60);
 
@@ -34,6 +38,12 @@ async fn start(test: &TestCluster) -> JoinHandle<()> {
         .route(|Echo(bytes, delay)| async move {
             sleep(delay).await;
             bytes
+        })
+        .tunnels(Role::Verifier, |addend: u8, mut tunnel| async move {
+            while let Ok(byte) = tunnel.read_u8().await {
+                _ = tunnel.write_u8(byte + addend).await;
+                _ = tunnel.flush().await;
+            }
         })
         .route_role(Role::Verifier, |caller, WhoAmI| async move { caller.name.to_string() });
     let server = tokio::spawn(async move { node.serve(router).await.unwrap() });
@@ -167,4 +177,24 @@ fn new_keys_need_the_authority_that_signed_the_others() {
     std::fs::write(&authority, offline).unwrap();
     write_keys(ours.path(), &larger).unwrap();
     assert!(Identity::load(ours.path(), "log-1").is_ok());
+}
+
+#[tokio::test]
+async fn a_tunnel_opens_only_for_its_role_and_stalls_in_a_partition() {
+    let test = two_nodes();
+    let _server = start(&test).await;
+    let open = async |network: &Network| server_of(&test, network).tunnel(&5u8).await.unwrap();
+    assert!(open(&test.operator()).await.read_u8().await.is_err());
+
+    let mut tunnel = open(&test.node("verifier-0").net).await;
+    let mut add = async |byte| {
+        tunnel.write_u8(byte).await.unwrap();
+        tunnel.flush().await.unwrap();
+        tunnel.read_u8().await.unwrap()
+    };
+    assert_eq!(add(1).await, 6);
+    let (started, cut) = (std::time::Instant::now(), Duration::from_millis(300));
+    assert!(server_of(&test, &test.operator()).call(&Isolate { duration: cut }, LONG).await.unwrap());
+    assert_eq!(add(2).await, 7);
+    assert!(started.elapsed() >= cut);
 }

@@ -34,6 +34,9 @@ pub struct NodeSpec {
     /// A gateway's JSON-RPC port.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rpc_port: Option<u16>,
+    /// Whether a gateway only sends. It then follows no more than the frames' headers, and passes reads on to a full one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sends_only: bool,
     /// Whether a log node votes in Raft. All log nodes store frame bodies.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub voter: bool,
@@ -86,6 +89,8 @@ pub enum ConfigError {
     TooFew(Role, usize),
     #[error("3 or 5 log nodes must have `voter = true`")]
     Voters,
+    #[error("at least one gateway must not have `sends_only = true`")]
+    NoFullGateway,
     #[error("no node holds {0}")]
     Unheld(Shard),
 }
@@ -114,6 +119,9 @@ impl Cluster {
         if ![3, 5].contains(&self.with_role(Role::Log).filter(|node| node.voter).count()) {
             return Err(ConfigError::Voters);
         }
+        if self.full_gateways().next().is_none() {
+            return Err(ConfigError::NoFullGateway);
+        }
         self.validate_nodes()
     }
 
@@ -133,6 +141,7 @@ impl Cluster {
                     node.rpc_port.is_some() == (node.role == Role::Gateway),
                     "gateways, and only they, have `rpc_port`",
                 ),
+                (!node.sends_only || node.role == Role::Gateway, "only gateways have `sends_only`"),
                 (node.shards.is_empty() || node.role == Role::Chain, "only chain nodes have `shards`"),
                 (
                     node.shards.iter().all(|shard| all.contains(shard)),
@@ -153,6 +162,11 @@ impl Cluster {
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &NodeSpec> {
         self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    /// Those that follow whole frames, and so can answer reads.
+    pub fn full_gateways(&self) -> impl Iterator<Item = &NodeSpec> {
+        self.with_role(Role::Gateway).filter(|node| !node.sends_only)
     }
 
     /// The chain has `2^bits` shards.

@@ -58,6 +58,7 @@ impl Holder {
             port: self.port,
             metrics_port: 0,
             rpc_port: None,
+            sends_only: false,
             voter: false,
             shards: self.shards.clone(),
             threads: 1,

@@ -131,6 +131,9 @@ fn nodes(params: &Params, random: &mut Random) -> Vec<NodeSpec> {
         node.cache_mib = pick(random, &[4, 16, 64]);
         node.blocks_mib = (node.role == Role::Chain).then(|| pick(random, &[0, 2048]));
     }
+    // Half of the seeds have a third gateway, which only sends.
+    let sending = NodeSpec { name: "gateway-2".into(), sends_only: true, ..nodes[nodes.len() - 1].clone() };
+    nodes.extend(random.random_bool(0.5).then_some(sending));
     nodes
 }
 

@@ -240,6 +240,7 @@ static NODES: std::sync::LazyLock<Vec<NodeSpec>> = std::sync::LazyLock::new(|| {
         host: String::new(),
         port: 0,
         metrics_port: 0,
+        sends_only: false,
         rpc_port: None,
         voter: role == Role::Log,
         shards: Vec::new(),

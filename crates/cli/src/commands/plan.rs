@@ -24,13 +24,16 @@ pub struct Args {
     /// Add the listed machines to the cluster in DIR, as log nodes, verifiers, gateways or standbys
     #[arg(long, conflicts_with_all = ["archive", "port", "Origin", "Sharding"])]
     add: bool,
+    /// This many gateways follow whole frames and serve reads. The rest only send, and pass reads on to them
+    #[arg(long, value_name = "N", default_value_t = layout::FULL_GATEWAYS, value_parser = clap::value_parser!(u8).range(1..))]
+    full_gateways: u8,
     #[command(flatten)]
     sharding: Sharding,
     #[command(flatten)]
     origin: Origin,
 }
 
-pub fn run(Args { machines, dir, port, archive, add, sharding, origin }: Args) -> Result<()> {
+pub fn run(Args { machines, dir, port, archive, add, full_gateways, sharding, origin }: Args) -> Result<()> {
     let mut machines = layout::read_machines(&machines)?;
     if add {
         let mut cluster = dir.cluster()?;
@@ -38,6 +41,7 @@ pub fn run(Args { machines, dir, port, archive, add, sharding, origin }: Args) -
             machines.is_empty() || dir.holds_keys(),
             "the cluster's keys/ is missing, and new nodes need keys from its authority.pem"
         );
+        let first = cluster.nodes.len();
         for machine in &machines {
             ensure!(
                 !machine.roles.is_empty() && !machine.roles.contains(&Role::Chain),
@@ -46,6 +50,7 @@ pub fn run(Args { machines, dir, port, archive, add, sharding, origin }: Args) -
             );
             layout::add_nodes(&mut cluster.nodes, machine);
         }
+        layout::choose_sending_gateways(&mut cluster.nodes, first, full_gateways.into());
         let port = layout::first_port(&cluster.nodes).unwrap_or(port);
         layout::assign_ports(&mut cluster.nodes, port)?;
         dir.save(&cluster)?;
@@ -53,7 +58,8 @@ pub fn run(Args { machines, dir, port, archive, add, sharding, origin }: Args) -
         let copies = sharding.copies.unwrap_or(3);
         layout::choose_roles(&mut machines, copies);
         let blueprint = origin.blueprint()?;
-        let nodes = layout::lay_out(&machines, blueprint.chains, &sharding, copies, port)?;
+        let mut nodes = layout::lay_out(&machines, blueprint.chains, &sharding, copies, port)?;
+        layout::choose_sending_gateways(&mut nodes, 0, full_gateways.into());
         layout::check_voters_apart(&nodes)?;
         blueprint.create(&dir, nodes, archive)?;
     }

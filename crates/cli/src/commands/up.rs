@@ -34,6 +34,9 @@ pub struct Size {
     /// They serve JSON-RPC, on PORT and the ports after it
     #[arg(long, value_name = "N", default_value_t = 2)]
     gateways: usize,
+    /// This many gateways follow whole frames and serve reads. The rest only send, and pass reads on to them
+    #[arg(long, value_name = "N", default_value_t = layout::FULL_GATEWAYS, value_parser = clap::value_parser!(u8).range(1..))]
+    full_gateways: u8,
     /// Confine each gateway to this many cores, as on a small machine of its own
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     gateway_cores: Option<u8>,
@@ -145,6 +148,7 @@ impl Size {
             roles: counts.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count)).collect(),
         };
         let mut nodes = layout::lay_out(&[machine], chains, &self.sharding, copies, port)?;
+        layout::choose_sending_gateways(&mut nodes, 0, self.full_gateways.into());
         for builder in nodes.iter_mut().filter(|node| node.role == Role::Builder) {
             builder.threads = self.builder_threads.map_or(builder.threads, usize::from);
         }

@@ -23,6 +23,9 @@ const GATEWAY_CACHE_MIB: u64 = 768;
 /// So does a builder's. Nearly every round has some key to fetch at any size, so more would not shorten waits.
 const BUILDER_CACHE_MIB: u64 = 2048;
 
+/// Two keep reads served while one is down. Each further one would follow every frame too, to no gain for sends.
+pub const FULL_GATEWAYS: u8 = 2;
+
 /// One node for each role that each machine lists, with the shards spread over the chain nodes.
 pub fn lay_out(
     machines: &[Machine],
@@ -86,6 +89,7 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
             host: machine.host.clone(),
             port: 0,
             metrics_port: 0,
+            sends_only: false,
             rpc_port: None,
             voter: false,
             shards: Vec::new(),
@@ -95,6 +99,14 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
             state_slots: None,
         });
     }
+}
+
+/// Has the gateways among `nodes[first..]` only send, once the cluster has `full` that do not.
+pub fn choose_sending_gateways(nodes: &mut [NodeSpec], first: usize, full: usize) {
+    let is_full = |node: &NodeSpec| node.role == Role::Gateway && !node.sends_only;
+    let missing = full.saturating_sub(nodes[..first].iter().filter(|node| is_full(node)).count());
+    let new = nodes[first..].iter_mut().filter(|node| node.role == Role::Gateway);
+    new.skip(missing).for_each(|node| node.sends_only = true);
 }
 
 /// Numbers each machine's ports from `port`, in the order of its nodes.

@@ -31,6 +31,21 @@ fn copies_and_voters_never_share_a_machine() {
 }
 
 #[test]
+fn gateways_past_the_full_ones_only_send_and_added_ones_change_no_other() {
+    let mut nodes =
+        lay_out(&machines(64, 3), 64, &Sharding { copies: None, bits: 0, hot: Vec::new() }, 3, 9000).unwrap();
+    choose_sending_gateways(&mut nodes, 0, 2);
+    let first = nodes.len();
+    add_nodes(
+        &mut nodes,
+        &Machine { host: "new".into(), cores: 8, memory_gib: 8, roles: vec![Role::Gateway; 2] },
+    );
+    choose_sending_gateways(&mut nodes, first, 3);
+    let kinds = nodes.iter().filter(|node| node.role == Role::Gateway).map(|node| node.sends_only);
+    assert_eq!(Vec::from_iter(kinds), [false, false, true, true, false, true]);
+}
+
+#[test]
 fn a_hot_chain_is_spread_over_many_machines() {
     let hot = Chain::new(7).unwrap();
     let nodes =

@@ -9,6 +9,7 @@ mod load;
 mod recovery;
 mod restore;
 mod segments;
+mod sending;
 mod signers;
 mod stalls;
 mod upgrade;

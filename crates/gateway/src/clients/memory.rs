@@ -29,6 +29,13 @@ pub struct Unsent {
     later: std::vec::IntoIter<Bytes>,
 }
 
+/// What a subscription tells its socket.
+pub enum Push {
+    Notification(Unsent),
+    /// Close, giving this reason.
+    Broken(&'static str),
+}
+
 impl Unsent {
     pub fn len(&self) -> usize {
         self.next.len() + self.later.as_slice().iter().map(Bytes::len).sum::<usize>()
@@ -38,10 +45,13 @@ impl Unsent {
         self.next.is_empty() && self.later.len() == 0
     }
 
-    /// The next bytes, up to `most` of them.
+    /// The next bytes, up to `most` of them. They end on a whole character.
     pub fn take(&mut self, most: usize) -> Bytes {
         match self.next.len() > most {
-            true => self.next.split_to(most),
+            true => {
+                let starts_character = |at: &usize| self.next[*at] & 0xc0 != 0x80;
+                self.next.split_to((0..=most).rfind(starts_character).unwrap_or(most))
+            }
             false => std::mem::replace(&mut self.next, self.later.next().unwrap_or_default()),
         }
     }

@@ -8,7 +8,7 @@ mod push_out;
 #[cfg(test)]
 mod tests;
 
-pub use memory::{Charge, Unsent, hold};
+pub use memory::{Charge, Outgoing, Push, Unsent, hold};
 pub use push_out::{ClientId, heaviest};
 
 use foldhash::HashMap;

@@ -18,7 +18,6 @@ impl Lookup {
         Self::of_account(params, |value| Json::of(&value.as_account().balance))
     }
 
-    /// It leaves out pending transactions.
     pub fn nonce(params: &Params) -> Result<Self, RpcError> {
         Self::of_account(params, |value| Json::quantity(value.as_account().nonce))
     }
@@ -48,7 +47,7 @@ impl Api {
         Ok(show(self.mirror.state(chain, block).await?.read(chain, key).await?))
     }
 
-    /// Answers a read of one key at `latest` if the key is in memory. That takes so little that it needs no turn,
+    /// Answers a read of one key at `latest` or `pending` if the key is in memory. That takes so little that it needs no turn,
     /// task or timer of its own, which would cost several times as much.
     pub(super) async fn look_up_held(
         &self,
@@ -64,23 +63,13 @@ impl Api {
         };
         let params = Params::parse(params).ok()?;
         params.at_most(arity(method)?).ok()?;
-        let Lookup { key, show, .. } = parse(&params).ok().filter(|read| read.block.is_latest())?;
+        let Lookup { key, show, .. } =
+            parse(&params).ok().filter(|read| read.block.is_latest() || read.block.is_pending())?;
         self.mirror.held(chain, &key)?;
         match self.mirror.catch_up().await {
             Ok(()) => self.mirror.held(chain, &key).map(show).map(Ok),
             Err(error) => Some(Err(error)),
         }
-    }
-
-    /// At `pending`, also counts the transactions that this gateway has acknowledged, as far as they run unbroken.
-    pub(super) async fn nonce(&self, chain: Chain, params: &Params<'_>) -> Reply {
-        let (address, block): (_, BlockId) = (params.required(0)?, params.or_default(1)?);
-        // Listed first: one that leaves this list is in the state by then.
-        let waiting =
-            if block.is_pending() { self.sender.acknowledged_nonces(chain, address) } else { Vec::new() };
-        let used = self.mirror.state(chain, block).await?.account(chain, address).await?.nonce;
-        let next = waiting.into_iter().fold(used, |next, nonce| next.saturating_add((nonce == next).into()));
-        Ok(Json::quantity(next))
     }
 
     pub(super) async fn code(&self, chain: Chain, params: &Params<'_>) -> Reply {

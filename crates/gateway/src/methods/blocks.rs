@@ -11,7 +11,7 @@ use crate::{
 };
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{B256, TxHash, U64};
-use flotilla_protocol::{Chain, EntryKind, EntryOutline, Totals, Transaction};
+use flotilla_protocol::{Chain, EntryKind, EntryOutline, Totals};
 use flotilla_view::SizedCache;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
@@ -93,7 +93,7 @@ impl Api {
         Ok(Json::of(&found.as_ref().map(render::placed_transaction)))
     }
 
-    pub(super) async fn executed(&self, chain: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
+    async fn executed(&self, chain: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
         self.mirror.catch_up().await?;
         self.mirror.transaction(chain, hash).await
     }
@@ -115,28 +115,16 @@ impl Api {
     }
 
     pub(super) async fn transaction(&self, chain: Chain, params: &Params<'_>) -> Reply {
-        let hash = params.required(0)?;
-        // Asked first: one that leaves the pending set is in the ledger by then.
-        let pending = self.pending_transaction(chain, &hash);
-        Ok(match (self.executed(chain, hash).await?, pending) {
-            (Some(executed), _) => Json::of(&render::placed_transaction(&executed)),
-            (None, Some(pending)) => render::signed_transaction(pending.envelope, pending.signer),
-            (None, None) => Json::null(),
-        })
+        let executed = self.executed(chain, params.required(0)?).await?;
+        Ok(Json::of(&executed.as_ref().map(render::placed_transaction)))
     }
 
     pub(super) async fn raw_transaction(&self, chain: Chain, params: &Params<'_>) -> Reply {
-        let hash = params.required(0)?;
-        let pending = self.pending_transaction(chain, &hash).map(|pending| pending.raw);
-        Ok(match self.executed(chain, hash).await?.as_ref().map(|executed| &executed.entry().kind) {
+        let executed = self.executed(chain, params.required(0)?).await?;
+        Ok(match executed.as_ref().map(|executed| &executed.entry().kind) {
             Some(EntryKind::Home { raw, .. }) => Json::of(raw),
-            _ => Json::of(&pending),
+            _ => Json::null(),
         })
-    }
-
-    fn pending_transaction(&self, chain: Chain, hash: &TxHash) -> Option<Transaction> {
-        let (raw, nonce) = self.sender.get(hash).filter(|(_, nonce)| nonce.home == chain)?;
-        Transaction::with_signer(raw, nonce.signer).ok()
     }
 
     /// The base fee never changes. Order is first come, first served, so the reward worth paying is zero.

@@ -9,6 +9,7 @@ mod executed_logs;
 mod filters;
 mod logs;
 mod network;
+mod pending;
 mod reads;
 mod sends;
 mod simulate;
@@ -18,7 +19,7 @@ mod turns;
 mod watch;
 
 pub use evidence::GenesisFiles;
-pub use subscriptions::{Push, Subscriptions};
+pub use subscriptions::Subscriptions;
 
 use crate::{
     clients::Connection,
@@ -28,6 +29,7 @@ use crate::{
     mirror::Mirror,
     render::Json,
     send::Sender,
+    upstream::Links,
     workers::Workers,
 };
 use flotilla_protocol::{Chain, Refusal};
@@ -64,6 +66,7 @@ pub struct Api {
 pub struct Client {
     api: Arc<Api>,
     pub connection: Connection,
+    origin: Origin,
     /// `None` at `/any`.
     chain: Option<Chain>,
     /// Only a WebSocket has these.
@@ -73,16 +76,25 @@ pub struct Client {
     is_backlogged: AtomicBool,
 }
 
+pub enum Origin {
+    /// With its way to a full gateway, which only a gateway that only sends uses.
+    Client(Links),
+    /// A gateway that only sends, for one of its clients. Each call names its chain.
+    Gateway,
+}
+
 impl Client {
     pub fn new(
         api: Arc<Api>,
         connection: Connection,
+        origin: Origin,
         chain: Option<Chain>,
         subscriptions: Option<Subscriptions>,
     ) -> Self {
         Self {
             api,
             connection,
+            origin,
             chain,
             reads: turns::Turns::new(subscriptions.is_some()),
             subscriptions,
@@ -101,9 +113,13 @@ impl Client {
     pub async fn call(&self, call: &Call<'_>) -> Reply {
         let raw_params = call.params.map(|params| params.get());
         let params = || Params::parse(raw_params);
-        let (api, chain) = (&self.api, self.chain);
+        let (api, method) = (&self.api, &*call.method);
+        let chain = match self.origin {
+            Origin::Client(_) => self.chain,
+            Origin::Gateway => call.chain.filter(|chain| api.has_chain(*chain)),
+        };
         // The commonest calls are polled in place. The rest are boxed, to keep this future small.
-        let reply = match (&*call.method, &self.subscriptions) {
+        let reply = match (method, &self.subscriptions) {
             ("eth_sendRawTransactionSync", _) => {
                 match api.send_and_wait(chain, params()?, self.is_backlogged.load(Relaxed)) {
                     Ok(reply) => reply.await,
@@ -111,12 +127,17 @@ impl Client {
                 }
             }
             ("eth_sendRawTransaction", _) => Box::pin(api.send(chain, &params()?)).await,
-            ("eth_subscribe", Some(open)) => Box::pin(open.subscribe(self, &params()?)).await,
-            ("eth_unsubscribe", Some(open)) => open.unsubscribe(&params()?),
+            ("eth_subscribe" | "eth_unsubscribe", Some(open)) => match &api.sender.upstream {
+                Some(upstream) if !open.is_about_reorgs(method, &params()?) => {
+                    Box::pin(self.relay(upstream, chain, method, raw_params)).await
+                }
+                _ if method == "eth_subscribe" => Box::pin(open.subscribe(self, chain, &params()?)).await,
+                _ => open.unsubscribe(&params()?),
+            },
             ("eth_subscribe" | "eth_unsubscribe", None) => {
                 Err(RpcError::InvalidRequest("notifications not supported: use a WebSocket".into()))
             }
-            (method, _) => self.read(method, raw_params).await,
+            _ => self.read(chain, method, raw_params).await,
         };
         reply.inspect_err(|error| match error {
             RpcError::Refused(Refusal::Overloaded { reason, .. }) => {
@@ -124,6 +145,7 @@ impl Client {
                 metrics::counter!("flotilla_gateway_overloaded_total", "reason" => reason.name())
                     .increment(1);
             }
+            RpcError::Relayed(_) => {}
             error => errors_total(error).increment(1),
         })
     }

@@ -3,7 +3,7 @@
 use super::{Api, Reply};
 use crate::{block::Stage, error::RpcError, message::Params, mirror::Fate, render::Json};
 use alloy_primitives::{B256, U64};
-use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainSet, Refusal, StorageAccess, codec};
+use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainSet, StorageAccess, codec};
 use serde_json::{Value, json};
 
 impl Api {
@@ -79,37 +79,18 @@ impl Api {
 
     pub(super) async fn transaction_status(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
         let hash = params.required(0)?;
-        // Asked first: one that leaves the pending set is in the ledger by then.
-        let pending = self.sender.home_of(&hash);
-        let (refused, mut reason) = (self.sender.refusal(&hash), None);
         self.mirror.catch_up().await?;
-        let (state, slot, chains, revisions) = match (self.mirror.fate(pending.or(url), hash).await?, pending)
-        {
-            (Some(Fate::Executed { slot, is_final, chains, revisions }), _) => {
+        let likely = self.sender.home_of(&hash).or(url);
+        let (state, slot, chains, revisions) = match self.mirror.fate(likely, hash).await? {
+            Some(Fate::Executed { slot, is_final, chains, revisions }) => {
                 (if is_final { "final" } else { "executed" }, Some(slot), chains, revisions)
             }
-            (Some(Fate::Revoked { chains, revisions }), _) => ("revoked", None, chains, revisions),
-            (Some(Fate::Dropped { home, revisions }), _) => {
-                (if pending.is_some() { "pending" } else { "dropped" }, None, ChainSet::only(home), revisions)
-            }
-            (None, Some(home)) => ("pending", None, ChainSet::only(home), 0),
-            (None, None) => match refused {
-                Some((home, refusal)) => {
-                    reason = Some(match refusal {
-                        Refusal::Overloaded { reason, .. } => format!("overloaded: {}", reason.name()),
-                        refusal => refusal.to_string(),
-                    });
-                    ("refused", None, ChainSet::only(home), 0)
-                }
-                None => ("unknown", None, ChainSet::EMPTY, 0),
-            },
+            Some(Fate::Revoked { chains, revisions }) => ("revoked", None, chains, revisions),
+            Some(Fate::Dropped { home, revisions }) => ("dropped", None, ChainSet::only(home), revisions),
+            None => ("unknown", None, ChainSet::EMPTY, 0),
         };
         let chains: Vec<_> = chains.iter().map(Chain::id).collect();
-        let mut status = json!({ "state": state, "slot": slot, "chains": chains, "revisions": revisions });
-        if let Some(reason) = reason {
-            status["reason"] = reason.into();
-        }
-        Ok(Json::of(&status))
+        Ok(Json::of(&json!({ "state": state, "slot": slot, "chains": chains, "revisions": revisions })))
     }
 
     pub(super) async fn journal(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {

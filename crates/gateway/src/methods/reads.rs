@@ -1,11 +1,18 @@
 //! Every method that only reads: which does what, and the bounds that they share.
 
-use super::{Api, Client, Reply, accounts::Lookup, watch::Watch};
-use crate::{clients::hold, error::RpcError, limits, message::Params, render::Json};
+use super::{Api, Client, Origin, Reply, accounts::Lookup, watch::Watch};
+use crate::{
+    clients::hold,
+    error::RpcError,
+    limits,
+    message::Params,
+    render::Json,
+    upstream::{self, Upstream},
+};
 use alloy_primitives::{Bytes, keccak256};
 use flotilla_protocol::Chain;
 use futures::{FutureExt, TryFutureExt};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -48,6 +55,19 @@ pub(super) fn arity(method: &str) -> Option<usize> {
     })
 }
 
+/// Whether a gateway that only sends can answer it. Its ledger has no transactions, and its view no state.
+fn needs_no_frames(method: &str) -> bool {
+    matches!(
+        method,
+        "flotilla_getStatus"
+            | "eth_blockNumber"
+            | "eth_chainId"
+            | "eth_gasPrice"
+            | "eth_maxPriorityFeePerGas"
+            | "net_version"
+    )
+}
+
 fn size_of_reply(reply: &Reply) -> usize {
     match reply {
         Ok(json) => json.len(),
@@ -57,27 +77,61 @@ fn size_of_reply(reply: &Reply) -> usize {
 }
 
 impl Client {
-    pub(super) async fn read(&self, method: &str, params: Option<&str>) -> Reply {
+    pub(super) async fn read(&self, url: Option<Chain>, method: &str, params: Option<&str>) -> Reply {
+        let is_relayed = matches!(self.origin, Origin::Gateway);
+        let amendment = if is_relayed { None } else { self.api.amendment(url, method, params) };
+        let result = match &self.api.sender.upstream {
+            Some(upstream) if !needs_no_frames(method) => {
+                let result = Box::pin(self.relay(upstream, url, method, params)).await?;
+                self.api.note_shown(method, params, &result);
+                result
+            }
+            _ => self.read_here(url, method, params).await?,
+        };
+        Ok(match amendment {
+            Some(amendment) => amendment.apply(result),
+            None => result,
+        })
+    }
+
+    pub(super) async fn relay(
+        &self,
+        upstream: &Arc<Upstream>,
+        chain: Option<Chain>,
+        method: &str,
+        params: Option<&str>,
+    ) -> Reply {
+        let Origin::Client(links) = &self.origin else {
+            return Err(RpcError::unavailable("this gateway only sends"));
+        };
+        metrics::counter!("flotilla_gateway_relayed_total").increment(1);
+        let pushes = self.subscriptions.as_ref().map(|open| &open.socket);
+        links
+            .ask(upstream, upstream::Call { connection: &self.connection, pushes, chain, method, params })
+            .await
+    }
+
+    async fn read_here(&self, url: Option<Chain>, method: &str, params: Option<&str>) -> Reply {
         self.api.reads_total.increment(1);
-        if let Some(chain) = self.chain
+        if let Some(chain) = url
             && let Some(reply) = self.api.look_up_held(chain, method, params).await
         {
             return reply;
         }
         if method == "eth_getTransactionReceipt"
-            && let Some(receipt) = Box::pin(self.api.revised_receipt(self.chain, params)).await
+            && let Some(receipt) = Box::pin(self.api.revised_receipt(url, params)).await
         {
             return Ok(receipt);
         }
-        Box::pin(self.read_once_sealed(method, params)).await
+        Box::pin(self.read_once_sealed(url, method, params)).await
     }
 
     /// A read that names the open block gives up its turn, waits for the seal, and starts again.
-    async fn read_once_sealed(&self, method: &str, params: Option<&str>) -> Reply {
+    async fn read_once_sealed(&self, url: Option<Chain>, method: &str, params: Option<&str>) -> Reply {
         let mirror = &self.api.mirror;
         let deadline = Instant::now() + Duration::from_millis(mirror.params.slot_ms) + limits::READ_TIMEOUT;
         loop {
-            match self.read_in_turn(method, params).await {
+            match self.read_in_turn(url, method, params).await {
                 Err(RpcError::Unsealed(slot)) => {
                     timeout_at(deadline, mirror.await_seal(slot))
                         .await
@@ -88,11 +142,10 @@ impl Client {
         }
     }
 
-    async fn read_in_turn(&self, method: &str, params: Option<&str>) -> Reply {
+    async fn read_in_turn(&self, url: Option<Chain>, method: &str, params: Option<&str>) -> Reply {
         self.connection.room_for_replies().await;
         let [_own_turn, turn] = self.reads.take(&self.api.reads, weight(method)).await?;
-        let (api, url, method, params) =
-            (self.api.clone(), self.chain, method.to_owned(), params.map(String::from));
+        let (api, method, params) = (self.api.clone(), method.to_owned(), params.map(String::from));
         let read = async move {
             // The copy, and what is parsed from it.
             hold(3 * params.as_ref().map_or(0, String::len))?;
@@ -141,7 +194,7 @@ impl Api {
             "eth_feeHistory" => self.fee_history(chain?, params).await,
 
             "eth_getBalance" => self.look_up(chain?, Lookup::balance(params)?).await,
-            "eth_getTransactionCount" => self.nonce(chain?, params).await,
+            "eth_getTransactionCount" => self.look_up(chain?, Lookup::nonce(params)?).await,
             "eth_getCode" => self.code(chain?, params).await,
             "eth_getStorageAt" => self.look_up(chain?, Lookup::storage(params)?).await,
             "eth_call" => self.call(chain?, params).await,

@@ -19,6 +19,8 @@ use tokio::time::timeout;
 const VERDICT_WAIT: Duration = Duration::from_secs(1);
 /// How often, meanwhile, it checks whether the transaction is only waiting for an earlier nonce.
 const EARLY_CHECK: Duration = Duration::from_millis(5);
+/// A gateway that only sends must ask a full one, so it lets most transactions have their outcome first.
+const REMOTE_EARLY_CHECK: Duration = Duration::from_millis(50);
 
 impl Api {
     /// Answers with the receipt. Sending a transaction again, at any time, gives that same receipt.
@@ -33,7 +35,7 @@ impl Api {
         let wait = sync_timeout(&params);
         let transaction = self.decode(url, &params)?;
         let hash = transaction.hash;
-        let outcome = match self.mirror.is_known_executed(&hash) {
+        let outcome = match self.sender.has_likely_executed(&hash) {
             true => Box::pin(self.find_or_send(transaction)).left_future(),
             false => self.send_for_outcome(transaction, is_backlogged)?.map(Ok).right_future(),
         };
@@ -55,7 +57,7 @@ impl Api {
     }
 
     async fn confirm(&self, entry: Placed) -> Outcome {
-        match self.mirror.bring_up_to_date(entry).await {
+        match self.sender.bring_up_to_date(entry).await {
             Ok(Some(entry)) => Outcome::Executed(entry.into()),
             Ok(None) => Outcome::Unknown("a reorg revoked its receipt".into()),
             Err(error) => Outcome::Unknown(error.to_string()),
@@ -63,7 +65,7 @@ impl Api {
     }
 
     async fn find_or_send(&self, transaction: Transaction) -> Result<Outcome, RpcError> {
-        Ok(match self.executed(transaction.home, transaction.hash).await {
+        Ok(match self.sender.find_current(transaction.home, transaction.hash).await {
             Ok(Some(executed)) => Outcome::Executed(executed.into()),
             Ok(None) => self.send_for_outcome(transaction, false)?.await,
             Err(error) => Outcome::Unknown(error.to_string()),
@@ -93,8 +95,8 @@ impl Api {
     pub(super) async fn send(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
         let transaction = self.decode(url, params)?;
         let hash = transaction.hash;
-        if self.mirror.is_known_executed(&hash)
-            && !matches!(self.executed(transaction.home, hash).await, Ok(None))
+        if self.sender.has_likely_executed(&hash)
+            && !matches!(self.sender.find_current(transaction.home, hash).await, Ok(None))
         {
             return Err(RpcError::AlreadyKnown);
         }
@@ -146,13 +148,13 @@ impl Api {
     /// Returns only if the pending transaction's nonce is ahead of its sender's.
     async fn found_early(&self, hash: TxHash) {
         let Nonce { home, signer, nonce } = loop {
-            tokio::time::sleep(EARLY_CHECK).await;
+            tokio::time::sleep(if self.sender.upstream.is_some() { REMOTE_EARLY_CHECK } else { EARLY_CHECK })
+                .await;
             if let Some((_, nonce)) = self.sender.get(&hash) {
                 break nonce;
             }
         };
-        let account = async { self.mirror.state_after(None)?.account(home, signer).await };
-        if !account.await.is_ok_and(|account| account.nonce < nonce) {
+        if !self.sender.nonce(home, signer).await.is_ok_and(|next| next < nonce) {
             std::future::pending().await
         }
     }

@@ -6,7 +6,7 @@ use super::{
     watch::{Report, Watch},
 };
 use crate::{
-    clients::{Connection, Unsent},
+    clients::{Connection, Push},
     error::RpcError,
     ledger::FrameCursor,
     limits,
@@ -16,7 +16,7 @@ use crate::{
 };
 use alloy_primitives::{U64, U128};
 use alloy_rpc_types_eth::{Filter, FilterBlockOption};
-use flotilla_protocol::ChainSet;
+use flotilla_protocol::{Chain, ChainSet};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -29,16 +29,9 @@ use tokio::{
 /// A subscription that wakes at every frame counts as this many.
 const EXECUTED_LOGS_PLACES: usize = 8;
 
-/// What a subscription tells its socket.
-pub enum Push {
-    Notification(Unsent),
-    /// Close, giving this reason.
-    Broken(&'static str),
-}
-
 /// One socket's subscriptions, which end when this is dropped.
 pub struct Subscriptions {
-    socket: mpsc::Sender<Push>,
+    pub(super) socket: mpsc::Sender<Push>,
     tasks: Mutex<HashMap<U128, AbortHandle>>,
     turn: Turn,
 }
@@ -59,8 +52,13 @@ impl Subscriptions {
         Self { socket, tasks: Mutex::default(), turn: Turn::default() }
     }
 
-    pub(super) async fn subscribe(&self, client: &Client, params: &Params<'_>) -> Reply {
-        let Client { api, chain, connection, .. } = client;
+    pub(super) async fn subscribe(
+        &self,
+        client: &Client,
+        chain: Option<Chain>,
+        params: &Params<'_>,
+    ) -> Reply {
+        let Client { api, connection, .. } = client;
         let name = params.required::<&str>(0)?;
         let by_frame = name == "flotilla_executedLogs";
         let (watch, arity) = match name {
@@ -103,6 +101,14 @@ impl Subscriptions {
         let feed = feed.map(move |()| drop((place, charge)));
         tasks.insert(id, tokio::spawn(feed).abort_handle());
         Ok(Json::of(&id))
+    }
+
+    /// Whether the call is about a subscription that needs nothing but the log's own events.
+    pub(super) fn is_about_reorgs(&self, method: &str, params: &Params) -> bool {
+        match method {
+            "eth_subscribe" => params.required::<&str>(0).is_ok_and(|name| name == "flotilla_reorgs"),
+            _ => params.required(0).is_ok_and(|id: U128| self.tasks.lock().contains_key(&id)),
+        }
     }
 
     pub(super) fn unsubscribe(&self, params: &Params) -> Reply {

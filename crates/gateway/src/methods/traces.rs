@@ -17,7 +17,7 @@ use flotilla_protocol::{Chain, StateReader};
 use replay::{Plan, Replay, Undo};
 use serde::Deserialize;
 use std::{collections::BTreeMap, mem::take, time::Duration};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tree::TracerConfig;
 
 const BLOCK_TRACE_BYTES: usize = 64 << 20;
@@ -75,7 +75,10 @@ impl Options {
 
 impl Tracing {
     async fn in_time<T>(self, work: impl Future<Output = Result<T, RpcError>>) -> Result<T, RpcError> {
-        timeout(self.timeout, work).await.map_err(|_| RpcError::Execution("execution timeout".into()))?
+        // On a busy gateway the work can end before its timer is looked at.
+        let started = Instant::now();
+        let result = timeout(self.timeout, work).await.ok().filter(|_| started.elapsed() <= self.timeout);
+        result.ok_or_else(|| RpcError::Execution("execution timeout".into()))?
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::Mirror;
 use crate::{
-    block::{BlockRef, Placed},
+    block::{BlockRef, FrameStart, Placed},
     error::RpcError,
     ledger::Place,
     limits,
@@ -41,6 +41,10 @@ enum Search {
 }
 
 impl Mirror {
+    pub fn next_frame_start(&self) -> FrameStart {
+        self.head.read().ledger.next_frame_start()
+    }
+
     /// Whether a held slot executed the transaction, or this gateway lately showed it as final. This alone is cheap
     /// enough to ask of every send.
     pub fn is_known_executed(&self, hash: &TxHash) -> bool {

@@ -106,6 +106,10 @@ impl Json {
         array.finish()
     }
 
+    pub fn is_null(&self) -> bool {
+        self.earlier.is_empty() && self.last == "null"
+    }
+
     pub fn len(&self) -> usize {
         self.earlier.iter().map(String::len).sum::<usize>() + self.last.len()
     }
@@ -113,6 +117,24 @@ impl Json {
     /// The memory that it takes.
     pub fn footprint(&self) -> usize {
         size_of::<Self>() + self.earlier.iter().map(String::capacity).sum::<usize>() + self.last.capacity()
+    }
+
+    /// The pieces must make JSON.
+    pub fn from_pieces(mut pieces: Vec<String>) -> Self {
+        Self { last: pieces.pop().unwrap_or_default(), earlier: pieces }
+    }
+
+    /// The first piece, which holds at least what [`Self::enclosed`] put before the value.
+    pub fn start(&self) -> &str {
+        self.earlier.first().unwrap_or(&self.last)
+    }
+
+    /// Undoes [`Self::enclosed`], given the length of its start and that its end was one character.
+    pub fn unwrapped(mut self, start: usize) -> Self {
+        self.earlier.first_mut().unwrap_or(&mut self.last).drain(..start);
+        self.last.pop();
+        self.earlier.retain(|piece| !piece.is_empty());
+        self
     }
 
     /// In order. There is at least one.

@@ -5,6 +5,7 @@ use crate::{
     error::RpcError,
     limits,
     message::rejection,
+    upstream::Links,
 };
 use axum::{Extension, Router, serve::Listener};
 use flotilla_protocol::Overload;
@@ -33,7 +34,7 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Handlers get each request's [`Connection`] as an extension.
+/// Handlers get each request's [`Connection`] and [`Links`] as extensions.
 pub async fn serve(mut listener: TcpListener, clients: Arc<Clients>, router: Router) -> Infallible {
     let refusals = Arc::new(Semaphore::new(limits::REFUSED_CONNECTIONS));
     loop {
@@ -58,7 +59,8 @@ async fn converse(stream: TcpStream, connection: &Connection, router: Router) ->
     SockRef::from(&stream).set_tcp_user_timeout(Some(limits::WRITE_STALL))?;
     timeout(limits::FIRST_BYTE_WAIT, stream.readable()).await??;
     let _buffers = connection.charge(limits::CONNECTION_BYTES);
-    let service = TowerToHyperService::new(Extension(connection.clone()).layer(router));
+    let service =
+        TowerToHyperService::new((Extension(connection.clone()), Extension(Links::default())).layer(router));
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(limits::HTTP_IDLE)

@@ -18,8 +18,9 @@ use crate::{
     error::RpcError,
     limits,
     message::{Call, Message, rejection, reply},
-    methods::{Api, Client},
+    methods::{Api, Client, Origin},
     render::Json,
+    upstream::{Links, Opening},
 };
 use axum::{
     Extension, Router,
@@ -33,9 +34,10 @@ use axum::{
     routing::{get, post},
 };
 use backlog::Kind;
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, cluster::Role};
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
+    future::OptionFuture,
     stream::{self, FuturesUnordered},
 };
 use std::{io, net::SocketAddr, sync::Arc};
@@ -44,16 +46,31 @@ use tokio_util::sync::CancellationToken;
 use tower_http::cors::CorsLayer;
 
 type Shared = State<Arc<Api>>;
-type Origin = Extension<Connection>;
 type ChainPath = Option<Path<String>>;
 
-pub async fn serve(address: SocketAddr, api: Arc<Api>) -> io::Result<()> {
-    let listener = listener::bind(address)?;
-    let clients = Clients::new(Capacity {
+/// The gateway's connections, of which there are none yet.
+pub fn clients() -> Arc<Clients> {
+    Clients::new(Capacity {
         connections: limits::CONNECTIONS,
         bytes: limits::CLIENTS_BYTES,
         subscriptions: limits::SUBSCRIPTIONS,
-    });
+    })
+}
+
+/// Serves the clients of gateways that only send, each as a connection from its own address.
+pub fn serve_tunnels(
+    router: flotilla_net::Router,
+    clients: Arc<Clients>,
+    api: Arc<Api>,
+) -> flotilla_net::Router {
+    router.tunnels(Role::Gateway, move |Opening(address), tunnel| {
+        let serve = |connection| socket::serve(tunnel, api.clone(), connection, Origin::Gateway, None);
+        OptionFuture::from(clients.admit(address).map(serve)).map(drop)
+    })
+}
+
+pub async fn serve(address: SocketAddr, clients: Arc<Clients>, api: Arc<Api>) -> io::Result<()> {
+    let listener = listener::bind(address)?;
     let rpc = post(over_http).get(over_socket);
     let router = Router::new()
         .route("/", get(Html(include_str!("status.html"))).post(async || no_such_chain("")))
@@ -68,7 +85,8 @@ pub async fn serve(address: SocketAddr, api: Arc<Api>) -> io::Result<()> {
 
 async fn over_http(
     State(api): Shared,
-    Extension(connection): Origin,
+    Extension(connection): Extension<Connection>,
+    Extension(links): Extension<Links>,
     path: ChainPath,
     body: Body,
 ) -> Response {
@@ -83,7 +101,7 @@ async fn over_http(
     };
     connection.begin_request();
     let _request = connection.charge(body.capacity());
-    let client = Client::new(api, connection, chain, None);
+    let client = Client::new(api, connection, Origin::Client(links), chain, None);
     let mut text = answer(&client, &body).await.map(|answer| answer.text).unwrap_or_default();
     let length = [(CONTENT_LENGTH, text.len())];
     let pieces =
@@ -106,12 +124,13 @@ async fn receive(body: Body, connection: &Connection) -> Result<Vec<u8>, StatusC
 
 async fn over_socket(
     State(api): Shared,
-    Extension(connection): Origin,
+    Extension(connection): Extension<Connection>,
+    Extension(links): Extension<Links>,
     path: ChainPath,
     request: Request,
 ) -> Response {
     match chain_in(&api, &path) {
-        Ok(chain) => socket::accept(request, api, connection, chain),
+        Ok(chain) => socket::accept(request, api, connection, Origin::Client(links), chain),
         Err(number) => no_such_chain(number),
     }
 }

@@ -8,12 +8,12 @@
 
 use super::{
     Answer, answer,
-    wire::{Ended, Wire},
+    wire::{Ended, Stream, Wire},
 };
 use crate::{
-    clients::Connection,
+    clients::{Connection, Push},
     limits,
-    methods::{Api, Client, Push, Subscriptions},
+    methods::{Api, Client, Origin, Subscriptions},
 };
 use axum::{
     body::Body,
@@ -42,19 +42,36 @@ const TURN: Duration = Duration::from_millis(2);
 /// One that is being refused for load lets requests gather this long. A write costs more than several refusals.
 const REST: Duration = Duration::from_millis(3);
 
-pub fn accept(request: Request, api: Arc<Api>, connection: Connection, chain: Option<Chain>) -> Response {
+pub fn accept(
+    request: Request,
+    api: Arc<Api>,
+    connection: Connection,
+    origin: Origin,
+    chain: Option<Chain>,
+) -> Response {
     let response = match create_response_with_body(&request, Body::empty) {
         Ok(response) => response,
         Err(cause) => return (StatusCode::BAD_REQUEST, cause.to_string()).into_response(),
     };
     tokio::spawn(async move {
         let Ok(stream) = hyper::upgrade::on(request).await else { return };
-        let wire = Wire::open(TokioIo::new(stream), &connection).await;
-        let (pushes, queue) = mpsc::channel(QUEUED_NOTIFICATIONS);
-        let client = Client::new(api, connection.clone(), chain, Some(Subscriptions::new(pushes)));
-        connection.until_evicted(converse(wire, &client, queue)).await;
+        serve(TokioIo::new(stream), api, connection, origin, chain).await;
     });
     response
+}
+
+/// Serves a stream that carries a WebSocket's frames.
+pub async fn serve(
+    stream: impl Stream + 'static,
+    api: Arc<Api>,
+    connection: Connection,
+    origin: Origin,
+    chain: Option<Chain>,
+) {
+    let wire = Wire::open(stream, &connection).await;
+    let (pushes, queue) = mpsc::channel(QUEUED_NOTIFICATIONS);
+    let client = Client::new(api, connection.clone(), origin, chain, Some(Subscriptions::new(pushes)));
+    connection.until_evicted(converse(wire, &client, queue)).await;
 }
 
 async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Push>) {

@@ -2,9 +2,8 @@
 
 use super::backlog::{Backlog, Kind};
 use crate::{
-    clients::{Connection, Unsent},
+    clients::{Connection, Push, Unsent},
     limits,
-    methods::Push,
 };
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};

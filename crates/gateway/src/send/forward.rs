@@ -49,10 +49,18 @@ impl Sender {
             return pending().await;
         };
         let (peer, epoch, session) = (self.node.net.peer(builder), lease.epoch, rand::random());
+        tokio::select! {
+            biased;
+            never = self.inbox.collect(&peer, session), if self.upstream.is_some() => never,
+            never = self.submit_to(&peer, epoch, session) => never,
+        }
+    }
+
+    async fn submit_to(&self, peer: &Peer, epoch: Epoch, session: u64) -> Infallible {
         // Nothing counts as forwarded until this builder has shown that it is there.
         let suspects = self.pending().forwarded().into_iter().map(|(_, hash)| hash).collect();
-        insist(&peer, &Greet { epoch, session, suspects }).await;
-        tracing::info!(builder = builder.name, epoch, "forwarding");
+        insist(peer, &Greet { epoch, session, suspects }).await;
+        tracing::info!(builder = peer.name(), epoch, "forwarding");
         self.has_reached_builder.store(true, Relaxed);
         self.node.ready.set(true);
 
@@ -68,7 +76,7 @@ impl Sender {
                 {
                     metrics::counter!("flotilla_gateway_forwarded_total")
                         .increment(transactions.len() as u64);
-                    let (peer, batch) = (&peer, Submit { epoch, session, sequence, transactions });
+                    let batch = Submit { epoch, session, sequence, transactions };
                     sequence += 1;
                     in_flight.push(async move { insist(peer, &batch).await });
                 }
@@ -83,9 +91,9 @@ impl Sender {
         };
         tokio::select! {
             never = submit => never,
-            never = self.collect_refusals(&peer, Refusals { epoch, session, seen: 0 }) => never,
+            never = self.collect_refusals(peer, Refusals { epoch, session, seen: 0 }) => never,
             never = self.recover_missed_receipts() => never,
-            never = self.follow_pressure(&peer, epoch) => never,
+            never = self.follow_pressure(peer, epoch) => never,
         }
     }
 
@@ -158,7 +166,7 @@ impl Sender {
 
     /// `None` if the transaction has not executed.
     async fn look_up(&self, home: Chain, hash: TxHash) -> Option<Outcome> {
-        match self.mirror.transaction(home, hash).await {
+        match self.find(home, hash).await {
             Ok(found) => found.map(|transaction| Outcome::Executed(transaction.into())),
             Err(error) => Some(Outcome::Unknown(format!("the history is {error}"))),
         }

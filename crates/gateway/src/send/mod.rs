@@ -6,7 +6,9 @@
 //! Load is refused only on admission, which costs a few microseconds. Each transaction gets a [`label`], by which it
 //! waits in [fair queues](flotilla_lanes) here and at the builder, and takes a place in a window.
 
+mod extracts;
 mod forward;
+mod history;
 mod label;
 #[cfg(test)]
 mod label_tests;
@@ -16,14 +18,23 @@ mod pending;
 mod recent;
 mod recover;
 
+pub use extracts::Inbox;
 pub use outcome::Outcome;
 pub use pending::Nonce;
 
-use crate::{block::PlacedPart, error::RpcError, limits, mirror::Mirror};
+use crate::{
+    block::{FrameStart, Placed, PlacedPart},
+    error::RpcError,
+    limits,
+    mirror::Mirror,
+    upstream::Upstream,
+};
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use flotilla_lanes::Tuning;
 use flotilla_net::Node;
-use flotilla_protocol::{Chain, Event, Lease, Overload, Refusal, Transaction};
+use flotilla_protocol::{
+    Chain, Event, FrameHeader, Lease, Overload, Refusal, Transaction, rpc::extracts::Receipt,
+};
 use label::Marks;
 use lag::Lag;
 use parking_lot::Mutex;
@@ -47,6 +58,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Sender {
     node: Node,
     mirror: Arc<Mirror>,
+    /// Only a gateway that only sends has this, and uses the inbox.
+    pub upstream: Option<Arc<Upstream>>,
+    pub inbox: Arc<Inbox>,
     /// Not `parking_lot`'s, whose waiters yield their core, and on a full machine get it back milliseconds later.
     pending: std::sync::Mutex<Pending>,
     /// There are transactions to forward.
@@ -75,6 +89,8 @@ impl Sender {
     pub fn new(node: Node, mirror: Arc<Mirror>, tuning: Tuning) -> Self {
         Self {
             recovery: recover::Threads::new(node.spec.threads.max(1)),
+            upstream: node.spec.sends_only.then(|| Upstream::new(&node).into()),
+            inbox: Arc::default(),
             node,
             mirror,
             pending: Pending::new(tuning).into(),
@@ -92,6 +108,9 @@ impl Sender {
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().forward());
         tasks.spawn(self.clone().watch_lag());
+        if let Some(upstream) = self.upstream.clone() {
+            tasks.spawn(async move { upstream.run().await });
+        }
         tasks.spawn(self.sweep());
         match tasks.join_next().await.expect("tasks were spawned") {
             Err(stopped) => std::panic::resume_unwind(stopped.into_panic()),
@@ -125,14 +144,29 @@ impl Sender {
 
     /// Gives receipts for a committed frame.
     pub fn executed(&self, parts: &[PlacedPart]) {
-        self.silent_sweeps.store(0, Relaxed);
         let awaited: B256Set = {
             let pending = self.pending();
             let at_home =
                 parts.iter().flat_map(|part| &part.outline.entries).filter(|entry| entry.totals.home > 0);
             at_home.map(|entry| entry.context.hash).filter(|hash| pending.home_of(hash).is_some()).collect()
         };
-        let receipts = PlacedPart::receipts(parts, |hash| awaited.contains(hash));
+        self.give(PlacedPart::receipts(parts, |hash| awaited.contains(hash)));
+    }
+
+    /// The same for one of which only the header has come, with the builder's receipts.
+    pub fn executed_as_told(&self, start: &FrameStart, header: &FrameHeader) {
+        let (receipts, pending) = (self.inbox.take(&header.hash()), self.pending());
+        let place = |receipt: Receipt| {
+            let raw = pending.raw(&receipt.context.hash)?;
+            Placed::from_receipt(start, receipt, raw)
+        };
+        let receipts = receipts.into_iter().filter_map(place).collect();
+        drop(pending);
+        self.give(receipts);
+    }
+
+    fn give(&self, receipts: Vec<Placed>) {
+        self.silent_sweeps.store(0, Relaxed);
         let (mut pending, now) = (self.pending(), Instant::now());
         let waiters: Vec<_> = receipts.iter().map(|receipt| pending.executed(&receipt.hash(), now)).collect();
         drop(pending);
@@ -218,9 +252,14 @@ impl Sender {
         self.pending().acknowledge(hash, Instant::now());
     }
 
-    /// Whether this gateway lately gave the transaction a receipt, or gave up waiting for one.
+    /// Whether this gateway lately gave or showed a receipt for the transaction, or gave up waiting for one.
     pub fn may_have_executed(&self, hash: &TxHash) -> bool {
         self.pending().may_have_executed(hash)
+    }
+
+    /// Notes that a client was shown the transaction, so that no copy of it is refused unseen.
+    pub fn note_shown(&self, hash: &TxHash) {
+        self.pending().note_known(hash);
     }
 
     /// The home chain of a transaction that was refused after its sender was told the hash, and why it was.

@@ -142,6 +142,7 @@ impl Stores {
             host,
             port,
             metrics_port: 0,
+            sends_only: false,
             rpc_port: None,
             voter: false,
             shards: Vec::new(),

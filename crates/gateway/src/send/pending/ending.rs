@@ -15,7 +15,7 @@ pub const ACKNOWLEDGED_NONCE_WAIT: Duration = Duration::from_secs(60);
 impl Pending {
     pub fn executed(&mut self, hash: &TxHash, now: Instant) -> Waiters {
         let Some(waiting) = self.remove(hash, true) else { return Waiters::default() };
-        self.known.insert(prefix(hash), ());
+        self.note_known(hash);
         self.longest_wait = self.longest_wait.max(now - waiting.since);
         waiting.waiters
     }
@@ -71,7 +71,7 @@ impl Pending {
                 self.refused.insert(*hash, (waiting.nonce.home, refusal.clone()));
             }
         } else {
-            self.known.insert(prefix(hash), ());
+            self.note_known(hash);
         }
         waiting.waiters.tell(outcome);
     }
@@ -109,6 +109,10 @@ impl Pending {
             // They would keep their line full, and have their signatures checked for nothing.
             self.intake.retain(|transaction| self.waiting.contains_key(&transaction.hash));
         }
+    }
+
+    pub fn note_known(&mut self, hash: &TxHash) {
+        self.known.insert(prefix(hash), ());
     }
 
     /// Whether this gateway lately gave the transaction a receipt, or gave up waiting for one.

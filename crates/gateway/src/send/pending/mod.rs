@@ -293,6 +293,10 @@ impl Pending {
         Some(self.waiting.get(hash)?.nonce.home)
     }
 
+    pub fn raw(&self, hash: &TxHash) -> Option<Bytes> {
+        Some(self.waiting.get(hash)?.raw.clone())
+    }
+
     /// A transaction's bytes and nonce, once its signer is known.
     pub fn get(&self, hash: &TxHash) -> Option<(Bytes, Nonce)> {
         let waiting = self.waiting.get(hash).filter(|waiting| waiting.stage != Stage::Recovering)?;

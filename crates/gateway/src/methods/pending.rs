@@ -1,0 +1,114 @@
+//! What only the gateway that took a transaction knows of it, added to what the log says.
+
+use super::Api;
+use crate::{
+    message::Params,
+    render::{self, Json},
+};
+use alloy_eips::BlockId;
+use alloy_primitives::{TxHash, U64};
+use flotilla_protocol::{Chain, Refusal, Transaction};
+use serde_json::{Value, json};
+
+pub(super) enum Amendment {
+    /// The nonces of one sender's acknowledged transactions, in order. They count as far as they run unbroken.
+    Nonces(Vec<u64>),
+    IfNull(Json),
+    Pending(Chain),
+    Refused(Chain, Refusal),
+}
+
+impl Api {
+    /// It must be asked before the log's answer is: what leaves the pending set is in the log by then.
+    pub(super) fn amendment(
+        &self,
+        chain: Option<Chain>,
+        method: &str,
+        params: Option<&str>,
+    ) -> Option<Amendment> {
+        let params = || Params::parse(params).ok();
+        let hash = || params()?.required::<TxHash>(0).ok();
+        let pending = || self.sender.get(&hash()?).filter(|(_, nonce)| Some(nonce.home) == chain);
+        match method {
+            "eth_getTransactionCount" => {
+                let params = params()
+                    .filter(|params| params.or_default(1).is_ok_and(|id: BlockId| id.is_pending()))?;
+                Some(Amendment::Nonces(self.sender.acknowledged_nonces(chain?, params.required(0).ok()?)))
+            }
+            "eth_getTransactionByHash" => {
+                let (raw, nonce) = pending()?;
+                let pending = Transaction::with_signer(raw, nonce.signer).ok()?;
+                Some(Amendment::IfNull(render::signed_transaction(pending.envelope, pending.signer)))
+            }
+            "eth_getRawTransactionByHash" | "debug_getRawTransaction" => {
+                Some(Amendment::IfNull(Json::of(&pending()?.0)))
+            }
+            "flotilla_getTransactionStatus" => {
+                let hash = hash()?;
+                let refused =
+                    || self.sender.refusal(&hash).map(|(home, refusal)| Amendment::Refused(home, refusal));
+                self.sender.home_of(&hash).map(Amendment::Pending).or_else(refused)
+            }
+            _ => None,
+        }
+    }
+
+    /// A gateway that only sends remembers the transactions that a full one has shown its clients.
+    pub(super) fn note_shown(&self, method: &str, params: Option<&str>, result: &Json) {
+        let is_shown = match method {
+            "flotilla_getTransactionStatus" => value(result)["state"] != "unknown",
+            "eth_getTransactionReceipt" | "eth_getTransactionByHash" | "flotilla_getJournal" => {
+                !result.is_null()
+            }
+            "eth_getRawTransactionByHash" | "debug_getRawTransaction" => !result.is_null(),
+            _ => false,
+        };
+        if is_shown && let Ok(hash) = Params::parse(params).and_then(|params| params.required(0)) {
+            self.sender.note_shown(&hash);
+        }
+    }
+}
+
+impl Amendment {
+    pub fn apply(self, result: Json) -> Json {
+        match self {
+            Self::Nonces(nonces) => serde_json::from_value(value(&result)).map_or(result, |used: U64| {
+                let next = |next: u64, nonce| next.saturating_add((nonce == next).into());
+                Json::quantity(nonces.into_iter().fold(used.to(), next))
+            }),
+            Self::IfNull(pending) if result.is_null() => pending,
+            Self::IfNull(_) => result,
+            Self::Pending(home) => {
+                restate(result, &["unknown", "dropped"], json!({ "state": "pending", "chains": [home.id()] }))
+            }
+            Self::Refused(home, refusal) => {
+                let reason = match refusal {
+                    Refusal::Overloaded { reason, .. } => format!("overloaded: {}", reason.name()),
+                    refusal => refusal.to_string(),
+                };
+                restate(
+                    result,
+                    &["unknown"],
+                    json!({ "state": "refused", "chains": [home.id()], "reason": reason }),
+                )
+            }
+        }
+    }
+}
+
+/// Sets `fields` in a status that has one of these states.
+fn restate(result: Json, states: &[&str], fields: Value) -> Json {
+    match (value(&result), fields) {
+        (Value::Object(mut status), Value::Object(fields))
+            if states.iter().any(|state| status["state"] == *state) =>
+        {
+            status.extend(fields);
+            Json::of(&status)
+        }
+        _ => result,
+    }
+}
+
+fn value(result: &Json) -> Value {
+    serde_json::from_str(&result.to_string()).unwrap_or_default()
+}

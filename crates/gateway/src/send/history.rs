@@ -1,0 +1,51 @@
+//! What the send path needs to know of the past. A full gateway has it, and one that only sends asks a full one.
+
+use super::Sender;
+use crate::{
+    block::Placed,
+    error::RpcError,
+    upstream::{Find, GetNonce},
+};
+use alloy_primitives::{Address, TxHash};
+use flotilla_protocol::Chain;
+
+impl Sender {
+    /// Whether a send is worth looking up first. It is cheap enough to ask of every one.
+    pub fn has_likely_executed(&self, hash: &TxHash) -> bool {
+        match self.upstream {
+            Some(_) => self.may_have_executed(hash),
+            None => self.mirror.is_known_executed(hash),
+        }
+    }
+
+    /// A transaction's entry at home, as far as this gateway has followed the log at least.
+    pub(super) async fn find(&self, home: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
+        match &self.upstream {
+            Some(upstream) => upstream.look_up(Find(home, hash)).await,
+            None => self.mirror.transaction(home, hash).await,
+        }
+    }
+
+    /// The same, as of the log's committed position.
+    pub async fn find_current(&self, home: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
+        if self.upstream.is_none() {
+            self.mirror.catch_up().await?;
+        }
+        self.find(home, hash).await
+    }
+
+    /// Replaces an entry at home by the transaction's newest, if it has one.
+    pub async fn bring_up_to_date(&self, entry: Placed) -> Result<Option<Placed>, RpcError> {
+        match self.upstream {
+            Some(_) => self.find(entry.block().chain, entry.hash()).await,
+            None => self.mirror.bring_up_to_date(entry).await,
+        }
+    }
+
+    pub async fn nonce(&self, home: Chain, signer: Address) -> Result<u64, RpcError> {
+        match &self.upstream {
+            Some(upstream) => upstream.look_up(GetNonce(home, signer)).await,
+            None => self.mirror.nonce(home, signer).await,
+        }
+    }
+}

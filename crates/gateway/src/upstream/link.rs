@@ -1,0 +1,194 @@
+//! One connection's reads and subscriptions, on their way to a full gateway and back.
+//!
+//! Each connection has a tunnel of its own, and the full gateway counts it as a connection from the client's address. So
+//! clients share that gateway as if they had connected to it, and one that reads slowly holds up only itself.
+
+use super::{
+    Opening, RETRY_PAUSE, Upstream,
+    frames::{self, Incoming},
+    unreachable,
+};
+use crate::{
+    clients::{Connection, Outgoing, Push},
+    error::RpcError,
+    limits,
+    message::{self, Relayed},
+    render::Json,
+};
+use flotilla_net::{Peer, Tunnel};
+use flotilla_protocol::Chain;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use std::{io, sync::Arc};
+use tokio::{
+    io::{AsyncWriteExt, BufReader, ReadHalf, WriteHalf},
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep},
+};
+
+/// What a tunnel's buffers count as.
+const TUNNEL_BYTES: usize = 128 << 10;
+const WRITTEN_AT_ONCE: usize = 256;
+
+/// A connection's link, made when it is first needed and again after it breaks. It closes with the last clone of this.
+#[derive(Clone, Default)]
+pub struct Links(Arc<Mutex<Option<Link>>>);
+
+struct Link {
+    /// Bounded by the connection's limits on unanswered calls.
+    requests: mpsc::UnboundedSender<Request>,
+    next_id: u64,
+}
+
+struct Request {
+    id: u64,
+    frame: Vec<u8>,
+    subscribes: bool,
+    answer: oneshot::Sender<Answer>,
+}
+
+struct Answer {
+    result: Outgoing<Result<Json, RpcError>>,
+    /// The link reads no further until this is dropped, so that no notification overtakes its subscription's id.
+    _taken: Option<oneshot::Sender<()>>,
+}
+
+struct Conversation {
+    connection: Connection,
+    pushes: Option<mpsc::Sender<Push>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    unanswered: HashMap<u64, Request>,
+    has_subscribed: bool,
+}
+
+/// One call, and the connection that made it.
+pub struct Call<'a> {
+    pub connection: &'a Connection,
+    /// Where its notifications go, if it is a WebSocket.
+    pub pushes: Option<&'a mpsc::Sender<Push>>,
+    pub chain: Option<Chain>,
+    pub method: &'a str,
+    pub params: Option<&'a str>,
+}
+
+impl Links {
+    /// A read that is cut off is asked again, of another full gateway if need be.
+    pub async fn ask(&self, upstream: &Arc<Upstream>, call: Call<'_>) -> Result<Json, RpcError> {
+        let mut first_failure = None;
+        loop {
+            if let Ok(answer) = self.send(upstream, &call).await {
+                return answer.result.reply;
+            }
+            // A poll may have moved its filter on, so another would skip those changes without a word.
+            let has_waited =
+                first_failure.get_or_insert_with(Instant::now).elapsed() > limits::CATCH_UP_TIMEOUT;
+            if has_waited || call.method == "eth_getFilterChanges" {
+                return Err(unreachable());
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    fn send(&self, upstream: &Arc<Upstream>, call: &Call) -> oneshot::Receiver<Answer> {
+        let mut link = self.0.lock();
+        link.take_if(|link| link.requests.is_closed());
+        let link = link.get_or_insert_with(|| {
+            let (requests, queue) = mpsc::unbounded_channel();
+            let (connection, pushes) = (call.connection.clone(), call.pushes.cloned());
+            tokio::spawn(
+                Conversation { connection, pushes, state: Mutex::default() }.run(upstream.clone(), queue),
+            );
+            Link { requests, next_id: 0 }
+        });
+        link.next_id += 1;
+        let (id, (answer, answered)) = (link.next_id, oneshot::channel());
+        let frame = frames::text(message::relay(id, call.chain, call.method, call.params).as_bytes());
+        _ = link.requests.send(Request { id, frame, subscribes: call.method == "eth_subscribe", answer });
+        answered
+    }
+}
+
+impl Conversation {
+    async fn run(self, upstream: Arc<Upstream>, mut queue: mpsc::UnboundedReceiver<Request>) {
+        let _buffers = self.connection.charge(TUNNEL_BYTES);
+        let (this, requests) = (&self, &mut queue);
+        let converse = |peer: Peer| async move {
+            let tunnel = peer.tunnel(&Opening(this.connection.id().address)).await.ok()?;
+            let ((reader, writer), (pings, pinged)) = (tokio::io::split(tunnel), mpsc::channel(1));
+            tokio::select! {
+                ended = this.read(reader, pings) => ended.ok(),
+                ended = this.write(writer, requests, pinged) => ended.ok(),
+            }
+        };
+        upstream.with_chosen(converse).await;
+        drop(queue);
+        let has_subscribed = std::mem::take(&mut *self.state.lock()).has_subscribed;
+        if let Some(pushes) = self.pushes.filter(|_| has_subscribed) {
+            _ = pushes.send(Push::Broken("the gateway that served a subscription has broken it off")).await;
+        }
+    }
+
+    async fn write(
+        &self,
+        mut tunnel: WriteHalf<Tunnel>,
+        queue: &mut mpsc::UnboundedReceiver<Request>,
+        mut pinged: mpsc::Receiver<()>,
+    ) -> io::Result<()> {
+        let mut requests = Vec::new();
+        loop {
+            let mut bytes = tokio::select! {
+                count = queue.recv_many(&mut requests, WRITTEN_AT_ONCE) => match count {
+                    0 => return Ok(()),
+                    _ => Vec::new(),
+                },
+                Some(()) = pinged.recv() => frames::pong(),
+            };
+            for mut request in requests.drain(..) {
+                bytes.extend(std::mem::take(&mut request.frame));
+                self.state.lock().unanswered.insert(request.id, request);
+            }
+            tunnel.write_all(&bytes).await?;
+            tunnel.flush().await?;
+        }
+    }
+
+    async fn read(&self, tunnel: ReadHalf<Tunnel>, pings: mpsc::Sender<()>) -> io::Result<()> {
+        let (mut tunnel, mut charge) = (BufReader::new(tunnel), self.connection.charge(0));
+        loop {
+            self.connection.room_for_replies().await;
+            let incoming = frames::read(&mut tunnel, &mut charge).await?;
+            charge.resize(0);
+            match incoming {
+                Incoming::Text(text) => self.deliver(text).await,
+                Incoming::Ping => _ = pings.try_send(()),
+                Incoming::Close => return Ok(()),
+            }
+        }
+    }
+
+    async fn deliver(&self, text: Json) {
+        let bytes = text.len();
+        match Relayed::parse(text) {
+            Relayed::Reply { id, result } => {
+                let Some(request) = self.state.lock().unanswered.remove(&id) else { return };
+                let (taken, is_taken) = (request.subscribes && result.is_ok()).then(oneshot::channel).unzip();
+                self.state.lock().has_subscribed |= taken.is_some();
+                _ = request
+                    .answer
+                    .send(Answer { result: self.connection.outgoing(bytes, result), _taken: taken });
+                if let Some(is_taken) = is_taken {
+                    _ = is_taken.await;
+                }
+            }
+            Relayed::Notification(text) => {
+                if let Some(pushes) = &self.pushes {
+                    _ = pushes.send(Push::Notification(self.connection.send(text))).await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! What a gateway that only sends asks of a full one for itself, and the answers.
+
+use crate::{block::Placed, error::RpcError, mirror::Mirror};
+use alloy_primitives::{Address, TxHash};
+use flotilla_net::Router;
+use flotilla_protocol::{Chain, cluster::Role, request};
+use serde::{Deserialize, Serialize};
+use std::{net::IpAddr, sync::Arc};
+
+/// Opens a tunnel for the reads of one connection from this address. It carries the frames of a WebSocket.
+#[derive(Serialize, Deserialize)]
+pub struct Opening(pub IpAddr);
+
+/// Whether the gateway reaches the log's committed position.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Probe;
+request!(Probe, "gateway.probe", bool);
+
+/// A transaction's entry at home, as of the log's committed position. It fails for one that is still to be redone.
+#[derive(Serialize, Deserialize)]
+pub struct Find(pub Chain, pub TxHash);
+request!(Find, "gateway.find", Result<Option<Placed>, String>);
+
+/// An account's nonce, as far as the gateway has followed the log.
+#[derive(Serialize, Deserialize)]
+pub struct GetNonce(pub Chain, pub Address);
+request!(GetNonce, "gateway.nonce", Result<u64, String>);
+
+pub fn answer_senders(router: Router, mirror: &Arc<Mirror>) -> Router {
+    let [probed, searched, read] = [(); 3].map(|()| mirror.clone());
+    router
+        .route_role(Role::Gateway, move |_, Probe| {
+            let mirror = probed.clone();
+            async move { mirror.catch_up().await.is_ok() }
+        })
+        .route_role(Role::Gateway, move |_, Find(home, hash)| {
+            let mirror = searched.clone();
+            async move { find(&mirror, home, hash).await.map_err(cause) }
+        })
+        .route_role(Role::Gateway, move |_, GetNonce(home, signer)| {
+            let mirror = read.clone();
+            async move { mirror.nonce(home, signer).await.map_err(cause) }
+        })
+}
+
+async fn find(mirror: &Mirror, home: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
+    mirror.catch_up().await?;
+    if let Some(entry) = mirror.revised_entry(hash).await {
+        return Ok(Some(entry));
+    }
+    // Asked on both sides of the search, so that neither the redo nor another reorg can pass unseen.
+    let awaits_redo = || mirror.ledger().map(|ledger| ledger.awaits_redo(&hash));
+    let (awaited, found) = (awaits_redo()?, mirror.transaction(home, hash).await?);
+    if found.is_none() && (awaited || awaits_redo()?) {
+        return Err(RpcError::unavailable("a reorg revoked it, and it is being redone"));
+    }
+    Ok(found)
+}
+
+fn cause(error: RpcError) -> String {
+    match error {
+        RpcError::Unavailable(cause) => cause,
+        error => error.to_string(),
+    }
+}

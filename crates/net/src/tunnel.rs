@@ -1,0 +1,80 @@
+//! A connection that carries a role's own protocol in place of calls, with the back-pressure of a socket.
+//!
+//! It starts with `TUNNEL: u8, length: u16` (little-endian) and that many bytes of an encoded opening.
+
+use crate::isolation::Isolation;
+use flotilla_protocol::codec;
+use serde::Serialize;
+use std::{
+    io,
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf},
+    time::{Interval, MissedTickBehavior, interval},
+};
+
+/// No message starts with this.
+pub(crate) const TUNNEL: u8 = 0xff;
+
+trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
+
+/// One task must do both its reading and its writing, and flush what it writes.
+pub struct Tunnel {
+    stream: Box<dyn Stream>,
+    isolation: Isolation,
+    checks: Interval,
+}
+
+impl Tunnel {
+    pub(crate) fn new(
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        isolation: Isolation,
+    ) -> Self {
+        let mut checks = interval(Isolation::CHECK_INTERVAL);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self { stream: Box::new(stream), isolation, checks }
+    }
+
+    pub(crate) async fn write_opening(&mut self, opening: &impl Serialize) -> io::Result<()> {
+        let opening = codec::encode(opening);
+        let length = u16::try_from(opening.len()).map_err(io::Error::other)?;
+        self.write_all(&[&[TUNNEL][..], &length.to_le_bytes(), &opening].concat()).await?;
+        self.flush().await
+    }
+
+    pub(crate) async fn read_opening(&mut self) -> io::Result<Vec<u8>> {
+        self.read_u8().await?;
+        let mut opening = vec![0; self.read_u16_le().await?.into()];
+        self.read_exact(&mut opening).await.map(|_| opening)
+    }
+
+    fn poll_stream(&mut self, cx: &mut Context) -> Poll<Pin<&mut dyn Stream>> {
+        while self.isolation.is_on() {
+            ready!(self.checks.poll_tick(cx));
+        }
+        Poll::Ready(Pin::new(&mut *self.stream))
+    }
+}
+
+impl AsyncRead for Tunnel {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        ready!(self.poll_stream(cx)).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Tunnel {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        ready!(self.poll_stream(cx)).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.poll_stream(cx)).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.poll_stream(cx)).poll_shutdown(cx)
+    }
+}
