@@ -34,7 +34,7 @@ const LONGEST_HOLD: Duration = Duration::from_millis(15);
 /// Past this, the rest of a batch goes without predictions. So costly ones cannot hold everybody up.
 const PREDICTION_TIME: Duration = Duration::from_millis(10);
 /// The clock is read once for so many predictions.
-const PREDICTIONS_AT_ONCE: usize = 8;
+const PREDICTIONS_AT_ONCE: usize = 16;
 /// How many of one transaction's keys are fetched before it has shown that it can pay.
 const MAX_HINTS: usize = 256;
 
@@ -79,11 +79,10 @@ impl Predictor {
         let (started, mut keys) = (Instant::now(), Vec::with_capacity(8 * transactions.len()));
         let in_time =
             transactions.chunks(PREDICTIONS_AT_ONCE).take_while(|_| started.elapsed() < PREDICTION_TIME);
-        for pending in in_time.flatten() {
-            let most = keys.len() + MAX_HINTS;
-            // A scout starts each transaction afresh, so a panic costs only this prediction.
-            _ = catch_unwind(AssertUnwindSafe(|| scout.keys(&pending.transaction, &mut keys)));
-            keys.truncate(most);
+        for group in in_time {
+            let transactions = group.iter().map(|pending| &*pending.transaction);
+            // A scout starts each group afresh, so a panic costs only these predictions.
+            _ = catch_unwind(AssertUnwindSafe(|| scout.keys(transactions, MAX_HINTS, &mut keys)));
         }
         self.scouts.lock().push(scout);
         self.census.missing(&keys)

@@ -116,7 +116,7 @@ impl<S: StateReader> Walker<'_, S> {
                 Ok(()) => return Walk::Arrived(id),
                 Err(Stop::Exit(exit)) => exit,
                 Err(Stop::Missing) => {
-                    match self.library.path(id).program.explore(self.facts, self.regs, read, |_| true) {
+                    match self.library.path(id).program.explore(self.facts, None, self.regs, read, |_| true) {
                         Ok(()) => return Walk::Missing(missing),
                         Err(exit) => exit,
                     }

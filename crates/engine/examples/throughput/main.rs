@@ -175,7 +175,7 @@ fn time_scout<'a>(
     let (mut cpu, mut count, mut covered, mut found) = (Duration::ZERO, 0, 0, 0);
     for offer in offers {
         let started = ThreadTime::now();
-        covered += offer.iter().filter(|transaction| scout.keys(transaction, &mut keys)).count();
+        covered += scout.keys(offer.iter().map(|transaction| &**transaction), usize::MAX, &mut keys);
         cpu += started.elapsed();
         count += offer.len();
         found += keys.drain(..).count();

@@ -110,9 +110,10 @@ impl Parallel {
                     self.library.add_fragments(fork, fragments);
                 }
                 Ok(Programs::Whole(whole)) if edition == self.library.edition => {
-                    let (program, slice, sketch) = *whole;
+                    let (program, slice, mut sketch) = *whole;
                     self.stats.programs += 1;
                     if let Some(id) = self.library.add(fork, program, slice) {
+                        sketch.opening.clone_from(&self.library.path(id).opening);
                         self.guide.announce(fork, id, sketch);
                     }
                 }

@@ -6,8 +6,9 @@ use crate::facts::Facts;
 use alloy_primitives::U256;
 use flotilla_protocol::{Chain, KeccakBatch, Key};
 
-/// A longer prelude runs alone.
+/// A prelude with more registers, or that hashes more bytes, runs alone.
 const MAX_REGISTERS: usize = 512;
+const MAX_HASHED: usize = 16 << 10;
 
 /// A prelude whose operations' registers come first, in their order. Programs that differ only later have equal ones.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -19,6 +20,7 @@ pub struct Recipe {
     constants: Vec<U256>,
 }
 
+#[derive(Clone)]
 pub struct Opening {
     pub recipe: Recipe,
     ops: usize,
@@ -69,7 +71,8 @@ impl Opening {
         for Access { chain, address, slot, .. } in &mut accesses {
             [chain, address].into_iter().chain(slot).for_each(|reg| rename(&mut constants, reg));
         }
-        (ops.len() + constants.len() <= MAX_REGISTERS).then_some(Self {
+        let hashed: usize = recipe.hashed.iter().map(Template::len).sum();
+        (ops.len() + constants.len() <= MAX_REGISTERS && hashed <= MAX_HASHED).then_some(Self {
             recipe,
             ops: ops.len(),
             constants,

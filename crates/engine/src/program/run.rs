@@ -186,21 +186,27 @@ impl Program {
     }
 
     /// Runs on a partial state, skipping whatever depends on a value that `read` does not give for its access.
-    /// It stops at the wrong shape, and at a failed guard that `stops_at` accepts.
+    /// It stops at the wrong shape, and at a failed guard that `stops_at` accepts. `opened` has the results of the
+    /// prelude by register, if that has been run.
     pub fn explore(
         &self,
         facts: &Facts,
+        opened: Option<(&[Reg], &[U256])>,
         regs: &mut Registers,
         mut read: impl FnMut(usize, (Chain, Key)) -> Option<Value>,
         stops_at: impl Fn(Exit) -> bool,
     ) -> Result<(), Exit> {
         self.shape.check(facts)?;
         regs.load_constants(self);
+        opened
+            .into_iter()
+            .flat_map(|(outs, results)| outs.iter().zip(results))
+            .for_each(|(reg, result)| regs[*reg] = *result);
         // Stays empty for as long as everything is known.
         let mut unknown = Vec::new();
         regs.values.clear();
         regs.values.resize(self.accesses.len(), None);
-        for op in &self.ops {
+        for op in &self.ops[opened.map_or(0, |_| self.prelude.ops)..] {
             let index = usize::from(op.imm);
             match op.code {
                 _ if !unknown.is_empty() && self.inputs_of(op).any(|reg| unknown[usize::from(reg)]) => {

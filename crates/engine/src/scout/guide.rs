@@ -15,8 +15,8 @@ const MAX_WANTED: usize = 256;
 /// Signposts are all forgotten when there are this many, or when the oldest has had this long to go stale.
 const MAX_SIGNPOSTS: usize = 1 << 16;
 const SIGNPOST_LIFE: Duration = Duration::from_secs(600);
-/// A scout holds the atlas for microseconds, unless it has lost its core. The news then waits for the next call.
-const PATIENCE: Duration = Duration::from_micros(50);
+/// A scout holds the atlas for tens of microseconds, unless it has lost its core. The news then waits for the next call.
+const PATIENCE: Duration = Duration::from_micros(100);
 
 pub struct Guide {
     atlas: Arc<RwLock<Atlas>>,

@@ -13,15 +13,19 @@ pub(crate) use sketch::Sketch;
 use crate::{
     facts::Facts,
     library::{Fork, PathId},
-    program::Registers,
+    program::{Openings, Registers},
 };
 use alloy_consensus::Transaction as _;
+use alloy_primitives::U256;
 use crossbeam_channel::Sender;
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, Transaction, Value};
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use std::sync::Arc;
+
+/// How many transactions a scout takes at a time. The engine cannot add to the atlas meanwhile.
+const GROUP: usize = 16;
 
 /// What the engine has told its scouts.
 #[derive(Default)]
@@ -39,6 +43,7 @@ pub struct Scout {
     wanted: Sender<(Chain, Key)>,
     machine: Machine,
     regs: Registers,
+    openings: Openings,
 }
 
 impl Clone for Scout {
@@ -49,46 +54,101 @@ impl Clone for Scout {
 
 impl Scout {
     fn new(atlas: Arc<RwLock<Atlas>>, wanted: Sender<(Chain, Key)>) -> Self {
-        Self { atlas, wanted, machine: Machine::new(), regs: Registers::default() }
-    }
-
-    /// Appends the keys that the transaction will probably read, apart from code, the coinbase and some
-    /// signposts. A key may come twice.
-    ///
-    /// Returns whether a program covers the transaction. If none does, the keys are those that it names.
-    pub fn keys(&mut self, transaction: &Transaction, keys: &mut Vec<(Chain, Key)>) -> bool {
-        let start = keys.len();
-        let is_covered = self.follow(transaction, keys).is_some();
-        if !is_covered {
-            keys.truncate(start);
-            keys.extend(named_keys(transaction).map(|key| (transaction.home, key)));
+        Self {
+            atlas,
+            wanted,
+            machine: Machine::new(),
+            regs: Registers::default(),
+            openings: Openings::default(),
         }
-        is_covered
     }
 
-    fn follow(&mut self, transaction: &Transaction, keys: &mut Vec<(Chain, Key)>) -> Option<()> {
-        let atlas = self.atlas.read();
-        let facts = Facts::new(&self.machine, atlas.env.as_ref()?, transaction)?;
-        let signpost = |place: (Chain, Key)| {
-            let value = atlas.signposts.get(&place).cloned();
-            if value.is_none() {
-                // If the queue is full, a later transaction will ask again.
-                _ = self.wanted.try_send(place);
+    /// Appends the keys that these transactions will probably read, apart from code, the coinbase and some
+    /// signposts, and at most `most` for each. A key may come twice. It is quickest with a dozen or more.
+    ///
+    /// Returns how many of them a program covers. For any other, the keys are those that it names.
+    pub fn keys<'t>(
+        &mut self,
+        transactions: impl IntoIterator<Item = &'t Transaction>,
+        most: usize,
+        keys: &mut Vec<(Chain, Key)>,
+    ) -> usize {
+        let transactions = Vec::from_iter(transactions);
+        transactions.chunks(GROUP).map(|group| self.keys_of_group(group, most, keys)).sum()
+    }
+
+    fn keys_of_group(&mut self, group: &[&Transaction], most: usize, keys: &mut Vec<(Chain, Key)>) -> usize {
+        let Self { atlas, wanted, machine, regs, openings } = self;
+        let atlas = atlas.read();
+        let map = Map { atlas: &atlas, wanted };
+        let starts = Vec::from_iter(group.iter().map(|transaction| {
+            let facts = Facts::new(machine, atlas.env.as_ref()?, transaction)?;
+            Some((map.start(&facts)?, facts))
+        }));
+        let opening = |id: &PathId| atlas.sketches[*id as usize].opening.as_ref();
+        let opened = starts.iter().flatten().filter_map(|(id, facts)| Some((&opening(id)?.1, facts)));
+        openings.run(&Vec::from_iter(opened));
+        let (mut opened, mut covered) = (0.., 0);
+        for (transaction, start) in group.iter().zip(&starts) {
+            let known = keys.len();
+            let followed = start.as_ref().and_then(|(id, facts)| {
+                let results =
+                    opening(id).and_then(|(recipe, _)| Some((*recipe, openings.results(opened.next()?))));
+                map.follow(*id, (facts, results), regs, keys)
+            });
+            if followed.is_none() {
+                keys.truncate(known);
+                keys.extend(named_keys(transaction).map(|key| (transaction.home, key)));
             }
-            value
-        };
+            keys.truncate(known.saturating_add(most));
+            covered += usize::from(followed.is_some());
+        }
+        covered
+    }
+}
+
+/// The atlas, and the way to ask for what it lacks.
+struct Map<'a> {
+    atlas: &'a Atlas,
+    wanted: &'a Sender<(Chain, Key)>,
+}
+
+impl Map<'_> {
+    fn signpost(&self, place: (Chain, Key)) -> Option<Value> {
+        let value = self.atlas.signposts.get(&place).cloned();
+        if value.is_none() {
+            // If the queue is full, a later transaction will ask again.
+            _ = self.wanted.try_send(place);
+        }
+        value
+    }
+
+    /// The first path that has the transaction's shape.
+    fn start(&self, facts: &Facts) -> Option<PathId> {
         // A plain payment's recipient is rarely a contract, and there are too many to remember.
         let code_hash = match facts.calldata {
             [] => None,
-            _ => signpost((transaction.home, Key::Account(facts.to)))?.as_account().code_hash,
+            _ => self.signpost((facts.context.home, Key::Account(facts.to)))?.as_account().code_hash,
         };
-        let mut id = *atlas.routes.get(&Fork::entry(&facts, code_hash))?;
+        let mut id = *self.atlas.routes.get(&Fork::entry(facts, code_hash))?;
+        while let Err(exit) = self.atlas.sketches[id as usize].check(facts) {
+            id = *self.atlas.routes.get(&Fork::Exit(id, exit))?;
+        }
+        Some(id)
+    }
+
+    fn follow(
+        &self,
+        mut id: PathId,
+        transaction: (&Facts, Option<(u32, &[U256])>),
+        regs: &mut Registers,
+        keys: &mut Vec<(Chain, Key)>,
+    ) -> Option<()> {
         let start = keys.len();
         loop {
-            let route = |exit| atlas.routes.get(&Fork::Exit(id, exit)).copied();
-            let Some(next) =
-                atlas.sketches[id as usize].run(&facts, &mut self.regs, signpost, route, keys)?
-            else {
+            let route = |exit| self.atlas.routes.get(&Fork::Exit(id, exit)).copied();
+            let sketch = &self.atlas.sketches[id as usize];
+            let Some(next) = sketch.run(transaction, regs, |place| self.signpost(place), route, keys)? else {
                 return Some(());
             };
             keys.truncate(start);

@@ -7,7 +7,7 @@
 use crate::{
     facts::Facts,
     library::PathId,
-    program::{Code, Exit, Field, Op, Program, Reg, Registers},
+    program::{Code, Exit, Field, Op, Opening, Program, Reg, Registers},
 };
 use alloy_primitives::U256;
 use flotilla_protocol::{CallOutcome, Chain, Key, Value};
@@ -19,6 +19,9 @@ pub struct Sketch {
     /// Has the operations that the keys and the forks need.
     program: Program,
     all_ops: Vec<Op>,
+    /// The whole prelude, with its number as in the library, and the registers of its results.
+    pub opening: Option<(u32, Opening)>,
+    opened: Vec<Reg>,
     /// For each register, whether it depends on a stand-in.
     is_blind: Vec<bool>,
     all_stand_ins: Vec<(Reg, U256)>,
@@ -49,6 +52,8 @@ impl Sketch {
         let mut sketch = Self {
             program: program.clone(),
             all_ops,
+            opening: None,
+            opened: program.ops[..program.prelude.ops].iter().map(|op| op.out).collect(),
             is_blind,
             all_stand_ins: observed.iter().map(|op| (op.out, regs[op.out])).collect(),
             stand_ins: Vec::new(),
@@ -75,16 +80,21 @@ impl Sketch {
         }
     }
 
+    pub fn check(&self, facts: &Facts) -> Result<(), Exit> {
+        self.program.shape.check(facts)
+    }
+
     fn succeeds(&self) -> bool {
         self.program.effects.ending.outcome == CallOutcome::Success
     }
 
     fn trim(&mut self) {
-        let Self { program, all_ops, all_stand_ins, stand_ins, forks, signposts, .. } = self;
+        let Self { program, all_ops, all_stand_ins, stand_ins, forks, signposts, opened, .. } = self;
         program.ops.clone_from(all_ops);
         let needed = program.needed(|op| op.code == Code::Open || forks.contains(&op.out));
         let is_needed = |reg: Reg| needed.get(usize::from(reg)) == Some(&true);
         program.ops.retain(|op| is_needed(op.out));
+        program.prelude.ops = opened.iter().filter(|reg| is_needed(**reg)).count();
         *stand_ins = all_stand_ins.iter().filter(|(reg, _)| is_needed(*reg)).copied().collect();
         *signposts = vec![false; program.accesses.len()];
         for op in program.ops.iter().filter(|op| matches!(op.code, Code::Observe(_))) {
@@ -96,7 +106,7 @@ impl Sketch {
     /// which there is no path.
     pub fn run(
         &self,
-        facts: &Facts,
+        (facts, opened): (&Facts, Option<(u32, &[U256])>),
         regs: &mut Registers,
         signpost: impl Fn((Chain, Key)) -> Option<Value>,
         route: impl Fn(Exit) -> Option<PathId>,
@@ -110,7 +120,9 @@ impl Sketch {
             }
             value
         };
-        match self.program.explore(facts, regs, read, |exit| route(exit).is_some()) {
+        let opened = opened.filter(|(recipe, _)| self.opening.as_ref().is_some_and(|(own, _)| own == recipe));
+        let opened = opened.map(|(_, results)| (&self.opened[..], results));
+        match self.program.explore(facts, opened, regs, read, |exit| route(exit).is_some()) {
             Ok(()) => Some(self.hope),
             Err(exit) => route(exit).map(Some),
         }

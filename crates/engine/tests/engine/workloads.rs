@@ -181,7 +181,7 @@ fn a_scout_foresees_the_keys_of_tidewaters_traffic() {
     let (mut used, mut foreseen, mut needless, mut misses) = (HashSet::new(), 0, 0, 0);
     for number in 0..150 {
         let (offer, mut keys) = (market.offer(200), Vec::new());
-        offer.iter().for_each(|transaction| _ = scout.keys(transaction, &mut keys));
+        scout.keys(offer.iter().map(|transaction| &**transaction), usize::MAX, &mut keys);
         let batch = engine.execute(&market.state(), &market.slot, &offer, Limits::NONE).batch;
         let read = batch.changes.iter().flat_map(|(chain, changes)| changes.keys().map(|key| (*chain, *key)));
         let new: HashSet<_> =
