@@ -147,10 +147,12 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                     });
                 }
             };
-            recruit(self.threads);
+            let guesses = self.setting.options.committer_guesses || scratch.len() == 1;
+            recruit(self.threads.saturating_add(usize::from(!guesses)));
             let (scratch, mut own) = (&mut *scratch[0].lock(), VecDeque::new());
             for (number, chunk) in self.chunks.iter().enumerate() {
-                while chunk.guesses.get().is_none()
+                while guesses
+                    && chunk.guesses.get().is_none()
                     && let Some(took) = self.guess_next(0, &mut own, scratch)
                 {
                     let unclaimed = self.chunks.len().saturating_sub(self.next.load(Ordering::Relaxed));
