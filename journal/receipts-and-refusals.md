@@ -35,10 +35,21 @@ after following the log that far without seeing the hash.
 ## After a takeover
 
 The gateway resends only once it has read the new epoch's entry, so what is pending then is exactly what the old builder did not
-publish. By that argument the new builder's refusal is definite too. I still report it as code 4, unknown. The argument fails when the
-follower has lost its place and skipped frames, and it leans on the old builder discarding its queue before it ever leads again. The
-price is one more round trip for the client, whose resend goes to one builder and gets a definite answer. "Overloaded" is the one likely
-refusal at that moment, when the backlog lands all at once, so the gateway retries that itself, twice.
+publish. So the new builder's refusal is definite too. At first I reported it as code 4 even so, because the argument fails when the follower has lost its place and
+skipped frames. That cost far more than the client's extra round trip: what cannot be refused cannot have a deadline, and audits saw resent transactions wait over 40 s behind a redo.
+Now the gateway marks what it had forwarded when its follower starts again, and searches the history before it refuses those.
+
+Each kind of wait had had its own limit, or none. Five more had none, and the first would explain an audit's waits of 15 s after two reorgs:
+
+- One that had waited out a redo lost its deadline, and kept that loss if a second reorg came before its frame committed.
+- Each copy of a transaction started its deadline again.
+- A refusal that the redo might prove wrong, such as for funds, was held until the redo ended.
+- While a redo let nothing pass, no line counted as congested.
+- A shard that neither answered nor failed was waited for.
+
+One sweep of the pool now ends every wait at 8 s from the gateway, except that for an earlier nonce. A heap of deadlines would be exact, but costs every transaction
+a push and a pop, where the sweep costs nothing while the pool is small. What remains is a send that may itself be in the redo, which must wait for its place there.
+One of [six runs](naming-suspects.md#what-naming-by-the-dying-builder-could-gain) with a 10 s redo had 1,059 waits of up to 11.5 s. I suspect that cause, and did not confirm it.
 
 Nothing is forwarded until the new builder has taken an empty batch. Otherwise every transaction that arrived while it was starting
 would count as having been to a builder, and builders treat those as suspects for the crash.
