@@ -27,8 +27,17 @@ pub(super) struct Round {
     /// To be added to what the child knows already.
     pub values: Vec<(ChainKey, Value)>,
     pub transactions: Signed,
-    /// They are a redo's, so their order and their nonces stand.
-    pub is_strict: bool,
+    /// Unless it is free they are a redo's, so their nonces stand.
+    #[serde(with = "EncodedOrder")]
+    pub order: Order,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Order")]
+enum EncodedOrder {
+    Free,
+    Strict,
+    BySigner,
 }
 
 /// Transactions with their signers.
@@ -92,9 +101,10 @@ fn play(executor: &mut Executor, state: &mut State, round: Round) -> io::Result<
     let decode =
         |(raw, signer)| Transaction::with_signer(raw, signer).map(Arc::new).map_err(io::Error::other);
     let transactions = round.transactions.into_iter().map(decode).collect::<io::Result<Vec<_>>>()?;
-    let (order, waves) = match round.is_strict {
-        true => (Order::Strict, vec![Vec::from_iter(0..transactions.len())]),
-        false => (Order::Free, waves(&transactions)),
+    let order = round.order;
+    let waves = match order {
+        Order::Free => waves(&transactions),
+        Order::Strict | Order::BySigner => vec![Vec::from_iter(0..transactions.len())],
     };
     let (mut survived, mut writes) = (Survived::default(), HashMap::default());
     let (mut waves, ends) = (waves.into_iter(), Instant::now() + ROUND_TIME);
@@ -166,7 +176,7 @@ mod tests {
             crash_on: None,
             values,
             transactions: signed.iter().map(|it| (it.raw.clone(), it.signer)).collect(),
-            is_strict: false,
+            order: Order::Free,
         };
         let (mut executor, rich) =
             (Executor::serial(&params), Account { balance: U256::from(u64::MAX), ..Account::default() });

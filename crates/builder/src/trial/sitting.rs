@@ -20,8 +20,10 @@ use tokio::{
 const HUNG: Duration = Duration::from_secs(5);
 /// How long suspects that need not keep their order wait for their keys, while none of them gets through.
 const GIVE_UP: Duration = Duration::from_secs(3);
-/// A redo's suspects wait for theirs without limit, but go on untried after this long of executing.
-const STRICT_TIME: Duration = Duration::from_secs(3);
+/// A redo's suspects keep their order until waiting has cost the sitting this long. From then on only a signer's own
+/// wait for each other, and those of a hearing go on untried after this long. Neither counts while no key comes.
+const IN_ORDER_TIME: Duration = Duration::from_millis(700);
+const PASSING_TIME: Duration = Duration::from_millis(150);
 /// A round that lacks keys is mostly wasted, so it waits for cold ones this many times.
 const KEY_WAITS: usize = 8;
 const KEY_WAIT: Duration = Duration::from_millis(3);
@@ -39,6 +41,8 @@ pub enum Ruling {
 pub struct Sitting {
     court: Court,
     order: Order,
+    /// Spent in rounds that left some suspects waiting.
+    delay: Duration,
     child: Option<Child>,
     /// The child's state, so that another child can go on from where it stopped.
     values: HashMap<ChainKey, Value>,
@@ -53,8 +57,8 @@ pub struct Hearing {
     deadline: Instant,
     /// Rounds in a row that had all their keys, and only found more missing.
     fetch_rounds: u8,
-    /// Spent in rounds that had all their keys, since a child last died.
-    executing: Duration,
+    /// Its part of the sitting's delay out of order, since a child last died.
+    delay: Duration,
 }
 
 impl Hearing {
@@ -65,14 +69,14 @@ impl Hearing {
             wanted: hints,
             deadline: Instant::now() + GIVE_UP,
             fetch_rounds: 0,
-            executing: Duration::ZERO,
+            delay: Duration::ZERO,
         }
     }
 }
 
 impl Sitting {
     pub fn new(court: Court, order: Order) -> Self {
-        Self { court, order, child: None, values: HashMap::default() }
+        Self { court, order, delay: Duration::ZERO, child: None, values: HashMap::default() }
     }
 
     /// Plays rounds until there is a ruling on some of the suspects. `None` when none is left.
@@ -90,7 +94,7 @@ impl Sitting {
                 Order::Free if started >= hearing.deadline + HUNG => {
                     return Some((group, Ruling::Untried(Overload::Execution)));
                 }
-                Order::Strict if hearing.executing >= STRICT_TIME => {
+                Order::BySigner if hearing.delay >= PASSING_TIME => {
                     return Some((group, Ruling::Untried(Overload::Execution)));
                 }
                 _ => {}
@@ -100,10 +104,13 @@ impl Sitting {
             let Some(evidence) = self.gather(&mut hearing.wanted).await else {
                 return Some((group, Ruling::Untried(Overload::Execution)));
             };
+            let is_served = hearing.wanted.is_empty() || !evidence.values.is_empty();
             let error = match self.play(evidence, transactions).await {
                 Ok(Survived { unfinished, missing, writes }) => {
+                    if is_served && !unfinished.is_empty() {
+                        self.charge(hearing, started.elapsed());
+                    }
                     if hearing.wanted.is_empty() {
-                        hearing.executing += started.elapsed();
                         let is_stuck = unfinished.len() == group.len();
                         let rounds = hearing.fetch_rounds.saturating_add((!missing.is_empty()).into());
                         hearing.fetch_rounds = if is_stuck { rounds } else { 0 };
@@ -123,7 +130,7 @@ impl Sitting {
                 }
                 Err(error) => error,
             };
-            (hearing.deadline, hearing.executing) = (Instant::now() + GIVE_UP, Duration::ZERO);
+            (hearing.deadline, hearing.delay) = (Instant::now() + GIVE_UP, Duration::ZERO);
             if self.child.take().is_none() {
                 tracing::error!(%error, "cannot start a process for trials");
                 return Some((group, Ruling::Untried(Overload::Execution)));
@@ -137,6 +144,15 @@ impl Sitting {
                 group.iter().for_each(|culprit| self.court.convict(culprit.hash));
                 return Some((group, Ruling::Guilty));
             }
+        }
+    }
+
+    fn charge(&mut self, hearing: &mut Hearing, delay: Duration) {
+        self.delay += delay;
+        match self.order {
+            Order::Strict if self.delay >= IN_ORDER_TIME => self.order = Order::BySigner,
+            Order::BySigner => hearing.delay += delay,
+            _ => {}
         }
     }
 
@@ -159,10 +175,10 @@ impl Sitting {
     async fn play(&mut self, evidence: Evidence, transactions: child::Signed) -> io::Result<Survived> {
         let Evidence { env, values } = evidence;
         self.values.extend(values.iter().cloned());
-        let (court, is_strict) = (&self.court, self.order == Order::Strict);
+        let (court, order) = (&self.court, self.order);
         let round = |values, transactions| {
             let (params, crash_on) = (court.params.clone(), court.faults.crash_address());
-            Round { params, env: env.clone(), crash_on, values, transactions, is_strict }
+            Round { params, env: env.clone(), crash_on, values, transactions, order }
         };
         let child = match &mut self.child {
             Some(child) => child,
