@@ -11,6 +11,7 @@ mod chunk;
 mod claims;
 mod effort;
 mod load;
+mod orphans;
 mod queue;
 mod schedule;
 #[cfg(test)]
@@ -19,6 +20,7 @@ mod tests;
 pub use chunk::{Chunk, Source};
 pub use claims::Claims;
 pub use load::Loader;
+pub use orphans::refuse_orphans;
 pub use queue::{Hold, RUN_AHEAD, RedoQueue, Settled};
 pub use schedule::{Phase, Schedule};
 

@@ -9,7 +9,7 @@ use crate::{
     executor::Executor,
     head::Head,
     pending::Pending,
-    redo::{Chunk, Claims, Phase, RedoQueue, RedoStart, Schedule, Settled},
+    redo::{Chunk, Claims, Phase, RedoQueue, RedoStart, Schedule, Settled, refuse_orphans},
 };
 use flotilla_engine::{GasProbe, Limits, Order};
 use flotilla_protocol::{Overload, Refusal, SlotEnv, Transaction};
@@ -136,8 +136,9 @@ impl Term {
         queue.next_pass(schedule.phase, |trials| burn_over(head, env, trials));
         let offer = queue.offer(schedule.phase, |key| head.cold.is_wanted(key));
         let limits = Limits { order: offer.order, ..limits };
-        let outcome =
+        let mut outcome =
             executor.execute(&head.view, env, &offer.transactions, limits, queue.after_invalid_record);
+        refuse_orphans(&head.view, &offer.transactions, &mut outcome);
         let (load, mut garbage) = (outcome.load, Vec::new());
         let Settled { batch, places, ahead, missing, holds } = queue.settle(offer, outcome, &mut garbage);
         effects.push(Effect::Free(Box::new(garbage)));
