@@ -15,7 +15,7 @@ mod client;
 mod messages;
 
 pub use body::MAX_FRAME_BYTES;
-pub use client::{AppendError, Appender, Follower, LogClient, LogError, Select};
+pub use client::{AppendError, Appender, Follower, LogClient, LogError, RecordReader, Select};
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use messages::{GetFinalSlot, Work};
 pub use server::{Error, run};

@@ -109,6 +109,14 @@ request!(GetPlacement, "log.placement", Result<Option<Arc<Placement>>, NotLeader
 pub struct ListUnfinal(pub Option<FrameHash>);
 request!(ListUnfinal, "log.unfinal", Result<Vec<FrameRef>, NotLeader>);
 
+/// Asks any voter for the frames of a slot after the first `from`. There are none unless that voter has it open.
+#[derive(Serialize, Deserialize)]
+pub struct ListOpen {
+    pub slot: Slot,
+    pub from: usize,
+}
+request!(ListOpen, "log.open", Vec<FrameRef>);
+
 #[derive(Serialize, Deserialize)]
 pub struct ListStores;
 request!(ListStores, "log.stores", Result<Vec<StoreInfo>, NotLeader>);

@@ -7,6 +7,7 @@ mod leader;
 mod objects;
 mod placement;
 mod read;
+mod records;
 mod stores;
 mod time;
 mod upload;
@@ -14,6 +15,7 @@ mod upload;
 pub use appender::{AppendError, Appender};
 pub use follower::{Follower, Select};
 pub(crate) use read::ask_for_body;
+pub use records::RecordReader;
 
 use crate::{
     cache::BodyCache,

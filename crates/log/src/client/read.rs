@@ -16,7 +16,11 @@ use flotilla_protocol::{
     Slot, codec,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -31,6 +35,7 @@ const MAX_BULK_BYTES: u64 = 64 << 20;
 const ARCHIVE_BYTES: u64 = 8 << 20;
 
 type Blocks = BTreeMap<Chain, Vec<EncodedPart>>;
+pub(super) type PartsByFrame = HashMap<FrameHash, Vec<EncodedPart>>;
 
 impl LogClient {
     /// A frame that is not final yet, or was abandoned by a reorg whose redo is not.
@@ -57,15 +62,30 @@ impl LogClient {
         hash: RecordHash,
         chains: ChainSet,
     ) -> Result<Record, LogError> {
-        // The hash vouches for any voter's answer, so readers spread over them and spare the leader.
-        let voters = &self.0.leader.voters;
-        let nearby = &voters[(self.0.stores.salt + slot as usize % voters.len()) % voters.len()];
-        if let Ok(Ok(found)) = nearby.call(&Lookup { slot, with_frames: true }, LISTING_PATIENCE).await
-            && let Ok(record) = self.read_found(found, hash, chains).await
+        self.read_rest_of_record(slot, hash, chains, PartsByFrame::new()).await
+    }
+
+    /// The same, with the parts of some frames already `read`.
+    pub(super) async fn read_rest_of_record(
+        &self,
+        slot: Slot,
+        hash: RecordHash,
+        chains: ChainSet,
+        mut read: PartsByFrame,
+    ) -> Result<Record, LogError> {
+        let lookup = Lookup { slot, with_frames: true };
+        if let Ok(Ok(found)) = self.nearby_voter(slot).call(&lookup, LISTING_PATIENCE).await
+            && let Ok(record) = self.read_found(found, hash, chains, std::mem::take(&mut read)).await
         {
             return Ok(record);
         }
-        self.read_found(self.lookup(Lookup { slot, with_frames: true }).await?, hash, chains).await
+        self.read_found(self.lookup(lookup).await?, hash, chains, read).await
+    }
+
+    /// A record's hash vouches for any voter's answer, so readers spread over them and spare the leader.
+    pub(super) fn nearby_voter(&self, slot: Slot) -> &Peer {
+        let voters = &self.0.leader.voters;
+        &voters[(self.0.stores.salt + slot as usize % voters.len()) % voters.len()]
     }
 
     pub(crate) async fn lookup(&self, request: Lookup) -> Result<Found, LogError> {
@@ -120,7 +140,13 @@ impl LogClient {
         found.map_err(|shortfall| if shortfall.lost { LogError::Lost } else { LogError::Unavailable })
     }
 
-    async fn read_found(&self, found: Found, hash: RecordHash, chains: ChainSet) -> Result<Record, LogError> {
+    async fn read_found(
+        &self,
+        found: Found,
+        hash: RecordHash,
+        chains: ChainSet,
+        read: PartsByFrame,
+    ) -> Result<Record, LogError> {
         let (Found::OnLog(listing) | Found::InArchive(listing)) = &found else {
             return Err(LogError::NotFound);
         };
@@ -131,7 +157,7 @@ impl LogClient {
         let chains = chains.intersection(ChainSet::first(header.blocks.len() as u8));
         let blocks = match &found {
             Found::InArchive(_) => self.read_archived(&header, chains).await?,
-            _ => self.read_striped(listing, chains).await?,
+            _ => self.read_striped(listing, chains, read).await?,
         };
         for chain in chains.iter() {
             let parts = blocks.get(&chain).ok_or(LogError::Corrupt)?;
@@ -142,23 +168,43 @@ impl LogClient {
         Ok(Record { header, blocks })
     }
 
-    async fn read_striped(&self, listing: &Listing, chains: ChainSet) -> Result<Blocks, LogError> {
-        let wanted = |frame: &&FrameRef| !frame.chains.intersection(chains).is_empty();
-        let frames: Vec<_> = listing.frames.iter().filter(wanted).cloned().collect();
+    async fn read_striped(
+        &self,
+        listing: &Listing,
+        chains: ChainSet,
+        mut read: PartsByFrame,
+    ) -> Result<Blocks, LogError> {
+        let unread =
+            Vec::from_iter(listing.frames.iter().filter(|frame| !read.contains_key(&frame.hash)).cloned());
         let bytes: u64 = chains.iter().map(|chain| listing.info.header.blocks[chain.index()].bytes).sum();
+        let bytes = bytes * unread.len() as u64 / listing.frames.len().max(1) as u64;
+        read.extend(self.read_parts(&unread, chains, bytes).await?);
+        let mut blocks: Blocks = chains.iter().map(|chain| (chain, Vec::new())).collect();
+        for frame in listing.frames.iter() {
+            let parts = read.remove(&frame.hash).unwrap_or_default();
+            for (chain, part) in frame.chains.intersection(chains).iter().zip(parts) {
+                blocks.entry(chain).or_default().push(part);
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// The parts that these frames have of some chains, which take about `bytes`. They are not checked.
+    pub(super) async fn read_parts(
+        &self,
+        frames: &[FrameRef],
+        chains: ChainSet,
+        bytes: u64,
+    ) -> Result<PartsByFrame, LogError> {
+        let wanted = |frame: &&FrameRef| !frame.chains.intersection(chains).is_empty();
+        let frames: Vec<_> = frames.iter().filter(wanted).cloned().collect();
         let largest = frames.iter().map(|frame| frame.bytes).fold(1, u64::max);
         let batch = (frames.len() as u64 * BULK_BYTES / bytes.max(1)).min(MAX_BULK_BYTES / largest);
         let batch = batch.clamp(1, MAX_FRAMES_ASKED as u64);
         let ask =
             |peer: Peer, frames| async move { peer.call(&GetParts { frames, chains }, READ_TIMEOUT).await };
         let parts = self.gather(&frames, batch as usize, || BULK_PATIENCE, ask).await?;
-        let mut blocks: Blocks = chains.iter().map(|chain| (chain, Vec::new())).collect();
-        for (frame, parts) in frames.iter().zip(parts) {
-            for (chain, part) in frame.chains.intersection(chains).iter().zip(parts) {
-                blocks.entry(chain).or_default().push(part);
-            }
-        }
-        Ok(blocks)
+        Ok(frames.iter().map(|frame| frame.hash).zip(parts).collect())
     }
 
     /// Log nodes read the archive on a client's behalf, each a few chains.

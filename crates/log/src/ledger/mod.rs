@@ -285,6 +285,10 @@ impl Ledger {
         self.recovery.abandoned().iter().chain(sealed).chain(&self.open_frames)
     }
 
+    pub fn open_frames(&self) -> &[FrameRef] {
+        &self.open_frames
+    }
+
     /// Final slots that are not yet in the archive, oldest first.
     pub fn unarchived(&self) -> impl Iterator<Item = Slot> {
         (self.archived + 1..=self.finalized).filter(|slot| !self.archived_ahead.contains(slot))

@@ -176,6 +176,17 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
                     .collect()
             }))
         })
+        .add(None, |voter, _, ListOpen { slot, from }| async move {
+            voter.feed.read(|ledger| {
+                ledger
+                    .open_frames()
+                    .iter()
+                    .skip(from)
+                    .take_while(|frame| frame.slot == slot)
+                    .cloned()
+                    .collect()
+            })
+        })
         .add(None, |voter, _, ListStores| async move { stores(&voter) })
         .add(None, placement)
         .add(Some(Role::Verifier), work)

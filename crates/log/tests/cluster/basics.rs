@@ -1,5 +1,5 @@
 use crate::support::*;
-use flotilla_log::{AppendError, LogError, Rejection, Select};
+use flotilla_log::{AppendError, LogError, RecordReader, Rejection, Select, testing::made_up_frame};
 use flotilla_protocol::{Chain, ChainSet, Event, RedoSource, Rules, Tip};
 use std::time::Duration;
 
@@ -29,6 +29,36 @@ async fn followers_get_every_frame_in_order_and_records_read_back() {
     builder.assert_readable(&gateway, ALL).await;
     builder.assert_readable(&gateway, ChainSet::only(Chain::new(3).unwrap())).await;
     assert_eq!(gateway.header(6).await, Ok(None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_records_are_read_before_their_seals_and_a_reorg_does_not_mix_them() {
+    async fn large_frames(builder: &mut Builder, count: usize) {
+        for _ in 0..count {
+            let parts = ALL.iter().map(|chain| (chain, rand::random::<[u8; 16]>().repeat(16 << 10).into()));
+            let frame = made_up_frame(&mut builder.tip, builder.epoch, 0, parts);
+            builder.appender.frame(frame).await.unwrap();
+        }
+    }
+    let log = start(config(3)).await;
+    let (mut builder, gateway) = (Builder::take_over(log.client("builder-0")).await, log.client("gateway-0"));
+    let (mut reader, chains) = (RecordReader::new(gateway.clone()), ChainSet::first(CHAINS - 1));
+    for (slot, is_reorged) in [(1, false), (2, false), (3, true)] {
+        large_frames(&mut builder, 10).await;
+        if slot > 1 {
+            eventually("frames read ahead", async || (reader.frames_ahead() == 10).then_some(())).await;
+        }
+        if is_reorged {
+            let reorg = log.operator().reorg(0, vec![]).await.unwrap();
+            builder.tip = Tip::open(reorg.open.clone(), CHAINS);
+            builder.appender = builder.log.appender(builder.epoch);
+        }
+        large_frames(&mut builder, 2).await;
+        assert_eq!(builder.slot(1).await, slot);
+        let header = builder.records.last().unwrap().clone().into();
+        let record = reader.read(&header, chains).await.unwrap();
+        assert!(record.blocks == gateway.read_record(slot, header.hash(), chains).await.unwrap().blocks);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
