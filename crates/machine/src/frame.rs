@@ -335,7 +335,8 @@ impl Run<'_> {
                 break Exit::OUT_OF_GAS;
             }
             let before = interpreter.gas.remaining();
-            let action = instructions::run(&mut interpreter, &mut self.world, self.programs);
+            let is_init_code = matches!(message.scheme, Scheme::Create | Scheme::Create2);
+            let action = instructions::run(&mut interpreter, &mut self.world, self.programs, is_init_code);
             let passed_on = match &action {
                 Some(InterpreterAction::NewFrame(FrameInput::Call(call))) => call.gas_limit,
                 Some(InterpreterAction::NewFrame(FrameInput::Create(create))) => create.gas_limit(),

@@ -25,6 +25,9 @@ use revm::{
 /// The same in every fork from Berlin to Osaka.
 static STATIC_GAS: GasTable = gas_table_spec(SpecId::OSAKA);
 
+/// Init code runs once, so blocks repay their translation only in a loop. It takes this many single steps first.
+const INIT_STEPS: usize = 500;
+
 /// An error ends the run, whether the frame has failed, finished or started another.
 type Flow = Result<(), InstructionResult>;
 
@@ -33,13 +36,35 @@ pub(crate) fn run(
     interpreter: &mut Interpreter,
     world: &mut World,
     programs: &mut Programs,
+    is_init_code: bool,
 ) -> Option<InterpreterAction> {
     let floor = interpreter.gas.remaining().saturating_sub(POLL_GAS);
-    let mut program = programs.of(&interpreter.bytecode);
-    let result = loop {
-        if interpreter.gas.remaining() < floor {
-            return None;
+    let result = 'ended: {
+        for _ in 0..if is_init_code { INIT_STEPS } else { 0 } {
+            if interpreter.gas.remaining() < floor {
+                return None;
+            }
+            if let Err(result) = step(interpreter, world) {
+                break 'ended result;
+            }
         }
+        run_blocks(interpreter, world, programs, floor)?
+    };
+    if interpreter.bytecode.action.is_none() {
+        interpreter.halt(result);
+    }
+    Some(interpreter.take_next_action())
+}
+
+/// `None` if the gas falls below `floor` first.
+fn run_blocks(
+    interpreter: &mut Interpreter,
+    world: &mut World,
+    programs: &mut Programs,
+    floor: u64,
+) -> Option<InstructionResult> {
+    let mut program = programs.of(&interpreter.bytecode);
+    while interpreter.gas.remaining() >= floor {
         let flow = match program.block_at(interpreter.bytecode.pc()) {
             Some((block, registers)) if block.fits(&interpreter.stack) => {
                 block.run(registers, interpreter, world)
@@ -47,13 +72,10 @@ pub(crate) fn run(
             _ => step(interpreter, world),
         };
         if let Err(result) = flow {
-            break result;
+            return Some(result);
         }
-    };
-    if interpreter.bytecode.action.is_none() {
-        interpreter.halt(result);
     }
-    Some(interpreter.take_next_action())
+    None
 }
 
 fn step(interpreter: &mut Interpreter, world: &mut World) -> Flow {
