@@ -3,6 +3,7 @@
 
 use super::{Pool, Senders, Ticket, Wait};
 use crate::pending::Pending;
+use flotilla_lanes::LONG_GAS;
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
@@ -24,9 +25,10 @@ pub(super) struct Overdue {
 }
 
 impl Overdue {
-    /// Whether it has followed dependent cold keys past its first deadline.
+    /// Whether it has followed dependent cold keys past its first deadline. A long call may need that long just to run.
     pub fn is_chasing(&self, pending: &Pending) -> bool {
         pending.fetch_rounds > USUAL_FETCH_ROUNDS
+            && u64::from(pending.gas_limit) <= LONG_GAS
             && self.cutoff.is_some_and(|cutoff| is_late(pending, cutoff))
     }
 }

@@ -101,10 +101,12 @@ fn a_wait_for_a_redo_ends_early_if_the_redo_is_too_slow_and_is_bounded_if_it_slo
 }
 
 #[test]
-fn a_chase_of_cold_keys_ends_at_the_first_deadline_and_a_few_slow_rounds_do_not() {
+fn a_chase_of_cold_keys_ends_at_the_first_deadline_unless_it_is_brief_or_a_long_calls() {
     let now = Instant::now();
-    let rounds_until_refused = |cutoff| {
-        let mut pool = fill([(1, 0)], now);
+    let rounds_until_refused = |(cutoff, gas_limit)| {
+        let (mut pool, mut chaser) = (Pool::default(), pending(1, 0, 0, now));
+        chaser.gas_limit = gas_limit;
+        pool.insert(chaser).unwrap();
         pool.evict_late(cutoff);
         let missing = LeftOut::Missing(vec![(Chain::new(1).unwrap(), Key::Account(Address::ZERO))]);
         let answer = |_: &_| {
@@ -113,7 +115,8 @@ fn a_chase_of_cold_keys_ends_at_the_first_deadline_and_a_few_slow_rounds_do_not(
         };
         (0..1000).take_while(answer).count()
     };
-    assert_eq!([now - MS, now].map(rounds_until_refused), [MAX_FETCH_ROUNDS.into(), 8]);
+    let (cases, most) = ([(now - MS, 100_000), (now, 100_000), (now, 2_000_000)], MAX_FETCH_ROUNDS.into());
+    assert_eq!(cases.map(rounds_until_refused), [most, 8, most]);
 }
 
 #[test]
