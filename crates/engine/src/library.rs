@@ -129,6 +129,11 @@ impl Library {
         self.gaps.entry(fork).and_modify(|gap| gap.is_being_traced = false);
     }
 
+    /// Whether the last trace at this fork gave no program.
+    pub fn has_given_up(&self, fork: Fork) -> bool {
+        self.gaps.get(&fork).is_some_and(|gap| gap.tries > 0 && !gap.is_being_traced)
+    }
+
     pub fn add(&mut self, fork: Fork, program: Program, slice: Slice) -> Option<PathId> {
         if self.bytes > CAPACITY_BYTES {
             self.clear();

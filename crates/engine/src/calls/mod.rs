@@ -25,7 +25,7 @@ use crate::{
 };
 use alloy_primitives::{Address, B256, Bytes, U256};
 use foldhash::HashMap;
-use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, UnitWeighter, sync::Cache};
 use std::{
     hash::{Hash, Hasher},
     sync::Arc,
@@ -115,7 +115,15 @@ pub struct Calls {
 
 impl Default for Calls {
     fn default() -> Self {
-        Self { routes: HashMap::default(), added: 0, precompiled: Cache::new(REMEMBERED_PRECOMPILE_CALLS) }
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity(REMEMBERED_PRECOMPILE_CALLS)
+            .weight_capacity(REMEMBERED_PRECOMPILE_CALLS as u64)
+            // Most are needed once more, within the call. By default only 3% of the room is for such newcomers.
+            .hot_allocation(0.1)
+            .build()
+            .expect("the options are valid");
+        let precompiled = Cache::with_options(options, UnitWeighter, Default::default(), Default::default());
+        Self { routes: HashMap::default(), added: 0, precompiled }
     }
 }
 
@@ -140,6 +148,21 @@ impl Calls {
                 ending: fragment.ending.clone(),
                 ..**fragment
             });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_calls_worth_of_precompile_results_is_remembered_however_many_came_before() {
+        let cache = Calls::default().precompiled;
+        let keys = Vec::from_iter((0..40_000).map(|at| (Address::ZERO, U256::from(at).into())));
+        for call in keys.chunks(2000) {
+            call.iter().for_each(|key| cache.insert(*key, Default::default()));
+            assert!(call.iter().filter(|key| cache.get(*key).is_some()).count() > 1950);
         }
     }
 }

@@ -1,34 +1,42 @@
-//! Which targets' guesses have lately been in vain. Marks lapse, so workers try each again from time to time.
+//! Which targets' guesses and programs have lately been in vain. Those are then skipped, so the committer does little more
+//! than serial execution would. Marks lapse, so each is tried again from time to time.
 
 use super::shares::{Contract, Marked, target};
 use flotilla_protocol::Included;
 use foldhash::HashMap;
 
-/// A call says nothing of a target with fewer guesses in vain than this.
+/// A call says nothing of a target with fewer attempts in vain than this.
 const MANY: usize = 8;
-/// In percent of a target's guesses, and for how many calls running. One call may be only the first of a slot.
-const UNGUESSABLE: (usize, u32) = (80, 4);
+/// In percent of a target's transactions, and for how many calls running. One call may be only the first of a slot.
+const USELESS: (usize, u32) = (80, 4);
 
 #[derive(Default)]
 pub struct Contention {
     /// Not worth a worker's guess.
-    pub unguessable: Marked,
+    pub unguessable: Useless,
+    /// Their programs give up on the way, and no more can be learned.
+    pub uncovered: Useless,
+}
+
+#[derive(Default)]
+pub struct Useless {
+    pub targets: Marked,
     /// For how many calls running each has reached that share.
     streaks: HashMap<Contract, u32>,
 }
 
-impl Contention {
-    /// `in_vain` counts the guesses of each target.
+impl Useless {
+    /// `in_vain` counts the attempts for each target.
     pub fn next_call(&mut self, mut in_vain: HashMap<Contract, usize>, included: &[Included]) {
         in_vain.retain(|_, count| *count >= MANY);
         let mut all = HashMap::from_iter(in_vain.keys().map(|contract| (*contract, 0)));
         for included in included.iter().take_while(|_| !in_vain.is_empty()) {
             all.entry(target(&included.transaction)).and_modify(|count| *count += 1);
         }
-        in_vain.retain(|contract, count| 100 * *count >= UNGUESSABLE.0 * all[contract]);
+        in_vain.retain(|contract, count| 100 * *count >= USELESS.0 * all[contract]);
         let longer = |contract| (contract, self.streaks.get(&contract).map_or(1, |streak| streak + 1));
         self.streaks = in_vain.into_keys().map(longer).collect();
-        let lasting = self.streaks.iter().filter(|(_, streak)| **streak >= UNGUESSABLE.1);
-        self.unguessable.next_call(lasting.map(|(contract, _)| *contract));
+        let lasting = self.streaks.iter().filter(|(_, streak)| **streak >= USELESS.1);
+        self.targets.next_call(lasting.map(|(contract, _)| *contract));
     }
 }

@@ -110,6 +110,8 @@ pub struct Setting<'a, S> {
     pub futile: &'a Marked,
     /// Targets that workers leave to the committer.
     pub unguessed: HashSet<Contract>,
+    /// Targets that the committer runs in the machine at once.
+    pub uncovered: &'a Marked,
     /// Targets that have had long transactions.
     pub long: &'a Marked,
     /// Transactions that have gone aside.

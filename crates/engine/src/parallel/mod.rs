@@ -163,7 +163,8 @@ impl Parallel {
             futile,
             aside: aside.start_call(plain, state, limits, long),
             long,
-            unguessed: contention.unguessable.iter().collect(),
+            unguessed: contention.unguessable.targets.iter().collect(),
+            uncovered: &contention.uncovered.targets,
             time: limits.time,
             deadlines: roll.deadlines.clone(),
             options: *options,
@@ -186,7 +187,8 @@ impl Parallel {
             let conduct = schedule.into_conduct();
             self.habits.next_call(conduct, &notes.in_vain);
         } else {
-            self.contention.next_call(notes.in_vain, &outcome.batch.transactions);
+            self.contention.unguessable.next_call(notes.in_vain, &outcome.batch.transactions);
+            self.contention.uncovered.next_call(notes.uncovered, &outcome.batch.transactions);
         }
         self.futile.next_call(notes.futile);
         self.long.next_call(notes.long);

@@ -29,10 +29,17 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         if let Guess::Plain(stale, _) = std::mem::take(guess) {
             self.notes.garbage.push(*stale);
         }
+        if self.setting.uncovered.contains(&target(transaction)) {
+            *self.notes.in_vain.entry(target(transaction)).or_default() += usize::from(was_guessed);
+            return self.by_machine(transaction, guess, [None; 2], None, scratch);
+        }
         let outcome = match self.commit_calls(transaction, fork.is_some(), scratch) {
             Ok(committed) => committed?,
             Err(route) => {
-                *self.notes.in_vain.entry(target(transaction)).or_default() += usize::from(was_guessed);
+                if route.is_none_or(|route| self.setting.library.has_given_up(route)) {
+                    *self.notes.in_vain.entry(target(transaction)).or_default() += usize::from(was_guessed);
+                    *self.notes.uncovered.entry(target(transaction)).or_default() += 1;
+                }
                 return self.by_machine(transaction, guess, [route, fork], None, scratch);
             }
         };

@@ -52,6 +52,8 @@ pub struct Notes {
     pub long: HashSet<Contract>,
     /// For each target, how many guesses were of no use.
     pub in_vain: HashMap<Contract, usize>,
+    /// And how often programs for single calls were, where none could be learned.
+    pub uncovered: HashMap<Contract, usize>,
     /// Of the transactions that the committer ran with programs for single calls, and in the machine.
     pub composed_gas: u64,
     pub serial_gas: u64,
