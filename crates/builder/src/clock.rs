@@ -5,8 +5,8 @@
 use flotilla_protocol::{Rules, SlotEnv};
 use std::time::{Duration, Instant};
 
-/// Nothing runs under an older timestamp. Users are promised 15 s, which leaves room for clocks that differ a little.
-const MAX_AGE: Duration = Duration::from_secs(10);
+/// Nothing new runs under an older timestamp. Users are promised 15 s, which leaves room for clocks that differ a little.
+pub const MAX_AGE: Duration = Duration::from_secs(10);
 
 /// The time since the Unix epoch, and when it was that.
 #[derive(Clone, Copy, Debug)]
@@ -19,11 +19,6 @@ impl Clock {
     /// For a slot that opens now.
     pub fn timestamp(&self, now: Instant) -> u64 {
         self.time.saturating_add(now.saturating_duration_since(self.read_at)).as_secs()
-    }
-
-    /// Whether transactions may run in this slot. If not, they must wait for the next.
-    pub fn is_current(&self, env: &SlotEnv, now: Instant) -> bool {
-        !self.is_overdue(env, Duration::ZERO, now)
     }
 
     /// Whether a slot has old rules, or a timestamp that was too old already `grace` ago.

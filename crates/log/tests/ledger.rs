@@ -234,6 +234,29 @@ fn a_frame_that_only_lists_dropped_transactions_is_redone() {
 }
 
 #[test]
+fn a_branch_opens_at_its_first_old_timestamp_and_the_redo_names_the_later_ones() {
+    let mut bench = Bench::new();
+    for next_timestamp in [10, 12, 12, 15] {
+        let (frame, position) = (bench.frame(0), bench.tip.position());
+        bench.tip.seal(next_timestamp);
+        bench.append(&[frame, Item::Seal { position, next_timestamp }]);
+    }
+    let frame = bench.frame(0);
+    bench.append(&[frame]);
+    let times = |reorg: &Reorg| {
+        let time =
+            |(place, source)| if let RedoSource::Time(time) = source { Some((place, time)) } else { None };
+        (reorg.open.timestamp, Vec::from_iter(reorg.redo.timed(0).filter_map(time)))
+    };
+    assert_eq!(times(&bench.reorg(3, "a")), (10, vec![(4, 12), (10, 15)]));
+
+    let frame = bench.frame(4);
+    bench.append(&[frame]);
+    assert_eq!(times(&bench.reorg(0, "b")), (10, vec![(4, 12), (10, 15)]));
+    assert_eq!(times(&bench.reorg(1, "c")), (0, vec![(4, 10), (8, 12), (14, 15)]));
+}
+
+#[test]
 fn what_is_redone_ahead_of_the_cursor_is_not_owed_again() {
     let mut bench = Bench::new();
     bench.slots(2);

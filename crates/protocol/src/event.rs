@@ -99,12 +99,15 @@ pub enum RedoSource {
     Abandoned { frame: FrameHash, skip: u64, count: u64 },
     /// So many places that were dealt with ahead of the cursor.
     Done(u64),
+    /// What follows ran under this later timestamp. It takes no place.
+    Time(u64),
 }
 
 impl RedoSource {
     pub fn transactions(&self) -> u64 {
         match self {
             Self::Competing(_) => 1,
+            Self::Time(_) => 0,
             Self::Abandoned { count, .. } | Self::Done(count) => *count,
         }
     }
@@ -116,7 +119,7 @@ impl RedoSource {
                 Self::Abandoned { frame, skip: skip + start, count: end - start }
             }
             Self::Done(_) => Self::Done(end - start),
-            Self::Competing(_) => self.clone(),
+            Self::Competing(_) | Self::Time(_) => self.clone(),
         }
     }
 }
@@ -138,10 +141,18 @@ impl Redo {
 
     /// What is still owed at `cursor`, each source with its first place.
     pub fn remaining(&self, cursor: u64) -> impl Iterator<Item = (u64, RedoSource)> {
+        self.timed(cursor).filter(|(_, source)| !matches!(source, RedoSource::Time(_)))
+    }
+
+    /// The same, with the times that are yet to come.
+    pub fn timed(&self, cursor: u64) -> impl Iterator<Item = (u64, RedoSource)> {
         self.placed().filter_map(move |(Range { start, end }, source)| {
             let first = cursor.max(start);
-            (first < end && !matches!(source, RedoSource::Done(_)))
-                .then(|| (first, source.slice(first - start..end - start)))
+            match source {
+                RedoSource::Done(_) => None,
+                RedoSource::Time(_) => (start >= cursor).then(|| (start, source.clone())),
+                _ => (first < end).then(|| (first, source.slice(first - start..end - start))),
+            }
         })
     }
 
@@ -149,6 +160,7 @@ impl Redo {
     pub fn mark_done(&mut self, places: &[Range<u64>]) {
         let (mut sources, mut places) = (Vec::with_capacity(self.sources.len()), places.iter().peekable());
         for (Range { start, end }, source) in self.placed() {
+            sources.extend(matches!(source, RedoSource::Time(_)).then(|| source.clone()));
             let mut at = start;
             while at < end {
                 while places.next_if(|done| done.end <= at).is_some() {}

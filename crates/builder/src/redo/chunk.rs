@@ -30,7 +30,7 @@ impl Source {
             RedoSource::Abandoned { frame, skip, count } => {
                 Content::Abandoned(body(&frame), skip..skip + count)
             }
-            RedoSource::Done(_) => unreachable!("it is not owed"),
+            RedoSource::Done(_) | RedoSource::Time(_) => unreachable!("it is not owed"),
         };
         Self { start, content }
     }

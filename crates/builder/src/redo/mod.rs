@@ -16,6 +16,7 @@ mod queue;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod times;
 
 pub use chunk::{Chunk, Source};
 pub use claims::Claims;
@@ -23,6 +24,7 @@ pub use load::Loader;
 pub use orphans::refuse_orphans;
 pub use queue::{Hold, RUN_AHEAD, RedoQueue, Settled};
 pub use schedule::{Phase, Schedule};
+pub use times::Times;
 
 use alloy_primitives::map::B256Set;
 use flotilla_protocol::{FrameHash, Redo, RedoSource};

@@ -178,8 +178,8 @@ impl RedoQueue {
         self.coming = items.into();
     }
 
-    /// The next transactions. `is_wanted` says whether a key is on its way.
-    pub fn offer(&mut self, phase: Phase, is_wanted: impl Fn(&ChainKey) -> bool) -> Offer {
+    /// The next transactions before the place `end`. `is_wanted` says whether a key is on its way.
+    pub fn offer(&mut self, phase: Phase, end: u64, is_wanted: impl Fn(&ChainKey) -> bool) -> Offer {
         let may_step_out = !self.is_in_order(phase);
         // Strict order could have the execution thread run a long one.
         let is_long = |item: &Item| item.transaction.is_some() && item.effort.is_long;
@@ -194,7 +194,7 @@ impl RedoQueue {
 
         let (mut items, mut hashes, mut bytes) = (Vec::new(), 0, 0);
         while items.len() < FRAME_TRANSACTIONS
-            && let Some(mut item) = self.coming.pop_front()
+            && let Some(mut item) = self.coming.pop_front_if(|next| next.place < end)
         {
             if phase == Phase::Overdue && item.effort.is_hopeless(self.frames) {
                 item.strike_as_costly();

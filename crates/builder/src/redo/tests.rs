@@ -362,7 +362,7 @@ fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
     queue.extend(chunk, u64::MAX);
     let mut listed = 0;
     while !queue.is_finished() {
-        let offer = queue.offer(Phase::InOrder, |_| false);
+        let offer = queue.offer(Phase::InOrder, u64::MAX, |_| false);
         let part = queue.settle(offer, Default::default(), &mut Vec::new()).batch.into_parts(0).remove(0);
         listed += part.encode().1.decode().unwrap().dropped.len();
     }

@@ -10,9 +10,12 @@ use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Entry, EntryKind, Event, Frame, RecordHeader, RedoSource, SlotEnv, Transaction};
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-pub fn check(log: &Log, clients: &Clients) {
+/// How many redone transactions ran under the timestamp that they had, and how many under a later one.
+pub type Times = [u32; 2];
+
+pub fn check(log: &Log, clients: &Clients) -> Times {
     assert!(!log.is_redoing());
-    let branch = follow(log);
+    let (branch, times) = follow(log);
     replay(&branch);
 
     let frames = branch.iter().map(|(_, frame)| open(frame));
@@ -23,18 +26,19 @@ pub fn check(log: &Log, clients: &Clients) {
         let lost = sent.is_rivalled && (sent.lost_its_nonce || log.first_receipts.contains_key(&hash));
         assert!(included.contains(&hash) || lost, "nonce {} never got an outcome", sent.transaction.nonce());
     }
+    times
 }
 
 /// Returns the last branch. On the way it checks that each frame of a redo keeps the old order, and that nothing passes
 /// its own signer or the competing transactions. In the end the branch must count every revoked receipt once.
-fn follow(log: &Log) -> Vec<(SlotEnv, &Frame)> {
+fn follow(log: &Log) -> (Vec<(SlotEnv, &Frame)>, Times) {
     let mut env = RecordHeader::genesis(&params()).child(0, 0);
     let mut branch = Vec::<(SlotEnv, &Frame)>::new();
     let mut revoked = HashMap::<TxHash, u16>::new();
     let mut senders = HashMap::new();
     // By place in the redo.
     let (mut owed, mut ahead) = (BTreeMap::<u64, Option<TxHash>>::new(), Vec::new());
-    let mut competing = 0;
+    let (mut competing, mut ran_at, mut times) = (0, HashMap::new(), Times::default());
     let hashes = |frame: &Frame| open(frame).1.into_iter().map(|entry| entry.context.hash);
     for (_, event) in &log.events {
         match event {
@@ -77,6 +81,11 @@ fn follow(log: &Log) -> Vec<(SlotEnv, &Frame)> {
                             *rest.find(|(_, hash)| *hash == Some(entry.context.hash)).expect("out of order")
                         }
                     };
+                    let before = ran_at.insert(entry.context.hash, env.timestamp);
+                    if let Some(before) = before.filter(|_| (competing..u64::MAX).contains(&place)) {
+                        assert!(env.timestamp >= before, "a time lock would have failed");
+                        times[usize::from(env.timestamp > before)] += 1;
+                    }
                     let is_own = |hash: &TxHash| senders.get(hash) == Some(&entry.context.signer);
                     let mut passed = owed.range(..place);
                     assert!(
@@ -102,7 +111,7 @@ fn follow(log: &Log) -> Vec<(SlotEnv, &Frame)> {
         }
     }
     assert!(counted == revoked, "revoked receipts are miscounted");
-    branch
+    (branch, times)
 }
 
 /// Executes the branch serially, and compares it with what was published.

@@ -39,6 +39,7 @@ struct Coverage {
     dropped: u32,
     refused_copies: u32,
     invalid_records: u32,
+    times: judge::Times,
 }
 
 fn params() -> Params {
@@ -80,7 +81,7 @@ fn simulate(seed: u64) -> Log {
         }
         clients.send(&log, &mut processes, &mut rng, now);
     }
-    judge::check(&log, &clients);
+    log.coverage.times = judge::check(&log, &clients);
     log.coverage.refused_copies = clients.refused_copies;
     log
 }
@@ -108,6 +109,9 @@ fn every_transaction_gets_one_right_outcome() {
     ];
     println!("{counts:?}");
     assert!(counts.iter().all(|(_, count)| *count > 0));
+    // Only a redo that falls behind moves any.
+    let (kept, moved) = (met(|run| run.times[0]), met(|run| run.times[1]));
+    assert!(moved < kept / 50, "{moved} timestamps were moved, and {kept} kept");
 }
 
 /// Each seed runs alone, and then among many more threads than there are cores to run them.

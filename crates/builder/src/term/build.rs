@@ -43,12 +43,12 @@ impl Term {
     }
 
     fn redo_due(&self, head: &Head, now: Instant) -> Option<Instant> {
-        self.run.redo.as_ref()?.due(head, now).filter(|_| self.can_build(head, now))
+        self.run.redo.as_ref()?.due(head, now).filter(|_| self.can_build(head, Self::suits_redo, now))
     }
 
     fn new_due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let may_pass = self.run.redo.as_ref().is_none_or(|redo| redo.lets_others_pass(now));
-        (may_pass && self.pool.has_work() && self.can_build(head, now))
+        (may_pass && self.pool.has_work() && self.can_build(head, Self::suits_new_work, now))
             .then(|| if self.has_full_frame() && !self.run.stalled { now } else { self.run.frame_at })
     }
 
@@ -133,16 +133,18 @@ impl Term {
     }
 
     /// Seals don't pile up while the log is stalled: each waits for the one before it.
-    /// A slot in which nothing may run any more ends early, at once if anything is waiting.
     fn seal_due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let env = self.run.env.as_ref().filter(|env| env.slot == head.tip.env().slot)?;
-        let is_idle = !self.pool.has_work() && self.run.redo.is_none();
-        let grace = Duration::from_millis(if is_idle { head.params.slot_ms } else { 0 });
-        Some(if head.clock.is_overdue(env, grace, now) { now } else { self.run.seal_at })
+        Some(if self.is_spent(head, env, now) { now } else { self.run.seal_at })
     }
 
-    fn can_build(&self, head: &Head, now: Instant) -> bool {
-        let is_current = self.run.env.as_ref().is_some_and(|env| head.clock.is_current(env, now));
+    fn can_build(
+        &self,
+        head: &Head,
+        suits: fn(&Self, &Head, &SlotEnv, Instant) -> bool,
+        now: Instant,
+    ) -> bool {
+        let is_current = self.run.env.as_ref().is_some_and(|env| suits(self, head, env, now));
         let is_overdue = self.outbox.waiting_since().is_some_and(|since| now >= since + OVERDUE);
         let most = if is_overdue { MAX_OVERDUE } else { MAX_UNCONFIRMED };
         is_current && self.outbox.steps() < most && !self.is_closed(head)
@@ -157,7 +159,7 @@ impl Term {
         self.run.seal_at = (self.run.seal_at.min(now) + slot).max(now + slot * 9 / 10);
         effects.push(Effect::Publish(Job::Seal {
             id: self.outbox.issue(Vec::new(), now),
-            next_timestamp: head.clock.timestamp(now),
+            next_timestamp: self.next_timestamp(head, now),
         }));
     }
 

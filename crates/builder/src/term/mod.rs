@@ -6,6 +6,7 @@
 mod build;
 mod pressure;
 mod redo;
+mod time;
 
 use crate::{
     admission::Admission,

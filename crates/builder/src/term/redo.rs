@@ -9,7 +9,7 @@ use crate::{
     executor::Executor,
     head::Head,
     pending::Pending,
-    redo::{Chunk, Claims, Phase, RedoQueue, RedoStart, Schedule, Settled, refuse_orphans},
+    redo::{Chunk, Claims, Phase, RedoQueue, RedoStart, Schedule, Settled, Times, refuse_orphans},
 };
 use flotilla_engine::{GasProbe, Limits, Order};
 use flotilla_protocol::{Overload, Refusal, SlotEnv, Transaction};
@@ -27,6 +27,7 @@ const STALL: Duration = Duration::from_secs(3);
 pub struct Redoing {
     queue: RedoQueue,
     schedule: Schedule,
+    pub times: Times,
     /// The pool knows whose transactions must wait, so the others may pass.
     is_surveyed: bool,
     /// Frames of new transactions since the last attempt at one of the redo's.
@@ -43,6 +44,7 @@ impl Redoing {
         Self {
             queue: RedoQueue::new(start),
             schedule: Schedule::new(start),
+            times: Times::new(start),
             is_surveyed: false,
             passed: 0,
             retry_at: None,
@@ -58,6 +60,11 @@ impl Redoing {
 
     pub fn may_be_passed(&self) -> bool {
         self.is_surveyed && !self.queue.is_leading()
+    }
+
+    /// Whether its next transactions are competing ones, which are new.
+    pub fn is_leading(&self) -> bool {
+        self.queue.is_leading()
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {
@@ -126,7 +133,8 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         let limits = self.limits(head, FRAME_TIME, Order::Strict, now);
-        let Some(Redoing { queue, schedule, passed, retry_at, moved_at, failing, .. }) = &mut self.run.redo
+        let Some(Redoing { queue, schedule, times, passed, retry_at, moved_at, failing, .. }) =
+            &mut self.run.redo
         else {
             return;
         };
@@ -134,7 +142,7 @@ impl Term {
         let Some(limits) = limits else { return };
         schedule.advance(queue.share_done(), failing.is_some_and(|key| head.cold.is_failing(&key, now)), now);
         queue.next_pass(schedule.phase, |trials| burn_over(head, env, trials));
-        let offer = queue.offer(schedule.phase, |key| head.cold.is_wanted(key));
+        let offer = queue.offer(schedule.phase, times.end_of(env.timestamp), |key| head.cold.is_wanted(key));
         let limits = Limits { order: offer.order, ..limits };
         let mut outcome =
             executor.execute(&head.view, env, &offer.transactions, limits, queue.after_invalid_record);
@@ -146,6 +154,7 @@ impl Term {
         missing.into_iter().for_each(|key| head.cold.want(key, None, now));
         holds.into_iter().for_each(|hold| self.pool.hold(hold));
         self.pool.redo_reached(queue.next_place());
+        times.reach(queue.next_place());
 
         let is_finished = queue.is_finished();
         if places > 0 || is_finished {

@@ -81,6 +81,26 @@ async fn a_transaction_gets_a_new_slot_if_the_open_one_is_old() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn redone_transactions_get_the_timestamps_that_they_had() {
+    let mut rig = Rig::start(slots_of(1_500), 1).await;
+    let timestamps = |rig: &Rig, receipts: &[(TxHash, Position, LogIndex)]| {
+        let slot =
+            |at: &Position| rig.opened.iter().find(|env| (env.branch, env.slot) == (at.branch, at.slot));
+        Vec::from_iter(receipts.iter().map(|(hash, at, _)| (*hash, slot(at).unwrap().timestamp)))
+    };
+    for user in 1..=3 {
+        let slot = rig.pay(user).await.slot;
+        rig.follow_until(|rig| rig.sealed >= slot).await;
+    }
+    rig.log.operator().reorg(rig.sealed + 1 - rig.receipts[0].1.slot, Vec::new()).await.unwrap();
+    rig.follow_until(|rig| rig.receipts.len() == 6).await;
+
+    let [old, new] = [0, 3].map(|first| timestamps(&rig, &rig.receipts[first..][..3]));
+    assert!(old[0].1 < old[1].1 && old[1].1 < old[2].1);
+    assert_eq!(old, new);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_old_network_with_a_future_timestamp_moves_to_the_newest_rules_and_runs() {
     let timestamp = now() + YEAR as u64;
     let mut rig = Rig::start(Params { rules: Rules::V1, timestamp, ..slots_of(200) }, 1).await;

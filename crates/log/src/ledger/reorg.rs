@@ -1,8 +1,8 @@
 //! Reorgs, and the redo that follows each.
 
-use super::{Applied, Effects, FrameRef, Ledger, Notice, Outcome, Rejection};
+use super::{Applied, Effects, FrameRef, Ledger, Notice, Outcome, Rejection, Sealed};
 use alloy_primitives::Bytes;
-use flotilla_protocol::{Branch, Event, Redo, RedoSource, Reorg, Slot, SlotEnv, Tip};
+use flotilla_protocol::{Branch, Event, Redo, RedoSource, Reorg, Rules, Slot, SlotEnv, Tip};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
@@ -88,24 +88,39 @@ impl Ledger {
         };
         let place = self.place(fork);
         let dropped = self.sealed.split_off(place + 1);
-        let mut frames: Vec<_> = dropped.iter().flat_map(|sealed| sealed.listing.frames.to_vec()).collect();
-        frames.append(&mut self.open_frames);
+        // The rules do not go back, even if the slot that changed them is abandoned. Under version 1 nor did the time.
+        let SlotEnv { branch, timestamp: latest, rules, .. } = *self.tip.env();
+        let time_of =
+            |sealed: &Sealed| if rules >= Rules::V2 { sealed.header().env.timestamp } else { latest };
+        let timestamp = dropped.front().map_or(latest, time_of);
 
+        let open_frames = std::mem::take(&mut self.open_frames);
+        let slots = dropped.iter().map(|sealed| (time_of(sealed), &sealed.listing.frames[..]));
+        let (mut sources, mut frames) =
+            (Vec::from_iter(first.into_iter().map(RedoSource::Competing)), Vec::new());
+        let mut time = timestamp;
+        for (ran_at, slot) in slots.chain([(latest, &open_frames[..])]) {
+            for frame in slot.iter().filter(|frame| !frame.chains.is_empty()) {
+                sources.extend(
+                    (std::mem::replace(&mut time, ran_at) < ran_at).then_some(RedoSource::Time(ran_at)),
+                );
+                // A frame that only lists dropped transactions takes one place, so that the new branch lists them again.
+                sources.push(RedoSource::Abandoned {
+                    frame: frame.hash,
+                    skip: 0,
+                    count: frame.transactions.max(1),
+                });
+            }
+            frames.extend_from_slice(slot);
+        }
         let earlier = self.recovery.unfinished().unwrap_or_default();
-        // A frame that only lists dropped transactions takes one place, so that the new branch lists them again.
-        let abandoned = frames.iter().filter(|frame| !frame.chains.is_empty()).map(|frame| {
-            RedoSource::Abandoned { frame: frame.hash, skip: 0, count: frame.transactions.max(1) }
-        });
-        let competing = first.into_iter().map(RedoSource::Competing);
-        let owed = earlier.remaining(self.recovery.cursor).map(|(_, source)| source);
-        let redo = Arc::new(Redo {
-            sources: competing.chain(abandoned).chain(owed).collect(),
-            after_invalid_record: nonce.is_none() || earlier.after_invalid_record,
-        });
+        // What an earlier redo had not reached was to run no earlier than the open slot.
+        sources.extend((time < latest && !earlier.sources.is_empty()).then_some(RedoSource::Time(latest)));
+        sources.extend(earlier.timed(self.recovery.cursor).map(|(_, source)| source));
+        let redo =
+            Arc::new(Redo { sources, after_invalid_record: nonce.is_none() || earlier.after_invalid_record });
 
         let fork_header = self.sealed[place].header().clone();
-        // Neither the time nor the rules go back, even if the slot that changed them is abandoned.
-        let SlotEnv { branch, timestamp, rules, .. } = *self.tip.env();
         let open = fork_header.child(branch + 1, timestamp).upgraded(rules);
         self.tip = Tip::open(open.clone(), self.params.chains);
         self.verified = self.verified.min(fork);
