@@ -58,24 +58,3 @@ that I had left out:
   gained little that I could tell from noise.
 
 Next: measure on 8 quiet cores. Then take the start states from the committer, which brings the execution thread back to one call a frame.
-
-## Not built: keeping a redo's timestamps
-
-A reorg opens its first slot at the old tip's timestamp, and later slots follow the clock. So a transaction with a deadline of 5 s
-reverts in a reorg of three slots. The design that I would build:
-
-1. A new last variant, `RedoSource::Time(u64)`, of no transactions. Under the newest rules only, `Ledger::fork` puts one before each
-   abandoned slot's frames, and opens the branch at the first one's time. No older entry is under those rules, so old logs replay unchanged.
-   `Redo::remaining` must keep the last `Time` that the cursor has passed, for a successor and for a second reorg.
-2. The builder seals when its cursor reaches a later `Time`, with that timestamp. A seal on the clock repeats the timestamp of the next
-   transaction to redo. Timestamps still never decrease along a branch, each transaction sees the one that it saw before, and the redo has about
-   as many slots as were abandoned. Running the whole redo under the earliest time would be simpler, but it breaks time locks instead of deadlines.
-3. `Clock::is_current` applies to new work only. A reorg's `--first` transactions are new, so if the first `Time` is too old for
-   them, the branch opens at the oldest time that is not.
-4. New work cannot pass the redo under a timestamp over 10 s old, and three slots back is already 7.5 to 10 s. Old times can therefore be
-   kept only for as long as new work may be kept waiting: after about 1.5 s with work waiting, the builder seals to the oldest time that new work
-   allows, and keeps that distance.
-
-The fourth is a real conflict between two promises. It makes this exact for a redo that is quick or gains on the clock, and a best effort
-for one that does not, so it is worth most once a redo costs only what changed. Its tests: a 5 s deadline and a time lock through a reorg of three slots, the same with a
-takeover and a second reorg in the middle, and the replay of the released version's log.

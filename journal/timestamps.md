@@ -26,7 +26,22 @@ I nearly missed a third clock: `plan` wrote its machine's time into genesis. Slo
 
 ## Old slots
 
-The builder runs nothing under a timestamp over 10 s old, and seals first. The log has no lower bound, so a redo that keeps its old slots' timestamps stays possible.
+The builder runs nothing under a timestamp over 10 s old, and seals first.
 With slots longer than 10 s, a transaction that arrives late in one ends it early.
 
 One gap is known. If a whole machine is suspended, its monotonic clock stops, and a builder that still holds the epoch on waking has the old time until its next reading, 250 ms at most.
+
+## A redo keeps its timestamps
+
+A reorg opened its branch at the old tip's timestamp, so a transaction with a deadline of 5 s reverted in a reorg of three slots.
+
+| Option | Verdict |
+|---|---|
+| Run the whole redo under the earliest time | It breaks time locks instead of deadlines. |
+| Give each transaction its own time | Blocks would no longer have one timestamp. |
+| **The redo names each later time, and the builder seals when it gets there** | Built, as `RedoSource::Time`. Only under version 2 of the rules, so 0.1.0's log replays unchanged. |
+
+Two promises conflict here. New work may not see a timestamp that is 15 s old, and three slots back is already up to 11 s. During a redo the builder
+allows 13 s instead of 10, and past that new work wins. So it is exact for a redo that gains on the clock, and a best effort for one that does not.
+
+The builder's simulation found my one mistake: a second, deeper reorg ran the rest of the first redo under too early a time.
