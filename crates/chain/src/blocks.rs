@@ -39,11 +39,12 @@ pub fn write(window: &Window, slot: Slot, blocks: &[(Chain, Block)]) -> Result<(
     })
 }
 
-/// A page of a final block. `None` if the slot has no file.
+/// A page of a final block. `None` if the node does not have it.
 pub fn read(dir: &StoreDir, Parts { chain, slot, frames }: &Parts) -> Result<Option<Page>> {
     let Some(file) = SlotFile::open(&dir.blocks(), *slot)? else { return Ok(None) };
     let corrupt = || Error::corrupt(&file.path);
-    let list = file.read(file.footer::<Footer>()?.get(chain).ok_or_else(corrupt)?)?;
+    let Some(list) = file.footer::<Footer>()?.remove(chain) else { return Ok(None) };
+    let list = file.read(&list)?;
     let list: List = codec::decode(&list).map_err(|_| corrupt())?;
     let (taken, next) = page(&list, frames, PIECE_BYTES, |(frame, _, extent)| (*frame, extent.bytes));
     let part = |(_, before, extent): &(_, Totals, _)| {

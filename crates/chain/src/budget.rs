@@ -25,8 +25,13 @@ pub struct Budget {
 
 impl Budget {
     pub fn new(cache_mib: u64, shards: usize) -> Self {
-        let tablet_bits = (TABLETS / shards.max(1)).max(1).ilog2() as u8;
-        Self { bytes: cache_mib.max(1).saturating_mul(1 << 20), tablet_bits, state_bytes: 0 }
+        Self { bytes: cache_mib.max(1).saturating_mul(1 << 20), tablet_bits: 0, state_bytes: 0 }
+            .for_shards(shards)
+    }
+
+    /// The budget of a node that has this many shards.
+    pub fn for_shards(self, shards: usize) -> Self {
+        Self { tablet_bits: (TABLETS / shards.max(1)).max(1).ilog2() as u8, ..self }
     }
 
     /// The budget of a node that has this much state.
@@ -34,11 +39,14 @@ impl Budget {
         Self { state_bytes, ..self }
     }
 
-    /// The equal parts in which a shard is stored, in order. Each is named as a shard of a finer division.
+    /// The budget once the node has this much more.
+    pub fn adding(self, bytes: u64) -> Self {
+        self.holding(self.state_bytes + bytes)
+    }
+
+    /// The equal parts in which a new shard is stored, in order. Each is named as a shard of a finer division.
     pub fn tablets_of(&self, shard: Shard) -> impl ExactSizeIterator<Item = Shard> + use<> {
-        let bits = (shard.bits + self.tablet_bits).min(MAX_SHARD_BITS);
-        let (first, count) = (u16::from(shard.index) << (bits - shard.bits), 1 << (bits - shard.bits));
-        (first..first + count).map(move |index| Shard { bits, index: index as u8, ..shard })
+        shard.parts((shard.bits + self.tablet_bits).min(MAX_SHARD_BITS))
     }
 
     /// A tablet gets `2^levels` buckets. The trees share at most 5/8 of the budget, by the size of their tablets.
@@ -59,7 +67,8 @@ impl Budget {
         self.bytes / 4
     }
 
-    /// For old blocks from the log. It comes on top, but only while clients read such blocks.
+    /// For old blocks from the log, and a quarter as much for the archived index. It comes on top, but only while
+    /// clients read those.
     pub fn recalled_blocks(&self) -> u64 {
         (self.bytes / 8).max(64 << 20)
     }

@@ -17,7 +17,9 @@ pub enum Error {
     Corrupt(String),
     #[error("the data directory has format version {0}, which this release cannot read")]
     Version(u8),
-    #[error("the data directory holds other shards than the config gives this node; empty it to rebuild")]
+    #[error(
+        "the data directory holds shards that the config does not give this node; copy the newest config.toml here, or empty the directory"
+    )]
     OtherShards,
     #[error("slot {0} in the data directory is not the log's; is the directory from another network?")]
     OtherNetwork(Slot),
@@ -25,6 +27,8 @@ pub enum Error {
     BadLeaves(Shard),
     #[error("after slot {slot}, {shard} has root {ours} here, but the verified root is {verified}")]
     Diverged { shard: Shard, slot: Slot, ours: B256, verified: B256 },
+    #[error("the log has no root for {0} at slot {1}, which is before it was split off")]
+    Unsplit(Shard, Slot),
     #[error("the log's events are out of order at slot {0}")]
     OutOfOrder(Slot),
     #[error("the node is stopping")]
@@ -53,5 +57,35 @@ pub(crate) trait At<T> {
 impl<T> At<T> for io::Result<T> {
     fn at(self, path: &Path) -> Result<T> {
         self.map_err(|source| Error::Io { path: path.into(), source })
+    }
+}
+
+/// Why a copy, or work on the archive, did not succeed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    /// One or more of these nodes is at fault.
+    #[error("{cause} (from {})", nodes.join(", "))]
+    Source { nodes: Vec<String>, cause: String },
+    /// The log or its archive is.
+    #[error("{0}")]
+    Log(String),
+    #[error(transparent)]
+    Local(#[from] Error),
+}
+
+impl From<flotilla_log::LogError> for Failure {
+    fn from(error: flotilla_log::LogError) -> Self {
+        Self::Log(error.to_string())
+    }
+}
+
+impl Failure {
+    /// Warns of one that another try may get past, and gives back one that must stop the node.
+    pub fn report(self, what: &str) -> Result<()> {
+        match self {
+            Self::Local(error) => return Err(error),
+            cause => tracing::warn!(%cause, "{what}"),
+        }
+        Ok(())
     }
 }

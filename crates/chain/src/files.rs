@@ -1,14 +1,16 @@
 //! The data directory, and what its files have in common.
 //!
 //! ```text
-//! store/history/     the newest final slot, recent writes and the transaction index
+//! store/history/     the newest final slot, recent writes and the recent transaction index
 //! store/tables/      one table for each tablet
+//! store/index/       some chunks of the archived index
 //! store/blocks/      one file for each recent slot
 //! store/witnesses/   one file for each recent slot
 //! incoming/          a store that is being built, and becomes `store` by one rename
 //! ```
 
 use crate::error::{At, Error, Result};
+use alloy_primitives::B256;
 use flotilla_protocol::{Shard, codec};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
@@ -19,8 +21,8 @@ use std::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The version of everything in a store.
-pub const STORE_VERSION: u8 = 4;
+/// The version of the files that have a footer.
+const FOOTER_VERSION: u8 = 4;
 
 /// The footer's offset and checksum, and the version.
 const TRAILER_BYTES: usize = 17;
@@ -41,7 +43,7 @@ impl StoreDir {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             removed => removed.at(&dir.0)?,
         }
-        for path in [dir.0.join("tables"), dir.blocks(), dir.witnesses()] {
+        for path in [dir.tables(), dir.chunks(), dir.blocks(), dir.witnesses()] {
             fs::create_dir_all(&path).at(&path)?;
         }
         Ok(dir)
@@ -70,9 +72,44 @@ impl StoreDir {
         self.0.join("witnesses")
     }
 
-    pub fn table(&self, tablet: Shard) -> PathBuf {
-        self.0.join(format!("tables/{}-{}.table", tablet.chain, tablet.index))
+    pub fn tables(&self) -> PathBuf {
+        self.0.join("tables")
     }
+
+    pub fn table(&self, Shard { chain, bits, index }: Shard) -> PathBuf {
+        self.tables().join(format!("{chain}-{bits}-{index}.table"))
+    }
+
+    pub fn chunks(&self) -> PathBuf {
+        self.0.join("index")
+    }
+
+    pub fn chunk(&self, id: B256) -> PathBuf {
+        self.chunks().join(format!("{id:x}"))
+    }
+
+    /// Version 4 named a table without its tablet's bits. This can be repeated after a crash.
+    pub fn migrate(&self, tablets: &[Shard]) -> Result<()> {
+        for &tablet in tablets {
+            let old = self.tables().join(format!("{}-{}.table", tablet.chain, tablet.index));
+            if old.try_exists().at(&old)? {
+                fs::rename(&old, self.table(tablet)).at(&old)?;
+            }
+        }
+        fs::create_dir_all(self.chunks()).at(&self.0)?;
+        sync(&self.tables()).and_then(|()| sync(&self.0))
+    }
+}
+
+/// Removes a directory's files, but for those that `is_wanted` picks.
+pub fn retain(dir: &Path, is_wanted: impl Fn(&Path) -> bool) -> Result<()> {
+    for entry in fs::read_dir(dir).at(dir)? {
+        let path = entry.at(dir)?.path();
+        if !is_wanted(&path) {
+            fs::remove_file(&path).at(&path)?;
+        }
+    }
+    Ok(())
 }
 
 /// Syncs a file or a directory.
@@ -101,7 +138,7 @@ pub fn replace(from: &Path, to: &Path) -> Result<()> {
 pub fn write_footer(file: &mut impl Write, offset: u64, footer: &impl Serialize) -> std::io::Result<()> {
     let footer = codec::encode(footer);
     file.write_all(&footer)?;
-    file.write_all(&[&offset.to_le_bytes()[..], &xxh3_64(&footer).to_le_bytes(), &[STORE_VERSION]].concat())
+    file.write_all(&[&offset.to_le_bytes()[..], &xxh3_64(&footer).to_le_bytes(), &[FOOTER_VERSION]].concat())
 }
 
 pub fn read_footer<T: DeserializeOwned>(file: &File, path: &Path) -> Result<T> {
@@ -109,7 +146,7 @@ pub fn read_footer<T: DeserializeOwned>(file: &File, path: &Path) -> Result<T> {
     let end = file.metadata().at(path)?.len().checked_sub(TRAILER_BYTES as u64).ok_or_else(corrupt)?;
     let mut trailer = [0; TRAILER_BYTES];
     file.read_exact_at(&mut trailer, end).at(path)?;
-    let (&[offset, checksum], &[STORE_VERSION]) = trailer.as_chunks::<8>() else {
+    let (&[offset, checksum], &[FOOTER_VERSION]) = trailer.as_chunks::<8>() else {
         return Err(Error::Version(trailer[TRAILER_BYTES - 1]));
     };
     let offset = u64::from_le_bytes(offset);

@@ -30,33 +30,43 @@ enum Step {
     Rewind(Slot),
 }
 
-/// Returns only if the ledger fails.
-pub async fn follow(
+pub type Publisher = watch::Sender<Option<Arc<Stored>>>;
+
+pub fn publish(publisher: &Publisher, ledger: &Ledger) {
+    metrics::gauge!("flotilla_chain_final_slot").set(ledger.final_slot() as f64);
+    publisher.send_replace(Some(ledger.stored().into()));
+}
+
+/// Follows the log until `pause` ends, and gives the ledger back.
+pub async fn follow<T>(
     ledger: Ledger,
     log: LogClient,
-    chains: ChainSet,
     ready: Ready,
-    publisher: watch::Sender<Option<Arc<Stored>>>,
-) -> Result<()> {
-    let (steps, queue) = mpsc::channel(QUEUED_STEPS);
-    let feed = Feed { log, chains, steps, final_slot: ledger.final_slot() };
-    tokio::select! {
-        never = feed.run() => match never {},
-        stopped = in_thread(move || take_steps(ledger, queue, &ready, &publisher)) => stopped,
+    publisher: Publisher,
+    pause: impl Future<Output = Result<T>>,
+) -> Result<(Ledger, T)> {
+    if ledger.shards().is_empty() {
+        return pause.await.map(|reason| (ledger, reason));
     }
+    let (steps, queue) = mpsc::channel(QUEUED_STEPS);
+    let chains = ledger.shards().iter().map(|shard| shard.chain).collect();
+    let feed = Feed { log, chains, steps, final_slot: ledger.final_slot() };
+    // The thread stops once the feed is dropped.
+    let fed = async {
+        tokio::select! {
+            never = feed.run() => match never {},
+            reason = pause => reason,
+        }
+    };
+    tokio::try_join!(in_thread(move || take_steps(ledger, queue, &ready, &publisher)), fed)
 }
 
 fn take_steps(
     mut ledger: Ledger,
     mut queue: mpsc::Receiver<Step>,
     ready: &Ready,
-    publisher: &watch::Sender<Option<Arc<Stored>>>,
-) -> Result<()> {
-    let publish = |ledger: &Ledger| {
-        metrics::gauge!("flotilla_chain_final_slot").set(ledger.final_slot() as f64);
-        publisher.send_replace(Some(ledger.stored().into()));
-    };
-    publish(&ledger);
+    publisher: &Publisher,
+) -> Result<Ledger> {
     while let Some(step) = queue.blocking_recv().filter(|_| !queue.is_closed()) {
         let started = Instant::now();
         match step {
@@ -77,7 +87,7 @@ fn take_steps(
             Step::Check(slot, roots) => ledger.check(slot, &roots)?,
             Step::Finalize => {
                 ledger.finalize()?;
-                publish(&ledger);
+                publish(publisher, &ledger);
                 metrics::histogram!("flotilla_chain_store_seconds").record(started.elapsed());
             }
             Step::Rewind(fork) => {
@@ -90,7 +100,7 @@ fn take_steps(
             }
         }
     }
-    Ok(())
+    Ok(ledger)
 }
 
 struct Feed {
@@ -120,7 +130,9 @@ impl Feed {
         match event {
             Event::Start { base, .. } => self.send(Step::Base(base.slot(), base.hash())).await,
             Event::CaughtUp { .. } => self.send(Step::CaughtUp).await,
-            Event::Sealed { record, .. } => self.send(Step::Apply(self.fetch(&record).await?)).await,
+            Event::Sealed { record, .. } => {
+                self.send(Step::Apply(fetch(&self.log, self.chains, &record).await?)).await
+            }
             Event::Verified { slot, roots } => self.send(Step::Check(slot, roots)).await,
             Event::Final { slot } => {
                 while self.final_slot < slot {
@@ -134,20 +146,22 @@ impl Feed {
         Ok(())
     }
 
-    async fn fetch(&self, header: &Arc<RecordHeader>) -> Result<Record, LogError> {
-        if self
-            .chains
-            .iter()
-            .all(|chain| header.blocks.get(chain.index()).is_some_and(|block| block.bytes == 0))
-        {
-            let blocks = self.chains.iter().map(|chain| (chain, Vec::new())).collect();
-            return Ok(Record { header: header.clone(), blocks });
-        }
-        self.log.read_record(header.slot(), header.hash(), self.chains).await
-    }
-
     /// If the ledger has stopped, its error ends the node.
     async fn send(&self, step: Step) {
         _ = self.steps.send(step).await;
     }
+}
+
+pub async fn fetch(
+    log: &LogClient,
+    chains: ChainSet,
+    header: &Arc<RecordHeader>,
+) -> Result<Record, LogError> {
+    if chains.iter().all(|chain| header.blocks.get(chain.index()).is_some_and(|block| block.bytes == 0)) {
+        return Ok(Record {
+            header: header.clone(),
+            blocks: chains.iter().map(|chain| (chain, Vec::new())).collect(),
+        });
+    }
+    log.read_record(header.slot(), header.hash(), chains).await
 }

@@ -3,13 +3,15 @@
 //! | Keyspace | Key | Value |
 //! |---|---|---|
 //! | `head` | `head` | the store's version, then [`Head`] |
-//! | `writes` | chain, tablet index, slot | [`SlotWrites`], until a table holds them |
-//! | `index` | chain, the first 16 bytes of a transaction's hash, and 0 for its entry or n for its nth listing as dropped | [`Location`] |
+//! | `head` | `index`, shard | the [`Manifest`] of its archived index |
+//! | `writes` | tablet, slot | [`SlotWrites`], until a table holds them |
+//! | `index` | chain, the first 16 bytes of a transaction's hash, and 0 for its entry or n for its nth listing as dropped | [`Location`], until a manifest has it |
 
 use crate::{
     budget::Budget,
     error::{Error, Result},
-    files::{STORE_VERSION, StoreDir},
+    files::StoreDir,
+    index::{Manifest, Prefix, Row, Series, prefix_of, prefixes_in},
     state::Grid,
 };
 use alloy_primitives::{B256, TxHash};
@@ -19,24 +21,34 @@ use fjall::{
     PersistMode,
     config::{CompressionPolicy, PartitioningPolicy, PinningPolicy},
 };
-use flotilla_protocol::{
-    Chain, RecordHash, Shard, Slot, codec,
-    rpc::shard::{Location, Sighting, Sought},
-};
+use flotilla_protocol::{Chain, ChainSet, MAX_CHAINS, RecordHash, Shard, Slot, codec, rpc::shard::Location};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Bound, RangeInclusive},
+    sync::Arc,
+};
 
+const STORE_VERSION: u8 = 5;
+/// Its head lists no shards, and its tablets are named without their bits.
+const UNPLACED_VERSION: u8 = 4;
 const HEAD_KEY: &str = "head";
+const MANIFEST_KEY: &[u8] = b"index";
+const REMOVALS_AT_ONCE: usize = 16 << 10;
 /// The least that the database allows. A restart replays this much.
 const JOURNAL_BYTES: u64 = 64 << 20;
 
 /// The newest stored slot.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Head {
     pub slot: Slot,
     pub record: RecordHash,
     /// By tablet.
     pub roots: BTreeMap<Shard, B256>,
+    /// In ascending order. Each is made of tablets of one size. While a shard is being split, the whole is here as well
+    /// as the parts.
+    pub shards: Vec<Shard>,
 }
 
 /// What one slot wrote to one tablet.
@@ -56,14 +68,17 @@ pub struct Hashes {
     pub buckets: Vec<B256>,
 }
 
-/// Part of a hash is enough: nobody can find another transaction with the same 128 bits as a given one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct IndexKey([u8; 18]);
 
 impl IndexKey {
     pub fn new(chain: Chain, hash: &TxHash, listing: u8) -> Self {
+        Self::of_prefix(chain, &prefix_of(hash), listing)
+    }
+
+    fn of_prefix(chain: Chain, prefix: &Prefix, listing: u8) -> Self {
         let mut key = [chain.number(); 18];
-        key[1..17].copy_from_slice(&hash[..16]);
+        key[1..17].copy_from_slice(prefix);
         key[17] = listing;
         Self(key)
     }
@@ -75,7 +90,27 @@ impl IndexKey {
 }
 
 fn writes_key(shard: Shard, slot: Slot) -> Vec<u8> {
-    [&[shard.chain.number(), shard.index][..], &slot.to_be_bytes()].concat()
+    [&shard_key(shard)[..], &slot.to_be_bytes()].concat()
+}
+
+/// Version 4 had the slot's first byte, which is 0, in place of the last.
+fn shard_key(shard: Shard) -> [u8; 3] {
+    [shard.chain.number(), shard.index, shard.bits + 1]
+}
+
+fn index_keys(shard: Shard) -> RangeInclusive<[u8; 18]> {
+    let (first, last) = prefixes_in(shard).into_inner();
+    IndexKey::of_prefix(shard.chain, &first, 0).0..=IndexKey::of_prefix(shard.chain, &last, u8::MAX).0
+}
+
+fn index_row(row: fjall::Guard) -> Result<(Prefix, u8, Location)> {
+    let (key, value) = row.into_inner()?;
+    let [_, prefix @ .., listing] = <[u8; 18]>::try_from(&*key).map_err(|_| corrupt())?;
+    Ok((prefix, listing, decode(&value)?))
+}
+
+fn series_of(listing: u8) -> usize {
+    (if listing == 0 { Series::Entries } else { Series::Drops }) as usize
 }
 
 fn corrupt() -> Error {
@@ -92,6 +127,7 @@ pub struct History {
     head: Keyspace,
     writes: Keyspace,
     index: Keyspace,
+    manifests: Arc<Mutex<BTreeMap<Shard, Arc<Manifest>>>>,
 }
 
 impl History {
@@ -115,8 +151,14 @@ impl History {
                 .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         };
         let apart = KvSeparationOptions::default().compression(CompressionType::None);
+        let (head, mut manifests) = (database.keyspace("head", rows)?, BTreeMap::new());
+        for row in head.prefix(MANIFEST_KEY) {
+            let (shard, manifest) = decode(&row.value()?)?;
+            manifests.insert(shard, manifest);
+        }
         Ok(Self {
-            head: database.keyspace("head", rows)?,
+            head,
+            manifests: Mutex::new(manifests).into(),
             writes: database.keyspace("writes", || rows().with_kv_separation(Some(apart)))?,
             index: database.keyspace("index", rows)?,
             database,
@@ -137,9 +179,26 @@ impl History {
     pub fn head(&self) -> Result<Head> {
         match self.head.get(HEAD_KEY)?.as_deref() {
             Some([STORE_VERSION, head @ ..]) => decode(head),
+            Some([UNPLACED_VERSION, head @ ..]) => {
+                decode(head).map(|(slot, record, roots)| Head { slot, record, roots, shards: Vec::new() })
+            }
             Some([version, ..]) => Err(Error::Version(*version)),
             _ => Err(corrupt()),
         }
+    }
+
+    /// Finishes the move from version 4, in one write.
+    pub fn migrate(&self, head: &Head) -> Result<()> {
+        let mut batch = self.batch();
+        for &tablet in head.roots.keys() {
+            for row in self.writes.prefix([tablet.chain.number(), tablet.index, 0]) {
+                let (key, value) = row.into_inner()?;
+                batch.rows.insert(&self.writes, [&shard_key(tablet), &key[2..]].concat(), value);
+                batch.rows.remove(&self.writes, key);
+            }
+        }
+        batch.head(head);
+        batch.commit()
     }
 
     /// A tablet's writes in each of these slots that has any, in order.
@@ -154,21 +213,119 @@ impl History {
         })
     }
 
-    pub fn sighting(&self, &Sought { chain, ref hash, through, .. }: &Sought) -> Result<Sighting> {
-        let mut sighting = Sighting { location: self.indexed(IndexKey::new(chain, hash, 0))?, drops: 0 };
-        for listing in 1..=u8::MAX {
-            let Some(listed) = self.indexed(IndexKey::new(chain, hash, listing))? else { break };
-            sighting.location.get_or_insert(listed);
-            if listed.slot > through {
-                break;
-            }
-            sighting.drops = listing;
+    /// What the database has of a transaction, for each series.
+    pub fn listings(&self, chain: Chain, key: &Prefix) -> Result<[Vec<Location>; 2]> {
+        let mut found = [Vec::new(), Vec::new()];
+        for row in self.rows_of(chain, key) {
+            let (_, listing, location) = row?;
+            found[series_of(listing)].push(location);
         }
-        Ok(sighting)
+        Ok(found)
     }
 
-    fn indexed(&self, key: IndexKey) -> Result<Option<Location>> {
-        self.index.get(key.0)?.map(|row| decode(&row)).transpose()
+    fn rows_of(&self, chain: Chain, key: &Prefix) -> impl Iterator<Item = Result<(Prefix, u8, Location)>> {
+        self.index.prefix(&IndexKey::of_prefix(chain, key, 0).0[..17]).map(index_row)
+    }
+
+    /// For each series, a shard's next rows of some slots: those of `most` transactions.
+    pub fn rows(
+        &self,
+        shard: Shard,
+        from: Bound<Prefix>,
+        slots: RangeInclusive<Slot>,
+        most: usize,
+    ) -> Result<[Vec<Row>; 2]> {
+        let listing = if matches!(from, Bound::Excluded(_)) { u8::MAX } else { 0 };
+        let from = from.map(|prefix| IndexKey::of_prefix(shard.chain, &prefix, listing).0);
+        let (mut rows, mut count, mut last) = ([Vec::<Row>::new(), Vec::new()], 0, None);
+        for row in self.index.range((from, Bound::Included(*index_keys(shard).end()))) {
+            let (key, listing, location) = index_row(row)?;
+            if !slots.contains(&location.slot) {
+                continue;
+            }
+            count += usize::from(last.replace(key) != Some(key));
+            let rows = &mut rows[series_of(listing)];
+            match rows.last_mut() {
+                _ if count > most => break,
+                Some(row) if row.key == key => row.locations.push(location),
+                _ => rows.push(Row { key, locations: vec![location] }),
+            }
+        }
+        Ok(rows)
+    }
+
+    /// The shard's own, or else that of the shard that it was split from.
+    pub fn manifest(&self, shard: Shard) -> Arc<Manifest> {
+        let manifests = self.manifests.lock();
+        (0..=shard.bits)
+            .rev()
+            .find_map(|bits| manifests.get(&shard.ancestor(bits)).cloned())
+            .unwrap_or_default()
+    }
+
+    /// The parts of a shard that are archived apart. It has several only if a split was called off or undone.
+    pub fn archived_parts(&self, shard: Shard) -> Vec<Shard> {
+        if !self.manifests.lock().keys().any(|&part| part != shard && shard.includes(part)) {
+            return vec![shard];
+        }
+        shard.parts(shard.bits + 1).flat_map(|half| self.archived_parts(half)).collect()
+    }
+
+    pub fn set_manifest(&self, shard: Shard, manifest: Manifest) -> Result<()> {
+        let mut batch = self.batch();
+        batch.rows.insert(
+            &self.head,
+            [MANIFEST_KEY, &shard_key(shard)].concat(),
+            codec::encode(&(shard, &manifest)),
+        );
+        batch.commit()?;
+        self.manifests.lock().insert(shard, manifest.into());
+        Ok(())
+    }
+
+    /// Removes the rows that a shard's manifest has. Those that a crash leaves go the next time.
+    pub fn prune(&self, shard: Shard) -> Result<()> {
+        self.forget_index(shard, self.manifest(shard).through)
+    }
+
+    fn forget_index(&self, shard: Shard, through: Slot) -> Result<()> {
+        let mut batch = self.database.batch();
+        for row in self.index.range(index_keys(shard)) {
+            let (prefix, listing, location) = index_row(row)?;
+            if location.slot <= through {
+                batch.remove(&self.index, IndexKey::of_prefix(shard.chain, &prefix, listing).0);
+            }
+            if batch.len() == REMOVALS_AT_ONCE {
+                std::mem::replace(&mut batch, self.database.batch()).commit()?;
+            }
+        }
+        Ok(batch.commit()?)
+    }
+
+    /// Removes all that is not of these tablets.
+    pub fn retain(&self, tablets: &[Shard]) -> Result<()> {
+        let (mut batch, keys) = (self.batch(), BTreeSet::from_iter(tablets.iter().copied().map(shard_key)));
+        for row in self.writes.iter() {
+            let key = row.key()?;
+            if key.first_chunk().is_none_or(|tablet| !keys.contains(tablet)) {
+                batch.rows.remove(&self.writes, key);
+            }
+        }
+        let is_foreign = |shard: &Shard| !tablets.iter().any(|tablet| tablet.overlaps(*shard));
+        for (shard, _) in self.manifests.lock().extract_if(.., |shard, _| is_foreign(shard)) {
+            batch.rows.remove(&self.head, [MANIFEST_KEY, &shard_key(shard)].concat());
+        }
+        batch.commit()?;
+        let mut ranges =
+            Vec::from_iter(ChainSet::first(MAX_CHAINS).iter().flat_map(|chain| Shard::all(chain, 0)));
+        while let Some(range) = ranges.pop() {
+            if is_foreign(&range) {
+                self.forget_index(range, Slot::MAX)?;
+            } else if !range.is_covered_by(tablets) {
+                ranges.extend(range.parts(range.bits + 1));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -201,7 +358,11 @@ impl Batch<'_> {
 
     /// Adds one slot's listings of a dropped transaction, after those of earlier slots.
     pub fn drops(&mut self, chain: Chain, hash: &TxHash, slot: Slot, frames: &[u32]) -> Result<()> {
-        let earlier = self.history.sighting(&Sought::drops(chain, *hash, slot - 1))?.drops;
+        let mut earlier = 0;
+        for row in self.history.rows_of(chain, &prefix_of(hash)) {
+            let (_, listing, location) = row?;
+            earlier = if location.slot < slot { listing } else { earlier };
+        }
         for (listing, &frame) in (earlier..=u8::MAX).skip(1).zip(frames) {
             self.index(IndexKey::new(chain, hash, listing), Location { slot, frame });
         }

@@ -11,11 +11,11 @@
 //! | state and proofs | the newest final slot and at least the [`READ_WINDOW`] before it |
 //! | witnesses | every sealed record, and [`MIN_WITNESS_SLOTS`] to [`MAX_WITNESS_SLOTS`] final ones |
 //! | blocks | every final slot: recent ones from its disk, and older ones from the log |
-//! | the transaction index | every final slot |
+//! | the transaction index | every final slot: recent ones from its database, and older ones from the archive |
 //!
-//! A node that starts with no store builds genesis if nothing is final yet. Otherwise it copies its shards
-//! from other nodes, and failing that builds genesis and replays the log. After a copy its read window starts at
-//! the slot copied. Any failure of the disk stops the node.
+//! The log's placement says which shards those are. A node copies those that it lacks from other nodes, and failing that
+//! replays the log from a snapshot in the archive, or from genesis. A new shard's read window starts at the slot
+//! copied. Any failure of the disk stops the node.
 
 pub mod genesis;
 
@@ -25,11 +25,14 @@ mod error;
 mod files;
 mod follow;
 mod history;
+mod index;
+mod keeper;
 mod ledger;
 mod os;
 mod proof;
 mod recall;
 mod service;
+mod snapshot;
 mod state;
 mod stored;
 mod transfer;
@@ -38,6 +41,7 @@ mod witnesses;
 
 pub use error::Error;
 pub use ledger::Ledger;
+pub use snapshot::{snapshot_folder, snapshot_slots};
 pub use stored::Stored;
 pub use witnesses::{MAX_WITNESS_SLOTS, MIN_WITNESS_SLOTS, WITNESS_BYTES};
 
@@ -46,7 +50,8 @@ use error::Result;
 use files::StoreDir;
 use flotilla_log::{GetFinalSlot, LogClient};
 use flotilla_net::Node;
-use flotilla_protocol::{RecordHash, RecordHeader, Shard, Slot, cluster::NodeSpec, genesis::GenesisState};
+use flotilla_protocol::{RecordHash, Shard, Slot, cluster::NodeSpec, genesis::GenesisState};
+use keeper::{Change, Keeper};
 use service::Service;
 use std::{
     path::{Path, PathBuf},
@@ -59,42 +64,75 @@ pub const READ_WINDOW: u64 = 32;
 /// The most keys in one read.
 pub const MAX_READ_KEYS: usize = 16 << 10;
 
+/// The index goes to the archive this many slots at a time. A new copy of a shard reads up to twice as many blocks.
+pub const INDEX_SLOTS: u64 = 256;
+
 const DEFAULT_BLOCKS_MIB: u64 = 2048;
 
 /// Runs a chain node. Returns only on a fatal error.
 pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
+    run_tuned(node, genesis, INDEX_SLOTS).await
+}
+
+/// The same with another [`INDEX_SLOTS`], so that a short test reaches the archive.
+pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: u64) -> Result<()> {
     let (publisher, published) = watch::channel(None);
     let newest: service::Published = published.clone();
     let (failures, mut failed) = mpsc::channel(1);
     let log = LogClient::new(&node.net, node.cluster.clone());
     let budget = budget::Budget::new(node.spec.cache_mib, node.spec.shards.len());
     let recall = recall::Recall::new(log.clone(), budget.recalled_blocks());
-    let service = Service::new(published, failures, recall, node.spec.threads)?;
+    let finder = index::Finder::new(log.clone(), budget.recalled_blocks() / 4);
+    let placements = log.placements();
+    let service = Service::new(published.clone(), failures, recall, finder, node.spec.threads)?;
     let router = transfer::add_routes(service.clone().router(), service);
-    let router = flotilla_view::add_relay_routes(router, &node.net, log.placements());
-    let settings = Settings::new(&node.spec, node.data_dir.clone());
+    let router = flotilla_view::add_relay_routes(router, &node.net, placements.clone());
+    let settings = Settings { index_slots, ..Settings::new(&node.spec, node.data_dir.clone()) };
     // The log starts only once it knows that this node is not ahead of it, so the answer waits for nothing else.
     let on_disk = settings.clone();
     let started_at = in_thread(move || final_on_disk(&on_disk)).await?.map_or(0, |(slot, _)| slot);
     let router = router.route(move |GetFinalSlot| {
         std::future::ready(newest.borrow().as_ref().map_or(started_at, |stored| stored.slot))
     });
-    let work = async {
-        let chains = settings.shards.iter().map(|shard| shard.chain).collect();
-        if !StoreDir::of(&node.data_dir).exists()? {
-            create_store(&node, &log, &settings, genesis).await?;
-        }
-        let ledger = in_thread(move || Ledger::open(settings)).await?;
-        tracing::info!(final_slot = ledger.final_slot(), "opened the store");
-        follow::follow(ledger, log, chains, node.ready.clone(), publisher).await
-    };
+    let keeper = Keeper { node: node.clone(), log, settings, genesis, placements, published };
     let stopped = tokio::select! {
         served = node.serve(router) => served.map_err(Error::from),
-        worked = work => worked,
+        worked = work(keeper, publisher) => worked,
         Some(failure) = failed.recv() => Err(failure),
     };
     node.ready.set(false);
     stopped
+}
+
+async fn work(keeper: Keeper, publisher: follow::Publisher) -> Result<()> {
+    let settings = keeper.settings.clone();
+    let mut ledger = in_thread(move || {
+        if !StoreDir::of(&settings.data_dir).exists()? {
+            let dir = StoreDir::incoming(&settings.data_dir)?;
+            history::History::open(&dir, settings.budget)?.complete(&history::Head::default())?;
+            dir.adopt()?;
+        }
+        Ledger::open(settings)
+    })
+    .await?;
+    loop {
+        tracing::info!(
+            final_slot = ledger.final_slot(),
+            shards = ledger.shards().len(),
+            "serving from the store"
+        );
+        metrics::gauge!("flotilla_chain_shards").set(ledger.shards().len() as f64);
+        follow::publish(&publisher, &ledger);
+        let (log, ready, change) = (keeper.log.clone(), keeper.node.ready.clone(), keeper.next_change());
+        let (mut paused, change) = follow::follow(ledger, log, ready, publisher.clone(), change).await?;
+        ledger = match change {
+            Change::Hold(shards) => in_thread(move || paused.hold(shards).map(|()| paused)).await?,
+            Change::Join(joiner) => {
+                let joiner = transfer::catch_up(&keeper.log, *joiner, paused.final_slot()).await?;
+                in_thread(move || paused.absorb(joiner).map(|()| paused)).await?
+            }
+        };
+    }
 }
 
 /// The folder that holds a node's store.
@@ -109,38 +147,16 @@ pub fn final_on_disk(settings: &Settings) -> Result<Option<(Slot, RecordHash)>> 
     Ok(head.map(|head| (head.slot, head.record)))
 }
 
-async fn create_store(
-    node: &Node,
-    log: &LogClient,
-    settings: &Settings,
-    genesis: Arc<dyn GenesisState>,
-) -> Result<()> {
-    let finalized = loop {
-        match log.status().await {
-            Ok(status) => break status.finalized,
-            Err(error) => tracing::info!(%error, "waiting for the log, to learn whether the network is new"),
-        }
-        tokio::time::sleep(follow::RETRY_PAUSE).await;
-    };
-    if finalized > 0 {
-        if transfer::copy(node, log, settings).await? {
-            return Ok(());
-        }
-        tracing::warn!(finalized, "no other node can supply these shards; replaying the log from genesis");
-    }
-    let (settings, record) = (settings.clone(), RecordHeader::genesis(&node.cluster.params).hash());
-    in_thread(move || genesis::build(&settings, &*genesis, record)).await
-}
-
 /// What a store needs to know of its node.
 #[derive(Clone, Debug)]
 pub struct Settings {
     data_dir: PathBuf,
-    /// In ascending order.
+    /// Those that genesis is built for, in ascending order.
     shards: Vec<Shard>,
     threads: usize,
     block_bytes: u64,
     read_window: u64,
+    index_slots: u64,
     budget: Budget,
 }
 
@@ -155,8 +171,13 @@ impl Settings {
             block_bytes: spec.blocks_mib.unwrap_or(DEFAULT_BLOCKS_MIB).saturating_mul(1 << 20),
             read_window: spec.state_slots.unwrap_or(READ_WINDOW),
             budget: Budget::new(spec.cache_mib, shards.len()),
+            index_slots: INDEX_SLOTS,
             shards,
         }
+    }
+
+    fn for_shards(self, shards: Vec<Shard>) -> Self {
+        Self { budget: self.budget.for_shards(shards.len()), shards, ..self }
     }
 
     /// In ascending order.

@@ -17,7 +17,8 @@ use flotilla_trie::{Access, Accesses, Section, witness};
 impl Stored {
     /// This may wait for the disk.
     pub fn prove(&self, &Prove { shard, slot, ref keys }: &Prove) -> Answer<Bytes> {
-        let tablets = match self.choose(slot..=slot).and_then(|_| self.tablets(shard)) {
+        let tablets = match self.tablets(shard, slot) {
+            Ok(_) if !self.is_made_of_tablets(shard) => return Ok(Err(ShardError::NotHeld)),
             Ok(tablets) => tablets,
             Err(refusal) => return Ok(Err(refusal)),
         };

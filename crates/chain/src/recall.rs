@@ -66,7 +66,7 @@ impl Recall {
             .ok_or("the log does not have it as final")?;
         let record = self.log.read_record(slot, info.header.hash(), ChainSet::only(shard.chain)).await?;
         let parts = Vec::from_iter(record.blocks.into_values().flatten());
-        Ok(in_thread(move || Ok(block::read(&[shard], slot, &parts).stored.unwrap_or_default()))
+        Ok(in_thread(move || Ok(block::read(&[shard], &[], slot, &parts).stored.unwrap_or_default()))
             .await?
             .into())
     }

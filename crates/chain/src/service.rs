@@ -5,6 +5,7 @@
 use crate::{
     MAX_READ_KEYS, blocks,
     error::Error,
+    index::Finder,
     os::Priority,
     pool,
     recall::Recall,
@@ -15,8 +16,8 @@ use flotilla_net::Router;
 use flotilla_protocol::{
     Shard, Slot,
     rpc::shard::{
-        Locate, Page, Parts, Piece, Progress, Prove, Read, ShardError, Sighting, Sought, Values, Witness,
-        WitnessPiece,
+        GetHolding, Locate, Page, Parts, Piece, Progress, Prove, Read, ShardError, Sighting, Sought, Values,
+        Witness, WitnessPiece,
     },
 };
 use futures::future::try_join_all;
@@ -59,6 +60,7 @@ pub struct Service {
     /// Anyone can ask for proofs, so they are made one at a time.
     proving: Arc<Semaphore>,
     recall: Arc<Recall>,
+    finder: Arc<Finder>,
     failures: mpsc::Sender<Error>,
 }
 
@@ -68,6 +70,7 @@ impl Service {
         published: Published,
         failures: mpsc::Sender<Error>,
         recall: Recall,
+        finder: Finder,
         cores: usize,
     ) -> Result<Self, Error> {
         // One more, for the time that they wait for the disk.
@@ -79,18 +82,29 @@ impl Service {
             copiers,
             proving: Semaphore::new(1).into(),
             recall: recall.into(),
+            finder: finder.into(),
             failures,
         })
     }
 
     pub fn router(self) -> Router {
-        let [reads, witnesses, proofs, index, blocks] = std::array::from_fn(|_| self.clone());
+        let [reads, witnesses, proofs, index, blocks, holding] = std::array::from_fn(|_| self.clone());
         Router::new()
             .route(move |request| reads.clone().read(request))
             .route(move |request| witnesses.clone().witness(request))
             .route(move |request| proofs.clone().prove(request))
             .route(move |request| index.clone().locate(request))
             .route(move |request| blocks.clone().parts(request))
+            .route(move |GetHolding| {
+                std::future::ready(
+                    holding
+                        .published
+                        .borrow()
+                        .as_ref()
+                        .map(|stored| stored.holding())
+                        .ok_or(ShardError::Behind),
+                )
+            })
             .route(move |_: Progress| std::future::ready(self.newest().map(|stored| stored.slot)))
     }
 
@@ -119,14 +133,19 @@ impl Service {
         let Witness { shard, slot, .. } = request.witness;
         let deadline = Instant::now() + RECORD_WAIT;
         loop {
-            let stored = self.published.borrow_and_update().clone().ok_or(ShardError::Behind)?;
-            stored.held(shard.chain, |_| shard)?;
+            self.published.mark_unchanged();
+            let stored = self.newest()?;
             let (dir, request) = (stored.dir.clone(), request.clone());
             let refusal =
                 match self.on_disk(Lane::Bulk, move || witnesses::read(&dir, request).map(Ok)).await? {
                     Some(Ok(piece)) => return Ok(piece),
                     Some(Err(refusal)) => refusal,
-                    None if slot <= stored.slot => ShardError::Pruned { oldest: stored.oldest_witnessed },
+                    None if !stored.shards.iter().any(|held| held.overlaps(shard)) => {
+                        return Err(ShardError::NotHeld);
+                    }
+                    None if slot <= stored.slot => {
+                        ShardError::Pruned { oldest: stored.oldest_witnessed.max(slot + 1) }
+                    }
                     None => ShardError::Behind,
                 };
             if slot <= stored.slot
@@ -153,17 +172,20 @@ impl Service {
         }
         let stored = self.reaching(sought.iter().map(|one| one.through).max().unwrap_or(0)).await?;
         for Sought { chain, hash, .. } in &sought {
-            stored.held(*chain, |bits| Shard::of(*chain, bits, hash))?;
+            stored.state_of(*chain, hash).ok_or(ShardError::NotHeld)?;
         }
-        let sightings =
-            move || sought.iter().map(|one| stored.history.sighting(one)).collect::<Result<_, _>>();
-        self.on_disk(Lane::Bulk, move || sightings().map(Ok)).await
+        let finder = self.finder.clone();
+        let begin =
+            move || sought.into_iter().map(|one| finder.begin(&stored, one)).collect::<Result<Vec<_>, _>>();
+        let searches = self.on_disk(Lane::Bulk, move || begin().map(Ok)).await?;
+        try_join_all(searches.into_iter().map(|search| self.finder.finish(search))).await
     }
 
     async fn parts(self, request: Parts) -> Reply<Page> {
         let Parts { chain, slot, frames } = request.clone();
         let stored = self.reaching(slot).await?;
-        let shard = stored.held(chain, |bits| Shard::of_block(chain, bits, slot))?;
+        let stores = |shard: &&Shard| **shard == Shard::of_block(chain, shard.bits, slot);
+        let shard = *stored.shards.iter().find(stores).ok_or(ShardError::NotHeld)?;
         match self.on_disk(Lane::Bulk, move || blocks::read(&stored.dir, &request).map(Ok)).await? {
             Some(page) => Ok(page),
             None if slot == 0 => Ok(Page::default()),
@@ -171,8 +193,9 @@ impl Service {
         }
     }
 
+    /// The store, once it has shards.
     pub fn newest(&self) -> Reply<Arc<Stored>> {
-        self.published.borrow().clone().ok_or(ShardError::Behind)
+        self.published.borrow().clone().filter(|stored| !stored.shards.is_empty()).ok_or(ShardError::Behind)
     }
 
     /// The store, once it has `slot`. Finality reaches every node at once, so callers are often just ahead.

@@ -73,6 +73,27 @@ impl Draft {
     }
 }
 
+fn write_draft<T: Serialize>(
+    path: &Path,
+    fill: impl FnOnce(&mut Draft) -> io::Result<T>,
+) -> io::Result<File> {
+    let mut draft = Draft { file: BufWriter::with_capacity(WRITE_BYTES, File::create(path)?), offset: 0 };
+    let footer = fill(&mut draft)?;
+    files::write_footer(&mut draft.file, draft.offset, &footer)?;
+    Ok(draft.file.into_inner()?)
+}
+
+/// Replaces a final slot's file, beside the window's writer. The window counts it once it is opened again.
+pub fn rewrite<T: Serialize>(
+    dir: &Path,
+    slot: Slot,
+    fill: impl FnOnce(&mut Draft) -> io::Result<T>,
+) -> Result<()> {
+    let draft = dir.join("rewritten");
+    let synced = write_draft(&draft, fill).and_then(|file| file.sync_all());
+    synced.and_then(|()| fs::rename(&draft, path_of(dir, slot))).at(&draft)
+}
+
 /// A window keeps as many final slots as fit in `bytes`, within `slots`.
 pub struct Limits {
     pub slots: RangeInclusive<usize>,
@@ -112,27 +133,13 @@ impl Window {
         slot: Slot,
         fill: impl FnOnce(&mut Draft) -> io::Result<T>,
     ) -> Result<()> {
-        let path = self.dir.join("draft");
-        let write = || {
-            let mut draft =
-                Draft { file: BufWriter::with_capacity(WRITE_BYTES, File::create(&path)?), offset: 0 };
-            let footer = fill(&mut draft)?;
-            files::write_footer(&mut draft.file, draft.offset, &footer)?;
-            draft.file.flush()?;
-            fs::rename(&path, path_of(&self.dir, slot))
-        };
-        write().at(&path)
+        let draft = self.dir.join("draft");
+        write_draft(&draft, fill).and_then(|_| fs::rename(&draft, path_of(&self.dir, slot))).at(&draft)
     }
 
     /// Removes the file of a slot that is not final.
     pub fn remove(&self, slot: Slot) -> Result<()> {
         fs::remove_file(path_of(&self.dir, slot)).at(&self.dir)
-    }
-
-    /// Removes every final slot's file.
-    pub fn clear(&mut self) -> Result<()> {
-        self.bytes = 0;
-        std::mem::take(&mut self.kept).into_keys().try_for_each(|slot| self.remove(slot))
     }
 
     /// Makes a slot's file durable, and removes those that leave the window.

@@ -1,10 +1,10 @@
 //! Witnesses on disk: a [`Window`] whose file for a slot holds those of all the node's shards, and a [`Footer`].
 
 use crate::{
-    error::{Error, Result},
+    error::Result,
     files::StoreDir,
     service::Reply,
-    window::{Extent, Limits, SlotFile, Window},
+    window::{self, Draft, Extent, Limits, SlotFile, Window},
 };
 use flotilla_protocol::{
     RecordHash, Shard, Slot,
@@ -32,22 +32,53 @@ pub fn open(dir: &StoreDir, final_slot: Slot) -> Result<Window> {
 }
 
 pub fn write(window: &Window, slot: Slot, record: RecordHash, witnesses: &[(Shard, Vec<u8>)]) -> Result<()> {
-    window.write(slot, |file| {
-        let cut = witnesses
-            .iter()
-            .flat_map(|(shard, witness)| witness.chunks(PIECE_BYTES).map(|piece| (*shard, piece)));
-        let pieces = cut.map(|(shard, piece)| Ok((shard, file.add(piece)?)));
-        Ok(Footer { record, pieces: pieces.collect::<std::io::Result<_>>()? })
-    })
+    let witnesses = witnesses.iter().map(|(shard, witness)| (*shard, &witness[..]));
+    window.write(slot, |file| fill(file, record, witnesses))
 }
 
-/// A piece of a witness. `None` if the slot has no file.
+fn fill<'a>(
+    file: &mut Draft,
+    record: RecordHash,
+    witnesses: impl Iterator<Item = (Shard, &'a [u8])>,
+) -> std::io::Result<Footer> {
+    let cut =
+        witnesses.flat_map(|(shard, witness)| witness.chunks(PIECE_BYTES).map(move |piece| (shard, piece)));
+    let pieces = cut.map(|(shard, piece)| Ok((shard, file.add(piece)?)));
+    Ok(Footer { record, pieces: pieces.collect::<std::io::Result<_>>()? })
+}
+
+/// Adds the witnesses of new shards to a final slot's file. With no such file, it makes one only if `may_create`.
+pub fn extend(
+    dir: &StoreDir,
+    slot: Slot,
+    record: RecordHash,
+    new: &[(Shard, Vec<u8>)],
+    may_create: bool,
+) -> Result<()> {
+    let mut old = Vec::new();
+    match SlotFile::open(&dir.witnesses(), slot)? {
+        Some(file) => {
+            let mut pieces = file.footer::<Footer>()?.pieces;
+            pieces.retain(|(shard, _)| new.iter().all(|(replaced, _)| replaced != shard));
+            for (shard, extent) in pieces {
+                old.push((shard, file.read(&extent)?));
+            }
+        }
+        None if may_create => {}
+        None => return Ok(()),
+    }
+    let old = old.iter().map(|(shard, piece)| (*shard, &piece[..]));
+    let all = old.chain(new.iter().map(|(shard, witness)| (*shard, &witness[..])));
+    window::rewrite(&dir.witnesses(), slot, |file| fill(file, record, all))
+}
+
+/// A piece of a witness. `None` if the node has none for that slot and shard.
 pub fn read(dir: &StoreDir, WitnessPiece { witness, number }: WitnessPiece) -> Result<Option<Reply<Piece>>> {
     let Some(file) = SlotFile::open(&dir.witnesses(), witness.slot)? else { return Ok(None) };
     let Footer { record, mut pieces } = file.footer()?;
     pieces.retain(|(shard, _)| *shard == witness.shard);
     Ok(Some(match pieces.get(number) {
-        _ if pieces.is_empty() => return Err(Error::corrupt(&file.path)),
+        _ if pieces.is_empty() => return Ok(None),
         _ if record != witness.record => Err(ShardError::OtherBranch),
         Some((_, extent)) => Ok(Piece { bytes: file.read(extent)?, count: pieces.len() }),
         None => Err(ShardError::TooLarge),

@@ -107,7 +107,7 @@ impl Rig {
     }
 
     fn table(&self) -> PathBuf {
-        self.dir.join("store/tables/2-0.table")
+        self.dir.join("store/tables/2-4-0.table")
     }
 
     fn flip_table_byte(&self, place: impl FnOnce(usize) -> usize) {
@@ -286,13 +286,6 @@ fn a_full_disk_is_an_error_and_loses_no_final_slot() {
     );
     rig.restart().unwrap();
     assert_eq!(rig.ledger().final_slot(), 2);
-}
-
-#[test]
-fn a_store_of_other_shards_is_refused() {
-    let mut rig = Rig::new(Filled(10), 10);
-    rig.ledger = None;
-    assert!(matches!(Ledger::open(settings(&rig.dir, all_shards()[1..].into())), Err(Error::OtherShards)));
 }
 
 /// The process that is killed is this test again, told where to work.

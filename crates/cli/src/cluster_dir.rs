@@ -102,6 +102,10 @@ impl ClusterDir {
     /// Writes the config, and keys for the nodes that have none.
     pub fn save(&self, cluster: &Cluster) -> Result<()> {
         flotilla_net::write_keys(&self.keys(), cluster)?;
+        self.save_config(cluster)
+    }
+
+    pub fn save_config(&self, cluster: &Cluster) -> Result<()> {
         files::write(&self.config(), toml::to_string(cluster)?)
     }
 

@@ -42,6 +42,8 @@ enum Command {
     Node(node::Args),
     /// Show who leads and how far the slots have come
     Status(status::Args),
+    /// Show, move and split shards, and add, drain and replace chain nodes
+    Shards(shards::Args),
     /// Drop the newest sealed records and the open slot
     Reorg(reorg::Args),
     /// Rebuild a stopped cluster whose disks are lost or old from its archive
@@ -77,6 +79,7 @@ fn main() {
         Command::Plan(args) => plan::run(args),
         Command::Node(args) => node::run(args),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Shards(args) => block_on(shards::run(args)),
         Command::Reorg(args) => block_on(reorg::run(args)),
         Command::Restore(args) => block_on(restore::run(args)),
         Command::Export(args) => block_on(export::run(args)),

@@ -8,7 +8,7 @@ use crate::{
     cluster::{Cluster, NodeSpec, Role},
 };
 use serde::{Deserialize, Serialize};
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
@@ -105,6 +105,23 @@ impl Placement {
     /// Whether no change is under way.
     pub fn is_settled(&self) -> bool {
         self.holders.iter().all(|holder| holder.shards == holder.target)
+    }
+
+    /// The placement that ends the change under way.
+    pub fn arrived(mut self) -> Self {
+        let targets: BTreeMap<_, _> = self
+            .holders
+            .iter()
+            .flat_map(|holder| &holder.target)
+            .map(|shard| (shard.chain, shard.bits))
+            .collect();
+        for (chain, bits) in targets {
+            let split = Split { chain, bits: self.bits(chain), through: 0 };
+            self.splits.extend(Some(split).filter(|split| split.bits < bits));
+        }
+        self.holders.iter_mut().for_each(|holder| holder.shards = holder.target.clone());
+        self.holders.retain(|holder| !holder.shards.is_empty());
+        self
     }
 
     /// The chain has `2^bits` shards.

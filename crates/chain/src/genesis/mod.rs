@@ -13,6 +13,7 @@ use crate::{
     history::{Head, History},
     state::Size,
 };
+use alloy_primitives::B256;
 use flotilla_protocol::{RecordHash, Shard, genesis::GenesisState};
 use progress::Progress;
 use rayon::prelude::*;
@@ -22,6 +23,22 @@ use std::collections::BTreeMap;
 /// Gives the node a store that holds `genesis`, whose record is `record`. A crash leaves it with none.
 pub fn build(settings: &Settings, genesis: &dyn GenesisState, record: RecordHash) -> Result<()> {
     let dir = StoreDir::incoming(&settings.data_dir)?;
+    let head = Head {
+        slot: 0,
+        record,
+        roots: write_tables(settings, &dir, genesis)?,
+        shards: settings.shards.clone(),
+    };
+    History::open(&dir, settings.budget)?.complete(&head)?;
+    dir.adopt()
+}
+
+/// Returns each tablet's root.
+pub(crate) fn write_tables(
+    settings: &Settings,
+    dir: &StoreDir,
+    genesis: &dyn GenesisState,
+) -> Result<BTreeMap<Shard, B256>> {
     let tablets = settings.tablets();
     let chains: Vec<_> = tablets.chunk_by(|a, b| a.chain == b.chain).collect();
     let all_chunks: usize = chains.iter().map(|tablets| genesis.chunks(tablets[0].chain)).sum();
@@ -30,7 +47,7 @@ pub fn build(settings: &Settings, genesis: &dyn GenesisState, record: RecordHash
         let chain = tablets[0].chain;
         let (chunks, filler) = (genesis.chunks(chain), genesis.filler(chain));
         let listed = filler.as_ref().map_or(chunks, |filler| filler.first_chunk);
-        let sorter = Sorter::new(&dir, tablets, filler);
+        let sorter = Sorter::new(dir, tablets, filler);
         (0..chunks).into_par_iter().try_for_each(|chunk| {
             progress.advance(1.0, 0);
             match chunk.checked_sub(listed) {
@@ -44,14 +61,11 @@ pub fn build(settings: &Settings, genesis: &dyn GenesisState, record: RecordHash
     let sorters: BTreeMap<_, _> = pool.install(|| chains.into_par_iter().map(deal).collect::<Result<_>>())?;
 
     let total: Size = tablets.iter().map(|&tablet| sorters[&tablet.chain].size(tablet)).sum();
-    let budget = settings.budget.holding(total.bytes);
+    let budget = settings.budget.adding(total.bytes);
     let report = |keys| progress.advance(all_chunks as f64 * keys as f64 / total.leaves.max(1) as f64, keys);
     let write = |&tablet: &Shard| Ok((tablet, sorters[&tablet.chain].write_table(tablet, budget, report)?));
     let roots = pool.install(|| tablets.par_iter().with_max_len(1).map(write).collect::<Result<_>>())?;
 
-    let head = Head { slot: 0, record, roots };
-    History::open(&dir, settings.budget)?.complete(&head)?;
-    dir.adopt()?;
     progress.finish();
-    Ok(())
+    Ok(roots)
 }

@@ -39,11 +39,12 @@ impl Rows {
     }
 }
 
-/// Reads a block for some shards of its chain. It skips a part that does not decode: verifiers will reject
+/// Reads a block for some shards of its chain, and the rows of those `indexed`. It skips a part that does not decode: verifiers will reject
 /// the record, and until then the node has only to stay up.
-pub fn read(shards: &[Shard], slot: Slot, block: &[EncodedPart]) -> Taken {
+pub fn read(shards: &[Shard], indexed: &[Shard], slot: Slot, block: &[EncodedPart]) -> Taken {
     let chain = shards[0].chain;
-    let mut stored = shards.contains(&Shard::of_block(chain, shards[0].bits, slot)).then(Block::new);
+    let mut stored =
+        shards.iter().any(|&shard| shard == Shard::of_block(chain, shard.bits, slot)).then(Block::new);
     let (mut rows, mut changes, mut before) = (Rows::default(), Vec::new(), Totals::default());
     let outline = |encoded: &EncodedPart| {
         encoded.outline_with_reads().map(|part| (part.frame, part.changes, part.entries, part.dropped))
@@ -57,7 +58,7 @@ pub fn read(shards: &[Shard], slot: Slot, block: &[EncodedPart]) -> Taken {
                 continue;
             }
         };
-        let is_ours = |hash: &&TxHash| shards.iter().any(|shard| shard.contains(hash));
+        let is_ours = |hash: &&TxHash| indexed.iter().any(|shard| shard.contains(hash));
         for hash in entries.iter().map(|entry| &entry.context.hash).filter(is_ours) {
             rows.index.push((IndexKey::new(chain, hash, 0), Location { slot, frame }));
         }

@@ -7,18 +7,17 @@ mod tablet;
 use crate::{
     Settings,
     blocks::{self, Block},
-    budget::Budget,
     error::{At, Error, Result},
     files::StoreDir,
     history::{Head, History},
     state::State,
-    stored::Stored,
+    stored::{Stored, is_made_of},
     window::Window,
     witnesses,
 };
 use alloy_primitives::B256;
 use checkpoint::Checkpoint;
-use flotilla_protocol::{Chain, ChainRoots, Record, RecordHash, Shard, Slot};
+use flotilla_protocol::{Chain, ChainRoots, MAX_SHARD_BITS, Record, RecordHash, Shard, Slot};
 use flotilla_trie::{combine, witness};
 use rayon::{ThreadPool, prelude::*};
 use std::{
@@ -35,14 +34,39 @@ struct Sealed {
     verified: bool,
 }
 
+enum Standing {
+    /// The store's head is this ledger's.
+    Own { witnesses: Window, blocks: Window },
+    /// It has shards on their way in, and takes only final records. The node's own ledger indexes these shards.
+    Joining { indexed: Vec<Shard> },
+}
+
+impl Standing {
+    fn own(settings: &Settings, slot: Slot) -> Result<Self> {
+        let dir = StoreDir::of(&settings.data_dir);
+        Ok(Self::Own {
+            witnesses: witnesses::open(&dir, slot)?,
+            blocks: blocks::open(&dir, settings.block_bytes, slot)?,
+        })
+    }
+
+    fn windows(&mut self) -> impl Iterator<Item = &mut Window> {
+        match self {
+            Self::Own { witnesses, blocks } => Some([witnesses, blocks]),
+            Self::Joining { .. } => None,
+        }
+        .into_iter()
+        .flatten()
+    }
+}
+
 pub struct Ledger {
     /// First, so that its thread has ended before the database lets another process in.
     checkpoint: Option<Checkpoint>,
     settings: Settings,
     pool: ThreadPool,
     history: History,
-    witnesses: Window,
-    blocks: Window,
+    standing: Standing,
     head: Head,
     /// The slots after `head`, in order.
     sealed: VecDeque<Sealed>,
@@ -52,33 +76,93 @@ pub struct Ledger {
 
 impl Ledger {
     /// Opens the node's store at its newest final slot.
-    pub fn open(mut settings: Settings) -> Result<Self> {
+    pub fn open(settings: Settings) -> Result<Self> {
         let dir = StoreDir::of(&settings.data_dir);
         let history = History::open(&dir, settings.budget)?;
-        let head = history.head()?;
-        let tablets = settings.tablets();
-        if !head.roots.keys().eq(&tablets) {
-            return Err(Error::OtherShards);
+        let mut head = history.head()?;
+        if head.shards.is_empty() && !head.roots.is_empty() {
+            // Version 4 held just what the config said.
+            if !head.roots.keys().eq(&settings.tablets()) {
+                return Err(Error::OtherShards);
+            }
+            head.shards = settings.shards.clone();
+            dir.migrate(&settings.tablets()).and_then(|()| history.migrate(&head))?;
         }
+        let standing = Standing::own(&settings, head.slot)?;
+        Self::new(settings, history, head, standing)
+    }
+
+    /// For new tables in a store that is open.
+    pub(crate) fn joining(
+        settings: Settings,
+        history: History,
+        head: Head,
+        indexed: Vec<Shard>,
+    ) -> Result<Self> {
+        Self::new(settings, history, head, Standing::Joining { indexed })
+    }
+
+    fn new(mut settings: Settings, history: History, head: Head, standing: Standing) -> Result<Self> {
+        let (dir, tablets) = (StoreDir::of(&settings.data_dir), Vec::from_iter(head.roots.keys().copied()));
         let file_bytes =
             |&tablet: &Shard| fs::metadata(dir.table(tablet)).map(|file| file.len()).at(&dir.table(tablet));
-        settings.budget = settings.budget.holding(tablets.iter().map(file_bytes).sum::<Result<_>>()?);
+        settings.budget = settings.budget.adding(tablets.iter().map(file_bytes).sum::<Result<_>>()?);
         let pool = settings.pool()?;
         let open = |&shard: &Shard| Tablet::open(&settings, &history, &head, shard);
         let tablets = pool.install(|| tablets.par_iter().map(open).collect::<Result<_>>())?;
-        let witnesses = witnesses::open(&dir, head.slot)?;
-        let blocks = blocks::open(&dir, settings.block_bytes, head.slot)?;
         Ok(Self {
             checkpoint: None,
             settings,
             pool,
             history,
-            witnesses,
-            blocks,
+            standing,
             head,
             sealed: VecDeque::new(),
             tablets,
         })
+    }
+
+    /// Takes over the shards of a joining ledger at the same slot, in place of any tablets that they overlap. With no
+    /// shards of its own, it moves to that slot.
+    pub(crate) fn absorb(&mut self, mut other: Self) -> Result<()> {
+        if !self.tablets.is_empty()
+            && (self.head.slot, self.head.record) != (other.head.slot, other.head.record)
+        {
+            return Err(Error::OtherNetwork(self.head.slot));
+        }
+        self.rewind(self.head.slot)?;
+        (self.checkpoint, other.checkpoint) = (None, None);
+        self.tablets.retain(|own| other.tablets.iter().all(|new| !new.shard.overlaps(own.shard)));
+        self.tablets.append(&mut other.tablets);
+        self.tablets.sort_by_key(|tablet| tablet.shard);
+        self.head.roots.append(&mut other.head.roots);
+        (self.head.slot, self.head.record) = (other.head.slot, other.head.record);
+        self.hold([&self.head.shards[..], &other.head.shards].concat())
+    }
+
+    /// Makes witnesses for these shards from now on, and lets go of all tablets outside them. The records after the
+    /// final one must be applied again.
+    pub(crate) fn hold(&mut self, mut shards: Vec<Shard>) -> Result<()> {
+        self.rewind(self.head.slot)?;
+        self.checkpoint = None;
+        shards.sort();
+        shards.dedup();
+        shards.retain(|&shard| is_made_of(shard, self.tablets.iter().map(|tablet| tablet.shard)));
+        self.tablets.retain(|tablet| shards.iter().any(|shard| shard.includes(tablet.shard)));
+        self.head.roots.retain(|kept, _| self.tablets.iter().any(|tablet| tablet.shard == *kept));
+        self.head = if shards.is_empty() { Head::default() } else { Head { shards, ..self.head.clone() } };
+        if let Standing::Own { .. } = self.standing {
+            let mut batch = self.history.batch();
+            batch.head(&self.head);
+            batch.commit()?;
+            self.standing = Standing::own(&self.settings, self.head.slot)?;
+        }
+        Ok(())
+    }
+
+    /// In ascending order.
+    pub fn shards(&self) -> &[Shard] {
+        &self.head.shards
     }
 
     pub fn final_slot(&self) -> Slot {
@@ -95,12 +179,16 @@ impl Ledger {
     pub fn stored(&self) -> Stored {
         let states: BTreeMap<Shard, State> =
             self.tablets.iter().map(|tablet| (tablet.shard, tablet.state.clone())).collect();
-        let tables = states.values().map(|state| state.table.slot);
+        let oldest_table = states.values().map(|state| state.table.slot).min().unwrap_or(0);
+        let oldest_witnessed = match &self.standing {
+            Standing::Own { witnesses, .. } => witnesses.oldest(),
+            Standing::Joining { .. } => None,
+        };
         Stored {
             slot: self.head.slot,
-            oldest_readable: tables.fold(self.head.slot.saturating_sub(self.settings.read_window), Slot::max),
-            oldest_witnessed: self.witnesses.oldest().unwrap_or(self.head.slot + 1),
-            shards: self.settings.shards.clone(),
+            oldest_readable: self.head.slot.saturating_sub(self.settings.read_window).max(oldest_table),
+            oldest_witnessed: oldest_witnessed.unwrap_or(self.head.slot + 1),
+            shards: self.head.shards.clone(),
             roots: self.tablets.iter().map(|tablet| (tablet.shard, tablet.final_roots())).collect(),
             states,
             history: self.history.clone(),
@@ -118,14 +206,17 @@ impl Ledger {
             return Ok(());
         }
         self.rewind(slot - 1)?;
-        let settings = &self.settings;
+        let (shards, mut indexed) = (&self.head.shards, self.head.shards.clone());
+        if let Standing::Joining { indexed: by_node } = &self.standing {
+            indexed.retain(|shard| !shard.is_covered_by(by_node));
+        }
         // The largest block takes longest, so it starts first.
         let mut chains = Vec::from_iter(self.tablets.chunk_by_mut(|a, b| a.shard.chain == b.shard.chain));
         let bytes = |chain: Chain| record.header.blocks.get(chain.index()).map(|block| block.bytes);
         chains.sort_by_key(|tablets| Reverse(bytes(tablets[0].shard.chain)));
         let chains = chains.into_iter().par_bridge();
         let mut applied: Vec<_> = self.pool.install(|| {
-            chains.map(|tablets| apply_block(settings, tablets, record)).collect::<Result<_>>()
+            chains.map(|tablets| apply_block(shards, &indexed, tablets, record)).collect::<Result<_>>()
         })?;
         applied.sort_by_key(|block| block.chain);
         let (mut rows, mut stored, mut proofs) = (Vec::new(), Vec::new(), Vec::new());
@@ -134,11 +225,15 @@ impl Ledger {
             stored.extend(block.stored.map(|parts| (block.chain, parts)));
             proofs.extend(block.witnesses);
         }
-        let (proved, kept) = self.pool.join(
-            || witnesses::write(&self.witnesses, slot, hash, &proofs),
-            || blocks::write(&self.blocks, slot, &stored),
-        );
-        proved.and(kept)?;
+        if let Standing::Own { witnesses, blocks } = &self.standing {
+            let (proved, kept) = self.pool.join(
+                || witnesses::write(witnesses, slot, hash, &proofs),
+                || blocks::write(blocks, slot, &stored),
+            );
+            proved.and(kept)?;
+        } else {
+            witnesses::extend(&StoreDir::of(&self.settings.data_dir), slot, hash, &proofs, false)?;
+        }
         self.sealed.push_back(Sealed { record: hash, rows, verified: false });
         Ok(())
     }
@@ -150,8 +245,7 @@ impl Ledger {
             return Ok(());
         }
         for (slot, _) in (fork + 1..).zip(self.sealed.split_off(keep)) {
-            self.witnesses.remove(slot)?;
-            self.blocks.remove(slot)?;
+            self.standing.windows().try_for_each(|window| window.remove(slot))?;
         }
         self.pool.install(|| self.tablets.par_iter_mut().try_for_each(|tablet| tablet.rewind(keep)))
     }
@@ -159,12 +253,7 @@ impl Ledger {
     /// Each shard's root after a record that is applied and not yet final.
     pub fn roots(&self, slot: Slot) -> Result<BTreeMap<Shard, B256>> {
         let tablets = self.tablet_roots(slot)?;
-        Ok(self
-            .settings
-            .shards
-            .iter()
-            .map(|&shard| (shard, shard_root(shard, self.settings.budget, &tablets)))
-            .collect())
+        Ok(self.head.shards.iter().map(|&shard| (shard, shard_root(shard, &tablets))).collect())
     }
 
     fn tablet_roots(&self, slot: Slot) -> Result<BTreeMap<Shard, B256>> {
@@ -186,16 +275,17 @@ impl Ledger {
         let slot = self.head.slot + 1;
         let roots = self.tablet_roots(slot)?;
         let sealed = self.sealed.pop_front_if(|sealed| sealed.verified).ok_or(Error::OutOfOrder(slot))?;
-        self.head = Head { slot, record: sealed.record, roots };
+        (self.head.slot, self.head.record, self.head.roots) = (slot, sealed.record, roots);
         let finalize = |tablet: &mut Tablet| Some((tablet.shard, tablet.finalize(slot)?));
         let writes: Vec<_> = self.pool.install(|| self.tablets.par_iter_mut().filter_map(finalize).collect());
 
         let mut batch = self.history.batch();
-        batch.head(&self.head);
+        if let Standing::Own { .. } = self.standing {
+            batch.head(&self.head);
+        }
         writes.into_iter().for_each(|(shard, writes)| batch.writes(shard, slot, &writes));
         sealed.rows.into_iter().try_for_each(|(chain, rows)| rows.add_to(&mut batch, chain, slot))?;
-        self.witnesses.keep(slot)?;
-        self.blocks.keep(slot)?;
+        self.standing.windows().try_for_each(|window| window.keep(slot))?;
         batch.commit()?;
         self.tend_checkpoints()
     }
@@ -239,14 +329,24 @@ struct Applied {
 }
 
 /// Applies one chain's block to all the node's tablets of that chain.
-fn apply_block(settings: &Settings, tablets: &mut [Tablet], record: &Record) -> Result<Applied> {
+fn apply_block(
+    shards: &[Shard],
+    indexed: &[Shard],
+    tablets: &mut [Tablet],
+    record: &Record,
+) -> Result<Applied> {
     let (chain, slot) = (tablets[0].shard.chain, record.header.slot());
-    let shards = Vec::from_iter(settings.shards.iter().copied().filter(|shard| shard.chain == chain));
+    let [shards, indexed] =
+        [shards, indexed].map(|all| Vec::from_iter(all.iter().copied().filter(|shard| shard.chain == chain)));
     let parts = record.blocks.get(&chain).ok_or(Error::OutOfOrder(slot))?;
-    let block::Taken { accesses, stored, rows } = block::read(&shards, slot, parts);
+    let block::Taken { accesses, stored, rows } = block::read(&shards, &indexed, slot, parts);
     let sections: Vec<_> =
         tablets.par_iter_mut().map(|tablet| tablet.apply(slot, &accesses)).collect::<Result<_>>()?;
-    let prove = |(&shard, sections): (&Shard, _)| {
+    let prove = |&shard: &Shard| {
+        // A shard's tablets are of one size, so they are next to each other.
+        let is_part = |tablet: &Tablet| shard.includes(tablet.shard);
+        let sections = &sections[tablets.iter().position(is_part).unwrap_or(0)..]
+            [..tablets.iter().filter(|tablet| is_part(tablet)).count()];
         let witness = witness(shard.bits, sections, accesses.of(shard));
         let keys = accesses.of(shard).len();
         tracing::debug!(%shard, slot, keys, bytes = witness.len(), "built a witness");
@@ -254,19 +354,26 @@ fn apply_block(settings: &Settings, tablets: &mut [Tablet], record: &Record) -> 
         metrics::counter!("flotilla_chain_witness_bytes_total").increment(witness.len() as u64);
         (shard, witness)
     };
-    let witnesses = shards.iter().zip(sections.chunks(sections.len() / shards.len())).map(prove).collect();
+    let witnesses = shards.iter().map(prove).collect();
     Ok(Applied { chain, witnesses, stored, rows })
 }
 
-pub(crate) fn shard_root(shard: Shard, budget: Budget, tablet_roots: &BTreeMap<Shard, B256>) -> B256 {
-    combine(&Vec::from_iter(budget.tablets_of(shard).map(|tablet| tablet_roots[&tablet])))
+pub(crate) fn shard_root(shard: Shard, tablet_roots: &BTreeMap<Shard, B256>) -> B256 {
+    let parts = tablet_roots.iter().filter(|(tablet, _)| shard.includes(**tablet));
+    combine(&Vec::from_iter(parts.map(|(_, root)| *root)))
 }
 
-/// Compares a shard's root with the one in a slot's verified roots.
+/// Compares a shard's root with a slot's verified roots. Before a shard was split off those have none for it, and only
+/// the whole can be compared.
 pub(crate) fn check_root(shard: Shard, slot: Slot, ours: B256, roots: &[ChainRoots]) -> Result<()> {
-    let verified =
-        roots.get(shard.chain.index()).and_then(|chain| chain.shards.get(usize::from(shard.index)));
-    match *verified.ok_or(Error::OtherShards)? {
+    let roots = &roots.get(shard.chain.index()).ok_or(Error::OtherShards)?.shards;
+    let bits =
+        roots.len().checked_ilog2().filter(|&bits| bits <= MAX_SHARD_BITS.into()).ok_or(Error::OtherShards)?
+            as u8;
+    if bits < shard.bits {
+        return Ok(());
+    }
+    match combine(&Vec::from_iter(shard.parts(bits).map(|part| roots[usize::from(part.index)]))) {
         verified if verified == ours => Ok(()),
         verified => Err(Error::Diverged { shard, slot, ours, verified }),
     }

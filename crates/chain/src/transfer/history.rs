@@ -1,11 +1,14 @@
-//! Rebuilds the blocks, index and witnesses of some shards, from their chains' checked blocks.
+//! Rebuilds the recent blocks, index and witnesses of some shards, from their chains' checked blocks.
 //!
 //! A shard stores only some of its chain's blocks, but indexes transactions from all of them. So it reads all.
 
-use super::sources::{CALL_TIMEOUT, Copies, Failure, RETRY_PAUSE, Sources, call};
+use super::{
+    Job,
+    sources::{CALL_TIMEOUT, Copies, RETRY_PAUSE, Sources, call},
+};
 use crate::{
-    MAX_WITNESS_SLOTS, Settings, blocks,
-    files::StoreDir,
+    MAX_WITNESS_SLOTS, blocks,
+    error::Failure,
     history::History,
     in_thread,
     ledger::{block, check_root},
@@ -15,7 +18,7 @@ use crate::{
 use flotilla_log::LogClient;
 use flotilla_net::Node;
 use flotilla_protocol::{
-    Chain, ChainRoots, ChainSet, EncodedPart, RecordHeader, Shard, Slot,
+    Chain, ChainRoots, ChainSet, EncodedPart, Placement, RecordHeader, Shard, Slot,
     rpc::shard::{Parts, ShardError, Witness},
 };
 use flotilla_trie::{Accesses, verify};
@@ -25,6 +28,7 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, HashSet},
     fmt::Display,
+    ops::Range,
     sync::Arc,
 };
 use tokio::time::sleep;
@@ -35,39 +39,54 @@ type Roots = Arc<[ChainRoots]>;
 
 /// A final slot's header and verified roots.
 pub async fn final_record(log: &LogClient, slot: Slot) -> Result<(Arc<RecordHeader>, Roots), String> {
-    let info = log.header(slot).await.map_err(|error| error.to_string())?;
+    let info = log
+        .header(slot)
+        .await
+        .map_err(|error| format!("neither it nor its archive gives slot {slot}: {error}"))?;
     let verified = info.filter(|info| info.is_final).and_then(|info| Some((info.header, info.roots?)));
     verified.ok_or_else(|| format!("slot {slot} is not final"))
 }
 
+/// Covers the slots after `slots.start`, up to and with `slots.end`. Witnesses need `sources`.
 pub async fn copy(
-    node: &Node,
-    log: &LogClient,
-    settings: &Settings,
-    sources: &Sources,
-    dir: &StoreDir,
-    database: &History,
+    job: &Job<'_>,
+    sources: Option<&Sources>,
+    shards: &[Shard],
+    slots: Range<Slot>,
 ) -> Result<(), Failure> {
-    let shards = &settings.shards;
-    let fetcher = Blocks { node, log, shards, failed: Mutex::default() };
-    let mut slots = stream::iter(1..=sources.slot).map(|slot| fetcher.of(slot)).buffered(SLOTS_AT_ONCE);
-    let (mut kept_blocks, mut kept_witnesses) =
-        (blocks::open(dir, settings.block_bytes, 0)?, witnesses::open(dir, 0)?);
-    let mut first_witnessed = (sources.slot + 1).saturating_sub(MAX_WITNESS_SLOTS as u64);
-    let mut parent_roots = None;
-    while let Some((header, roots, parts)) = slots.next().await {
+    if slots.is_empty() {
+        return Ok(());
+    }
+    let placement = job.keeper.placements.borrow().clone();
+    let fetcher = Blocks {
+        node: &job.keeper.node,
+        log: job.log,
+        placement: &placement,
+        shards,
+        failed: Mutex::default(),
+    };
+    // A node that has other shards leaves these blocks to the log, since its files for them are written.
+    let mut kept =
+        job.held.is_empty().then(|| blocks::open(&job.dir, job.settings.block_bytes, 0)).transpose()?;
+    let mut blocks =
+        stream::iter(slots.start + 1..=slots.end).map(|slot| fetcher.of(slot)).buffered(SLOTS_AT_ONCE);
+    let mut first_witnessed = (slots.end + 1).saturating_sub(MAX_WITNESS_SLOTS as u64);
+    let mut parent_roots = match slots.start {
+        0 => None,
+        parent => Some(patiently(|| final_record(job.log, parent)).await.1),
+    };
+    while let Some((header, roots, parts)) = blocks.next().await {
         let (slot, record) = (header.slot(), header.hash());
-        let (database, held) = (database.clone(), shards.clone());
-        let store =
-            move || Ok((store_blocks(&database, &mut kept_blocks, &held, slot, &parts)?, kept_blocks));
+        let (database, indexed) = (job.history.clone(), shards.to_vec());
+        let store = move || Ok((store_blocks(&database, kept.as_mut(), &indexed, slot, &parts)?, kept));
         let accesses;
-        (accesses, kept_blocks) = in_thread(store).await?;
+        (accesses, kept) = in_thread(store).await?;
         let before = parent_roots.replace(roots.clone());
-        if slot < first_witnessed {
-            continue;
-        }
+        let Some(sources) = sources.filter(|_| slot >= first_witnessed) else { continue };
         let fetch = async |shard: Shard| {
-            let (request, copies) = (Witness { shard, slot, record }, &sources.shards[&shard]);
+            let request = Witness { shard, slot, record };
+            let (_, copies) =
+                sources.shards.iter().find(|(part, _)| shard.includes(**part)).expect("its parts are copied");
             let expected = Expected {
                 accesses: accesses[&shard.chain].clone(),
                 before: before.clone(),
@@ -76,27 +95,23 @@ pub async fn copy(
             let witness = copies.persist(|| witness(copies, &request, &expected)).await?;
             Ok::<_, Failure>(witness.map(|witness| (shard, witness)))
         };
+        let is_witnessed = |shard: &Shard| roots[shard.chain.index()].shards.len() == 1 << shard.bits;
+        let witnessed = Vec::from_iter(shards.iter().copied().filter(is_witnessed));
         let fetched: Vec<_> =
-            join_all(shards.iter().copied().map(fetch)).await.into_iter().collect::<Result<_, _>>()?;
+            join_all(witnessed.into_iter().map(fetch)).await.into_iter().collect::<Result<_, _>>()?;
         first_witnessed =
             fetched.iter().filter_map(|witness| witness.as_ref().err()).fold(slot, |a, b| a.max(*b));
-        let store = move || {
-            match fetched.into_iter().collect::<Result<Vec<_>, _>>() {
-                Ok(all) => witnesses::write(&kept_witnesses, slot, record, &all)
-                    .and_then(|()| kept_witnesses.keep(slot))?,
-                // The window has no gaps.
-                Err(_) => kept_witnesses.clear()?,
-            }
-            Ok(kept_witnesses)
-        };
-        kept_witnesses = in_thread(store).await?;
+        if let Ok(all) = fetched.into_iter().collect::<Result<Vec<_>, _>>() {
+            let (dir, is_new) = (job.dir.clone(), job.held.is_empty());
+            in_thread(move || witnesses::extend(&dir, slot, record, &all, is_new)).await?;
+        }
     }
     Ok(())
 }
 
 fn store_blocks(
     database: &History,
-    window: &mut Window,
+    window: Option<&mut Window>,
     shards: &[Shard],
     slot: Slot,
     parts: &[Vec<EncodedPart>],
@@ -104,13 +119,15 @@ fn store_blocks(
     let (mut batch, mut touched, mut all_stored) = (database.batch(), BTreeMap::new(), Vec::new());
     for (shards, parts) in shards.chunk_by(|a, b| a.chain == b.chain).zip(parts) {
         let (chain, block::Taken { accesses, stored, rows }) =
-            (shards[0].chain, block::read(shards, slot, parts));
+            (shards[0].chain, block::read(shards, shards, slot, parts));
         rows.add_to(&mut batch, chain, slot)?;
         all_stored.extend(stored.map(|block| (chain, block)));
         touched.insert(chain, accesses.into());
     }
-    blocks::write(window, slot, &all_stored)?;
-    window.keep(slot)?;
+    if let Some(window) = window {
+        blocks::write(window, slot, &all_stored)?;
+        window.keep(slot)?;
+    }
     batch.commit().map(|()| touched)
 }
 
@@ -118,6 +135,7 @@ fn store_blocks(
 struct Blocks<'a> {
     node: &'a Node,
     log: &'a LogClient,
+    placement: &'a Placement,
     shards: &'a [Shard],
     /// Nodes that are not asked again.
     failed: Mutex<HashSet<&'a str>>,
@@ -126,8 +144,9 @@ struct Blocks<'a> {
 impl Blocks<'_> {
     /// The blocks are in order of chain.
     async fn of(&self, slot: Slot) -> (Arc<RecordHeader>, Roots, Vec<Vec<EncodedPart>>) {
-        let (header, roots) = patiently(slot, || final_record(self.log, slot)).await;
-        let stores = |shards: &[Shard]| Shard::of_block(shards[0].chain, shards[0].bits, slot);
+        let (header, roots) = patiently(|| final_record(self.log, slot)).await;
+        let stores =
+            |shards: &[Shard]| Shard::of_block(shards[0].chain, self.placement.bits(shards[0].chain), slot);
         let stores = Vec::from_iter(self.shards.chunk_by(|a, b| a.chain == b.chain).map(stores));
         let blocks = join_all(stores.into_iter().map(|shard| self.block(&header, shard))).await;
         (header, roots, blocks)
@@ -139,12 +158,13 @@ impl Blocks<'_> {
         if summary.commits_to(&[]) {
             return Vec::new();
         }
-        let holders = Vec::from_iter(self.node.cluster.holders(shard));
+        let holders =
+            Vec::from_iter(self.placement.holders.iter().filter(|holder| holder.shards.contains(&shard)));
         for holder in holders {
             if holder.name == self.node.spec.name || self.failed.lock().contains(&*holder.name) {
                 continue;
             }
-            let peer = &self.node.net.peer(holder);
+            let peer = &self.node.net.peer(&holder.spec());
             let page = |request| async move { call(peer, &request, CALL_TIMEOUT).await };
             let answer = join_pages(Parts::of(chain, slot, None), page).await;
             match answer.map(|stored| Vec::from_iter(stored.into_iter().map(|stored| stored.part))) {
@@ -155,18 +175,17 @@ impl Blocks<'_> {
             }
             self.failed.lock().insert(&holder.name);
         }
-        let record =
-            patiently(slot, || self.log.read_record(slot, header.hash(), ChainSet::only(chain))).await;
+        let record = patiently(|| self.log.read_record(slot, header.hash(), ChainSet::only(chain))).await;
         record.blocks.into_values().flatten().collect()
     }
 }
 
 /// An outage of the log should not cost the copy so far, so this waits it out.
-async fn patiently<T, E: Display, F: Future<Output = Result<T, E>>>(slot: Slot, ask: impl Fn() -> F) -> T {
+pub async fn patiently<T, E: Display, F: Future<Output = Result<T, E>>>(ask: impl Fn() -> F) -> T {
     loop {
         match ask().await {
             Ok(answer) => return answer,
-            Err(cause) => tracing::warn!(slot, %cause, "waiting for the log, to go on with a copy"),
+            Err(cause) => tracing::warn!(%cause, "waiting for the log"),
         }
         sleep(RETRY_PAUSE).await;
     }

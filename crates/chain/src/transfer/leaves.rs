@@ -1,22 +1,18 @@
 //! Copies the leaves of shards into tables.
 
-use super::{
-    Slice,
-    sources::{Copies, Failure, Sources},
-};
 use crate::{
     budget::Budget,
-    error::{Error, Result},
+    error::{Error, Failure, Result},
     files::StoreDir,
     in_thread,
     ledger::{check_root, shard_root},
     state::{Grid, Size, TableWriter, leaves},
+    stored::finest,
 };
 use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_protocol::{ChainRoots, Shard, Slot};
-use flotilla_view::join_pieces;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use std::{
     collections::BTreeMap,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -27,45 +23,64 @@ use tokio::sync::mpsc;
 const TABLETS_AT_ONCE: usize = 3;
 const SLICES_AT_ONCE: usize = 4;
 
-/// Returns each tablet's root, if they combine into the shards' `roots`.
+/// Has the leaves of some shards at one slot.
+pub trait Supply: Sync {
+    /// Roughly.
+    fn size(&self, shard: Shard) -> Size;
+
+    /// The encoded leaves in one bucket of a grid over part of the shard.
+    fn slice(&self, shard: Shard, slices: Grid, number: usize) -> BoxFuture<'_, Result<Bytes, Failure>>;
+
+    fn blame(&self, shard: Shard, cause: Error) -> Failure;
+}
+
+/// Returns each tablet's root, if they combine into the `verified` ones.
 pub async fn copy(
-    sources: &Sources,
+    supply: &impl Supply,
     dir: &StoreDir,
     budget: Budget,
-    roots: &[ChainRoots],
+    shards: &[Shard],
+    slot: Slot,
+    verified: &[ChainRoots],
 ) -> Result<BTreeMap<Shard, B256>, Failure> {
-    let budget = budget.holding(sources.shards.values().map(|copies| copies.size.bytes).sum());
+    let parts = finest(shards);
+    let checkable = Vec::from_iter(shards.iter().copied().filter(|shard| {
+        verified.get(shard.chain.index()).is_some_and(|roots| roots.shards.len() >= 1 << shard.bits)
+    }));
+    if let Some(part) = parts.iter().find(|part| !part.is_covered_by(&checkable)) {
+        return Err(supply.blame(*part, Error::Unsplit(*part, slot)));
+    }
+    let budget = budget.adding(parts.iter().map(|&shard| supply.size(shard).bytes).sum());
     let tablets = |&shard: &Shard| budget.tablets_of(shard).map(move |tablet| (shard, tablet));
     // Neighbours in this order are of different shards, which may have different sources.
-    let mut all = Vec::from_iter(sources.shards.keys().flat_map(tablets));
+    let mut all = Vec::from_iter(parts.iter().flat_map(tablets));
     all.sort_by_key(|(shard, tablet)| usize::from(tablet.index) % budget.tablets_of(*shard).len());
     // A failure starts no more tablets, but lets the writers of the others end.
     let failed = &AtomicBool::new(false);
     let one = async |(shard, tablet): (Shard, Shard)| {
-        let root = copy_tablet(sources, dir, budget, shard, tablet).await;
+        let root = copy_tablet(supply, dir, budget, shard, tablet, slot).await;
         root.map(|root| (tablet, root)).inspect_err(|_| failed.store(true, Relaxed))
     };
     let started = stream::iter(all).take_while(|_| std::future::ready(!failed.load(Relaxed)));
     let copied: Vec<_> = started.map(one).buffer_unordered(TABLETS_AT_ONCE).collect().await;
     let copied = copied.into_iter().collect::<Result<_, _>>()?;
-    for (&shard, copies) in &sources.shards {
-        let root = shard_root(shard, budget, &copied);
-        check_root(shard, sources.slot, root, roots).map_err(|wrong| copies.failure(wrong))?;
-        tracing::info!(%shard, bytes = copies.size.bytes, "copied a shard");
+    for shard in checkable {
+        check_root(shard, slot, shard_root(shard, &copied), verified)
+            .map_err(|wrong| supply.blame(shard, wrong))?;
     }
     Ok(copied)
 }
 
 async fn copy_tablet(
-    sources: &Sources,
+    supply: &impl Supply,
     dir: &StoreDir,
     budget: Budget,
     shard: Shard,
     tablet: Shard,
+    slot: Slot,
 ) -> Result<B256, Failure> {
-    let (copies, slot, path, share) =
-        (&sources.shards[&shard], sources.slot, dir.table(tablet), tablet.bits - shard.bits);
-    let size = Size { leaves: copies.size.leaves >> share, bytes: copies.size.bytes >> share };
+    let (whole, path, share) = (supply.size(shard), dir.table(tablet), tablet.bits - shard.bits);
+    let size = Size { leaves: whole.leaves >> share, bytes: whole.bytes >> share };
     let mut writer = TableWriter::create(path, tablet, size, slot, budget)?;
     let slices = writer.slices();
     let (fetched, mut queue) = mpsc::channel::<Bytes>(SLICES_AT_ONCE);
@@ -77,24 +92,20 @@ async fn copy_tablet(
         }
         Ok(writer.finish(|_| Ok(()))?.1.root())
     };
-    let (fetched, written) = tokio::join!(fetch(copies, shard, slices, slot, fetched), in_thread(write));
+    let (fetched, written) = tokio::join!(fetch(supply, shard, slices, fetched), in_thread(write));
     fetched?;
-    written.map_err(
-        |error| if matches!(error, Error::BadLeaves(_)) { copies.failure(error) } else { error.into() },
-    )
+    written.map_err(|error| {
+        if matches!(error, Error::BadLeaves(_)) { supply.blame(shard, error) } else { error.into() }
+    })
 }
 
 async fn fetch(
-    copies: &Copies,
+    supply: &impl Supply,
     shard: Shard,
     slices: Grid,
-    slot: Slot,
     fetched: mpsc::Sender<Bytes>,
 ) -> Result<(), Failure> {
-    let piece = move |number, piece| {
-        copies.persist(move || copies.ask_any(Slice { shard, slices, number, slot, piece }))
-    };
-    let ask = |number| async move { join_pieces(piece(number, 0).await?, |next| piece(number, next)).await };
+    let ask = |number| supply.slice(shard, slices, number);
     let mut answers = stream::iter(0..slices.buckets()).map(ask).buffered(SLICES_AT_ONCE);
     while let Some(slice) = answers.try_next().await? {
         if fetched.send(slice).await.is_err() {

@@ -1,13 +1,14 @@
-//! Copying shards from other chain nodes to one that has lost its disk.
+//! Getting shards that a node lacks, whether it is new, has lost its disk, takes them over or cuts its own finer.
 //!
-//! The new node picks one final slot for all its shards, and takes nothing on a sender's word.
+//! A [`Job`] writes their tables into the node's store, and brings them up to the node's newest final slot in a
+//! [`Ledger`] of their own. The node's then [absorbs](Ledger::absorb) that in one write. Until then a crash leaves only
+//! files and rows that nothing names.
 //!
 //! | What | From | Checked against |
 //! |---|---|---|
-//! | leaves | every copy of the shard, several slices at once | the verified root |
-//! | blocks | whoever stores each, or else the log | the record's header |
-//! | the transaction index | made afresh from the blocks | |
-//! | witnesses | any copy that still keeps them | the block and the verified roots |
+//! | leaves | every copy of the shard, or else its newest snapshot, or else genesis | the verified root |
+//! | the index that is not archived | made afresh from blocks, which other nodes or the log give | the records' headers |
+//! | those slots' witnesses | any copy that still keeps them | the block and the verified roots |
 
 mod fetch;
 mod history;
@@ -15,19 +16,34 @@ mod leaves;
 mod serve;
 mod sources;
 
-pub use fetch::copy;
+pub use history::patiently;
+pub use leaves::Supply;
 pub use serve::add_routes;
 
 use crate::{
+    Ledger, READ_WINDOW, Settings,
+    error::{Failure, Result},
+    files::StoreDir,
+    genesis,
+    history::{Head, History},
+    in_thread,
+    index::Manifest,
+    keeper::Keeper,
     service::Reply,
+    snapshot::{self, Snapshot},
     state::{Grid, Size},
+    stored::{Stored, finest},
 };
-use flotilla_protocol::{Shard, Slot, request, rpc::shard::Piece};
+use flotilla_log::LogClient;
+use flotilla_protocol::{ChainSet, RecordHeader, Shard, Slot, request, rpc::shard::Piece};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use sources::Sources;
+use std::{collections::BTreeMap, time::Duration};
 
 /// How long a [`Pin`] lasts unless it is repeated.
 const PIN_LAPSE: Duration = Duration::from_secs(60);
+const RECORDS_AT_ONCE: usize = 4;
 
 /// Keeps a readable slot readable. Answers with roughly how large each of the shards is.
 #[derive(Serialize, Deserialize)]
@@ -49,3 +65,174 @@ struct Slice {
     piece: usize,
 }
 request!(Slice, "chain.slice", Reply<Piece>);
+
+/// Asks which objects in the archive have a shard's old index.
+#[derive(Serialize, Deserialize)]
+struct GetManifest(Shard);
+request!(GetManifest, "chain.manifest", Reply<Manifest>);
+
+pub struct Job<'a> {
+    keeper: &'a Keeper,
+    log: &'a LogClient,
+    dir: StoreDir,
+    history: History,
+    duties: &'a [Shard],
+    /// For those duties, beside the state that the node has.
+    settings: Settings,
+    /// The finest duties that its tablets do not make up.
+    missing: Vec<Shard>,
+    /// The shards that it has.
+    held: Vec<Shard>,
+}
+
+impl<'a> Job<'a> {
+    pub fn new(keeper: &'a Keeper, stored: &Stored, duties: &'a [Shard]) -> Self {
+        let mut missing = finest(duties);
+        let mut settings = keeper.settings.clone().for_shards(missing.clone());
+        settings.budget = settings.budget.holding(stored.holding().bytes);
+        missing.retain(|&shard| !stored.is_made_of_tablets(shard));
+        let (dir, history, held) = (stored.dir.clone(), stored.history.clone(), stored.shards.clone());
+        Self { keeper, log: &keeper.log, dir, history, duties, settings, missing, held }
+    }
+
+    /// Gives all the missing shards at one slot. If the node has others, it has that slot or has just had it.
+    pub async fn run(self) -> Result<Ledger, Failure> {
+        tracing::info!(shards = self.missing.len(), "getting shards");
+        let finalized = self.log.status().await?.finalized;
+        let mut pieces = Vec::new();
+        if finalized > 0 {
+            pieces.extend(self.copy_from_nodes().await?);
+        }
+        let mut rest = self.missing.clone();
+        rest.retain(|shard| !pieces.iter().any(|piece: &Ledger| piece.shards().contains(shard)));
+        let mut from_genesis = Vec::new();
+        for shard in rest {
+            match if finalized > 0 { self.restore(shard, finalized).await? } else { None } {
+                Some(piece) => pieces.push(piece),
+                None => from_genesis.push(shard),
+            }
+        }
+        if !from_genesis.is_empty() {
+            if finalized > 0 {
+                tracing::warn!(
+                    finalized,
+                    "no node or snapshot can supply some shards; replaying the log from genesis"
+                );
+            }
+            pieces.push(self.build_genesis(from_genesis).await?);
+        }
+
+        pieces.sort_by_key(|piece| std::cmp::Reverse(piece.final_slot()));
+        let mut joiner = pieces.pop().expect("some shard was missing");
+        while let Some(later) = pieces.pop() {
+            joiner = catch_up(self.log, joiner, later.final_slot()).await?;
+            joiner = in_thread(move || joiner.absorb(later).map(|()| joiner)).await?;
+        }
+        // Tablets that replace the node's own must first be readable as far back.
+        let replaces = self.missing.iter().any(|shard| shard.is_covered_by(&self.held));
+        let least = joiner.final_slot() + if replaces { READ_WINDOW } else { 0 };
+        let mut published = self.keeper.published.clone();
+        while !self.held.is_empty() {
+            let slot = self.keeper.stored().slot;
+            if joiner.final_slot() < slot {
+                joiner = catch_up(self.log, joiner, slot).await?;
+            } else if slot < least {
+                _ = published.changed().await;
+            } else {
+                break;
+            }
+        }
+        Ok(joiner)
+    }
+
+    /// From the newest snapshot that proves right, if there is one.
+    async fn restore(&self, shard: Shard, finalized: Slot) -> Result<Option<Ledger>, Failure> {
+        let mut failed = Vec::new();
+        // While the archive is out of reach the listing fails too, so only a bad snapshot is passed over.
+        while let Some(name) =
+            snapshot::list(self.log, shard, finalized).await?.into_iter().find(|name| !failed.contains(name))
+        {
+            let attempt = async {
+                let snapshot = Snapshot::read(self.log, shard, &name).await?;
+                let (reader, index) = (snapshot::Reader::new(self.log, &snapshot), snapshot.index.clone());
+                self.load(&reader, None, snapshot.slot, [(shard, index)].into()).await
+            };
+            match attempt.await {
+                Ok(ledger) => {
+                    tracing::info!(%shard, slot = ledger.final_slot(), "read a snapshot");
+                    return Ok(Some(ledger));
+                }
+                Err(failure) => failure.report("cannot use a snapshot")?,
+            }
+            failed.push(name);
+        }
+        Ok(None)
+    }
+
+    async fn build_genesis(&self, shards: Vec<Shard>) -> Result<Ledger> {
+        let (settings, dir, state) = (
+            Settings { shards: shards.clone(), ..self.settings.clone() },
+            self.dir.clone(),
+            self.keeper.genesis.clone(),
+        );
+        let roots = in_thread(move || genesis::write_tables(&settings, &dir, &*state)).await?;
+        let record = RecordHeader::genesis(&self.keeper.node.cluster.params).hash();
+        self.open(Head { slot: 0, record, roots, shards: self.made_of(&shards) }).await
+    }
+
+    /// Gets some shards as of `slot`. Each comes with the manifest of its archived index.
+    async fn load(
+        &self,
+        supply: &impl Supply,
+        witnesses: Option<&Sources>,
+        slot: Slot,
+        mut manifests: BTreeMap<Shard, Manifest>,
+    ) -> Result<Ledger, Failure> {
+        let (header, verified) = history::final_record(self.log, slot).await.map_err(Failure::Log)?;
+        let shards = self.made_of(&Vec::from_iter(manifests.keys().copied()));
+        // The node has the index and the witnesses of a shard that it only cuts finer.
+        manifests.retain(|shard, _| !shard.is_covered_by(&self.held));
+        let new = self.made_of(&Vec::from_iter(manifests.keys().copied()));
+        let after = manifests.values().map(|manifest| manifest.through).min().unwrap_or(slot);
+        // Every writer must have ended before another attempt begins, so neither is cut short.
+        let (roots, history) = tokio::join!(
+            leaves::copy(supply, &self.dir, self.settings.budget, &shards, slot, &verified),
+            history::copy(self, witnesses, &new, after..slot),
+        );
+        let (roots, (), history) = (roots?, history?, self.history.clone());
+        in_thread(move || {
+            manifests.into_iter().try_for_each(|(shard, index)| history.set_manifest(shard, index))
+        })
+        .await?;
+        Ok(self.open(Head { slot, record: header.hash(), roots, shards }).await?)
+    }
+
+    /// The duties that these shards make up, themselves included.
+    fn made_of(&self, shards: &[Shard]) -> Vec<Shard> {
+        self.duties.iter().copied().filter(|duty| duty.is_covered_by(shards)).collect()
+    }
+
+    async fn open(&self, head: Head) -> Result<Ledger> {
+        let (settings, history, indexed) = (self.settings.clone(), self.history.clone(), self.held.clone());
+        in_thread(move || Ledger::joining(settings, history, head, indexed)).await
+    }
+}
+
+/// Applies the final records up to `slot`.
+pub async fn catch_up(log: &LogClient, mut joiner: Ledger, slot: Slot) -> Result<Ledger> {
+    let chains: ChainSet = joiner.shards().iter().map(|shard| shard.chain).collect();
+    let fetch = |slot| async move {
+        let (header, roots) = patiently(|| history::final_record(log, slot)).await;
+        (patiently(|| crate::follow::fetch(log, chains, &header)).await, roots)
+    };
+    let mut records = stream::iter(joiner.final_slot() + 1..=slot).map(fetch).buffered(RECORDS_AT_ONCE);
+    while let Some((record, roots)) = records.next().await {
+        let step = move || {
+            joiner.apply(&record)?;
+            joiner.check(record.header.slot(), &roots)?;
+            joiner.finalize().map(|()| joiner)
+        };
+        joiner = in_thread(step).await?;
+    }
+    Ok(joiner)
+}

@@ -1,9 +1,9 @@
 //! The sending side of a copy.
 
-use super::{PIN_LAPSE, Pin, Slice};
+use super::{GetManifest, PIN_LAPSE, Pin, Slice};
 use crate::{
     service::{Lane, Reply, Service},
-    state::{ReadBuffer, Size, State, leaves},
+    state::{Size, State},
     stored::Stored,
 };
 use flotilla_net::Router;
@@ -28,8 +28,14 @@ type Pins = Mutex<HashMap<Slot, (Arc<Stored>, Instant)>>;
 
 pub fn add_routes(router: Router, service: Service) -> Router {
     let pins = Arc::<Pins>::default();
-    let (pinning, pinned) = (service.clone(), pins.clone());
+    let (pinning, pinned, indexed) = (service.clone(), pins.clone(), service.clone());
     router
+        .route(move |GetManifest(shard)| {
+            let manifest = |stored: Arc<Stored>| {
+                stored.tablets(shard, stored.slot).map(|_| stored.history.manifest(shard).within(shard))
+            };
+            std::future::ready(indexed.newest().and_then(manifest))
+        })
         .route(move |request| std::future::ready(pin(&pinning, &pinned, request)))
         .route(move |request| slice(service.clone(), pins.clone(), request))
 }
@@ -37,8 +43,7 @@ pub fn add_routes(router: Router, service: Service) -> Router {
 fn pin(service: &Service, pins: &Arc<Pins>, Pin { slot, shards }: Pin) -> Reply<Vec<Size>> {
     let mut held = pins.lock();
     let stored = held.get(&slot).map_or_else(|| service.newest(), |(stored, _)| Ok(stored.clone()))?;
-    stored.choose(slot..=slot)?;
-    let size = |shard: &Shard| Ok(stored.tablets(*shard)?.map(State::size).sum());
+    let size = |&shard: &Shard| stored.tablets(shard, slot).map(|_| stored.size_of(shard));
     let sizes = shards.iter().map(size).collect::<Reply<_>>()?;
     if !held.contains_key(&slot) {
         if held.len() >= MAX_PINS {
@@ -73,18 +78,17 @@ async fn slice(
         return Err(ShardError::TooLarge);
     }
     let overlaps = |state: &&State| !state.table.grid.covering(slices, number..number + 1).is_empty();
-    let states = Vec::from_iter(stored.tablets(shard)?.filter(overlaps).cloned());
+    let states = stored.tablets(shard, slot)?;
+    if !shard.includes(slices.shard) {
+        return Err(ShardError::NotHeld);
+    }
     let bytes =
         |state: &State| state.size().bytes >> slices.bits().saturating_sub(state.table.grid.shard.bits);
-    if states.iter().map(bytes).sum::<u64>() > MAX_SLICE_BYTES {
+    if states.into_iter().filter(overlaps).map(bytes).sum::<u64>() > MAX_SLICE_BYTES {
         return Err(ShardError::TooLarge);
     }
     let read = move || {
-        let (mut bytes, mut buffer) = (Vec::new(), ReadBuffer::default());
-        for state in &states {
-            let slice = state.slice(slices, number, slot, &mut buffer)?;
-            slice.into_iter().for_each(|leaf| leaves::put(&mut bytes, leaf));
-        }
+        let bytes = stored.slice(slices, number, slot)?;
         let mut pieces = bytes.chunks(MAX_SLICE_BYTES as usize);
         let count = pieces.len();
         Ok(Ok(Piece { bytes: pieces.nth(piece).unwrap_or_default().to_vec().into(), count }))

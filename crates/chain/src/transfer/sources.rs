@@ -1,14 +1,26 @@
 //! Choosing the nodes to copy from, and asking them.
 
-use super::{PIN_LAPSE, Pin};
-use crate::{READ_WINDOW, error::Error, service::Reply, state::Size};
-use flotilla_net::{Node, Peer};
-use flotilla_protocol::{
-    Shard, Slot,
-    cluster::NodeSpec,
-    rpc::{Request, shard::Progress},
+use super::{PIN_LAPSE, Pin, Slice, Supply};
+use crate::{
+    READ_WINDOW,
+    error::{Error, Failure},
+    service::Reply,
+    state::{Grid, Size},
 };
-use futures::future::join_all;
+use bytes::Bytes;
+use flotilla_net::{Network, Peer};
+use flotilla_protocol::{
+    Holder, Placement, Shard, Slot,
+    rpc::{
+        Request,
+        shard::{GetHolding, Holding},
+    },
+};
+use flotilla_view::join_pieces;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
@@ -24,20 +36,34 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A dropped connection should not cost the copy so far.
 const ROUNDS: usize = 3;
 
-pub enum Failure {
-    /// One or more of these nodes is at fault. Another try may work.
-    Source {
-        nodes: Vec<String>,
-        cause: String,
-    },
-    Log(String),
-    Local(Error),
+/// A node that has some final state.
+pub struct Offer {
+    peer: Peer,
+    pub holding: Holding,
 }
 
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        Self::Local(error)
-    }
+/// Asks the holders of some shards what they have. Also gives those that do not say.
+pub async fn survey<'a>(
+    net: &Network,
+    placement: &'a Placement,
+    wanted: &[Shard],
+) -> (Vec<Offer>, Vec<&'a Holder>) {
+    let holders = Vec::from_iter(
+        placement.holders.iter().filter(|holder| wanted.iter().any(|&shard| holder.serves(shard))),
+    );
+    let ask = |peer: Peer| async move {
+        Some(Offer { holding: call(&peer, &GetHolding, PROGRESS_TIMEOUT).await.ok()?, peer })
+    };
+    let peers = Vec::from_iter(holders.iter().map(|holder| net.peer(&holder.spec())));
+    let answers = join_all(peers.into_iter().map(ask)).await;
+    let silent = holders
+        .into_iter()
+        .zip(&answers)
+        .filter(|(_, answer)| answer.is_none())
+        .map(|(holder, _)| holder)
+        .collect();
+    // Slot 0 has no verified roots.
+    (answers.into_iter().flatten().filter(|offer| offer.holding.slot > 0).collect(), silent)
 }
 
 /// The nodes that can send one shard.
@@ -108,35 +134,31 @@ pub struct Sources {
 impl Sources {
     /// At first every copy of a shard is used. Once some have failed only one is, so that blame is clear,
     /// and that is the one named least in `failed`.
-    pub async fn choose(node: &Node, wanted: &[Shard], failed: &[String]) -> Option<Self> {
-        let shares_a_shard = |other: &&NodeSpec| other.shards.iter().any(|shard| wanted.contains(shard));
-        let others =
-            node.cluster.nodes.iter().filter(|other| other.name != node.spec.name).filter(shares_a_shard);
-        let ask =
-            async |other| Some((other, call(&node.net.peer(other), &Progress, PROGRESS_TIMEOUT).await.ok()?));
-        let mut reached: Vec<(&NodeSpec, Slot)> =
-            join_all(others.map(ask)).await.into_iter().flatten().collect();
-        reached.sort_by_key(|(other, slot)| {
-            (failed.iter().filter(|name| **name == other.name).count(), Reverse(*slot))
+    pub async fn choose(mut offers: Vec<Offer>, wanted: &[Shard], failed: &[String]) -> Option<Self> {
+        offers.sort_by_key(|Offer { peer, holding }| {
+            (failed.iter().filter(|name| *name == peer.name()).count(), Reverse(holding.slot))
         });
-        let best = |shard: &Shard| reached.iter().find(|(other, _)| other.shards.contains(shard));
-        // One source may still be catching up, and the others can go back only so far. Slot 0 has no roots.
-        let slots: Vec<_> = wanted.iter().map(|shard| Some(best(shard)?.1)).collect::<Option<_>>()?;
+        let best = |shard: Shard| offers.iter().position(|offer| offer.holding.has(shard));
+        // One source may still be catching up, and the others can go back only so far.
+        let slots: Vec<_> =
+            wanted.iter().map(|&shard| Some(offers[best(shard)?].holding.slot)).collect::<Option<_>>()?;
         let (slot, newest) = (*slots.iter().min()?, *slots.iter().max()?);
-        if slot == 0 || newest - slot > READ_WINDOW / 2 {
+        if newest - slot > READ_WINDOW / 2 {
             return None;
         }
 
-        let pin = async |(other, _): &(&NodeSpec, Slot)| {
-            let is_best = |shard: Shard| best(&shard).is_some_and(|(best, _)| best.name == other.name);
+        let mut pins = Vec::new();
+        for (place, Offer { peer, holding }) in offers.iter().enumerate() {
             let sends =
-                |shard: &&Shard| other.shards.contains(shard) && (failed.is_empty() || is_best(**shard));
-            let pin = Pin { slot, shards: wanted.iter().filter(sends).copied().collect() };
-            let peer = (!pin.shards.is_empty()).then(|| node.net.peer(other))?;
+                |shard: &Shard| holding.has(*shard) && (failed.is_empty() || best(*shard) == Some(place));
+            pins.push((peer.clone(), Pin { slot, shards: wanted.iter().copied().filter(sends).collect() }));
+        }
+        pins.retain(|(_, pin)| !pin.shards.is_empty());
+        let pin = |(peer, pin): (Peer, Pin)| async move {
             Some((call(&peer, &pin, PROGRESS_TIMEOUT).await.ok()?, peer, pin))
         };
         let mut sources = Self { slot, shards: BTreeMap::new(), pins: Vec::new() };
-        for (sizes, peer, pin) in join_all(reached.iter().map(pin)).await.into_iter().flatten() {
+        for (sizes, peer, pin) in join_all(pins.into_iter().map(pin)).await.into_iter().flatten() {
             for (&shard, size) in pin.shards.iter().zip(sizes) {
                 let copies = sources.shards.entry(shard).or_insert(Copies { size, ..Copies::default() });
                 copies.peers.push(peer.clone());
@@ -156,6 +178,25 @@ impl Sources {
             sleep(PIN_LAPSE / 6).await;
             join_all(self.pins.iter().map(|(peer, pin)| peer.call(pin, PIN_LAPSE / 6))).await;
         }
+    }
+}
+
+impl Supply for Sources {
+    fn size(&self, shard: Shard) -> Size {
+        self.shards[&shard].size
+    }
+
+    fn slice(&self, shard: Shard, slices: Grid, number: usize) -> BoxFuture<'_, Result<Bytes, Failure>> {
+        let (copies, slot) = (&self.shards[&shard], self.slot);
+        let piece =
+            move |piece| copies.persist(move || copies.ask_any(Slice { shard, slices, number, slot, piece }));
+        async move { join_pieces(piece(0).await?, piece).await }.boxed()
+    }
+
+    fn blame(&self, shard: Shard, cause: Error) -> Failure {
+        let parts = self.shards.iter().filter(|(part, _)| shard.includes(**part));
+        let nodes = parts.flat_map(|(_, copies)| &copies.peers).map(|peer| peer.name().into()).collect();
+        Failure::Source { nodes, cause: cause.to_string() }
     }
 }
 

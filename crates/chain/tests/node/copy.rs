@@ -109,7 +109,7 @@ impl GenesisState for Shifted {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wiped_node_rejects_a_copy_with_the_wrong_root() {
     let mut rig = Rig::new().await;
-    let table = rig.store("right").join("tables/2-0.table");
+    let table = rig.store("right").join("tables/2-6-0.table");
     rig.start("right", Shifted).await;
     rig.stop("right").await;
     let wrong = fs::read(&table).unwrap();

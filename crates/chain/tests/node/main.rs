@@ -2,12 +2,16 @@
 
 mod copy;
 mod large;
+mod moves;
 #[path = "../support/mod.rs"]
 mod support;
 
 use flotilla_chain::{Error, MAX_READ_KEYS};
-use flotilla_log::{Appender, LogClient, testing::TestLog};
-use flotilla_net::{Ready, testing::spec};
+use flotilla_log::{Appender, LogClient, server::Archive, testing::TestLog};
+use flotilla_net::{
+    Ready,
+    testing::{TestCluster, spec, specs},
+};
 use flotilla_protocol::{
     cluster::{NodeSpec, Role},
     genesis::GenesisState,
@@ -36,14 +40,17 @@ struct Rig {
     /// From slot 0 on.
     records: Vec<RecordHash>,
     running: BTreeMap<&'static str, Running>,
+    archive: tempfile::TempDir,
+    index_slots: u64,
 }
 
 impl Rig {
     async fn new() -> Self {
-        Self::with_blocks_mib(None).await
+        Self::with(None, None).await
     }
 
-    async fn with_blocks_mib(blocks_mib: Option<u64>) -> Self {
+    /// The log has an archive only if `index_slots` is given.
+    async fn with(blocks_mib: Option<u64>, index_slots: Option<u64>) -> Self {
         let holder = |name, shards: &[Shard]| NodeSpec {
             shards: shards.into(),
             cache_mib: 1,
@@ -53,7 +60,13 @@ impl Rig {
         };
         let shards = all_shards();
         let holders = [holder("whole", &shards), holder("left", &shards[..3]), holder("right", &shards[3..])];
-        let log = TestLog::start(params(), [&holders[..], &[spec("builder", Role::Builder)]].concat()).await;
+        let nodes = [&specs(Role::Log, 3)[..], &holders, &[spec("builder", Role::Builder)]].concat();
+        let mut log = TestLog::stopped(TestCluster::new(params(), nodes), Default::default());
+        let archive = tempfile::tempdir().unwrap();
+        let url = format!("file://{}", archive.path().display());
+        log.archive = index_slots.map(|_| Archive::open(&url, None, &params()).unwrap());
+        log.start_all().await;
+        let index_slots = index_slots.unwrap_or(flotilla_chain::INDEX_SLOTS);
         let builder = log.client("builder");
         let epoch = builder.take_epoch(0).await.unwrap().epoch;
         let mut follower = builder.follow(flotilla_log::Select::Frames);
@@ -62,7 +75,18 @@ impl Rig {
         };
         let (tip, appender) = (Tip::open(open, params().chains), builder.appender(epoch));
         let (model, records) = (Model::new(GENESIS, 40_000, seed()), vec![base.hash()]);
-        Self { log, builder, appender, epoch, tip, model, records, running: BTreeMap::new() }
+        Self {
+            log,
+            builder,
+            appender,
+            epoch,
+            tip,
+            model,
+            records,
+            running: BTreeMap::new(),
+            archive,
+            index_slots,
+        }
     }
 
     /// With these nodes up to date after some slots.
@@ -81,7 +105,10 @@ impl Rig {
     fn launch(&mut self, name: &'static str, genesis: impl GenesisState + 'static) {
         let node = self.log.nodes.node(name);
         let ready = node.ready.clone();
-        self.running.insert(name, (tokio::spawn(flotilla_chain::run(node, Arc::new(genesis))), ready));
+        self.running.insert(
+            name,
+            (tokio::spawn(flotilla_chain::run_tuned(node, Arc::new(genesis), self.index_slots)), ready),
+        );
     }
 
     async fn start(&mut self, name: &'static str, genesis: impl GenesisState + 'static) {
@@ -296,7 +323,7 @@ async fn stops_when_the_verified_root_is_not_its_own() {
 async fn stops_when_a_read_meets_a_corrupt_bucket() {
     let mut rig = Rig::new().await;
     rig.start("right", GENESIS).await;
-    let table = fs::File::options().write(true).open(rig.store("right").join("tables/2-0.table")).unwrap();
+    let table = fs::File::options().write(true).open(rig.store("right").join("tables/2-6-0.table")).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&table, &[0; 100_000], 0).unwrap();
     let read =
         Read { oldest: 0, newest: 0, keys: (0..1000).map(|number| (CHAINS[1].0, key(number))).collect() };
@@ -321,7 +348,7 @@ async fn catches_up_from_an_old_disk_that_slept_through_a_reorg() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn serves_from_the_log_the_blocks_that_it_has_no_room_for() {
-    let mut rig = Rig::with_blocks_mib(Some(0)).await;
+    let mut rig = Rig::with(Some(0), None).await;
     rig.start("whole", GENESIS).await;
     rig.advance(12).await;
     rig.expect_everything().await;

@@ -6,13 +6,15 @@ use crate::{
     origin::Origin,
 };
 use anyhow::{Result, ensure};
+use flotilla_log::server::{Archive, S3Keys};
 use flotilla_protocol::cluster::{Cluster, Role};
 use std::{collections::BTreeMap, path::PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A TOML file with a [[machine]] table for each: host, cores, memory_gib and, optionally, roles
-    machines: PathBuf,
+    #[arg(required_unless_present = "add")]
+    machines: Option<PathBuf>,
     #[command(flatten)]
     dir: ClusterDir,
     /// Each machine's ports lie in PORT..PORT+999, and gateways start at PORT
@@ -21,8 +23,8 @@ pub struct Args {
     /// Where final records go: an s3:// or file:// URL that every log node can reach
     #[arg(long, value_name = "URL")]
     archive: Option<String>,
-    /// Add the listed machines to the cluster in DIR, as log nodes, verifiers, gateways or standbys
-    #[arg(long, conflicts_with_all = ["archive", "port", "Origin", "Sharding"])]
+    /// Add the listed machines to the cluster in DIR, or an --archive if it has none
+    #[arg(long, conflicts_with_all = ["port", "Origin", "Sharding"])]
     add: bool,
     /// This many gateways follow whole frames and serve reads. The rest only send, and pass reads on to them
     #[arg(long, value_name = "N", default_value_t = layout::FULL_GATEWAYS, value_parser = clap::value_parser!(u8).range(1..))]
@@ -34,7 +36,7 @@ pub struct Args {
 }
 
 pub fn run(Args { machines, dir, port, archive, add, full_gateways, sharding, origin }: Args) -> Result<()> {
-    let mut machines = layout::read_machines(&machines)?;
+    let mut machines = machines.as_deref().map(layout::read_machines).transpose()?.unwrap_or_default();
     if add {
         let mut cluster = dir.cluster()?;
         ensure!(
@@ -43,17 +45,20 @@ pub fn run(Args { machines, dir, port, archive, add, full_gateways, sharding, or
         );
         let first = cluster.nodes.len();
         for machine in &machines {
-            ensure!(
-                !machine.roles.is_empty() && !machine.roles.contains(&Role::Chain),
-                "give {} its `roles`, none of them \"chain\": shards are placed once, at genesis",
-                machine.host
-            );
+            ensure!(!machine.roles.is_empty(), "give {} its `roles`", machine.host);
             layout::add_nodes(&mut cluster.nodes, machine);
         }
         layout::choose_sending_gateways(&mut cluster.nodes, first, full_gateways.into());
         let port = layout::first_port(&cluster.nodes).unwrap_or(port);
         layout::assign_ports(&mut cluster.nodes, port)?;
+        let adds_archive = add_archive(&mut cluster, archive)?;
         dir.save(&cluster)?;
+        if adds_archive {
+            eprintln!("Copy config.toml to the log's machines, and restart their nodes one at a time.");
+        }
+        if machines.iter().any(|machine| machine.roles.contains(&Role::Chain)) {
+            eprintln!("New chain nodes hold nothing until `flotilla shards add` or `replace` names them.");
+        }
     } else {
         let copies = sharding.copies.unwrap_or(3);
         layout::choose_roles(&mut machines, copies);
@@ -65,6 +70,19 @@ pub fn run(Args { machines, dir, port, archive, add, full_gateways, sharding, or
     }
     print_plan(&dir.cluster()?);
     Ok(())
+}
+
+/// Says whether that changed the config. The log's nodes move their records there from slot 1 on, once they restart.
+pub fn add_archive(cluster: &mut Cluster, url: Option<String>) -> Result<bool> {
+    let Some(url) = url.filter(|url| cluster.archive.as_ref() != Some(url)) else { return Ok(false) };
+    ensure!(
+        cluster.archive.is_none(),
+        "this cluster has another archive; to move it, copy its objects and edit `archive` in config.toml"
+    );
+    let no_keys = S3Keys { id: String::new(), secret: String::new(), token: None };
+    Archive::open(&url, Some(no_keys), &cluster.params)?;
+    cluster.archive = Some(url);
+    Ok(true)
 }
 
 /// One line for each machine: its host, then the names of its nodes.

@@ -1,13 +1,13 @@
 //! `flotilla restore`: rebuilds a stopped cluster's log from its archive.
 //!
-//! Voters get a log that ends at the archive's newest record. Chain nodes need nothing: they replay what they lack
-//! when they start. Data that does not fit the restored history is renamed, and never deleted.
+//! Voters get a log that ends at the archive's newest record. Chain nodes need nothing: when they start they
+//! replay what they lack, from the newest snapshots if they have no state. Data that does not fit the restored history is renamed, and never deleted.
 
 use crate::{cluster_dir::ClusterDir, local, node_lock};
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_log::server::{Archive, Survey, restore};
 use flotilla_protocol::{
-    Slot,
+    Shard, Slot,
     cluster::{Cluster, NodeSpec, Role},
 };
 use indicatif::ProgressBar;
@@ -57,7 +57,7 @@ pub async fn run(Args { dir, name, data_dir, force }: Args) -> Result<()> {
     let _locks =
         nodes.iter().map(|node| node_lock::acquire(&dir.lock(&node.name))).collect::<Result<Vec<_>>>()?;
 
-    let survey = survey(&archive, nodes.iter().any(|node| node.voter)).await?;
+    let survey = survey(&cluster, &archive, nodes.iter().any(|node| node.voter)).await?;
     let mut disks = Vec::new();
     for node in nodes {
         let data_dir = data_dir.clone().unwrap_or_else(|| dir.data(&node.name));
@@ -85,13 +85,32 @@ pub async fn run(Args { dir, name, data_dir, force }: Args) -> Result<()> {
     Ok(())
 }
 
-async fn survey(archive: &Archive, whole: bool) -> Result<Survey> {
+/// The oldest record that chain nodes with no state will need.
+async fn first_needed(cluster: &Cluster, archive: &Archive) -> Result<Slot> {
+    let mut oldest = Slot::MAX;
+    for shard in
+        cluster.params.all_chains().iter().flat_map(|chain| Shard::all(chain, cluster.shard_bits(chain)))
+    {
+        let names = archive.list_objects(&flotilla_chain::snapshot_folder(shard)).await?;
+        oldest = oldest.min(
+            names
+                .iter()
+                .filter_map(|name| flotilla_chain::snapshot_slots(name))
+                .max()
+                .map_or(0, |(_, indexed)| indexed),
+        );
+    }
+    Ok(oldest.max(1))
+}
+
+async fn survey(cluster: &Cluster, archive: &Archive, whole: bool) -> Result<Survey> {
+    let first = first_needed(cluster, archive).await.context("nothing was changed")?;
     let bar = ProgressBar::new(0);
     let progress = |slot, last| {
         bar.set_length(last);
         bar.set_position(slot);
     };
-    let survey = archive.survey(whole, progress).await;
+    let survey = archive.survey(first, whole, progress).await;
     bar.finish_and_clear();
     survey.context("nothing was changed")
 }
@@ -136,7 +155,7 @@ impl<'a> Disk<'a> {
 }
 
 /// Refuses to give up what the operator may still be able to keep.
-fn check_needed(Survey { newest, stranded }: &Survey, disks: &[Disk]) -> Result<()> {
+fn check_needed(Survey { newest, stranded, .. }: &Survey, disks: &[Disk]) -> Result<()> {
     let archived = newest.header.slot();
     let known =
         disks.iter().map(|disk| disk.finalized).chain(stranded.last().copied()).fold(archived, Slot::max);
@@ -158,9 +177,14 @@ fn check_needed(Survey { newest, stranded }: &Survey, disks: &[Disk]) -> Result<
     Ok(())
 }
 
-fn report_losses(Survey { newest, stranded }: &Survey, disks: &[Disk]) {
+fn report_losses(Survey { first, missing, newest, stranded }: &Survey, disks: &[Disk]) {
     let (archived, timestamp) = (newest.header.slot(), newest.header.env.timestamp);
-    println!("the archive has slots 1 to {archived}; the last has timestamp {timestamp}");
+    println!("the archive has slots {first} to {archived}; the last has timestamp {timestamp}");
+    if *first > 1 {
+        println!(
+            "snapshots cover the slots before, whose records were not read; the archive lacks {missing} of those"
+        );
+    }
     let on_disks = disks.iter().map(|disk| (disk.finalized, disk.node.name.as_str()));
     match on_disks.chain(stranded.last().map(|&slot| (slot, "a record after the archive's gap"))).max() {
         Some((slot, holder)) if slot > archived => println!(

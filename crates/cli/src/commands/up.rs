@@ -93,10 +93,10 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
     }
     let mut cluster = dir.cluster()?;
     origin.check_matches(&dir, &cluster)?;
-    ensure!(
-        size.archive.is_none() || size.archive == cluster.archive,
-        "this cluster has another archive; to move it, copy its records and edit `archive` in config.toml"
-    );
+    if super::plan::add_archive(&mut cluster, size.archive.clone())? {
+        local::check_stopped(&dir, &cluster)?;
+        dir.save(&cluster)?;
+    }
     ensure!(
         cluster.nodes.iter().all(|node| node.host == LOOPBACK),
         "this cluster is planned for other machines; start its nodes there with `flotilla node`"

@@ -1,10 +1,12 @@
 //! Deciding which nodes a cluster has and where they run.
 
 mod machines;
+mod moves;
 mod shards;
 
 pub use machines::{Machine, choose_roles, read_machines};
-pub use shards::Sharding;
+pub use moves::Moves;
+pub use shards::{Sharding, parse_bits};
 
 use anyhow::{Result, bail, ensure};
 use flotilla_protocol::cluster::{NodeSpec, Role};
@@ -96,7 +98,7 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
             threads: cores.clamp(1, 8),
             cache_mib: (machine.memory_gib * 1024 / CACHE_SHARE / sharers as u64).clamp(64, most_cache),
             blocks_mib: None,
-            state_slots: None,
+            state_slots: nodes.iter().find(|node| node.role == role).and_then(|node| node.state_slots),
         });
     }
 }

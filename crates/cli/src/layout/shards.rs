@@ -20,7 +20,7 @@ pub struct Sharding {
     pub hot: Vec<(Chain, u8)>,
 }
 
-fn parse_bits(count: &str) -> Result<u8> {
+pub fn parse_bits(count: &str) -> Result<u8> {
     let count: u32 = count.parse()?;
     ensure!(count.is_power_of_two() && count <= 1 << MAX_SHARD_BITS, "not a power of two up to 256");
     Ok(count.ilog2() as u8)

@@ -183,7 +183,7 @@ impl Node {
 }
 
 /// A node that the test started again, and so must end.
-pub struct Restarted(Child);
+pub struct Restarted(pub Child);
 
 impl Restarted {
     pub fn once_stopped(node: &Node) -> Self {

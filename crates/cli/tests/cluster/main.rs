@@ -10,6 +10,7 @@ mod recovery;
 mod restore;
 mod segments;
 mod sending;
+mod shards;
 mod signers;
 mod stalls;
 mod upgrade;

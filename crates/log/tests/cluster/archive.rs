@@ -1,11 +1,14 @@
 use crate::support::*;
 use flotilla_log::{
-    Error, Select, SlotInfo,
+    Error, LogClient, Select, SlotInfo,
     server::{Archive, ArchiveError, S3Keys, Tuning, restore},
     testing::{S3Server, TestLog, made_up_frame},
 };
-use flotilla_net::testing::TestCluster;
-use flotilla_protocol::{Chain, ChainSet, Event, Params, Record, RecordHeader, Tip, cluster::Cluster};
+use flotilla_net::{Caller, testing::TestCluster};
+use flotilla_protocol::{
+    Chain, ChainSet, Event, Params, Record, RecordHeader, Tip,
+    cluster::{Cluster, Role},
+};
 use object_store::{ObjectStore, PutMode, aws::AmazonS3Builder};
 use std::{collections::BTreeMap, path::Path, time::Duration};
 use tokio::{
@@ -84,6 +87,7 @@ async fn records_move_to_an_s3_server() {
     log.start_all().await;
     records_move_and_stay_readable(&log, Builder::take_over(log.client("builder-0")).await).await;
     records_are_written_once(&log, &archive).await;
+    chain_nodes_keep_objects(&log).await;
 
     // Two writers can both find a slot missing. Then only the server's own check protects the first.
     let S3Keys { id, secret, .. } = S3Server::keys();
@@ -117,6 +121,25 @@ async fn records_are_written_once(log: &TestLog, archive: &Archive) {
     let refusal = archive.write(SlotInfo { header, ..info.clone() }, record.clone()).await;
     assert!(matches!(refusal, Err(ArchiveError::OtherRecord(1))), "{refusal:?}");
     assert_eq!(reader.read_record(1, info.header.hash(), ALL).await.unwrap(), record);
+}
+
+fn chain_node(log: &TestLog) -> LogClient {
+    let network = log.nodes.network(&Caller { name: "chain-0".into(), role: Some(Role::Chain) });
+    LogClient::new(&network, log.nodes.cluster.clone())
+}
+
+async fn chain_nodes_keep_objects(log: &TestLog) {
+    let chain = chain_node(log);
+    for name in ["a/one", "a/one", "a/two", "../000000000001.record"] {
+        chain.put_object(name, "contents".into()).await.unwrap();
+    }
+    assert_eq!(chain.get_object("a/one", Some(2..5)).await.unwrap(), "nte");
+    assert_eq!(chain.get_object("../000000000001.record", None).await.unwrap(), "contents");
+    assert!(chain.get_object("a/three", None).await.unwrap_err().to_string().contains("no object"));
+    let mut names = chain.list_objects("a").await.unwrap();
+    names.sort();
+    assert_eq!(names, ["one", "two"]);
+    assert!(log.client("gateway-0").put_object("a/three", "contents".into()).await.is_err());
 }
 
 fn in_folder(path: &Path, config: &Cluster) -> Archive {
@@ -163,7 +186,15 @@ async fn a_record_in_one_nodes_local_folder_does_not_count_as_archived() {
             _ => assert!(builder.records.len() < 600, "no other node took over log-0's slots"),
         }
     };
-    assert!(archive.survey(true, |_, _| ()).await.unwrap().newest.header.slot() >= archived);
+    assert!(archive.survey(1, true, |_, _| ()).await.unwrap().newest.header.slot() >= archived);
+
+    // Nor does a chain node's object. These names go to each log node in turn.
+    let (chain, mut stored) = (chain_node(&log), Vec::new());
+    for name in ["a/0", "a/1", "a/2"] {
+        stored.extend(chain.put_object(name, "contents".into()).await.ok().map(|()| name[2..].to_owned()));
+    }
+    let shared = archive.list_objects("a").await.unwrap();
+    assert!(shared.len() == 2 && stored.iter().all(|name| shared.contains(name)), "{stored:?} {shared:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -220,7 +251,7 @@ async fn an_old_log_that_forked_while_its_archive_was_away_stops_and_changes_not
         let (_, error) = log.first_failure().await;
         assert!(matches!(error, Error::Archive(ArchiveError::OtherRecord(_))), "{error}");
     }
-    let survey = log.archive.as_ref().unwrap().survey(true, |_, _| ()).await.unwrap();
+    let survey = log.archive.as_ref().unwrap().survey(1, true, |_, _| ()).await.unwrap();
     assert_eq!(*survey.newest.header, builder.records[archived as usize - 1]);
 }
 
@@ -233,7 +264,7 @@ async fn a_restored_voter_takes_empty_ones_along_but_never_replaces_an_unrestore
     let archived = archive_slots(&log, &mut builder, 8).await;
     let before = builder.log.status().await.unwrap();
     wipe(&mut log, "log-2").await;
-    let newest = log.archive.as_ref().unwrap().survey(true, |_, _| ()).await.unwrap().newest;
+    let newest = log.archive.as_ref().unwrap().survey(1, true, |_, _| ()).await.unwrap().newest;
     restore::write_voter(&log.nodes.cluster, &log.nodes.node("log-2").data_dir, newest).await.unwrap();
     log.start_node("log-2");
     assert!(matches!(log.first_failure().await, (name, Error::MixedRestores) if name == "log-2"));

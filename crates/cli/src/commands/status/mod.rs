@@ -12,7 +12,11 @@ use flotilla_verifier::{GetReport, Report};
 use futures::future::join_all;
 use serde_json::json;
 use stall::Facts;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+use tokio::time::timeout;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -26,15 +30,22 @@ pub struct Args {
 }
 
 pub async fn run(Args { dir, json }: Args) -> Result<()> {
-    let operator = Operator::open(&dir)?;
+    let mut operator = Operator::open(&dir)?;
     let log = operator.log();
-    let (status, full, states, reports) =
+    let placement = timeout(REPORT_TIMEOUT, log.placement()).await.ok().and_then(Result::ok);
+    placement.iter().for_each(|placement| placement.impose_on(Arc::make_mut(&mut operator.cluster)));
+    let (status, full, mut states, reports) =
         tokio::join!(log.status(), log.full_nodes(), operator.node_states(), reports(&operator));
     ensure!(
         states.iter().any(|(_, state)| *state != NodeState::Unreachable),
         "no node of {} answers; `flotilla up` or `flotilla node` starts them",
         dir.path().display()
     );
+    // A chain node that has been drained may be switched off.
+    states.retain(|(node, state)| {
+        node.role != Role::Chain || !node.shards.is_empty() || *state != NodeState::Unreachable
+    });
+    let is_moving = placement.is_some_and(|placement| !placement.is_settled());
     let trouble = states.iter().filter(|(_, state)| !state.is_ready());
     let trouble: Vec<_> = trouble.map(|(node, state)| format!("{} is {state}", node.name)).collect();
     let status = status.with_context(|| format!("the log gives no status ({})", trouble.join(", ")))?;
@@ -62,6 +73,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
             "final_slot": status.finalized,
             "archived_slot": status.archived,
             "full_log_nodes": full,
+            "shards_moving": is_moving,
             "stall": stall,
             "nodes": nodes.collect::<Vec<_>>(),
         });
@@ -82,6 +94,9 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     println!("nodes       {} of {} ready", states.len() - trouble.len(), states.len());
     trouble.iter().for_each(|line| println!("            {line}"));
     full.iter().for_each(|name| println!("            {name} has a nearly full disk"));
+    if is_moving {
+        println!("shards      a change is under way; see `flotilla shards`");
+    }
     if let Some(stall) = stall {
         println!("stalled     {}", stall.to_string().replace('\n', "\n            "));
     }

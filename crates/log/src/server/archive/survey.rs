@@ -11,7 +11,10 @@ const PARALLEL_READS: usize = 8;
 
 /// All of a network's archive.
 pub struct Survey {
-    /// The end of the records that follow each other from genesis.
+    /// The first record that was read, and how many before it the archive lacks.
+    pub first: Slot,
+    pub missing: u64,
+    /// The end of the records that follow each other from there.
     pub newest: SlotInfo,
     /// Later slots that have an object, in order. A missing record, or one of another history, cuts them off.
     pub stranded: Vec<Slot>,
@@ -48,8 +51,14 @@ impl Archive {
         other.map_or(Ok(()), |folder| Err(ArchiveError::OtherNetwork(folder.to_string())))
     }
 
-    /// Reads every record's header and, if `whole`, checks its blocks. Reports each slot, and the last to come.
-    pub async fn survey(&self, whole: bool, progress: impl Fn(Slot, Slot)) -> Result<Survey, ArchiveError> {
+    /// Reads the header of every record from slot `first` on and, if `whole`, checks its blocks. Without that slot's it
+    /// starts at slot 1. Reports each slot, and the last to come.
+    pub async fn survey(
+        &self,
+        first: Slot,
+        whole: bool,
+        progress: impl Fn(Slot, Slot),
+    ) -> Result<Survey, ArchiveError> {
         self.check_directory().await?;
         let slot_of = |object: &ObjectMeta| {
             let name = object.location.filename().and_then(|name| name.strip_suffix(".record"));
@@ -57,7 +66,9 @@ impl Archive {
         };
         let objects = self.store.list_with_delimiter(Some(&self.prefix)).await?.objects;
         let slots: BTreeSet<_> = objects.iter().filter_map(slot_of).collect();
-        let unbroken = (1..).take_while(|slot| slots.contains(slot)).last().unwrap_or(0);
+        let first = if slots.contains(&first) { first } else { 1 };
+        let missing = first - 1 - slots.range(1..first).count() as u64;
+        let unbroken = (first..).take_while(|slot| slots.contains(slot)).last().unwrap_or(0);
         let read = |slot| async move {
             let info = self.info(slot).await?;
             if whole {
@@ -65,13 +76,13 @@ impl Archive {
             }
             Ok::<_, ArchiveError>(info)
         };
-        let mut records = stream::iter(1..=unbroken).map(read).buffered(PARALLEL_READS);
+        let mut records = stream::iter(first..=unbroken).map(read).buffered(PARALLEL_READS);
         let mut newest = None::<SlotInfo>;
         while let Some(info) = records.try_next().await? {
             let parent = info.header.env.parent;
             let follows = match &newest {
                 Some(previous) => previous.header.hash() == parent,
-                None => self.prefix.filename() == Some(&format!("{parent:x}")),
+                None => first > 1 || self.prefix.filename() == Some(&format!("{parent:x}")),
             };
             if !follows {
                 break;
@@ -80,7 +91,12 @@ impl Archive {
             newest = Some(info);
         }
         let newest = newest.ok_or_else(|| ArchiveError::NoRecords(self.prefix.to_string()))?;
-        Ok(Survey { stranded: slots.range(newest.header.slot() + 1..).copied().collect(), newest })
+        Ok(Survey {
+            first,
+            missing,
+            stranded: slots.range(newest.header.slot() + 1..).copied().collect(),
+            newest,
+        })
     }
 
     /// Renames a stranded record to `<slot>.stranded-<its bytes' hash>`, so that its slot can be written.

@@ -1,0 +1,44 @@
+//! The old part of the transaction index, which is in the archive.
+//!
+//! A node's database has a shard's rows after the last slot of its [`Manifest`], and the manifest's runs have the rest.
+//! Runs are merged as they pile up, so their number grows with the logarithm of the network's age. The node's disk
+//! caches the smallest.
+
+mod lookup;
+mod run;
+mod upkeep;
+
+pub use lookup::Finder;
+pub use run::{Prefix, Row, prefix_of, prefixes_in};
+pub use upkeep::Archiver;
+
+use flotilla_protocol::{Shard, Slot};
+use run::Run;
+use serde::{Deserialize, Serialize};
+
+/// Status queries ask for drops alone, and those are few, so they have runs of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Series {
+    Entries,
+    Drops,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub through: Slot,
+    /// For each series, oldest first.
+    runs: [Vec<Run>; 2],
+}
+
+impl Manifest {
+    /// About how many transactions it has.
+    pub fn entries(&self) -> u64 {
+        self.runs[Series::Entries as usize].iter().map(Run::rows).sum()
+    }
+
+    /// What a part of its shard needs of it.
+    pub fn within(&self, shard: Shard) -> Self {
+        let within = |runs: &Vec<Run>| runs.iter().map(|run| run.within(shard)).collect();
+        Self { through: self.through, runs: self.runs.each_ref().map(within) }
+    }
+}

@@ -1,0 +1,205 @@
+//! Moves rows from the database to the archive, merges runs, and keeps the smallest on this disk.
+//!
+//! The copies of a shard usually make the same chunks, and the archive then keeps each once.
+
+use super::{
+    Manifest, Row, Series, prefixes_in,
+    run::{CHUNK_ROWS, Chunk, ROW_BYTES, Run},
+};
+use crate::{
+    error::{At, Failure},
+    files::{self, StoreDir},
+    history::History,
+    in_thread,
+};
+use bytes::Bytes;
+use flotilla_log::LogClient;
+use flotilla_protocol::{Shard, Slot};
+use std::{
+    collections::{HashSet, VecDeque},
+    fs,
+    ops::Bound,
+};
+
+/// A run is merged with the later ones once those are this many times as large. So four of a size make one.
+const MERGE_RATIO: u64 = 3;
+/// A run's first chunks go straight to the disk as well. It may be over its budget by these for a while.
+const CHUNKS_KEPT_AS_WRITTEN: usize = 32;
+
+pub struct Archiver<'a> {
+    pub log: &'a LogClient,
+    pub history: &'a History,
+    pub dir: &'a StoreDir,
+}
+
+/// A run that is being written.
+#[derive(Default)]
+struct Draft {
+    run: Run,
+    rows: Vec<Row>,
+}
+
+impl Archiver<'_> {
+    /// Writes a shard's rows up to `through` to the archive, and gives the manifest that has them.
+    pub async fn extend(&self, shard: Shard, through: Slot) -> Result<Manifest, Failure> {
+        let mut manifest = self.history.manifest(shard).within(shard);
+        let (mut drafts, mut from) = (<[Draft; 2]>::default(), Bound::Included(*prefixes_in(shard).start()));
+        loop {
+            let (history, slots) = (self.history.clone(), manifest.through + 1..=through);
+            let rows = in_thread(move || history.rows(shard, from, slots, CHUNK_ROWS)).await?;
+            let Some(last) = rows.iter().filter_map(|rows| rows.last()).map(|row| row.key).max() else {
+                break;
+            };
+            from = Bound::Excluded(last);
+            for (draft, rows) in drafts.iter_mut().zip(rows) {
+                self.add(draft, rows).await?;
+            }
+        }
+        for (runs, draft) in manifest.runs.iter_mut().zip(drafts) {
+            runs.push(self.finish(draft).await?);
+            runs.retain(|run| run.rows() > 0);
+            if let Some(first) = first_to_merge(&Vec::from_iter(runs.iter().map(Run::rows))) {
+                let merged = self.merge(shard, runs.split_off(first)).await?;
+                runs.push(merged);
+            }
+        }
+        Ok(Manifest { through, ..manifest })
+    }
+
+    /// Holds one chunk of each run at a time.
+    async fn merge(&self, shard: Shard, runs: Vec<Run>) -> Result<Run, Failure> {
+        let mut inputs =
+            Vec::from_iter(runs.into_iter().map(|run| (VecDeque::from(run.0), Vec::<Row>::new())));
+        let (mut draft, keys) = (Draft::default(), prefixes_in(shard));
+        loop {
+            for (chunks, rows) in &mut inputs {
+                if rows.is_empty()
+                    && let Some(chunk) = chunks.pop_front()
+                {
+                    *rows = self.read(chunk).await?.1;
+                }
+            }
+            let Some(bound) = inputs.iter().filter_map(|(_, rows)| Some(rows.last()?.key)).min() else {
+                return self.finish(draft).await;
+            };
+            let keys = keys.clone();
+            let merge = move || {
+                let mut merged = Vec::new();
+                for (_, rows) in &mut inputs {
+                    let below = rows.partition_point(|row| row.key <= bound);
+                    merged.extend(rows.drain(..below).filter(|row| keys.contains(&row.key)));
+                }
+                merged.sort_by_key(|row| row.key);
+                merged.dedup_by(|later, kept| {
+                    (later.key == kept.key).then(|| kept.locations.append(&mut later.locations)).is_some()
+                });
+                Ok((inputs, merged))
+            };
+            let merged;
+            (inputs, merged) = in_thread(merge).await?;
+            self.add(&mut draft, merged).await?;
+        }
+    }
+
+    async fn add(&self, draft: &mut Draft, rows: Vec<Row>) -> Result<(), Failure> {
+        draft.rows.extend(rows);
+        while draft.rows.len() >= CHUNK_ROWS {
+            self.write(draft).await?;
+        }
+        Ok(())
+    }
+
+    async fn finish(&self, mut draft: Draft) -> Result<Run, Failure> {
+        if !draft.rows.is_empty() {
+            self.write(&mut draft).await?;
+        }
+        Ok(draft.run)
+    }
+
+    async fn write(&self, draft: &mut Draft) -> Result<(), Failure> {
+        let rows = Vec::from_iter(draft.rows.drain(..draft.rows.len().min(CHUNK_ROWS)));
+        let (chunk, bytes) = in_thread(move || Ok(Chunk::encode(&rows))).await?;
+        self.log.put_object(&chunk.object(), bytes.clone()).await?;
+        draft.run.0.push(chunk);
+        if draft.run.0.len() <= CHUNKS_KEPT_AS_WRITTEN {
+            self.keep(chunk, bytes).await?;
+        }
+        Ok(())
+    }
+
+    /// A checked chunk, from this disk or else from the archive.
+    async fn read(&self, chunk: Chunk) -> Result<(Bytes, Vec<Row>), Failure> {
+        let (path, open) =
+            (self.dir.chunk(chunk.id), move |bytes: Bytes| chunk.decode(&bytes).map(|rows| (bytes, rows)));
+        if let Some(read) =
+            in_thread(move || Ok(fs::read(path).ok().and_then(|bytes| open(bytes.into())))).await?
+        {
+            return Ok(read);
+        }
+        let bytes = self.log.get_object(&chunk.object(), None).await?;
+        let read = in_thread(move || Ok(open(bytes))).await?;
+        read.ok_or_else(|| Failure::Log(format!("shards/{} in the archive is damaged", chunk.object())))
+    }
+
+    /// It is not synced. Readers check it, and one that a crash tore only sends them to the archive.
+    async fn keep(&self, chunk: Chunk, bytes: Bytes) -> Result<(), Failure> {
+        let path = self.dir.chunk(chunk.id);
+        let draft = path.with_extension("draft");
+        Ok(in_thread(move || fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, &path)).at(&path))
+            .await?)
+    }
+
+    /// Leaves on this disk the chunks of the smallest runs that fit in `bytes`. Each saves a miss the same reads.
+    pub async fn tend_cache(&self, shards: &[Shard], bytes: u64) -> Result<(), Failure> {
+        let manifests =
+            Vec::from_iter(shards.iter().map(|&shard| self.history.manifest(shard).within(shard)));
+        let runs = [Series::Drops, Series::Entries].into_iter().flat_map(|series| {
+            let mut runs =
+                Vec::from_iter(manifests.iter().flat_map(|manifest| &manifest.runs[series as usize]));
+            runs.sort_by_cached_key(|run| run.rows());
+            runs
+        });
+        let mut total = 0;
+        let wanted = Vec::from_iter(runs.flat_map(|run| run.0.clone()).take_while(|chunk| {
+            total += u64::from(chunk.rows) * ROW_BYTES;
+            total <= bytes
+        }));
+        let dir = self.dir.clone();
+        let absent = in_thread(move || {
+            let paths: HashSet<_> = wanted.iter().map(|chunk| dir.chunk(chunk.id)).collect();
+            files::retain(&dir.chunks(), |path| paths.contains(path))?;
+            Ok(Vec::from_iter(wanted.into_iter().filter(|chunk| !dir.chunk(chunk.id).exists())))
+        });
+        for chunk in absent.await? {
+            self.keep(chunk, self.read(chunk).await?.0).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Given the sizes of runs, oldest first. The runs from there on are to become one.
+fn first_to_merge(rows: &[u64]) -> Option<usize> {
+    // A little short of the ratio is enough, or chance would put off half of all merges.
+    (0..rows.len()).find(|&at| rows[at + 1..].iter().sum::<u64>() * 8 >= rows[at] * MERGE_RATIO * 7)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_year_of_runs_stays_few_and_each_row_is_written_a_few_times() {
+        let (mut runs, mut written, mut most) = (Vec::new(), 0, 0);
+        for _ in 0..50_000 {
+            runs.push(rand::random_range(500..1500));
+            if let Some(first) = first_to_merge(&runs) {
+                let merged = runs.drain(first..).sum();
+                runs.push(merged);
+                written += merged;
+            }
+            most = most.max(runs.len());
+        }
+        assert!(most <= 30, "{most} runs");
+        assert!(written <= 9 * runs.iter().sum::<u64>(), "{written} rows written");
+    }
+}

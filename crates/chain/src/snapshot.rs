@@ -1,0 +1,181 @@
+//! Snapshots: a shard's state at one final slot, in the archive. A node that finds no copy of a shard starts from one.
+//!
+//! | Object | Holds |
+//! |---|---|
+//! | `state/<hash>` | the leaves of one slice of a shard, or a piece of them |
+//! | `snapshots/<chain>-<bits>-<index>/<slot>-<last slot of its index>-<hash>` | a [`Snapshot`], which is written last |
+
+use crate::{
+    error::{Error, Failure},
+    in_thread,
+    index::Manifest,
+    state::{Grid, Size, leaves},
+    stored::Stored,
+    transfer::Supply,
+};
+use alloy_primitives::B256;
+use bytes::Bytes;
+use flotilla_log::LogClient;
+use flotilla_protocol::{Shard, Slot, codec};
+use flotilla_view::{SizedCache, sized_cache};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use serde::{Deserialize, Serialize};
+use std::{cmp::Reverse, sync::Arc};
+
+/// A slice has up to twice this much, unless someone has crowded it.
+const SLICE_BYTES: u64 = 1 << 20;
+const OBJECT_BYTES: usize = 8 << 20;
+const SLICES_AT_ONCE: usize = 4;
+/// What replaying a transaction is taken to cost, in bytes of state,
+const ENTRY_COST: u64 = 256;
+/// and replaying [`INDEX_SLOTS`](crate::INDEX_SLOTS) empty slots.
+const EMPTY_COST: u64 = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub struct Snapshot {
+    pub slot: Slot,
+    pub size: Size,
+    pub index: Manifest,
+    slices: Grid,
+    /// For each slice.
+    objects: Vec<Vec<B256>>,
+}
+
+/// Where a shard's snapshots are, among the chain nodes' objects in the archive.
+pub fn snapshot_folder(shard: Shard) -> String {
+    format!("snapshots/{}-{}-{}", shard.chain, shard.bits, shard.index)
+}
+
+/// The slot of the snapshot that has this name in its folder, and the last slot of its index.
+pub fn snapshot_slots(name: &str) -> Option<(Slot, Slot)> {
+    let mut numbers = name.split('-').map(|number| number.parse().ok());
+    numbers.next()?.zip(numbers.next()?)
+}
+
+/// The names of a shard's snapshots up to `slot`, newest first.
+pub async fn list(log: &LogClient, shard: Shard, slot: Slot) -> Result<Vec<String>, Failure> {
+    let mut names = log.list_objects(&snapshot_folder(shard)).await?;
+    names.retain(|name| snapshot_slots(name).is_some_and(|(taken, _)| taken <= slot));
+    names.sort_by_key(|name| Reverse(snapshot_slots(name)));
+    Ok(names)
+}
+
+/// An object whose name ends with its hash.
+async fn get(log: &LogClient, name: String) -> Result<Bytes, Failure> {
+    let bytes = log.get_object(&name, None).await?;
+    let is_whole = name.ends_with(&format!("{:x}", codec::hash_bytes(&bytes)));
+    is_whole.then_some(bytes).ok_or_else(|| Failure::Log(format!("shards/{name} in the archive is damaged")))
+}
+
+async fn put(log: &LogClient, start_of_name: &str, bytes: Bytes) -> Result<B256, Failure> {
+    let hash = codec::hash_bytes(&bytes);
+    log.put_object(&format!("{start_of_name}{hash:x}"), bytes).await?;
+    Ok(hash)
+}
+
+impl Snapshot {
+    pub async fn read(log: &LogClient, shard: Shard, name: &str) -> Result<Self, Failure> {
+        let bytes = get(log, format!("{}/{name}", snapshot_folder(shard))).await?;
+        let is_sound =
+            |read: &Self| read.slices.shard == shard && read.slices.buckets() == read.objects.len();
+        let snapshot = codec::decode(&bytes).ok().filter(is_sound);
+        snapshot.ok_or_else(|| Failure::Log(format!("{name} is not a snapshot of {shard}")))
+    }
+}
+
+/// Takes a snapshot if replaying from the last would cost more than reading the state `patience` times. So snapshots
+/// add about as much to the archive as the records do, and a restore's time depends on the state.
+pub async fn take_if_due(
+    log: &LogClient,
+    stored: Arc<Stored>,
+    shard: Shard,
+    index_slots: u64,
+    patience: u64,
+) -> Result<(), Failure> {
+    let (slot, index) = (stored.slot, stored.history.manifest(shard).within(shard));
+    let (mut since, mut entries) = (0, 0);
+    // Another copy may be a little ahead. A snapshot that is far ahead is of a history that a restore gave up.
+    if let Some(name) = list(log, shard, slot + crate::READ_WINDOW).await?.first()
+        && let Ok(last) = Snapshot::read(log, shard, name).await
+    {
+        (since, entries) = (last.slot, last.index.entries());
+    }
+    let size = stored.size_of(shard);
+    let cost = index.entries().saturating_sub(entries) * ENTRY_COST
+        + slot.saturating_sub(since) * EMPTY_COST / index_slots;
+    if cost < size.bytes.max(EMPTY_COST) * patience {
+        return Ok(());
+    }
+
+    let slices = Grid { shard, levels: (size.bytes / SLICE_BYTES).max(1).ilog2() as u8 };
+    let write = |number| {
+        let stored = stored.clone();
+        async move {
+            let leaves = in_thread(move || stored.slice(slices, number, slot)).await?;
+            let mut objects = Vec::new();
+            for piece in leaves.chunks(OBJECT_BYTES) {
+                objects.push(put(log, "state/", Bytes::copy_from_slice(piece)).await?);
+            }
+            Ok::<_, Failure>(objects)
+        }
+    };
+    let objects = stream::iter(0..slices.buckets()).map(write).buffered(SLICES_AT_ONCE).try_collect().await?;
+    let name = format!("{}/{slot:012}-{}-", snapshot_folder(shard), index.through);
+    let snapshot = codec::encode(&Snapshot { slot, size, index, slices, objects });
+    put(log, &name, snapshot.into()).await?;
+    tracing::info!(%shard, slot, bytes = size.bytes, "took a snapshot");
+    metrics::counter!("flotilla_chain_snapshots_total").increment(1);
+    Ok(())
+}
+
+/// A snapshot's leaves, cut as its reader wants them.
+pub struct Reader<'a> {
+    log: &'a LogClient,
+    snapshot: &'a Snapshot,
+    recent: SizedCache<usize, Bytes>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(log: &'a LogClient, snapshot: &'a Snapshot) -> Self {
+        Self { log, snapshot, recent: sized_cache(64 * SLICE_BYTES) }
+    }
+
+    async fn stored_slice(&self, number: usize) -> Result<Bytes, Failure> {
+        let fetch = async {
+            let mut bytes = Vec::new();
+            for hash in &self.snapshot.objects[number] {
+                bytes.extend_from_slice(&get(self.log, format!("state/{hash:x}")).await?);
+            }
+            let size = bytes.len();
+            Ok::<_, Failure>((bytes.into(), size))
+        };
+        Ok(self.recent.get_or_insert_async(&number, fetch).await?.0)
+    }
+}
+
+impl Supply for Reader<'_> {
+    fn size(&self, _: Shard) -> Size {
+        self.snapshot.size
+    }
+
+    fn slice(&self, shard: Shard, slices: Grid, number: usize) -> BoxFuture<'_, Result<Bytes, Failure>> {
+        async move {
+            let mut bytes = Vec::new();
+            for stored in self.snapshot.slices.covering(slices, number..number + 1) {
+                let stored = self.stored_slice(stored).await?;
+                let all =
+                    leaves::decode(&stored).ok_or_else(|| self.blame(shard, Error::BadLeaves(shard)))?;
+                let wanted = all
+                    .into_iter()
+                    .filter(|leaf| slices.shard.contains(leaf.path) && slices.bucket_of(leaf.path) == number);
+                wanted.for_each(|leaf| leaves::put(&mut bytes, leaf));
+            }
+            Ok(bytes.into())
+        }
+        .boxed()
+    }
+
+    fn blame(&self, shard: Shard, cause: Error) -> Failure {
+        Failure::Log(format!("the snapshot of {shard} at slot {} is wrong: {cause}", self.snapshot.slot))
+    }
+}

@@ -1,0 +1,235 @@
+//! Shards that move and split, and history that goes to the archive.
+
+use super::*;
+use flotilla_log::LogError;
+
+const SPLIT: Chain = CHAINS[1].0;
+
+impl Rig {
+    /// Changes what some nodes are to hold. With `at_once`, readers are told to ask them straight away.
+    async fn place(&self, changes: &[(&str, &[Shard])], at_once: bool) {
+        let mut placement = self.builder.placement().await.unwrap();
+        for holder in &mut placement.holders {
+            let change = changes.iter().find(|(name, _)| *name == holder.name);
+            holder.target = change.map_or(holder.target.clone(), |(_, shards)| shards.to_vec());
+            holder.shards = if at_once { &holder.target } else { &holder.shards }.clone();
+        }
+        placement.version += 1;
+        assert!(matches!(self.builder.place(placement.clone()).await, Err(LogError::Refused(_))));
+        self.log.operator().place(placement).await.unwrap();
+    }
+
+    async fn holds(&self, name: &str) -> Vec<Shard> {
+        let peer = self.log.nodes.operator().peer(self.log.nodes.cluster.node(name).unwrap());
+        let holding = peer.call(&GetHolding, PATIENCE).await.ok().and_then(Result::ok);
+        holding.into_iter().flat_map(|holding| holding.shards).map(|(shard, _)| shard).collect()
+    }
+
+    /// Makes slots until `done`.
+    async fn advance_until(&mut self, what: &str, done: impl AsyncFn(&Self) -> bool) {
+        let deadline = tokio::time::Instant::now() + PATIENCE;
+        while !done(self).await {
+            assert!(tokio::time::Instant::now() < deadline, "gave up waiting until {what}");
+            assert!(self.running.values().all(|(task, _)| !task.is_finished()), "a node has stopped");
+            self.advance(1).await;
+            sleep(Duration::from_millis(30)).await;
+        }
+    }
+
+    async fn advance_until_holds(&mut self, name: &str, shards: &[Shard]) {
+        self.advance_until("it holds its shards", async |rig| rig.holds(name).await == shards).await;
+    }
+
+    fn files(&self, name: &str, folder: &str) -> Vec<String> {
+        let files = fs::read_dir(self.store(name).join(folder)).unwrap();
+        files.map(|file| file.unwrap().file_name().into_string().unwrap()).collect()
+    }
+
+    /// The oldest slot that has a row in a stopped node's index, and the chains that have any.
+    fn indexed(&self, name: &str) -> (Slot, ChainSet) {
+        let database = fjall::Database::builder(self.store(name).join("history")).open().unwrap();
+        let rows = database.keyspace("index", Default::default).unwrap().iter();
+        rows.map(|row| row.into_inner().unwrap()).fold(
+            (Slot::MAX, ChainSet::EMPTY),
+            |(oldest, chains), (key, row)| {
+                let chain = ChainSet::only(Chain::new(key[0]).unwrap());
+                (oldest.min(codec::decode::<Location>(&row).unwrap().slot), chains.union(chain))
+            },
+        )
+    }
+
+    /// This network's folder in the archive.
+    fn archived(&self) -> PathBuf {
+        self.archive.path().join(format!("{:x}", self.records[0]))
+    }
+
+    fn snapshots(&self, shard: Shard) -> Vec<PathBuf> {
+        let folder = self.archived().join("shards").join(flotilla_chain::snapshot_folder(shard));
+        let files = fs::read_dir(folder).into_iter().flatten().map(|file| file.unwrap().path());
+        let mut whole = Vec::from_iter(files.filter(|path| !path.to_str().unwrap().contains('#')));
+        whole.sort();
+        whole
+    }
+
+    async fn wipe(&mut self, name: &str) {
+        self.stop(name).await;
+        fs::remove_dir_all(self.store(name)).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shards_leave_a_node_and_come_back_through_restarts_and_a_reorg() {
+    let (all, mut rig) = (all_shards(), Rig::started(&["whole", "left", "right"], 8).await);
+    rig.place(&[("whole", &all[..2])], true).await;
+    rig.advance_until_holds("whole", &all[..2]).await;
+    let is_freed = async |rig: &Rig| rig.files("whole", "tables").iter().all(|name| name.starts_with("1-"));
+    rig.advance_until("its disk is free", is_freed).await;
+    assert_eq!(rig.files("whole", "tables").len(), 2 * 16);
+    let gone = Read { oldest: 0, newest: Slot::MAX, keys: vec![(CHAINS[1].0, key(1))] };
+    assert_eq!(rig.ask("whole", gone).await.unwrap_err(), ShardError::NotHeld);
+
+    rig.place(&[("whole", &all)], false).await;
+    for millis in [0, 30, 100, 300] {
+        sleep(Duration::from_millis(millis)).await;
+        rig.stop("whole").await;
+        rig.advance(1).await;
+        rig.start("whole", Filled(0)).await;
+    }
+    rig.reorg(2).await;
+    rig.advance(2).await;
+    rig.advance_until_holds("whole", &all).await;
+    rig.advance(6).await;
+    rig.expect_everything().await;
+    rig.expect_witnesses("whole", 1).await;
+    rig.stop("whole").await;
+    rig.start("whole", Filled(0)).await;
+    rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_keeps_a_shard_until_another_says_that_it_has_it() {
+    let (all, mut rig) = (all_shards(), Rig::started(&["whole", "left"], 6).await);
+    rig.place(&[("whole", &all[..1])], true).await;
+    // `right` is down, so only the shards that `left` has may go.
+    rig.advance_until_holds("whole", &[all[0], all[3], all[4]]).await;
+    rig.start("right", GENESIS).await;
+    rig.advance_until_holds("whole", &all[..1]).await;
+    rig.advance_until("its disk is free", async |rig| rig.files("whole", "tables").len() == 16).await;
+    sleep(Duration::from_secs(1)).await;
+    rig.stop("whole").await;
+    assert_eq!(rig.indexed("whole").1, ChainSet::only(CHAINS[0].0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_config_alone_takes_no_shard_away() {
+    let mut rig = Rig::started(&["whole", "left"], 6).await;
+    rig.stop("whole").await;
+    rig.wipe("left").await;
+    fs::rename(rig.store("whole"), rig.store("left")).unwrap();
+    rig.launch("left", GENESIS);
+    assert!(matches!(rig.failure("left").await, Error::OtherShards));
+    assert_eq!(rig.files("left", "tables").len(), 5 * 16);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_copy_of_a_shard_is_cut_finer_than_its_tablets_and_proves_whole_and_parts() {
+    let (all, mut rig) = (all_shards(), Rig::started(&["whole"], 6).await);
+    let parts = Vec::from_iter(Shard::all(SPLIT, 5));
+    let right = [&all[3..4], &parts].concat();
+    rig.place(&[("whole", &[&all[..4], &parts].concat()), ("right", &right)], false).await;
+    rig.advance_until_holds("whole", &[&all[..], &parts].concat()).await;
+    rig.advance(1).await;
+    rig.expect_everything().await;
+
+    let slot = rig.model.newest();
+    let (before, accesses) = (&rig.model.at(slot - 1).states[1], rig.model.at(slot).accesses(SPLIT));
+    for &part in &parts {
+        assert_eq!(
+            rig.ask("whole", rig.witness(part, slot)).await.unwrap().bytes,
+            before.witness(part, &accesses)
+        );
+    }
+    let oldest = rig.wait_for_final("whole").await - flotilla_chain::READ_WINDOW;
+    let (keys, values) = rig.model.sample(oldest, 200);
+    assert_eq!(rig.ask("whole", Read { oldest, newest: oldest, keys }).await.unwrap().values, values);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_index_moves_to_the_archive_and_a_new_copy_needs_no_old_record() {
+    // With no room for the archived index, every old lookup goes to the archive.
+    let mut rig = Rig::with(Some(0), Some(4)).await;
+    for name in ["whole", "left", "right"] {
+        rig.start(name, GENESIS).await;
+    }
+    rig.advance(38).await;
+    for _ in 0..24 {
+        rig.advance(1).await;
+        sleep(Duration::from_millis(200)).await;
+    }
+    sleep(Duration::from_secs(2)).await;
+    rig.expect_everything().await;
+    rig.stop("whole").await;
+    assert!(rig.indexed("whole").0 > 12, "the rows are still here");
+    assert_eq!(rig.files("whole", "index"), [""; 0]);
+
+    let aside = tempfile::tempdir().unwrap();
+    let old = Vec::from_iter((1..12).map(|slot| format!("{slot:012}.record")));
+    old.iter().for_each(|name| fs::rename(rig.archived().join(name), aside.path().join(name)).unwrap());
+    fs::remove_dir_all(rig.store("whole")).unwrap();
+    rig.start("whole", Filled(0)).await;
+    old.iter().for_each(|name| fs::rename(aside.path().join(name), rig.archived().join(name)).unwrap());
+
+    // A transaction is never called unknown because its rows cannot be read.
+    let (index, hash) =
+        (rig.archived().join("shards/index"), rig.model.at(2).frames[0][1].entries[0].context.hash);
+    fs::rename(&index, aside.path().join("index")).unwrap();
+    let failed = rig.ask("whole", Locate(vec![Sought::new(SPLIT, hash, 20)])).await;
+    assert!(matches!(failed, Err(ShardError::Failed(_))), "{failed:?}");
+    fs::rename(aside.path().join("index"), &index).unwrap();
+    rig.expect_everything().await;
+    assert_eq!(rig.locate(Sought::new(SPLIT, hash.bit_xor(OFTEN_DROPPED), 20)).await, Sighting::default());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_split_that_is_undone_loses_no_row_of_the_index() {
+    let (all, mut rig) = (all_shards(), Rig::with(None, Some(4)).await);
+    rig.start("whole", GENESIS).await;
+    let halves = [&all[..4], &Vec::from_iter(Shard::all(SPLIT, 1))].concat();
+    for shards in [&halves, &all] {
+        rig.place(&[("whole", shards), ("left", &[]), ("right", &[])], true).await;
+        rig.advance_until_holds("whole", shards).await;
+        let (slot, chunks) = (rig.model.newest(), rig.files("whole", "index").len());
+        let is_archived =
+            async |rig: &Rig| rig.model.newest() > slot + 50 && rig.files("whole", "index").len() != chunks;
+        rig.advance_until("more of the index is archived", is_archived).await;
+    }
+    sleep(Duration::from_secs(2)).await;
+    rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_every_copy_lost_a_node_starts_from_the_newest_snapshot_that_has_the_verified_root() {
+    let mut rig = Rig::with(None, Some(4)).await;
+    rig.start("whole", GENESIS).await;
+    let has_snapshots =
+        async |rig: &Rig| all_shards().into_iter().all(|shard| rig.snapshots(shard).len() > 1);
+    rig.advance_until("each shard has two snapshots", has_snapshots).await;
+    rig.advance(8).await;
+    rig.wipe("whole").await;
+    rig.place(&[("left", &[]), ("right", &[])], true).await;
+
+    // One more that is sound in itself, but has the leaves of an earlier slot.
+    let snapshots = rig.snapshots(all_shards()[4]);
+    let mut wrong = fs::read(snapshots.last().unwrap()).unwrap();
+    let slot = rig.builder.status().await.unwrap().finalized;
+    let (taken, rest) = postcard::take_from_bytes::<Slot>(&wrong[1..]).unwrap();
+    assert!(taken < slot);
+    wrong = [&codec::encode(&slot)[..], rest].concat();
+    fs::write(snapshots[0].with_file_name(format!("{slot:012}-0-{:x}", codec::hash_bytes(&wrong))), wrong)
+        .unwrap();
+
+    // Building this genesis could not lead to the right roots.
+    rig.start("whole", Filled(0)).await;
+    rig.advance(2).await;
+    rig.expect_everything().await;
+}

@@ -1,0 +1,184 @@
+//! `flotilla shards` under load, and a history that outgrows the nodes.
+
+use crate::harness::{Cluster, Restarted, exits, flotilla, slot_of, until};
+use alloy_primitives::{Address, U256};
+use flotilla_load::{
+    dev_accounts,
+    keys::Signer,
+    run::Http,
+    traffic::{Signed, Unsigned},
+};
+use flotilla_protocol::Chain;
+use serde_json::{Value, json};
+use std::{fs, process::Stdio, time::Duration};
+
+const EVERY_KIND: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/every-kind.toml");
+
+fn shards(cluster: &Cluster, code: i32, words: &str) -> String {
+    exits(code, &mut cluster.command(&Vec::from_iter(["shards"].into_iter().chain(words.split_whitespace()))))
+}
+
+/// The shards that `flotilla shards` lists for a node.
+fn held_by(cluster: &Cluster, node: &str) -> Vec<String> {
+    let listing = shards(cluster, 0, "");
+    let line = listing.lines().find(|line| line.starts_with(node)).unwrap_or_default();
+    line.split_whitespace().skip(3).map(String::from).collect()
+}
+
+fn tables(cluster: &Cluster, node: &str) -> usize {
+    fs::read_dir(cluster.dir.path().join(format!("data/{node}/store/tables"))).unwrap().count()
+}
+
+fn slot(cluster: &Cluster, which: &str) -> u64 {
+    cluster.status()[which].as_u64().unwrap()
+}
+
+const HOME: Chain = Chain::new(1).unwrap();
+const PAYEE: Address = Address::repeat_byte(7);
+
+fn payment(nonce: u64, value: u128) -> Signed {
+    Unsigned::transfer(HOME, PAYEE, value).sign(dev_accounts()[0], nonce, &mut Signer::new(nonce))
+}
+
+/// Asks again while the answer is "overloaded" or "unavailable", as it is until chain nodes have caught up.
+fn ask(cluster: &Cluster, method: &str, params: Value) -> Value {
+    let gateway = Http::new(&cluster.url(0), Duration::from_secs(60));
+    let is_for_now = |error: String| assert!(error.contains("-32005") || error.contains("-32002"), "{error}");
+    until("it is answered", || {
+        gateway
+            .call(Some(HOME), method, params.clone())
+            .inspect_err(|error| is_for_now(error.to_string()))
+            .ok()
+    })
+}
+
+fn start(cluster: &Cluster, node: &str) -> Restarted {
+    let log = fs::File::options()
+        .append(true)
+        .create(true)
+        .open(cluster.dir.path().join(format!("logs/{node}.log")));
+    let started = Restarted(cluster.command(&["node", "--name", node]).stderr(log.unwrap()).spawn().unwrap());
+    let is_up = |listed: &Value| listed["name"] == node && listed["state"] != "unreachable";
+    until("it answers", || cluster.status()["nodes"].as_array().unwrap().iter().any(is_up).then_some(()));
+    started
+}
+
+#[test]
+fn chain_nodes_come_and_go_and_a_chain_splits_under_load_and_kills() {
+    let mut cluster = Cluster::up(&["--workload", EVERY_KIND, "--slot-ms", "200", "--chain-nodes", "3"]);
+    let (config, machines) = (cluster.dir.path().join("config.toml"), cluster.dir.path().join("more.toml"));
+    let first_config = fs::read_to_string(&config).unwrap();
+    fs::write(
+        &machines,
+        "[[machine]]\nhost = '127.0.0.1'\ncores = 4\nmemory_gib = 2\nroles = ['chain', 'chain']",
+    )
+    .unwrap();
+    exits(0, cluster.command(&["plan", "--add"]).arg(&machines));
+    assert!(shards(&cluster, 1, "add chain-3").contains("does not answer"));
+    let mut load = cluster.command(&["load", EVERY_KIND, "--rate", "100", "--seconds", "40"]);
+    let mut load = Restarted(load.stdout(Stdio::null()).spawn().unwrap());
+    until("there is some history", || (slot(&cluster, "final_slot") > 20).then_some(()));
+
+    // The command, the new node, one of its sources and the log's leader all die on the way.
+    let newcomer = start(&cluster, "chain-3");
+    let adding = Restarted(cluster.command(&["shards", "add", "chain-3"]).spawn().unwrap());
+    until("the change has begun", || (cluster.status()["shards_moving"] == true).then_some(()));
+    drop((adding, newcomer));
+    assert!(shards(&cluster, 1, "balance").contains("under way"));
+    let newcomer = start(&cluster, "chain-3");
+    let restarted = ["chain-0", cluster.status()["log_leader"].as_str().unwrap()].map(|name| {
+        cluster.node(name).kill();
+        Restarted::once_stopped(&cluster.node(name))
+    });
+    shards(&cluster, 0, "finish");
+    assert!(!held_by(&cluster, "chain-3").is_empty());
+
+    shards(&cluster, 0, "split 1 256");
+    let spare = start(&cluster, "chain-4");
+    let owner = ["chain-0", "chain-1", "chain-2"]
+        .into_iter()
+        .find(|node| held_by(&cluster, node).contains(&"1:9/256".into()));
+    shards(&cluster, 0, &format!("move 1 {} chain-4 --shard 9", owner.unwrap()));
+    assert_eq!(held_by(&cluster, "chain-4"), ["1:9/256"]);
+    shards(&cluster, 0, "drain chain-4");
+    until("the drained node's disk is free", || (tables(&cluster, "chain-4") == 0).then_some(()));
+
+    cluster.node("chain-1").kill();
+    let orphans = held_by(&cluster, "chain-1");
+    shards(&cluster, 0, "replace chain-1 chain-4");
+    assert_eq!(held_by(&cluster, "chain-4"), orphans);
+    assert!(load.0.wait().unwrap().success());
+    exits(0, &mut cluster.command(&["check"]));
+    let (last, out) = (slot(&cluster, "final_slot").to_string(), cluster.dir.path().join("export"));
+    exits(0, cluster.command(&["export", "--slot", &last]).arg("--out").arg(&out));
+    exits(0, flotilla(&["verify"]).arg(&out));
+    exits(0, &mut flotilla(&["verify", "--gateway", &cluster.url(0), "--slot", &last]));
+    assert_eq!(cluster.status()["branch"], 0, "a record was rejected");
+
+    // Machines that never got a newer config follow the log, although the config's holders have none of the shards.
+    drop((newcomer, restarted, spare));
+    assert!(cluster.stop());
+    let mut stale: toml::Table = first_config.parse().unwrap();
+    let newest: toml::Table = fs::read_to_string(&config).unwrap().parse().unwrap();
+    let known = stale["nodes"].as_array().unwrap().len();
+    for mut added in newest["nodes"].as_array().unwrap()[known..].iter().cloned() {
+        added.as_table_mut().unwrap().remove("shards");
+        stale["nodes"].as_array_mut().unwrap().push(added);
+    }
+    fs::write(&config, stale.to_string()).unwrap();
+    cluster.resume(&[]);
+    let resumed = slot(&cluster, "sealed_slot");
+    until("new slots are final", || (slot(&cluster, "final_slot") > resumed).then_some(()));
+    until("the replaced node's disk is free", || (tables(&cluster, "chain-1") == 0).then_some(()));
+}
+
+#[test]
+fn a_cluster_gains_an_archive_and_is_restored_from_its_snapshots_without_its_first_records() {
+    let mut cluster = Cluster::up(&["--slot-ms", "100", "--chains", "4", "--chain-nodes", "2"]);
+    let (config, archive) = (cluster.dir.path().join("config.toml"), cluster.dir.path().join("archive"));
+    assert!(cluster.stop());
+    let mut bare: toml::Table = fs::read_to_string(&config).unwrap().parse().unwrap();
+    let url = bare.remove("archive").unwrap();
+    fs::write(&config, bare.to_string()).unwrap();
+    [&archive, &cluster.dir.path().join("data")].iter().for_each(|dir| fs::remove_dir_all(dir).unwrap());
+    fs::create_dir(&archive).unwrap();
+    cluster.resume(&[]);
+    until("there are slots to lose", || (slot(&cluster, "final_slot") > 20).then_some(()));
+    let (old, gateway) = (payment(0, 1), cluster.gateway(0));
+    let receipt = ask(&cluster, "eth_sendRawTransactionSync", json!([old.raw]));
+    gateway.reaches("final", &old);
+    assert_eq!(slot(&cluster, "archived_slot"), 0);
+
+    exits(0, &mut cluster.command(&["plan", "--add", "--archive", url.as_str().unwrap()]));
+    assert!(
+        exits(1, &mut cluster.command(&["plan", "--add", "--archive", "file:///other"])).contains("another")
+    );
+    let is_ready = |listed: &Value| listed["state"] == "ready";
+    let restarted = ["log-0", "log-1", "log-2"].map(|name| {
+        cluster.node(name).kill();
+        let restarted = Restarted::once_stopped(&cluster.node(name));
+        std::thread::sleep(Duration::from_millis(500));
+        until("it is ready", || {
+            cluster.status()["nodes"].as_array().unwrap().iter().all(is_ready).then_some(())
+        });
+        restarted
+    });
+    until("the backlog is archived", || (slot(&cluster, "archived_slot") > slot_of(&receipt)).then_some(()));
+    let folder = fs::read_dir(&archive).unwrap().next().unwrap().unwrap().path();
+    let snapshots = || fs::read_dir(folder.join("shards/snapshots")).map_or(0, Iterator::count);
+    until("every chain has a snapshot", || (snapshots() == 4).then_some(()));
+    let taken = slot(&cluster, "final_slot");
+    until("their slots are archived", || (slot(&cluster, "archived_slot") > taken + 10).then_some(()));
+
+    drop(restarted);
+    assert!(cluster.stop());
+    fs::remove_dir_all(cluster.dir.path().join("data")).unwrap();
+    (1..=10).for_each(|slot| fs::remove_file(folder.join(format!("{slot:012}.record"))).unwrap());
+    assert!(exits(0, &mut cluster.command(&["restore"])).contains("the archive lacks 10 of those"));
+    cluster.resume(&[]);
+    let (new, gateway) = (payment(1, 20), cluster.gateway(1));
+    assert_eq!(ask(&cluster, "eth_getTransactionReceipt", json!([old.hash])), receipt);
+    ask(&cluster, "eth_sendRawTransactionSync", json!([new.raw]));
+    gateway.reaches("final", &new);
+    assert_eq!(gateway.balance(HOME, PAYEE, "finalized"), U256::from(21));
+}
