@@ -10,6 +10,7 @@ mod simulation {
     mod disk_image;
     mod invariants;
     mod nemesis;
+    mod operator;
     mod os;
     mod run;
     mod scenario;

@@ -111,7 +111,11 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     scenario.bottleneck.map(|role| tokio::spawn(world.throttle(role, origin)));
     let faults = Nemesis::run(world, origin, scenario.random);
     let load = async { Ok(flotilla_load::run::run(traffic, options, Default::default()).await?) };
-    let (faults, costs) = tokio::try_join!(faults, load)?;
+    let changes = async {
+        let Some(random) = scenario.operator else { return Ok(Vec::new()) };
+        Ok(super::operator::run(world, origin, random).await)
+    };
+    let (faults, costs, changes) = tokio::try_join!(faults, load, changes)?;
     let file = history::file_of(HISTORY.as_ref(), 0);
     Writer::reopen(&file)?.0.write(&faults)?;
 
@@ -128,7 +132,7 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     let kinds = faults
         .into_iter()
         .filter_map(|item| if let Item::Fault(note) = item { Some(note.kind) } else { None });
-    summary.reached.extend(kinds);
+    summary.reached.extend(kinds.chain(changes));
     if let Err(failure @ (Failure::Gaps | Failure::NothingJudged)) = findings.verdict() {
         summary.failures.insert("unjudged".into(), failure.to_string());
     }

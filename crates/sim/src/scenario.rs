@@ -31,6 +31,10 @@ pub struct Scenario {
     pub log_tuning: Tuning,
     pub flow_tuning: flotilla_lanes::Tuning,
     pub has_archive: bool,
+    /// Chain nodes archive their index this many slots at a time.
+    pub index_slots: u64,
+    /// In a third of the seeds, an operator moves and splits shards.
+    pub operator: Option<Random>,
     pub workload: Workload,
     /// The role whose machines are slowed during the surge.
     pub bottleneck: Option<Role>,
@@ -65,7 +69,10 @@ impl Scenario {
             (node, hardware)
         };
         let specs = nodes(&params, &mut Random::seed_from_u64(!seed));
+        let mut operator = Random::seed_from_u64(seed.rotate_left(16) ^ 1);
         Self {
+            index_slots: pick(&mut operator, &[2, 8, flotilla_chain::INDEX_SLOTS]),
+            operator: operator.random_ratio(1, 3).then_some(operator),
             nodes: specs.into_iter().map(equip).collect(),
             log_tuning: Tuning {
                 segment_bytes: pick(random, &[8 << 10, 256 << 10, 64 << 20]),

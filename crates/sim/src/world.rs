@@ -69,7 +69,7 @@ impl World {
         let genesis = Arc::new(population.state(population.genesis(None, &[])?));
         let (net, cluster) = (network(&cluster, OPERATOR)?, Arc::new(cluster));
         let log = LogClient::new(&net, cluster.clone());
-        let tunings = (scenario.log_tuning.clone(), scenario.flow_tuning);
+        let tunings = (scenario.log_tuning.clone(), scenario.flow_tuning, scenario.index_slots);
         Ok(Self { cluster, population, genesis, members, net, log, tunings })
     }
 
@@ -116,19 +116,23 @@ impl World {
     }
 }
 
-type Tunings = (server::Tuning, flotilla_lanes::Tuning);
+type Tunings = (server::Tuning, flotilla_lanes::Tuning, u64);
 
 fn network(cluster: &Cluster, name: &str) -> Result<Network> {
     Ok(Network::new(Identity::load(KEYS.as_ref(), name)?.with_params(&cluster.params)))
 }
 
-async fn run_role(node: Node, genesis: Arc<dyn GenesisState>, (tuning, flow): Tunings) -> Result<()> {
+async fn run_role(
+    node: Node,
+    genesis: Arc<dyn GenesisState>,
+    (tuning, flow, index_slots): Tunings,
+) -> Result<()> {
     match node.spec.role {
         Role::Log => {
             let host = server::Host { tuning, ..server::Host::of(&node).await? };
             server::run_on(&node, host, |router| node.serve(router)).await?;
         }
-        Role::Chain => flotilla_chain::run(node, genesis).await?,
+        Role::Chain => flotilla_chain::run_tuned(node, genesis, index_slots).await?,
         Role::Builder => flotilla_builder::run_tuned(node, None, flow).await?,
         Role::Verifier => flotilla_verifier::run(node).await?,
         Role::Gateway => flotilla_gateway::run_tuned(node, None, flow).await?,
