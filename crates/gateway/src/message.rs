@@ -1,6 +1,7 @@
 //! JSON-RPC 2.0 envelopes. Requests are parsed in place, and replies are built round finished JSON.
 
 use crate::{error::RpcError, limits, render::Json};
+use alloy_primitives::{Bytes, hex};
 use flotilla_protocol::Chain;
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
@@ -153,6 +154,13 @@ impl Relayed {
 /// A call's positional arguments.
 pub struct Params<'a>(Vec<&'a RawValue>);
 
+/// The arguments' one byte string, if they are written in the plainest way. A send is mostly that, and this reads it
+/// once where [`Params`] would three times.
+pub fn only_bytes(params: Option<&str>) -> Option<Bytes> {
+    let digits = params?.strip_prefix("[\"")?.strip_suffix("\"]")?;
+    hex::decode(digits).ok().map(Bytes::from)
+}
+
 impl<'a> Params<'a> {
     pub fn parse(params: Option<&'a str>) -> Result<Self, RpcError> {
         let parsed = params.map_or(Ok(Vec::new()), serde_json::from_str);
@@ -204,6 +212,19 @@ mod tests {
                 code,
                 "{text}"
             );
+        }
+    }
+
+    #[test]
+    fn the_quick_way_to_read_bytes_agrees_or_declines() {
+        for params in [r#"["0x02aB"]"#, r#"["02"]"#, r#"["0x"]"#] {
+            assert_eq!(
+                only_bytes(Some(params)),
+                Some(Params::parse(Some(params)).unwrap().required(0).unwrap())
+            );
+        }
+        for params in [r#"["0x02","0x03"]"#, r#"["0x2"]"#, r#"["0x0x02"]"#, r#"[ "0x02"]"#, r#"["]"#] {
+            assert_eq!(only_bytes(Some(params)), None, "{params}");
         }
     }
 

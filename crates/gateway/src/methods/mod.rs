@@ -121,7 +121,7 @@ impl Client {
         // The commonest calls are polled in place. The rest are boxed, to keep this future small.
         let reply = match (method, &self.subscriptions) {
             ("eth_sendRawTransactionSync", _) => {
-                match api.send_and_wait(chain, params()?, self.is_backlogged.load(Relaxed)) {
+                match api.send_and_wait(chain, raw_params, self.is_backlogged.load(Relaxed)) {
                     Ok(reply) => reply.await,
                     Err(error) => Err(error),
                 }

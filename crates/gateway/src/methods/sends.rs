@@ -5,11 +5,11 @@ use crate::{
     block::Placed,
     error::RpcError,
     limits,
-    message::Params,
+    message::{Params, only_bytes},
     render::{self, Json},
     send::{Nonce, Outcome},
 };
-use alloy_primitives::{Address, TxHash, U64};
+use alloy_primitives::{Address, Bytes, TxHash, U64};
 use flotilla_protocol::{Chain, Refusal, Transaction};
 use futures::{FutureExt, TryFutureExt, future::ready};
 use std::time::Duration;
@@ -29,11 +29,16 @@ impl Api {
     pub(super) fn send_and_wait(
         &self,
         url: Option<Chain>,
-        params: Params,
+        params: Option<&str>,
         is_backlogged: bool,
     ) -> Result<impl Future<Output = Reply> + use<'_>, RpcError> {
-        let wait = sync_timeout(&params);
-        let transaction = self.decode(url, &params)?;
+        let (raw, wait) = match only_bytes(params) {
+            Some(raw) => (raw, limits::DEFAULT_SYNC_TIMEOUT),
+            None => {
+                Params::parse(params).and_then(|params| Ok((params.required(0)?, sync_timeout(&params))))?
+            }
+        };
+        let transaction = self.decode(url, raw)?;
         let hash = transaction.hash;
         let outcome = match self.sender.has_likely_executed(&hash) {
             true => Box::pin(self.find_or_send(transaction)).left_future(),
@@ -93,7 +98,7 @@ impl Api {
     /// Only the builder can check nonces and funds, and clients expect those errors from this call. So it waits
     /// for the outcome too, but briefly, and not at all for a nonce that is ahead of its turn.
     pub(super) async fn send(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
-        let transaction = self.decode(url, params)?;
+        let transaction = self.decode(url, params.required(0)?)?;
         let hash = transaction.hash;
         if self.sender.has_likely_executed(&hash)
             && !matches!(self.sender.find_current(transaction.home, hash).await, Ok(None))
@@ -159,8 +164,8 @@ impl Api {
         }
     }
 
-    fn decode(&self, url: Option<Chain>, params: &Params) -> Result<Transaction, RpcError> {
-        let transaction = Transaction::with_signer(params.required(0)?, Address::ZERO)?;
+    fn decode(&self, url: Option<Chain>, raw: Bytes) -> Result<Transaction, RpcError> {
+        let transaction = Transaction::with_signer(raw, Address::ZERO)?;
         let signed = transaction.home;
         match url {
             Some(url) if url != signed => Err(RpcError::OtherChain { signed, url }),

@@ -18,9 +18,8 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 /// About 0.4 ms of work, or 3 ms on a processor that recovers one at a time.
 const CHUNK: usize = 64;
-/// A chunk has a fixed cost, in its eight lanes and in waking a thread. So in a steady stream, fewer than this
-/// wait a moment for more. A transaction that comes alone does not wait.
-const FEW: usize = 16;
+/// A chunk has a fixed cost, in its eight lanes and in waking threads. So after each, arrivals gather for a moment,
+/// unless they already fill another. A transaction that comes alone does not wait.
 const LINGER: Duration = Duration::from_millis(1);
 /// So that a thread has work while the tasks that feed it wait for their turn.
 const CHUNKS_PER_THREAD: usize = 4;
@@ -71,7 +70,7 @@ impl Recoverer {
                 let recovered = self.0.recovery.handle.spawn_blocking(|| recover(chunk)).await;
                 let waiting =
                     self.hand_in(recovered.expect("recovery does not panic, and its threads never stop"));
-                if (1..FEW).contains(&waiting) {
+                if waiting < CHUNK {
                     tokio::time::sleep(LINGER).await;
                 }
             }
