@@ -1,6 +1,9 @@
 //! What `flotilla_executedLogs` reports of each frame.
 
-use super::{Api, watch::Items};
+use super::{
+    Api,
+    watch::{Items, matcher},
+};
 use crate::{
     block::{BlockRef, LogPlace, PlacedPart},
     error::RpcError,
@@ -43,8 +46,7 @@ impl Api {
                         });
                         logs
                     }));
-                    let wanted =
-                        |log: &Log| filter.matches_address(log.address) && filter.matches_topics(&log.topics);
+                    let wanted = matcher(&filter);
                     let mut logs = Vec::from_iter(
                         parts.iter().flat_map(|logs| logs.iter()).filter(|(.., log)| wanted(log)),
                     );

@@ -34,8 +34,9 @@ use crate::{
 };
 use flotilla_protocol::{Chain, Refusal};
 use flotilla_view::sized_cache;
+use memchr::memmem::Finder;
 use std::sync::{
-    Arc,
+    Arc, LazyLock,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 use tokio::sync::Semaphore;
@@ -44,6 +45,8 @@ const RENDERED_BYTES: u64 = 64 << 20;
 const LOGGED_BYTES: u64 = 128 << 20;
 const PART_LOGS_BYTES: u64 = 32 << 20;
 const FETCHED_BYTES: u64 = 64 << 20;
+
+static SEND: LazyLock<Finder> = LazyLock::new(|| Finder::new("eth_sendRawTransaction"));
 
 type Reply = Result<Json, RpcError>;
 
@@ -74,6 +77,21 @@ pub struct Client {
     reads: turns::Turns,
     /// Its replies pile up unwritten, so it is given no more receipts to wait for.
     is_backlogged: AtomicBool,
+}
+
+/// Whether the transport may stop polling a call while its client does not read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Polling {
+    Steady,
+    Pausable,
+}
+
+impl Polling {
+    /// For a WebSocket's message, before it is parsed. A wrong guess costs only time, or memory that is counted.
+    pub fn of(message: &[u8]) -> Self {
+        let is_batch = message.trim_ascii_start().starts_with(b"[");
+        if is_batch || SEND.find(message).is_some() { Self::Pausable } else { Self::Steady }
+    }
 }
 
 pub enum Origin {
@@ -110,7 +128,7 @@ impl Client {
         call.method.starts_with("eth_sendRawTransaction")
     }
 
-    pub async fn call(&self, call: &Call<'_>) -> Reply {
+    pub async fn call(&self, call: &Call<'_>, polling: Polling) -> Reply {
         let raw_params = call.params.map(|params| params.get());
         let params = || Params::parse(raw_params);
         let (api, method) = (&self.api, &*call.method);
@@ -137,7 +155,7 @@ impl Client {
             ("eth_subscribe" | "eth_unsubscribe", None) => {
                 Err(RpcError::InvalidRequest("notifications not supported: use a WebSocket".into()))
             }
-            _ => self.read(chain, method, raw_params).await,
+            _ => self.read(chain, method, raw_params, polling).await,
         };
         reply.inspect_err(|error| match error {
             RpcError::Refused(Refusal::Overloaded { reason, .. }) => {

@@ -1,6 +1,6 @@
 //! Every method that only reads: which does what, and the bounds that they share.
 
-use super::{Api, Client, Origin, Reply, accounts::Lookup, watch::Watch};
+use super::{Api, Client, Origin, Polling, Reply, accounts::Lookup, watch::Watch};
 use crate::{
     clients::hold,
     error::RpcError,
@@ -77,7 +77,13 @@ fn size_of_reply(reply: &Reply) -> usize {
 }
 
 impl Client {
-    pub(super) async fn read(&self, url: Option<Chain>, method: &str, params: Option<&str>) -> Reply {
+    pub(super) async fn read(
+        &self,
+        url: Option<Chain>,
+        method: &str,
+        params: Option<&str>,
+        polling: Polling,
+    ) -> Reply {
         let is_relayed = matches!(self.origin, Origin::Gateway);
         let amendment = if is_relayed { None } else { self.api.amendment(url, method, params) };
         let result = match &self.api.sender.upstream {
@@ -86,7 +92,7 @@ impl Client {
                 self.api.note_shown(method, params, &result);
                 result
             }
-            _ => self.read_here(url, method, params).await?,
+            _ => self.read_here(url, method, params, polling).await?,
         };
         Ok(match amendment {
             Some(amendment) => amendment.apply(result),
@@ -111,7 +117,13 @@ impl Client {
             .await
     }
 
-    async fn read_here(&self, url: Option<Chain>, method: &str, params: Option<&str>) -> Reply {
+    async fn read_here(
+        &self,
+        url: Option<Chain>,
+        method: &str,
+        params: Option<&str>,
+        polling: Polling,
+    ) -> Reply {
         self.api.reads_total.increment(1);
         if let Some(chain) = url
             && let Some(reply) = self.api.look_up_held(chain, method, params).await
@@ -123,15 +135,21 @@ impl Client {
         {
             return Ok(receipt);
         }
-        Box::pin(self.read_once_sealed(url, method, params)).await
+        Box::pin(self.read_once_sealed(url, method, params, polling)).await
     }
 
     /// A read that names the open block gives up its turn, waits for the seal, and starts again.
-    async fn read_once_sealed(&self, url: Option<Chain>, method: &str, params: Option<&str>) -> Reply {
+    async fn read_once_sealed(
+        &self,
+        url: Option<Chain>,
+        method: &str,
+        params: Option<&str>,
+        polling: Polling,
+    ) -> Reply {
         let mirror = &self.api.mirror;
         let deadline = Instant::now() + Duration::from_millis(mirror.params.slot_ms) + limits::READ_TIMEOUT;
         loop {
-            match self.read_in_turn(url, method, params).await {
+            match self.read_in_turn(url, method, params, polling).await {
                 Err(RpcError::Unsealed(slot)) => {
                     timeout_at(deadline, mirror.await_seal(slot))
                         .await
@@ -142,7 +160,13 @@ impl Client {
         }
     }
 
-    async fn read_in_turn(&self, url: Option<Chain>, method: &str, params: Option<&str>) -> Reply {
+    async fn read_in_turn(
+        &self,
+        url: Option<Chain>,
+        method: &str,
+        params: Option<&str>,
+        polling: Polling,
+    ) -> Reply {
         self.connection.room_for_replies().await;
         let [_own_turn, turn] = self.reads.take(&self.api.reads, weight(method)).await?;
         let (api, method, params) = (self.api.clone(), method.to_owned(), params.map(String::from));
@@ -161,10 +185,10 @@ impl Client {
         // Boxed, so that a read takes little memory while it waits for its turn.
         let read = Box::pin(self.connection.scope(timeout(limits::READ_TIMEOUT, read)))
             .unwrap_or_else(|_| Err(RpcError::unavailable("request timed out")));
-        if self.subscriptions.is_none() {
+        if polling == Polling::Steady {
             return read.await;
         }
-        // A socket's task stops polling once its backlog is full. The read must not hold its turn then, nor go uncounted.
+        // While its call is paused, the read must not hold its turn, nor go uncounted.
         let connection = self.connection.clone();
         let counted = read.map(move |reply| connection.outgoing(size_of_reply(&reply), reply));
         let finished = AbortOnDropHandle::new(tokio::spawn(counted)).await;

@@ -14,10 +14,10 @@ use crate::{
 };
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::B256;
-use alloy_rpc_types_eth::Filter;
+use alloy_rpc_types_eth::{Filter, FilterSet};
 use flotilla_protocol::Log;
 use flotilla_view::SizedCache;
-use std::sync::Arc;
+use std::{hash::Hash, sync::Arc};
 
 /// A page is whole parts, and ends with the one that takes it past this.
 const PAGE_BYTES: usize = 4 << 20;
@@ -119,10 +119,9 @@ impl Api {
                 let select = move || {
                     let (page, _) =
                         cache.get_or_insert_with(&(hash, first), || logs_from(&step.block, first))?;
-                    for (place, log) in &page.logs {
-                        if filter.matches_address(log.address) && filter.matches_topics(&log.topics) {
-                            items.push(render::log(place, log, step.removed))?;
-                        }
+                    let is_wanted = matcher(&filter);
+                    for (place, log) in page.logs.iter().filter(|(_, log)| is_wanted(log)) {
+                        items.push(render::log(place, log, step.removed))?;
                     }
                     Ok((items, page.next_part))
                 };
@@ -176,6 +175,23 @@ fn logs_from(block: &Block, first: usize) -> Result<(Arc<LogPage>, usize), RpcEr
         Ok(bytes)
     })?;
     Ok((LogPage { logs, next_part }.into(), bytes))
+}
+
+/// Tests a log's address and topics. Most criteria have one value, and comparing is far quicker than hashing.
+pub(super) fn matcher(filter: &Filter) -> impl Fn(&Log) -> bool {
+    fn only<T: Eq + Hash + Copy>(set: &FilterSet<T>) -> Option<T> {
+        set.iter().next().copied().filter(|_| set.len() == 1)
+    }
+    let (address, topics) = (only(&filter.address), filter.topics.each_ref().map(only));
+    move |log| {
+        address.is_none_or(|address| address == log.address)
+            && topics
+                .iter()
+                .enumerate()
+                .all(|(at, topic)| topic.is_none() || topic.as_ref() == log.topics.get(at))
+            && filter.matches_address(log.address)
+            && filter.matches_topics(&log.topics)
+    }
 }
 
 fn covers(filter: &Filter, block: &Block) -> bool {

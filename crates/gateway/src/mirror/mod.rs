@@ -23,7 +23,8 @@ use crate::{
 use alloy_primitives::TxHash;
 use flotilla_log::LogClient;
 use flotilla_protocol::{
-    Event, ExtendError, Frame, Lease, LogIndex, Outline, Params, RecordHeader, Redo, Reorg, Slot,
+    Chain, Event, ExtendError, Frame, Lease, LogIndex, Outline, Params, RecordHeader, Redo, Reorg, Slot,
+    rpc::shard::Location,
 };
 use flotilla_view::SharedView;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
@@ -57,6 +58,8 @@ pub struct Mirror {
     headers: Cache<Slot, SlotHeader>,
     /// Final transactions that a client was lately told of, which the ledger may not hold.
     shown_final: Cache<TxHash, ()>,
+    /// Where the chain nodes lately found final transactions.
+    locations: Cache<(Chain, TxHash), Location>,
     parts: Arc<Parts>,
     revised: Revised,
 }
@@ -94,6 +97,7 @@ impl Mirror {
             reorgs: broadcast::Sender::new(UNREAD_REORGS),
             headers: Cache::new(CACHED_HEADERS),
             shown_final: Cache::new(SHOWN_FINAL),
+            locations: Cache::new(SHOWN_FINAL),
             parts: Parts::new(),
             revised: Revised::default(),
         }

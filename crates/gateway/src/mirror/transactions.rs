@@ -88,12 +88,27 @@ impl Mirror {
     pub async fn transaction(&self, chain: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
         let found = match self.search(&hash, |_| ChainSet::only(chain))? {
             Search::Held(parts) => self.entries_in(parts, &hash).await?.pop(),
-            Search::Stored { through } => match self.locate(ChainSet::only(chain), hash, through).await? {
-                Some((_, location)) => self.stored_entry(chain, location, &hash).await?,
-                None => None,
-            },
+            Search::Stored { through } => self.stored_transaction(chain, hash, through).await?,
         };
         Ok(found.filter(|transaction| transaction.entry().is_listed()))
+    }
+
+    async fn stored_transaction(
+        &self,
+        chain: Chain,
+        hash: TxHash,
+        through: Option<Slot>,
+    ) -> Result<Option<Placed>, RpcError> {
+        if let Some(location) = self.locations.get(&(chain, hash)) {
+            self.shown_final.insert(hash, ());
+            return self.stored_entry(chain, location, &hash).await;
+        }
+        let Some((_, location)) = self.locate(ChainSet::only(chain), hash, through).await? else {
+            return Ok(None);
+        };
+        // One that is only listed there as dropped may yet execute elsewhere.
+        let entry = self.stored_entry(chain, location, &hash).await?;
+        Ok(entry.inspect(|_| self.locations.insert((chain, hash), location)))
     }
 
     /// The transaction on its home chain, whichever that is.

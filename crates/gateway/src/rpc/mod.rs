@@ -18,7 +18,7 @@ use crate::{
     error::RpcError,
     limits,
     message::{Call, Message, rejection, reply},
-    methods::{Api, Client, Origin},
+    methods::{Api, Client, Origin, Polling},
     render::Json,
     upstream::{Links, Opening},
 };
@@ -102,7 +102,8 @@ async fn over_http(
     connection.begin_request();
     let _request = connection.charge(body.capacity());
     let client = Client::new(api, connection, Origin::Client(links), chain, None);
-    let mut text = answer(&client, &body).await.map(|answer| answer.text).unwrap_or_default();
+    let mut text =
+        answer(&client, &body, Polling::Steady).await.map(|answer| answer.text).unwrap_or_default();
     let length = [(CONTENT_LENGTH, text.len())];
     let pieces =
         std::iter::from_fn(move || (!text.is_empty()).then(|| io::Result::Ok(text.take(usize::MAX))));
@@ -157,10 +158,10 @@ struct Answer {
 }
 
 /// Answers one message. Notifications get no reply.
-async fn answer(client: &Client, message: &[u8]) -> Option<Answer> {
+async fn answer(client: &Client, message: &[u8], polling: Polling) -> Option<Answer> {
     let (text, kind, is_overloaded) = match Message::parse(message) {
         Ok(Message::Single(call)) => {
-            let result = client.call(&call).await;
+            let result = client.call(&call, polling).await;
             let (kind, is_overloaded) = match &result {
                 Err(error) => (Kind::Error, error.is_overload()),
                 Ok(_) => (if Client::is_send(&call) { Kind::Receipt } else { Kind::Other }, false),
@@ -168,7 +169,7 @@ async fn answer(client: &Client, message: &[u8]) -> Option<Answer> {
             (reply(call.id?, result), kind, is_overloaded)
         }
         Ok(Message::Batch(calls)) => {
-            let (text, kind) = Box::pin(answer_batch(client, calls)).await?;
+            let (text, kind) = Box::pin(answer_batch(client, calls, polling)).await?;
             (text, kind, false)
         }
         Err(invalid) => (invalid.reply(), Kind::Error, false),
@@ -177,15 +178,15 @@ async fn answer(client: &Client, message: &[u8]) -> Option<Answer> {
 }
 
 /// Runs a batch's calls concurrently, starting them in order, and replies in order.
-async fn answer_batch(client: &Client, calls: Vec<&str>) -> Option<(Json, Kind)> {
+async fn answer_batch(client: &Client, calls: Vec<&str>, polling: Polling) -> Option<(Json, Kind)> {
     let mut replies = vec![None; calls.len()];
     let calls_bytes = calls.len() * limits::CALL_BYTES;
     let (mut charge, too_large) = (client.connection.charge(calls_bytes), CancellationToken::new());
     // A send has happened whether or not its reply fits, and must not look refused. Reads stop at the limit.
     let run = async |index, call| {
         let result = match Client::is_send(&call) {
-            true => Some(client.call(&call).await),
-            false => too_large.run_until_cancelled(client.call(&call)).await,
+            true => Some(client.call(&call, polling).await),
+            false => too_large.run_until_cancelled(client.call(&call, polling)).await,
         };
         (index, result, call)
     };

@@ -3,6 +3,9 @@
 //! Its calls run concurrently and are answered as they finish. A frame resolves hundreds of sends at once,
 //! so all replies that are ready go out in one write. Reading never waits for writing until the backlog is full.
 //!
+//! Once receipts fill it, sends are left unpolled, so that no more are made. Single reads go on, since they hold
+//! turns that others need, and they wait for room by themselves.
+//!
 //! Calls are exempt from tokio's budget. Once a task has spent that, every ready call would be polled in vain and
 //! woken again, which is quadratic in a backlog. The task yields by the clock instead.
 
@@ -13,7 +16,7 @@ use super::{
 use crate::{
     clients::{Connection, Push},
     limits,
-    methods::{Api, Client, Origin, Subscriptions},
+    methods::{Api, Client, Origin, Polling, Subscriptions},
 };
 use axum::{
     body::Body,
@@ -75,14 +78,14 @@ pub async fn serve(
 }
 
 async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Push>) {
-    let mut running = FuturesUnordered::new();
-    // The size of the messages in `running`, each counted as at least a call's usual share of the limit.
+    let (mut pausable, mut reads) = (FuturesUnordered::new(), FuturesUnordered::new());
+    // The size of the messages in those, each counted as at least a call's usual share of the limit.
     let (mut load, mut charge) = (0, client.connection.charge(0));
     // Pending only if no part had anything to do, and then each has arranged to be woken.
     let mut round = |cx: &mut Context| -> Poll<Result<bool, Ended>> {
         let (mut read, mut finished, mut has_refused) = (0, 0, false);
         client.set_backlogged(!wire.backlog.takes_sends());
-        let is_within_share = running.is_empty() || client.connection.is_within_share();
+        let is_within_share = load == 0 || client.connection.is_within_share();
         while read < BURST
             && is_within_share
             && load < limits::SOCKET_BYTES
@@ -91,17 +94,22 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
         {
             read += 1;
             load += weight(&request);
-            running.push(unconstrained(respond(client, request)));
+            let polling = Polling::of(&request);
+            let running = if polling == Polling::Pausable { &mut pausable } else { &mut reads };
+            running.push(unconstrained(respond(client, request, polling)));
         }
-        while finished < 2 * BURST
-            && !wire.backlog.is_full()
-            && let Poll::Ready(Some((weight, answer))) = running.poll_next_unpin(cx)
-        {
-            finished += 1;
-            load -= weight;
-            if let Some(Answer { text, kind, is_overloaded }) = answer {
-                has_refused |= is_overloaded;
-                wire.queue(text, kind);
+        for (running, is_pausable) in [(&mut reads, false), (&mut pausable, true)] {
+            let most = finished + 2 * BURST;
+            while finished < most
+                && !(is_pausable && wire.backlog.is_full() && !wire.backlog.takes_sends())
+                && let Poll::Ready(Some((weight, answer))) = running.poll_next_unpin(cx)
+            {
+                finished += 1;
+                load -= weight;
+                if let Some(Answer { text, kind, is_overloaded }) = answer {
+                    has_refused |= is_overloaded;
+                    wire.queue(text, kind);
+                }
             }
         }
         charge.resize(load);
@@ -126,8 +134,8 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
     }
 }
 
-async fn respond(client: &Client, request: Bytes) -> (usize, Option<Answer>) {
-    (weight(&request), answer(client, &request).await)
+async fn respond(client: &Client, request: Bytes, polling: Polling) -> (usize, Option<Answer>) {
+    (weight(&request), answer(client, &request, polling).await)
 }
 
 fn weight(request: &Bytes) -> usize {
