@@ -14,7 +14,7 @@ mod stock;
 use alloy_consensus::TxEnvelope;
 use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
-use flotilla_engine::{Engine, Limits, Options, Scheduling};
+use flotilla_engine::{Engine, Limits, Options, Scheduling, Stats};
 use flotilla_load::Workload;
 use flotilla_protocol::{Batch, Chain, Key, SlotEnv, TX_GAS_CAP, Transaction, Value};
 use market::Market;
@@ -117,14 +117,13 @@ struct Pass {
     undo: Vec<(Chain, Key, Value)>,
     first_slot: SlotEnv,
     transactions: usize,
-    /// The committer's time before this pass.
-    committing: Duration,
+    before: Stats,
 }
 
 impl Pass {
     fn start(engine: Engine, market: &Market) -> Self {
         Self {
-            committing: engine.stats().committing,
+            before: engine.stats(),
             engine,
             calls: Vec::new(),
             started: (ProcessTime::now(), ThreadTime::now()),
@@ -158,9 +157,12 @@ impl Pass {
         self.calls.sort_unstable();
         let [median, p99] = [50, 99].map(|percent| self.calls[self.calls.len() * percent / 100]);
         let own = self.own_cpu / self.transactions as u32;
-        let committing = (self.engine.stats().committing - self.committing) / self.transactions as u32;
+        let (now, before) = (self.engine.stats(), self.before);
+        let committing = (now.committing - before.committing) / self.transactions as u32;
+        let reruns = now.composed + now.serial - before.composed - before.serial;
+        let rerun = 100.0 * reruns as f64 / self.transactions as f64;
         println!(
-            "{name:>8}: {rate:>9.0} tx/s, {cpu:.2?} of CPU each ({own:.2?} the caller's, {committing:.2?} committing); a frame takes {median:.2?} (median), {p99:.2?} (p99)"
+            "{name:>8}: {rate:>9.0} tx/s, {cpu:.2?} of CPU each ({own:.2?} the caller's, {committing:.2?} committing); {rerun:.2}% rerun; a frame takes {median:.2?} (median), {p99:.2?} (p99)"
         );
         self.undo.into_iter().rev().for_each(|(chain, key, value)| drop(market.set(chain, key, value)));
         market.slot = self.first_slot;
