@@ -59,11 +59,6 @@ impl Roll {
         }
     }
 
-    /// How many transactions are left out so far.
-    pub fn left_out(&self) -> usize {
-        self.left_out.len()
-    }
-
     /// Why the transaction cannot be next, if it cannot.
     pub fn obstacle(&self, transaction: &Transaction) -> Option<LeftOut> {
         self.obstacle_for((transaction.home, transaction.signer), transaction.envelope.gas_limit())

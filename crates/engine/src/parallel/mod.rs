@@ -197,7 +197,7 @@ impl Parallel {
         }
         notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));
         let mut rerun_gas = notes.composed_gas + notes.serial_gas;
-        for (lacking, position, access) in notes.unlearned {
+        for (lacking, index, access) in notes.unlearned {
             for fork in lacking.into_iter().flatten() {
                 let learner = &mut self.learners[usize::from(matches!(fork, Fork::Call(_)))];
                 if learner.has_room() && self.library.wants(fork, self.options.patience) {
@@ -207,7 +207,7 @@ impl Parallel {
                         edition: self.library.edition,
                         fork,
                         env: env.clone(),
-                        transaction: outcome.batch.transactions[position].transaction.clone(),
+                        transaction: transactions[index].clone(),
                         access: access.clone(),
                         merge_branches: self.options.merge_branches,
                     });

@@ -33,6 +33,26 @@ fn drafts_that_go_stale_in_every_way_equal_serial_execution() {
     }
 }
 
+/// A call with no data is always the first of a slot. So workers take those with data down a path that none really takes.
+#[test]
+fn a_path_that_only_workers_take_is_learned() {
+    let (mut duel, contract) = (Duel::new(), Address::repeat_byte(0xc0));
+    let is_seen = asm().load(0).ops(&[TIMESTAMP, EQ]);
+    duel.install(CHAINS[0], contract, &is_seen.if_zero(asm().log(1)).ops(&[TIMESTAMP]).save(0).0, 0);
+    let mut redone = 0;
+    for frame in 0..12 {
+        if frame % 2 == 1 {
+            duel.next_slot();
+        }
+        let send =
+            |number: u8| duel.sign(user(number), call(CHAINS[0], contract, vec![0; number.min(1).into()]));
+        let (offer, before) = (Vec::from_iter((0..6).map(send)), duel.parallel.stats().redone);
+        duel.frame(&offer);
+        redone = duel.parallel.stats().redone - before;
+    }
+    assert_eq!(redone, 6);
+}
+
 /// Each call writes to a key that its contract's counter gives, so no worker's guess is of use.
 #[test]
 fn a_schedule_spares_the_committer_contended_contracts_whether_related_or_not() {

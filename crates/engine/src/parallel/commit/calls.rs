@@ -1,6 +1,6 @@
 //! Running a transaction on the true state with programs for single calls.
 
-use super::{Committer, commit};
+use super::{Committer, MAX_TRACED_GAS, commit};
 use crate::{
     LeftOut,
     cells::{Current, Noting, Trail},
@@ -21,13 +21,17 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         &mut self,
         transaction: &'a Arc<Transaction>,
         guess: &mut Guess,
-        fork: Option<Fork>,
+        mut fork: Option<Fork>,
         scratch: &mut Scratch,
     ) -> Result<(), LeftOut> {
         let was_guessed = !matches!(guess, Guess::Unguessed);
         let was_scheduled = matches!(guess, Guess::Trailed(..));
         if let Guess::Plain(stale, _) = std::mem::take(guess) {
-            self.notes.garbage.push(*stale);
+            // The path that is lacking there is the one that the worker took, which the true one need not be.
+            match fork.take().filter(|_| stale.gas_spent <= MAX_TRACED_GAS[1]) {
+                None => self.notes.garbage.push(*stale),
+                fork => self.notes.unlearned.push(([None, fork], self.buffers.index, stale.access)),
+            }
         }
         if self.setting.uncovered.contains(&target(transaction)) {
             *self.notes.in_vain.entry(target(transaction)).or_default() += usize::from(was_guessed);

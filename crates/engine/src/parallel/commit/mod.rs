@@ -59,7 +59,7 @@ pub struct Notes {
     pub serial_gas: u64,
     /// Guesses that another thread is to free.
     pub garbage: Vec<Outcome>,
-    /// Short transactions that found no program: where, their places in the batch, and what the machine read and wrote.
+    /// Short transactions that found no program: where, their places in the offer, and what the machine read and wrote.
     pub unlearned: Vec<(Lacking, usize, Access)>,
 }
 
@@ -67,7 +67,8 @@ pub struct Notes {
 pub struct Buffers {
     cells: Vec<CellId>,
     reads: Vec<Read>,
-    is_first: bool,
+    /// Of the transaction whose turn it is, in the offer.
+    index: usize,
 }
 
 impl<'a, S: StateReader> Committer<'_, 'a, S> {
@@ -80,7 +81,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
         drafted: &mut Drafted,
         scratch: &mut Scratch,
     ) {
-        self.buffers.is_first = index == 0;
+        self.buffers.index = index;
         self.shares.turns_left -= 1;
         let Some(head) = drafted.drafts.heads[drafted.own.clone()].first() else {
             return self.take_slow_turn((index, transaction), guess, drafted, Ok(None), scratch);
@@ -137,11 +138,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
             let lacking =
                 std::array::from_fn(|at| lacking[at].filter(|_| outcome.gas_spent <= MAX_TRACED_GAS[at]));
             if lacking != [None; 2] {
-                self.notes.unlearned.push((
-                    lacking,
-                    index - self.roll.left_out(),
-                    std::mem::take(&mut outcome.access),
-                ));
+                self.notes.unlearned.push((lacking, index, std::mem::take(&mut outcome.access)));
             }
         }
     }
@@ -196,7 +193,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
             Guess::Drafted(_) if self.shares.is_quiet() => false,
             _ => deadlines.stops_all_work(),
         };
-        if is_late && !self.buffers.is_first {
+        if is_late && self.buffers.index > 0 {
             return Err(LeftOut::NoRoom);
         }
         let contract = contract.unwrap_or_else(|| target(transaction));
