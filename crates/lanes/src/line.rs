@@ -5,6 +5,8 @@ use std::time::Instant;
 
 /// A quota that has grown past this is lifted.
 const LARGEST_QUOTA: usize = 4_096;
+/// An overloaded line that has had no room for this many turns takes its place among the others for one.
+const MOST_TURNS_PASSED: u32 = 3;
 
 /// What one turn did for one line.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +36,8 @@ pub struct Line<Q> {
     pub drain: Drain,
     /// Since it was last emptied, it has had too long a wait, or has been behind for good.
     pub is_overloaded: bool,
+    /// For how many turns running it has been behind and got nothing.
+    turns_passed: u32,
 }
 
 impl<Q: Default> Default for Line<Q> {
@@ -48,6 +52,7 @@ impl<Q: Default> Default for Line<Q> {
             is_needed: false,
             drain: Drain::default(),
             is_overloaded: false,
+            turns_passed: 0,
         }
     }
 }
@@ -55,7 +60,7 @@ impl<Q: Default> Default for Line<Q> {
 impl<Q> Line<Q> {
     /// Lines that keep up go first, and those that never do last.
     pub fn rank(&self) -> (bool, u64) {
-        (self.place > 0 && self.is_overloaded, self.place)
+        (self.place > 0 && self.is_overloaded && self.turns_passed < MOST_TURNS_PASSED, self.place)
     }
 
     /// How many this turn had no room for.
@@ -70,6 +75,7 @@ impl<Q> Line<Q> {
             self.place = 0;
         }
         self.is_needed |= left > 0;
+        self.turns_passed = if left > 0 && finished + throttled == 0 { self.turns_passed + 1 } else { 0 };
         self.drain.end_turn(finished, left, tuning, now);
         let is_long = self.drain.projected_wait(left, tuning) > tuning.calm.overload;
         self.is_overloaded =

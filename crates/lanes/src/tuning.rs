@@ -16,7 +16,7 @@ pub struct Tuning {
     /// A window corrects an error in that wait over this long. It must exceed the time that work takes to reach
     /// the builder, and its report to return, or the wait swings.
     pub response: Duration,
-    /// A window is lifted once its line's wait has been under the target for this long.
+    /// A window is lifted once its line's wait has been under the target, and it has refused nothing, for this long.
     pub linger: Duration,
     /// A line is behind once no turn has emptied it for this long. Until then everything keeps its order of arrival.
     pub standing: Duration,

@@ -39,8 +39,9 @@ struct Window {
 #[derive(Clone, Copy, Debug)]
 struct Limit {
     places: f64,
-    /// The stage that was slowest when the wait was last over the target, and how long ago that was.
+    /// The stage that was slowest when the wait was last over the target.
     reason: Overload,
+    /// For how long the wait has been under the target, with nothing refused.
     short_for: Duration,
     /// The line is overloaded now, so not even the places that come free are given out.
     is_shut: bool,
@@ -60,8 +61,14 @@ impl Windows {
             _ => LineId::Common,
         };
         let window = self.windows.entry(line).or_default();
-        match window.limit {
-            Some(limit) if limit.is_shut || window.in_flight as f64 >= limit.places => Err(limit.reason),
+        match &mut window.limit {
+            Some(limit) if limit.is_shut || window.in_flight as f64 >= limit.places => {
+                // The wait is short only because of the limit, and lifting that would start the surge again.
+                if window.rate >= 1.0 {
+                    limit.short_for = Duration::ZERO;
+                }
+                Err(limit.reason)
+            }
             _ => {
                 window.in_flight += 1;
                 Ok(line)

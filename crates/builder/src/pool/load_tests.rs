@@ -303,3 +303,18 @@ fn a_contract_that_is_throttled_for_a_few_frames_is_not_taken_for_a_storm() {
         rig.run(SECOND, [PAYMENTS, hot]).into_iter().for_each(assert_unharmed_at_onset);
     }
 }
+
+/// As with arbitrage, whose cost swings: a line that was once overloaded stands behind others that nearly keep up.
+#[test]
+fn no_line_starves_among_others_that_nearly_keep_up() {
+    let (mut rig, mut late, mut refused) = (Rig::new(), 0, 0);
+    for spell in 0..60 {
+        let cost = Duration::from_micros([60, 130, 90, 170, 110, 70, 150][spell % 7]);
+        let pool = |per_frame| Source { per_frame, gas: 1_000_000, cost, ..SWAPS };
+        let sources = [Source { gas: 21_000, ..PAYMENTS }, pool(20), pool(15), pool(12), pool(10), pool(8)];
+        let [payments, pools @ ..] = rig.run(SECOND * 2 / 5, sources);
+        assert_eq!(payments.refused + payments.late, 0);
+        pools.iter().for_each(|pool| (late, refused) = (late + pool.late, refused + pool.refused));
+    }
+    assert!(late * 50 < refused, "{late} late, {refused} on arrival");
+}
