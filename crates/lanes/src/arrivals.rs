@@ -1,6 +1,6 @@
 //! How much of the arriving gas each lane brings.
 //!
-//! It counts gas limits, which are known before execution and cannot be understated.
+//! It counts gas limits, which are known before execution and cannot be understated, unless a lane has overstated them.
 
 use flotilla_protocol::rpc::builder::Lane;
 use foldhash::HashMap;

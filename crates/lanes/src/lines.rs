@@ -18,7 +18,8 @@ use flotilla_protocol::rpc::builder::{Backlog, Lane, LineId};
 use foldhash::HashMap;
 use std::{collections::BTreeMap, iter::once, time::Instant};
 
-/// A transaction that asks for more gas than this is a long call. Its lane has no others.
+/// A transaction that uses more gas than this is a long call. One that asks for more is taken for one, until its lane
+/// has shown otherwise. Such a lane has no other transactions.
 pub const LONG_GAS: u64 = 1_000_000;
 /// With this many lines, further throttled lanes share one. Each gateway may always have a transaction in each line, so
 /// a hundred costly lines would be a backlog of seconds.
@@ -37,6 +38,8 @@ pub struct Lines<Q> {
     others: BTreeMap<LineId, Line<Q>>,
     /// The lanes of [`LineId::Overflow`], each with the tick after which it was last separated.
     overflow: HashMap<Lane, u64>,
+    /// The lanes that ask for a long call's gas and last used less, each with that gas and the tick after which it did.
+    overstated: HashMap<Lane, (u64, u64)>,
     arrivals: Arrivals,
     ticks: u64,
     ticked: Option<Instant>,
@@ -53,6 +56,7 @@ impl<Q: Default> Lines<Q> {
             common: Line::default(),
             others: BTreeMap::new(),
             overflow: HashMap::default(),
+            overstated: HashMap::default(),
             arrivals: Arrivals::default(),
             ticks: 0,
             ticked: None,
@@ -63,7 +67,9 @@ impl<Q: Default> Lines<Q> {
     }
 
     /// Counts a new transaction's gas limit against its lane.
-    pub fn arrive(&mut self, lane: Lane, gas: u64) {
+    pub fn arrive(&mut self, lane: Lane, gas_limit: u64) {
+        let shown = (gas_limit > LONG_GAS).then(|| self.overstated.get(&lane)).flatten();
+        let gas = shown.map_or(gas_limit, |(used, _)| *used);
         let is_heavy = self.arrivals.add(lane, gas);
         let is_behind = self.common.drain.is_behind(&self.tuning);
         if is_heavy && is_behind {
@@ -74,6 +80,14 @@ impl<Q: Default> Lines<Q> {
         {
             self.overflow.insert(lane, self.ticks);
             self.open(LineId::Overflow);
+        }
+    }
+
+    /// Notes the gas used by a transaction that asked for more than [`LONG_GAS`].
+    pub fn used(&mut self, lane: Lane, gas: u64) {
+        match gas {
+            ..=LONG_GAS => _ = self.overstated.insert(lane, (gas, self.ticks)),
+            _ => _ = self.overstated.remove(&lane),
         }
     }
 
@@ -188,6 +202,7 @@ impl<Q: Default> Lines<Q> {
         self.others.retain(|_, line| std::mem::take(&mut line.is_needed) || line.waiting > 0);
         // A lane that is seldom called must not get back into the common line between its calls.
         let kept = 4 * self.tuning.linger.div_duration_f64(self.tuning.memory) as u64;
+        self.overstated.retain(|_, (_, seen)| self.ticks <= *seen + kept);
         let is_open = self.others.contains_key(&LineId::Overflow);
         self.overflow.retain(|_, throttled| is_open && self.ticks <= *throttled + kept);
     }

@@ -1,6 +1,6 @@
 //! [`Lines`] of items that are finished as soon as they are taken.
 
-use crate::{Lines, Tuning};
+use crate::{LONG_GAS, Lines, Tuning};
 use flotilla_protocol::rpc::builder::{Backlog, Lane};
 use std::{collections::VecDeque, time::Instant};
 
@@ -27,8 +27,9 @@ impl<T> FairQueue<T> {
         self.lines.backlog()
     }
 
+    /// Nothing is executed here, so no item is a long call.
     pub fn push(&mut self, lane: Lane, gas: u64, item: T) {
-        self.lines.arrive(lane, gas);
+        self.lines.arrive(lane, gas.min(LONG_GAS));
         let line = self.lines.line_of(lane);
         self.lines.queue(line).push_back(item);
         self.lines.join(line, 1);

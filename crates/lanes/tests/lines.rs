@@ -1,6 +1,6 @@
 //! Order and windows. The builder's `pool/load_tests.rs` runs whole storms through both.
 
-use flotilla_lanes::{FairQueue, Tuning, Windows};
+use flotilla_lanes::{FairQueue, Lines, Tuning, Windows};
 use flotilla_protocol::{
     Overload,
     rpc::builder::{Backlog, Lane, LineId},
@@ -125,4 +125,23 @@ fn a_queue_that_was_keeping_up_is_not_overloaded_by_a_few_poor_turns() {
         take(&mut queue, if (50..60).contains(&turn) { 1 } else { 200 }, now);
         assert!(queue.backlog(now).wait(LineId::Common) < tuning.calm.overload, "turn {turn}");
     }
+}
+
+#[test]
+fn a_high_gas_limit_costs_a_lane_its_place_only_if_it_may_use_that_gas() {
+    let (mut lines, start) = (Lines::<()>::new(Tuning::default()), Instant::now());
+    let [unknown, cheap, no_longer_cheap] = [1, 2, 3].map(Lane);
+    for (lane, gas) in [(cheap, 50_000), (no_longer_cheap, 50_000), (no_longer_cheap, 3_000_000)] {
+        lines.used(lane, gas);
+    }
+    lines.join(LineId::Common, 1_000);
+    (0..5).for_each(|turn| lines.end_turn(start + turn * 10 * MS));
+    let line_of = |lane| {
+        lines.arrive(lane, 5_000_000);
+        lines.line_of(lane)
+    };
+    assert_eq!(
+        [unknown, cheap, no_longer_cheap].map(line_of),
+        [LineId::Overflow, LineId::Common, LineId::Overflow]
+    );
 }

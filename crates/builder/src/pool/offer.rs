@@ -3,8 +3,10 @@
 use super::{EARLY_NONCE_WAIT, Pool, Senders, Ticket, Wait};
 use crate::pending::{Pending, Sender};
 use flotilla_engine::LeftOut;
-use flotilla_protocol::{Overload, Refusal, Transaction, rpc::builder::LineId};
+use flotilla_lanes::LONG_GAS;
+use flotilla_protocol::{Batch, Overload, Refusal, Transaction, rpc::builder::LineId};
 use flotilla_view::ChainKey;
+use foldhash::HashMap;
 use std::{
     cmp::Reverse,
     collections::VecDeque,
@@ -218,6 +220,18 @@ impl Pool {
         }
         self.lines.end_turn(now);
         settled
+    }
+
+    /// Tells the lines what became of the gas limits that looked like long calls'.
+    pub fn note_gas(&mut self, included: &[Pending], batch: &Batch) {
+        let is_large = |pending: &&Pending| u64::from(pending.gas_limit) > LONG_GAS;
+        let lanes: HashMap<_, _> =
+            included.iter().filter(is_large).map(|it| (Arc::as_ptr(&it.transaction), it.lane)).collect();
+        for included in batch.transactions.iter().take_while(|_| !lanes.is_empty()) {
+            if let Some(lane) = lanes.get(&Arc::as_ptr(&included.transaction)) {
+                self.lines.used(*lane, included.executed.gas_used);
+            }
+        }
     }
 
     fn put_back(&mut self, turn: Turn, obstacle: Option<LeftOut>, now: Instant, settled: &mut Settled) {

@@ -215,6 +215,7 @@ impl Term {
             let asked = settled.included.iter().map(|pending| u64::from(pending.gas_limit)).sum();
             let used = batch.transactions.iter().map(|included| included.executed.gas_used).sum();
             head.pace.spend(asked, used);
+            self.pool.note_gas(&settled.included, &batch);
             self.issue(head, (batch, load), settled.included, now, effects);
         }
         for (pending, refusal) in settled.refused {
