@@ -7,6 +7,7 @@ use crate::{
     intake::Intake,
     run::{Run, Runner},
     sequencer::{Input, RunNews, Sequencer, Standing},
+    workers::Workers,
 };
 use flotilla_engine::Pulse;
 use flotilla_net::Ready;
@@ -28,7 +29,7 @@ const TICK: Duration = Duration::from_millis(20);
 /// How long it takes inputs before it gives execution a turn.
 const INPUT_TIME: Duration = Duration::from_millis(5);
 /// How many lists of transactions are freed together. Each frame leaves two.
-const GARBAGE_LISTS: usize = 8;
+const GARBAGE_LISTS: usize = 2;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Driver {
@@ -44,6 +45,8 @@ pub struct Driver {
     pub events: mpsc::Receiver<Input>,
     pub submissions: mpsc::Receiver<Input>,
     pub answers: mpsc::Receiver<Input>,
+    /// They free what they allocated, and so find that memory in their cache when they allocate again.
+    pub decoders: Workers,
     pub garbage: Vec<Box<dyn Send>>,
 }
 
@@ -134,8 +137,7 @@ impl Driver {
                 Effect::Free(transactions) => {
                     self.garbage.push(transactions);
                     if self.garbage.len() >= GARBAGE_LISTS {
-                        let garbage = std::mem::take(&mut self.garbage);
-                        self.runner.runtime.spawn_blocking(|| drop(garbage));
+                        self.decoders.free(std::mem::take(&mut self.garbage));
                     }
                 }
             }
