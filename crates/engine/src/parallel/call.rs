@@ -194,8 +194,10 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     }
 
     fn help(&self, thread: usize, scratch: &mut Scratch) {
-        self.schedule.help(self.setting, scratch);
         let mut own = VecDeque::new();
+        // In a scheduled call this only takes on their receipts.
+        while self.schedule.len() > 0 && self.guess_next(thread, &mut own, scratch).is_some() {}
+        self.schedule.help(self.setting, scratch);
         let mut is_guessing = true;
         loop {
             let committed = self.committed.load(Ordering::Acquire);

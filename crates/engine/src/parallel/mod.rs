@@ -184,8 +184,9 @@ impl Parallel {
         }
         if is_scheduled {
             self.stats.scheduled += transactions.len() as u64;
-            let conduct = schedule.into_conduct();
-            self.habits.next_call(conduct, &notes.in_vain);
+            let (report, garbage) = schedule.finish();
+            self.pool.spawn(|| drop(garbage));
+            self.habits.next_call(report, &notes.in_vain);
         } else {
             self.contention.unguessable.next_call(notes.in_vain, &outcome.batch.transactions);
             self.contention.uncovered.next_call(notes.uncovered, &outcome.batch.transactions);

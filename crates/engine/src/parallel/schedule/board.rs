@@ -1,38 +1,9 @@
 //! Which transactions wait for which, and what a free thread should do next. It knows nothing of threads or of state.
 
-use foldhash::HashMap;
 use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
 /// Transactions that a thread takes at a time for their first runs.
 pub const GROUP: usize = 4;
-
-/// Something that a transaction reads.
-#[derive(Clone, Copy)]
-pub struct Use {
-    pub hash: u64,
-    pub is_storage: bool,
-    pub writes: bool,
-}
-
-/// The last transaction that is expected to write each thing.
-#[derive(Default)]
-pub struct Writers(HashMap<u64, usize>);
-
-impl Writers {
-    pub fn with_capacity(capacity: usize) -> Self {
-        Self(HashMap::with_capacity_and_hasher(capacity, Default::default()))
-    }
-
-    /// Takes transactions in order, and gives the earlier ones that this one reads from.
-    pub fn add(&mut self, index: usize, uses: impl Iterator<Item = Use>) -> Vec<usize> {
-        let mut sources = Vec::new();
-        for Use { hash, writes, .. } in uses {
-            let last = if writes { self.0.insert(hash, index) } else { self.0.get(&hash).copied() };
-            sources.extend(last.filter(|last| *last != index && !sources.contains(last)));
-        }
-        sources
-    }
-}
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Task {
@@ -112,18 +83,22 @@ impl Board {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{
+        super::roster::{Roster, Use},
+        *,
+    };
+    use alloy_primitives::Address;
+    use flotilla_protocol::Chain;
 
     #[test]
     fn a_reader_waits_for_the_last_writer_and_holds_nobody_up() {
-        let (mut writers, mut board) = (Writers::default(), Board::new(4));
+        let (mut roster, mut board) = (Roster::default(), Board::new(4));
         assert_eq!(board.next(), Some(Task::FirstRuns(0..4)));
         for (index, writes) in [true, false, true, false].into_iter().enumerate() {
-            board.add(
-                index,
-                &writers.add(index, [Use { hash: 7, is_storage: true, writes }].into_iter()),
-                !writes,
-            );
+            let sender = Use { hash: index as u64, is_storage: false, writes: true };
+            let uses = [sender, Use { hash: 7, is_storage: true, writes }];
+            let (sources, is_leaf) = roster.add((Chain::new(1).unwrap(), Address::ZERO), &uses, false);
+            board.add(index, &sources, is_leaf);
         }
         let mut finish = |done: Option<usize>| {
             done.into_iter().for_each(|index| board.finish(index));

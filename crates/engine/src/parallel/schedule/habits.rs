@@ -20,12 +20,21 @@ pub struct Conduct {
     pub has_surprised: bool,
 }
 
+/// How one call went.
+pub struct Report {
+    pub transactions: Vec<(Contract, Conduct)>,
+    pub entangled: HashSet<Contract>,
+}
+
 #[derive(Default)]
 pub struct Habits {
     /// Most of their transactions need a second run, so the first is only a rehearsal.
     pub contended: Marked,
     /// Their first runs say little of their second. Each one's transactions run one after another.
     pub erratic: Marked,
+    /// Their storage has been used by other targets' transactions too, or theirs by them. An erratic target that is not
+    /// among them needs no first runs.
+    pub entangled: Marked,
     suspects: HashSet<Contract>,
 }
 
@@ -39,7 +48,16 @@ struct Counts {
 }
 
 impl Habits {
-    pub fn next_call(&mut self, transactions: Vec<(Contract, Conduct)>, in_vain: &HashMap<Contract, usize>) {
+    pub fn is_apart(&self, target: &Contract) -> bool {
+        self.erratic.contains(target) && !self.entangled.contains(target)
+    }
+
+    pub fn next_call(
+        &mut self,
+        Report { transactions, entangled }: Report,
+        in_vain: &HashMap<Contract, usize>,
+    ) {
+        self.entangled.next_call(entangled);
         let mut targets = HashMap::<Contract, Counts>::default();
         for (target, conduct) in transactions {
             let counts = targets.entry(target).or_default();

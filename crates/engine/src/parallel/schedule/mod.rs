@@ -7,6 +7,7 @@
 mod board;
 mod choice;
 mod habits;
+mod roster;
 mod run;
 mod versions;
 
@@ -18,11 +19,12 @@ use super::{
     shares::{Contract, target},
 };
 use crate::mark::Mark;
-use board::{Board, Task, Use, Writers};
+use board::{Board, Task};
 use flotilla_protocol::{Key, StateReader, Transaction};
 use foldhash::HashSet;
-use habits::Conduct;
+use habits::{Conduct, Report};
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use roster::Roster;
 use run::{Mode, Ran};
 use std::{
     mem::take,
@@ -48,8 +50,7 @@ struct Job<'a> {
     /// Its last run.
     ran: Ran<'a>,
     /// From the first run until it is on the board.
-    plan: Option<Plan>,
-    target: Option<Contract>,
+    plan: Option<(Plan, Contract)>,
     conduct: Conduct,
 }
 
@@ -79,8 +80,7 @@ pub struct Schedule<'a> {
     habits: Option<&'a Habits>,
     jobs: Vec<Mutex<Job<'a>>>,
     versions: Versions,
-    /// With how many transactions it has.
-    writers: Mutex<(usize, Writers)>,
+    roster: Mutex<Roster>,
     shared: Mutex<Shared>,
     /// A copy of the board's.
     frontier: AtomicUsize,
@@ -110,7 +110,7 @@ impl<'a> Schedule<'a> {
             habits: Some(habits),
             jobs: offer.iter().map(|_| Mutex::default()).collect(),
             versions: Versions::new(offer.len()),
-            writers: Mutex::new((0, Writers::with_capacity(4 * offer.len()))),
+            roster: Mutex::new(Roster::with_capacity(offer.len())),
             shared: Mutex::new(Shared { board: Board::new(offer.len()), ..Shared::default() }),
             ..Self::default()
         }
@@ -165,13 +165,11 @@ impl<'a> Schedule<'a> {
         Some((take(&mut ran.guess), take(&mut ran.supplied)))
     }
 
-    /// What the call has to teach [`Habits`].
-    pub fn into_conduct(self) -> Vec<(Contract, Conduct)> {
-        self.jobs
-            .into_iter()
-            .map(Mutex::into_inner)
-            .filter_map(|job| Some((job.target?, job.conduct)))
-            .collect()
+    /// Also gives what another thread is to free.
+    pub fn finish(self) -> (Report, Versions) {
+        let Roster { targets, entangled, .. } = self.roster.into_inner();
+        let conduct = self.jobs.into_iter().map(|job| job.into_inner().conduct);
+        (Report { transactions: targets.into_iter().zip(conduct).collect(), entangled }, self.versions)
     }
 
     /// Wakes a helper if there is work for one. That one will do the same.
@@ -219,30 +217,27 @@ impl<'a> Schedule<'a> {
         setting.prefetch(&self.offer[group.clone()]);
         for index in group {
             let (ran, plan) = self.first_run(&self.offer[index], setting, scratch);
-            let target = Some(target(&self.offer[index]));
-            *self.jobs[index].lock() = Job { ran, plan: Some(plan), target, conduct: Conduct::default() };
+            let plan = Some((plan, target(&self.offer[index])));
+            *self.jobs[index].lock() = Job { ran, plan, conduct: Conduct::default() };
         }
 
         // Whoever comes last to a stretch of the offer puts it on the board, in order.
-        let mut writers = self.writers.lock();
-        let mut added = Vec::new();
-        while let (index, writers) = &mut *writers
-            && let Some(mut job) = self.jobs.get(*index).map(Mutex::lock)
-            && let Some((plan, target)) = job.plan.take().zip(job.target)
+        let (mut roster, mut added) = (self.roster.lock(), Vec::new());
+        while let index = roster.targets.len()
+            && let Some(mut job) = self.jobs.get(index).map(Mutex::lock)
+            && let Some((plan, target)) = job.plan.take()
         {
             let is_erratic = self.habits.is_some_and(|habits| habits.erratic.contains(&target));
-            let uses = || feared_uses(&job.ran.uses, is_erratic.then_some(target));
-            let (sources, is_leaf) =
-                (writers.add(*index, uses()), uses().filter(|it| it.writes).count() <= 1);
+            let (sources, is_leaf) = roster.add(target, &job.ran.uses, is_erratic);
             job.conduct.has_waited = !sources.is_empty();
             let runs_again = plan == Plan::Always || (plan == Plan::IfStale && job.conduct.has_waited);
             if !runs_again {
-                self.versions.publish(*index, take(&mut job.ran.versions));
+                self.versions.publish(index, take(&mut job.ran.versions));
+                job.ran.uses = Vec::new();
             }
-            added.push((*index, runs_again.then_some(sources), is_leaf));
-            *index += 1;
+            added.push((index, runs_again.then_some(sources), is_leaf));
         }
-        drop(writers);
+        drop(roster);
         let mut shared = self.shared.lock();
         for (index, sources, is_leaf) in added {
             match sources {
@@ -266,6 +261,9 @@ impl<'a> Schedule<'a> {
             return skipped(Guess::Excess);
         } else if setting.deadlines.stops_new_work() {
             return skipped(Guess::Unguessed);
+        } else if self.habits.is_some_and(|habits| habits.is_apart(&target(transaction))) {
+            let unknown = Ran { gas_spent: COSTLY_GAS, ..Ran::without_result(transaction, Guess::None) };
+            return (unknown, Plan::Always);
         }
         let sender = || setting.state.get(transaction.home, &Key::Account(transaction.signer));
         let rehearses = self.habits.is_some_and(|habits| habits.contended.contains(&target(transaction)))
@@ -288,7 +286,9 @@ impl<'a> Schedule<'a> {
         } else if setting.deadlines.stops_all_work() {
             job.ran.guess = Guess::Unguessed;
         } else {
-            let mut ran = Ran::new(setting, transaction, Mode::Second(&self.versions, index), scratch);
+            let first =
+                if let Guess::Trailed(_, trail) = &job.ran.guess { trail } else { &job.ran.rehearsed };
+            let mut ran = Ran::new(setting, transaction, Mode::Second(&self.versions, index, first), scratch);
             self.versions.publish(index, take(&mut ran.versions));
             job.conduct.has_stored = ran.stores().next().is_some();
             job.conduct.has_surprised = ran.surprises(&job.ran);
@@ -299,12 +299,4 @@ impl<'a> Schedule<'a> {
 
 fn is_short_of_time<S>(setting: &Setting<S>) -> bool {
     setting.isolate && setting.deadlines.time_left() <= setting.time / SPARE_TIME
-}
-
-/// A transaction to an erratic target is taken to write all the storage that it reads, and the target itself.
-fn feared_uses(uses: &[Use], erratic: Option<Contract>) -> impl Iterator<Item = Use> {
-    let feared =
-        move |used: &Use| Use { writes: used.writes || (used.is_storage && erratic.is_some()), ..*used };
-    let target = erratic.map(|(chain, address)| !Mark::new(chain, &Key::Account(address)).hash());
-    uses.iter().map(feared).chain(target.map(|hash| Use { hash, is_storage: false, writes: true }))
 }

@@ -1,7 +1,7 @@
 //! One run of one transaction in a schedule.
 
 use super::{
-    board::Use,
+    roster::Use,
     versions::{Version, Versions},
 };
 use crate::{
@@ -13,7 +13,10 @@ use crate::{
 };
 use flotilla_machine::Outcome;
 use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+
+/// How many of its first run's keys a second run may pass over.
+const LOOK_AHEAD: usize = 4;
 
 #[derive(Clone, Copy)]
 pub enum Mode<'v> {
@@ -21,8 +24,8 @@ pub enum Mode<'v> {
     Rehearsal,
     /// On the state from before the call.
     First,
-    /// On what those before this place in the offer have written.
-    Second(&'v Versions, usize),
+    /// On what those before this place in the offer have written, and else on what its first run found.
+    Second(&'v Versions, usize, &'v Trail),
 }
 
 #[derive(Default)]
@@ -30,6 +33,8 @@ pub struct Ran<'a> {
     pub guess: Guess<'a>,
     /// For a [`Guess::Plain`], the keys for which it saw an earlier guess's values.
     pub supplied: Vec<Mark>,
+    /// That of a rehearsal on programs.
+    pub rehearsed: Trail,
     pub uses: Vec<Use>,
     pub versions: Vec<Version>,
     pub gas_spent: u64,
@@ -41,6 +46,19 @@ struct Source<'a, S> {
     base: &'a S,
     transaction: &'a Transaction,
     trail: RefCell<&'a mut Trail>,
+    /// How far it has followed the first run's trail.
+    followed: Cell<usize>,
+}
+
+impl<S> Source<'_, S> {
+    /// Keys mostly come in the same order again, and the trail is far quicker to read than the state.
+    fn recall(&self, first: &Trail, mark: Mark) -> Option<Value> {
+        let start = self.followed.get();
+        let at =
+            start + first.reads.get(start..)?.iter().take(LOOK_AHEAD).position(|seen| seen.mark == mark)?;
+        self.followed.set(at + 1);
+        Some(first.found[at].value(|_| None))
+    }
 }
 
 impl<S: StateReader> StateReader for Source<'_, S> {
@@ -48,13 +66,17 @@ impl<S: StateReader> StateReader for Source<'_, S> {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
         let mark = Mark::new(chain, key);
         let guessed = match self.mode {
-            Mode::Second(versions, index) => versions.get(mark, index),
+            Mode::Second(versions, index, _) => versions.get(mark, index),
             _ => None,
         };
         let value = match (guessed, self.mode) {
-            (Some(value), _) => value.clone(),
-            (None, Mode::Rehearsal) => AsIfNext(self.base, self.transaction).get(chain, key)?,
-            (None, _) => self.base.get(chain, key)?,
+            (Some(value), Mode::Second(.., first)) => {
+                self.recall(first, mark);
+                value.clone()
+            }
+            (_, Mode::Second(.., first)) => self.recall(first, mark).or_else(|| self.base.get(chain, key))?,
+            (_, Mode::Rehearsal) => AsIfNext(self.base, self.transaction).get(chain, key)?,
+            (_, Mode::First) => self.base.get(chain, key)?,
         };
         let mut trail = self.trail.borrow_mut();
         trail.reads.push(Seen { mark, is_guessed: guessed.is_some() });
@@ -78,7 +100,9 @@ impl<'a> Ran<'a> {
     ) -> Self {
         let (mut trail, is_rehearsal) = (std::mem::take(&mut scratch.trail), matches!(mode, Mode::Rehearsal));
         trail.clear();
-        let source = Source { mode, base: setting.state, transaction, trail: (&mut trail).into() };
+        // The first key is the sender's account, whose nonce a rehearsal changes.
+        let source =
+            Source { mode, base: setting.state, transaction, trail: (&mut trail).into(), followed: 1.into() };
         let by_calls = setting.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
             let mut outcome = calls.run_in_place(facts, &source, regs, buffers, !is_rehearsal)?;
             let (state, gas_used) = (&buffers.state, outcome.executed.gas_used);
@@ -110,7 +134,14 @@ impl<'a> Ran<'a> {
             uses.push(Use { hash: mark.hash(), is_storage, writes: touch.after.is_some() });
             versions.extend(touch.after.clone().map(|value| Version::new(mark, value)));
         }
-        Self { guess: if is_rehearsal { Guess::None } else { guess }, supplied, uses, versions, gas_spent }
+        Self {
+            guess: if is_rehearsal { Guess::None } else { guess },
+            supplied,
+            uses,
+            versions,
+            gas_spent,
+            ..Self::default()
+        }
     }
 
     fn along(outcome: Outcome, trail: &Trail, is_rehearsal: bool) -> Self {
@@ -121,13 +152,15 @@ impl<'a> Ran<'a> {
         };
         let mut uses = Vec::from_iter(trail.reads.iter().zip(&trail.found).map(read));
         trail.writes.iter().for_each(|(read, _)| uses[*read].writes = true);
-        let rehearsed = Self { uses, gas_spent: outcome.gas_spent, ..Self::default() };
+        let ran = Self { uses, gas_spent: outcome.gas_spent, ..Self::default() };
         if is_rehearsal {
-            return rehearsed;
+            let rehearsed =
+                Trail { reads: trail.reads.clone(), found: trail.found.clone(), ..Trail::default() };
+            return Self { rehearsed, ..ran };
         }
         let version = |(read, value): &(usize, Value)| Version::new(trail.reads[*read].mark, value.clone());
         let versions = trail.writes.iter().map(version).collect();
-        Self { guess: Guess::Trailed(Box::new(outcome), trail.clone()), versions, ..rehearsed }
+        Self { guess: Guess::Trailed(Box::new(outcome), trail.clone()), versions, ..ran }
     }
 
     pub fn stores(&self) -> impl Iterator<Item = &Use> {
