@@ -69,6 +69,8 @@ pub(crate) enum Failure {
     /// The log or its archive is.
     #[error("{0}")]
     Log(String),
+    #[error("they need {} MiB of disk, and {} are free", needed >> 20, free >> 20)]
+    NoRoom { needed: u64, free: u64 },
     #[error(transparent)]
     Local(#[from] Error),
 }

@@ -60,6 +60,11 @@ impl StoreDir {
         self.0.try_exists().at(&self.0)
     }
 
+    pub fn free_bytes(&self) -> Result<u64> {
+        let volume = rustix::fs::statvfs(&self.0).map_err(std::io::Error::from).at(&self.0)?;
+        Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
+    }
+
     pub fn history(&self) -> PathBuf {
         self.0.join("history")
     }

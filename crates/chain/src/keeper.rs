@@ -6,7 +6,7 @@ use crate::{
     Ledger, READ_WINDOW, Settings,
     error::{Error, Failure, Result},
     in_thread,
-    index::Archiver,
+    index::{Archiver, CHUNK_ROWS},
     service::Published,
     snapshot,
     stored::{Stored, finest},
@@ -23,6 +23,8 @@ use tokio::{
 };
 
 const PAUSE: Duration = Duration::from_millis(500);
+/// After a failure to get new shards.
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// How long readers get to learn that a shard has left this node.
 const RELEASE_DELAY: Duration = Duration::from_secs(2);
 /// After a failure of the archive, or while the log has not archived the slots in question.
@@ -68,7 +70,7 @@ impl Keeper {
                     Ok(joiner) => return Ok(Change::Join(joiner.into())),
                     Err(failure) => failure.report("cannot get this node's new shards yet")?,
                 }
-                sleep(PAUSE).await;
+                sleep(RETRY_PAUSE).await;
                 self.sweep().await?;
                 continue;
             }
@@ -154,8 +156,11 @@ impl Keeper {
         let wholes = stored.shards.iter().filter(|shard| !is_part(shard));
         let shards = Vec::from_iter(wholes.flat_map(|&shard| history.archived_parts(shard)));
         drop(stored);
-        let (archiver, epoch) =
-            (Archiver { log: &self.log, history: &history, dir: &dir }, self.settings.index_slots);
+        let archiver = Archiver { log: &self.log, history: &history, dir: &dir, chunk_rows: CHUNK_ROWS };
+        if std::mem::take(is_cache_due) {
+            self.unless_moved(placement, archiver.tend_cache(&shards, self.settings.block_bytes)).await?;
+        }
+        let epoch = self.settings.index_slots;
         // Shards and their copies take turns. That spreads the work, and a later copy finds its objects there.
         let rank = |shard: Shard| {
             let holders = placement.holders.iter().filter(|holder| holder.serves(shard));
@@ -168,10 +173,6 @@ impl Keeper {
         let most_behind =
             shards.iter().copied().filter(|&shard| goal(shard, Slot::MAX) > history.manifest(shard).through);
         let Some(shard) = most_behind.min_by_key(|&shard| history.manifest(shard).through) else {
-            if *is_cache_due {
-                let tend = archiver.tend_cache(&shards, self.settings.block_bytes);
-                *is_cache_due = self.unless_moved(placement, tend).await?.is_none();
-            }
             return Ok(PAUSE);
         };
         // A restore goes back as far as the archived records, and no manifest may be ahead of it.

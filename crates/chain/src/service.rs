@@ -175,8 +175,12 @@ impl Service {
             stored.state_of(*chain, hash).ok_or(ShardError::NotHeld)?;
         }
         let finder = self.finder.clone();
-        let begin =
-            move || sought.into_iter().map(|one| finder.begin(&stored, one)).collect::<Result<Vec<_>, _>>();
+        let begin = move || {
+            sought
+                .into_iter()
+                .map(|one| finder.begin(&stored.history, &stored.dir, one))
+                .collect::<Result<Vec<_>, _>>()
+        };
         let searches = self.on_disk(Lane::Bulk, move || begin().map(Ok)).await?;
         try_join_all(searches.into_iter().map(|search| self.finder.finish(search))).await
     }

@@ -4,7 +4,7 @@ use super::{
     Prefix, Series, prefix_of,
     run::{Chunk, Page},
 };
-use crate::{error::Result, service::Reply, stored::Stored};
+use crate::{error::Result, files::StoreDir, history::History, service::Reply};
 use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_log::LogClient;
@@ -45,11 +45,11 @@ impl Finder {
     }
 
     /// This may wait for the disk.
-    pub fn begin(&self, stored: &Stored, sought: Sought) -> Result<Search> {
+    pub fn begin(&self, history: &History, dir: &StoreDir, sought: Sought) -> Result<Search> {
         let key = prefix_of(&sought.hash);
-        let mut found = stored.history.listings(sought.chain, &key)?;
+        let mut found = history.listings(sought.chain, &key)?;
         // Rows leave the database only after a manifest has them, so reading in this order misses none.
-        let manifest = stored.history.manifest(Shard::of(sought.chain, MAX_SHARD_BITS, &sought.hash));
+        let manifest = history.manifest(Shard::of(sought.chain, MAX_SHARD_BITS, &sought.hash));
         found.iter_mut().for_each(|found| found.retain(|location| location.slot > manifest.through));
         let mut elsewhere = Vec::new();
         for series in [Series::Entries, Series::Drops] {
@@ -59,7 +59,7 @@ impl Finder {
                     elsewhere.clear();
                     break;
                 }
-                match self.find_on_disk(stored, chunk, &key) {
+                match self.find_on_disk(dir, chunk, &key) {
                     Some(locations) => found.extend(locations),
                     None => elsewhere.push((series, *chunk)),
                 }
@@ -69,8 +69,8 @@ impl Finder {
     }
 
     /// `None` if the disk lacks the chunk, or has a damaged one.
-    fn find_on_disk(&self, stored: &Stored, chunk: &Chunk, key: &Prefix) -> Option<Vec<Location>> {
-        let file = File::open(stored.dir.chunk(chunk.id)).ok()?;
+    fn find_on_disk(&self, dir: &StoreDir, chunk: &Chunk, key: &Prefix) -> Option<Vec<Location>> {
+        let file = File::open(dir.chunk(chunk.id)).ok()?;
         let read = |range: Range<u64>| {
             let mut bytes = vec![0; (range.end - range.start) as usize];
             file.read_exact_at(&mut bytes, range.start).ok().map(|()| Bytes::from(bytes))

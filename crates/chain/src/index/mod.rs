@@ -6,10 +6,12 @@
 
 mod lookup;
 mod run;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 
 pub use lookup::Finder;
-pub use run::{Prefix, Row, prefix_of, prefixes_in};
+pub use run::{CHUNK_ROWS, Prefix, Row, prefix_of, prefixes_in};
 pub use upkeep::Archiver;
 
 use flotilla_protocol::{Shard, Slot};

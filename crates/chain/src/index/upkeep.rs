@@ -4,7 +4,7 @@
 
 use super::{
     Manifest, Row, Series, prefixes_in,
-    run::{CHUNK_ROWS, Chunk, ROW_BYTES, Run},
+    run::{Chunk, ROW_BYTES, Run},
 };
 use crate::{
     error::{At, Failure},
@@ -30,6 +30,8 @@ pub struct Archiver<'a> {
     pub log: &'a LogClient,
     pub history: &'a History,
     pub dir: &'a StoreDir,
+    /// Tests lower it from [`CHUNK_ROWS`](super::CHUNK_ROWS).
+    pub chunk_rows: usize,
 }
 
 /// A run that is being written.
@@ -45,8 +47,9 @@ impl Archiver<'_> {
         let mut manifest = self.history.manifest(shard).within(shard);
         let (mut drafts, mut from) = (<[Draft; 2]>::default(), Bound::Included(*prefixes_in(shard).start()));
         loop {
-            let (history, slots) = (self.history.clone(), manifest.through + 1..=through);
-            let rows = in_thread(move || history.rows(shard, from, slots, CHUNK_ROWS)).await?;
+            let (history, slots, most) =
+                (self.history.clone(), manifest.through + 1..=through, self.chunk_rows);
+            let rows = in_thread(move || history.rows(shard, from, slots, most)).await?;
             let Some(last) = rows.iter().filter_map(|rows| rows.last()).map(|row| row.key).max() else {
                 break;
             };
@@ -103,7 +106,7 @@ impl Archiver<'_> {
 
     async fn add(&self, draft: &mut Draft, rows: Vec<Row>) -> Result<(), Failure> {
         draft.rows.extend(rows);
-        while draft.rows.len() >= CHUNK_ROWS {
+        while draft.rows.len() >= self.chunk_rows {
             self.write(draft).await?;
         }
         Ok(())
@@ -117,7 +120,7 @@ impl Archiver<'_> {
     }
 
     async fn write(&self, draft: &mut Draft) -> Result<(), Failure> {
-        let rows = Vec::from_iter(draft.rows.drain(..draft.rows.len().min(CHUNK_ROWS)));
+        let rows = Vec::from_iter(draft.rows.drain(..draft.rows.len().min(self.chunk_rows)));
         let (chunk, bytes) = in_thread(move || Ok(Chunk::encode(&rows))).await?;
         self.log.put_object(&chunk.object(), bytes.clone()).await?;
         draft.run.0.push(chunk);

@@ -19,7 +19,7 @@ const MAX_COPIES: usize = 4;
 
 impl Job<'_> {
     /// Those of the missing shards that other nodes can supply.
-    pub(super) async fn copy_from_nodes(&self) -> Result<Option<Ledger>> {
+    pub(super) async fn copy_from_nodes(&self) -> Result<Option<Ledger>, Failure> {
         let (mut copies, mut failed, mut deadline) = (0, Vec::new(), Instant::now() + PATIENCE);
         while copies < MAX_COPIES {
             let (node, placement) = (&self.keeper.node, self.keeper.placements.borrow().clone());
@@ -45,13 +45,12 @@ impl Job<'_> {
             };
             match outcome {
                 Ok(ledger) => return Ok(Some(ledger)),
-                Err(failure) => {
-                    if let Failure::Source { nodes, .. } = &failure {
-                        failed.extend(nodes.clone());
-                        copies += 1;
-                    }
-                    failure.report("a copy failed")?;
+                Err(Failure::Source { nodes, cause }) => {
+                    tracing::warn!(sources = ?nodes, cause, "a copy failed");
+                    failed.extend(nodes);
+                    copies += 1;
                 }
+                Err(failure) => return Err(failure),
             }
             deadline = Instant::now() + PATIENCE;
             sleep(RETRY_PAUSE).await;

@@ -22,6 +22,8 @@ use tokio::sync::mpsc;
 /// Together these fill every connection to two other nodes, and keep their other traffic from queueing long.
 const TABLETS_AT_ONCE: usize = 3;
 const SLICES_AT_ONCE: usize = 4;
+/// One part in this many comes on top of the leaves, for footers, checkpoints and the writes meanwhile.
+const SPARE_SHARE: u64 = 4;
 
 /// Has the leaves of some shards at one slot.
 pub trait Supply: Sync {
@@ -50,7 +52,13 @@ pub async fn copy(
     if let Some(part) = parts.iter().find(|part| !part.is_covered_by(&checkable)) {
         return Err(supply.blame(*part, Error::Unsplit(*part, slot)));
     }
-    let budget = budget.adding(parts.iter().map(|&shard| supply.size(shard).bytes).sum());
+    // A full disk would stop the node, and so take its other shards down too.
+    let bytes: u64 = parts.iter().map(|&shard| supply.size(shard).bytes).sum();
+    let (needed, free) = (bytes + bytes / SPARE_SHARE, dir.free_bytes()?);
+    if needed > free {
+        return Err(Failure::NoRoom { needed, free });
+    }
+    let budget = budget.adding(bytes);
     let tablets = |&shard: &Shard| budget.tablets_of(shard).map(move |tablet| (shard, tablet));
     // Neighbours in this order are of different shards, which may have different sources.
     let mut all = Vec::from_iter(parts.iter().flat_map(tablets));
@@ -113,4 +121,36 @@ async fn fetch(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_protocol::Chain;
+
+    struct Huge;
+
+    impl Supply for Huge {
+        fn size(&self, _: Shard) -> Size {
+            Size { leaves: 1 << 50, bytes: 1 << 56 }
+        }
+
+        fn slice(&self, _: Shard, _: Grid, _: usize) -> BoxFuture<'_, Result<Bytes, Failure>> {
+            panic!("the copy began")
+        }
+
+        fn blame(&self, _: Shard, cause: Error) -> Failure {
+            cause.into()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_shard_that_does_not_fit_is_not_begun_and_does_not_stop_the_node() {
+        let data = tempfile::tempdir().unwrap();
+        let (dir, shard) =
+            (StoreDir::incoming(data.path()).unwrap(), Shard::of_block(Chain::new(1).unwrap(), 0, 0));
+        let roots = [ChainRoots { before: B256::ZERO, after: B256::ZERO, shards: vec![B256::ZERO] }];
+        let failure = copy(&Huge, &dir, Budget::new(1, 1), &[shard], 1, &roots).await.unwrap_err();
+        assert!(matches!(failure, Failure::NoRoom { .. }) && failure.report("").is_ok());
+    }
 }

@@ -162,6 +162,7 @@ impl<'a> Job<'a> {
                     tracing::info!(%shard, slot = ledger.final_slot(), "read a snapshot");
                     return Ok(Some(ledger));
                 }
+                Err(failure @ Failure::NoRoom { .. }) => return Err(failure),
                 Err(failure) => failure.report("cannot use a snapshot")?,
             }
             failed.push(name);

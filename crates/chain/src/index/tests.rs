@@ -1,0 +1,71 @@
+//! Runs of many chunks, through merges and a split, against a model.
+
+use super::{Archiver, Finder, run::ROW_BYTES};
+use crate::{
+    budget::Budget,
+    files::StoreDir,
+    history::{History, IndexKey},
+};
+use alloy_primitives::B256;
+use flotilla_log::{server::Archive, testing::TestLog};
+use flotilla_net::testing::{TestCluster, specs};
+use flotilla_protocol::{
+    Chain, Params, Shard,
+    cluster::Role,
+    rpc::shard::{Location, Sighting, Sought},
+};
+use std::{collections::BTreeMap, fs};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_lookup_matches_the_model_whatever_the_disk_caches() {
+    let (params, [data, archive]) = (Params::default(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let nodes = TestCluster::new(params.clone(), [specs(Role::Log, 3), specs(Role::Chain, 1)].concat());
+    let mut cluster = TestLog::stopped(nodes, Default::default());
+    cluster.archive = Archive::open(&format!("file://{}", archive.path().display()), None, &params).ok();
+    cluster.start_all().await;
+    let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
+    let (history, chain) = (History::open(&dir, Budget::new(1, 1)).unwrap(), Chain::new(1).unwrap());
+    let archiver = Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300 };
+
+    let (mut model, mut hashes) = (BTreeMap::<B256, Sighting>::new(), Vec::new());
+    for slot in 1..=20 {
+        let (mut batch, here) = (history.batch(), Location { slot, frame: 3 });
+        // One is dropped in every slot, and some are dropped before they run.
+        let [never_run, run_later] = [0, slot].map(|number| B256::repeat_byte(number as u8 * 12));
+        let ran_at_last = (slot > 5).then(|| B256::repeat_byte((slot as u8 - 5) * 12));
+        for hash in [never_run, run_later] {
+            batch.drops(chain, &hash, slot, &[3]).unwrap();
+            model.entry(hash).or_insert(Sighting { location: Some(here), drops: 0 }).drops += 1;
+        }
+        for hash in (0..rand::random_range(200..800)).map(|_| B256::new(rand::random())).chain(ran_at_last) {
+            batch.index(IndexKey::new(chain, &hash, 0), here);
+            model.entry(hash).or_default().location = Some(here);
+            hashes.push(hash);
+        }
+        batch.commit().unwrap();
+        let shards = Vec::from_iter(Shard::all(chain, if slot < 11 { 0 } else { 2 }));
+        for &shard in &shards {
+            history.set_manifest(shard, archiver.extend(shard, slot - 1).await.unwrap()).unwrap();
+            history.prune(shard).unwrap();
+        }
+        archiver.tend_cache(&shards, 3000 * ROW_BYTES).await.unwrap();
+    }
+
+    let cached = Vec::from_iter(fs::read_dir(dir.chunks()).unwrap().map(|file| file.unwrap().path()));
+    let bytes: u64 = cached.iter().map(|path| fs::metadata(path).unwrap().len()).sum();
+    assert!((2000 * ROW_BYTES..3300 * ROW_BYTES).contains(&bytes), "{bytes} bytes are cached");
+    for path in cached.iter().step_by(3) {
+        let whole = fs::read(path).unwrap();
+        fs::write(path, [&whole[..whole.len() / 2], &vec![0; whole.len() / 2]].concat()).unwrap();
+    }
+    let left =
+        hashes.iter().filter(|hash| !history.listings(chain, &super::prefix_of(hash)).unwrap()[0].is_empty());
+    assert!(left.map(|hash| model[hash].location.unwrap().slot).all(|slot| slot == 20));
+
+    model.extend((0..500).map(|_| (B256::new(rand::random()), Sighting::default())));
+    let finder = Finder::new(log.clone(), 16 << 20);
+    for (hash, expected) in model {
+        let search = finder.begin(&history, &dir, Sought::new(chain, hash, 20)).unwrap();
+        assert_eq!(finder.finish(search).await, Ok(expected), "{hash}");
+    }
+}
