@@ -197,13 +197,14 @@ impl Parallel {
             self.pool.spawn(|| drop(notes.garbage));
         }
         notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));
-        let mut rerun_gas = notes.composed_gas + notes.serial_gas;
+        let (mut rerun_gas, mut is_learning) = (notes.composed_gas + notes.serial_gas, false);
         for (lacking, index, access) in notes.unlearned {
             for fork in lacking.into_iter().flatten() {
                 let learner = &mut self.learners[usize::from(matches!(fork, Fork::Call(_)))];
                 if learner.has_room() && self.library.wants(fork, self.options.patience) {
                     // What ran in the machine may soon have programs, and cost the committer little.
                     rerun_gas = notes.composed_gas;
+                    is_learning |= matches!(fork, Fork::Call(_));
                     learner.give(Lesson {
                         edition: self.library.edition,
                         fork,
@@ -216,7 +217,7 @@ impl Parallel {
             }
         }
         let gas = outcome.batch.transactions.iter().map(|included| included.executed.gas_used).sum();
-        self.choice.learn(Timing { offered: transactions.len(), time, gas, rerun_gas });
+        self.choice.learn(Timing { offered: transactions.len(), time, gas, rerun_gas, is_learning });
         outcome
     }
 }

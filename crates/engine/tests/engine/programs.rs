@@ -2,12 +2,12 @@
 
 use crate::{
     asm::*,
-    duel::{CHAINS, Duel, apart, call, signed, user},
+    duel::{CHAINS, Duel, apart, call, difference, signed, user},
     random::play,
 };
 use alloy_consensus::TxEip1559;
 use alloy_primitives::Address;
-use flotilla_engine::{Engine, Options, Scheduling};
+use flotilla_engine::{Engine, Limits, Options, Scheduling};
 use flotilla_protocol::Params;
 use rayon::prelude::*;
 use std::num::NonZeroUsize;
@@ -84,5 +84,28 @@ fn a_schedule_spares_the_committer_contended_contracts_whether_related_or_not() 
         }
         let stats = duel.parallel.stats();
         assert!(stats.speculated >= 1900, "{stats:?}");
+    }
+}
+
+/// The committer has no room for one transaction, whose count those after it have read in the schedule. If it is the
+/// first, the call has not written the counter at all.
+#[test]
+fn a_scheduled_guess_that_saw_a_write_which_never_came_is_not_committed() {
+    for place in [0, 5] {
+        let (mut duel, counter) = (Duel::with(false, Scheduling::Always), Address::repeat_byte(0xc0));
+        duel.install(CHAINS[0], counter, &asm().load(0).push(1).ops(&[ADD]).save(0).0, 0);
+        let offer = |duel: &mut Duel| {
+            let gas_limit = |number| if number == place { 200_000 } else { 100_000 };
+            let send =
+                |number| TxEip1559 { gas_limit: gas_limit(number), ..call(CHAINS[0], counter, Vec::new()) };
+            Vec::from_iter((0..12).map(|number| duel.sign(user(number), send(number))))
+        };
+        let lesson = offer(&mut duel);
+        duel.frame(&lesson);
+        let (offer, limits) = (offer(&mut duel), Limits { transaction_gas: 150_000, ..Limits::NONE });
+        let [ours, theirs] = [&mut duel.parallel, &mut duel.serial]
+            .map(|engine| engine.execute(&duel.state, &duel.slot, &offer, limits));
+        assert_eq!(difference(&ours, &theirs), None);
+        assert_eq!((ours.left_out.len(), duel.parallel.stats().composed), (1, 11 - u64::from(place)));
     }
 }

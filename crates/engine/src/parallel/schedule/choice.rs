@@ -6,13 +6,13 @@ use std::time::Duration;
 const LEAST_OFFER: usize = 32;
 /// Scheduling is tried once the committer has rerun one part in this many of the gas, in this many calls running. One
 /// call may be only the first of a slot.
-const CONTENDED: (u64, u32) = (4, 2);
-/// It must take at most this much of an ordinary call's time. It is given up after this many calls running that don't.
-const WORTHWHILE: (f64, u32) = (0.9, 3);
-/// How many calls are scheduled before an ordinary one is timed again, and how many pass before another try. Each
-/// starts at the first figure, and doubles up to the second.
-const STINT: (u32, u32) = (8, 512);
-const REST: (u32, u32) = (16, 1024);
+const CONTENDED: (u64, u32) = (6, 2);
+/// How many calls are scheduled before an ordinary one is timed again. It starts at the first figure, and doubles.
+const STINT: (u32, u32) = (16, 512);
+/// A stint ends early once it is behind by this many calls' time. Being ahead earns it up to the second figure.
+const CREDIT: (f64, f64) = (2.0, 8.0);
+/// This many ordinary calls then follow for each that it has lost, which bounds what tries can cost.
+const REST: f64 = 50.0;
 
 /// How one call went.
 pub struct Timing {
@@ -21,6 +21,8 @@ pub struct Timing {
     pub gas: u64,
     /// Of the transactions that the committer ran in full.
     pub rerun_gas: u64,
+    /// Some ran in the machine, and are being traced.
+    pub is_learning: bool,
 }
 
 #[derive(Default)]
@@ -28,11 +30,10 @@ pub struct Choice {
     /// Seconds for a unit of gas in the last contended calls that were not scheduled.
     ordinary: Option<f64>,
     contended: u32,
-    losses: u32,
-    /// The last lengths, and what is left of them.
     stint: u32,
-    rest: u32,
     stint_left: u32,
+    /// In calls' time.
+    credit: f64,
     rest_left: u32,
 }
 
@@ -41,19 +42,18 @@ impl Choice {
         self.stint_left > 0 && offered >= LEAST_OFFER
     }
 
-    pub fn learn(&mut self, Timing { offered, time, gas, rerun_gas }: Timing) {
+    pub fn learn(&mut self, Timing { offered, time, gas, rerun_gas, is_learning }: Timing) {
         if offered < LEAST_OFFER || gas == 0 {
             return;
         }
         let cost = time.as_secs_f64() / gas as f64;
-        if self.stint_left > 0 {
-            let has_won = self.ordinary.is_some_and(|ordinary| cost <= WORTHWHILE.0 * ordinary);
-            (self.stint_left, self.losses) = (self.stint_left - 1, if has_won { 0 } else { self.losses + 1 });
-            if self.losses == WORTHWHILE.1 {
-                self.rest = (2 * self.rest).clamp(REST.0, REST.1);
-                (self.stint, self.stint_left, self.rest_left) = (0, 0, self.rest);
-            } else if self.stint_left == 0 {
-                self.rest /= 2;
+        if let Some(ordinary) = self.ordinary.filter(|_| self.stint_left > 0) {
+            // One call can be slow by any amount, as when a thread loses its core.
+            let gain = (1.0 - cost / ordinary).max(if is_learning { -0.25 } else { -1.0 });
+            (self.stint_left, self.credit) = (self.stint_left - 1, (self.credit + gain).min(CREDIT.1));
+            if self.credit <= 0.0 || (self.stint_left == 0 && self.credit <= CREDIT.0) {
+                (self.stint, self.stint_left) = (0, 0);
+                self.rest_left = (REST * (CREDIT.0 - self.credit)) as u32;
             }
             return;
         }
@@ -62,12 +62,12 @@ impl Choice {
             (self.contended, self.stint, self.ordinary) = (0, 0, None);
             return;
         }
-        // A call is often slow by chance, and never fast.
-        self.ordinary = Some(self.ordinary.map_or(cost, |earlier| cost.min((earlier + cost) / 2.0)));
+        self.ordinary = Some(self.ordinary.map_or(cost, |earlier| (earlier + cost.min(2.0 * earlier)) / 2.0));
         self.contended = self.contended.saturating_add(1);
         if self.contended >= CONTENDED.1 && self.rest_left == 0 {
+            self.credit = if self.stint == 0 { CREDIT.0 } else { self.credit };
             self.stint = (2 * self.stint).clamp(STINT.0, STINT.1);
-            (self.stint_left, self.losses) = (self.stint, 0);
+            self.stint_left = self.stint;
         }
     }
 }
@@ -76,24 +76,26 @@ impl Choice {
 mod tests {
     use super::*;
 
-    /// How many of 10,000 calls are scheduled, if an ordinary one takes 1,000 µs.
-    fn scheduled(choice: &mut Choice, micros: u64, rerun_gas: u64) -> usize {
-        let mut call = || {
+    /// How many of 10,000 calls are scheduled, if an ordinary one takes 1,000 µs and scheduled ones take turns at `micros`.
+    fn scheduled(choice: &mut Choice, micros: &[u64], rerun_gas: u64) -> usize {
+        let mut call = |number: usize| {
             let schedules = choice.schedules(100);
-            let time = Duration::from_micros(if schedules { micros } else { 1000 });
-            choice.learn(Timing { offered: 100, time, gas: 100, rerun_gas });
+            let time = Duration::from_micros(if schedules { micros[number % micros.len()] } else { 1000 });
+            choice.learn(Timing { offered: 100, time, gas: 100, rerun_gas, is_learning: false });
             schedules
         };
-        (0..10_000).filter(|_| call()).count()
+        (0..10_000).filter(|number| call(*number)).count()
     }
 
     #[test]
     fn calls_are_scheduled_only_while_they_are_contended_and_that_is_faster() {
         let choice = &mut Choice::default();
-        assert_eq!(scheduled(choice, 300, 10), 0);
-        assert!(scheduled(choice, 300, 90) > 9900);
-        assert!(scheduled(choice, 1500, 90) < 100);
-        assert!(scheduled(choice, 300, 90) > 8900);
-        assert!(scheduled(choice, 300, 10) <= 512);
+        assert_eq!(scheduled(choice, &[300], 10), 0);
+        assert!(scheduled(choice, &[300], 90) > 9900);
+        assert!(scheduled(choice, &[2000], 90) < 220);
+        assert!(scheduled(choice, &[1500], 90) < 420);
+        let with_stalls = [&[400; 17][..], &[9000; 3]].concat();
+        assert!(scheduled(choice, &with_stalls, 90) > 9500);
+        assert!(scheduled(choice, &[300], 10) <= 512);
     }
 }

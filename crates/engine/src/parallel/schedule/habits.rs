@@ -58,7 +58,7 @@ impl Habits {
         in_vain: &HashMap<Contract, usize>,
     ) {
         self.entangled.next_call(entangled);
-        let mut targets = HashMap::<Contract, Counts>::default();
+        let (mut targets, count) = (HashMap::<Contract, Counts>::default(), transactions.len());
         for (target, conduct) in transactions {
             let counts = targets.entry(target).or_default();
             counts.all += 1;
@@ -76,7 +76,11 @@ impl Habits {
             counts.in_vain * TOLERANCE > counts.all
                 && counts.surprised * TOLERANCE > counts.all - counts.stored
         }));
-        self.erratic.next_call(suspects.intersection(&self.suspects).copied());
+        // Letting a mark lapse costs two calls, so those that do no harm stay.
+        let is_calm = 2 * TOLERANCE * in_vain.values().sum::<usize>() < count;
+        let stays = |target: &Contract| is_calm && self.is_apart(target);
+        let staying = Vec::from_iter(those(|counts| 4 * counts.stored > counts.all).filter(stays));
+        self.erratic.next_call(suspects.intersection(&self.suspects).copied().chain(staying));
         self.suspects = suspects;
     }
 }
