@@ -121,3 +121,19 @@ The load generator signs by additions and hardly showed, so I left that too.
 
 On the quiet Zen 3, with no lanes, three runs of each gave no gain that I could tell from noise in decoding or replay. For the other 63 chains the medians were 5.7 and 23.4 µs before, and 5.4 and 24.1 after.
 Chain 7's replay was 60.6 before and 66.0 after. Signatures went from 54.5 to 43.1, mostly because the example now remembers keys. So the gains in replay above may be noise too.
+
+## The batch in lanes
+
+arkworks' multi-scalar multiplication was then the largest item, at about 15 of a verifier's 82 µs. We had kept it because the code that decides must not be
+the gateways'. But only the comparison decides, and the sum can come from anywhere, as long as it cannot be right by mistake.
+
+| Option | Verdict |
+|---|---|
+| Plain recovery in lanes | Still refused. The proof on intervals does not cover the digits or the tables, and a fault that depends on its input would repeat exactly. |
+| **The lanes add up `Σ wR − Σ (wr/s)Q`, and arkworks compares that with its own `(Σ wh/s)G`** | **Taken** (f6f6733). |
+
+The lanes never see a hash, so they cannot arrive at that point except by a true sum. The field's formulas are the gateways', but not their inputs: the points are
+moved to a random isomorphic curve, each bucket starts at a random point, and the weights are random. So a signer cannot aim at a rare carry, and a fault that
+happens anyway sends the batch to libsecp256k1. This is an argument, where separate code needed none. Whole replays and `verify` still share nothing with the lanes.
+
+The `replay` example's claims went from 18.2 to 5.8 µs on chain 7, and from 13.3 to 4.0 on the others, in one run each. Processors without IFMA gain nothing.

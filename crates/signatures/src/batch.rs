@@ -5,9 +5,9 @@
 //! bits. The group's order is prime, so a sum with any false term holds with a probability of at most 2⁻¹²⁸.
 //!
 //! This can vouch for keys that the lanes proposed. They may add up the terms in `R` and `Q`, but they never see `h`,
-//! and must arrive at the multiple of `G` that arkworks makes from it. Every number that they see is freshly random, so
-//! no signer can aim at a fault of theirs, and one that happens fails the batch. No value here is secret from the
-//! signer but the random ones, which are drawn after the signatures are fixed and used once.
+//! and must arrive at the multiple of `G` that arkworks makes from it. Their sums are of freshly random numbers, so no
+//! signer can aim at a fault of theirs, and one that happens fails the batch. No value here is secret from the signer
+//! but the random ones, which are drawn after the signatures are fixed and used once.
 
 use crate::{Signed, propose_nonce_points, scalar};
 use alloy_primitives::{Signature, map::HashMap};

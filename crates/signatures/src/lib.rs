@@ -26,7 +26,7 @@ pub fn recover_signers<'a>(transactions: impl IntoIterator<Item = &'a Transactio
     addresses(&recover_keys(&signatures(transactions)))
 }
 
-/// The same, without taking the lanes' word for any key. It costs three or four times as much.
+/// The same, without taking the lanes' word for any key. A large batch costs half as much again.
 pub fn recover_signers_checked<'a>(
     transactions: impl IntoIterator<Item = &'a Transaction>,
 ) -> Vec<Option<Address>> {

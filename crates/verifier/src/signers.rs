@@ -1,8 +1,8 @@
-//! Who signed each transaction, for a third of what libsecp256k1 takes to recover every signature.
+//! Who signed each transaction, for a fraction of what libsecp256k1 takes to recover every signature.
 //!
 //! An entry names its signer. That address's public key is known from an earlier transaction, or is proposed by the
 //! recovery in lanes that gateways use. Either way it proves nothing yet: the transaction is replayed on the entry's
-//! word and leaves a [`Claim`]. Thousands of claims are then checked as one [`batch`], on other arithmetic.
+//! word and leaves a [`Claim`]. Thousands of claims are then checked as one [`batch`], in which arkworks decides.
 //! An address is the hash of its key, so nothing that is remembered here can be stale or depend on a branch.
 
 use crate::{Fault, Invalid};
