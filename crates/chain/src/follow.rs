@@ -6,9 +6,9 @@ use crate::{
     in_thread,
     stored::Stored,
 };
-use flotilla_log::{LogClient, LogError, Select};
+use flotilla_log::{LogClient, LogError, RecordReader, Select};
 use flotilla_net::Ready;
-use flotilla_protocol::{ChainRoots, ChainSet, Event, Record, RecordHash, RecordHeader, Slot};
+use flotilla_protocol::{ChainRoots, ChainSet, Event, Record, RecordHash, Slot};
 use std::{
     convert::Infallible,
     sync::Arc,
@@ -50,7 +50,8 @@ pub async fn follow<T>(
     }
     let (steps, queue) = mpsc::channel(QUEUED_STEPS);
     let chains = ledger.shards().iter().map(|shard| shard.chain).collect();
-    let feed = Feed { log, chains, steps, final_slot: ledger.final_slot() };
+    let feed =
+        Feed { records: RecordReader::new(log.clone()), log, chains, steps, final_slot: ledger.final_slot() };
     // The thread stops once the feed is dropped.
     let fed = async {
         tokio::select! {
@@ -105,6 +106,7 @@ fn take_steps(
 
 struct Feed {
     log: LogClient,
+    records: RecordReader,
     chains: ChainSet,
     steps: mpsc::Sender<Step>,
     /// The ledger's, once it has taken the steps sent so far.
@@ -131,7 +133,8 @@ impl Feed {
             Event::Start { base, .. } => self.send(Step::Base(base.slot(), base.hash())).await,
             Event::CaughtUp { .. } => self.send(Step::CaughtUp).await,
             Event::Sealed { record, .. } => {
-                self.send(Step::Apply(fetch(&self.log, self.chains, &record).await?)).await
+                let record = self.records.read(&record, self.chains).await?;
+                self.send(Step::Apply(record)).await
             }
             Event::Verified { slot, roots } => self.send(Step::Check(slot, roots)).await,
             Event::Final { slot } => {
@@ -150,18 +153,4 @@ impl Feed {
     async fn send(&self, step: Step) {
         _ = self.steps.send(step).await;
     }
-}
-
-pub async fn fetch(
-    log: &LogClient,
-    chains: ChainSet,
-    header: &Arc<RecordHeader>,
-) -> Result<Record, LogError> {
-    if chains.iter().all(|chain| header.blocks.get(chain.index()).is_some_and(|block| block.bytes == 0)) {
-        return Ok(Record {
-            header: header.clone(),
-            blocks: chains.iter().map(|chain| (chain, Vec::new())).collect(),
-        });
-    }
-    log.read_record(header.slot(), header.hash(), chains).await
 }

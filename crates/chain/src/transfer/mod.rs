@@ -34,7 +34,7 @@ use crate::{
     state::{Grid, Size},
     stored::{Stored, finest},
 };
-use flotilla_log::LogClient;
+use flotilla_log::{LogClient, RecordReader};
 use flotilla_protocol::{ChainSet, RecordHeader, Shard, Slot, request, rpc::shard::Piece};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -224,7 +224,8 @@ pub async fn catch_up(log: &LogClient, mut joiner: Ledger, slot: Slot) -> Result
     let chains: ChainSet = joiner.shards().iter().map(|shard| shard.chain).collect();
     let fetch = |slot| async move {
         let (header, roots) = patiently(|| history::final_record(log, slot)).await;
-        (patiently(|| crate::follow::fetch(log, chains, &header)).await, roots)
+        let read = || async { RecordReader::new(log.clone()).read(&header, chains).await };
+        (patiently(read).await, roots)
     };
     let mut records = stream::iter(joiner.final_slot() + 1..=slot).map(fetch).buffered(RECORDS_AT_ONCE);
     while let Some((record, roots)) = records.next().await {
