@@ -160,3 +160,9 @@ The second run also shows a weakness that is left in the simulation. It wipes an
 abandoned frame's copies count, so a redone frame can still be short of them. That can raise a false alarm, and can hide a missing copy of such a frame.
 
 At `a97627d`, seeds 0 to 9,999 pass on both small and large logs.
+
+## Where the log's CPU goes
+
+I expected the twelve moves of each byte. In a profile of three nodes at 40,000 tx/s, hashing, copying and TLS together were 6 of 44 µs a transaction, and first touches of the cache's memory 3.
+Switching between threads and waking them was over 10, and the rest was a long tail of Raft and the runtime. So the cost still follows frames, not bytes, and falls for each transaction
+as the rate rises. I changed nothing. Fewer hops between tasks for each frame would be the thing to try.

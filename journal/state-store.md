@@ -116,3 +116,18 @@ In the later run a wiped node copied 2.9M keys in 1.4 s, and was ready 1.8 s aft
 The full-size run was too short to reach a checkpoint, so we forced them: a 1.2 GB table with a tenth of that in cache. It cost
 **35 µs a key**, wrote 12 GB, and its slowest slot took 2 s, waiting for a table. We concluded that tables should stay under three
 times the cache unless we built a second level of them on disk. [Tablets](full-size-state.md) removed that limit another way.
+
+## Without a system call for each bucket
+
+Reading buckets with `pread` was about 10 of the 61 µs a transaction that two copies took in a running cluster, and walking the tree, which is all cache misses, 5 more.
+
+- **A table that should be in the page cache is mapped** (5b56025). Bytes are copied out and checked as before. A cold table still uses `pread`, with its hints to the disk. So do small
+  reads on the runtime's threads, because a map cannot refuse to wait. The price is that a failing disk stops the node with SIGBUS, where it gave an error.
+- **The walk touches what up to 48 keys will need,** in the tree, the table and each run, so that it waits for them together.
+
+The `store` example (8 chains of 1M keys, 30,000 transactions a slot) gained only 3 to 6%, in two pairs of runs. In its profile `pread` is gone, and the walk of the upper tree went from 1.9 to 0.6 µs a transaction,
+but the touching takes back about 1.3. A whole cluster went from 66 to 37 µs, and from 73 to 41 in another pair, on a machine so crowded that the log, which had not changed, went from 48 to 29 and from 53 to 43.
+On separate machines chain nodes took 48, where earlier sets had 58. So the gain is about a fifth, and **the floor of 10 is far off.**
+
+What is left is flat. The largest items are the transaction index at about 4 µs, first touches of memory at 3, copying at 2 and BLAKE3 at 2. Both copies still build each witness: it is
+written during the walk that computes the root, so leaving it out would save only the writing.

@@ -48,3 +48,22 @@ processes and kills one. **No run on separate machines has timed it.**
 
 A slow share used to be handed on after a fixed time, which repeated 13% of the work in one run where every verifier was slow. A verifier now waits for twice what its own share took, up to four
 of the old rounds. A unit test covers the rule, but I did not measure the repeated work again.
+
+## Idle cores, and verdicts that are late
+
+On separate machines at 100,000 tx/s, a verifier's task took 3.5 to 5.5 s with under half of its cores in use, and a chain node took 1.4 s to apply a slot with 1.6 of 4.
+Nothing was full. The time was a line of steps, each waiting for the last: read the slot, apply it, send the witnesses, replay.
+
+| Step | Change |
+|---|---|
+| Chain nodes began to read at the seal, through the log's pacer | One that had 2 MiB or more of the last slot reads the open one in up to ten rounds (61128fd). Parts are kept by their frame's hash, so a reorg only wastes them. |
+| One thread decoded and indexed a block, and the largest might start last | Parts are decoded, and keys hashed and sorted, on all threads, the largest block first (5b56025). A sort replaced the hash table. |
+| A verifier prepared 16 blocks while it waited for witnesses | 32 |
+| A verdict waited while its block was freed | It is freed afterwards |
+| Replay and signatures | [Blocks of register operations](code-in-blocks.md), and [the batch in lanes](signatures.md#the-batch-in-lanes) |
+
+With all but the first, a seal had its verdicts after 1.8 to 2.2 s at 80,000 tx/s on separate machines, against 2.6 s at 70,000 before. **The rows were not timed apart, and
+the first has not been timed.** I tried on a machine with a load average of 100, where the wait for a core hid everything else.
+
+A shard's witness is still walked by one thread, at 2 to 5 µs a transaction with its index. Giving a hot chain more shards divides the walk. Splitting one witness needs a first pass to
+find its subtrees, which I estimated would save 0.1 s at 100,000 tx/s, so it is not built. Verifiers do not read ahead, because their shares depend on the sealed header.
