@@ -10,14 +10,14 @@ use bytes::Bytes;
 use flotilla_net::{Caller, Peer, Router};
 use flotilla_protocol::{request, rpc::Request};
 use futures::{
-    FutureExt, Stream, StreamExt,
-    future::{BoxFuture, ready},
+    Stream, StreamExt,
+    future::BoxFuture,
     stream::{self, BoxStream, FusedStream},
 };
 use openraft::{
     EmptyNode, RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
-    network::RPCOption,
+    network::{RPCOption, stream_append_sequential},
     raft::{
         AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, VoteRequest, VoteResponse,
     },
@@ -29,11 +29,6 @@ use tokio::time::{Instant, timeout, timeout_at};
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// How much later than the leader another voter may hear of a commit.
 const COMMIT_DELAY: Duration = Duration::from_millis(15);
-/// Appends to one voter overlap, because a round trip and a sync can take longer than the gap between two frames.
-const APPENDS_AT_ONCE: usize = 4;
-/// So one may pass another. If it lacks only a few entries before its own, it waits this long for them.
-const PASSED_WAIT: Duration = Duration::from_millis(10);
-const PASSED_ENTRIES: u64 = 16;
 
 // An answer of `None` means that the voter is not taking part yet, or has barred the sender.
 
@@ -56,9 +51,6 @@ request!(Install, "raft.snapshot", Option<SnapshotResponse<Types>>);
 /// Answers other voters, and nobody else.
 pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     let router = route(router, voter, |voter, raft, Append(request)| async move {
-        if let Some(previous) = request.prev_log_id {
-            _ = timeout(PASSED_WAIT, voter.rejoin.wal.await_entry(previous.index, PASSED_ENTRIES)).await;
-        }
         Some(match voter.rejoin.admit(request.vote, raft.append_entries(request)).await {
             Ok(result) => result.ok()?.map_err(Into::into),
             Err(later) => Err(StreamAppendError::HigherVote(later)),
@@ -127,13 +119,6 @@ pub(super) struct Link {
 }
 
 impl Link {
-    async fn append(
-        &self,
-        request: AppendEntriesRequest<Types>,
-    ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self.call(Append(request), TIMEOUT).await?.map_err(Into::into))
-    }
-
     async fn call<T, R>(&self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
     where
         R: Request<Response = Option<T>>,
@@ -167,31 +152,18 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        self.append(request).await
+        Ok(self.call(Append(request), TIMEOUT).await?.map_err(Into::into))
     }
 
     fn stream_append<'s, S>(
         &'s mut self,
         requests: S,
-        _: RPCOption,
+        option: RPCOption,
     ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let link = &*self;
-        let send = move |request: AppendEntriesRequest<Types>| async move {
-            let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
-            let answer = link.append(request).await;
-            (matches!(&answer, Ok(Ok(acknowledged)) if *acknowledged == last), answer)
-        };
-        let answers = stream::unfold(requests.fuse(), next_worth_sending).map(send).buffered(APPENDS_AT_ONCE);
-        // The stream ends with the first answer that falls short of its request.
-        let next = |answers: Option<BoxStream<'s, _>>| async move {
-            let mut answers = answers?;
-            let (is_whole, answer) = answers.next().await?;
-            Some((answer, bool::then_some(is_whole, answers)))
-        };
-        ready(Ok(stream::unfold(Some(answers.boxed()), next).boxed())).boxed()
+        stream_append_sequential(self, Box::pin(stream::unfold(requests.fuse(), next_worth_sending)), option)
     }
 
     async fn vote(

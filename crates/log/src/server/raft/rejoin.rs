@@ -63,7 +63,7 @@ pub(in crate::server) struct Rejoin {
     id: u64,
     pub(super) boot: Boot,
     others: BTreeMap<u64, Peer>,
-    pub(super) wal: Wal,
+    wal: Wal,
     floor: Mutex<Option<LogId>>,
     /// Held for reading while Raft handles a message, so that none is half done when the bar rises.
     barred: RwLock<Option<LeaderId>>,

@@ -22,7 +22,6 @@ use openraft::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io, ops::RangeBounds, sync::Arc};
-use tokio::sync::watch;
 
 #[derive(Serialize, Deserialize)]
 enum Change {
@@ -84,7 +83,6 @@ impl State {
 pub(in crate::server) struct Wal {
     journal: Journal,
     state: Arc<Mutex<State>>,
-    changed: watch::Sender<()>,
 }
 
 impl Wal {
@@ -95,7 +93,7 @@ impl Wal {
         for (_, place) in &records {
             state.apply(codec::decode(&journal.read(*place).await?)?);
         }
-        let wal = Self { journal, state: Arc::new(state.into()), changed: watch::Sender::default() };
+        let wal = Self { journal, state: Arc::new(state.into()) };
         if records.is_empty() {
             wal.checkpoint(wal.snapshot()).await?;
         }
@@ -118,13 +116,6 @@ impl Wal {
     pub(super) fn standing(&self) -> (Vote, Option<LogId>) {
         let state = self.state.lock();
         (state.vote, state.last().max(state.snapshot.0.last_log_id))
-    }
-
-    /// Waits while the log ends before `index`, by no more than `reach` entries.
-    pub(super) async fn await_entry(&self, index: u64, reach: u64) {
-        let is_short =
-            || self.standing().1.is_some_and(|last| (1..=reach).contains(&index.saturating_sub(last.index)));
-        _ = self.changed.subscribe().wait_for(|()| !is_short()).await;
     }
 
     pub(super) fn snapshot(&self) -> Snapshot {
@@ -159,8 +150,6 @@ impl Wal {
         let mut state = self.state.lock();
         state.apply(change);
         turn.send(Write { label: Label::default(), data, new_segment: false, done });
-        drop(state);
-        self.changed.send_replace(());
         Ok(())
     }
 
