@@ -23,12 +23,16 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// Above the ids of the load generator's own sends.
 const FIRST_SEND_ID: u64 = 1 << 57;
+/// A fault that follows another has a turn this much later, and so another rival and another id.
+const FOLLOWING_TURNS: u64 = 17;
 /// A fault that needs the log's help is left out if it does not get that in time.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
     Kill,
+    /// It only follows a reorg.
+    KillBuilder,
     PowerLoss,
     Wipe,
     /// The node restarts with its disk as it was a little earlier.
@@ -80,7 +84,7 @@ impl Kind {
 
     fn name(self) -> &'static str {
         match self {
-            Self::Kill => "kill",
+            Self::Kill | Self::KillBuilder => "kill",
             Self::PowerLoss => "power_loss",
             Self::Wipe => "wipe",
             Self::OldDisk => "old_disk",
@@ -165,6 +169,12 @@ impl<'a> Nemesis<'a> {
         }
         victims.iter().for_each(|(member, _)| _ = self.broken.lock().remove(&member.host));
         self.history.lock().push(Item::Fault(note));
+        // A redo is over too soon for a planned fault to hit it.
+        if kind == Kind::Reorg && turn < 2 * FOLLOWING_TURNS && self.pick(&[true, false]) {
+            let at = self.origin.elapsed() + Duration::from_millis(self.pick(&[0, 3, 10, 30]));
+            Box::pin(self.inject(turn + FOLLOWING_TURNS, at, self.pick(&[Kind::KillBuilder, Kind::Reorg])))
+                .await?;
+        }
         Ok(())
     }
 
@@ -187,8 +197,10 @@ impl<'a> Nemesis<'a> {
         let mut victims: Vec<_> = whole.map(|member| (member, target_of(member))).collect();
         if kind != Kind::Blackout || !broken.is_empty() {
             let weight = |(member, target): &(&Member, Target)| match (kind, target) {
-                (Kind::WrongWrite | Kind::HalfCall, Target::Builder) => 1,
-                (Kind::WrongWrite | Kind::HalfCall | Kind::Reorg | Kind::Blackout, _) => 0,
+                (Kind::WrongWrite | Kind::HalfCall | Kind::KillBuilder, Target::Builder) => 1,
+                (Kind::WrongWrite | Kind::HalfCall | Kind::KillBuilder | Kind::Reorg | Kind::Blackout, _) => {
+                    0
+                }
                 (Kind::Wipe | Kind::OldDisk | Kind::SlowDisk, _)
                     if !matches!(member.spec.role, Role::Log | Role::Chain) =>
                 {
@@ -215,14 +227,14 @@ impl<'a> Nemesis<'a> {
             *other != host && (kind == Kind::Partition || self.random.lock().random_bool(0.5))
         });
         match kind {
-            Kind::Kill | Kind::PowerLoss | Kind::Blackout | Kind::Wipe => {
-                if kind == Kind::Kill {
+            Kind::Kill | Kind::KillBuilder | Kind::PowerLoss | Kind::Blackout | Kind::Wipe => {
+                if matches!(kind, Kind::Kill | Kind::KillBuilder) {
                     host.kill()
                 } else {
                     host.cut_power()
                 }
                 match kind {
-                    Kind::Kill => {}
+                    Kind::Kill | Kind::KillBuilder => {}
                     Kind::Wipe => fs::remove_dir_all(&member.disk)?,
                     _ => os::lose_unsynced_writes(&member.disk)?,
                 }
