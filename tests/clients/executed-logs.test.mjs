@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { keccak256, toHex } from "viem";
+import { concat, keccak256, recoverTransactionAddress, size, toHex } from "viem";
 import { openSocket } from "./socket.mjs";
 import { GATEWAY, SYSTEM, calldata, chainId, eventually, newCounter, newUser, reached, rpc, socketUrl } from "./support.mjs";
 
@@ -67,4 +67,36 @@ test("a reorg removes logs newest first, the open slot's too, before their redo"
   const counts = [[1, false], [3, false], [3, true], [1, true], [100, false], [101, false], [103, false]];
   assert.deepEqual(heard.map((log) => [Number(log.data), log.removed]), counts);
   assert.deepEqual(heard[3], { ...heard[0], removed: true });
+});
+
+/** @param {{address: `0x${string}`, topics: `0x${string}`[], data: `0x${string}`}[]} logs */
+const logsHash = (logs) =>
+  keccak256(concat(["0x", ...logs.flatMap(({ address, topics, data }) => [address, toHex(topics.length, { size: 1 }), ...topics, toHex(size(data), { size: 4 }), data])]));
+
+test("the feed of revisions says which receipts only moved, which changed and which are gone", { skip }, async (t) => {
+  const [near, far, alice, bob, carol] = [await newCounter(1), await newCounter(2), await newUser(1), await newUser(2), await newUser(1)];
+  await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
+  const socket = await openSocket(ANY);
+  t.after(socket.close);
+  const accessList = [{ address: SYSTEM, storageKeys: [toHex(chainId(2), { size: 32 })] }];
+  const both = await alice.sign(0, { to: near, data: calldata("addBoth", BigInt(chainId(2)), far, 1n, 1n), accessList });
+  const [outbid, rival] = [await bob.sign(0, { to: far, data: calldata("add", 1n) }), await bob.sign(0, { to: far, data: calldata("add", 100n) })];
+  const unwatched = await carol.sign(0, { to: near, data: calldata("add", 1n) });
+  const feed = await socket.subscribe("flotilla_revisions", { from: [await recoverTransactionAddress({ serializedTransaction: /** @type {`0x02${string}`} */ (both) })] });
+  await rpc(1, "eth_sendRawTransactionSync", both);
+  const receipts = () => Promise.all([1, 2].map((chain) => rpc(chain, "eth_getTransactionReceipt", keccak256(both))));
+  const old = await receipts();
+  await rpc(1, "eth_sendRawTransactionSync", unwatched);
+  await rpc(2, "eth_sendRawTransactionSync", outbid);
+
+  await promisify(execFile)(binary, ["reorg", "--dir", dir, "--depth", "3", "--first", rival]);
+
+  await eventually(() => feed.flat().some((item) => item.dropped));
+  const expected = (await receipts()).map(({ transactionHash, transactionIndex, blockHash, blockNumber, status, gasUsed, logs }, at) => {
+    const place = { transactionHash, transactionIndex, blockHash, blockNumber, logIndex: logs[0].logIndex };
+    return { chainId: toHex(chainId(at + 1)), ...place, status, gasUsed, logsHash: logsHash(logs) };
+  });
+  assert.deepEqual(feed.flat(), [...expected, { chainId: toHex(chainId(2)), transactionHash: keccak256(outbid), dropped: true }]);
+  assert.deepEqual(old.map(({ logs }, at) => logsHash(logs) === expected[at].logsHash), [true, false]);
+  assert.equal((await socket.ask("eth_subscribe", "flotilla_revisions", { address: near })).error?.code, -32602);
 });

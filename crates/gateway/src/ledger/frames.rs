@@ -20,6 +20,8 @@ pub struct FrameStep {
     pub parts: Vec<(BlockRef, StoredPart)>,
     /// A reorg abandoned it.
     pub removed: bool,
+    /// It redoes or drops some revoked transaction, on any chain.
+    pub revises: bool,
 }
 
 /// The ledger no longer holds the cursor's slot.
@@ -52,7 +54,12 @@ impl Ledger {
         let step = |held: &HeldSlot, frame, removed| {
             let parts =
                 chains.iter().filter_map(|chain| Some((held.block(chain), held.part(chain, frame)?.clone())));
-            Ok(Some(FrameStep { frame, parts: parts.collect(), removed }))
+            Ok(Some(FrameStep {
+                frame,
+                parts: parts.collect(),
+                removed,
+                revises: held.revising.binary_search(&frame).is_ok(),
+            }))
         };
         loop {
             if let Some((_, held)) = self.current(cursor.slot).filter(|(env, _)| cursor.is_in(env)) {

@@ -17,6 +17,8 @@ pub struct HeldSlot {
     /// The frame and the home chain of each listing of a dropped transaction.
     dropped: B256Map<Vec<(u32, Chain)>>,
     pub(super) frames: Vec<FrameHash>,
+    /// The frames that redo or drop revoked transactions, ascending.
+    pub(super) revising: Vec<u32>,
     part_bytes: usize,
 }
 
@@ -35,6 +37,7 @@ impl HeldSlot {
             index: Index::new(expected),
             dropped: B256Map::default(),
             frames: Vec::new(),
+            revising: Vec::new(),
             part_bytes: 0,
         }
     }
@@ -43,6 +46,11 @@ impl HeldSlot {
         let frame = part.frame;
         for hash in &part.dropped {
             self.dropped.entry(*hash).or_default().push((frame, part.chain));
+        }
+        if self.revising.last() != Some(&frame)
+            && (!part.dropped.is_empty() || part.entries.iter().any(|entry| entry.revisions > Some(0)))
+        {
+            self.revising.push(frame);
         }
         self.part_bytes += encoded.0.len();
         self.blocks[part.chain.index()].parts.push((frame, StoredPart { before, part: encoded.clone() }));

@@ -37,7 +37,7 @@ impl Api {
         let items = match step {
             None => None,
             Some(step) if step.parts.is_empty() => Some(items),
-            Some(FrameStep { frame, parts, removed }) => {
+            Some(FrameStep { frame, parts, removed, .. }) => {
                 let (cache, filter) = (self.part_logs.clone(), filter.clone());
                 let select = move || {
                     let parts = Vec::from_iter(parts.iter().map(|(block, part)| {

@@ -11,6 +11,7 @@ mod logs;
 mod network;
 mod pending;
 mod reads;
+mod revisions;
 mod sends;
 mod simulate;
 mod subscriptions;
@@ -44,6 +45,7 @@ use tokio::sync::Semaphore;
 const RENDERED_BYTES: u64 = 64 << 20;
 const LOGGED_BYTES: u64 = 128 << 20;
 const PART_LOGS_BYTES: u64 = 32 << 20;
+const REVISIONS_BYTES: u64 = 64 << 20;
 const FETCHED_BYTES: u64 = 64 << 20;
 
 static SEND: LazyLock<Finder> = LazyLock::new(|| Finder::new("eth_sendRawTransaction"));
@@ -62,6 +64,7 @@ pub struct Api {
     rendered: Arc<blocks::Rendered>,
     logged: Arc<watch::Logged>,
     part_logs: Arc<executed_logs::PartLogs>,
+    frame_revisions: Arc<revisions::FrameRevisions>,
     fetched: logs::Fetched,
 }
 
@@ -192,6 +195,7 @@ impl Api {
             rendered: Arc::new(sized_cache(RENDERED_BYTES)),
             logged: Arc::new(sized_cache(LOGGED_BYTES)),
             part_logs: Arc::new(sized_cache(PART_LOGS_BYTES)),
+            frame_revisions: Arc::new(sized_cache(REVISIONS_BYTES)),
             fetched: sized_cache(FETCHED_BYTES),
         }
     }

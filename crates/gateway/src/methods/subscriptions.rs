@@ -3,7 +3,8 @@
 use super::{
     Api, Client, Reply,
     filters::random_id,
-    watch::{Report, Watch},
+    revisions::RevisionFilter,
+    watch::{Items, Report, Watch},
 };
 use crate::{
     clients::{Connection, Push},
@@ -27,7 +28,7 @@ use tokio::{
 };
 
 /// A subscription that wakes at every frame counts as this many.
-const EXECUTED_LOGS_PLACES: usize = 8;
+const BY_FRAME_PLACES: usize = 8;
 
 /// One socket's subscriptions, which end when this is dropped.
 pub struct Subscriptions {
@@ -47,6 +48,26 @@ struct Subscriber {
     socket: mpsc::Sender<Push>,
 }
 
+/// What a subscription reports of each frame.
+enum ByFrame {
+    Logs(Arc<Filter>),
+    Revisions(Arc<RevisionFilter>),
+}
+
+impl ByFrame {
+    async fn next(
+        &self,
+        api: &Api,
+        cursor: &mut FrameCursor,
+        chains: ChainSet,
+    ) -> Result<Option<Items>, RpcError> {
+        match self {
+            Self::Logs(filter) => api.executed_logs(cursor, chains, filter).await,
+            Self::Revisions(filter) => api.revisions(cursor, chains, filter).await,
+        }
+    }
+}
+
 impl Subscriptions {
     pub fn new(socket: mpsc::Sender<Push>) -> Self {
         Self { socket, tasks: Mutex::default(), turn: Turn::default() }
@@ -60,9 +81,14 @@ impl Subscriptions {
     ) -> Reply {
         let Client { api, connection, .. } = client;
         let name = params.required::<&str>(0)?;
-        let by_frame = name == "flotilla_executedLogs";
+        let (mut revisions, by_frame) =
+            (None, matches!(name, "flotilla_executedLogs" | "flotilla_revisions"));
         let (watch, arity) = match name {
-            _ if by_frame => (Some(Watch::logs(without_range(params.or_default(1)?)?)?), 2),
+            "flotilla_executedLogs" => (Some(Watch::logs(without_range(params.or_default(1)?)?)?), 2),
+            "flotilla_revisions" => {
+                revisions = Some(Arc::new(params.or_default::<RevisionFilter>(1)?));
+                (None, 2)
+            }
             "logs" => (Some(Watch::new_logs(params.or_default(1)?)?), 2),
             "newHeads" => (Some(Watch::Headers), 1),
             "newPendingTransactions" => (Some(Watch::Transactions { in_full: params.or_default(1)? }), 2),
@@ -72,28 +98,29 @@ impl Subscriptions {
         params.at_most(arity)?;
         let (id, mut charge) = (random_id(), connection.charge(0));
         charge.try_grow(watch.as_ref().map_or(limits::WATCH_BYTES, Watch::bytes))?;
+        charge.try_grow(revisions.as_ref().map_or(0, |filter| filter.bytes()))?;
         let (socket, turn) = (self.socket.clone(), self.turn.clone());
         let subscriber =
             Subscriber { connection: connection.clone(), turn, id: Json::of(&id).to_string(), socket };
-        let feed = match watch {
-            Some(Watch::Logs(filter)) if by_frame => {
-                api.mirror.catch_up().await?;
-                let chains = chain.map_or(api.mirror.params.all_chains(), ChainSet::only);
-                let cursor = api.mirror.ledger()?.frames_end();
-                subscriber.follow_frames(api.clone(), chains, filter, cursor).boxed()
+        let feed = match (watch, revisions) {
+            (Some(Watch::Logs(filter)), _) if by_frame => {
+                subscriber.follow_frames(api, chain, ByFrame::Logs(filter)).await?.boxed()
             }
-            Some(watch) => {
+            (_, Some(filter)) => {
+                subscriber.follow_frames(api, chain, ByFrame::Revisions(filter)).await?.boxed()
+            }
+            (Some(watch), _) => {
                 let cursor = Cursor::now(&api.mirror, chain.ok_or(RpcError::NoChain)?).await?;
                 subscriber.follow_blocks(api.clone(), watch, cursor).boxed()
             }
-            None => {
+            (None, _) => {
                 let reorgs = api.mirror.watch_reorgs();
                 api.mirror.catch_up().await?;
                 subscriber.follow_reorgs(reorgs).boxed()
             }
         };
         let mut tasks = self.tasks.lock();
-        let places = (0..if by_frame { EXECUTED_LOGS_PLACES } else { 1 }).map(|_| connection.subscribe());
+        let places = (0..if by_frame { BY_FRAME_PLACES } else { 1 }).map(|_| connection.subscribe());
         let place = (tasks.len() < limits::SOCKET_SUBSCRIPTIONS)
             .then(|| places.collect::<Option<Vec<_>>>())
             .flatten();
@@ -167,17 +194,24 @@ impl Subscriber {
         Ok(true)
     }
 
+    /// Gives the feed, which begins with the next frame.
     async fn follow_frames(
         self,
-        api: Arc<Api>,
-        chains: ChainSet,
-        filter: Arc<Filter>,
-        mut cursor: FrameCursor,
-    ) {
+        api: &Arc<Api>,
+        chain: Option<Chain>,
+        what: ByFrame,
+    ) -> Result<impl Future<Output = ()> + use<>, RpcError> {
+        api.mirror.catch_up().await?;
+        let chains = chain.map_or(api.mirror.params.all_chains(), ChainSet::only);
+        let cursor = api.mirror.ledger()?.frames_end();
+        Ok(self.send_frames(api.clone(), chains, what, cursor))
+    }
+
+    async fn send_frames(self, api: Arc<Api>, chains: ChainSet, what: ByFrame, mut cursor: FrameCursor) {
         let mut executed = api.mirror.watch_executed();
         loop {
             self.connection.room_for_replies().await;
-            match self.connection.scope(api.executed_logs(&mut cursor, chains, &filter)).await {
+            match self.connection.scope(what.next(&api, &mut cursor, chains)).await {
                 Ok(Some(items)) => {
                     for item in items.list {
                         self.notify(item).await;

@@ -3,8 +3,8 @@
 use super::{Json, bloom::accrue, transaction::guest_call};
 use crate::block::{LogPlace, Placed, TxPlace};
 use alloy_consensus::{Transaction as _, TxType};
-use alloy_primitives::Bloom;
-use flotilla_protocol::{Log, SYSTEM_ADDRESS};
+use alloy_primitives::{Bloom, Keccak256, TxHash};
+use flotilla_protocol::{Chain, Log, SYSTEM_ADDRESS};
 
 pub fn receipt(transaction: &Placed) -> Json {
     let entry = transaction.entry();
@@ -43,6 +43,35 @@ pub fn receipt(transaction: &Placed) -> Json {
         write_log(json.next_item(), &place, log, false);
     }
     json.text("]}");
+    json
+}
+
+/// What can differ between a transaction's old receipt and its new one, with a hash for the logs.
+pub fn revised(transaction: &Placed) -> Json {
+    let (entry, mut logs) = (transaction.entry(), Keccak256::new());
+    for log in &entry.logs {
+        logs.update(log.address);
+        logs.update([log.topics.len() as u8]);
+        log.topics.iter().for_each(|topic| logs.update(topic));
+        logs.update((log.data.len() as u32).to_be_bytes());
+        logs.update(&log.data);
+    }
+    let mut json = Json::with_capacity(400);
+    json.number(r#"{"chainId":"#, transaction.block().chain.id());
+    position(&mut json, &transaction.place());
+    json.number(r#","status":"#, entry.context.success)
+        .number(r#","gasUsed":"#, entry.totals().gas_used)
+        .number(r#","logIndex":"#, transaction.before.logs)
+        .fixed(r#","logsHash":"#, &logs.finalize())
+        .text("}");
+    json
+}
+
+pub fn dropped(home: Chain, hash: &TxHash) -> Json {
+    let mut json = Json::default();
+    json.number(r#"{"chainId":"#, home.id())
+        .fixed(r#","transactionHash":"#, hash)
+        .text(r#","dropped":true}"#);
     json
 }
 
