@@ -40,7 +40,9 @@ as many threads as cores, and replies to reads queue apart from the receipts of 
 does not say how much is the code and how much the machines.
 
 No change to polling can help the small cluster much, because 960 MB must cross three links that are already half full. A short form of
-receipt could: most redone transactions change only their place. We estimate a quarter of the bytes, and did not build it, because only clients written for Flotilla would gain.
+receipt can, since most redone transactions change only their place. `flotilla_revisions` gives one in about 370 bytes, against 2,900. It carries a hash of
+the logs and no flag for "changed", so the gateway needs nothing of the old branch, and a client that missed a reorg still compares with what it has.
+Only clients written for Flotilla gain, so `load` does not use it, and its figures remain those of stock clients.
 
 ## Options for the cliff
 
