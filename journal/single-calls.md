@@ -43,6 +43,8 @@ and a slice is recompiled on the committer's thread, where Cranelift's time woul
 
 ## Unrelated contracts
 
+[A schedule](scheduling.md) has since replaced this.
+
 A contended target's transactions are guessed in order on one thread, on a copy of their own writes, and the committer only checks them. Four order books then
 cost it 3.8 to 5.6 µs a transaction, against 13 for one. The three pools of `bots.toml` share their far pools, so their sequences go stale and are given up.
 
