@@ -57,6 +57,18 @@ The audit's scripts, one run each on a development build, with a load average of
 | Behind 50 that turn to P-256 | 2.1 s | 1.1 s |
 | The longest wait of other signers, beside 50 chasers | 2.9 s | 0.5 s |
 | A redo with a stream that turns to P-256 | 40 s | 2.1 s |
+| With a stream of chasers, and after the change a takeover in it too | 55 s | 7.1 s, and no violation |
+| Random contended contracts at 2,000 tx/s, with a takeover | 10 to 38 s | 15 to 24 s in four runs, nothing dropped |
+
+The last is no gain that I can show. That load fills this crowded builder with no fault at all, and a redo gets half of the time, so it takes about twice
+the 10 s that it abandoned. No send waited over 8.3 s, but refusals came late, which `check` reports as `slow-refusal`.
+
+The stream of chasers took two more changes. With passes alone its redo outlasted the run, twice.
+
+- A successor tries the redo's first transactions in a child, in strict order, and each group could wait for 3 s. The sitting now has one budget. A
+  transaction that crashes the builder only after many rounds of cold reads can get past it, as it could before with more rounds.
+- The engine guesses as if a nonce were next, and reports missing keys before it looks. So each later nonce of a dropped chaser chased keys too, while the
+  trial of its gas only said "invalid". Those are now refused for their nonce first.
 
 ## What is left
 

@@ -105,6 +105,23 @@ the builder redid 253,000 and 266,000 tx/s before, and 278,000 and 237,000 after
 The execution thread spends 4.2 µs on each, so it allows about 250,000 tx/s. In the gateways the largest cost of a redo is the first
 touch of fresh memory, a fifth of their time.
 
+## What a faster redo needs
+
+The aims are 366,000 redone in 1 s, and a checked redo at 120,000 tx/s. **Neither is met, and nothing here was made faster.** These are the bounds.
+
+| Resource | For 366,000 | Basis |
+|---|---|---|
+| The execution thread | 1.5 s | 4.2 µs each, measured above |
+| The builder's link | 1.5 s at 300 MB/s | 400 bytes each, in three copies |
+| Stock clients' links | 1.06 GB in all | 2.9 KB each |
+
+A profile of `--example pipeline -- --reorg` on a crowded machine, where only shares mean anything, is flat. Of the builder's CPU, loading and encoding take 44%,
+the engine's helpers 34%, the execution thread 18% and the view 4%. No function has over 4%.
+
+- Keeping decoded transactions in memory would save the loading, about a fifth of the CPU and none of it on the execution thread. It would hold about 1 KB for each
+  unfinal transaction, which is 6 GB at 500,000 tx/s. Not built.
+- The first two bounds are equal, so patches alone or reused drafts alone would gain little. Reaching 1 s takes both.
+
 ## After a kill
 
 At 40,000 tx/s the first receipt came after 486 and 463 ms, and service was normal at 1.14 and 0.72 s. At 15,000 those were 456 and
