@@ -6,7 +6,7 @@ use crate::{
 };
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256};
-use flotilla_engine::{Clock, LeftOut, Limits, Order};
+use flotilla_engine::{Clock, LeftOut, Limits, Order, Scheduling, Stats};
 use flotilla_machine::MemoryState;
 use flotilla_protocol::{Chain, Key, Refusal, StateReader, Transaction, Value};
 use std::{sync::Arc, time::Duration};
@@ -35,14 +35,26 @@ fn count(sender: u8, nonce: u64, slot: u64) -> Arc<Transaction> {
     signed(user(sender), TxEip1559 { nonce, ..call(HOME, COUNTER, U256::from(slot).to_be_bytes_vec()) })
 }
 
-/// Checks the serial engine, and the parallel one both before and after it has a program for the counter.
+/// Checks the serial engine, and the parallel one both before and after it has a program for the counter, with a schedule
+/// and without.
 fn assert_left_out(
     offer: &[Arc<Transaction>],
     limits: Limits,
     in_memory: fn(&Key) -> bool,
     expected: &[(usize, LeftOut)],
 ) {
-    let mut duel = Duel::new();
+    let play = |scheduling| play(Duel::with(true, scheduling), offer, limits, in_memory, expected);
+    assert!(play(Scheduling::Never).redone > 0);
+    assert!(play(Scheduling::Always).fragments > 0);
+}
+
+fn play(
+    mut duel: Duel,
+    offer: &[Arc<Transaction>],
+    limits: Limits,
+    in_memory: fn(&Key) -> bool,
+    expected: &[(usize, LeftOut)],
+) -> Stats {
     duel.parallel = duel.parallel.with_clock(Clock::stepping(Duration::from_micros(1)));
     let bump = |step| {
         asm()
@@ -63,7 +75,7 @@ fn assert_left_out(
         assert_eq!(serial.batch.transactions.len() + expected.len(), offer.len());
         duel.frame(&[count(15, round, 50)]);
     }
-    assert!(duel.parallel.stats().redone > 0);
+    duel.parallel.stats()
 }
 
 #[test]
@@ -144,6 +156,8 @@ fn a_panic_costs_only_its_own_transaction() {
     let offer = [count(0, 0, 0), count(1, 0, 100), count(2, 0, 0)];
     let panics = |key: &Key| is_below_100(key) || panic!("a planted fault");
     assert_left_out(&offer, Limits::NONE, panics, &[(1, LeftOut::Panicked)]);
+    let at_sender = |key: &Key| *key != Key::Account(user(1)) || panic!("a planted fault");
+    assert_left_out(&offer, Limits::NONE, at_sender, &[(1, LeftOut::Panicked)]);
 }
 
 /// Every read is slow and every guess is stale, so a worker cannot finish its share within the limit.

@@ -29,6 +29,7 @@ use run::{Mode, Ran};
 use std::{
     mem::take,
     ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -266,6 +267,8 @@ impl<'a> Schedule<'a> {
             return (unknown, Plan::Always);
         }
         let sender = || setting.state.get(transaction.home, &Key::Account(transaction.signer));
+        // The run will meet any panic again, and report it.
+        let sender = || catch_unwind(AssertUnwindSafe(sender)).unwrap_or_default();
         let rehearses = self.habits.is_some_and(|habits| habits.contended.contains(&target(transaction)))
             || sender().is_some_and(|sender| sender.as_account().nonce != transaction.nonce());
         let ran =
