@@ -30,7 +30,10 @@ use flotilla_protocol::{
 };
 use futures::future::{BoxFuture, FutureExt, Shared};
 use std::{sync::Arc, time::Duration};
-use tokio::sync::Mutex;
+use tokio::sync::Semaphore;
+
+/// With one, a caller would wait for the rest of a round trip before its own began.
+const READS_AT_ONCE: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LogError {
@@ -66,8 +69,8 @@ pub(crate) struct Inner {
     unfinal: parking_lot::Mutex<BodyCache>,
     /// A read of the committed index that has not been sent yet, so that new callers may share it.
     next_read: parking_lot::Mutex<Option<SharedRead>>,
-    /// Locked while such a read is under way.
-    reading: Mutex<()>,
+    /// Turns for such reads.
+    reading: Semaphore,
 }
 
 type SharedRead = Shared<BoxFuture<'static, Result<LogIndex, LogError>>>;
@@ -86,7 +89,7 @@ impl LogClient {
             cores: own.map_or(1, |node| node.threads as u16),
             clock: network.clock.clone(),
             next_read: None.into(),
-            reading: Mutex::default(),
+            reading: Semaphore::new(READS_AT_ONCE),
             cluster,
         }))
     }
@@ -134,11 +137,11 @@ impl LogClient {
         tokio::time::timeout(leader::GIVE_UP_AFTER, shared).await.unwrap_or(Err(LogError::Unavailable))
     }
 
-    /// Only its own task takes the lock. Callers that queued for it would wake one by one.
+    /// Only its own task takes a turn. Callers that queued for one would wake one by one.
     fn queue_read(&self) -> SharedRead {
         let log = self.clone();
         let read = tokio::spawn(async move {
-            let _turn = log.0.reading.lock().await;
+            let _turn = log.0.reading.acquire().await;
             *log.0.next_read.lock() = None;
             log.status().await.map(|status| status.index)
         });
