@@ -46,3 +46,9 @@ runnable threads for each core, so the waits are upper bounds. Peaks include the
 
 The last two are well over the 1 GiB that is counted. The reserve is 1 GiB of it. The allocator never returns memory, and a reply is
 copied twice on its way out.
+
+## What was not counted
+
+Sixteen log queries of about 40 MB each still took a gateway from 166 to 1,590 MiB. A reply grew by doubling and was then copied into its envelope. Only one copy was
+counted, and the allocator kept them all. A long value is now kept in pieces of 128 KiB from the first log to the socket, and the same queries took it from 173 to 1,014 MiB.
+A page's logs were also counted by their length, which is half of what each takes. They now count in full.
