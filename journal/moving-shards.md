@@ -59,8 +59,26 @@ Log nodes do the reading and writing. Chain nodes would otherwise have needed th
 One is due when the records since the last outweigh the shard's state. A fixed interval would either write 3 TB a day for a quiet network, or leave a
 busy one weeks to replay. Genesis counts as the first, so a new network of 50 GB chains does not begin by uploading them.
 
+## Measurements
+
+One run each, on a shared machine at a load average of 40 to 140, so only CPU times and sizes mean much. `every-kind.toml` ran at 1,500 tx/s with
+150 ms slots on two chain nodes, and one was wiped again and again. "Before" is a release build of `ad1b0c3`, and "after" a development build.
+
+| A wiped node is ready | At slot | CPU | Wall time |
+|---|---|---|---|
+| Before | 1,093; 2,785; 3,878 | 20; 45; 40 s | 84; 153; 52 s |
+| After | 720; 1,452; 2,345; 3,086 | 3.8; 3.3; 11; 2.4 s | 16; 7.7; 49; 2.5 s |
+
+Sends were refused in both runs while the machine was busiest. The "after" run's check found 166 slow outcomes and one collapse of the rate, and no wrong answer.
+The other was not checked. **The effect of archiving and of a move on the p99 at the full rate is not measured.**
+
+Rows leave the database as tombstones, which could have piled up. In a test of the database alone, 48 million rows went in and all but the newest million were
+pruned after each two million. It stayed between 100 and 236 MB. Pruning cost about half as much time again as inserting.
+
 ## Wrong guesses
 
+- A scan of a transaction's rows needs no unbroken numbering, so I used it for every lookup. It cannot use the filters, and a miss took 20 to 200 µs in that test.
+  Now it is only for a transaction that has drops in the archive.
 - I first archived the parts of a shard as soon as they existed. Had the split then been called off, the whole's next run would have lacked the
   rows that the parts had taken, and old transactions would have become unknown.
 - I dropped the copying of blocks, as they are only a cache. The test of large blocks noticed that they then came from the log in 64 MiB pages.

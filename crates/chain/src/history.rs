@@ -223,6 +223,19 @@ impl History {
         Ok(found)
     }
 
+    /// The same, several times as fast, unless some of the transaction's drops are archived. That leaves a gap.
+    pub fn unbroken_listings(&self, chain: Chain, key: &Prefix) -> Result<[Vec<Location>; 2]> {
+        let mut found = [Vec::new(), Vec::new()];
+        for listing in 0..=u8::MAX {
+            match self.index.get(IndexKey::of_prefix(chain, key, listing).0)? {
+                Some(row) => found[series_of(listing)].push(decode(&row)?),
+                None if listing > 0 => break,
+                None => {}
+            }
+        }
+        Ok(found)
+    }
+
     fn rows_of(&self, chain: Chain, key: &Prefix) -> impl Iterator<Item = Result<(Prefix, u8, Location)>> {
         self.index.prefix(&IndexKey::of_prefix(chain, key, 0).0[..17]).map(index_row)
     }

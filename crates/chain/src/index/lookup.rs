@@ -47,7 +47,24 @@ impl Finder {
     /// This may wait for the disk.
     pub fn begin(&self, history: &History, dir: &StoreDir, sought: Sought) -> Result<Search> {
         let key = prefix_of(&sought.hash);
-        let mut found = history.listings(sought.chain, &key)?;
+        let (search, may_have_gap) =
+            self.search(history, dir, sought, history.unbroken_listings(sought.chain, &key)?);
+        Ok(if may_have_gap {
+            self.search(history, dir, sought, history.listings(sought.chain, &key)?).0
+        } else {
+            search
+        })
+    }
+
+    /// Goes on from what was `found` in the database. Also says whether the archive may have drops of the transaction.
+    fn search(
+        &self,
+        history: &History,
+        dir: &StoreDir,
+        sought: Sought,
+        mut found: [Vec<Location>; 2],
+    ) -> (Search, bool) {
+        let key = prefix_of(&sought.hash);
         // Rows leave the database only after a manifest has them, so reading in this order misses none.
         let manifest = history.manifest(Shard::of(sought.chain, MAX_SHARD_BITS, &sought.hash));
         found.iter_mut().for_each(|found| found.retain(|location| location.slot > manifest.through));
@@ -65,7 +82,9 @@ impl Finder {
                 }
             }
         }
-        Ok(Search { sought, found, elsewhere })
+        let has_old_drops = found[Series::Drops as usize].iter().any(|drop| drop.slot <= manifest.through)
+            || elsewhere.iter().any(|(series, _)| *series == Series::Drops);
+        (Search { sought, found, elsewhere }, has_old_drops)
     }
 
     /// `None` if the disk lacks the chunk, or has a damaged one.
