@@ -93,13 +93,14 @@ fn chain_nodes_come_and_go_and_a_chain_splits_under_load_and_kills() {
     shards(&cluster, 0, "finish");
     assert!(!held_by(&cluster, "chain-3").is_empty());
 
-    shards(&cluster, 0, "split 1 256");
+    // Finer than any node's tablets, so each must cut those too.
+    shards(&cluster, 0, "split 1 64");
     let spare = start(&cluster, "chain-4");
     let owner = ["chain-0", "chain-1", "chain-2"]
         .into_iter()
-        .find(|node| held_by(&cluster, node).contains(&"1:9/256".into()));
+        .find(|node| held_by(&cluster, node).contains(&"1:9/64".into()));
     shards(&cluster, 0, &format!("move 1 {} chain-4 --shard 9", owner.unwrap()));
-    assert_eq!(held_by(&cluster, "chain-4"), ["1:9/256"]);
+    assert_eq!(held_by(&cluster, "chain-4"), ["1:9/64"]);
     shards(&cluster, 0, "drain chain-4");
     until("the drained node's disk is free", || (tables(&cluster, "chain-4") == 0).then_some(()));
 
