@@ -1,7 +1,7 @@
 //! Parallel execution with one committer.
 //!
-//! Workers take chunks of the offer and [guess](guess) each transaction's result on the state from before the
-//! call. Close behind them, the [committer](commit) puts the guesses right in order. The workers then build the
+//! Workers take chunks of the offer and [draft](drafting) or [guess](guess) each result on the state from before
+//! the call. Close behind them, the [committer](commit) puts those right in order. The workers then build the
 //! receipts. Between calls, the library takes in what the [learner] has traced.
 
 mod aside;
