@@ -12,7 +12,7 @@ That is all eight cores busy. The calling thread guessed whenever it had nothing
 
 | At `ad1b0c3`, on a crowded machine | µs a transaction | Floor |
 |---|---|---|
-| The committer | About 1.6 | 0.5: 15 cache lines from other cores, 10.5 probes, and a third of a swap's slice |
+| The committer | 1.7 to 2.5, from an earlier measurement | 0.5: 15 cache lines from other cores, 10.5 probes, and a third of a swap's slice |
 | State lookups, in the benchmark's own hash maps | 4.6 | 1: five misses that overlap, and nine hits |
 | Running programs | 3.3 | 0.6 |
 | Hashing | 1.8 | 0.4: five hashes in four lanes |
@@ -33,7 +33,25 @@ The floors are estimates.
 | Scouts in groups (`33fbfe4`) | The same preludes. The gain was within the noise. |
 | Lessons from the worker's run (`f3528db`) | See stale views, below. |
 
-RESULTS
+On a quiet 32-core AMD EPYC VM, each build ran three times, in turn, on eight cores. These are the medians and ranges of nine warm passes. The later build has other changes
+too, such as shorter machine code, and the steps were not timed apart. Frames of 200 and 2,000 ran beside other benchmarks, on other cores.
+
+```sh
+taskset -c 0-7 cargo run --release -p flotilla-engine --example throughput -- mix --transactions 150000 --users 300000 --passes 4 --warm --seed 3 --frame 1024
+```
+
+| Frame | `ad1b0c3`, thousand tx/s | Its CPU, µs | `2de927d`, thousand tx/s | Its CPU, µs | Its committer, µs |
+|---|---|---|---|---|---|
+| 200 | 170 (138 to 194) | 12.4 | 199 (163 to 220) | 10.4 | 0.70 (0.62 to 0.86) |
+| 1,024 | 383 (332 to 433) | 14.0 | 426 (313 to 513) | 12.3 | 0.79 (0.63 to 1.08) |
+| 2,000 | 375 (269 to 413) | 15.1 | 432 (361 to 620) | 11.6 | 0.81 (0.65 to 1.01) |
+
+So the serial part is under 1 µs, but **the rate gained only a tenth to a sixth, and the ranges overlap.** Eight cores are bound by the total, which fell by 12 to 23%.
+
+### A committer that never guesses
+
+Built at `98b9065`, as `--lone-committer`, and removed. In the same runs it did 417,000 a second (354,000 to 514,000) against 426,000, and its thread used 1.4 µs against 2.2.
+With other work on its cores it did 57,000 to 97,000 against 55,000 to 113,000. It gains nothing while total CPU binds, and even a call of one transaction must then wake a thread.
 
 ### Digests in place of keys
 
@@ -49,7 +67,7 @@ After a new timestamp every swap is drafted on V2's oracle branch, and only the 
 |---|---|
 | Merge the branch | Not built. It opens two more keys, and programs cannot read a key conditionally. |
 | Workers draft on their own earlier writes | Not built. Every lookup would pay, and a key that the frame has not written would no longer be known to be as found. |
-| **A second draft, as if the same transaction had gone first** | Built. It is made only for a path with a guard on the time that has never followed itself, and is always redone. Of the 100 swaps in a test's first frame none is rerun, where 99 were. |
+| **A second draft, as if the same transaction had gone first** | Built. It is made only for a path with a guard on the time that has never followed itself, and is always redone. A test has none of a slot's first 100 swaps rerun. |
 
 ## What a builder group would meet
 
@@ -66,9 +84,9 @@ cargo run --release -p flotilla-engine --example throughput -- mix --transaction
 | At `f3528db` | | 0.03% | 0.05% | 0.14% |
 
 The first row looked like failing guards, and was a fault in learning. A lesson was traced on the true state, but filed where the worker's walk on stale state had ended.
-So one path was learned again and again until its family was full. Of the 41 drafts still spoiled in a run of 200,000, 36 were swaps past their slippage limits.
+So one path was learned again and again until its family was full. Only 41 of 200,000 transactions had their drafts spoiled, and 36 of those were swaps that failed a comparison, probably their slippage limit.
 
-Two things count against a group. The committer took 1.5 to 3 µs in these calls, on a crowded machine; their cells no longer fit in its second-level cache. And a draft is
+Two things count against a group. The committer took 1.5 to 3 µs in these calls, on a crowded machine. Their cells do not fit in its second-level cache. And a draft is
 about 900 bytes by a rough count, not the 205 that was hoped for, since every word takes 32. Nothing encodes drafts yet, paths are numbered by each library, and the secret would have to be shared.
 A slice that hashes the transaction's data still needs the transaction.
 
