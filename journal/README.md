@@ -60,6 +60,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Verifying the largest slot](large-slots.md)
 - [What a signature costs, and paying less](signatures.md)
 - [Can one verifier keep up with chain 7?](verifying-a-hot-chain.md)
+- [A faster plain machine that owes nothing to the engine](code-in-blocks.md)
 - [Verifying from outside](outside-verification.md)
 
 ## Gateways and clients
