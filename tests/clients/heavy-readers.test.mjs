@@ -88,6 +88,21 @@ test("a socket that reads late gets every reply, and they do not pile up meanwhi
     assert.deepEqual(new Set(lengths), new Set([4_000_002]));
   }));
 
+test("a socket that reads slowly gets no error for the state that its calls began on", { skip }, async (t) => {
+  const socket = await stalled(t, calls(100, "eth_call", RETURN_2_MB));
+  /** @type {unknown[]} */
+  const errors = [];
+  socket.on("message", (text) => {
+    errors.push(text.toString().length < 1_000 ? text.toString() : undefined);
+    if (errors.length % 20 > 0 || errors.length > 60) return;
+    socket.pause();
+    setTimeout(() => socket.resume(), 3_500);
+  });
+  socket.resume();
+  await eventually(() => errors.length === 100);
+  assert.deepEqual(new Set(errors), new Set([undefined]));
+});
+
 test("256 unread subscriptions hold one copy of a block's logs, and miss none", { skip }, (t) =>
   within(700, async () => {
     const { contractAddress: to } = await connect(1, FAUCET).sendTransactionSync({ data: LOGGER });

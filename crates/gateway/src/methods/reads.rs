@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 /// A reorg can take away the state that a read began on. It then starts again, up to this many times in all.
+/// An attempt that lasted a slot does not count: its state grew old while it waited, as it does for a slow client.
 const ATTEMPTS: usize = 3;
 
 /// How many simple reads a method counts as, going by the memory that it can take.
@@ -174,11 +175,14 @@ impl Client {
             // The copy, and what is parsed from it.
             hold(3 * params.as_ref().map_or(0, String::len))?;
             let (_turn, params) = (turn, Params::parse(params.as_deref())?);
-            for _ in 0..ATTEMPTS {
+            let mut attempts = 0;
+            while attempts < ATTEMPTS {
+                let started = Instant::now();
                 match api.read(url, &method, &params).await {
                     Err(RpcError::Superseded) => {}
                     reply => return reply,
                 }
+                attempts += usize::from(started.elapsed().as_millis() < api.mirror.params.slot_ms.into());
             }
             Err(RpcError::Superseded)
         };
