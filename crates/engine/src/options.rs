@@ -16,8 +16,6 @@ pub struct Options {
     pub scheduling: Scheduling,
     /// How many transactions may find no program at one place before the next is traced.
     pub patience: u32,
-    /// Whether the committer guesses a chunk when the next is not ready, instead of waiting for it.
-    pub committer_guesses: bool,
 }
 
 /// Which calls are guessed in the order of their conflicts. Tests and benchmarks fix it, so that time plays no part.
@@ -37,7 +35,6 @@ impl Options {
             merge_branches: true,
             scheduling: Scheduling::IfFaster,
             patience: 1,
-            committer_guesses: true,
         }
     }
 }

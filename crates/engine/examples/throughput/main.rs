@@ -65,9 +65,6 @@ struct Args {
     /// Schedule every call, or none. Omitted: whichever is faster.
     #[arg(long)]
     schedule: Option<bool>,
-    /// The committer never guesses.
-    #[arg(long)]
-    lone_committer: bool,
     /// Guard every branch.
     #[arg(long)]
     no_merging: bool,
@@ -221,7 +218,6 @@ fn main() {
             Some(true) => Scheduling::Always,
             Some(false) => Scheduling::Never,
         },
-        committer_guesses: !args.lone_committer,
         merge_branches: !args.no_merging,
         ..Options::new(args.threads)
     };

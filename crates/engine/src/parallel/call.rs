@@ -1,6 +1,8 @@
 //! How one call's work passes between threads.
 //!
-//! The calling thread is the committer. A helper is woken at most twice: to guess chunks, and to finish once all
+//! The calling thread is the committer, and guesses only while it has nothing to commit.
+//!
+//! A helper is woken at most twice: to guess chunks, and to finish once all
 //! are committed. It builds the receipts of the chunks that it guessed, which are still in its cache.
 
 use super::{
@@ -147,12 +149,10 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
                     });
                 }
             };
-            let guesses = self.setting.options.committer_guesses || scratch.len() == 1;
-            recruit(self.threads.saturating_add(usize::from(!guesses)));
+            recruit(self.threads);
             let (scratch, mut own) = (&mut *scratch[0].lock(), VecDeque::new());
             for (number, chunk) in self.chunks.iter().enumerate() {
-                while guesses
-                    && chunk.guesses.get().is_none()
+                while chunk.guesses.get().is_none()
                     && let Some(took) = self.guess_next(0, &mut own, scratch)
                 {
                     let unclaimed = self.chunks.len().saturating_sub(self.next.load(Ordering::Relaxed));
