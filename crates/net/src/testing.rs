@@ -16,6 +16,7 @@ pub fn spec(name: &str, role: Role) -> NodeSpec {
         name: name.into(),
         role,
         host: "127.0.0.1".into(),
+        zone: None,
         port: 0,
         metrics_port: 0,
         rpc_port: (role == Role::Gateway).then_some(0),

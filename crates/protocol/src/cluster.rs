@@ -27,6 +27,9 @@ pub struct NodeSpec {
     pub role: Role,
     /// How other nodes reach it. A node listens on loopback if this is loopback, and otherwise everywhere.
     pub host: String,
+    /// Machines of one zone may fail together.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// For authenticated node-to-node traffic.
     pub port: u16,
     /// Plain HTTP: metrics, health and readiness.

@@ -55,6 +55,7 @@ impl Holder {
             name: self.name.clone(),
             role: Role::Chain,
             host: self.host.clone(),
+            zone: None,
             port: self.port,
             metrics_port: 0,
             rpc_port: None,

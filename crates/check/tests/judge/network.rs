@@ -238,6 +238,7 @@ static NODES: std::sync::LazyLock<Vec<NodeSpec>> = std::sync::LazyLock::new(|| {
         name: name.into(),
         role,
         host: String::new(),
+        zone: None,
         port: 0,
         metrics_port: 0,
         sends_only: false,

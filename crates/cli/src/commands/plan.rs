@@ -7,12 +7,12 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use flotilla_log::server::{Archive, S3Keys};
-use flotilla_protocol::cluster::{Cluster, Role};
+use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
 use std::{collections::BTreeMap, path::PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A TOML file with a [[machine]] table for each: host, cores, memory_gib and, optionally, roles
+    /// A TOML file with a [[machine]] table for each: host, cores, memory_gib and, optionally, zone and roles
     #[arg(required_unless_present = "add")]
     machines: Option<PathBuf>,
     #[command(flatten)]
@@ -48,6 +48,7 @@ pub fn run(Args { machines, dir, port, archive, add, full_gateways, sharding, or
             ensure!(!machine.roles.is_empty(), "give {} its `roles`", machine.host);
             layout::add_nodes(&mut cluster.nodes, machine);
         }
+        check_zones(&cluster.nodes)?;
         layout::choose_sending_gateways(&mut cluster.nodes, first, full_gateways.into());
         let port = layout::first_port(&cluster.nodes).unwrap_or(port);
         layout::assign_ports(&mut cluster.nodes, port)?;
@@ -66,6 +67,7 @@ pub fn run(Args { machines, dir, port, archive, add, full_gateways, sharding, or
         let mut nodes = layout::lay_out(&machines, blueprint.chains, &sharding, copies, port)?;
         layout::choose_sending_gateways(&mut nodes, 0, full_gateways.into());
         layout::check_voters_apart(&nodes)?;
+        check_zones(&nodes)?;
         blueprint.create(&dir, nodes, archive)?;
     }
     print_plan(&dir.cluster()?);
@@ -85,6 +87,27 @@ pub fn add_archive(cluster: &mut Cluster, url: Option<String>) -> Result<bool> {
     Ok(true)
 }
 
+fn check_zones(nodes: &[NodeSpec]) -> Result<()> {
+    if let Some(bare) = nodes.iter().find(|node| node.zone.is_none()) {
+        ensure!(
+            nodes.iter().all(|node| node.zone.is_none()),
+            "{} has no `zone`, although other machines have one",
+            bare.host
+        );
+    }
+    Ok(())
+}
+
+/// Says nothing of a cluster with no zones.
+pub fn print_zones(nodes: &[NodeSpec]) {
+    let weak = layout::weak_zones(nodes);
+    if !weak.is_empty() {
+        eprintln!("This cluster cannot survive the loss of one zone:\n  {}", weak.join("\n  "));
+    } else if nodes.iter().any(|node| node.zone.is_some()) {
+        eprintln!("This cluster survives the loss of any one zone.");
+    }
+}
+
 /// One line for each machine: its host, then the names of its nodes.
 fn print_plan(cluster: &Cluster) {
     let mut by_host = BTreeMap::<_, Vec<_>>::new();
@@ -95,6 +118,7 @@ fn print_plan(cluster: &Cluster) {
         println!("{host} {}", names.join(" "));
     }
     eprintln!("On each machine, run `flotilla node --dir DIR --name NAME` for each of its nodes.");
+    print_zones(&cluster.nodes);
     if cluster.archive.is_none() {
         eprintln!("With no --archive, the log keeps every record, and refuses new work once it is full.");
     }

@@ -110,6 +110,7 @@ pub async fn run(Args { dir, change }: Args) -> Result<()> {
     dir.save_config(&cluster)?;
     wait_for_splits(&log, &placement).await?;
     println!("done: {} nodes hold the shards, and config.toml says which", placement.holders.len());
+    super::plan::print_zones(&cluster.nodes);
     Ok(())
 }
 

@@ -143,6 +143,7 @@ impl Size {
         ];
         let machine = Machine {
             host: LOOPBACK.into(),
+            zone: None,
             cores: std::thread::available_parallelism()?.get(),
             memory_gib: memory::limit().context("cannot tell how much memory there is")?.div_ceil(1 << 30),
             roles: counts.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count)).collect(),

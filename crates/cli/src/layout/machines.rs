@@ -1,5 +1,6 @@
 //! The list of machines that `plan` starts from.
 
+use super::zones::spread;
 use crate::files;
 use anyhow::{Result, ensure};
 use flotilla_protocol::cluster::Role;
@@ -10,6 +11,8 @@ use std::{cmp::Reverse, collections::HashSet, path::Path};
 #[serde(deny_unknown_fields)]
 pub struct Machine {
     pub host: String,
+    /// Machines of one zone may fail together.
+    pub zone: Option<String>,
     pub cores: usize,
     pub memory_gib: u64,
     /// One node for each item, so a role may repeat. If empty, `plan` chooses.
@@ -40,7 +43,8 @@ pub fn read_machines(path: &Path) -> Result<Vec<Machine>> {
 }
 
 /// Deals the roles that the list is short of to its free machines, largest first. No machine gets a role
-/// twice, and machines share roles only when there are too few. Whatever is left holds shards.
+/// twice, and machines share roles only when there are too few. Each role is spread over the zones. Whatever is left
+/// holds shards.
 pub fn choose_roles(machines: &mut [Machine], copies: usize) {
     let total = machines.len();
     let wanted = [
@@ -50,15 +54,17 @@ pub fn choose_roles(machines: &mut [Machine], copies: usize) {
         (Role::Log, 5),
         (Role::Chain, copies),
     ];
-    let missing = wanted.map(|(role, count)| {
-        (role, count.saturating_sub(machines.iter().filter(|m| m.roles.contains(&role)).count()))
+    let given = wanted.map(|(role, count)| {
+        let holders = machines.iter().filter(|machine| machine.roles.contains(&role));
+        (role, count, Vec::from_iter(holders.map(|machine| machine.zone.clone())))
     });
     let mut free: Vec<_> = machines.iter_mut().filter(|machine| machine.roles.is_empty()).collect();
     free.sort_by_key(|machine| Reverse(machine.cores));
 
-    let mut turns = (0..free.len()).cycle();
-    for (role, count) in missing {
-        for turn in turns.by_ref().take(count.min(free.len())) {
+    for (role, count, zones) in given {
+        let mut turns = Vec::from_iter(0..free.len());
+        turns.sort_by_key(|&turn| free[turn].roles.len());
+        for turn in spread(turns, count.saturating_sub(zones.len()), zones, |&turn| free[turn].zone.clone()) {
             free[turn].roles.push(role);
         }
     }

@@ -3,10 +3,12 @@
 mod machines;
 mod moves;
 mod shards;
+mod zones;
 
 pub use machines::{Machine, choose_roles, read_machines};
 pub use moves::Moves;
 pub use shards::{Sharding, parse_bits};
+pub use zones::weak_zones;
 
 use anyhow::{Result, bail, ensure};
 use flotilla_protocol::cluster::{NodeSpec, Role};
@@ -46,14 +48,27 @@ pub fn lay_out(
     Ok(nodes)
 }
 
-/// The first log node of each of five machines, or else of three. With fewer machines, the first log nodes.
+/// The first log node of each of five machines, or else of three, spread over the zones. With fewer machines, the first log nodes.
 fn choose_voters(nodes: &mut [NodeSpec]) {
     let mut hosts = HashSet::new();
     let logs = nodes.iter_mut().filter(|node| node.role == Role::Log);
     let (apart, rest): (Vec<_>, Vec<_>) = logs.partition(|node| hosts.insert(node.host.clone()));
-    let candidates = if apart.len() >= 3 { apart } else { apart.into_iter().chain(rest).collect() };
-    let voters = if candidates.len() >= 5 { 5 } else { 3 };
-    candidates.into_iter().take(voters).for_each(|node| node.voter = true);
+    let mut candidates = if apart.len() >= 3 { apart } else { apart.into_iter().chain(rest).collect() };
+    let choose = |count| {
+        zones::spread(Vec::from_iter(0..candidates.len()), count, Vec::new(), |&at| {
+            candidates[at].zone.clone()
+        })
+    };
+    let survives = |voters: &[usize]| {
+        let beside = |one: &usize| {
+            voters.iter().filter(|other| candidates[**other].zone == candidates[*one].zone).count()
+        };
+        voters.iter().map(beside).max() <= Some(voters.len() / 2)
+    };
+    // Three in three zones are safer than five with three in one.
+    let (three, five) = (choose(3), choose(5));
+    let voters = if five.len() == 5 && (survives(&five) || !survives(&three)) { five } else { three };
+    voters.into_iter().for_each(|at| candidates[at].voter = true);
 }
 
 pub fn check_voters_apart(nodes: &[NodeSpec]) -> Result<()> {
@@ -89,6 +104,7 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
             name: format!("{role}-{number}"),
             role,
             host: machine.host.clone(),
+            zone: machine.zone.clone(),
             port: 0,
             metrics_port: 0,
             sends_only: false,
@@ -106,9 +122,13 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
 /// Has the gateways among `nodes[first..]` only send, once the cluster has `full` that do not.
 pub fn choose_sending_gateways(nodes: &mut [NodeSpec], first: usize, full: usize) {
     let is_full = |node: &NodeSpec| node.role == Role::Gateway && !node.sends_only;
-    let missing = full.saturating_sub(nodes[..first].iter().filter(|node| is_full(node)).count());
-    let new = nodes[first..].iter_mut().filter(|node| node.role == Role::Gateway);
-    new.skip(missing).for_each(|node| node.sends_only = true);
+    let zones =
+        Vec::from_iter(nodes[..first].iter().filter(|node| is_full(node)).map(|node| node.zone.clone()));
+    let mut new = Vec::from_iter(nodes[first..].iter_mut().filter(|node| node.role == Role::Gateway));
+    new.iter_mut().for_each(|node| node.sends_only = true);
+    for node in zones::spread(new, full.saturating_sub(zones.len()), zones, |node| node.zone.clone()) {
+        node.sends_only = false;
+    }
 }
 
 /// Numbers each machine's ports from `port`, in the order of its nodes.

@@ -39,7 +39,7 @@ impl Moves<'_> {
                 shards.sort_by_cached_key(|shard| Reverse(self.of_chain(to, shard.chain)));
                 shards
                     .into_iter()
-                    .find(|&shard| self.may_take(shard, from, to))
+                    .find(|&shard| self.may_take(shard, from, to) && !self.crowds(shard, from, to))
                     .map(|shard| (shard, from, to))
             },
         )
@@ -52,7 +52,9 @@ impl Moves<'_> {
         heirs.retain(|place| !drained.contains(place) && !self.placement.holders[*place].target.is_empty());
         for &from in &drained {
             for shard in self.placement.holders[from].target.clone() {
-                heirs.sort_by_cached_key(|&to| (self.load(to, 1), Reverse(self.of_chain(to, shard.chain))));
+                heirs.sort_by_cached_key(|&to| {
+                    (self.crowds(shard, from, to), self.load(to, 1), Reverse(self.of_chain(to, shard.chain)))
+                });
                 let to = heirs.iter().find(|&&to| self.may_take(shard, from, to));
                 let to = to.with_context(|| {
                     format!("every other machine has {shard} already: add a chain node, and replace this one with it")
@@ -115,6 +117,17 @@ impl Moves<'_> {
         !(0..holders.len()).any(|place| is_near(place) && holders[place].target.contains(&shard))
     }
 
+    /// Whether the move would leave the shard in fewer zones.
+    fn crowds(&self, shard: Shard, from: usize, to: usize) -> bool {
+        let holders = &self.placement.holders;
+        let zone =
+            |place: usize| self.cluster.node(&holders[place].name).and_then(|node| node.zone.as_deref());
+        let others =
+            (0..holders.len()).filter(|&place| place != from && holders[place].target.contains(&shard));
+        let zones = Vec::from_iter(others.map(zone));
+        zones.contains(&zone(to)) && !zones.contains(&zone(from))
+    }
+
     fn shift(&mut self, shard: Shard, from: usize, to: usize) -> Result<()> {
         let taker = &self.placement.holders[to].name;
         ensure!(self.may_take(shard, from, to), "{taker} or its machine has {shard} already");
@@ -134,8 +147,13 @@ mod tests {
 
     /// 16 chains in two copies on three machines with two chain nodes each, and two more machines that hold nothing.
     fn cluster() -> Cluster {
-        let machine =
-            |n| Machine { host: format!("m{n}"), cores: 2, memory_gib: 4, roles: vec![Role::Chain; 2] };
+        let machine = |n| Machine {
+            host: format!("m{n}"),
+            zone: None,
+            cores: 2,
+            memory_gib: 4,
+            roles: vec![Role::Chain; 2],
+        };
         let sharding = Sharding { copies: None, bits: 0, hot: Vec::new() };
         let mut nodes = layout::lay_out(&[0, 1, 2].map(machine), 16, &sharding, 2, 1000).unwrap();
         [3, 4].map(machine).iter().for_each(|machine| layout::add_nodes(&mut nodes, machine));
@@ -155,6 +173,25 @@ mod tests {
             assert_eq!((hosts.len(), HashSet::<_>::from_iter(hosts).len()), (2, 2), "{shard}");
         }
         holders.iter().map(|holder| holder.shards.len()).collect()
+    }
+
+    #[test]
+    fn adding_and_draining_keep_copies_in_different_zones() {
+        let machine = |n: usize| Machine {
+            host: format!("m{n}"),
+            zone: Some((n % 2).to_string()),
+            cores: 2,
+            memory_gib: 4,
+            roles: vec![Role::Chain],
+        };
+        let sharding = Sharding { copies: None, bits: 0, hot: Vec::new() };
+        let mut nodes = layout::lay_out(&[0, 1, 2, 3].map(machine), 16, &sharding, 2, 1000).unwrap();
+        layout::add_nodes(&mut nodes, &machine(4));
+        let cluster = Cluster { nodes, ..cluster() };
+        let mut moves = Moves { cluster: &cluster, placement: Placement::of(&cluster) };
+        moves.balance(&["chain-4".into()]).unwrap();
+        moves.drain(&["chain-1".into()]).unwrap();
+        assert_eq!(counts(&mut moves), [6, 5, 16, 5]);
     }
 
     #[test]

@@ -33,7 +33,7 @@ fn parse_hot(text: &str) -> Result<(Chain, u8)> {
 
 impl Sharding {
     /// Gives each copy of each group of shards to the least loaded chain node, preferring one with less of the same chain.
-    /// Two copies never share a machine, unless the whole cluster is on one.
+    /// Two copies never share a machine, unless the whole cluster is on one, nor a zone while another has fewer.
     pub(super) fn place(&self, chains: u8, copies: usize, nodes: &mut [NodeSpec]) -> Result<()> {
         ensure!(copies > 0, "--copies must be at least 1");
         for (chain, _) in &self.hot {
@@ -45,17 +45,19 @@ impl Sharding {
         let holders = nodes.iter().filter(|node| node.role == Role::Chain).count();
         let per_node = self.shards(chains).count() * copies / holders.max(1);
         for group in self.groups(chains, per_node.max(1)) {
-            let mut taken = HashSet::new();
+            let (mut taken, mut zones) = (HashSet::new(), Vec::new());
             for _ in 0..copies {
                 let holder = nodes
                     .iter_mut()
                     .filter(|node| node.role == Role::Chain && !taken.contains(&failure_domain(node)))
                     .min_by_key(|node| {
                         let of_chain = node.shards.iter().filter(|held| held.chain == group[0].chain).count();
-                        (node.shards.len() * 1000 / node.threads, of_chain)
+                        let in_zone = zones.iter().filter(|zone| **zone == node.zone).count();
+                        (in_zone, node.shards.len() * 1000 / node.threads, of_chain)
                     })
                     .with_context(|| format!("{0} copies need {0} separate chain machines", copies))?;
                 holder.shards.extend(&group);
+                zones.push(holder.zone.clone());
                 taken.insert(failure_domain(holder));
             }
         }

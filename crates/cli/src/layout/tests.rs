@@ -2,7 +2,8 @@ use super::*;
 use flotilla_protocol::{Chain, ChainSet, Shard};
 
 fn machines(count: usize, copies: usize) -> Vec<Machine> {
-    let machine = |n| Machine { host: format!("m{n}"), cores: 2 + n % 7, memory_gib: 8, roles: Vec::new() };
+    let machine =
+        |n| Machine { host: format!("m{n}"), zone: None, cores: 2 + n % 7, memory_gib: 8, roles: Vec::new() };
     let mut machines: Vec<_> = (0..count).map(machine).collect();
     choose_roles(&mut machines, copies);
     machines
@@ -38,7 +39,7 @@ fn gateways_past_the_full_ones_only_send_and_added_ones_change_no_other() {
     let first = nodes.len();
     add_nodes(
         &mut nodes,
-        &Machine { host: "new".into(), cores: 8, memory_gib: 8, roles: vec![Role::Gateway; 2] },
+        &Machine { host: "new".into(), zone: None, cores: 8, memory_gib: 8, roles: vec![Role::Gateway; 2] },
     );
     choose_sending_gateways(&mut nodes, first, 3);
     let kinds = nodes.iter().filter(|node| node.role == Role::Gateway).map(|node| node.sends_only);
@@ -56,7 +57,8 @@ fn a_hot_chain_is_spread_over_many_machines() {
 
 #[test]
 fn a_large_chain_shares_no_machine_with_another() {
-    let holder = |n| Machine { host: format!("m{n}"), cores: 1, memory_gib: 4, roles: vec![Role::Chain] };
+    let holder =
+        |n| Machine { host: format!("m{n}"), zone: None, cores: 1, memory_gib: 4, roles: vec![Role::Chain] };
     let machines: Vec<_> = (0..520).map(holder).collect();
     let sharding = Sharding { copies: None, bits: 3, hot: vec![(Chain::new(7).unwrap(), 4)] };
     for node in lay_out(&machines, 64, &sharding, 2, 9000).unwrap() {
@@ -90,6 +92,7 @@ fn voters_are_chosen_from_separate_machines_or_the_plan_is_refused() {
     let voters = |logs: &[usize]| {
         let machine = |(n, logs): (usize, &usize)| Machine {
             host: format!("m{n}"),
+            zone: None,
             cores: 4,
             memory_gib: 8,
             roles: [vec![Role::Log; *logs], vec![Role::Chain]].concat(),
@@ -103,4 +106,40 @@ fn voters_are_chosen_from_separate_machines_or_the_plan_is_refused() {
     for logs in [[3, 0, 0], [2, 1, 0]] {
         assert!(voters(&logs).unwrap_err().to_string().starts_with("two of the log's voters would be on m0"));
     }
+}
+
+/// Each item is a zone's number of machines. The first zone has the largest.
+fn zoned(sizes: &[usize], roles: &[Role], copies: usize) -> Vec<NodeSpec> {
+    let zones = sizes.iter().enumerate().flat_map(|(zone, size)| std::iter::repeat_n(zone, *size));
+    let machine = |(n, zone): (usize, usize)| Machine {
+        host: format!("m{n}"),
+        zone: Some(zone.to_string()),
+        cores: 8 - zone,
+        memory_gib: 8,
+        roles: roles.into(),
+    };
+    let mut machines = Vec::from_iter(zones.enumerate().map(machine));
+    choose_roles(&mut machines, copies);
+    let sharding = Sharding { copies: None, bits: 1, hot: vec![] };
+    let mut nodes = lay_out(&machines, 64, &sharding, copies, 9000).unwrap();
+    choose_sending_gateways(&mut nodes, 0, 2);
+    nodes
+}
+
+#[test]
+fn any_machines_in_three_zones_or_more_survive_the_loss_of_one() {
+    let every_role = [Role::Log, Role::Chain, Role::Builder, Role::Verifier, Role::Gateway];
+    for sizes in [&[1, 1, 1][..], &[9, 1, 1], &[1, 1, 9], &[2, 2, 1], &[20, 20, 20], &[30, 5, 3, 1]] {
+        for (roles, copies) in [(&[][..], 2), (&[], 3), (&every_role, 2)] {
+            assert_eq!(weak_zones(&zoned(sizes, roles, copies)), [""; 0], "{sizes:?} {roles:?} {copies}");
+        }
+    }
+}
+
+#[test]
+fn a_zone_that_the_cluster_needs_is_named_with_all_that_it_would_take() {
+    let all = "only 0 of the 5 voters, no builder, no copy of 128 shards, \
+               fewer than the two verifiers that settle a dispute, no full gateway";
+    assert_eq!(weak_zones(&zoned(&[9], &[], 3)), [format!("losing zone \"0\" would leave {all}")]);
+    assert!(weak_zones(&zoned(&[4, 4, 4], &[], 1)).iter().all(|weak| weak.contains("no copy of")));
 }

@@ -4,7 +4,10 @@
 //! that are not yet acknowledged. So proposals may overlap, pass each other or be repeated, and the log still
 //! takes each item once and in order.
 
-use super::{LogClient, LogError, upload::Upload};
+use super::{
+    LogClient, LogError,
+    upload::{self, Upload, Zones},
+};
 use crate::{
     SYNCED_COPIES,
     body::Body,
@@ -94,6 +97,7 @@ impl Appender {
         let signals =
             Signals { heartbeat: Notify::new(), window_has_room: true.into(), disks_have_room: true.into() };
         let pipeline = Pipeline {
+            zones: upload::zones(&log.0.cluster),
             log,
             epoch,
             large_body,
@@ -180,6 +184,7 @@ struct Pipeline {
     log: LogClient,
     epoch: Epoch,
     large_body: usize,
+    zones: Zones,
     signals: Arc<Signals>,
     /// Since when the oldest upload has been the oldest.
     stalled_since: parking_lot::Mutex<Option<Instant>>,
@@ -232,7 +237,8 @@ impl Pipeline {
                 self.log.0.unfinal.lock().insert(hash, &body);
                 let started = Instant::now();
                 let (stores, leader) = (&self.log.0.stores, self.log.0.leader.last_known());
-                let upload = Upload { stores, leader, frame: hash, body: body.packed, turn };
+                let upload =
+                    Upload { stores, zones: &self.zones, leader, frame: hash, body: body.packed, turn };
                 let holders = upload.run(self.large_body).await;
                 metrics::histogram!("flotilla_log_upload_seconds").record(started.elapsed());
                 Ok(Item::frame(frame.header.clone().into(), holders.map_err(AppendError::Invalid)?, ahead))

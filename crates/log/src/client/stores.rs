@@ -140,6 +140,7 @@ impl Stores {
             name,
             role: Role::Log,
             host,
+            zone: None,
             port,
             metrics_port: 0,
             sends_only: false,

@@ -11,9 +11,14 @@ use crate::{
     messages::{PutBody, PutPiece, Share, StoreError},
 };
 use bytes::Bytes;
-use flotilla_protocol::{FrameHash, rpc::Request};
+use flotilla_protocol::{
+    FrameHash,
+    cluster::{Cluster, Role},
+    rpc::Request,
+};
 use futures::FutureExt;
 use std::{
+    collections::HashMap,
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -34,8 +39,16 @@ const MAX_UPLOADING_BYTES: usize = 32 << 20;
 
 type Ack = (StoreId, Result<(), StoreError>);
 
+/// The zones of the log nodes that have one, by name.
+pub(super) type Zones = HashMap<String, String>;
+
+pub(super) fn zones(cluster: &Cluster) -> Zones {
+    cluster.with_role(Role::Log).filter_map(|node| Some((node.name.clone(), node.zone.clone()?))).collect()
+}
+
 pub(super) struct Upload<'a> {
     pub stores: &'a Stores,
+    pub zones: &'a Zones,
     /// Its place among the stores, which start with the voters.
     pub leader: usize,
     pub frame: FrameHash,
@@ -140,12 +153,32 @@ impl Upload<'_> {
         let leader = (all.len() >= NODES_TO_SPARE_LEADER).then(|| in_turn.remove(self.leader));
         let first = self.turn * COPIES % in_turn.len();
         in_turn.rotate_left(first);
+        let has_zones = !self.zones.is_empty();
+        if has_zones {
+            // Taking turns would favour the first node of each zone.
+            in_turn.sort_by_key(|store| self.frame[usize::from(store.id) % self.frame.len()]);
+        }
         let is_spare =
             |store: &&Arc<Store>| !tried(store.id) && store.uploading.load(Relaxed) < MAX_UPLOADING_BYTES;
         let mut spare: Vec<_> = in_turn.into_iter().chain(leader).filter(is_spare).cloned().collect();
         // A node that owes more than a few frames is slow, and is used last.
         let backlog = |store: &Store| store.uploading.load(Relaxed) / (4 * self.body.len() + (1 << 20));
-        spare.sort_by_cached_key(|store| (!store.has_room.load(Relaxed), store.is_suspect(), backlog(store)));
+        let trouble = |store: &Store| (!store.has_room.load(Relaxed), store.is_suspect());
+        spare.sort_by_cached_key(|store| (trouble(store), backlog(store)));
+        if has_zones {
+            // Among nodes that are well, each zone gets a copy before any gets a second.
+            let zone = |store: &Store| self.zones.get(&store.address.name);
+            let mut used =
+                Vec::from_iter(all.iter().filter(|store| tried(store.id)).map(|store| zone(store)));
+            let mut rank = |store: &Store| {
+                used.push(zone(store));
+                used.iter().filter(|used| **used == zone(store)).count()
+            };
+            let mut ranked =
+                Vec::from_iter(spare.into_iter().map(|store| ((trouble(&store), rank(&store)), store)));
+            ranked.sort_by_key(|(key, _)| *key);
+            spare = ranked.into_iter().map(|(_, store)| store).collect();
+        }
         spare.truncate(count);
         spare
     }
@@ -175,4 +208,43 @@ where
         }
         _ = acks.send((store.id, answer)).await;
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::messages::StoreInfo;
+    use flotilla_net::testing::{TestCluster, specs};
+    use flotilla_protocol::{Params, codec::hash_bytes};
+    use std::collections::HashSet;
+
+    #[test]
+    fn a_body_goes_to_three_zones_and_a_zone_s_nodes_share_its_copies() {
+        let mut nodes = specs(Role::Log, 9);
+        for (place, node) in nodes.iter_mut().enumerate() {
+            node.zone = Some(format!("zone-{}", place / 3));
+        }
+        let test = TestCluster::new(Params::default(), nodes);
+        let stores = Stores::new(test.operator(), test.cluster.nodes.iter().map(Into::into));
+        let zones = &zones(&test.cluster);
+        let choose = |turn: usize| {
+            let frame = hash_bytes(&turn.to_le_bytes());
+            Upload { stores: &stores, zones, leader: 0, frame, body: Bytes::new(), turn }
+                .choose(COPIES, |_| false)
+        };
+        let zones =
+            |holders: &[Arc<Store>]| HashSet::<_>::from_iter(holders.iter().map(|it| it.id / 3)).len();
+        let mut copies = [0; 9];
+        for holders in (0..900).map(choose) {
+            assert_eq!(zones(&holders), 3);
+            holders.iter().for_each(|holder| copies[usize::from(holder.id)] += 1);
+        }
+        assert!(copies[0] == 0 && copies[1..].iter().all(|copies| *copies > 240), "{copies:?}");
+
+        let info = |(place, node)| StoreInfo { address: From::from(node), alive: place < 6, has_room: true };
+        stores.update(&Vec::from_iter(test.cluster.nodes.iter().enumerate().map(info)));
+        assert!(
+            (0..100).map(choose).all(|holders| zones(&holders) == 2 && holders.iter().all(|it| it.id < 6))
+        );
+    }
 }
