@@ -118,10 +118,10 @@ impl Linker {
         Frame { header, body }
     }
 
-    /// Returns the seal's place, and the slot that it opens under the newest rules.
-    pub fn seal(&mut self, timestamp: u64) -> (Position, SlotEnv) {
+    /// Returns the seal's place, and the slot that it opens under `rules`, if those are newer.
+    pub fn seal(&mut self, timestamp: u64, rules: Rules) -> (Position, SlotEnv) {
         let position = self.tip.position();
-        self.tip.seal_and_upgrade(timestamp, Rules::NEWEST);
+        self.tip.seal_and_upgrade(timestamp, rules);
         (position, self.tip.env().clone())
     }
 }

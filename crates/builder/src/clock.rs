@@ -2,7 +2,7 @@
 //!
 //! The builder never reads its own wall clock. It is told the voters' time, and counts on from there.
 
-use flotilla_protocol::{Rules, SlotEnv};
+use flotilla_protocol::SlotEnv;
 use std::time::{Duration, Instant};
 
 /// Nothing new runs under an older timestamp. Users are promised 15 s, which leaves room for clocks that differ a little.
@@ -21,9 +21,9 @@ impl Clock {
         self.time.saturating_add(now.saturating_duration_since(self.read_at)).as_secs()
     }
 
-    /// Whether a slot has old rules, or a timestamp that was too old already `grace` ago.
+    /// Whether a slot has a timestamp that was too old already `grace` ago.
     pub fn is_overdue(&self, env: &SlotEnv, grace: Duration, now: Instant) -> bool {
         let age = Duration::from_secs(self.timestamp(now).saturating_sub(env.timestamp));
-        env.rules < Rules::NEWEST || age > MAX_AGE + grace
+        age > MAX_AGE + grace
     }
 }

@@ -97,6 +97,7 @@ impl Runner {
         reporter: &mpsc::Sender<RunNews>,
     ) -> Result<(), AppendError> {
         let mut lister = Lister::new(&linker.tip);
+        let agreed_rules = self.log.agreed_rules(linker.tip.env().rules);
         let prepare = |job| match job {
             Job::Frame { id, batch, submitters, redo_cursor, redo_ahead } => {
                 let shares = lister.draft(batch).share_out(&self.faults, self.shares);
@@ -127,7 +128,7 @@ impl Runner {
                 }
                 Step::Seal { next_timestamp } => {
                     let old_rules = linker.tip.env().rules;
-                    let (position, next) = linker.seal(next_timestamp);
+                    let (position, next) = linker.seal(next_timestamp, *agreed_rules.borrow());
                     let (slot, rules) = (next.slot, next.rules);
                     _ = id.set(seal_id(&next));
                     _ = reporter.send(RunNews::SlotOpened(next)).await;

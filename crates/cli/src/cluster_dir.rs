@@ -6,6 +6,7 @@
 //! | `genesis.json` | the accounts of slot 0 |
 //! | `population.json` | the generated users and cold state of slot 0, if there are any |
 //! | `keys/` | each node's identity, the operator's, and the authority that signed them |
+//! | `revoked.json` | the keys that `revoke` has shut out, if any |
 //! | `data/<node>/` | what the node stores |
 //! | `history/` | what the newest `load` recorded |
 //! | `logs/`, `run/`, `cluster.json` | the output, process ids and commands of nodes |
@@ -13,7 +14,7 @@
 use crate::files;
 use anyhow::{Context, Result, ensure};
 use flotilla_load::Population;
-use flotilla_net::{Identity, Network};
+use flotilla_net::{Identity, Network, Revocations};
 use flotilla_protocol::{
     cluster::{CONFIG_VERSION, Cluster},
     genesis::{GENESIS_VERSION, Genesis, GenesisState},
@@ -22,6 +23,9 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+
+/// In the cluster's directory, and in each node's data directory.
+pub const REVOCATIONS_FILE: &str = "revoked.json";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ClusterDir {
@@ -63,8 +67,12 @@ impl ClusterDir {
         self.path.join("config.toml")
     }
 
-    fn keys(&self) -> PathBuf {
+    pub fn keys(&self) -> PathBuf {
         self.path.join("keys")
+    }
+
+    pub fn revocations_file(&self) -> PathBuf {
+        self.path.join(REVOCATIONS_FILE)
     }
 
     fn genesis_file(&self) -> PathBuf {
@@ -101,7 +109,7 @@ impl ClusterDir {
 
     /// Writes the config, and keys for the nodes that have none.
     pub fn save(&self, cluster: &Cluster) -> Result<()> {
-        flotilla_net::write_keys(&self.keys(), cluster)?;
+        flotilla_net::write_keys_after(&self.keys(), cluster, &read_revocations(&self.revocations_file())?)?;
         self.save_config(cluster)
     }
 
@@ -120,7 +128,13 @@ impl ClusterDir {
 
     /// The transport, speaking as the named node or as the operator.
     pub fn network(&self, name: &str) -> Result<Network> {
-        Ok(Network::new(Identity::load(&self.keys(), name)?.with_params(&self.cluster()?.params)))
+        self.connect(Identity::load(&self.keys(), name)?)
+    }
+
+    pub fn connect(&self, identity: Identity) -> Result<Network> {
+        let network = Network::new(identity.with_params(&self.cluster()?.params));
+        network.revoked.add(&read_revocations(&self.revocations_file())?);
+        Ok(network)
     }
 
     pub fn genesis(&self) -> Result<Genesis> {
@@ -146,6 +160,10 @@ impl ClusterDir {
             None => Arc::new(genesis),
         })
     }
+}
+
+pub fn read_revocations(path: &Path) -> Result<Revocations> {
+    if path.exists() { files::read_json(path) } else { Ok(Revocations::default()) }
 }
 
 fn check_version(path: &Path, found: u32, supported: u32) -> Result<()> {

@@ -46,6 +46,8 @@ enum Command {
     Shards(shards::Args),
     /// Drop the newest sealed records and the open slot
     Reorg(reorg::Args),
+    /// Shut a node's key or the operator's out of a running cluster, and reissue it
+    Revoke(revoke::Args),
     /// Rebuild a stopped cluster whose disks are lost or old from its archive
     Restore(restore::Args),
     /// Write one record with its roots and witnesses
@@ -81,6 +83,7 @@ fn main() {
         Command::Status(args) => block_on(status::run(args)),
         Command::Shards(args) => block_on(shards::run(args)),
         Command::Reorg(args) => block_on(reorg::run(args)),
+        Command::Revoke(args) => block_on(revoke::run(args)),
         Command::Restore(args) => block_on(restore::run(args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::Verify(args) => verify::run(args),

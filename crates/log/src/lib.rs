@@ -12,12 +12,14 @@ pub mod testing;
 mod body;
 mod cache;
 mod client;
+mod members;
 mod messages;
 
 pub use body::MAX_FRAME_BYTES;
 pub use client::{AppendError, Appender, Follower, LogClient, LogError, RecordReader, Select};
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
-pub use messages::{GetFinalSlot, Work};
+pub use members::{Dismissal, attend};
+pub use messages::{GetFinalSlot, Release, Releases, Work};
 pub use server::{Error, run};
 
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};

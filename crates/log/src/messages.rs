@@ -5,11 +5,12 @@ use crate::{
     ledger::{Command, FrameRef, Listing, Notice, Outcome, Status, StoreAddress, StoreId, Unverified},
 };
 use bytes::Bytes;
+use flotilla_net::Revocations;
 use flotilla_protocol::{
-    ChainSet, EncodedPart, Epoch, FrameHash, LogIndex, Placement, RecordHash, Slot, request,
+    ChainSet, EncodedPart, Epoch, FrameHash, LogIndex, Placement, RecordHash, Rules, Slot, request,
 };
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 /// The longest that the leader holds a [`Poll`] for frames, and so how stale its report of silence can be.
 const FRAMES_POLL: Duration = Duration::from_millis(50);
@@ -17,6 +18,8 @@ const FRAMES_POLL: Duration = Duration::from_millis(50);
 const RECORDS_POLL: Duration = Duration::from_secs(1);
 /// The longest that the leader holds a [`GetPlacement`].
 pub const PLACEMENT_POLL: Duration = Duration::from_secs(2);
+/// The longest that the leader holds an [`Attend`].
+pub const ATTEND_POLL: Duration = Duration::from_secs(2);
 /// The longest that a log node holds an [`AwaitBodies`].
 pub const BODIES_POLL: Duration = Duration::from_millis(500);
 /// The longest that a log node holds a [`GetPiece`].
@@ -103,6 +106,50 @@ pub struct GetPlacement {
     pub after: Option<u64>,
 }
 request!(GetPlacement, "log.placement", Result<Option<Arc<Placement>>, NotLeader>);
+
+/// Every node's regular sign of life. Gives the open slot's rules, and the revocations unless the caller has them.
+#[derive(Serialize, Deserialize)]
+pub struct Attend {
+    pub release: Release,
+    /// The version that the caller last got. The answer waits for another.
+    pub revocations: Option<u64>,
+}
+request!(Attend, "log.attend", Result<(Rules, Option<Revocations>), NotLeader>);
+
+/// What a node runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub version: String,
+    /// The newest that it follows.
+    pub rules: Rules,
+}
+
+impl Release {
+    pub fn this() -> Self {
+        Self { version: env!("CARGO_PKG_VERSION").into(), rules: Rules::NEWEST }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GetReleases;
+request!(GetReleases, "log.releases", Result<Releases, NotLeader>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Releases {
+    /// The open slot's.
+    pub rules: Rules,
+    /// The newest that every node follows, unless some are absent or the leader is new.
+    pub agreed: Option<Rules>,
+    /// Those that the leader has heard lately, by name.
+    pub nodes: BTreeMap<String, Release>,
+    /// The others that a change of rules waits for.
+    pub absent: Vec<String>,
+}
+
+/// Linearizable.
+#[derive(Serialize, Deserialize)]
+pub struct GetRevocations;
+request!(GetRevocations, "log.revocations", Result<Revocations, NotLeader>);
 
 /// Lists the frames that are not final, or only the one with this hash.
 #[derive(Serialize, Deserialize)]

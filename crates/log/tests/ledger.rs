@@ -401,3 +401,15 @@ fn a_placement_must_follow_the_last_and_leave_no_shard_unheld_and_outlives_a_sna
     assert_eq!(ledger, bench.ledger);
     assert_eq!([2, 3].map(|slot| ledger.placement().unwrap().bits_at(chain, slot)), [0, 1]);
 }
+
+#[test]
+fn revocations_only_grow_by_small_steps_and_survive_a_snapshot() {
+    let mut bench = Bench::new();
+    let mut revoke = |name: &str, least| {
+        bench.apply("operator", Command::Revoke(flotilla_net::Revocations([(name.into(), least)].into())))
+    };
+    assert!(revoke("a", 2).is_ok() && revoke("a", 1).is_ok() && revoke("b", 1).is_ok());
+    assert!(revoke("operator", u64::MAX).is_err());
+    let ledger = Ledger::decode(&bench.ledger.encode()).unwrap();
+    assert_eq!(["a", "b", "operator"].map(|name| ledger.revocations().least(name)), [2, 1, 0]);
+}

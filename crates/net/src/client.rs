@@ -5,8 +5,8 @@
 //! of one TCP connection.
 
 use crate::{
-    CallError, Caller, Channel, Identity, Transport, Tunnel, connection::Connection, isolation::Isolation,
-    wire,
+    CallError, Caller, Channel, Identity, Revoked, Transport, Tunnel, connection::Connection,
+    isolation::Isolation, revocation::PeerKey, wire,
 };
 use bytes::Bytes;
 use flotilla_protocol::cluster::NodeSpec;
@@ -38,14 +38,21 @@ pub(crate) type Mismatched = watch::Sender<BTreeSet<String>>;
 
 pub(crate) struct TlsTransport {
     mismatched: Mismatched,
+    revoked: Revoked,
     connector: TlsConnector,
     isolation: Isolation,
     pools: Mutex<HashMap<(String, String, u16), Arc<Pool>>>,
 }
 
 impl TlsTransport {
-    pub fn new(identity: &Identity, isolation: Isolation, mismatched: Mismatched) -> Self {
-        Self { mismatched, connector: identity.client.clone().into(), isolation, pools: Mutex::default() }
+    pub fn new(identity: &Identity, isolation: Isolation, mismatched: Mismatched, revoked: Revoked) -> Self {
+        Self {
+            mismatched,
+            revoked,
+            connector: identity.client.clone().into(),
+            isolation,
+            pools: Mutex::default(),
+        }
     }
 }
 
@@ -55,6 +62,7 @@ impl Transport for TlsTransport {
             dialer: Dialer {
                 to: to.clone(),
                 mismatched: self.mismatched.clone(),
+                revoked: self.revoked.clone(),
                 connector: self.connector.clone(),
                 isolation: self.isolation.clone(),
             }
@@ -131,6 +139,7 @@ impl Pool {
 struct Dialer {
     to: NodeSpec,
     mismatched: Mismatched,
+    revoked: Revoked,
     connector: TlsConnector,
     isolation: Isolation,
 }
@@ -140,7 +149,7 @@ impl Dialer {
         let (outcome, attempt) = watch::channel(None);
         tokio::spawn(timeout_at(deadline, async move {
             let NodeSpec { name, host, port, .. } = &self.to;
-            let start = |stream| Connection::start(stream, self.isolation.clone()).into();
+            let start = |(stream, key)| Connection::start(stream, key, self.isolation.clone()).into();
             let result = self.connect().await.map(start);
             let failed = |error| Outcome::Failed {
                 at: Instant::now(),
@@ -151,11 +160,11 @@ impl Dialer {
         attempt
     }
 
-    async fn connect(&self) -> io::Result<TlsStream<wire::Socket>> {
+    async fn connect(&self) -> io::Result<(TlsStream<wire::Socket>, PeerKey)> {
         timeout(CONNECT_TIMEOUT, self.shake_hands()).await?
     }
 
-    async fn shake_hands(&self) -> io::Result<TlsStream<wire::Socket>> {
+    async fn shake_hands(&self) -> io::Result<(TlsStream<wire::Socket>, PeerKey)> {
         self.isolation.wait_out().await;
         let name = Caller::node(&self.to).server_name().map_err(io::Error::other)?;
         let socket = TcpStream::connect((self.to.host.as_str(), self.to.port)).await?;
@@ -166,15 +175,20 @@ impl Dialer {
             return Err(io::Error::other("the `params` in its config differ from those here"));
         }
         let mut stream = stream?;
+        let key = PeerKey::of(stream.get_ref().1, &self.revoked)?;
+        key.check()?;
         self.mismatched.send_if_modified(|nodes| nodes.remove(&self.to.name));
         stream.get_mut().1.set_buffer_limit(Some(wire::WRITE_BYTES));
-        Ok(stream)
+        Ok((stream, key))
     }
 }
 
 impl Channel for Pool {
     fn dial(&self) -> BoxFuture<'_, io::Result<Tunnel>> {
-        Box::pin(async { Ok(Tunnel::new(self.dialer.connect().await?, self.dialer.isolation.clone())) })
+        Box::pin(async {
+            let (stream, key) = self.dialer.connect().await?;
+            Ok(Tunnel::new(stream, key, self.dialer.isolation.clone()))
+        })
     }
 
     fn exchange(

@@ -3,6 +3,7 @@
 use crate::{
     CallError, Refusal,
     isolation::Isolation,
+    revocation::PeerKey,
     server::BEAT_INTERVAL,
     wire::{self, Kind, MAX_IN_FLIGHT, Message},
 };
@@ -35,7 +36,11 @@ struct Calls {
 }
 
 impl Connection {
-    pub fn start(stream: impl AsyncRead + AsyncWrite + Send + 'static, isolation: Isolation) -> Self {
+    pub fn start(
+        stream: impl AsyncRead + AsyncWrite + Send + 'static,
+        key: PeerKey,
+        isolation: Isolation,
+    ) -> Self {
         let (queue, mut queued) = mpsc::channel(MAX_IN_FLIGHT);
         let calls = Arc::new(Mutex::new(Calls::default()));
         let connection = Self { queue, calls: calls.clone() };
@@ -50,8 +55,11 @@ impl Connection {
                 ended = wire::read_messages(reader, &isolation, || calls.lock().silent_beats = 0, deliver) => ended,
                 ended = wire::write_messages(writer, &isolation, &mut queued) => ended,
                 ended = watch_for_silence(&calls) => ended,
+                error = key.revocation() => Err(error),
             };
             let cause = ended.map_or_else(|error| format!("connection lost: {error}"), |()| "closed".into());
+            // Before its callers hear, so that their next calls go to a new connection.
+            drop(queued);
             let mut calls = calls.lock();
             calls.closed = true;
             calls.unanswered.drain().for_each(|(_, caller)| _ = caller.send(Err(cause.clone())));

@@ -1,9 +1,11 @@
 //! Keys and certificates.
 //!
-//! One authority signs a certificate for each node and one for the operator. Its only subject name is
+//! One authority signs a certificate for each node and one for the operator. Its first subject name is
 //! `<name>.<role>.flotilla`, so a node learns a caller's role even if its own config does not list the caller.
+//! A key that replaces a revoked one also has the name `<number>.generation.flotilla`.
 //! An identity file is PEM: the private key, its certificate, and then the authority's certificate.
 
+use crate::{Generation, Revocations};
 use flotilla_protocol::{
     Params, RecordHeader,
     cluster::{Cluster, NodeSpec, Role},
@@ -26,6 +28,7 @@ use std::{
 /// The name of the identity that operator commands use.
 pub const OPERATOR: &str = "operator";
 const AUTHORITY: &str = "authority";
+const GENERATION_SUFFIX: &str = ".generation.flotilla";
 const ROLES: [Role; 5] = [Role::Log, Role::Chain, Role::Builder, Role::Verifier, Role::Gateway];
 
 #[derive(Debug, thiserror::Error)]
@@ -78,15 +81,18 @@ impl Caller {
         self.subject().try_into().map_err(|_| KeyError::Name(self.name.to_string()))
     }
 
-    pub(crate) fn of_certificate(certificate: &CertificateDer) -> Option<Self> {
+    pub(crate) fn of_certificate(certificate: &CertificateDer) -> Option<(Self, Generation)> {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-        let subject = certificate.valid_dns_names().next()?;
+        let mut names = certificate.valid_dns_names();
+        let subject = names.next()?;
+        let generation =
+            names.next().map_or(Some(0), |name| name.strip_suffix(GENERATION_SUFFIX)?.parse().ok())?;
         let (name, role) = subject.strip_suffix(".flotilla")?.rsplit_once('.')?;
         let role = match role {
             OPERATOR => None,
             _ => Some(ROLES.into_iter().find(|known| known.to_string() == role)?),
         };
-        Some(Self { name: name.into(), role })
+        Some((Self { name: name.into(), role }, generation))
     }
 }
 
@@ -98,6 +104,25 @@ impl Authority {
         KeyPair::generate_for(&PKCS_ED25519).map(Self).map_err(invalid)
     }
 
+    /// Loads the one in `dir`, which must have signed the keys there of `holders`. `needed_by` is for the error.
+    pub fn load<'a>(
+        dir: &Path,
+        holders: impl IntoIterator<Item = &'a str>,
+        needed_by: &str,
+    ) -> Result<Self, KeyError> {
+        let path = path_of(dir, AUTHORITY);
+        if !path.exists() {
+            return Err(KeyError::NoAuthority(path, needed_by.into()));
+        }
+        let authority = Self(KeyPair::from_pem(&read(dir, AUTHORITY)?).map_err(invalid)?);
+        for name in holders.into_iter().filter(|name| path_of(dir, name).exists()) {
+            if !authority.signed(&read(dir, name)?)? {
+                return Err(KeyError::OtherAuthority(path, name.into()));
+            }
+        }
+        Ok(authority)
+    }
+
     fn signed(&self, identity: &str) -> Result<bool, KeyError> {
         let [_, root] = certificates(identity)?;
         let root = webpki::anchor_from_trusted_cert(&root).map_err(invalid)?;
@@ -106,6 +131,11 @@ impl Authority {
 
     /// A new identity, as the contents of its file.
     pub fn issue(&self, holder: &Caller) -> Result<String, KeyError> {
+        self.reissue(holder, 0)
+    }
+
+    /// The same, for a holder whose keys before `generation` are revoked.
+    pub fn reissue(&self, holder: &Caller, generation: Generation) -> Result<String, KeyError> {
         let name = &*holder.name;
         let reserved = !holder.is_operator() && [OPERATOR, AUTHORITY].contains(&name);
         if reserved || !name.chars().all(|c| c.is_ascii_alphanumeric() || c == '-') {
@@ -119,7 +149,9 @@ impl Authority {
         let root = own.self_signed(&self.0).map_err(invalid)?;
 
         let key = KeyPair::generate_for(&PKCS_ED25519).map_err(invalid)?;
-        let mut params = CertificateParams::new([holder.subject()]).map_err(invalid)?;
+        let mut names = vec![holder.subject()];
+        names.extend((generation > 0).then(|| format!("{generation}{GENERATION_SUFFIX}")));
+        let mut params = CertificateParams::new(names).map_err(invalid)?;
         params.distinguished_name.push(DnType::CommonName, name);
         let certificate = params.signed_by(&key, &Issuer::from_params(&own, &self.0)).map_err(invalid)?;
         Ok([key.serialize_pem(), certificate.pem(), root.pem()].concat())
@@ -129,24 +161,23 @@ impl Authority {
 /// Makes sure that `dir` holds `operator.pem`, and `<name>.pem` for each node, readable only by their owner.
 /// Keys that exist are kept, and new ones are signed by the same `authority.pem`. That is made only if there are none.
 pub fn write_keys(dir: &Path, cluster: &Cluster) -> Result<(), KeyError> {
+    write_keys_after(dir, cluster, &Revocations::default())
+}
+
+/// The same, with new keys that `revoked` does not touch.
+pub fn write_keys_after(dir: &Path, cluster: &Cluster, revoked: &Revocations) -> Result<(), KeyError> {
     let holders = cluster.nodes.iter().map(Caller::node).chain([Caller::operator()]);
     let (kept, missing): (Vec<_>, Vec<_>) = holders.partition(|holder| path_of(dir, &holder.name).exists());
     let Some(newcomer) = missing.first() else { return Ok(()) };
     let authority_path = path_of(dir, AUTHORITY);
-    if !authority_path.exists() {
-        if !kept.is_empty() {
-            return Err(KeyError::NoAuthority(authority_path, newcomer.name.to_string()));
-        }
+    if !authority_path.exists() && kept.is_empty() {
         fs::create_dir_all(dir).map_err(file_error(dir))?;
         create(&authority_path, &Authority::generate()?.0.serialize_pem())?;
     }
-    let authority = Authority(KeyPair::from_pem(&read(dir, AUTHORITY)?).map_err(invalid)?);
-    for Caller { name, .. } in kept {
-        if !authority.signed(&read(dir, &name)?)? {
-            return Err(KeyError::OtherAuthority(authority_path, name.to_string()));
-        }
+    let authority = Authority::load(dir, kept.iter().map(|holder| &*holder.name), &newcomer.name)?;
+    for holder in &missing {
+        create(&path_of(dir, &holder.name), &authority.reissue(holder, revoked.least(&holder.name))?)?;
     }
-    missing.iter().try_for_each(|holder| create(&path_of(dir, &holder.name), &authority.issue(holder)?))?;
     fs::File::open(dir).and_then(|dir| dir.sync_all()).map_err(file_error(dir))
 }
 
@@ -200,7 +231,7 @@ impl Identity {
     pub fn from_pem(pem: &str) -> Result<Self, KeyError> {
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(invalid)?;
         let [own, root] = certificates(pem)?;
-        let holder =
+        let (holder, _) =
             Caller::of_certificate(&own).ok_or_else(|| invalid("it does not name a Flotilla node"))?;
 
         let mut roots = RootCertStore::empty();

@@ -15,15 +15,17 @@ mod identity;
 mod isolation;
 mod network;
 mod node;
+mod revocation;
 mod router;
 mod server;
 mod tunnel;
 mod wire;
 
 pub use clock::WallClock;
-pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys};
+pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys, write_keys_after};
 pub use network::{CallError, Channel, Network, Peer, Transport};
 pub use node::{Node, Ready};
+pub use revocation::{Generation, Revocations, Revoked};
 pub use router::{Refusal, Router};
 pub use server::{ServeError, listen_ip};
 pub use tunnel::Tunnel;

@@ -1,7 +1,7 @@
 //! Typed calls to other nodes.
 
 use crate::{
-    Caller, Identity, MAX_MESSAGE_BYTES, Refusal, Tunnel, WallClock,
+    Caller, Identity, MAX_MESSAGE_BYTES, Refusal, Revoked, Tunnel, WallClock,
     client::{Mismatched, TlsTransport},
     isolation::Isolation,
 };
@@ -67,19 +67,23 @@ pub struct Network {
     pub(crate) identity: Option<Identity>,
     pub(crate) isolation: Isolation,
     pub(crate) mismatched: Mismatched,
+    pub revoked: Revoked,
     pub clock: WallClock,
 }
 
 impl Network {
     pub fn new(identity: Identity) -> Self {
         let (isolation, mismatched) = (Isolation::default(), Mismatched::default());
-        let transport = Arc::new(TlsTransport::new(&identity, isolation.clone(), mismatched.clone()));
+        let revoked = Revoked::default();
+        let transport =
+            Arc::new(TlsTransport::new(&identity, isolation.clone(), mismatched.clone(), revoked.clone()));
         Self {
             holder: identity.holder.clone(),
             transport,
             identity: Some(identity),
             isolation,
             mismatched,
+            revoked,
             clock: WallClock::default(),
         }
     }
@@ -92,6 +96,7 @@ impl Network {
             identity: None,
             isolation: Isolation::default(),
             mismatched: Mismatched::default(),
+            revoked: Revoked::default(),
             clock: WallClock::default(),
         }
     }

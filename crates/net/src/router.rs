@@ -19,6 +19,8 @@ pub enum Refusal {
     /// The only refusal that comes after the handler has started.
     #[error("the handler failed: {0}")]
     HandlerFailed(String),
+    #[error("the caller's key has been revoked")]
+    Revoked,
 }
 
 type Outcome = Result<Bytes, Refusal>;

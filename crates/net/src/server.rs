@@ -1,8 +1,9 @@
 //! The answering end of connections.
 
 use crate::{
-    Caller, Network, Router, Tunnel,
+    Caller, Network, Refusal, Revoked, Router, Tunnel,
     isolation::Isolation,
+    revocation::PeerKey,
     tunnel::TUNNEL,
     wire::{self, Kind, MAX_IN_FLIGHT, Message},
 };
@@ -11,6 +12,7 @@ use socket2::{SockRef, TcpKeepalive};
 use std::{
     io,
     net::{IpAddr, SocketAddr},
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -31,6 +33,8 @@ pub(crate) const BEAT_INTERVAL: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds what callers can hold before they have proved who they are.
 const MAX_HANDSHAKES: usize = 1024;
+/// A caller whose key is revoked is told so for this long, and then cut off.
+const FAREWELL: Duration = Duration::from_secs(1);
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(15));
 
 #[derive(Debug, thiserror::Error)]
@@ -78,11 +82,13 @@ pub(crate) async fn serve(spec: &NodeSpec, network: &Network, router: Router) ->
         while connections.try_join_next().is_some() {}
         let Ok(permit) = handshakes.clone().try_acquire_owned() else { continue };
         let (acceptor, router, isolation) = (acceptor.clone(), router.clone(), network.isolation.clone());
+        let revoked = network.revoked.clone();
         connections.spawn(async move {
-            match authenticate(&acceptor, socket, permit).await {
-                Ok((stream, caller)) => {
+            match authenticate(&acceptor, socket, &revoked, permit).await {
+                Ok((stream, key)) => {
+                    let caller = &key.holder;
                     let isolation = if caller.is_operator() { Isolation::default() } else { isolation };
-                    let ended = answer(stream, &caller, &router, &isolation).await;
+                    let ended = answer(stream, &key, &router, &isolation).await;
                     tracing::debug!(caller = &*caller.name, ?ended, "connection closed");
                 }
                 Err(error) => {
@@ -97,24 +103,34 @@ pub(crate) async fn serve(spec: &NodeSpec, network: &Network, router: Router) ->
 async fn authenticate(
     acceptor: &TlsAcceptor,
     socket: TcpStream,
+    revoked: &Revoked,
     _permit: OwnedSemaphorePermit,
-) -> io::Result<(TlsStream<wire::Socket>, Caller)> {
+) -> io::Result<(TlsStream<wire::Socket>, PeerKey)> {
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
     let mut stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(wire::socket(socket)?)).await??;
     stream.get_mut().1.set_buffer_limit(Some(wire::WRITE_BYTES));
-    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let caller = certificate.and_then(Caller::of_certificate);
-    Ok((stream, caller.ok_or_else(|| io::Error::other("the certificate names no node"))?))
+    let key = PeerKey::of(stream.get_ref().1, revoked)?;
+    Ok((stream, key))
 }
 
 async fn answer(
     mut stream: TlsStream<wire::Socket>,
-    caller: &Caller,
+    key: &PeerKey,
     router: &Arc<Router>,
     isolation: &Isolation,
 ) -> io::Result<()> {
-    if stream.fill_buf().await?.first() == Some(&TUNNEL) {
-        return router.serve_tunnel(caller, Tunnel::new(stream, isolation.clone())).await;
+    let caller = &key.holder;
+    let mut cut_off = pin!(async {
+        let error = key.clone().revocation().await;
+        sleep(FAREWELL).await;
+        error
+    });
+    let is_tunnel = tokio::select! {
+        start = stream.fill_buf() => start?.first() == Some(&TUNNEL),
+        error = &mut cut_off => return Err(error),
+    };
+    if is_tunnel {
+        return router.serve_tunnel(caller, Tunnel::new(stream, key.clone(), isolation.clone())).await;
     }
     let (reader, writer) = tokio::io::split(stream);
     // Each running request reserves its reply's place. The spare places are for beats.
@@ -124,6 +140,11 @@ async fn answer(
     let start = |Message { id, method, body, .. }| {
         let place = replies.clone().try_reserve_owned();
         let place = place.map_err(|_| io::Error::other("too many calls are in flight"))?;
+        if key.is_revoked() {
+            metrics::counter!("flotilla_net_revoked_calls_total").increment(1);
+            place.send(Message::reply(Kind::Refused, id, codec::encode(&Refusal::Revoked).into()));
+            return Ok(());
+        }
         let (router, caller) = (router.clone(), caller.clone());
         while running.try_join_next().is_some() {}
         running.spawn(async move {
@@ -147,6 +168,7 @@ async fn answer(
         ended = wire::read_messages(reader, isolation, || heard.store(true, Relaxed), start) => ended,
         ended = wire::write_messages(writer, isolation, &mut queued) => ended,
         ended = beat => ended,
+        error = cut_off => Err(error),
     };
     // A lost connection must not stop a handler halfway. Only the end of the server does.
     drop(queued);

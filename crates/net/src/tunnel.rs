@@ -2,8 +2,12 @@
 //!
 //! It starts with `TUNNEL: u8, length: u16` (little-endian) and that many bytes of an encoded opening.
 
-use crate::isolation::Isolation;
+use crate::{isolation::Isolation, revocation::PeerKey};
 use flotilla_protocol::codec;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Fuse, FusedFuture},
+};
 use serde::Serialize;
 use std::{
     io,
@@ -26,16 +30,18 @@ pub struct Tunnel {
     stream: Box<dyn Stream>,
     isolation: Isolation,
     checks: Interval,
+    revocation: Fuse<BoxFuture<'static, io::Error>>,
 }
 
 impl Tunnel {
     pub(crate) fn new(
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        key: PeerKey,
         isolation: Isolation,
     ) -> Self {
         let mut checks = interval(Isolation::CHECK_INTERVAL);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { stream: Box::new(stream), isolation, checks }
+        Self { stream: Box::new(stream), isolation, checks, revocation: key.revocation().boxed().fuse() }
     }
 
     pub(crate) async fn write_opening(&mut self, opening: &impl Serialize) -> io::Result<()> {
@@ -51,30 +57,33 @@ impl Tunnel {
         self.read_exact(&mut opening).await.map(|_| opening)
     }
 
-    fn poll_stream(&mut self, cx: &mut Context) -> Poll<Pin<&mut dyn Stream>> {
+    fn poll_stream(&mut self, cx: &mut Context) -> Poll<io::Result<Pin<&mut dyn Stream>>> {
+        if self.revocation.is_terminated() || self.revocation.poll_unpin(cx).is_ready() {
+            return Poll::Ready(Err(io::ErrorKind::PermissionDenied.into()));
+        }
         while self.isolation.is_on() {
             ready!(self.checks.poll_tick(cx));
         }
-        Poll::Ready(Pin::new(&mut *self.stream))
+        Poll::Ready(Ok(Pin::new(&mut *self.stream)))
     }
 }
 
 impl AsyncRead for Tunnel {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        ready!(self.poll_stream(cx)).poll_read(cx, buffer)
+        ready!(self.poll_stream(cx))?.poll_read(cx, buffer)
     }
 }
 
 impl AsyncWrite for Tunnel {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        ready!(self.poll_stream(cx)).poll_write(cx, bytes)
+        ready!(self.poll_stream(cx))?.poll_write(cx, bytes)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        ready!(self.poll_stream(cx)).poll_flush(cx)
+        ready!(self.poll_stream(cx))?.poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        ready!(self.poll_stream(cx)).poll_shutdown(cx)
+        ready!(self.poll_stream(cx))?.poll_shutdown(cx)
     }
 }

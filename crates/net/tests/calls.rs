@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use flotilla_net::{
-    CallError, Caller, Identity, KeyError, Network, OPERATOR, Peer, Refusal, Router,
+    CallError, Caller, Identity, KeyError, Network, OPERATOR, Peer, Refusal, Revocations, Router,
     control::{Isolate, Probe},
     testing::{TestCluster, cluster, specs},
     write_keys,
@@ -33,7 +33,10 @@ fn server_of(test: &TestCluster, network: &Network) -> Peer {
 }
 
 async fn start(test: &TestCluster) -> JoinHandle<()> {
-    let node = test.node("log-0");
+    start_node(test, test.node("log-0")).await
+}
+
+async fn start_node(test: &TestCluster, node: flotilla_net::Node) -> JoinHandle<()> {
     let router = Router::new()
         .route(|Echo(bytes, delay)| async move {
             sleep(delay).await;
@@ -197,4 +200,30 @@ async fn a_tunnel_opens_only_for_its_role_and_stalls_in_a_partition() {
     assert!(server_of(&test, &test.operator()).call(&Isolate { duration: cut }, LONG).await.unwrap());
     assert_eq!(add(2).await, 7);
     assert!(started.elapsed() >= cut);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_key_loses_its_open_calls_and_tunnels_at_either_end_and_opens_no_more() {
+    for revoked in ["verifier-0", "log-0"] {
+        let test = two_nodes();
+        let (server, client) = (test.node("log-0"), test.node("verifier-0").net);
+        let other_end = if revoked == "log-0" { client.clone() } else { server.net.clone() };
+        let _server = start_node(&test, server).await;
+        let peer = server_of(&test, &client);
+        let mut tunnel = peer.tunnel(&1u8).await.unwrap();
+        tunnel.write_u8(1).await.and(tunnel.flush().await).unwrap();
+        assert_eq!(tunnel.read_u8().await.unwrap(), 2);
+
+        let endless = Echo(Bytes::new(), 2 * LONG);
+        let revoke = async {
+            peer.call(&WhoAmI, LONG).await.unwrap();
+            other_end.revoked.add(&Revocations([(revoked.into(), 1)].into()));
+        };
+        let (call, read, ()) = tokio::join!(peer.call(&endless, LONG), tunnel.read_u8(), revoke);
+        assert!(call.unwrap_err().to_string().contains("connection lost") && read.is_err());
+        let refusal = peer.call(&WhoAmI, LONG).await.unwrap_err().to_string();
+        assert!(refusal.contains("key has been revoked"), "{refusal}");
+        assert!(async { peer.tunnel(&1u8).await?.read_u8().await }.await.is_err());
+        server_of(&test, &test.operator()).call(&Probe, LONG).await.unwrap();
+    }
 }

@@ -38,6 +38,14 @@ impl Rules {
     pub const V2: Self = Self::V1.next();
     pub const NEWEST: Self = Self::V2;
 
+    pub const fn new(number: NonZeroU16) -> Self {
+        Self(number)
+    }
+
+    pub const fn number(self) -> u16 {
+        self.0.get()
+    }
+
     pub const fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }

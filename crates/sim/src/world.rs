@@ -85,7 +85,11 @@ impl World {
             let _context = runtime.enter();
             let node = Node { net: network(&cluster, &spec.name)?, spec, cluster, data_dir, ready };
             runtime.block_on(async {
-                let stopped = run_role(node, genesis, tuning).await;
+                let stopped = tokio::select! {
+                    biased;
+                    stopped = run_role(node.clone(), genesis, tuning) => stopped,
+                    why = flotilla_log::attend(&node, flotilla_log::Release::this(), |_| async {}) => Err(why.into()),
+                };
                 run::abort("node-stopped", format!("{}: {stopped:?}", Host::current().name()))
             })
         };

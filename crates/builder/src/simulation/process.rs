@@ -210,7 +210,7 @@ impl Run {
             }
             Job::Seal { id, next_timestamp } => {
                 self.lister.next_slot();
-                let (position, next) = self.linker.seal(next_timestamp);
+                let (position, next) = self.linker.seal(next_timestamp, flotilla_protocol::Rules::NEWEST);
                 id.set(seal_id(&next)).unwrap();
                 self.news.push_back(RunNews::SlotOpened(next));
                 Item::Seal { position, next_timestamp }

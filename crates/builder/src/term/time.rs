@@ -4,7 +4,7 @@
 
 use super::Term;
 use crate::{clock::MAX_AGE, head::Head};
-use flotilla_protocol::{Rules, SlotEnv};
+use flotilla_protocol::SlotEnv;
 use std::time::{Duration, Instant};
 
 /// How much older than usual a timestamp may be for new transactions, while a redo keeps its old ones.
@@ -29,7 +29,7 @@ impl Term {
     pub(super) fn suits_redo(&self, head: &Head, env: &SlotEnv, now: Instant) -> bool {
         match self.old_time() {
             Some(time) if env.timestamp < time => false,
-            Some(_) if !self.has_new_work() => env.rules >= Rules::NEWEST,
+            Some(_) if !self.has_new_work() => true,
             _ => self.suits_new_work(head, env, now),
         }
     }

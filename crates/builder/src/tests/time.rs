@@ -104,6 +104,13 @@ async fn redone_transactions_get_the_timestamps_that_they_had() {
 async fn an_old_network_with_a_future_timestamp_moves_to_the_newest_rules_and_runs() {
     let timestamp = now() + YEAR as u64;
     let mut rig = Rig::start(Params { rules: Rules::V1, timestamp, ..slots_of(200) }, 1).await;
+    assert_eq!(rig.pay(2).await.rules, Rules::V1, "no node has said which rules it knows");
+    for node in rig.log.nodes.cluster.nodes.iter().map(|spec| rig.log.nodes.node(&spec.name)) {
+        tokio::spawn(async move {
+            flotilla_log::attend(&node, flotilla_log::Release::this(), |_| async {}).await
+        });
+    }
+    rig.follow_until(|rig| rig.opened.last().is_some_and(|slot| slot.rules > Rules::V1)).await;
     let slot = rig.pay(1).await;
     assert_eq!((rig.opened[0].rules, slot.rules, slot.timestamp), (Rules::V1, Rules::NEWEST, timestamp));
     rig.follow_until(|rig| rig.sealed > slot.slot + 2).await;

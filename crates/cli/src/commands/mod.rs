@@ -11,6 +11,7 @@ pub mod plan;
 pub mod reorg;
 pub mod report;
 pub mod restore;
+pub mod revoke;
 pub mod shards;
 pub mod status;
 pub mod up;

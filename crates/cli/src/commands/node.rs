@@ -1,11 +1,15 @@
 //! `flotilla node`: runs one role until it fails or is killed.
 
-use crate::{cluster_dir::ClusterDir, local, monitor, node_lock};
+use crate::{
+    cluster_dir::{ClusterDir, REVOCATIONS_FILE, read_revocations},
+    files, local, monitor, node_lock,
+};
 use anyhow::{Context, Result, bail};
 use flotilla_builder::TrialCommand;
-use flotilla_net::{Node, Ready};
-use flotilla_protocol::cluster::Role;
-use std::{io::IsTerminal, path::PathBuf};
+use flotilla_log::Release;
+use flotilla_net::{Node, Ready, Revocations};
+use flotilla_protocol::{Rules, cluster::Role};
+use std::{io::IsTerminal, num::NonZeroU16, path::PathBuf};
 use tracing_subscriber::EnvFilter;
 
 /// What to log unless `RUST_LOG` says otherwise.
@@ -21,17 +25,22 @@ pub struct Args {
     /// Where the node stores its data [default: DIR/data/NAME]
     #[arg(long)]
     data_dir: Option<PathBuf>,
+    /// Follow no newer execution rules than these, which keeps the whole network from moving past them
+    #[arg(long, value_name = "VERSION")]
+    rules: Option<NonZeroU16>,
 }
 
-pub fn run(Args { dir, name, data_dir }: Args) -> Result<()> {
+pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
     local::end_with_parent()?;
     let cluster = dir.cluster()?;
     let spec = cluster.node(&name).with_context(|| format!("the config has no node named {name:?}"))?.clone();
+    let release = Release { rules: rules.map_or(Rules::NEWEST, Rules::new), ..Release::this() };
+    release.rules.check()?;
     let _lock = node_lock::acquire(&dir.lock(&name)).with_context(|| format!("cannot start {name}"))?;
     let data_dir = data_dir.unwrap_or_else(|| dir.data(&name));
     std::fs::create_dir_all(&data_dir).with_context(|| format!("cannot create {}", data_dir.display()))?;
     start_logging();
-    let recorder = monitor::install_recorder()?;
+    let recorder = monitor::install_recorder(&spec, &release)?;
     crate::pauses::watch()?;
     crate::memory::warm(&cluster, &spec)?;
     // Every connection and shard file takes a descriptor, and the usual soft limit is 1,024.
@@ -49,14 +58,18 @@ pub fn run(Args { dir, name, data_dir }: Args) -> Result<()> {
         .build()?;
 
     let outcome = runtime.block_on(async {
-        tracing::info!(name, role = %spec.role, version = env!("CARGO_PKG_VERSION"), "starting");
+        tracing::info!(name, role = %spec.role, version = release.version, rules = %release.rules, "starting");
         let net = dir.network(&name)?;
+        let revocations_file = data_dir.join(REVOCATIONS_FILE);
+        net.revoked.add(&read_revocations(&revocations_file)?);
+        let keep = |revocations| keep_revocations(revocations_file.clone(), revocations);
         let node = Node { spec, cluster: cluster.into(), data_dir, net, ready: Ready::default() };
         tokio::select! {
             stopped = monitor::serve(&node, recorder) => stopped,
             voters = node.outvoted_on_params() => {
                 bail!("the `params` in config.toml differ from those of {}: copy theirs", voters.join(" and "))
             }
+            dismissal = flotilla_log::attend(&node, release, keep) => Err(dismissal.into()),
             stopped = run_role(node.clone(), &dir) => stopped,
         }
     });
@@ -64,12 +77,21 @@ pub fn run(Args { dir, name, data_dir }: Args) -> Result<()> {
     outcome
 }
 
+/// So that the node honours them from its next start on, before the log answers. A full disk must not stop it.
+async fn keep_revocations(path: PathBuf, revocations: Revocations) {
+    if let Ok(Err(error)) = tokio::task::spawn_blocking(move || files::write_json(&path, &revocations)).await
+    {
+        tracing::error!("{error:#}");
+    }
+}
+
 async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
     match node.spec.role {
         Role::Log => flotilla_log::run(node).await?,
         Role::Chain => flotilla_chain::run(node, dir.genesis_state()?).await?,
         Role::Builder => {
-            let trials = TrialCommand { program: std::env::current_exe()?, args: vec!["trial".into()] };
+            // This is the running binary even after an upgrade has replaced its file.
+            let trials = TrialCommand { program: "/proc/self/exe".into(), args: vec!["trial".into()] };
             flotilla_builder::run_with_trials(node, Some(trials)).await?;
         }
         Role::Verifier => flotilla_verifier::run(node).await?,

@@ -72,6 +72,8 @@ fn an_old_cluster_keeps_its_answers_and_moves_to_the_newest_rules() {
     let call = json!({"to": HISTORY_ADDRESS, "data": format!("0x{old:064x}")});
     let payment = Unsigned::transfer(HOME, Address::repeat_byte(7), 1);
     let payment = payment.sign(dev_accounts()[1], 0, &mut Signer::new(0));
+    let rules_of_latest = || gateway.call(HOME, "flotilla_getSlot", json!(["latest"]))["rules"].take();
+    until("the rules have changed", || (rules_of_latest() == json!(Rules::NEWEST)).then_some(()));
     let new = slot_of(&gateway.send(&payment));
     let hash = &gateway.call(HOME, "eth_getBlockByNumber", json!([at, false]))["hash"];
     assert_eq!(&gateway.call(HOME, "eth_call", json!([call, "latest"])), hash);

@@ -5,7 +5,7 @@
 
 use super::LogError;
 use crate::messages::{AwaitLead, IDLE_POLL, NotLeader};
-use flotilla_net::{CallError, Peer};
+use flotilla_net::{CallError, Peer, Refusal};
 use flotilla_protocol::rpc::Request;
 use futures::{
     FutureExt, StreamExt,
@@ -104,7 +104,11 @@ impl Leader {
 
 async fn find(voters: Vec<Peer>, known: watch::Sender<usize>) -> usize {
     let claim = async |(index, voter): (usize, Peer)| {
-        while !matches!(voter.call(&AwaitLead, 4 * IDLE_POLL).await, Ok(Ok(()))) {
+        // A caller whose key is revoked goes to any voter that will tell it so.
+        while !matches!(
+            voter.call(&AwaitLead, 4 * IDLE_POLL).await,
+            Ok(Ok(())) | Err(CallError::Refused(Refusal::Revoked))
+        ) {
             sleep(2 * RETRY_PAUSE).await;
         }
         index

@@ -55,6 +55,8 @@ pub enum Command {
     Archived(Slot),
     /// Replaces the placement of the version before.
     Place(Placement),
+    /// Adds to the keys that are revoked.
+    Revoke(flotilla_net::Revocations),
 }
 
 impl Command {

@@ -5,6 +5,7 @@
 
 mod append;
 mod command;
+mod operator;
 mod placement;
 mod reorg;
 mod restore;
@@ -14,9 +15,10 @@ pub use command::*;
 pub(crate) use restore::RESTORE_STRIDE;
 pub use review::Unverified;
 
+use flotilla_net::Revocations;
 use flotilla_protocol::{
     ChainRoots, ChainSet, Event, FINALITY_DEPTH, FrameHash, Lease, LogIndex, Params, Placement, RecordHash,
-    RecordHeader, Slot, Tip, cluster::NodeSpec,
+    RecordHeader, Rules, Slot, Tip, cluster::NodeSpec,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -129,6 +131,8 @@ pub struct Ledger {
     /// See [`Self::encode`].
     #[serde(skip)]
     placement: Option<Arc<Placement>>,
+    #[serde(skip)]
+    revocations: Revocations,
 }
 
 impl Ledger {
@@ -151,6 +155,7 @@ impl Ledger {
             changed: 1,
             work_version: 0,
             placement: None,
+            revocations: Revocations::default(),
         }
     }
 
@@ -164,6 +169,7 @@ impl Ledger {
             Command::Join(address) => self.join(address),
             Command::Archived(slot) => self.note_archived(slot),
             Command::Place(placement) => self.place_shards(placement),
+            Command::Revoke(revocations) => self.revoke(&revocations),
         };
         self.advance_verified(out);
         self.advance_final(out);
@@ -255,6 +261,11 @@ impl Ledger {
     /// The open slot's.
     pub fn timestamp(&self) -> u64 {
         self.tip.env().timestamp
+    }
+
+    /// The open slot's.
+    pub fn rules(&self) -> Rules {
+        self.tip.env().rules
     }
 
     pub fn work_version(&self) -> u64 {

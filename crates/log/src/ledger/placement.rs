@@ -1,10 +1,7 @@
 //! The placement of shards, once the operator has changed the config's.
 
 use super::{Applied, Ledger, Outcome, Rejection};
-use flotilla_protocol::{
-    Placement,
-    codec::{self, DecodeError},
-};
+use flotilla_protocol::Placement;
 use std::sync::Arc;
 
 impl Ledger {
@@ -29,20 +26,5 @@ impl Ledger {
         next.splits[earlier_splits.len()..].iter_mut().for_each(|split| split.through = self.sealed_slot());
         self.placement = Some(next.into());
         Ok(Applied::Done)
-    }
-
-    /// As in a Raft snapshot. A placement follows the rest, so snapshots with none are those of release 0.1.0.
-    pub fn encode(&self) -> Vec<u8> {
-        self.placement.as_ref().map_or_else(|| codec::encode(self), |placed| codec::encode(&(self, placed)))
-    }
-
-    pub fn decode(snapshot: &[u8]) -> Result<Self, DecodeError> {
-        match codec::decode(snapshot) {
-            Err(DecodeError::Trailing(_)) => {
-                let (ledger, placement): (Self, _) = codec::decode(snapshot)?;
-                Ok(Self { placement: Some(placement), ..ledger })
-            }
-            unplaced => unplaced,
-        }
     }
 }

@@ -17,6 +17,7 @@ pub(super) struct Feed {
     newest_of_records: watch::Sender<LogIndex>,
     work_version: watch::Sender<u64>,
     placement_version: watch::Sender<u64>,
+    revocations_version: watch::Sender<u64>,
 }
 
 struct State {
@@ -40,6 +41,7 @@ impl Feed {
             newest_of_records: watch::Sender::new(ledger.index()),
             work_version: watch::Sender::new(ledger.work_version()),
             placement_version: watch::Sender::new(ledger.placement_version()),
+            revocations_version: watch::Sender::new(ledger.revocations().version()),
             state: State { ledger, notices: VecDeque::new() }.into(),
         }
     }
@@ -61,6 +63,7 @@ impl Feed {
         raise(&self.newest, state.ledger.index());
         raise(&self.work_version, state.ledger.work_version());
         raise(&self.placement_version, state.ledger.placement_version());
+        raise(&self.revocations_version, state.ledger.revocations().version());
         (outcome, effects.finals)
     }
 
@@ -69,6 +72,7 @@ impl Feed {
         raise(&self.newest_of_records, ledger.index());
         raise(&self.work_version, ledger.work_version());
         raise(&self.placement_version, ledger.placement_version());
+        raise(&self.revocations_version, ledger.revocations().version());
         *self.state.lock() = State { ledger, notices: VecDeque::new() };
     }
 
@@ -91,6 +95,11 @@ impl Feed {
 
     pub async fn wait_for_placement(&self, after: u64, hold: Duration) {
         _ = timeout(hold, self.placement_version.subscribe().wait_for(|version| *version > after)).await;
+    }
+
+    pub async fn wait_for_revocations(&self, seen: Option<u64>, hold: Duration) {
+        _ = timeout(hold, self.revocations_version.subscribe().wait_for(|version| Some(*version) != seen))
+            .await;
     }
 
     /// The next wanted notices and the index that they cover, or `None` if some are no longer kept.

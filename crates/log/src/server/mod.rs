@@ -5,6 +5,7 @@ pub mod restore;
 mod archive;
 mod archiver;
 mod arrivals;
+mod attendance;
 mod feed;
 mod guard;
 mod keeper;

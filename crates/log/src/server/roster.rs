@@ -1,5 +1,6 @@
 //! Whom the leader has heard from. None of this is replicated, and a new leader gives everyone a fresh start.
 
+use super::attendance::Attendance;
 use flotilla_protocol::Epoch;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -13,6 +14,7 @@ const SILENCE_AT_ELECTION: Duration = Duration::from_millis(200);
 
 pub(super) struct Roster {
     pub term: u64,
+    pub attendance: Attendance,
     /// Since when this voter has led without a break.
     since: Instant,
     builder: (Epoch, Instant),
@@ -21,11 +23,17 @@ pub(super) struct Roster {
 }
 
 impl Roster {
-    pub fn new(term: u64, epoch: Epoch, just_elected: bool, verifiers: &[(Arc<str>, u16)]) -> Self {
+    pub fn new(
+        term: u64,
+        epoch: Epoch,
+        just_elected: bool,
+        verifiers: &[(Arc<str>, u16)],
+        attendance: Attendance,
+    ) -> Self {
         let now = Instant::now();
         let verifiers = verifiers.iter().map(|(name, cores)| (name.clone(), (now, *cores))).collect();
         let heard = now.checked_sub(SILENCE_AT_ELECTION).filter(|_| just_elected).unwrap_or(now);
-        Self { term, since: now, builder: (epoch, heard), verifiers, stores: BTreeMap::new() }
+        Self { term, attendance, since: now, builder: (epoch, heard), verifiers, stores: BTreeMap::new() }
     }
 
     pub fn hear_builder(&mut self, epoch: Epoch) {

@@ -17,8 +17,8 @@ use crate::{
     messages::*,
 };
 use bytes::Bytes;
-use flotilla_net::{Caller, Router};
-use flotilla_protocol::{EncodedPart, Event, Placement, RecordHeader, cluster::Role, rpc::Request};
+use flotilla_net::{Caller, Revocations, Router};
+use flotilla_protocol::{EncodedPart, Event, Placement, RecordHeader, Rules, cluster::Role, rpc::Request};
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -155,7 +155,7 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
             voter.lead(|_, _| ())
         })
         .add(None, |voter, caller, Propose(command)| async move {
-            if !may_propose(&caller, &command) {
+            if !may_propose(&voter, &caller, &command) {
                 return Ok(Err(Rejection::Forbidden));
             }
             propose(&voter, &caller, command).await
@@ -189,6 +189,14 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
         })
         .add(None, |voter, _, ListStores| async move { stores(&voter) })
         .add(None, placement)
+        .add(None, attend)
+        .add(None, |voter, _, GetRevocations| async move {
+            voter.read_confirmed(|ledger| ledger.revocations().clone()).await
+        })
+        .add(None, |voter, _, GetReleases| async move {
+            let rules = voter.feed.read(Ledger::rules);
+            voter.lead(|roster, _| roster.attendance.releases(rules))
+        })
         .add(Some(Role::Verifier), work)
         .add(Some(Role::Log), report)
         .0;
@@ -199,11 +207,14 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
         .0
 }
 
-fn may_propose(caller: &Caller, command: &Command) -> bool {
+fn may_propose(voter: &Voter, caller: &Caller, command: &Command) -> bool {
     match command {
         Command::TakeEpoch { .. } | Command::Append { .. } => caller.role == Some(Role::Builder),
         Command::Verdicts(_) | Command::Reject { .. } => caller.role == Some(Role::Verifier),
         Command::Reorg { .. } | Command::Place(_) => caller.is_operator(),
+        Command::Revoke(_) => {
+            caller.is_operator() || voter.peers.iter().any(|peer| peer.name() == &*caller.name)
+        }
         Command::Archived(_) => caller.role == Some(Role::Log),
         Command::Join(_) => false,
     }
@@ -270,6 +281,18 @@ async fn placement(
     voter.lead(|_, _| ())?;
     voter.feed.wait_for_placement(after, PLACEMENT_POLL).await;
     Ok(voter.feed.read(|ledger| ledger.placement().filter(|placed| placed.version > after).cloned()))
+}
+
+async fn attend(
+    voter: Arc<Voter>,
+    caller: Caller,
+    Attend { release, revocations: seen }: Attend,
+) -> Result<(Rules, Option<Revocations>), NotLeader> {
+    voter.lead(|roster, _| roster.attendance.hear(&caller.name, release))?;
+    voter.feed.wait_for_revocations(seen, ATTEND_POLL).await;
+    Ok(voter.feed.read(|ledger| {
+        (ledger.rules(), Some(ledger.revocations()).filter(|now| Some(now.version()) != seen).cloned())
+    }))
 }
 
 fn stores(voter: &Voter) -> Result<Vec<StoreInfo>, NotLeader> {

@@ -2,6 +2,7 @@
 
 use super::{
     Error, Halt, Host,
+    attendance::{self, Attendance},
     feed::Feed,
     guard::Guard,
     raft::{self, LEAD_EXPIRY, Machine, Raft, Rejoin, Wal},
@@ -43,6 +44,7 @@ pub(super) struct Voter {
     pub leading: watch::Sender<bool>,
     /// Those of the config, with their cores.
     verifiers: Vec<(Arc<str>, u16)>,
+    expected: Arc<[String]>,
 }
 
 impl Voter {
@@ -77,6 +79,7 @@ impl Voter {
                 .with_role(Role::Verifier)
                 .map(|node| (node.name.as_str().into(), node.threads as u16))
                 .collect(),
+            expected: attendance::expected(&node.cluster),
         });
         Ok(Some((voter.clone(), voter.run(wal, machine, host.clone(), node.clone()))))
     }
@@ -143,7 +146,8 @@ impl Voter {
         let (term, acked) = mandate.ok_or(NotLeader)?;
         let start = || {
             let just_elected = self.last_term_led.swap(term, Relaxed) != term;
-            Roster::new(term, self.feed.read(|ledger| ledger.lease().epoch), just_elected, &self.verifiers)
+            let epoch = self.feed.read(|ledger| ledger.lease().epoch);
+            Roster::new(term, epoch, just_elected, &self.verifiers, Attendance::new(self.expected.clone()))
         };
         Ok(act(roster.get_or_insert_with(start), acked))
     }

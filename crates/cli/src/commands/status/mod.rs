@@ -1,5 +1,6 @@
 //! `flotilla status`: who leads, how far the slots have come, which nodes answer, and what holds finality up.
 
+mod releases;
 mod stall;
 
 use crate::{
@@ -7,6 +8,7 @@ use crate::{
     operator::{NodeState, Operator},
 };
 use anyhow::{Context, Result, ensure};
+use flotilla_log::LogError;
 use flotilla_protocol::cluster::Role;
 use flotilla_verifier::{GetReport, Report};
 use futures::future::join_all;
@@ -32,10 +34,18 @@ pub struct Args {
 pub async fn run(Args { dir, json }: Args) -> Result<()> {
     let mut operator = Operator::open(&dir)?;
     let log = operator.log();
-    let placement = timeout(REPORT_TIMEOUT, log.placement()).await.ok().and_then(Result::ok);
+    let placement = match timeout(REPORT_TIMEOUT, log.placement()).await {
+        Ok(Err(denied @ LogError::Denied(_))) => return Err(denied.into()),
+        answer => answer.ok().and_then(Result::ok),
+    };
     placement.iter().for_each(|placement| placement.impose_on(Arc::make_mut(&mut operator.cluster)));
-    let (status, full, mut states, reports) =
-        tokio::join!(log.status(), log.full_nodes(), operator.node_states(), reports(&operator));
+    let (status, full, releases, mut states, reports) = tokio::join!(
+        log.status(),
+        log.full_nodes(),
+        log.releases(),
+        operator.node_states(),
+        reports(&operator)
+    );
     ensure!(
         states.iter().any(|(_, state)| *state != NodeState::Unreachable),
         "no node of {} answers; `flotilla up` or `flotilla node` starts them",
@@ -49,7 +59,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     let trouble = states.iter().filter(|(_, state)| !state.is_ready());
     let trouble: Vec<_> = trouble.map(|(node, state)| format!("{} is {state}", node.name)).collect();
     let status = status.with_context(|| format!("the log gives no status ({})", trouble.join(", ")))?;
-    let full = full?;
+    let (full, releases) = (full?, releases?);
     // A reorg may have dropped the slot just now.
     let telling = log.header(stall::telling_slot(&status)).await?;
     let opened =
@@ -61,13 +71,16 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
             .stall();
 
     if json {
-        let nodes =
-            states.iter().map(|(node, state)| json!({"name": node.name, "role": node.role, "state": state}));
+        let nodes = states.iter().map(|(node, state)| {
+            let (version, rules) = releases.nodes.get(&node.name).map(|it| (&it.version, it.rules)).unzip();
+            json!({"name": node.name, "role": node.role, "state": state, "version": version, "rules": rules})
+        });
         let status = json!({
             "active_builder": status.lease.holder,
             "epoch": status.lease.epoch,
             "log_leader": status.leader,
             "branch": status.branch,
+            "rules": releases.rules,
             "sealed_slot": status.sealed,
             "verified_slot": status.verified,
             "final_slot": status.finalized,
@@ -91,6 +104,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
         status.sealed, status.verified, status.finalized
     );
     println!("branch      {}", status.branch);
+    releases::print(&releases);
     println!("nodes       {} of {} ready", states.len() - trouble.len(), states.len());
     trouble.iter().for_each(|line| println!("            {line}"));
     full.iter().for_each(|name| println!("            {name} has a nearly full disk"));

@@ -1,8 +1,13 @@
 //! Each node's plain HTTP endpoint: `/metrics` for Prometheus, `/health` and `/ready`.
 
+mod catalogue;
+mod disks;
+
 use anyhow::{Context, Result};
 use axum::{Router, http::StatusCode, routing::get};
+use flotilla_log::Release;
 use flotilla_net::{Node, listen_ip};
+use flotilla_protocol::cluster::NodeSpec;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use std::time::Duration;
 use tokio::net::TcpListener;
@@ -11,8 +16,19 @@ use tokio::net::TcpListener;
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Must come before the role starts, or the metrics that it registers first go nowhere.
-pub fn install_recorder() -> Result<PrometheusHandle> {
-    Ok(PrometheusBuilder::new().install_recorder()?)
+pub fn install_recorder(spec: &NodeSpec, release: &Release) -> Result<PrometheusHandle> {
+    let recorder = PrometheusBuilder::new().install_recorder()?;
+    catalogue::describe();
+    catalogue::start_at_zero(spec.role);
+    let labels = [
+        ("name", spec.name.clone()),
+        ("role", spec.role.to_string()),
+        ("zone", spec.zone.clone().unwrap_or_default()),
+        ("version", release.version.clone()),
+    ];
+    metrics::gauge!("flotilla_node_info", &labels).set(1);
+    metrics::gauge!("flotilla_node_newest_rules").set(release.rules.number());
+    Ok(recorder)
 }
 
 pub async fn serve(node: &Node, recorder: PrometheusHandle) -> Result<()> {
@@ -20,6 +36,7 @@ pub async fn serve(node: &Node, recorder: PrometheusHandle) -> Result<()> {
     let listener = TcpListener::bind((listen_ip(&node.spec.host), port))
         .await
         .with_context(|| format!("cannot listen on port {port}"))?;
+    disks::watch(node)?;
     let (ready, scraped) = (node.ready.clone(), recorder.clone());
     let readiness = move || async move {
         if ready.get() {

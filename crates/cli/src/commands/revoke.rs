@@ -1,0 +1,64 @@
+//! `flotilla revoke`: shuts a node's keys or the operator's out of a running cluster, and makes a new one.
+
+use crate::{cluster_dir::ClusterDir, files, operator::Operator};
+use anyhow::{Context, Result, ensure};
+use flotilla_net::{Authority, Caller, Generation, Identity, OPERATOR};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A node's name, or "operator". Every key made for it so far is revoked
+    name: String,
+    #[command(flatten)]
+    dir: ClusterDir,
+    /// Also write a new key to DIR/keys/NAME.pem. This needs authority.pem, and no operator's key
+    #[arg(long)]
+    reissue: bool,
+}
+
+pub async fn run(Args { name, dir, reissue }: Args) -> Result<()> {
+    let cluster = dir.cluster()?;
+    let holder = cluster.node(&name).map(Caller::node).or((name == OPERATOR).then(Caller::operator));
+    let holder =
+        holder.with_context(|| format!("{name:?} is neither a node of the config nor {OPERATOR:?}"))?;
+    let holders = cluster.nodes.iter().map(|node| &*node.name).chain([OPERATOR]);
+    let authority = reissue.then(|| Authority::load(&dir.keys(), holders, &name)).transpose()?;
+    let net = match &authority {
+        // This key is never stored, and no revocation reaches it. So a thief cannot shut the real operator out.
+        Some(authority) => {
+            dir.connect(Identity::from_pem(&authority.reissue(&Caller::operator(), Generation::MAX)?)?)?
+        }
+        None => dir.network(OPERATOR)?,
+    };
+    let operator = Operator { cluster: cluster.into(), net };
+    let log = operator.log();
+    let mut revocations = operator.net.revoked.get();
+    revocations.merge(&log.revocations().await.context("nothing was revoked")?);
+    check_quorum_without(&operator, &name).await?;
+
+    // The key is made last, so that none is ever newer than the next revocation reaches.
+    let generation = revocations.least(&name) + 1;
+    revocations.0.insert(name.clone(), generation);
+    log.revoke(revocations.clone()).await.context("it may not be revoked, so run this again")?;
+    println!("revoked every key of {name}");
+    files::write_json(&dir.revocations_file(), &revocations)?;
+    if let Some(authority) = authority {
+        let path = dir.keys().join(format!("{name}.pem"));
+        files::write(&path, authority.reissue(&holder, generation)?)?;
+        println!("its new key is {}", path.display());
+    }
+    Ok(())
+}
+
+/// A log with no quorum could not take the entry that reissues a key.
+async fn check_quorum_without(operator: &Operator, name: &str) -> Result<()> {
+    if operator.cluster.node(name).is_some_and(|node| node.voter) {
+        let voters = Vec::from_iter(operator.node_states().await.into_iter().filter(|(node, _)| node.voter));
+        let others = voters.iter().filter(|(node, state)| node.name != name && state.is_ready()).count();
+        ensure!(
+            others > voters.len() / 2,
+            "nothing was revoked: without {name} only {others} of the {} voters would be ready, and the log would stop",
+            voters.len()
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,44 @@
+//! What the operator has added to the ledger: revoked keys, and how they and the placement are stored.
+
+use super::{Applied, Ledger, Outcome, Rejection};
+use flotilla_net::Revocations;
+use flotilla_protocol::codec::{self, DecodeError};
+
+const MAX_REVOKED_NAMES: usize = 4096;
+/// So that a stolen operator's key cannot use a name's generations up, and shut out the keys that would replace it.
+const MAX_GENERATION_STEP: u64 = 1 << 16;
+
+impl Ledger {
+    pub fn revocations(&self) -> &Revocations {
+        &self.revocations
+    }
+
+    pub(super) fn revoke(&mut self, more: &Revocations) -> Outcome {
+        let step = |(name, least): (&String, &u64)| least.saturating_sub(self.revocations.least(name));
+        let mut merged = self.revocations.clone();
+        merged.merge(more);
+        if merged.0.len() > MAX_REVOKED_NAMES || more.0.iter().map(step).max() > Some(MAX_GENERATION_STEP) {
+            return Err(Rejection::Invalid("that would revoke too many keys".into()));
+        }
+        self.revocations = merged;
+        Ok(Applied::Done)
+    }
+
+    /// As in a Raft snapshot. The operator's additions follow the rest, so snapshots with none are those of release 0.1.0.
+    pub fn encode(&self) -> Vec<u8> {
+        match (&self.placement, &self.revocations) {
+            (None, revocations) if revocations.0.is_empty() => codec::encode(self),
+            additions => codec::encode(&(self, additions)),
+        }
+    }
+
+    pub fn decode(snapshot: &[u8]) -> Result<Self, DecodeError> {
+        match codec::decode(snapshot) {
+            Err(DecodeError::Trailing(_)) => {
+                let (ledger, (placement, revocations)): (Self, _) = codec::decode(snapshot)?;
+                Ok(Self { placement, revocations, ..ledger })
+            }
+            plain => plain,
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What the log knows of every node: the release that it runs, and whether its key still counts.
+
+use crate::{
+    LogClient, LogError,
+    ledger::Command,
+    messages::{ATTEND_POLL, Attend, GetReleases, GetRevocations, Release, Releases},
+};
+use flotilla_net::{Node, Refusal, Revocations};
+use flotilla_protocol::Rules;
+use std::time::Duration;
+use tokio::{sync::watch, time::sleep};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const RULES_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Why a node may no longer take part.
+#[derive(Debug, thiserror::Error)]
+pub enum Dismissal {
+    #[error("this node's key has been revoked; `flotilla revoke --reissue` makes a new one")]
+    Revoked,
+    #[error(
+        "the network runs under version {network} of the execution rules, and this node only up to {own}"
+    )]
+    Rules { network: Rules, own: Rules },
+}
+
+/// Every node runs this beside its role. It tells the leader its release, and honours the log's revocations.
+/// Whenever those grow, it gives them all to `keep`.
+pub async fn attend<F: Future>(node: &Node, release: Release, keep: impl Fn(Revocations) -> F) -> Dismissal {
+    let log = LogClient::new(&node.net, node.cluster.clone());
+    let mut request = Attend { release, revocations: None };
+    loop {
+        let (network, revocations) = match log.0.leader.call(&request, ATTEND_POLL).await {
+            Ok(answer) => answer,
+            Err(LogError::Denied(Refusal::Revoked)) => return Dismissal::Revoked,
+            Err(_) => {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
+        };
+        if network > request.release.rules {
+            return Dismissal::Rules { network, own: request.release.rules };
+        }
+        let Some(revocations) = revocations else { continue };
+        let is_news = node.net.revoked.add(&revocations);
+        let known = node.net.revoked.get();
+        if is_news {
+            tracing::warn!(?revocations, "keys have been revoked");
+            keep(known.clone()).await;
+        }
+        // A log that was restored from its archive has forgotten them.
+        if node.spec.voter && !revocations.covers(&known) && log.revoke(known).await.is_err() {
+            sleep(ATTEND_POLL).await;
+        } else {
+            request.revocations = Some(revocations.version());
+        }
+    }
+}
+
+impl LogClient {
+    /// Linearizable.
+    pub async fn revocations(&self) -> Result<Revocations, LogError> {
+        self.0.leader.call(&GetRevocations, Duration::ZERO).await
+    }
+
+    /// For the operator. Adds these to the log's.
+    pub async fn revoke(&self, revocations: Revocations) -> Result<(), LogError> {
+        self.propose(Command::Revoke(revocations)).await.map(drop)
+    }
+
+    pub async fn releases(&self) -> Result<Releases, LogError> {
+        self.0.leader.call(&GetReleases, Duration::ZERO).await
+    }
+
+    /// The rules for a builder's next seal: `current`, or newer ones while every node knows them.
+    pub fn agreed_rules(&self, current: Rules) -> watch::Receiver<Rules> {
+        let (log, (newest, agreed)) = (self.clone(), watch::channel(current));
+        if current < Rules::NEWEST {
+            tokio::spawn(async move {
+                while !newest.is_closed() {
+                    let releases = log.releases().await.ok();
+                    if releases.as_ref().is_some_and(|releases| releases.rules >= Rules::NEWEST) {
+                        break;
+                    }
+                    let rules = releases.and_then(|releases| releases.agreed).unwrap_or(current);
+                    newest.send_replace(rules.min(Rules::NEWEST));
+                    sleep(RULES_INTERVAL).await;
+                }
+            });
+        }
+        agreed
+    }
+}

@@ -1,0 +1,72 @@
+//! Which release each node runs, as the leader has heard, and so which rules the network may move to.
+
+use crate::messages::{ATTEND_POLL, Release, Releases};
+use flotilla_protocol::{
+    Rules,
+    cluster::{Cluster, Role},
+};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// A node that runs is heard within this time.
+const ROUND: Duration = ATTEND_POLL.saturating_mul(3);
+
+pub(super) struct Attendance {
+    since: Instant,
+    /// The nodes that count even while they are down.
+    expected: Arc<[String]>,
+    heard: BTreeMap<String, (Instant, Release)>,
+}
+
+/// Those that would stop at rules that they lack, or refuse them. Chain nodes execute nothing.
+pub(super) fn expected(cluster: &Cluster) -> Arc<[String]> {
+    let judges = cluster.nodes.iter().filter(|node| node.role != Role::Chain);
+    judges.map(|node| node.name.clone()).collect()
+}
+
+impl Attendance {
+    pub fn new(expected: Arc<[String]>) -> Self {
+        Self { since: Instant::now(), expected, heard: BTreeMap::new() }
+    }
+
+    pub fn hear(&mut self, name: &str, release: Release) {
+        self.heard.insert(name.into(), (Instant::now(), release));
+    }
+
+    /// A node counts while it is heard, even if the leader's config lacks it. A silent one may return as any release.
+    fn present(&self) -> impl Iterator<Item = (&String, &Release)> {
+        let present = self.heard.iter().filter(|(_, (at, _))| at.elapsed() < ROUND);
+        present.map(|(name, (_, release))| (name, release))
+    }
+
+    pub fn releases(&self, rules: Rules) -> Releases {
+        let nodes = BTreeMap::from_iter(self.present().map(|(name, it)| (name.clone(), it.clone())));
+        let absent = Vec::from_iter(self.expected.iter().filter(|name| !nodes.contains_key(*name)).cloned());
+        let is_complete = absent.is_empty() && self.since.elapsed() >= ROUND;
+        let agreed = nodes.values().map(|release| release.rules).min().filter(|_| is_complete);
+        Releases { rules, agreed, nodes, absent }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn rules_are_agreed_only_when_every_expected_node_and_every_other_that_runs_knows_them() {
+        let mut attendance = Attendance::new(["builder".into(), "gateway".into()].into());
+        let mut round = async |wait: Duration, heard: &[(&str, Rules)]| {
+            tokio::time::advance(wait).await;
+            for &(name, rules) in heard {
+                attendance.hear(name, Release { version: String::new(), rules });
+            }
+            attendance.releases(Rules::V1).agreed
+        };
+        let upgraded = [("builder", Rules::V2), ("gateway", Rules::V2)];
+        assert_eq!(round(Duration::ZERO, &upgraded).await, None, "others may not have found this leader");
+        assert_eq!(round(ROUND, &upgraded[..1]).await, None, "the gateway is down");
+        assert_eq!(round(Duration::ZERO, &[("gateway", Rules::V1)]).await, Some(Rules::V1));
+        assert_eq!(round(Duration::ZERO, &[upgraded[1], ("added", Rules::V1)]).await, Some(Rules::V1));
+        assert_eq!(round(ROUND, &upgraded).await, Some(Rules::V2));
+    }
+}

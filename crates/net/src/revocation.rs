@@ -1,0 +1,98 @@
+//! Which keys no longer count.
+//!
+//! Each key of a name has a generation, which starts at 0. Revoking raises the least generation that the name's keys
+//! must have, so it needs no copy of the key. That number never falls, so two lists merge in any order.
+
+use crate::Caller;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tokio::sync::watch;
+
+pub type Generation = u64;
+
+/// The least generation that counts, by the name of a node or of the operator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Revocations(pub BTreeMap<String, Generation>);
+
+impl Revocations {
+    pub fn least(&self, name: &str) -> Generation {
+        self.0.get(name).copied().unwrap_or(0)
+    }
+
+    /// Whether `other` revokes nothing more than this does.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.0.iter().all(|(name, least)| *least <= self.least(name))
+    }
+
+    /// Says whether that revoked anything more.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let is_news = !self.covers(other);
+        for (name, &least) in &other.0 {
+            if least > self.least(name) {
+                self.0.insert(name.clone(), least);
+            }
+        }
+        is_news
+    }
+
+    /// Grows with every revocation.
+    pub fn version(&self) -> u64 {
+        self.0.values().fold(0, |sum, least| sum.saturating_add(*least))
+    }
+}
+
+/// The revocations that one end of connections honours. Clones share them.
+#[derive(Clone, Default)]
+pub struct Revoked(watch::Sender<Revocations>);
+
+impl Revoked {
+    pub fn get(&self) -> Revocations {
+        self.0.borrow().clone()
+    }
+
+    /// Takes effect on open connections too. Says whether it revoked anything more.
+    pub fn add(&self, more: &Revocations) -> bool {
+        self.0.send_if_modified(|known| known.merge(more))
+    }
+}
+
+/// The key at the other end of a connection.
+#[derive(Clone)]
+pub(crate) struct PeerKey {
+    pub holder: Caller,
+    generation: Generation,
+    revoked: Revoked,
+}
+
+impl PeerKey {
+    pub fn of(connection: &rustls::CommonState, revoked: &Revoked) -> std::io::Result<Self> {
+        let certificate = connection.peer_certificates().and_then(<[_]>::first);
+        let (holder, generation) = certificate
+            .and_then(Caller::of_certificate)
+            .ok_or_else(|| std::io::Error::other("the certificate names no node"))?;
+        Ok(Self { holder, generation, revoked: revoked.clone() })
+    }
+
+    fn is_among(&self, revocations: &Revocations) -> bool {
+        self.generation < revocations.least(&self.holder.name)
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.is_among(&self.revoked.0.borrow())
+    }
+
+    pub fn check(&self) -> std::io::Result<()> {
+        if self.is_revoked() { Err(refusal()) } else { Ok(()) }
+    }
+
+    /// Waits until it is revoked.
+    pub async fn revocation(self) -> std::io::Error {
+        _ = self.revoked.0.subscribe().wait_for(|revocations| self.is_among(revocations)).await;
+        refusal()
+    }
+}
+
+fn refusal() -> std::io::Error {
+    std::io::Error::other("its key has been revoked")
+}
