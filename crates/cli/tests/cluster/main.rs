@@ -6,6 +6,7 @@ mod examples;
 mod gateways;
 mod harness;
 mod load;
+mod operations;
 mod recovery;
 mod restore;
 mod segments;

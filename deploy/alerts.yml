@@ -1,0 +1,84 @@
+# Prometheus rules for one cluster, whose nodes are scraped as the job "flotilla".
+groups:
+  - name: flotilla
+    rules:
+      - alert: FlotillaNodeDown
+        expr: up{job="flotilla"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: FlotillaNodeNotReady
+        expr: flotilla_node_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is not ready. On a new chain node, see flotilla_chain_genesis_progress."}
+      - alert: FlotillaNodePauses
+        expr: increase(flotilla_node_pause_seconds_sum[5m]) > 3
+        labels: {severity: warning}
+        annotations: {summary: "The process on {{ $labels.instance }} keeps standing still. Look at the machine or its host."}
+      - alert: FlotillaNoBuilder
+        expr: (sum(flotilla_builder_active) or vector(0)) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No builder is active."}
+      - alert: FlotillaNoLogLeader
+        expr: (sum(flotilla_log_leading) or vector(0)) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The log has no leader."}
+      - alert: FlotillaFinalityStalled
+        expr: max(changes(flotilla_log_final_slot[2m])) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No slot has become final for two minutes. `flotilla status` names the cause."}
+      - alert: FlotillaVerifiersBehind
+        expr: max(flotilla_verifier_unverified_slots) > 2
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Verification is over two slots behind."}
+      - alert: FlotillaRecordRejected
+        expr: increase(flotilla_verifier_rejections_total[15m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} found a record invalid."}
+      - alert: FlotillaBadWitness
+        expr: increase(flotilla_verifier_bad_witnesses_total[15m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A chain node gave {{ $labels.instance }} a wrong witness. That verifier's log names it."}
+      - alert: FlotillaEngineFault
+        expr: flotilla_builder_engine_faults_total > 0
+        labels: {severity: warning}
+        annotations: {summary: "The engine of {{ $labels.instance }} gave a wrong result, and is slower until it restarts."}
+      - alert: FlotillaBuilderKeepsChanging
+        expr: sum(increase(flotilla_builder_takeovers_total[15m])) > 3
+        labels: {severity: warning}
+        annotations: {summary: "Builders keep taking over from each other."}
+      - alert: FlotillaOverloaded
+        expr: sum(rate(flotilla_gateway_errors_total{code="-32005"}[5m])) > 1 or max(flotilla_gateway_limited_windows) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A contract or the network is overloaded. See flotilla_gateway_overloaded_total."}
+      - alert: FlotillaArchiveFailing
+        expr: increase(flotilla_log_archive_failures_total[5m]) > 0 or increase(flotilla_chain_archive_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write to the archive, so disks are filling."}
+      - alert: FlotillaDiskFilling
+        expr: flotilla_node_disk_free_bytes / flotilla_node_disk_size_bytes < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.disk }} disk of {{ $labels.instance }} is over 85% full."}
+      - alert: FlotillaDiskFull
+        expr: flotilla_node_disk_free_bytes < 2 * 2^30
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The {{ $labels.disk }} disk of {{ $labels.instance }} has under 2 GiB free."}
+      - alert: FlotillaRevokedKeyInUse
+        expr: increase(flotilla_net_revoked_calls_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Someone keeps calling {{ $labels.instance }} with a revoked key."}
+      - alert: FlotillaUpgradeUnfinished
+        expr: count(count by (version) (flotilla_node_info)) > 1 or min(flotilla_node_newest_rules) < max(flotilla_node_newest_rules)
+        for: 1d
+        labels: {severity: warning}
+        annotations: {summary: "Nodes have differed in their version or rules for a day."}

@@ -1,0 +1,29 @@
+# promtool test rules tests/alerts.yml
+rule_files: [../deploy/alerts.yml]
+tests:
+  - name: a healthy cluster is quiet, and then finality stops at a rejected record
+    interval: 1m
+    input_series:
+      - {series: 'flotilla_builder_active{instance="b0"}', values: 1x20}
+      - {series: 'flotilla_builder_active{instance="b1"}', values: 0x20}
+      - {series: 'flotilla_log_leading{instance="l0"}', values: 1x20}
+      - {series: 'flotilla_log_final_slot{instance="l0"}', values: 0+24x10 240x9}
+      - {series: 'flotilla_verifier_rejections_total{instance="v0"}', values: 0x10 1x9}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 10m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="FlotillaFinalityStalled"}', value: 1}
+          - {labels: '{alertname="FlotillaRecordRejected"}', value: 1}
+  - name: builders and voters that give no series at all
+    interval: 1m
+    input_series:
+      - {series: 'up{job="flotilla", instance="b0"}', values: 0x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="FlotillaNoBuilder"}', value: 1}
+          - {labels: '{alertname="FlotillaNoLogLeader"}', value: 1}
+          - {labels: '{alertname="FlotillaNodeDown"}', value: 1}
