@@ -18,11 +18,10 @@ genesis would have tested old rules. Making the ledger's genesis simply use the 
 on that genesis, and would diverge. So `Params` names the first rules, with the same packing.
 
 The builder makes the change, in a seal, because it runs ahead of the log and must know the next slot's environment before that commits. The ledger
-takes any version, since voters of two releases must agree. The leader refuses one that it does not know before proposing it. Today a builder
-asks for its newest rules at once. A rolling upgrade needs one more input there: the oldest release among the live nodes.
+takes any version, since voters of two releases must agree. The leader refuses one that it does not know before proposing it. At first a builder
+asked for its newest rules at once. Now it [waits until every node knows them](operating.md).
 
-A reorg across the change could return to the old rules or keep the new. Keeping them matches timestamps, and means that a builder never has to
-build under old rules.
+A reorg across the change could return to the old rules or keep the new. Keeping them matches timestamps.
 
 ## EIP-2935's window
 
