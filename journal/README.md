@@ -22,6 +22,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Executing each transaction once](executing-once.md)
 - [Machine code, and programs for single calls](single-calls.md)
 - [Flat drafts, and what stale views cost them](flat-drafts.md)
+- [Scheduling by real conflicts](scheduling.md)
 - [Long transactions](long-transactions.md)
 - [Real workloads, and keys that come from a counter](real-workloads.md)
 - [Why the builder is six times slower in a cluster than its engine alone](builder-in-a-cluster.md)

@@ -32,7 +32,7 @@ use commit::{Buffers, Committer, Notes};
 use contention::Contention;
 use crew::Crew;
 use flotilla_protocol::{Batch, ChainSet, Rules, StateReader, Transaction};
-use guess::{Scratch, Setting};
+use guess::{Lacking, Scratch, Setting};
 use learner::{Failure, Learned, Learner, Lesson, Programs};
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -44,6 +44,8 @@ use std::{io, sync::Arc, time::Duration};
 const USUAL_KEYS: usize = 6;
 /// A schedule does about twice the work.
 const LEAST_THREADS_TO_SCHEDULE: usize = 3;
+/// A call says little of the next while one in this many of its transactions lacks programs that may yet come.
+const LEARNING_SHARE: usize = 20;
 const MAX_LESSONS: usize = 64;
 
 pub struct Parallel {
@@ -197,14 +199,19 @@ impl Parallel {
             self.pool.spawn(|| drop(notes.garbage));
         }
         notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));
-        let (mut rerun_gas, mut is_learning) = (notes.composed_gas + notes.serial_gas, false);
+        let included = &outcome.batch.transactions;
+        let awaits_programs = |(lacking, ..): &&(Lacking, _, _)| {
+            lacking[0].is_some_and(|fork| !self.library.has_given_up(fork))
+        };
+        let is_learning =
+            notes.unlearned.iter().filter(awaits_programs).count() > included.len() / LEARNING_SHARE;
+        let (gas, rerun_gas) =
+            (included.iter().map(|included| included.executed.gas_used).sum(), notes.rerun_gas);
+        self.choice.learn(Timing { offered: transactions.len(), time, gas, rerun_gas, is_learning });
         for (lacking, index, access) in notes.unlearned {
             for fork in lacking.into_iter().flatten() {
                 let learner = &mut self.learners[usize::from(matches!(fork, Fork::Call(_)))];
                 if learner.has_room() && self.library.wants(fork, self.options.patience) {
-                    // What ran in the machine may soon have programs, and cost the committer little.
-                    rerun_gas = notes.composed_gas;
-                    is_learning |= matches!(fork, Fork::Call(_));
                     learner.give(Lesson {
                         edition: self.library.edition,
                         fork,
@@ -216,8 +223,6 @@ impl Parallel {
                 }
             }
         }
-        let gas = outcome.batch.transactions.iter().map(|included| included.executed.gas_used).sum();
-        self.choice.learn(Timing { offered: transactions.len(), time, gas, rerun_gas, is_learning });
         outcome
     }
 }

@@ -48,7 +48,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
             }
         };
         self.stats.composed += 1;
-        self.notes.composed_gas += outcome.executed.gas_used;
+        self.notes.rerun_gas += outcome.executed.gas_used;
         // A guess has at least done the work of any precompiles.
         if was_guessed && (was_scheduled || scratch.calls.precompile_gas == 0) {
             *self.notes.in_vain.entry(target(transaction)).or_default() += 1;

@@ -54,9 +54,8 @@ pub struct Notes {
     pub in_vain: HashMap<Contract, usize>,
     /// And how often programs for single calls were, where none could be learned.
     pub uncovered: HashMap<Contract, usize>,
-    /// Of the transactions that the committer ran with programs for single calls, and in the machine.
-    pub composed_gas: u64,
-    pub serial_gas: u64,
+    /// Of the transactions that the committer ran in full.
+    pub rerun_gas: u64,
     /// Guesses that another thread is to free.
     pub garbage: Vec<Outcome>,
     /// Short transactions that found no program: where, their places in the offer, and what the machine read and wrote.
@@ -250,7 +249,7 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
             Ok(outcome) => {
                 self.commit_plain(transaction, &outcome)?;
                 self.stats.serial += 1;
-                self.notes.serial_gas += outcome.executed.gas_used;
+                self.notes.rerun_gas += outcome.executed.gas_used;
                 *guess = Guess::Plain(Box::new(outcome), lacking);
                 Ok(())
             }

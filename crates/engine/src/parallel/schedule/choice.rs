@@ -7,8 +7,8 @@ const LEAST_OFFER: usize = 32;
 /// Scheduling is tried once the committer has rerun one part in this many of the gas, in this many calls running. One
 /// call may be only the first of a slot.
 const CONTENDED: (u64, u32) = (6, 2);
-/// How many calls are scheduled before an ordinary one is timed again. It starts at the first figure, and doubles.
-const STINT: (u32, u32) = (16, 512);
+/// How many calls are scheduled before ordinary ones are timed again. It starts at the first figure, and doubles.
+const STINT: (u32, u32) = (8, 512);
 /// A stint ends early once it is behind by this many calls' time. Being ahead earns it up to the second figure.
 const CREDIT: (f64, f64) = (2.0, 8.0);
 /// This many ordinary calls then follow for each that it has lost, which bounds what tries can cost.
@@ -21,14 +21,14 @@ pub struct Timing {
     pub gas: u64,
     /// Of the transactions that the committer ran in full.
     pub rerun_gas: u64,
-    /// Some ran in the machine, and are being traced.
+    /// Much of it ran in the machine, and may soon have programs.
     pub is_learning: bool,
 }
 
 #[derive(Default)]
 pub struct Choice {
-    /// Seconds for a unit of gas in the last contended calls that were not scheduled.
-    ordinary: Option<f64>,
+    /// Seconds for a unit of gas in the last two contended calls that were not scheduled. The faster one counts.
+    ordinary: [f64; 2],
     contended: u32,
     stint: u32,
     stint_left: u32,
@@ -47,7 +47,9 @@ impl Choice {
             return;
         }
         let cost = time.as_secs_f64() / gas as f64;
-        if let Some(ordinary) = self.ordinary.filter(|_| self.stint_left > 0) {
+        if self.stint_left > 0 {
+            let ordinary = self.ordinary[0].min(self.ordinary[1]);
+            self.contended = 0;
             // One call can be slow by any amount, as when a thread loses its core.
             let gain = (1.0 - cost / ordinary).max(if is_learning { -0.25 } else { -1.0 });
             (self.stint_left, self.credit) = (self.stint_left - 1, (self.credit + gain).min(CREDIT.1));
@@ -58,11 +60,13 @@ impl Choice {
             return;
         }
         self.rest_left = self.rest_left.saturating_sub(1);
-        if rerun_gas < gas / CONTENDED.0 {
-            (self.contended, self.stint, self.ordinary) = (0, 0, None);
+        if is_learning {
+            return;
+        } else if rerun_gas < gas / CONTENDED.0 {
+            (self.contended, self.stint) = (0, 0);
             return;
         }
-        self.ordinary = Some(self.ordinary.map_or(cost, |earlier| (earlier + cost.min(2.0 * earlier)) / 2.0));
+        self.ordinary = [cost, self.ordinary[0]];
         self.contended = self.contended.saturating_add(1);
         if self.contended >= CONTENDED.1 && self.rest_left == 0 {
             self.credit = if self.stint == 0 { CREDIT.0 } else { self.credit };
@@ -97,5 +101,15 @@ mod tests {
         let with_stalls = [&[400; 17][..], &[9000; 3]].concat();
         assert!(scheduled(choice, &with_stalls, 90) > 9500);
         assert!(scheduled(choice, &[300], 10) <= 512);
+    }
+
+    #[test]
+    fn slow_calls_at_the_start_are_soon_forgotten() {
+        let choice = &mut Choice::default();
+        for _ in 0..2 {
+            let time = Duration::from_secs(1);
+            choice.learn(Timing { offered: 100, time, gas: 100, rerun_gas: 90, is_learning: false });
+        }
+        assert!(scheduled(choice, &[2000], 90) < 220);
     }
 }
