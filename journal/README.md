@@ -68,6 +68,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [The RPC transport, and what a gateway costs](rpc-transport.md)
 - [Making gateways scale](gateway-costs.md)
+- [Gateways that only send](sending-gateways.md)
 - [Sharing a gateway among its clients](sharing-a-gateway.md)
 - [Naming the open block](the-open-block.md)
 - [Smart accounts across chains](smart-accounts.md)
