@@ -79,6 +79,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [The baseline](baseline.md)
 - [Scaling out](scale-out.md)
 - [The rebuilt system on separate machines](slow-machines.md)
+- [Refusals below capacity, and a frame's timeline](refusing-below-capacity.md)
 - [All 64 chains at 50 GB: what 512 chain nodes broke](five-hundred-nodes.md)
 - [Moving shards, and a history that outgrows the nodes](moving-shards.md)
 - [Staying flat for thirty minutes](soak.md)
