@@ -189,6 +189,16 @@ fn keys_are_revoked_and_reissued_under_load_and_stay_revoked_after_restarts() {
     }
     cluster.resume(&[]);
     stolen.iter().for_each(await_refusal);
+
+    // A restored log learns them from its voters, and tells nodes that have lost their disks.
+    assert!(cluster.stop());
+    for node in cluster.nodes() {
+        let data = dir.join("data").join(node.name);
+        fs::remove_dir_all(if node.role == "log" { data.join("log") } else { data }).unwrap();
+    }
+    exits(0, &mut cluster.command(&["restore"]));
+    cluster.resume(&[]);
+    stolen.iter().for_each(await_refusal);
     await_slots(&cluster, 1);
 }
 
