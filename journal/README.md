@@ -82,6 +82,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Refusals below capacity, and a frame's timeline](refusing-below-capacity.md)
 - [All 64 chains at 50 GB: what 512 chain nodes broke](five-hundred-nodes.md)
 - [Moving shards, and a history that outgrows the nodes](moving-shards.md)
+- [Revoking keys, rolling upgrades and zones](operating.md)
 - [Staying flat for thirty minutes](soak.md)
 - [The judge](the-judge.md)
 - [Limits near faults](limits-near-faults.md)
