@@ -48,7 +48,10 @@ So the schedule is nearly all of the gain on `bots.toml`. It halves a lone V3 po
   each before the committer came to it (`cff8d63`).
 - **Giving up after three slow calls.** With that rule a cluster on the quiet machine served 31,300 of 40,000, no more than before. On a crowded one the builder's counters
   showed why it might: each try ended within a few calls, and each rest was twice the last. A stint is now judged by its whole time, and calls that are still learning count for little.
-  **That change has not been measured on a quiet cluster.**
+  **That was not the cause, or not the only one:** at `6e091e0` the cluster served 32,700.
+- **Averaging the time to beat** (`24fa1a1`). Calls that were still learning set it, so a V4 pool stayed scheduled at half its speed. Since `6e091e0` two ordinary calls are timed afresh after each stint.
+  The later passes then gave 87,200 and 100,500 for `bots.toml`, 99,000 and 84,500 for V3, 118,800 and 99,700 for V4, 154,800 and 159,200 for four books, and 85,100 and 95,300 for one.
+  The manual's rows for `bots.toml` and V3 in the engine, and for `bots.toml` on a cluster, are from that run. Its others are from the first.
 
 ## Machine code
 
@@ -64,7 +67,12 @@ keys in use in its map. But a builder must do those things, and the gap is 0.5 t
 
 ## What is left
 
-- **`bots.toml` on a cluster,** as above. A builder also offers each lane's transactions together, so the three pools' chains probably follow one another instead of overlapping.
+- **`bots.toml` on a cluster has gained nothing,** though the engine alone is twice as fast. Every refusal but 228 was for execution. I did not get the builder's counters on a quiet machine,
+  so it is not known whether its calls are scheduled. `way="speculated"` in `flotilla_builder_engine_results_total` would show that. The suspects:
+  - A builder offers each lane's transactions together, so the three pools' chains follow one another instead of overlapping.
+  - A throttled call includes mostly cheap gas, which flatters the time to beat.
+  - Threads are slower beside the other roles, and a frame has only 7.5 ms for costly second runs.
+  - `Shares::is_spent` may reserve too much of an ordinary frame. That is still untested.
 - **The V3 pool on a cluster.** On one machine, with 100,000 offered, about half of the rush was served. Verifiers were 4 slots behind, and most refusals were for execution.
 - **Four books get 1.5 times one,** not 3. Sorting the changes and joining the receipts take about a quarter of each call, after the last transaction.
 - A lone order book gets 1.7 times stock revm. Its committer's samples are flat: 13% hashing, 13% looking keys up, 13% programs.
