@@ -26,6 +26,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Long transactions](long-transactions.md)
 - [Real workloads, and keys that come from a counter](real-workloads.md)
 - [Why the builder is six times slower in a cluster than its engine alone](builder-in-a-cluster.md)
+- [The builder's threads](builder-threads.md)
 - [The view, and cold reads](view-and-cold-reads.md)
 - [Relayed reads](relayed-reads.md)
 

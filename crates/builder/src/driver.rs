@@ -7,7 +7,6 @@ use crate::{
     intake::Intake,
     run::{Run, Runner},
     sequencer::{Input, RunNews, Sequencer, Standing},
-    workers::Workers,
 };
 use flotilla_engine::Pulse;
 use flotilla_net::Ready;
@@ -29,7 +28,7 @@ const TICK: Duration = Duration::from_millis(20);
 /// How long it takes inputs before it gives execution a turn.
 const INPUT_TIME: Duration = Duration::from_millis(5);
 /// How many lists of transactions are freed together. Each frame leaves two.
-const GARBAGE_LISTS: usize = 2;
+const GARBAGE_LISTS: usize = 8;
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Driver {
@@ -45,8 +44,6 @@ pub struct Driver {
     pub events: mpsc::Receiver<Input>,
     pub submissions: mpsc::Receiver<Input>,
     pub answers: mpsc::Receiver<Input>,
-    /// They free what they allocated, and so find that memory in their cache when they allocate again.
-    pub decoders: Workers,
     pub garbage: Vec<Box<dyn Send>>,
 }
 
@@ -137,7 +134,8 @@ impl Driver {
                 Effect::Free(transactions) => {
                     self.garbage.push(transactions);
                     if self.garbage.len() >= GARBAGE_LISTS {
-                        self.decoders.free(std::mem::take(&mut self.garbage));
+                        let garbage = std::mem::take(&mut self.garbage);
+                        self.runner.runtime.spawn_blocking(|| drop(garbage));
                     }
                 }
             }

@@ -4,8 +4,8 @@ use crate::{
     clock::Clock,
     digest::Digest,
     failover::Failover,
+    offload::offload,
     sequencer::{Input, Standing},
-    workers::Workers,
 };
 use flotilla_log::{Follower, LogClient, LogError, Select};
 use flotilla_protocol::{Epoch, Event, Lease, LogIndex, UnknownRules};
@@ -35,7 +35,7 @@ const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Following {
     pub log: LogClient,
     pub failover: Failover,
-    pub readers: Workers,
+
     pub sequencer: mpsc::Sender<Input>,
     pub standing: watch::Receiver<Standing>,
     pub rehearsed: Instant,
@@ -110,7 +110,7 @@ impl Following {
                 if with_sample {
                     self.rehearsed = Instant::now();
                 }
-                Some(self.readers.run(move || Digest::of(&frame, with_sample)))
+                Some(offload(move || Digest::of(&frame, with_sample)))
             }
             _ => None,
         };

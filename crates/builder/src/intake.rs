@@ -4,7 +4,6 @@ use crate::{
     pending::{Pending, Session},
     prefetch::{Arrival, Predictor},
     trial::Docket,
-    workers::Workers,
 };
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
@@ -20,6 +19,7 @@ use std::{
 };
 use tokio::{
     sync::{Notify, mpsc, watch},
+    task::spawn_blocking,
     time::{timeout, timeout_at},
 };
 
@@ -31,7 +31,7 @@ const GREETING_WAIT: Duration = Duration::from_millis(300);
 /// How long a request waits for its turn, for refusals or for a report.
 const LONG_POLL: Duration = Duration::from_secs(1);
 /// A batch up to this size is decoded where it arrives, which is quicker than handing it to a thread.
-const INLINE_DECODE: usize = 8;
+const INLINE_DECODE: usize = 64;
 /// The most refusals in one answer.
 const MAX_ANSWER: usize = 16_384;
 /// A session that leaves this many refusals uncollected has lost its gateway, and is told no more.
@@ -42,7 +42,6 @@ const SESSION_IDLE: Duration = Duration::from_secs(600);
 pub struct Intake {
     desk: watch::Sender<Option<Arc<Desk>>>,
     predictor: Arc<Predictor>,
-    decoders: Workers,
     arrivals: mpsc::Sender<Arrival>,
     trials: Option<Trials>,
 }
@@ -80,13 +79,8 @@ struct Mail {
 }
 
 impl Intake {
-    pub fn new(
-        predictor: Predictor,
-        decoders: Workers,
-        arrivals: mpsc::Sender<Arrival>,
-        trials: Option<Trials>,
-    ) -> Self {
-        Self { desk: watch::Sender::new(None), predictor: predictor.into(), decoders, arrivals, trials }
+    pub fn new(predictor: Predictor, arrivals: mpsc::Sender<Arrival>, trials: Option<Trials>) -> Self {
+        Self { desk: watch::Sender::new(None), predictor: predictor.into(), arrivals, trials }
     }
 
     pub fn serve(&self, epoch: Option<Epoch>) {
@@ -130,7 +124,7 @@ impl Intake {
             (missing, transactions, malformed)
         };
         let (missing, mut transactions, malformed) =
-            if is_small { prepare() } else { self.decoders.run(prepare).await };
+            if is_small { prepare() } else { spawn_blocking(prepare).await.map_err(|_| NotBuilding)? };
 
         let in_turn = async {
             line.next_sequence.subscribe().wait_for(|next| *next >= sequence).await.ok()?;
@@ -276,7 +270,7 @@ mod tests {
         let scout = flotilla_engine::Engine::serial(Default::default()).scout();
         let predictor = Predictor::new(scout, flotilla_view::View::new(1).census());
         let trials = Trials { docket: docket.clone(), summons: Arc::default(), gateways: 3 };
-        let intake = Intake::new(predictor, Workers::start("test", 1).unwrap(), sequencer, Some(trials));
+        let intake = Intake::new(predictor, sequencer, Some(trials));
         intake.serve(Some(1));
         let [poison, other] = [0, 1].map(|user| sign(user, 0, Default::default(), 1));
         let transactions = [&poison, &other]

@@ -27,6 +27,7 @@ mod fetch;
 mod follow;
 mod head;
 mod intake;
+mod offload;
 mod outbox;
 mod pending;
 mod pool;
@@ -44,7 +45,6 @@ mod testing;
 #[cfg(test)]
 mod tests;
 mod trial;
-mod workers;
 
 pub use trial::{TrialCommand, serve_trials};
 
@@ -62,7 +62,6 @@ use crate::{
     run::Runner,
     sequencer::{Input, Sequencer},
     trial::Court,
-    workers::Workers,
 };
 use flotilla_lanes::Tuning;
 use flotilla_log::LogClient;
@@ -149,16 +148,12 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         tasks.spawn(court.run(tuning.longest_wait));
         Trials { docket, summons, gateways: cluster.with_role(Role::Gateway).count() }
     });
-    let workers = |name| Workers::start(name, spec.threads.max(2));
-    let (decoders, encoders, readers) = (workers("decoder")?, workers("encoder")?, workers("reader")?);
-    let loader = Loader { log: log.clone(), census: sequencer.census(), readers: readers.clone(), court };
-    let intake =
-        Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), decoders.clone(), gateways, trials));
+    let loader = Loader { log: log.clone(), census: sequencer.census(), court };
+    let intake = Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), gateways, trials));
     let builders = cluster.with_role(Role::Builder).map(|builder| builder.name.clone()).collect();
     let following = Following {
         log: log.clone(),
         failover: Failover::new(spec.name.clone(), builders),
-        readers,
         rehearsed: Instant::now(),
         sequencer: follower,
         standing: standing.clone(),
@@ -166,10 +161,10 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let shelf = Arc::<Shelf>::default();
     let router = shelf.serve(log.serve_bodies(router(&intake, &faults, cluster.fault_injection)));
     // The next frame is executing meanwhile, and waits for any helper that loses its core.
-    let shares = spec.threads.div_ceil(3).max(1);
+    let encoders = spec.threads.div_ceil(3).max(1);
     let stopped = spawn_execution_thread(Driver {
         sequencer,
-        runner: Runner { runtime: Handle::current(), log, loader, faults, shelf, encoders, shares, standing },
+        runner: Runner { runtime: Handle::current(), log, loader, faults, shelf, encoders, standing },
         run: None,
         fetcher,
         intake,
@@ -179,7 +174,6 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         events,
         submissions,
         answers,
-        decoders,
         garbage: Vec::new(),
     })?;
 

@@ -9,20 +9,19 @@ use crate::{
     redo::{Chunk, Loader},
     sequencer::{RunNews, Standing, seal_id},
     stage::Stage,
-    workers::Workers,
 };
 use flotilla_log::{AppendError, Appender, LogClient};
 use flotilla_protocol::Places;
 use futures::{
-    FutureExt, StreamExt,
-    future::{BoxFuture, join_all, ready},
+    FutureExt, StreamExt, TryFutureExt,
+    future::{join_all, ready},
     stream,
 };
 use std::{sync::Arc, time::Instant};
 use tokio::{
     runtime::Handle,
-    sync::{mpsc, watch},
-    task::JoinSet,
+    sync::{mpsc, oneshot, watch},
+    task::{JoinHandle, JoinSet, spawn_blocking},
     time::sleep,
 };
 
@@ -39,9 +38,8 @@ pub struct Runner {
     pub loader: Loader,
     pub faults: Arc<Faults>,
     pub shelf: Arc<Shelf>,
-    pub encoders: Workers,
     /// The most threads that encode one frame.
-    pub shares: usize,
+    pub encoders: usize,
     pub standing: watch::Receiver<Standing>,
 }
 
@@ -56,7 +54,7 @@ pub struct Run {
 
 /// A [`Job`] whose encoding is done.
 enum Step {
-    Frame { body: Body, receipts: Option<BoxFuture<'static, Receipts>>, redo_cursor: u64, redo_ahead: Places },
+    Frame { body: Body, receipts: Option<JoinHandle<Receipts>>, redo_cursor: u64, redo_ahead: Places },
     Seal { next_timestamp: u64 },
 }
 
@@ -100,9 +98,9 @@ impl Runner {
         let agreed_rules = self.log.agreed_rules(linker.tip.env().rules);
         let prepare = |job| match job {
             Job::Frame { id, batch, submitters, redo_cursor, redo_ahead } => {
-                let shares = lister.draft(batch).share_out(&self.faults, self.shares);
+                let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
                 let receipts = self.make_receipts(&shares, submitters);
-                self.encode(shares)
+                encode(shares)
                     .map(move |body| (id, Step::Frame { body, receipts, redo_cursor, redo_ahead }))
                     .left_future()
             }
@@ -119,7 +117,7 @@ impl Runner {
                     _ = id.set(frame.header.hash());
                     if let Some(receipts) = receipts {
                         let (shelf, header) = (self.shelf.clone(), frame.header.clone());
-                        tokio::spawn(receipts.map(move |receipts| shelf.add(header, receipts)));
+                        tokio::spawn(receipts.map_ok(move |receipts| shelf.add(header, receipts)));
                     }
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
                     metrics::counter!("flotilla_builder_frame_bytes_total")
@@ -145,26 +143,10 @@ impl Runner {
     }
 
     /// Starts on the receipts for gateways that only send. The frame does not wait for them.
-    fn make_receipts(
-        &self,
-        shares: &[Share],
-        submitters: Submitters,
-    ) -> Option<BoxFuture<'static, Receipts>> {
+    fn make_receipts(&self, shares: &[Share], submitters: Submitters) -> Option<JoinHandle<Receipts>> {
         let Share::Of(work) = shares.first().filter(|_| self.shelf.is_in_use())? else { return None };
         let (work, shelf) = (work.clone(), self.shelf.clone());
-        Some(self.encoders.run(move || shelf.receipts(work.batch(), &submitters)).boxed())
-    }
-
-    /// Starts at once. The frame does not wait for its batch to be freed.
-    fn encode(&self, shares: Vec<Share>) -> impl Future<Output = Body> {
-        let started = Instant::now();
-        let start = |share: Share| self.encoders.run(|| (share.encode(), share));
-        join_all(shares.into_iter().map(start)).map(move |encoded| {
-            Stage::Encoding.record(started.elapsed());
-            let (parts, shares): (Vec<_>, Vec<_>) = encoded.into_iter().unzip();
-            self.encoders.free(shares);
-            parts.into_iter().flatten().collect()
-        })
+        Some(spawn_blocking(move || shelf.receipts(work.batch(), &submitters)))
     }
 
     async fn beat(&self, appender: &Appender, reporter: &mpsc::Sender<RunNews>) -> std::convert::Infallible {
@@ -183,4 +165,18 @@ impl Runner {
             sleep(HEARTBEAT_INTERVAL).await;
         }
     }
+}
+
+/// Starts at once. The frame does not wait for its batch to be freed.
+fn encode(shares: Vec<Share>) -> impl Future<Output = Body> {
+    let started = Instant::now();
+    let start = |share: Share| {
+        let (done, parts) = oneshot::channel();
+        spawn_blocking(move || _ = done.send(share.encode()));
+        parts
+    };
+    join_all(shares.into_iter().map(start)).map(move |shares| {
+        Stage::Encoding.record(started.elapsed());
+        shares.into_iter().flat_map(|parts| parts.expect("an encoder has panicked")).collect()
+    })
 }

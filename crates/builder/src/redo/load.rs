@@ -2,8 +2,8 @@
 
 use super::{Chunk, Claims, RedoStart, Source, frame_of};
 use crate::{
+    offload::offload,
     trial::{Court, Hearing, Ruling, Sitting},
-    workers::Workers,
 };
 use alloy_primitives::{
     TxHash,
@@ -29,7 +29,6 @@ const RELOAD_PAUSE: Duration = Duration::from_millis(100);
 pub struct Loader {
     pub log: LogClient,
     pub census: Census,
-    pub readers: Workers,
     pub court: Option<Court>,
 }
 
@@ -90,7 +89,7 @@ impl Loader {
         let groups = sources.chunk_by(share_a_group);
         let read = move |group: Vec<(u64, RedoSource)>| {
             let decode = decode.clone();
-            self.sources(group).then(|sources| self.readers.run(move || decode(sources)))
+            self.sources(group).then(|sources| offload(move || decode(sources)))
         };
         stream::iter(Vec::from_iter(groups.map(<[_]>::to_vec))).map(read).buffered(LOADING)
     }

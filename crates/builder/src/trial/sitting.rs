@@ -4,7 +4,7 @@ use super::{
     Court, Evidence,
     child::{self, Round, Survived},
 };
-use crate::pool::MAX_FETCH_ROUNDS;
+use crate::{offload::offload, pool::MAX_FETCH_ROUNDS};
 use flotilla_engine::Order;
 use flotilla_protocol::{Overload, Transaction, Value, codec};
 use flotilla_view::ChainKey;
@@ -198,7 +198,7 @@ impl Sitting {
 async fn exchange(child: &mut Child, round: Round) -> io::Result<Survived> {
     let (input, output) = child.stdin.as_mut().zip(child.stdout.as_mut()).expect("both were piped");
     let talk = async {
-        input.write_all(&tokio::task::spawn_blocking(move || child::message(&round)).await?).await?;
+        input.write_all(&offload(move || child::message(&round)).await).await?;
         let mut encoded = Vec::new();
         let length = output.read_u32_le().await?;
         output.take(length.into()).read_to_end(&mut encoded).await?;
