@@ -6,7 +6,7 @@ pub mod asm;
 #[path = "../../../engine/tests/engine/heavy.rs"]
 mod heavy;
 
-use crate::harness::{Cluster, Gateway, Node, exits, flotilla, slot_of, until};
+use crate::harness::{Cluster, Gateway, Node, exits, flotilla, slot_of};
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, Bytes, U256};
@@ -108,6 +108,8 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
 
 #[test]
 fn a_redo_drops_what_has_become_far_costlier_and_nothing_else() {
+    /// Too many to run before the redo falls behind.
+    const SPINS: u64 = 400;
     let [flag, chaser, spinner, steady] = [0xf0, 0xf1, 0xf2, 0xf3].map(Address::repeat_byte);
     let repeat = |start: Asm, body: Asm| {
         let again = asm().push(20_000).ops(&[GAS, GT]).push(start.0.len() as u64).ops(&[JUMPI, STOP]);
@@ -122,22 +124,20 @@ fn a_redo_drops_what_has_become_far_costlier_and_nothing_else() {
         (steady, repeat(asm(), asm())),
     ]);
     let (gateway, signer) = (cluster.gateway(0), &mut Signer::new(1));
-    let call = |account, to: Address| at_the_cap(account, 0, |tx| TxEip1559 { to: to.into(), ..tx });
+    let call =
+        |account, nonce, to: Address| at_the_cap(account, nonce, |tx| TxEip1559 { to: to.into(), ..tx });
     let payment = Unsigned::transfer(HOME, Address::repeat_byte(9), 1).sign(dev_accounts()[3], 0, signer);
-    let sent = [call(0, chaser), call(1, spinner), call(2, steady), payment];
+    for nonce in 0..SPINS {
+        gateway.call(HOME, "eth_sendRawTransaction", json!([call(1, nonce, spinner).raw]));
+    }
+    let sent = [call(1, SPINS, spinner), call(0, 0, chaser), call(2, 0, steady), payment];
     let slots = sent.each_ref().map(|signed| slot_of(&gateway.send(signed)));
 
     let first = Unsigned::transfer(HOME, flag, 1).sign(dev_accounts()[4], 0, signer).raw.to_string();
     let depth = cluster.status()["sealed_slot"].as_u64().unwrap() + 1 - slots[0];
     exits(0, &mut cluster.command(&["reorg", "--depth", &(depth + 1).min(3).to_string(), "--first", &first]));
 
-    let [chaser, spinner, steady, payment] = &sent;
-    for (signed, state) in [(chaser, "dropped"), (steady, "final"), (payment, "final")] {
+    for (signed, state) in sent.iter().zip(["dropped", "dropped", "final", "final"]) {
         assert_eq!(gateway.reaches(state, signed)["revisions"], 1);
     }
-    // It is kept if it has run to its end while the redo waited for the chaser.
-    until("the spinner has an outcome", || {
-        let status = gateway.call(HOME, "flotilla_getTransactionStatus", json!([spinner.hash]));
-        (status["revisions"] == 1 && ["dropped", "final"].contains(&status["state"].as_str()?)).then_some(())
-    });
 }

@@ -110,3 +110,17 @@ fn nothing_is_dropped_or_passed_for_a_shard_that_is_down() {
     bench.handle(Input::FetchFailed(vec![key]));
     assert_eq!(bench.executed, owed.map(|(it, _)| it.hash));
 }
+
+#[test]
+fn waiting_for_the_same_keys_never_counts_against_a_transaction() {
+    let missing = |slot: u64| {
+        flotilla_engine::LeftOut::Missing(vec![(home(0), Key::Storage(READER, U256::from(slot)))])
+    };
+    let (mut patient, mut chasing) = (Effort::after_using(30_000), Effort::after_using(30_000));
+    for round in 0..1_000 {
+        patient.note(&missing(0));
+        chasing.note(&missing(round));
+    }
+    assert!(!patient.is_hopeless(0) && patient.take_trial(true).is_none());
+    assert!(chasing.is_hopeless(0) && chasing.take_trial(true) == Some(60_000));
+}
