@@ -22,8 +22,10 @@ pub(super) struct Claimed {
     held: HashMap<Address, (usize, Vec<Ticket>)>,
     /// With the cursor that each waits for.
     parked: BinaryHeap<Reverse<(u64, Ticket)>>,
-    /// Those of them whose first deadline is yet to come, in the order in which they came.
-    oldest: VecDeque<(u64, Ticket)>,
+    /// Those of them whose first deadline is yet to come, with what that counts from.
+    oldest: BinaryHeap<Reverse<(Instant, u64, Ticket)>>,
+    /// Whoever has waited since then is past it. If it must wait again it does, since a refusal now would be late too.
+    cutoff: Option<Instant>,
     /// Where the redo was first seen, and when.
     started: Option<(u64, Instant)>,
 }
@@ -99,12 +101,14 @@ impl Pool {
         let reach =
             (cursor - first) as f64 * longest.saturating_sub(deadline).div_duration_f64(now - started);
         let Some(cutoff) = now.checked_sub(deadline) else { return late };
-        while let Some(&(until, ticket)) =
-            self.claimed.oldest.front().filter(|it| self.is_late_or_stale(it.1, cutoff))
+        self.claimed.cutoff = Some(cutoff);
+        while let Some(&Reverse((_, until, ticket))) =
+            self.claimed.oldest.peek().filter(|it| it.0.0 <= cutoff)
         {
-            self.claimed.oldest.pop_front();
+            self.claimed.oldest.pop();
             // A redo that has yet to start has no speed.
-            if cursor > first && until.saturating_sub(cursor) as f64 > reach {
+            let is_too_far = cursor > first && until.saturating_sub(cursor) as f64 > reach;
+            if is_too_far && self.is_late_or_stale(ticket, cutoff) {
                 late.extend(self.evict(ticket));
             }
         }
@@ -123,10 +127,46 @@ impl Pool {
             return Some(transactions);
         }
         transactions[0].is_spared = false;
+        let since = transactions[0].since;
         let ticket = self.seat(ticket.sender, transactions, Wait::Redo);
-        self.claimed.oldest.push_back((until, ticket));
+        if self.claimed.cutoff.is_none_or(|cutoff| since > cutoff) {
+            self.claimed.oldest.push(Reverse((since, until, ticket)));
+        }
         self.claimed.parked.push(Reverse((until, ticket)));
         self.claimed.held.get_mut(&ticket.sender.1).into_iter().for_each(|held| held.1.push(ticket));
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{address, pending};
+
+    #[test]
+    fn a_wait_for_a_redo_is_refused_at_its_own_first_deadline_or_not_until_the_last() {
+        let (mut pool, start) = (Pool::default(), Instant::now());
+        let at = |ms| start + Duration::from_millis(ms);
+        let claims =
+            [(1, 300), (2, 9_000), (3, 9_000)].map(|(user, end)| (pending(user, 0, 0, start).sender(), end));
+        pool.claim(Claims::of_first_nonces(claims.into_iter()), 0);
+        let late_at = |pool: &mut Pool, ms, cursor| {
+            pool.redo_reached(cursor);
+            assert!(pool.offer(u64::MAX).transactions.is_empty());
+            let late = pool.evict_late_claimed(Duration::from_secs(2), Duration::from_secs(8), at(ms));
+            Vec::from_iter(late.iter().map(|pending| pending.sender().1))
+        };
+        // The one that came last has the oldest deadline but one.
+        for (user, since) in [(1, 0), (2, 1_500), (3, 100)] {
+            pool.insert(pending(user, 1, 0, at(since))).unwrap();
+        }
+        assert!(late_at(&mut pool, 1_500, 0).is_empty());
+        assert_eq!(late_at(&mut pool, 2_100, 100), [address(3)]);
+
+        // The first was spared, and its revoked transaction now steps out.
+        pool.hold(Hold::Begin(address(1)));
+        assert!(late_at(&mut pool, 3_000, 300).is_empty());
+        assert_eq!(late_at(&mut pool, 3_500, 400), [address(2)]);
+        assert_eq!(pool.len(), 1);
     }
 }
