@@ -416,3 +416,52 @@ Two suspicions from reading were not borne out. Killing the builder while a chas
 counter was redone at once after a stall of 3.5 s, though others may pass it then.
 
 A stream of P-256 held a redo for 40 s, as before, and a takeover in it took 2.1 s. Verifiers rejected one planted lie and no other record.
+
+## The seventh audit, of 55e93a2 and c56859b: the bounded redo, moving shards and gateways that only send
+
+**Nothing final was lost, changed or half applied in 28 million replayed transactions, and verifiers rejected records only in runs with planted lies.
+Promise 10 held. Promise 8's time limits are still broken, also on machines that are not busy.**
+
+The method is the fifth audit's: about 140 runs, each once, on eighteen 8-core machines, for 40 core-hours. Each run now records how busy its machine was,
+and how much time the host took from it. The faults below all appeared with under 5% taken and no more than a few saturated seconds, unless stated.
+
+### What held
+
+| Subject | Evidence |
+|---|---|
+| Takeovers | 83, many in a redo or a surge. The median took 0.77 s, 13 took over 1 s, and the slowest 1.6 s. |
+| Definite refusals | None executed, with up to four gateways, of which two only send. |
+| Transactions that turn costly in a redo | 500 chasers hold a later payment for 1.2 s, where 30 s was not enough. Streams of them hold a redo for 3 to 6 s, not 40 to 55. The redo that never ended takes 1.1 s. |
+| Drops | Where they were judged, only those that had turned costly or invalid, and their senders' later ones. |
+| `flotilla_revisions` | 120,000 sampled items matched the final receipts or drops. A full and a sending gateway gave the same feed. |
+| Moving shards | 54 commands under load, with kills, wipes, cancels, reorgs and lies. Four of those clusters were then restored from snapshots, and gave the same old answers. |
+| Data of 0.1.0 | Hundreds of slots opened, split, archived and restored with the same answers. Upgrades during a redo lost nothing. |
+| The block interpreter and the engine | Ten sets of 40 random stack programs, under random gas, agreed with stock revm. |
+| The known cases | Each gave its right outcome, except that the oversized witness is built only with resends. Log queries took a gateway to 1.2 GB, not 1.6. |
+
+### What fell short
+
+| Fault | Seen |
+|---|---|
+| A redo of contracts whose cold keys follow their hot state is several times slower than building them | Random contracts at 6,000 tx/s, with a gateway cut off, a takeover and two reorgs (seeds 234436670, 1370571317). Redos took 37 and 38 s, with 174 and 202 `silently-dropped` and over 7,000 `slow-outcome` each. Probably sends in doubt were refused until `load` gave up. `bots.toml` at 7,000 needs 10 s. |
+| Refusals during a long redo come late | A quarter of a second's refusals took 2.1 to 8.4 s, where `check` allows 2.1. The manual allows 8 s, so the two disagree. A waiting sender is judged against the redo's speed only once. `pile-up.toml` at a quarter of its size failed on this alone. |
+| Those contracts are refused late with no fault | At 6,000 tx/s, 37% were refused for `cold_reads`, a quarter of them after 630 ms (seed 1576364675). |
+| A new cluster's first second | In 11 other runs, some on slow hosts, a quarter of its refusals took over 0.5 s. A few outcomes took just over 1 s. |
+| Long calls are refused on an idle cluster | Of sixteen at the gas cap that read cold keys, one or none ran, in five tries. Four at once all run. |
+| Bystanders' p99 of 100 ms in every window | `long-calls.toml` at 4,000 to 6,000 tx/s had 91, 91 and 180 ms. `bots.toml`, `stampede.toml` and `v3-rush.toml` at a fifth of their size or less had 160 to 260. All roles share eight cores here, so this does not judge separate machines. |
+
+On saturated machines, a surge to 60,000 tx/s had outcomes of up to 2.8 s, and surges with faults up to 14 s. One precompile transaction at the gas cap still takes up to 1.6 s.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| The judge's excuse of a refused resend | Stricter: only an earlier refusal of a pending transaction excuses it. One that is shared within 100 ms still does. |
+| Five tests of a gateway's refusals after a takeover | As strict, for the new rule. |
+| `a_redo_drops_what_has_become_far_costlier_…` | Looser. No test now requires the drop of a transaction that turns costly without cold reads. |
+| The builder simulation's judge | Stricter on signers and timestamps. Looser on order: it lets signers pass each other in any redo, even one that is on schedule. |
+| `only_rounds_at_its_turn_…`, `…never_gets_through_…` | Removed with the old queue. `passes.rs` tests its own drops, but not the fifth audit's wrong ones. |
+| The engine's random comparisons | Wider, but they fix the schedule on or off. The default, which switches, is not among them. |
+| `a_store_of_other_shards_is_refused` | Removed, since shards now move. `moves.rs` expects that error in another case. |
+
+Not tested here: separate machines, power cuts, S3, zones, revoked keys, rolling upgrades, and lookups that miss a chain node's cache of the archived index.
