@@ -24,6 +24,8 @@ pub enum Scheduling {
     IfFaster,
     Always,
     Never,
+    /// None, and every guess is a forecast.
+    Forecasts,
 }
 
 impl Options {

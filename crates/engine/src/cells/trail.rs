@@ -34,6 +34,10 @@ impl Trail {
         self.codes.clear();
     }
 
+    pub fn guessed(&self) -> Vec<Mark> {
+        self.reads.iter().filter(|seen| seen.is_guessed).map(|seen| seen.mark).collect()
+    }
+
     pub fn written_keys(&self) -> impl Iterator<Item = (Chain, Key)> {
         self.writes.iter().map(|(read, _)| (self.found[*read].chain, self.found[*read].key()))
     }

@@ -9,7 +9,7 @@ use super::{
     commit::{Committer, Drafted, Notes, Verdicts},
     drafting::Findings,
     guess::{Guess, Scratch, Setting},
-    schedule::Schedule,
+    schedule::{Schedule, Steps},
 };
 use crate::{
     cells::{CellId, Cells},
@@ -44,6 +44,8 @@ pub struct Chunk<'a> {
     transactions: &'a [Arc<Transaction>],
     /// The committer turns these into true results, or into nothing for transactions that are left out.
     guesses: OnceLock<Mutex<(Vec<Guess<'a>>, Verdicts)>>,
+    /// Of the transactions that are forecast.
+    steps: OnceLock<Steps>,
     /// Set before the guesses, with the number of the thread that made them.
     findings: OnceLock<(usize, Findings)>,
     included: OnceLock<Vec<Included>>,
@@ -54,6 +56,7 @@ impl<'a> Chunk<'a> {
         let chunk = |transactions| Self {
             transactions,
             guesses: OnceLock::new(),
+            steps: OnceLock::new(),
             findings: OnceLock::new(),
             included: OnceLock::new(),
         };
@@ -187,6 +190,8 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             drafted.own = drafted.own.end..usize::from(*end);
             if let Some(scheduled) = self.schedule.take(turn.0, self.setting, scratch) {
                 (*guess, drafted.own.start) = (committer.adopt(scheduled), drafted.own.end);
+            } else if let Guess::Supplied(supplied) = guess {
+                *guess = committer.adopt(std::mem::take(supplied));
             }
             committer.take_turn(turn, guess, &mut drafted, scratch);
         }
@@ -227,12 +232,17 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         // A schedule makes its own guesses.
         let is_late = self.schedule.len() > 0 || deadlines.stops_new_work();
         let starts = if is_late { Vec::new() } else { self.setting.open(chunk.transactions, scratch) };
+        let is_hurried = || clock.has_reached(started + CHUNK_TIME);
+        let has_forecasts = !is_late && self.setting.has_forecasts();
+        let forecasts = if has_forecasts { self.forecast(number, is_hurried, scratch) } else { Vec::new() };
+        let mut forecasts = forecasts.into_iter().peekable();
         let (mut findings, verdicts) = scratch.take_buffers();
         let guess = |(at, transaction): (usize, &'a Arc<Transaction>)| {
-            let is_hurried = || clock.has_reached(started + CHUNK_TIME);
-            let guess = match starts.get(at).filter(|_| !deadlines.stops_all_work()) {
-                Some(start) => self.setting.guess((transaction, start), is_hurried, &mut findings, scratch),
-                None => Guess::None,
+            let guess = match forecasts.next_if(|(place, _)| *place == at) {
+                Some((_, forecast)) => forecast,
+                None => starts.get(at).filter(|_| !deadlines.stops_all_work()).map_or(Guess::None, |start| {
+                    self.setting.guess((transaction, start), is_hurried, &mut findings, scratch)
+                }),
             };
             findings.ends.push(findings.drafts.heads.len() as u8);
             guess
@@ -241,6 +251,42 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         chunk.findings.get_or_init(|| (thread, findings));
         chunk.guesses.get_or_init(|| guesses);
         Some(clock.now() - started)
+    }
+
+    /// Guesses those of a chunk's transactions that are to be forecast, and gives their places in it.
+    fn forecast(
+        &self,
+        number: usize,
+        is_hurried: impl Fn() -> bool,
+        scratch: &mut Scratch,
+    ) -> Vec<(usize, Guess<'a>)> {
+        let (setting, chunk, started) = (self.setting, &self.chunks[number], Instant::now());
+        let (steps, rehearsed) = Steps::rehearse(setting, chunk.transactions, &is_hurried, scratch);
+        chunk.steps.get_or_init(|| steps.clone());
+        if rehearsed.is_empty() {
+            return Vec::new();
+        }
+        // Earlier chunks began sooner. If one's thread has lost its core, waiting would stop all the others too.
+        let patience = 2 * started.elapsed();
+        let mut sums = std::mem::take(&mut scratch.sums);
+        for earlier in &self.chunks[sums.chunks..number] {
+            while earlier.steps.get().is_none() && started.elapsed() < patience {
+                std::hint::spin_loop();
+            }
+            sums.add_chunk(earlier.steps.get().unwrap_or_else(|| {
+                let (steps, _) = Steps::rehearse(setting, earlier.transactions, &is_hurried, scratch);
+                earlier.steps.get_or_init(|| steps)
+            }));
+        }
+        let guess = |(at, rehearsed): (usize, Result<_, _>)| match rehearsed {
+            Ok(_) if setting.deadlines.stops_all_work() => (at, Guess::None),
+            Ok(own) => (at, sums.guess(setting, (&chunk.transactions[at], &steps, own), scratch)),
+            Err(guess) => (at, guess),
+        };
+        let guesses = rehearsed.into_iter().map(guess).collect();
+        sums.chunks += 1;
+        scratch.sums = sums;
+        guesses
     }
 
     fn finish(&self, own: VecDeque<usize>, scratch: &mut Scratch) {

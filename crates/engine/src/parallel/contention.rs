@@ -8,11 +8,17 @@ use foldhash::HashMap;
 /// A call says nothing of a target with fewer attempts in vain than this.
 const MANY: usize = 8;
 /// In percent of a target's transactions, and for how many calls running. One call may be only the first of a slot.
-const USELESS: (usize, u32) = (80, 4);
+const USELESS: (usize, u32) = (80, 5);
+/// After this many of those calls, the next has forecasts. They go on unless that one is in vain too.
+const BEFORE_FORECASTS: u32 = 2;
 
 #[derive(Default)]
 pub struct Contention {
-    /// Not worth a worker's guess.
+    /// Not worth a plain guess, but perhaps a forecast.
+    pub forecast: Marked,
+    /// Their forecasts have just lapsed, and resume if one call's plain guesses are in vain.
+    lapsed: Vec<Contract>,
+    /// Not worth either.
     pub unguessable: Useless,
     /// Their programs give up on the way, and no more can be learned.
     pub uncovered: Useless,
@@ -23,6 +29,24 @@ pub struct Useless {
     pub targets: Marked,
     /// For how many calls running each has reached that share.
     streaks: HashMap<Contract, u32>,
+}
+
+impl Contention {
+    /// `in_vain` counts each target's guesses that were of no use.
+    pub fn judge_guesses(&mut self, in_vain: HashMap<Contract, usize>, included: &[Included]) {
+        self.unguessable.next_call(in_vain, included);
+        let mut fresh = Vec::new();
+        for (target, streak) in &self.unguessable.streaks {
+            if *streak > BEFORE_FORECASTS {
+                self.forecast.remove(target);
+            } else if *streak == BEFORE_FORECASTS || self.lapsed.contains(target) {
+                fresh.push(*target);
+            }
+        }
+        self.lapsed = self.forecast.iter().collect();
+        self.forecast.next_call(fresh);
+        self.lapsed.retain(|target| !self.forecast.contains(target));
+    }
 }
 
 impl Useless {

@@ -55,6 +55,7 @@ pub struct Start<'a> {
 pub enum NoStart {
     Aside,
     Unguessed,
+    Forecast,
     /// With the place, if a program could be added there.
     Lacking(Option<Fork>),
 }

@@ -3,10 +3,11 @@
 use super::{
     commit::Verdicts,
     drafting::{Findings, NoStart, Start},
+    schedule::{Scheduled, Sums},
     shares::{Contract, Marked, target},
 };
 use crate::{
-    LeftOut, Options,
+    LeftOut, Options, Scheduling,
     calls::{self, Calls, Route},
     cells::Trail,
     facts::Facts,
@@ -46,6 +47,7 @@ pub struct Scratch {
     pub arena: Arena,
     pub calls: calls::Buffers,
     pub trail: Trail,
+    pub sums: Sums,
     /// Used buffers. Freeing them on one thread and allocating on another costs far more.
     spares: Vec<(Findings, Verdicts)>,
 }
@@ -86,8 +88,10 @@ pub enum Guess<'a> {
     Excess,
     /// The result of programs for single calls, or of the machine.
     Plain(Box<Outcome>, Lacking),
-    /// The former in a schedule, with a trail in place of its touches.
+    /// The former in a schedule or a forecast, with a trail in place of its touches.
     Trailed(Box<Outcome>, Trail),
+    /// A plain one from a forecast, which the committer has yet to adopt.
+    Supplied(Box<Scheduled<'a>>),
 }
 
 /// Where a program for a single call was lacking, and where a whole one was.
@@ -110,6 +114,8 @@ pub struct Setting<'a, S> {
     pub futile: &'a Marked,
     /// Targets that workers leave to the committer.
     pub unguessed: HashSet<Contract>,
+    /// Targets that workers guess by a forecast.
+    pub forecast: &'a Marked,
     /// Targets that the committer runs in the machine at once.
     pub uncovered: &'a Marked,
     /// Targets that have had long transactions.
@@ -143,8 +149,23 @@ impl<'a, S: StateReader> Setting<'a, S> {
         if !self.aside.is_empty() && self.aside.contains(&transaction.hash) {
             return Some(NoStart::Aside);
         }
-        (!self.unguessed.is_empty() && self.unguessed.contains(&target(transaction)))
-            .then_some(NoStart::Unguessed)
+        if self.options.scheduling == Scheduling::Forecasts {
+            return Some(NoStart::Forecast);
+        }
+        if !self.unguessed.is_empty() && self.unguessed.contains(&target(transaction)) {
+            return Some(NoStart::Unguessed);
+        }
+        (!self.forecast.is_empty() && self.forecast.contains(&target(transaction)))
+            .then_some(NoStart::Forecast)
+    }
+
+    pub fn has_forecasts(&self) -> bool {
+        !self.forecast.is_empty() || self.options.scheduling == Scheduling::Forecasts
+    }
+
+    /// Whether a worker is to leave to the committer what no whole program covers.
+    pub fn skips(&self, transaction: &Transaction, hurried: impl Fn() -> bool) -> bool {
+        self.isolate && (hurried() || self.futile.contains(&target(transaction)))
     }
 
     /// `start` is from [`Self::open`]. A worker that is `hurried` leaves to the committer whatever needs the machine.
@@ -162,9 +183,9 @@ impl<'a, S: StateReader> Setting<'a, S> {
             },
             Err(NoStart::Lacking(fork)) => *fork,
             Err(NoStart::Aside) => return Guess::Aside,
-            Err(NoStart::Unguessed) => return Guess::Unguessed,
+            Err(NoStart::Unguessed | NoStart::Forecast) => return Guess::Unguessed,
         };
-        if self.isolate && (hurried() || self.futile.contains(&target(transaction))) {
+        if self.skips(transaction, hurried) {
             return Guess::Skipped(fork);
         }
         self.in_full(&AsIfNext(self.state, transaction), transaction, fork, scratch)

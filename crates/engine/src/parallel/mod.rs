@@ -46,6 +46,8 @@ const USUAL_KEYS: usize = 6;
 const LEAST_THREADS_TO_SCHEDULE: usize = 3;
 /// A call says little of the next while one in this many of its transactions lacks programs that may yet come.
 const LEARNING_SHARE: usize = 20;
+/// Freeing fewer results than this takes less time than waking a thread for it.
+const LEAST_GARBAGE: usize = 32;
 const MAX_LESSONS: usize = 64;
 
 pub struct Parallel {
@@ -166,12 +168,14 @@ impl Parallel {
             aside: aside.start_call(plain, state, limits, long),
             long,
             unguessed: contention.unguessable.targets.iter().collect(),
+            forecast: &contention.forecast,
             uncovered: &contention.uncovered.targets,
             time: limits.time,
             deadlines: roll.deadlines.clone(),
             options: *options,
             isolate,
         };
+        scratch.iter_mut().for_each(|scratch| scratch.get_mut().sums.clear());
         let (notes, buffers) = (Notes::default(), Buffers::default());
         let (chunks, cells) =
             (Chunk::split(transactions), Cells::with_capacity(USUAL_KEYS * transactions.len()));
@@ -190,14 +194,11 @@ impl Parallel {
             self.pool.spawn(|| drop(garbage));
             self.habits.next_call(report, &notes.in_vain);
         } else {
-            self.contention.unguessable.next_call(notes.in_vain, &outcome.batch.transactions);
+            self.contention.judge_guesses(notes.in_vain, &outcome.batch.transactions);
             self.contention.uncovered.next_call(notes.uncovered, &outcome.batch.transactions);
         }
         self.futile.next_call(notes.futile);
         self.long.next_call(notes.long);
-        if !notes.garbage.is_empty() {
-            self.pool.spawn(|| drop(notes.garbage));
-        }
         notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));
         let included = &outcome.batch.transactions;
         let awaits_programs = |(lacking, ..): &&(Lacking, _, _)| {
@@ -208,20 +209,23 @@ impl Parallel {
         let (gas, rerun_gas) =
             (included.iter().map(|included| included.executed.gas_used).sum(), notes.rerun_gas);
         self.choice.learn(Timing { offered: transactions.len(), time, gas, rerun_gas, is_learning });
-        for (lacking, index, access) in notes.unlearned {
-            for fork in lacking.into_iter().flatten() {
+        for (lacking, index, access) in &notes.unlearned {
+            for fork in lacking.iter().copied().flatten() {
                 let learner = &mut self.learners[usize::from(matches!(fork, Fork::Call(_)))];
                 if learner.has_room() && self.library.wants(fork, self.options.patience) {
                     learner.give(Lesson {
                         edition: self.library.edition,
                         fork,
                         env: env.clone(),
-                        transaction: transactions[index].clone(),
+                        transaction: transactions[*index].clone(),
                         access: access.clone(),
                         merge_branches: self.options.merge_branches,
                     });
                 }
             }
+        }
+        if notes.garbage.len() + notes.unlearned.len() >= LEAST_GARBAGE {
+            self.pool.spawn(|| drop((notes.garbage, notes.unlearned)));
         }
         outcome
     }

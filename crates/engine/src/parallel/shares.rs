@@ -104,6 +104,10 @@ impl Marked {
         self.0.keys().copied()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn remove(&mut self, target: &Contract) {
         self.0.remove(target);
     }

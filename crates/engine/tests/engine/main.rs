@@ -5,6 +5,7 @@
 mod asm;
 mod drafts;
 mod duel;
+mod forecasts;
 mod heavy;
 mod market;
 mod random;

@@ -87,12 +87,15 @@ fn a_schedule_spares_the_committer_contended_contracts_whether_related_or_not() 
     }
 }
 
-/// The committer has no room for one transaction, whose count those after it have read in the schedule. If it is the
-/// first, the call has not written the counter at all.
+/// The committer has no room for one transaction, whose count those after it have read in the schedule or the
+/// forecast. If it is the first, the call has not written the counter at all.
 #[test]
 fn a_scheduled_guess_that_saw_a_write_which_never_came_is_not_committed() {
-    for place in [0, 5] {
-        let (mut duel, counter) = (Duel::with(false, Scheduling::Always), Address::repeat_byte(0xc0));
+    let ways = [(Scheduling::Always, true), (Scheduling::Forecasts, true), (Scheduling::Forecasts, false)];
+    for (place, (scheduling, has_programs)) in
+        [0, 5].into_iter().flat_map(|place| ways.map(|way| (place, way)))
+    {
+        let (mut duel, counter) = (Duel::with(false, scheduling), Address::repeat_byte(0xc0));
         duel.install(CHAINS[0], counter, &asm().load(0).push(1).ops(&[ADD]).save(0).0, 0);
         let offer = |duel: &mut Duel| {
             let gas_limit = |number| if number == place { 200_000 } else { 100_000 };
@@ -100,12 +103,16 @@ fn a_scheduled_guess_that_saw_a_write_which_never_came_is_not_committed() {
                 |number| TxEip1559 { gas_limit: gas_limit(number), ..call(CHAINS[0], counter, Vec::new()) };
             Vec::from_iter((0..12).map(|number| duel.sign(user(number), send(number))))
         };
-        let lesson = offer(&mut duel);
-        duel.frame(&lesson);
+        if has_programs {
+            let lesson = offer(&mut duel);
+            duel.frame(&lesson);
+        }
         let (offer, limits) = (offer(&mut duel), Limits { transaction_gas: 150_000, ..Limits::NONE });
         let [ours, theirs] = [&mut duel.parallel, &mut duel.serial]
             .map(|engine| engine.execute(&duel.state, &duel.slot, &offer, limits));
         assert_eq!(difference(&ours, &theirs), None);
-        assert_eq!((ours.left_out.len(), duel.parallel.stats().composed), (1, 11 - u64::from(place)));
+        let stats = duel.parallel.stats();
+        let reruns = if has_programs { stats.composed } else { stats.serial };
+        assert_eq!((ours.left_out.len(), reruns), (1, 11 - u64::from(place)));
     }
 }

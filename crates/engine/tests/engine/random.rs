@@ -25,11 +25,12 @@ const CALL_AREA: u64 = 0x100;
 const INPUT_BYTES: u64 = 4 + 4 * 32;
 
 /// Plays one seed's network. `between_frames` may do anything to the parallel engine. With an odd seed, that has
-/// only programs for single calls. With every other odd one, it schedules every call. A few choose by timing.
+/// only programs for single calls. With every other odd one, it schedules every call. A few forecast, or choose by timing.
 pub fn play(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stats, String> {
     let mut random = Random(StdRng::seed_from_u64(seed));
     let scheduling = match seed % 16 {
         3 | 7 | 11 | 15 => Scheduling::Always,
+        5 | 9 => Scheduling::Forecasts,
         13 | 14 => Scheduling::IfFaster,
         _ => Scheduling::Never,
     };

@@ -26,7 +26,10 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
     ) -> Result<(), LeftOut> {
         let was_guessed = !matches!(guess, Guess::Unguessed);
         let was_scheduled = matches!(guess, Guess::Trailed(..));
-        if let Guess::Plain(stale, _) = std::mem::take(guess) {
+        let stale = std::mem::take(guess);
+        if let Guess::Trailed(stale, _) = stale {
+            self.notes.garbage.push(*stale);
+        } else if let Guess::Plain(stale, _) = stale {
             // The path that is lacking there is the one that the worker took, which the true one need not be.
             match fork.take().filter(|_| stale.gas_spent <= MAX_TRACED_GAS[1]) {
                 None => self.notes.garbage.push(*stale),

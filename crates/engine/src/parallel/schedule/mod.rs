@@ -6,12 +6,14 @@
 
 mod board;
 mod choice;
+mod forecast;
 mod habits;
 mod roster;
 mod run;
 mod versions;
 
 pub use choice::{Choice, Timing};
+pub use forecast::{Steps, Sums};
 pub use habits::Habits;
 
 use super::{

@@ -1,6 +1,7 @@
-//! One run of one transaction in a schedule.
+//! One run of one transaction in a schedule or a forecast.
 
 use super::{
+    forecast::Sums,
     roster::Use,
     versions::{Version, Versions},
 };
@@ -26,6 +27,8 @@ pub enum Mode<'v> {
     First,
     /// On what those before this place in the offer have written, and else on what its first run found.
     Second(&'v Versions, usize, &'v Trail),
+    /// On the state from before the call, moved by the steps of earlier rehearsals.
+    Forecast(&'v Sums),
 }
 
 #[derive(Default)]
@@ -66,23 +69,60 @@ impl<S: StateReader> StateReader for Source<'_, S> {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
         let mark = Mark::new(chain, key);
         let guessed = match self.mode {
-            Mode::Second(versions, index, _) => versions.get(mark, index),
+            Mode::Second(versions, index, _) => versions.get(mark, index).cloned(),
+            Mode::Forecast(sums) => sums.foretell((mark, key), || self.base.get(chain, key)),
             _ => None,
         };
+        let is_guessed = guessed.is_some();
         let value = match (guessed, self.mode) {
             (Some(value), Mode::Second(.., first)) => {
                 self.recall(first, mark);
-                value.clone()
+                value
             }
+            (Some(value), _) => value,
             (_, Mode::Second(.., first)) => self.recall(first, mark).or_else(|| self.base.get(chain, key))?,
             (_, Mode::Rehearsal) => AsIfNext(self.base, self.transaction).get(chain, key)?,
-            (_, Mode::First) => self.base.get(chain, key)?,
+            (_, Mode::First | Mode::Forecast(_)) => self.base.get(chain, key)?,
         };
         let mut trail = self.trail.borrow_mut();
-        trail.reads.push(Seen { mark, is_guessed: guessed.is_some() });
+        trail.reads.push(Seen { mark, is_guessed });
         trail.found.push(Found::new(chain, key, &value));
         Some(value)
     }
+}
+
+/// Leaves the run's reads in [`Scratch::trail`]. It gives an outcome if the trail has its writes too, and else a guess.
+#[expect(clippy::result_large_err, reason = "a guess is no error, and is moved to its place at once")]
+pub fn along_trail<'a, S: StateReader>(
+    setting: &Setting<'a, S>,
+    transaction: &Transaction,
+    mode: Mode,
+    scratch: &mut Scratch,
+) -> Result<Outcome, Guess<'a>> {
+    let (mut trail, is_rehearsal) = (std::mem::take(&mut scratch.trail), matches!(mode, Mode::Rehearsal));
+    trail.clear();
+    // The first key is the sender's account, whose nonce a rehearsal changes.
+    let source =
+        Source { mode, base: setting.state, transaction, trail: (&mut trail).into(), followed: 1.into() };
+    let by_calls = setting.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
+        let mut outcome = calls.run_in_place(facts, &source, regs, buffers, !is_rehearsal)?;
+        let (state, gas_used) = (&buffers.state, outcome.executed.gas_used);
+        if state.has_opened_a_proxy() {
+            outcome.access.touches = state.touches(facts, &source, gas_used).ok_or(None)?;
+        } else {
+            let mut trail = source.trail.borrow_mut();
+            trail.writes.extend(state.writes(facts, gas_used));
+            trail.codes.extend(state.codes());
+        }
+        Ok(outcome)
+    });
+    let ran = match by_calls {
+        Ok(outcome) if outcome.access.touches.is_empty() => Ok(outcome),
+        Ok(outcome) => Err(Guess::Plain(Box::new(outcome), [None; 2])),
+        Err(route) => Err(setting.by_machine(&source, transaction, [route, None], scratch)),
+    };
+    scratch.trail = trail;
+    ran
 }
 
 impl<'a> Ran<'a> {
@@ -98,34 +138,12 @@ impl<'a> Ran<'a> {
         mode: Mode,
         scratch: &mut Scratch,
     ) -> Self {
-        let (mut trail, is_rehearsal) = (std::mem::take(&mut scratch.trail), matches!(mode, Mode::Rehearsal));
-        trail.clear();
-        // The first key is the sender's account, whose nonce a rehearsal changes.
-        let source =
-            Source { mode, base: setting.state, transaction, trail: (&mut trail).into(), followed: 1.into() };
-        let by_calls = setting.with_calls(transaction, scratch, |calls, facts, regs, buffers| {
-            let mut outcome = calls.run_in_place(facts, &source, regs, buffers, !is_rehearsal)?;
-            let (state, gas_used) = (&buffers.state, outcome.executed.gas_used);
-            if state.has_opened_a_proxy() {
-                outcome.access.touches = state.touches(facts, &source, gas_used).ok_or(None)?;
-            } else {
-                let mut trail = source.trail.borrow_mut();
-                trail.writes.extend(state.writes(facts, gas_used));
-                trail.codes.extend(state.codes());
-            }
-            Ok(outcome)
-        });
-        let guess = match by_calls {
-            Ok(outcome) if outcome.access.touches.is_empty() => {
-                let ran = Self::along(outcome, &trail, is_rehearsal);
-                scratch.trail = trail;
-                return ran;
-            }
-            Ok(outcome) => Guess::Plain(Box::new(outcome), [None; 2]),
-            Err(route) => setting.by_machine(&source, transaction, [route, None], scratch),
+        let is_rehearsal = matches!(mode, Mode::Rehearsal);
+        let guess = match along_trail(setting, transaction, mode, scratch) {
+            Ok(outcome) => return Self::along(outcome, &scratch.trail, is_rehearsal),
+            Err(guess) => guess,
         };
-        let supplied = trail.reads.iter().filter(|seen| seen.is_guessed).map(|seen| seen.mark).collect();
-        scratch.trail = trail;
+        let supplied = scratch.trail.guessed();
         let Guess::Plain(outcome, _) = &guess else { return Self::without_result(transaction, guess) };
         let (mut uses, mut versions, gas_spent) = (Vec::new(), Vec::new(), outcome.gas_spent);
         for touch in &outcome.access.touches {

@@ -1,0 +1,158 @@
+//! Guessing for contracts whose transactions are chained only by counters and sums, as a sale's are.
+//!
+//! A rehearsal on the state from before the call shows by how much a transaction moves each value. If it would move them
+//! as much from any start, the sums of earlier steps give the state that each will meet. So the second runs all go side by
+//! side, even where keys come from a counter. The committer checks every value read.
+
+use super::run::{self, Mode};
+use crate::{
+    found::Found,
+    mark::Mark,
+    parallel::{
+        drafting::NoStart,
+        guess::{Guess, Scratch, Setting},
+    },
+    program::Field,
+};
+use alloy_primitives::U256;
+use flotilla_protocol::{Account, Key, StateReader, Transaction, Value};
+use foldhash::HashMap;
+use std::{ops::Range, sync::Arc};
+
+/// What is added to a slot's word, or to an account's balance and nonce. It wraps, so it may be negative.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Step {
+    word: U256,
+    nonce: u64,
+}
+
+/// Those of some transactions in order, each with the hash of its key's mark.
+#[derive(Clone, Default)]
+pub struct Steps(Vec<(u64, Step)>);
+
+/// One thread's sums of the steps so far in a call.
+#[derive(Default)]
+pub struct Sums {
+    by_key: HashMap<u64, Step>,
+    /// How many chunks they cover.
+    pub chunks: usize,
+}
+
+/// Where a transaction's steps are among its chunk's, or its guess if it has none.
+type Rehearsed<'a> = Result<Range<usize>, Guess<'a>>;
+
+impl Steps {
+    /// Rehearses those of a chunk's transactions that are to be forecast, and gives each with its place in the chunk.
+    pub fn rehearse<'a, S: StateReader>(
+        setting: &Setting<'a, S>,
+        chunk: &[Arc<Transaction>],
+        is_hurried: impl Fn() -> bool,
+        scratch: &mut Scratch,
+    ) -> (Self, Vec<(usize, Rehearsed<'a>)>) {
+        let (mut steps, mut rehearsed) = (Self::default(), Vec::new());
+        for (at, transaction) in chunk.iter().enumerate() {
+            if !matches!(setting.exempt(transaction), Some(NoStart::Forecast)) {
+                continue;
+            }
+            rehearsed.push(if setting.skips(transaction, &is_hurried) {
+                (at, Err(Guess::Skipped(None)))
+            } else {
+                (at, steps.add(setting, transaction, scratch))
+            });
+        }
+        (steps, rehearsed)
+    }
+
+    #[expect(clippy::result_large_err, reason = "a guess is no error, and is moved to its place at once")]
+    fn add<'a, S: StateReader>(
+        &mut self,
+        setting: &Setting<'a, S>,
+        transaction: &Transaction,
+        scratch: &mut Scratch,
+    ) -> Rehearsed<'a> {
+        let first = self.0.len();
+        match run::along_trail(setting, transaction, Mode::Rehearsal, scratch) {
+            Ok(_) => {
+                let trail = &scratch.trail;
+                for (read, after) in &trail.writes {
+                    self.push(trail.reads[*read].mark, &trail.found[*read], after);
+                }
+            }
+            Err(Guess::Plain(outcome, _)) => {
+                for touch in outcome.access.touches.iter().filter(|touch| !matches!(touch.key, Key::Code(_)))
+                {
+                    let (mark, before) = (
+                        Mark::new(touch.chain, &touch.key),
+                        Found::new(touch.chain, &touch.key, &touch.before),
+                    );
+                    touch.after.iter().for_each(|after| self.push(mark, &before, after));
+                }
+            }
+            Err(guess) => return Err(guess),
+        }
+        Ok(first..self.0.len())
+    }
+
+    fn push(&mut self, mark: Mark, before: &Found, after: &Value) {
+        let after = Found::new(before.chain, &before.key(), after);
+        let moved = |field| after.field(field).wrapping_sub(before.field(field));
+        self.0
+            .push((mark.hash(), Step { word: moved(Field::Word), nonce: moved(Field::Nonce).wrapping_to() }));
+    }
+}
+
+impl Sums {
+    pub fn clear(&mut self) {
+        self.by_key.clear();
+        self.chunks = 0;
+    }
+
+    pub fn add_chunk(&mut self, steps: &Steps) {
+        self.add(&steps.0);
+        self.chunks += 1;
+    }
+
+    /// Runs the next transaction on what the sums foretell, and adds the steps of its rehearsal.
+    pub fn guess<'a, S: StateReader>(
+        &mut self,
+        setting: &Setting<'a, S>,
+        (transaction, steps, own): (&Transaction, &Steps, Range<usize>),
+        scratch: &mut Scratch,
+    ) -> Guess<'a> {
+        let ran = run::along_trail(setting, transaction, Mode::Forecast(self), scratch);
+        self.add(&steps.0[own]);
+        match ran {
+            Ok(outcome) => Guess::Trailed(Box::new(outcome), scratch.trail.clone()),
+            Err(plain @ Guess::Plain(..)) => Guess::Supplied(Box::new((plain, scratch.trail.guessed()))),
+            // A wrong forecast is no reason to make a transaction wait.
+            Err(_) => Guess::Skipped(None),
+        }
+    }
+
+    /// What a key will hold, unless that is what it held before the call.
+    #[inline]
+    pub fn foretell(
+        &self,
+        (mark, key): (Mark, &Key),
+        before: impl FnOnce() -> Option<Value>,
+    ) -> Option<Value> {
+        let sum = self.by_key.get(&mark.hash()).filter(|sum| **sum != Step::default())?;
+        match key {
+            Key::Storage(..) => Some(Value::word(before()?.as_word().wrapping_add(sum.word))),
+            Key::Account(_) => {
+                let account = before()?.as_account();
+                let (nonce, balance) =
+                    (account.nonce.wrapping_add(sum.nonce), account.balance.wrapping_add(sum.word));
+                Some(Value::account(Account { nonce, balance, ..account }))
+            }
+            Key::Code(_) => None,
+        }
+    }
+
+    fn add(&mut self, steps: &[(u64, Step)]) {
+        for (hash, step) in steps {
+            let sum = self.by_key.entry(*hash).or_default();
+            *sum = Step { word: sum.word.wrapping_add(step.word), nonce: sum.nonce.wrapping_add(step.nonce) };
+        }
+    }
+}
