@@ -18,34 +18,34 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 ## Execution
 
-- [The hot pool](hot-pool.md)
-- [Executing each transaction once](executing-once.md)
-- [Machine code, and programs for single calls](single-calls.md)
+- [The hot pool](hot-pool.md). Partly superseded: its committer, by [single calls](single-calls.md) and [flat drafts](flat-drafts.md).
+- [Executing each transaction once](executing-once.md). Partly superseded: keys are now [predicted by the threads that decode](builder-threads.md).
+- [Machine code, and programs for single calls](single-calls.md). Partly superseded: its one thread for each target, by [a schedule](scheduling.md).
 - [Flat drafts, and what stale views cost them](flat-drafts.md)
 - [Scheduling by real conflicts](scheduling.md)
 - [Long transactions](long-transactions.md)
 - [Real workloads, and keys that come from a counter](real-workloads.md)
-- [Why the builder is six times slower in a cluster than its engine alone](builder-in-a-cluster.md)
+- [Why the builder is six times slower in a cluster than its engine alone](builder-in-a-cluster.md). Superseded by [executing once](executing-once.md). Its reserve of memory is removed.
 - [The builder's threads](builder-threads.md)
 - [The view, and cold reads](view-and-cold-reads.md)
 - [Relayed reads](relayed-reads.md)
 
 ## Load and refusals
 
-- [One loop for flow](flow-control.md)
+- [One loop for flow](flow-control.md). Partly superseded: the verifiers' pace now [follows the verdicts' delay](refusing-below-capacity.md).
 - [Overload and storms](overload.md). Superseded: its meters and allowances are replaced by [windows](flow-control.md).
-- [Receipts and refusals](receipts-and-refusals.md)
+- [Receipts and refusals](receipts-and-refusals.md). Partly superseded: its queues' limits, by [windows](flow-control.md).
 - [Early nonces](early-nonces.md)
 
 ## Takeovers and reorgs
 
-- [Builder failover](failover.md)
+- [Builder failover](failover.md). Partly superseded: gateways now [name the suspects first](naming-suspects.md).
 - [Naming suspects first](naming-suspects.md)
-- [Redoing a reorg](redo.md)
+- [Redoing a reorg](redo.md). Partly superseded: a slow redo now [gives up its order](costly-redos.md).
 - [The redo of a rejected record](checked-redo.md)
 - [A transaction that is cheap at first and costly in a redo](costly-redos.md)
 - [Getting new receipts after a reorg](receipts-after-a-reorg.md)
-- [Long backlogs: a big reorg, and a takeover on top of it](long-backlogs.md)
+- [Long backlogs: a big reorg, and a takeover on top of it](long-backlogs.md). Partly superseded: its unbounded waits now have [a last deadline](receipts-and-refusals.md#after-a-takeover).
 
 ## The log
 
@@ -56,8 +56,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 ## State and verification
 
-- [The state store: rows, buckets, or neither](state-store.md)
-- [Chain nodes at full size](full-size-state.md)
+- [The state store: rows, buckets, or neither](state-store.md). Partly superseded: its one file for each shard, by [tablets](full-size-state.md#checkpoints-tablets).
+- [Chain nodes at full size](full-size-state.md). Partly superseded: its copying of shards and its growing index, by [moving shards](moving-shards.md).
 - [Witness design](witness-design.md)
 - [Verifying the largest slot](large-slots.md)
 - [What a signature costs, and paying less](signatures.md)
@@ -67,27 +67,30 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 ## Gateways and clients
 
-- [The RPC transport, and what a gateway costs](rpc-transport.md)
+- [The RPC transport, and what a gateway costs](rpc-transport.md). Partly superseded: how gateways follow frames, by the next two entries.
 - [Making gateways scale](gateway-costs.md)
 - [Gateways that only send](sending-gateways.md)
 - [Sharing a gateway among its clients](sharing-a-gateway.md)
 - [Naming the open block](the-open-block.md)
 - [Smart accounts across chains](smart-accounts.md)
 
+## Operating
+
+- [Moving shards, and a history that outgrows the nodes](moving-shards.md)
+- [Revoking keys, rolling upgrades and zones](operating.md)
+
 ## Testing and measuring
 
 - [How load is generated and measured](measuring.md)
 - [The baseline](baseline.md)
-- [Scaling out](scale-out.md)
+- [Scaling out](scale-out.md). Its figures are of 0.1.0 and earlier.
 - [The rebuilt system on separate machines](slow-machines.md)
 - [Refusals below capacity, and a frame's timeline](refusing-below-capacity.md)
 - [All 64 chains at 50 GB: what 512 chain nodes broke](five-hundred-nodes.md)
-- [Moving shards, and a history that outgrows the nodes](moving-shards.md)
-- [Revoking keys, rolling upgrades and zones](operating.md)
 - [Staying flat for thirty minutes](soak.md)
-- [The judge](the-judge.md)
+- [The judge](the-judge.md). Partly superseded: its rules for rates and waits, by the next entry.
 - [Limits near faults](limits-near-faults.md)
 - [One simulation of the whole cluster](simulation.md)
 - [Testing power cuts without a second machine](power-cuts.md)
-- [Auditing the promises on separate machines](audit.md)
+- [Auditing the promises on separate machines](audit.md). Each audit supersedes the findings of the one before. [The promises](../docs/promises.md#known-breaches) list what is still open.
 - [Review](review.md)
