@@ -72,6 +72,15 @@ So a few hundred seeds find a fault of this kind with fair odds, and a few dozen
 stale receipt with another judge, and `check` may have no rule for it. The audits' slow takeovers and collapsed lookups were not tried: they need backlogs
 far larger than these runs make.
 
+## 4,387 seeds, after shards could move and gateways could only send
+
+We ran them at `c56859b`, in seven minutes on 192 cores. 181 had slow refusals, 81 slow outcomes, 51 a slow takeover, 58 a reorg that no subscriber heard of, 2 a send with
+no definite answer, and 1 a slow recovery. Two failed.
+
+- One was the judge's fault. It excuses a planted half call until the next reorg, and took an operator's reorg that had begun 11 ms earlier for that one. Verifiers had rejected the lie.
+- **One did not end, and we do not know why.** It had slowed chain nodes, ten kills and pauses, and nothing in its log after second 18. Samples of its stack showed every role at work,
+  and no single loop. It repeated on its own machine and passed on another, with another digest. So a seed also depends on the machine, which we had not known.
+
 ## What stays
 
 No older simulation was removed, because each checks something that this one does not.

@@ -99,11 +99,18 @@ fn check_probes_are_whole(case: Case<'_>, forks: &Forks) {
 }
 
 /// A builder that is told to publish half a call may pick a probe. That shows in state that is not final, until the
-/// next reorg.
+/// next reorg. An operator's reorg that began first, and that clients had yet to see, does not count as that.
 fn may_see_a_planted_half(case: Case<'_>, forks: &Forks, ProbeRead { asked, level, .. }: &ProbeRead) -> bool {
     let planted =
         case.history.faults.iter().filter(|fault| fault.kind == "half_call" && fault.start <= asked.end);
-    planted.filter_map(|fault| forks.still_to_come(fault.start).next()).any(|fork| {
+    let next_fork = |time| forks.still_to_come(time).next().map(|fork| fork.slot);
+    let mut ending = planted.flat_map(|lie| {
+        let mut reorgs = case.history.faults.iter().filter(|fault| fault.kind == "reorg");
+        let is_raced =
+            reorgs.any(|reorg| reorg.start <= lie.start && next_fork(reorg.start) == next_fork(lie.start));
+        forks.still_to_come(lie.start).take(1 + usize::from(is_raced))
+    });
+    ending.any(|fork| {
         let is_abandoned = match *level {
             Level::Latest => true,
             Level::Slot(slot) => slot > fork.slot,

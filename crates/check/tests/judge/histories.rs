@@ -144,6 +144,28 @@ fn only_unfinal_state_may_show_a_planted_half_call_and_only_until_its_reorg() {
 }
 
 #[test]
+fn a_reorg_that_began_before_a_planted_half_call_does_not_end_it() {
+    // The call is planted before the first reorg, or before clients have seen that.
+    let judge = |is_raced: bool| {
+        then(|run| {
+            run.seal(1);
+            let fork = run.network.clone();
+            if is_raced {
+                run.fault("reorg", "");
+            }
+            run.fault("half_call", "builder");
+            run.reorg(fork);
+            run.seal(1);
+            let fork = run.network.clone();
+            run.probe(0, ChainSet::first(2), 5);
+            run.reorg(fork);
+        })
+    };
+    assert_finds(&judge(true), &[]);
+    assert_finds(&judge(false), &[TornSnapshot]);
+}
+
+#[test]
 fn a_value_that_the_key_did_not_hold() {
     assert_finds(&then(|run| run.read(Level::Latest, 9)), &[WrongRead]);
     assert_finds(&then(|run| run.read(Level::Slot(7), 3)), &[WrongRead]);
