@@ -32,8 +32,8 @@ pub struct Useless {
 }
 
 impl Contention {
-    /// `in_vain` counts each target's guesses that were of no use.
-    pub fn judge_guesses(&mut self, in_vain: HashMap<Contract, usize>, included: &[Included]) {
+    /// `in_vain` counts each target's guesses that were of no use. Says whether the next call has new forecasts.
+    pub fn judge_guesses(&mut self, in_vain: HashMap<Contract, usize>, included: &[Included]) -> bool {
         self.unguessable.next_call(in_vain, included);
         let mut fresh = Vec::new();
         for (target, streak) in &self.unguessable.streaks {
@@ -44,8 +44,9 @@ impl Contention {
             }
         }
         self.lapsed = self.forecast.iter().collect();
-        self.forecast.next_call(fresh);
+        self.forecast.next_call(fresh.iter().copied());
         self.lapsed.retain(|target| !self.forecast.contains(target));
+        !fresh.is_empty()
     }
 }
 

@@ -188,13 +188,14 @@ impl Parallel {
         if limits.time != Duration::MAX {
             lookahead::look_ahead(&setting, transactions, &mut outcome, scratch[0].get_mut());
         }
+        let mut starts_forecasts = false;
         if is_scheduled {
             self.stats.scheduled += transactions.len() as u64;
             let (report, garbage) = schedule.finish();
             self.pool.spawn(|| drop(garbage));
             self.habits.next_call(report, &notes.in_vain);
         } else {
-            self.contention.judge_guesses(notes.in_vain, &outcome.batch.transactions);
+            starts_forecasts = self.contention.judge_guesses(notes.in_vain, &outcome.batch.transactions);
             self.contention.uncovered.next_call(notes.uncovered, &outcome.batch.transactions);
         }
         self.futile.next_call(notes.futile);
@@ -204,8 +205,8 @@ impl Parallel {
         let awaits_programs = |(lacking, ..): &&(Lacking, _, _)| {
             lacking[0].is_some_and(|fork| !self.library.has_given_up(fork))
         };
-        let is_learning =
-            notes.unlearned.iter().filter(awaits_programs).count() > included.len() / LEARNING_SHARE;
+        let is_learning = starts_forecasts
+            || notes.unlearned.iter().filter(awaits_programs).count() > included.len() / LEARNING_SHARE;
         let (gas, rerun_gas) =
             (included.iter().map(|included| included.executed.gas_used).sum(), notes.rerun_gas);
         self.choice.learn(Timing { offered: transactions.len(), time, gas, rerun_gas, is_learning });

@@ -21,7 +21,7 @@ pub struct Timing {
     pub gas: u64,
     /// Of the transactions that the committer ran in full.
     pub rerun_gas: u64,
-    /// Much of it ran in the machine, and may soon have programs.
+    /// Much of it ran in the machine, and may soon have programs. Or forecasts are about to be tried.
     pub is_learning: bool,
 }
 
