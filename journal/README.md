@@ -23,6 +23,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Machine code, and programs for single calls](single-calls.md). Partly superseded: its one thread for each target, by [a schedule](scheduling.md).
 - [Flat drafts, and what stale views cost them](flat-drafts.md)
 - [Scheduling by real conflicts](scheduling.md)
+- [Forecasting counters](forecasts.md)
 - [Long transactions](long-transactions.md)
 - [Real workloads, and keys that come from a counter](real-workloads.md)
 - [Why the builder is six times slower in a cluster than its engine alone](builder-in-a-cluster.md). Superseded by [executing once](executing-once.md). Its reserve of memory is removed.

@@ -63,7 +63,7 @@ from 20% of the committer's samples to about 6%. Its gain in time was not measur
 Three kinds of waste can reach the committer, and each is now counted and then avoided: guesses that go stale, programs that give up half way, and a schedule that is slower.
 Two contracts were written afterwards to try that. The stableswap pool needed nothing. The clone factory, which no program covers, runs at 0.7 to 0.8 times our own serial engine and
 0.55 to 0.7 times stock revm, and the mint at 0.9 times revm. So **the floor does not hold for the cheapest contended transactions.** Stock revm does less: it lists no reads, sorts no changes and has only the
-keys in use in its map. But a builder must do those things, and the gap is 0.5 to 4 µs a transaction.
+keys in use in its map. But a builder must do those things, and the gap is 0.5 to 4 µs a transaction. [Forecasts](forecasts.md) came next.
 
 ## What is left
 
