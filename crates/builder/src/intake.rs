@@ -115,8 +115,10 @@ impl Intake {
         }
         let (is_small, predictor) = (transactions.len() <= INLINE_DECODE, self.predictor.clone());
         let docket = self.trials.as_ref().map(|trials| trials.docket.clone());
+        // A wait for a decoder counts towards the deadline too.
+        let arrived = Instant::now();
         let prepare = move || {
-            let (mut transactions, malformed) = decode(transactions, session);
+            let (mut transactions, malformed) = decode(transactions, session, arrived);
             // Predicting a suspect's keys may be what stopped the last builder.
             let suspects = docket.map(|docket| docket.lock().separate(&mut transactions));
             let missing = predictor.missing(&transactions);
@@ -241,8 +243,11 @@ impl Line {
     }
 }
 
-fn decode(submissions: Vec<Submission>, session: Session) -> (Vec<Pending>, Vec<(TxHash, Refusal)>) {
-    let arrived = Instant::now();
+fn decode(
+    submissions: Vec<Submission>,
+    session: Session,
+    arrived: Instant,
+) -> (Vec<Pending>, Vec<(TxHash, Refusal)>) {
     let (mut decoded, mut malformed) = (Vec::with_capacity(submissions.len()), Vec::new());
     for Submission { raw, signer, hash, lane, waited_ms } in submissions {
         match Transaction::with_signer_and_hash(raw, signer, hash) {

@@ -1,19 +1,18 @@
 //! Deadlines. The first is short, and is for what windows let in before they knew better. The last holds whatever a
 //! transaction waits for, except an earlier nonce.
 
-use super::{Pool, Senders, Ticket, Wait};
+use super::{Pool, Queue, Ticket, Wait};
 use crate::pending::Pending;
 use flotilla_lanes::LONG_GAS;
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use flotilla_protocol::rpc::builder::LineId;
+use std::time::{Duration, Instant};
 
-/// A line is only nearly in order of age, so the search goes on past this many senders that still have time.
-const LOOK_PAST: usize = 32;
-/// Every sender is looked at this often. A large pool stretches that, to keep the cost to a few percent.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
-const SWEEP_INTERVAL_PER_SENDER: Duration = Duration::from_micros(1);
+/// Every sender is looked at this often, for each deadline. No line is in order of age, since those that come back with
+/// their keys or from another line join it late.
+const LATE_SWEEP: Duration = Duration::from_millis(5);
+const OVERDUE_SWEEP: Duration = Duration::from_millis(100);
+/// A large pool stretches that, to keep the cost to a few percent.
+const SWEEP_PER_SENDER: Duration = Duration::from_nanos(500);
 /// A transaction that needs no more rounds of fetching than this is late because of a pause, and not of its own making.
 const USUAL_FETCH_ROUNDS: u8 = 8;
 
@@ -21,7 +20,8 @@ const USUAL_FETCH_ROUNDS: u8 = 8;
 pub(super) struct Overdue {
     /// Whoever has waited since then is past the first deadline.
     cutoff: Option<Instant>,
-    next_sweep: Option<Instant>,
+    next_late_sweep: Option<Instant>,
+    next_overdue_sweep: Option<Instant>,
 }
 
 impl Overdue {
@@ -38,44 +38,49 @@ fn is_late(pending: &Pending, cutoff: Instant) -> bool {
 }
 
 impl Pool {
-    /// Removes the transactions that have waited for their turn since `cutoff`, and their senders' later ones.
+    /// Removes the transactions that have waited since `cutoff` and are crowded out, and their senders' later ones.
     ///
-    /// After a mere pause the next frames serve them as soon as a refusal could, so only congested lines count.
-    pub fn evict_late(&mut self, cutoff: Instant) -> Vec<Pending> {
+    /// After a mere pause the next frames serve them as soon as a refusal could. So their line must be congested, or
+    /// the common one, which goes before it.
+    pub fn evict_late(&mut self, cutoff: Instant, now: Instant) -> Vec<Pending> {
         self.overdue.cutoff = Some(cutoff);
-        let parts: [fn(&mut Senders) -> &mut VecDeque<Ticket>; 3] =
-            [|line| &mut line.resumed, |line| &mut line.fresh, |line| &mut line.continuing];
-        let mut late = Vec::new();
-        for (line, part) in self.lines.congested().into_iter().flat_map(|line| parts.map(|part| (line, part)))
-        {
-            let mut passed = Vec::new();
-            while passed.len() < LOOK_PAST
-                && let Some(ticket) = part(self.lines.queue(line)).pop_front()
-            {
-                match self.is_late_or_stale(ticket, cutoff) {
-                    true => late.extend(self.evict(ticket)),
-                    false => passed.push(ticket),
-                }
-            }
-            passed.into_iter().rev().for_each(|ticket| part(self.lines.queue(line)).push_front(ticket));
+        let congested = self.lines.congested();
+        if congested.is_empty() || self.overdue.next_late_sweep.is_some_and(|next| now < next) {
+            return Vec::new();
         }
-        late
+        self.overdue.next_late_sweep = Some(now + LATE_SWEEP + self.sweep_delay());
+        let is_crowded = |line| congested.contains(&line) || congested.contains(&LineId::Common);
+        self.evict_where(|pool, queue| {
+            let first = &queue.transactions[0];
+            match queue.wait {
+                Wait::Turn(line) => is_crowded(line) && is_late(first, cutoff),
+                Wait::Keys(_) => is_late(first, cutoff) && is_crowded(pool.lines.line_of(first.lane)),
+                Wait::Nonce(_) | Wait::Redo => false,
+            }
+        })
     }
 
     /// Removes those that have waited for `longest`, likewise. `None` if it is not yet time to look again.
     pub fn evict_overdue(&mut self, longest: Duration, now: Instant) -> Option<Vec<Pending>> {
-        if self.overdue.next_sweep.is_some_and(|next| now < next) {
+        if self.overdue.next_overdue_sweep.is_some_and(|next| now < next) {
             return None;
         }
-        self.overdue.next_sweep =
-            Some(now + SWEEP_INTERVAL + SWEEP_INTERVAL_PER_SENDER * self.queues.len() as u32);
-        let overdue = self.queues.iter().filter(|(_, queue)| {
+        self.overdue.next_overdue_sweep = Some(now + OVERDUE_SWEEP + self.sweep_delay());
+        Some(self.evict_where(|_, queue| {
             !matches!(queue.wait, Wait::Nonce(_)) && queue.transactions[0].since + longest <= now
-        });
+        }))
+    }
+
+    fn sweep_delay(&self) -> Duration {
+        SWEEP_PER_SENDER * self.queues.len() as u32
+    }
+
+    fn evict_where(&mut self, is_chosen: impl Fn(&Self, &Queue) -> bool) -> Vec<Pending> {
+        let chosen = self.queues.iter().filter(|(_, queue)| is_chosen(self, queue));
         let mut tickets =
-            Vec::from_iter(overdue.map(|(&sender, queue)| Ticket { number: queue.ticket, sender }));
+            Vec::from_iter(chosen.map(|(&sender, queue)| Ticket { number: queue.ticket, sender }));
         tickets.sort_unstable();
-        Some(tickets.into_iter().flat_map(|ticket| self.evict(ticket)).collect())
+        tickets.into_iter().flat_map(|ticket| self.evict(ticket)).collect()
     }
 
     pub(super) fn is_late_or_stale(&self, ticket: Ticket, cutoff: Instant) -> bool {

@@ -136,7 +136,7 @@ impl Rig {
     }
 
     fn execute(&mut self, sources: &[Source], tallies: &mut [Tally]) {
-        let late = self.pool.evict_late(self.now - self.tuning.calm.deadline);
+        let late = self.pool.evict_late(self.now - self.tuning.calm.deadline, self.now);
         let offer = self.pool.offer(u64::MAX);
         let (mut spent, mut left_out) = (vec![Duration::ZERO; sources.len()], Vec::new());
         for (place, transaction) in offer.transactions.iter().enumerate() {

@@ -69,14 +69,35 @@ fn a_deadline_runs_only_in_a_congested_line_and_not_while_a_nonce_is_missing() {
         .into_iter()
         .for_each(|(user, nonce)| pool.insert(pending(user, nonce, 0, start)).unwrap());
     let now = start + 1000 * MS;
-    assert!(pool.evict_late(start).is_empty());
+    assert!(pool.evict_late(start, now).is_empty());
     pool.insert(pending(2, 0, 0, now)).unwrap();
     let has_room = |tx: &Transaction| tx.nonce() == 0 && tx.signer == crate::testing::address(2);
     for frame in 0..30 {
         turn(&mut pool, now + frame * 10 * MS, |tx| (!has_room(tx)).then_some(LeftOut::NoRoom));
     }
-    expect(&pool.evict_late(start), &[(1, 0), (1, 1)]);
-    expect(&pool.evict_late(now), &[(2, 1)]);
+    expect(&pool.evict_late(start, now + 300 * MS), &[(1, 0), (1, 1)]);
+    expect(&pool.evict_late(now, now + 310 * MS), &[(2, 1)]);
+}
+
+#[test]
+fn a_deadline_finds_those_behind_younger_senders_or_waiting_for_keys_or_in_a_new_line() {
+    let start = Instant::now();
+    let (mut pool, mut now) = (fill([(1, 0), (2, 0)], start), start + 300 * MS);
+    let missing = LeftOut::Missing(vec![(Chain::new(1).unwrap(), Key::Account(Address::ZERO))]);
+    let waiters = turn(&mut pool, now, |_| Some(missing.clone())).missing;
+    (10..110).for_each(|user| pool.insert(pending(user, 0, 0, now)).unwrap());
+    for _ in 0..30 {
+        now += 10 * MS;
+        turn(&mut pool, now, |_| Some(LeftOut::NoRoom));
+    }
+    pool.answer(waiters[0].0);
+    let mut moved = pending(3, 0, 0, start);
+    moved.lane = Lane(7);
+    pool.lines.separate(moved.lane);
+    pool.insert(moved).unwrap();
+
+    expect(&pool.evict_late(start, now), &[(1, 0), (2, 0), (3, 0)]);
+    assert_eq!((pool.len(), pool.runnable()), (100, 100));
 }
 
 #[test]
@@ -107,7 +128,7 @@ fn a_chase_of_cold_keys_ends_at_the_first_deadline_unless_it_is_brief_or_a_long_
         let (mut pool, mut chaser) = (Pool::default(), pending(1, 0, 0, now));
         chaser.gas_limit = gas_limit;
         pool.insert(chaser).unwrap();
-        pool.evict_late(cutoff);
+        pool.evict_late(cutoff, now);
         let missing = LeftOut::Missing(vec![(Chain::new(1).unwrap(), Key::Account(Address::ZERO))]);
         let answer = |_: &_| {
             let waiter = turn(&mut pool, now, |_| Some(missing.clone())).missing.pop();

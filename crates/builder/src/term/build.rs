@@ -110,7 +110,7 @@ impl Term {
         }
         let deadline = self.gauge.deadline(now);
         if let Some(cutoff) = now.checked_sub(deadline) {
-            let evicted = self.pool.evict_late(cutoff);
+            let evicted = self.pool.evict_late(cutoff, now);
             self.shed(evicted, if head.pace.is_on() { Overload::Verification } else { Overload::Execution });
         }
         let evicted = self.pool.evict_late_claimed(deadline, self.gauge.tuning.longest_wait, now);
