@@ -63,6 +63,8 @@ pub struct Stats {
     pub programs: u64,
     /// Pieces of programs for single calls.
     pub fragments: u64,
+    /// The memory that those have taken. The library starts again from empty when it is full.
+    pub fragment_bytes: u64,
     /// Traces that did not reproduce the machine's result. Each is a bug, though a harmless one.
     pub rejected_traces: u64,
 }

@@ -39,11 +39,51 @@ pub struct Trace {
     pub ending: EndingShape,
 }
 
-/// The trace that a fragment came from.
+/// What later traces are compared with, of the one that a fragment came from. Whole traces would soon fill the library.
 struct Branch {
-    trace: Trace,
+    generation: usize,
+    ops: Box<[Option<Op>]>,
+    /// The values of the nodes that have no operation.
+    constants: Box<[U256]>,
+    hashed: Box<[Template]>,
+    effects: Box<[Effect]>,
     /// For each node, the register that has its value once the fragment has come that far.
-    registers: Vec<Option<Reg>>,
+    registers: Box<[Option<Reg>]>,
+}
+
+impl Branch {
+    fn new(Trace { generation, nodes, hashed, effects, .. }: Trace, registers: Vec<Option<Reg>>) -> Self {
+        Self {
+            generation,
+            ops: nodes.iter().map(|node| node.op).collect(),
+            constants: nodes.iter().filter(|node| node.op.is_none()).map(|node| node.value).collect(),
+            hashed: hashed.into(),
+            effects: effects.into(),
+            registers: registers.into(),
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        let Self { ops, constants, hashed, effects, registers, .. } = self;
+        let nodes = size_of_val(&**ops) + size_of_val(&**constants) + size_of_val(&**registers);
+        let effects = size_of_val(&**effects) + effects.iter().map(Effect::bytes).sum::<usize>();
+        nodes + effects + hashed.iter().map(Template::bytes).sum::<usize>()
+    }
+
+    fn first_difference(&self, trace: &Trace) -> Option<usize> {
+        let mut constants = self.constants.iter();
+        trace.nodes.iter().zip(&self.ops).position(|(node, op)| match *op {
+            _ if node.op != *op => true,
+            None => constants.next() != Some(&node.value),
+            Some(Op { code: Code::Keccak, imm, .. }) => {
+                self.hashed[usize::from(imm)] != trace.hashed[usize::from(imm)]
+            }
+            Some(Op { code: Code::Effect, imm, .. }) => {
+                self.effects[usize::from(imm)] != trace.effects[usize::from(imm)]
+            }
+            Some(_) => false,
+        })
+    }
 }
 
 /// The functions that have proved to have many paths, or long ones. Their programs are kept apart from those of their
@@ -82,13 +122,13 @@ impl Forest {
         let (mut route, mut inherited) = (Route::Entry(trace.entry), &[][..]);
         let mut next = PARAMS as Reg;
         while let Some((id, _)) = self.calls.routes.get(&route) {
-            let Branch { trace: known, registers } = &self.branches[*id as usize];
-            let Some(first) = trace.first_difference(known) else { return Ok(None) };
+            let known @ Branch { registers, .. } = &self.branches[*id as usize];
+            let Some(first) = known.first_difference(&trace) else { return Ok(None) };
             // A pinned value is a constant just before its guard.
             let at = first + usize::from(trace.nodes[first].op.is_none());
-            let guard_of = |trace: &Trace| trace.nodes.get(at)?.op.filter(|op| op.code.is_guard());
+            let ops = trace.nodes.get(at).and_then(|node| node.op).zip(known.ops.get(at).copied().flatten());
             let Some((ours, theirs)) =
-                guard_of(&trace).zip(guard_of(known)).filter(|(a, b)| a.args == b.args)
+                ops.filter(|(a, b)| a.code.is_guard() && b.code.is_guard() && a.args == b.args)
             else {
                 if known.generation == trace.generation {
                     return Err(());
@@ -111,9 +151,10 @@ impl Forest {
             self.split.insert(&trace.entry);
         }
         let (fragment, registers) = trace.fragment(route, inherited, next);
-        let fragment = Arc::new(fragment);
+        let branch = Branch::new(trace, registers);
+        let fragment = Arc::new(Fragment { branch_bytes: branch.bytes(), ..fragment });
         self.calls.add(fragment.clone());
-        self.branches.push(Branch { trace, registers });
+        self.branches.push(branch);
         Ok(Some(fragment))
     }
 
@@ -129,20 +170,6 @@ impl Forest {
 }
 
 impl Trace {
-    fn first_difference(&self, other: &Self) -> Option<usize> {
-        self.nodes.iter().zip(&other.nodes).position(|(ours, theirs)| match ours.op {
-            _ if ours.op != theirs.op => true,
-            None => ours.value != theirs.value,
-            Some(Op { code: Code::Keccak, imm, .. }) => {
-                self.hashed[usize::from(imm)] != other.hashed[usize::from(imm)]
-            }
-            Some(Op { code: Code::Effect, imm, .. }) => {
-                self.effects[usize::from(imm)] != other.effects[usize::from(imm)]
-            }
-            Some(_) => false,
-        })
-    }
-
     /// The fragment for the nodes after those `inherited`, with registers from `next` on. It also computes any earlier
     /// node that it needs and that the fragments before it did not.
     fn fragment(
@@ -207,6 +234,7 @@ impl Trace {
             known,
             registers: next.into(),
             cost,
+            branch_bytes: 0,
             routine,
             hashed,
             effects,

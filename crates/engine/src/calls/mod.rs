@@ -96,12 +96,14 @@ pub struct Fragment {
     ending: EndingShape,
     /// Roughly its time, in operations.
     cost: usize,
+    /// The memory that the learner keeps for it.
+    branch_bytes: usize,
 }
 
 impl Fragment {
-    /// Roughly how much memory it takes, with the trace that the learner keeps.
+    /// Roughly how much memory it takes, with what the learner keeps.
     pub fn bytes(&self) -> usize {
-        self.routine.bytes() + self.registers * 4 * size_of::<Node>() + 16 * self.cost
+        self.routine.bytes() + self.branch_bytes + 16 * self.cost
     }
 }
 

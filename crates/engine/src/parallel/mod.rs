@@ -111,6 +111,7 @@ impl Parallel {
             match result {
                 Ok(Programs::Calls(fragments)) if edition == self.library.edition => {
                     self.stats.fragments += fragments.len() as u64;
+                    self.stats.fragment_bytes += fragments.iter().map(|it| it.bytes() as u64).sum::<u64>();
                     self.library.add_fragments(fork, fragments);
                 }
                 Ok(Programs::Whole(whole)) if edition == self.library.edition => {

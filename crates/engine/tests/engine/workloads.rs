@@ -57,6 +57,14 @@ fn swaps_liquidity_changes_and_crossings_on_one_v3_pool() {
     assert_mostly_by_programs(play(200, 100, &pool_mix("v3")));
 }
 
+/// `bots.toml` needs about 500 fragments. If they do not fit, the library is emptied and refilled every few seconds.
+#[test]
+fn arbitrage_leaves_the_library_room_for_a_thousand_paths() {
+    let mix = "{ kind = 'cross_arbitrage', share = 1.0, span = [2, 5], fail_share = 0.7, pool = { chain = 2, version = 'v3' } }";
+    let stats = play(200, 100, mix);
+    assert!(stats.fragments > 20 && 1000 * stats.fragment_bytes / stats.fragments < 256 << 20, "{stats:?}");
+}
+
 #[test]
 fn payments_and_deployments() {
     assert_mostly_by_programs(play(
