@@ -66,6 +66,10 @@ impl Executor {
         self.fast.scout()
     }
 
+    pub fn will_schedule(&self, offered: usize) -> bool {
+        self.fast.will_schedule(offered)
+    }
+
     pub fn report(&self) {
         let Stats { redone, composed, speculated, aside, serial, programs, rejected_traces, .. } =
             self.fast.stats();

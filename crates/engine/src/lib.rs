@@ -126,6 +126,12 @@ impl Engine {
         }
     }
 
+    /// Whether an offer of this size would now be guessed in the order of its conflicts. Different contracts' transactions
+    /// then overlap best if they alternate.
+    pub fn will_schedule(&self, offered: usize) -> bool {
+        matches!(&self.kind, Kind::Parallel(parallel) if parallel.will_schedule(offered))
+    }
+
     /// All zeros for a serial engine.
     pub fn stats(&self) -> Stats {
         match &self.kind {

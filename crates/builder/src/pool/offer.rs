@@ -64,6 +64,20 @@ impl Offer {
         self.len >= FRAME_TRANSACTIONS || self.gas == 0 || self.bytes >= FRAME_BYTES
     }
 
+    /// Deals the lines out in rounds, in which the common line has as many places as all the others. Line after line, each
+    /// contract's transactions would wait for the last of the one before wherever the two share any state.
+    pub fn interleave(&mut self) {
+        let lines = Vec::from_iter(self.turns.chunk_by(|a, b| a.line == b.line));
+        let others = lines.iter().filter(|turns| turns[0].line != LineId::Common).count().max(1);
+        let rounds = lines.into_iter().flat_map(|turns| {
+            let width = if turns[0].line == LineId::Common { others } else { 1 };
+            (0..turns.iter().map(|turn| turn.offered).sum()).map(move |at: usize| at / width)
+        });
+        let mut dealt = Vec::from_iter(rounds.zip(self.places.drain(..).zip(self.transactions.drain(..))));
+        dealt.sort_by_key(|(round, _)| *round);
+        (self.places, self.transactions) = dealt.into_iter().map(|(_, listed)| listed).unzip();
+    }
+
     /// Lists the turns from `first` on, which are one line's, in order of arrival. A sender's keep their nonce order.
     fn list(&mut self, first: usize) {
         let mut listed = Vec::with_capacity(self.len - self.places.len());
@@ -288,5 +302,35 @@ impl Pool {
             self.early.add(sender, bytes);
             self.deadlines.push(Reverse((first, ticket)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{address, pending};
+    use flotilla_protocol::rpc::builder::Lane;
+
+    #[test]
+    fn interleaved_lines_keep_their_own_orders_and_get_their_own_verdicts() {
+        let (now, mut pool) = (Instant::now(), Pool::default());
+        (2..=3).for_each(|lane| pool.lines.separate(Lane(lane)));
+        for (user, count) in [(1, 4), (2, 3), (3, 2)] {
+            for nonce in 0..count {
+                let mut pending = pending(user, nonce, 0, now);
+                pending.lane = Lane(user.into());
+                pool.insert(pending).unwrap();
+            }
+        }
+        let mut offer = pool.offer(u64::MAX);
+        offer.interleave();
+        let name = |transaction: &Transaction| (transaction.signer, transaction.nonce());
+        let expected = [(1, 0), (1, 1), (2, 0), (3, 0), (1, 2), (1, 3), (2, 1), (3, 1), (2, 2)]
+            .map(|(user, nonce)| (address(user), nonce));
+        assert_eq!(Vec::from_iter(offer.transactions.iter().map(|it| name(it))), expected);
+
+        let settled = pool.settle(offer, Vec::from_iter((5..9).map(|place| (place, LeftOut::NoRoom))), now);
+        assert_eq!(settled.included.len(), 5);
+        assert!(settled.included.iter().all(|it| expected[..5].contains(&name(&it.transaction))));
     }
 }

@@ -195,6 +195,9 @@ impl Term {
             return 0;
         };
         let mut offer = self.pool.offer(gas);
+        if executor.will_schedule(offer.transactions.len()) {
+            offer.interleave();
+        }
         let outcome = executor.execute(&head.view, env, &offer.transactions, limits, false);
         let crowds = Crowd::among(&offer.transactions, &outcome.left_out);
         effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));

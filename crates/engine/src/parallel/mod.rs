@@ -18,7 +18,7 @@ mod shadow;
 mod shares;
 
 use crate::{
-    Limits, Options, Order, Outcome, Scheduling, Stats,
+    LeftOut, Limits, Options, Order, Outcome, Scheduling, Stats,
     cells::Cells,
     library::{Fork, Library},
     plain::Plain,
@@ -131,6 +131,15 @@ impl Parallel {
         }
     }
 
+    pub fn will_schedule(&self, offered: usize) -> bool {
+        match self.options.scheduling {
+            Scheduling::IfFaster => {
+                self.options.threads.get() >= LEAST_THREADS_TO_SCHEDULE && self.choice.schedules(offered)
+            }
+            fixed => fixed == Scheduling::Always,
+        }
+    }
+
     pub fn execute<S: StateReader + Sync>(
         &mut self,
         plain: Plain,
@@ -149,15 +158,9 @@ impl Parallel {
         let isolate = limits.order != Order::Strict && limits.time != Duration::MAX;
         self.shares.start_call(isolate.then_some(limits.time), transactions.len());
 
+        let is_scheduled = self.will_schedule(transactions.len());
         let Self { options, pool, scratch, library, aside, shares, futile, long, contention, stats, .. } =
             self;
-        let is_scheduled = match options.scheduling {
-            Scheduling::IfFaster => {
-                options.threads.get() >= LEAST_THREADS_TO_SCHEDULE
-                    && self.choice.schedules(transactions.len())
-            }
-            fixed => fixed == Scheduling::Always,
-        };
         let schedule =
             if is_scheduled { Schedule::new(transactions, &self.habits) } else { Schedule::default() };
         let started = plain.clock.beside().now();
@@ -210,7 +213,16 @@ impl Parallel {
             || notes.unlearned.iter().filter(awaits_programs).count() > included.len() / LEARNING_SHARE;
         let (gas, rerun_gas) =
             (included.iter().map(|included| included.executed.gas_used).sum(), notes.rerun_gas);
-        self.choice.learn(Timing { offered: transactions.len(), time, gas, rerun_gas, is_learning });
+        let is_cut_short = (outcome.left_out.iter())
+            .any(|(_, why)| matches!(why, LeftOut::NoRoom | LeftOut::Throttled { .. }));
+        self.choice.learn(Timing {
+            offered: transactions.len(),
+            time,
+            gas,
+            rerun_gas,
+            is_learning,
+            is_cut_short,
+        });
         for (lacking, index, access) in &notes.unlearned {
             for fork in lacking.iter().copied().flatten() {
                 let learner = &mut self.learners[usize::from(matches!(fork, Fork::Call(_)))];

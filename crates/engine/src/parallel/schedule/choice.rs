@@ -23,12 +23,16 @@ pub struct Timing {
     pub rerun_gas: u64,
     /// Much of it ran in the machine, and may soon have programs. Or forecasts are about to be tried.
     pub is_learning: bool,
+    /// It had no room for all that was offered.
+    pub is_cut_short: bool,
 }
 
 #[derive(Default)]
 pub struct Choice {
     /// Seconds for a unit of gas in the last two contended calls that were not scheduled. The faster one counts.
     ordinary: [f64; 2],
+    /// The last of those had no room for all its offer.
+    was_cut_short: bool,
     contended: u32,
     stint: u32,
     stint_left: u32,
@@ -42,7 +46,7 @@ impl Choice {
         self.stint_left > 0 && offered >= LEAST_OFFER
     }
 
-    pub fn learn(&mut self, Timing { offered, time, gas, rerun_gas, is_learning }: Timing) {
+    pub fn learn(&mut self, Timing { offered, time, gas, rerun_gas, is_learning, is_cut_short }: Timing) {
         if offered < LEAST_OFFER || gas == 0 {
             return;
         }
@@ -50,12 +54,20 @@ impl Choice {
         if self.stint_left > 0 {
             let ordinary = self.ordinary[0].min(self.ordinary[1]);
             self.contended = 0;
-            // One call can be slow by any amount, as when a thread loses its core.
-            let gain = (1.0 - cost / ordinary).max(if is_learning { -0.25 } else { -1.0 });
+            let worst = match () {
+                // Calls that keep up are small, and so cost more for their gas than those that work off a backlog.
+                () if self.was_cut_short && !is_cut_short => 0.0,
+                () if is_learning => -0.25,
+                // One call can be slow by any amount, as when a thread loses its core.
+                () => -1.0,
+            };
+            let gain = (1.0 - cost / ordinary).max(worst);
             (self.stint_left, self.credit) = (self.stint_left - 1, (self.credit + gain).min(CREDIT.1));
             if self.credit <= 0.0 || (self.stint_left == 0 && self.credit <= CREDIT.0) {
+                // After stints that were won, a loss is more often a slow spell of the machine's.
+                let has_won = self.stint > STINT.0;
                 (self.stint, self.stint_left) = (0, 0);
-                self.rest_left = (REST * (CREDIT.0 - self.credit)) as u32;
+                self.rest_left = if has_won { 0 } else { (REST * (CREDIT.0 - self.credit)) as u32 };
             }
             return;
         }
@@ -66,7 +78,7 @@ impl Choice {
             (self.contended, self.stint) = (0, 0);
             return;
         }
-        self.ordinary = [cost, self.ordinary[0]];
+        (self.ordinary, self.was_cut_short) = ([cost, self.ordinary[0]], is_cut_short);
         self.contended = self.contended.saturating_add(1);
         if self.contended >= CONTENDED.1 && self.rest_left == 0 {
             self.credit = if self.stint == 0 { CREDIT.0 } else { self.credit };
@@ -85,7 +97,14 @@ mod tests {
         let mut call = |number: usize| {
             let schedules = choice.schedules(100);
             let time = Duration::from_micros(if schedules { micros[number % micros.len()] } else { 1000 });
-            choice.learn(Timing { offered: 100, time, gas: 100, rerun_gas, is_learning: false });
+            choice.learn(Timing {
+                offered: 100,
+                time,
+                gas: 100,
+                rerun_gas,
+                is_learning: false,
+                is_cut_short: false,
+            });
             schedules
         };
         (0..10_000).filter(|number| call(*number)).count()
@@ -104,11 +123,42 @@ mod tests {
     }
 
     #[test]
+    fn a_schedule_that_keeps_up_where_ordinary_calls_cannot_outlasts_small_calls_and_slow_spells() {
+        let choice = &mut Choice::default();
+        let mut call = |number: &u32| {
+            let schedules = choice.schedules(100);
+            let (micros, is_cut_short) = match number % 200 {
+                _ if !schedules => (1000, true),
+                190.. => (3000, true),
+                at => (if at % 2 == 0 { 700 } else { 1400 }, false),
+            };
+            let time = Duration::from_micros(micros);
+            choice.learn(Timing {
+                offered: 100,
+                time,
+                gas: 100,
+                rerun_gas: 90,
+                is_learning: false,
+                is_cut_short,
+            });
+            schedules
+        };
+        assert!((0..10_000).filter(&mut call).count() > 9000);
+    }
+
+    #[test]
     fn slow_calls_at_the_start_are_soon_forgotten() {
         let choice = &mut Choice::default();
         for _ in 0..2 {
             let time = Duration::from_secs(1);
-            choice.learn(Timing { offered: 100, time, gas: 100, rerun_gas: 90, is_learning: false });
+            choice.learn(Timing {
+                offered: 100,
+                time,
+                gas: 100,
+                rerun_gas: 90,
+                is_learning: false,
+                is_cut_short: false,
+            });
         }
         assert!(scheduled(choice, &[2000], 90) < 220);
     }
