@@ -135,7 +135,7 @@ impl Driver {
                     self.garbage.push(transactions);
                     if self.garbage.len() >= GARBAGE_LISTS {
                         let garbage = std::mem::take(&mut self.garbage);
-                        let _g = self.runner.runtime.enter(); crate::offload::spawn(1, || drop(garbage));
+                        self.runner.runtime.spawn_blocking(|| drop(garbage));
                     }
                 }
             }

@@ -126,7 +126,7 @@ impl Intake {
             (missing, transactions, malformed)
         };
         let (missing, mut transactions, malformed) =
-            if is_small || crate::offload::mode(2) { prepare() } else { let (a, b) = tokio::sync::oneshot::channel(); crate::offload::spawn(4, move || _ = a.send(prepare())); b.await.map_err(|_| NotBuilding)? };
+            if is_small { prepare() } else { spawn_blocking(prepare).await.map_err(|_| NotBuilding)? };
 
         let in_turn = async {
             line.next_sequence.subscribe().wait_for(|next| *next >= sequence).await.ok()?;

@@ -161,7 +161,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let shelf = Arc::<Shelf>::default();
     let router = shelf.serve(log.serve_bodies(router(&intake, &faults, cluster.fault_injection)));
     // The next frame is executing meanwhile, and waits for any helper that loses its core.
-    let encoders = spec.threads.div_ceil(if offload::mode(16) {1} else {3}).max(1);
+    let encoders = spec.threads.div_ceil(3).max(1);
     let stopped = spawn_execution_thread(Driver {
         sequencer,
         runner: Runner { runtime: Handle::current(), log, loader, faults, shelf, encoders, standing },

@@ -15,6 +15,3 @@ pub fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> 
         }
     })
 }
-
-pub fn mode(bit: u32) -> bool { static M: std::sync::OnceLock<u32> = std::sync::OnceLock::new(); M.get_or_init(|| std::env::var("M").map_or(0, |m| m.parse().unwrap())) & bit != 0 }
-pub fn spawn(bit: u32, work: impl FnOnce() + Send + 'static) { if mode(bit) { flotilla_engine::POOL.get().unwrap().spawn(work) } else { spawn_blocking(work); } }

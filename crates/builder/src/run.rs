@@ -172,7 +172,7 @@ fn encode(shares: Vec<Share>) -> impl Future<Output = Body> {
     let started = Instant::now();
     let start = |share: Share| {
         let (done, parts) = oneshot::channel();
-        crate::offload::spawn(1, move || _ = done.send(share.encode()));
+        spawn_blocking(move || _ = done.send(share.encode()));
         parts
     };
     join_all(shares.into_iter().map(start)).map(move |shares| {

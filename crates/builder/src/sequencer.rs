@@ -142,7 +142,6 @@ impl Sequencer {
     }
 
     pub fn start_helpers(&mut self) -> std::io::Result<()> {
-        if crate::offload::mode(8) { self.head.view.share(flotilla_engine::POOL.get().unwrap()); return Ok(()) }
         self.head.view.start_helpers()
     }
 

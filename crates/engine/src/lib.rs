@@ -46,7 +46,6 @@ use parallel::Parallel;
 use plain::Plain;
 use std::{io, sync::Arc};
 
-pub static POOL: std::sync::OnceLock<rayon::ThreadPool> = std::sync::OnceLock::new();
 pub struct Engine {
     params: Params,
     kind: Kind,

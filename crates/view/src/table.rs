@@ -13,7 +13,7 @@ use std::io;
 pub(crate) struct Table {
     pub stripes: Box<[Stripe; STRIPES]>,
     pub census: Census,
-    pub helpers: Option<&'static ThreadPool>,
+    helpers: Option<ThreadPool>,
 }
 
 impl Table {
@@ -25,7 +25,7 @@ impl Table {
 
     pub fn start_helpers(&mut self) -> io::Result<()> {
         let helpers = ThreadPoolBuilder::new().num_threads(STRIPES).thread_name(|at| format!("view-{at}"));
-        self.helpers = Some(Box::leak(Box::new(helpers.build().map_err(io::Error::other)?)));
+        self.helpers = Some(helpers.build().map_err(io::Error::other)?);
         Ok(())
     }
 

@@ -47,7 +47,6 @@ impl View {
         self.table.start_helpers()
     }
 
-    pub fn share(&mut self, p: &'static rayon::ThreadPool) { self.table.helpers = Some(p) }
     /// The oldest slot whose end can be read.
     pub fn horizon(&self) -> Slot {
         self.layers.horizon()

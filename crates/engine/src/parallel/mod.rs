@@ -52,7 +52,7 @@ const MAX_LESSONS: usize = 64;
 
 pub struct Parallel {
     options: Options,
-    pool: &'static ThreadPool,
+    pool: ThreadPool,
     /// One for the calling thread, and one for each helper.
     scratch: Vec<Mutex<Scratch>>,
     pub library: Library,
@@ -81,7 +81,7 @@ impl Parallel {
         let learner = || Crew::start("engine-learner", 1, MAX_LESSONS, Learner::learn);
         Ok(Self {
             options,
-            pool: crate::POOL.get_or_init(|| pool.build().unwrap()),
+            pool: pool.build().map_err(io::Error::other)?,
             scratch: (0..options.threads.get()).map(|_| Mutex::default()).collect(),
             library: Library::default(),
             constants: None,
