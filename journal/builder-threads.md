@@ -32,7 +32,7 @@ The profile is flat. We think that most of it is cache lines that another core w
 | Before, with one thread that predicts keys | 218; 166; 166 | 34; 41; 35 | |
 | Keys predicted by whichever thread decodes the batch; balance slots hashed in lanes; flat drafts | 225; 186; 201 | 43; 37; 39 | Yes |
 | The same, with the engine's threads pinned | 215; 187; 229 | | No |
-| One rayon pool for the engine, the view, decoding and encoding (`25e2146`) | 234; 193; 240 | 46; 39; 41 | No |
+| One rayon pool for the engine, the view, decoding and encoding (rebased as `e544f91`) | 234; 193; 240 | 46; 39; 41 | No |
 | That, pinned | 235; 208; 228 | | No |
 | That, but decoding on tokio's threads | 217; 209; 233 | | No |
 | That, but the view on its own threads | 213; 217; 241 | | No |
