@@ -55,6 +55,28 @@ and 4 ms of execution, we put the floor at about 29, so the timers cost under 10
 | No lanes by declared gas at all | Not built. A storm of calls too short for the engine to set aside would hold up the common line until each of its lanes had run once. A high limit now counts only until its lane has used less (8cbc32c) |
 | Frames of 5 ms, not 10, while any lane has its own line | On `bots.toml` for 30 s it served 35,500 a second against 38,100, and refused 2,533 bystanders against 362. Their p99 was 214, 66 and 50 ms in the three windows, against 152, 73 and 54 |
 
+## A cold builder's first second, on one machine
+
+We logged each frame, and each outcome that was over 650 ms old (not kept). On `tidewater.toml` the first 250 ms took 0.49 s of system time against 0.28 of user time, for 100 MiB
+of new memory. Frames ran for 20 to 60 ms, and some included nothing. Programs came over the first 600 ms, and until then about half of each offer missed keys. The common line fell behind, so the hot pool
+got its own line and went last. Nearly all refusals were that pool's, for `execution`.
+
+Some transactions were executed 0.86 to 1.09 s after they arrived. The search for late ones stopped after 32 senders that still had time, but a sender that comes back with its keys, or from
+another line, stands behind younger ones. Now every sender is looked at while a line is congested, including those that wait for keys (97623d6).
+
+These are three runs each of `tidewater.toml --seconds 2` on an otherwise idle 32-core virtual machine, built for release without LTO. Its host withheld CPU, most of all in the first run.
+
+| Build | Refused | Slowest outcome, ms | Executed after 650 ms |
+|---|---|---|---|
+| Before | 33,701, 81, 0 | 1,100, 647, 249 | 1,608, 0, 0 |
+| The full search, and a cap on a hot line's reported wait | 277, 659, 136 | 703, 708, 678 | None |
+| The same, with 384 MiB touched ahead in builders, gateways and log nodes | 0, 0, 18 | 471, 437, 643 | None |
+
+The spread is as large as the effects. The cap held each line's wait to that of the whole backlog while a new builder's common line was behind. We dropped it: the hot pool still waited behind the
+common line, and was refused at the deadline instead of on arrival. On a shared machine only builders now touch memory ahead, which keeps a development cluster small. That form is not measured.
+
+The next thing to try is to keep all lanes in order of arrival during the first backlog. It was never over about 250 ms long in the second row, while the hot pool waited 600.
+
 ## What is left
 
 - A surge at three times the verifiers' capacity still puts them eight slots behind at first. Two slots are sealed before any verdict, and delay alone cannot tell overlapping stages from a queue. They would have to report their own load.

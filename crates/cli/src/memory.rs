@@ -13,18 +13,27 @@ pub fn limit() -> Result<u64, Error> {
     Ok(limits.map_or(system.total_memory(), |limits| limits.total_memory))
 }
 
-/// Starts to touch as much memory as the node's cache will take, and leaves it with the allocator.
+/// Starts to touch the memory that the node's first load will take, and leaves it with the allocator.
 ///
 /// On a virtual machine the first touch of a huge page can take 7 ms, which the first second of load would pay some
-/// hundred times. Only nodes that receipts wait for do this, and only if they have a machine to themselves.
+/// hundred times.
 pub fn warm(cluster: &Cluster, spec: &NodeSpec) -> io::Result<()> {
-    const MOST_MIB: u64 = 1_024;
     const BLOCK_MIB: u64 = 32;
     let is_alone = cluster.nodes.iter().filter(|node| node.host == spec.host).count() == 1;
-    if is_alone && matches!(spec.role, Role::Builder | Role::Gateway | Role::Log) {
-        let blocks = 0..spec.cache_mib.min(MOST_MIB) / BLOCK_MIB;
+    let blocks = 0..warm_mib(spec.role, spec.cache_mib, is_alone) / BLOCK_MIB;
+    if !blocks.is_empty() {
         let touch = || drop(black_box(Vec::from_iter(blocks.map(|_| vec![1u8; (BLOCK_MIB << 20) as usize]))));
         thread::Builder::new().name("warm".into()).spawn(touch)?;
     }
     Ok(())
+}
+
+/// Only nodes that receipts wait for touch any. On a shared machine only builders do, since one fault holds up a
+/// whole frame, and no more than their first second takes.
+fn warm_mib(role: Role, cache_mib: u64, is_alone: bool) -> u64 {
+    match role {
+        Role::Builder | Role::Gateway | Role::Log if is_alone => cache_mib.min(1_024),
+        Role::Builder => (cache_mib / 4).min(384),
+        _ => 0,
+    }
 }
