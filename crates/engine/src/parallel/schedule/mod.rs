@@ -23,7 +23,7 @@ use super::{
 use crate::mark::Mark;
 use board::{Board, Task};
 use flotilla_protocol::{Key, StateReader, Transaction};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use habits::{Conduct, Report};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use roster::Roster;
@@ -42,6 +42,8 @@ use versions::Versions;
 /// Costly second runs leave one part in this many of a call's time limit to everyone else.
 const SPARE_TIME: u32 = 4;
 const COSTLY_GAS: u64 = 80_000;
+/// A target whose second runs have spent less than this in a call is a bystander, and is not throttled for coming late.
+const BYSTANDER_GAS: u64 = 2_000_000;
 /// A committer that has caught up sleeps until this many more transactions are done.
 const STRIDE: usize = 16;
 
@@ -89,6 +91,8 @@ pub struct Schedule<'a> {
     frontier: AtomicUsize,
     has_work: Condvar,
     has_advanced: Condvar,
+    /// The gas of each target's costly second runs, by their first.
+    spent: Mutex<HashMap<Contract, u64>>,
     /// Targets that have run out of time.
     throttled: Mutex<HashSet<Contract>>,
 }
@@ -285,7 +289,15 @@ impl<'a> Schedule<'a> {
 
     fn second_run<S: StateReader>(&self, index: usize, setting: &Setting<'a, S>, scratch: &mut Scratch) {
         let (transaction, job) = (&self.offer[index], &mut *self.jobs[index].lock());
-        if job.ran.gas_spent >= COSTLY_GAS && is_short_of_time(setting) {
+        let is_heavy = job.ran.gas_spent >= COSTLY_GAS && {
+            let mut spent = self.spent.lock();
+            *spent
+                .entry(target(transaction))
+                .and_modify(|gas| *gas += job.ran.gas_spent)
+                .or_insert(job.ran.gas_spent)
+                >= BYSTANDER_GAS
+        };
+        if is_heavy && is_short_of_time(setting) {
             self.throttled.lock().insert(target(transaction));
             job.ran.guess = Guess::Excess;
         } else if setting.deadlines.stops_all_work() {
