@@ -65,14 +65,41 @@ Two contracts were written afterwards to try that. The stableswap pool needed no
 0.55 to 0.7 times stock revm, and the mint at 0.9 times revm. So **the floor does not hold for the cheapest contended transactions.** Stock revm does less: it lists no reads, sorts no changes and has only the
 keys in use in its map. But a builder must do those things, and the gap is 0.5 to 4 µs a transaction. [Forecasts](forecasts.md) came next.
 
+## In a running builder
+
+A log line for each call, and switches in the environment, showed why a cluster had gained nothing. Neither was kept. All runs were on one set of 13 shared VMs with an 8-core builder,
+at 40,000 tx/s from cold, and none was checked. Each row is one run. The hosts' speed moved by more than most of these differences: the median upload to the log took from 7 to 20 ms.
+
+| Build | Seconds | Served, tx/s | Scheduled | Upload, ms |
+|---|---|---|---|---|
+| Before | 20 | 30,600 | About a tenth | 8.5 |
+| Outlines of traces (`1a4e3e7`) | 20 | 28,200 | 5% | 12-20 |
+| And interleaved lines, with a more patient choice (`bf8b999`) | 30 | 32,800, and 36,400 in the last 10 s | 24% | 9-11 |
+| And no throttled bystanders (`57c4a82`) | 30 | 27,100 | 4% | 19 |
+
+With every frame scheduled after the first two seconds, and a library that never filled, in tx/s from then on:
+
+| Order of the offer | Other changes | Served |
+|---|---|---|
+| All lines interleaved in proportion | | 37,700-39,500 |
+| The common line first, the rest interleaved | Five threads | 29,700-36,500 |
+| The same | Idle threads yield for 1 ms before they sleep, and a tenth of the frame is spare | 27,800-32,100 |
+| The common line first, the rest partly interleaved | Writers, then first runs, then those that revert, with yielding or with frames of 20 ms | 29,000-37,000 |
+
+- **The library emptied itself every five to seven seconds.** It counted about 600 KB for each fragment, mostly for the whole trace that the learner kept, and arbitrage needs over 400.
+  Each restart cost a third of that second's work, and relearning took a core. The engine's benchmark was too short to show it. An outline takes 117 KB, and 20 s then had no restart.
+- **Line after line, a schedule was hardly faster than none,** at 21 to 26 µs a transaction against 23 to 25. Interleaved it took 20 to 21, with more gas in each.
+- **A schedule throttled any costly transaction in a frame's last quarter.** With interleaved lines, 1 to 2% of cross-chain payments were then refused. After `57c4a82` one was in the last 20 s,
+  but that run scheduled little.
+- **Wrong guesses.** Cold keys matter only in the first second. Verifiers were at most a slot behind. In unscheduled frames the committer was busy for most of the limit, and
+  far more was left out for want of time than by `Shares`.
+
 ## What is left
 
-- **`bots.toml` on a cluster has gained nothing,** though the engine alone is twice as fast. Every refusal but 228 was for execution. I did not get the builder's counters on a quiet machine,
-  so it is not known whether its calls are scheduled. `way="speculated"` in `flotilla_builder_engine_results_total` would show that. The suspects:
-  - A builder offers each lane's transactions together, so the three pools' chains follow one another instead of overlapping.
-  - A throttled call includes mostly cheap gas, which flatters the time to beat.
-  - Threads are slower beside the other roles, and a frame has only 7.5 ms for costly second runs.
-  - `Shares::is_spent` may reserve too much of an ordinary frame. That is still untested.
-- **The V3 pool on a cluster.** On one machine, with 100,000 offered, about half of the rush was served. Verifiers were 4 slots behind, and most refusals were for execution.
+- **`bots.toml` is still not served in full.** Unscheduled, the committer needs about 50 µs for each of 22,000 contended transactions a second. So frames must be scheduled, and the choice
+  still gives that up. A try starts in a backlog, where first runs are wasted on what is then throttled, and two bad calls end it. Longer tries are the next thing to measure.
+- **A scheduled frame uses about 3.5 of 8 cores.** Its longest chain is 2.6 ms of 6.5. First runs go on the board in order, and one frame stood still for 4.6 ms, probably behind a thread that had lost its core.
+- **A cold start still refuses half of its first second,** and the slowest outcomes take 1.0 to 1.1 s.
+- **The V3 pool on a cluster** got about 34,000 a second at `bf8b999`, with every refusal for execution or an earlier nonce. Its frames were not examined.
 - **Four books get 1.5 times one,** not 3. Sorting the changes and joining the receipts take about a quarter of each call, after the last transaction.
 - A lone order book gets 1.7 times stock revm. Its committer's samples are flat: 13% hashing, 13% looking keys up, 13% programs.
