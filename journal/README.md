@@ -78,6 +78,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 ## Operating
 
 - [Moving shards, and a history that outgrows the nodes](moving-shards.md)
+- [Two steps toward the full size](size-runs.md)
 - [Revoking keys, rolling upgrades and zones](operating.md)
 
 ## Testing and measuring
