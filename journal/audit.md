@@ -465,3 +465,41 @@ On saturated machines, a surge to 60,000 tx/s had outcomes of up to 2.8 s, and s
 | `a_store_of_other_shards_is_refused` | Removed, since shards now move. `moves.rs` expects that error in another case. |
 
 Not tested here: separate machines, power cuts, S3, zones, revoked keys, rolling upgrades, and lookups that miss a chain node's cache of the archived index.
+
+## The eighth audit, of 57c4a82: forecasts and the first deadline
+
+**Nothing final was lost, changed or half applied in 16.6 million replayed transactions. No node crashed or hung, and verifiers rejected records only in runs
+with planted lies. Promise 10 held. Promise 8's time limits are broken much as before, and in one more case.**
+
+We repeated the seventh audit with fresh seeds, and its failed jobs too: 96 runs, each once, on 24 machines of 8 cores, for 30 core-hours.
+Of 53 takeovers, the median took 0.76 s and the slowest 1.4 s. Moving shards, restores and the upgrade from 0.1.0 held again.
+
+Five runs of `mint.toml`, at up to 25,000 tx/s, and six sets of random stack programs agreed with stock revm. So did twenty runs of a new workload: random sales and
+factories, whose counters steer keys and `CREATE`, and now and then revert or skip. No metric counts forecasts, so we do not know how many of those results came from one.
+
+| Fault | At c56859b | At 57c4a82 |
+|---|---|---|
+| The slow redo (seeds 234436670, 1370571317) | 37 and 38 s, with 174 and 202 `silently-dropped` | 37 and 38 s, with 186 and 167. The second ran without calls between contracts this time. A fresh seed took 23 s, with 107. |
+| Late refusals in a redo | Up to 8.4 s | Up to 8.3 s. Two runs of repeated reorgs at 4,000 tx/s now pass, but `pile-up.toml` fails at 15% and 25% of its size, and `mint.toml` in a redo of 4.6 s. |
+| Late refusals with no fault (seed 1576364675) | 37% refused, a quarter of them after 630 ms | The same |
+| The first second of `bots.toml` at 15% | Late refusals | Late refusals in one of two runs. No outcome took over 0.72 s. |
+| Sixteen long calls to an idle cluster | One or none ran | None ran, in five tries. Four at once all run. |
+| Bystanders' worst p99 in `bots.toml`, `stampede.toml` and `v3-rush.toml` | 160 to 260 ms | 89 to 190 ms |
+
+`pile-up.toml` at 25% also had 47 outcomes over 1 s away from its faults, on a machine that was saturated for 22 s. One call that chases cold keys was refused after 1.3 s.
+
+**The new case is older than forecasts.** The random sales and factories overload an idle machine at 8,000 tx/s, and outcomes are then late with no fault.
+At seed 1569670314, 33,165 of 160,000 sends had a late outcome, of up to 2.5 s, and at 3,000 tx/s none did. Five runs repeated on c56859b all had late outcomes too, two more and three fewer.
+Seed 444284855 served only 1,400 of 12,000 tx/s, and a redo of seed 1393217898 took 25 s. Many refusals are for `cold_reads`, so the cause is probably the slow redo's:
+each key is known only once the counter is. We did not confirm that.
+
+### Changed tests
+
+These verdicts come from reading the changes.
+
+| Change | Verdict |
+|---|---|
+| d7cddb9: a planted half call may outlast a reorg that began before it | The alarm was false: that reorg need not remove the lie. Final reads, and runs with no planted half call, are judged as before. The excuse is wider than it need be: it lasts until the second fork, whatever caused that and however late. It also applies if an earlier reorg left no fork of its own. |
+| c09ddf9: a redo drops long calls and spares patient ones | It again requires the drop of a transaction that turns costly without cold reads. The patient case tests only the count of setbacks, not a whole redo. Two random seeds in 16 use the default scheduling, but nothing requires that they switch. The builder simulation's judge is still loose on order. |
+
+The seventh audit's untested subjects are still untested.
