@@ -94,12 +94,22 @@ With every frame scheduled after the first two seconds, and a library that never
 - **Wrong guesses.** Cold keys matter only in the first second. Verifiers were at most a slot behind. In unscheduled frames the committer was busy for most of the limit, and
   far more was left out for want of time than by `Shares`.
 
+The rented runs could not rule out a loss, so the builds before and after these fixes took turns on one quiet 32-core machine (`flotilla bench workloads/bots.toml --seconds 15`).
+The later one also has forecasts and the sweep for the first deadline.
+
+| | `c56859b` | `57c4a82` |
+|---|---|---|
+| Final tx/s | 32,285; 34,379; 34,335 | 35,467; 35,611; 35,426 |
+| Bystanders' worst p99, ms | 370; 90; 99 | 85; 81; 83 |
+| Slowest outcome, ms | 1,049; 967; 852 | 673; 713; 714 |
+| `slow-outcome`; `slow-refusal` | 20, 0, 0; 1, 0, 1 | None; 2, 1, 1 |
+
 ## What is left
 
 - **`bots.toml` is still not served in full.** Unscheduled, the committer needs about 50 µs for each of 22,000 contended transactions a second. So frames must be scheduled, and the choice
   still gives that up. A try starts in a backlog, where first runs are wasted on what is then throttled, and two bad calls end it. Longer tries are the next thing to measure.
 - **A scheduled frame uses about 3.5 of 8 cores.** Its longest chain is 2.6 ms of 6.5. First runs go on the board in order, and one frame stood still for 4.6 ms, probably behind a thread that had lost its core.
-- **A cold start still refuses half of its first second,** and the slowest outcomes take 1.0 to 1.1 s.
+- **A cold start still refuses half of its first second,** and on rented machines the slowest outcomes take 1.0 to 1.1 s.
 - **The V3 pool on a cluster** got about 34,000 a second at `bf8b999`, with every refusal for execution or an earlier nonce. Its frames were not examined.
 - **Four books get 1.5 times one,** not 3. Sorting the changes and joining the receipts take about a quarter of each call, after the last transaction.
 - A lone order book gets 1.7 times stock revm. Its committer's samples are flat: 13% hashing, 13% looking keys up, 13% programs.
