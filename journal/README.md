@@ -88,6 +88,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Scaling out](scale-out.md). Its figures are of 0.1.0 and earlier.
 - [The rebuilt system on separate machines](slow-machines.md)
 - [Refusals below capacity, and a frame's timeline](refusing-below-capacity.md)
+- [Seventy thousand on two sets](seventy-thousand.md)
 - [All 64 chains at 50 GB: what 512 chain nodes broke](five-hundred-nodes.md)
 - [Staying flat for thirty minutes](soak.md)
 - [The judge](the-judge.md). Partly superseded: its rules for rates and waits, by the next entry.

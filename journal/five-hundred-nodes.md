@@ -70,7 +70,7 @@ with 2 GB of state. That reproduced the slow reads, and [relays](relayed-reads.m
 generator 58 MB/s before the reorg, on a link that carries 35 to 100. A link with nothing to spare never works off a backlog. And once the
 revoked transactions had left memory, their receipts came at 500 a second. We had dismissed the link after measuring it on an idle network.
 
-With three gateways and two generators, [`three-failures.toml`](../reports/512-nodes.json) then passed its check: nothing refused, takeovers
+With three gateways and two generators, `three-failures.toml` then passed its check: nothing refused, takeovers
 in 0.6 and 0.5 s, and the reorg recovered in 4.0 s. Between faults the p99 was 92 to 153 ms, so still mostly over 100. At each seal 32 processes
 apply a record on the same four cores, and for the first 30 s the host withheld a tenth of the log leader's cores, which doubled the time to order a frame. We
 first blamed that on the leader's 512 followers, and had begun to change the log when the samples showed otherwise.

@@ -5,7 +5,7 @@ that their new ones must wait for. `three-failures.toml` at that rate found thre
 
 ## Refusals waited for the redo
 
-[The first run](../reports/three-failures-160k-1.json) failed with `slow-refusal`. The busiest sender reached its limit of 16,384 waiting, and the builder held every refusal until
+The first run failed with `slow-refusal`. The busiest sender reached its limit of 16,384 waiting, and the builder held every refusal until
 the redo ended, in case the refused transaction was itself about to be redone.
 
 | Way to know that it is not | Verdict |
@@ -19,7 +19,7 @@ with such a slot, and then the whole part was unreadable to the survey, so its s
 
 ## The trial took minutes
 
-[The second run](../reports/three-failures-160k-2.json) had slower machines, so the backlog was still there when the builder was paused. The standby then gave a few thousand
+The second run had slower machines, so the backlog was still there when the builder was paused. The standby then gave a few thousand
 receipts a second until the load ended. The audit met the same thing as a takeover of 43 s.
 
 Every resent transaction is [tried in a child](failover.md#a-transaction-that-kills-the-builder). We first guessed that cold keys cost a round each. Printing each round's verdicts showed that keys took three
@@ -41,7 +41,7 @@ A small version of this workload, for CI, did not fail on the old code, so a uni
 
 ## What is still open
 
-[The third run](../reports/three-failures-160k-3.json) had machines that served at most 143,000, so it was a reorg and a takeover in the middle of an overload. Service came back 20 s after the pause, where it had not before.
+The third run had machines that served at most 143,000, so it was a reorg and a takeover in the middle of an overload. Service came back 20 s after the pause, where it had not before.
 But 629 transactions waited 20 s in the old builder, were refused by the new one, and so ended as "unknown" for their clients. Nothing bounds that wait.
 
 ## Two findings of the audit
@@ -70,4 +70,4 @@ We ran that one scenario again ourselves, with the audit's client, judge and see
 The takeover is not the standby's fault, which has the epoch in 0.5 s. A gateway forwards to a new builder only when it has followed the log that far, and in the surge it is seconds behind. Two cures are
 untried: to give the follower priority over clients' sockets, or to forward new transactions on the lease alone and resend the old ones later.
 
-`three-failures.toml` [passes at 100,000](../reports/three-failures-100k.json). We chose that rate because slow machines serve it too. It has not passed at 160,000.
+`three-failures.toml` passes at 100,000. We chose that rate because slow machines serve it too. It has not passed at 160,000.

@@ -1,7 +1,7 @@
 # The rebuilt system on separate machines
 
 Flow control, the engine, signatures and verifiers had been rebuilt since 0.1.0, and measured only on one crowded machine. We ran them on rented ones,
-with 0.1.0 (`e3bcd87`) beside them. We expected to pass 160,000 tx/s. [Performance](../docs/performance.md) has the results and the sets of machines; this entry has the rest.
+with 0.1.0 (`e3bcd87`) beside them. We expected to pass 160,000 tx/s. `docs/performance.md` at `c56859b` has the results and the sets of machines; this entry has the rest.
 
 ## The rehearsal
 
@@ -28,7 +28,7 @@ On set A they had the same one, and it took 24 ms on 0.1.0 and 19 now. Start the
 
 ## The runs at `12e3e6f`
 
-Performance has each one, and [reports/](../reports/README.md) their seeds. What they do not show:
+That page has each one, and `reports/` at that commit their seeds. What they do not show:
 
 - We chose 50,000 for ten minutes although 60,000 had missed in the short runs. Before that we replaced two of set A's gateways, whose clients had been refused with `slow_connection`. The host of one was withholding 19% of its CPU.
 - **Short runs from a cold start understate a set.** A's p99 fell from about 65 ms to 52 over the ten minutes. The same cluster then had 79 ms at 80,000 and 118 at 100,000, and refused 1.4 to 1.9% at 120,000, for 20 s each with a new seed. So 80,000 may hold there. We did not try it for ten minutes.

@@ -1,6 +1,6 @@
 # Staying flat for thirty minutes
 
-[The first soak](../reports/soak-first.json), at 40,000 tx/s, was not flat in three ways. The builder's memory was still growing at 9.4 GiB.
+The first soak, at 40,000 tx/s, was not flat in three ways. The builder's memory was still growing at 9.4 GiB.
 The median wait rose from 30 ms to about 50 near the end. Six windows of 177 had a p99 over 100 ms. And [the audit](audit.md) had filled three
 chain nodes' disks in 205 s.
 
