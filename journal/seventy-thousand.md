@@ -21,8 +21,8 @@ We have not ruled out a cause that needs 43 million transactions, which is just 
 The next try was 70,000, with 8-core machines in place of three log nodes. We had no time for a rate between the two.
 
 **A cold start decides the check.** A's run at 70,000 met every wait, but a quarter of its first second's refusals took over 650 ms, which breaks promise 8. B's passed, though its slowest
-refusals were as slow. The one-gateway run and C failed in that second too. 
-The fault stays: a new builder accepts more in its first second than it can serve, and refuses it at the deadline.
+refusals were as slow. The one-gateway run and C failed in that second too. We meant to run A's machines again after 20 s of lighter load. That run never started: on a used cluster
+`load` took about 30 s to get ready, and we had allowed 7. The fault stays: a new builder accepts more in its first second than it can serve, and refuses it at the deadline.
 
 **32 cores.** Eight 4-core machines served all of 40,000, with about 13 cores of work. The median window's p99 was over 90 ms, and a third of them missed. Four of the five voters shared a machine
 with a chain node or a verifier. We tried no other layout. We ran short commands on its generator's machine several times in that run, and did not look for an effect.
