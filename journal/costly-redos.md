@@ -74,3 +74,16 @@ The stream of chasers took two more changes. With passes alone its redo outlaste
 
 The bound is in gas and rounds, and gas is a poor measure of time. Thousands of transactions that spend the same gas on slower instructions keep the redo
 open for as long as they run. Only their own signers wait for that, and transactions with authorizations.
+
+## Late refusals in a long redo
+
+An audit saw a quarter of a second's `redo_stalled` refusals take 2.4 to 3.4 s, where `check` allows 2.1. From the source we guessed two causes, and did not confirm either in a run.
+Waiting senders were judged in the order in which they were parked, not by age. And one that had been spared was judged again when its revoked transaction stepped out.
+
+| Option | Verdict |
+|---|---|
+| Refuse every such sender at the first deadline, 1.7 s | It would satisfy `check`, but refuse sends that a redo of 3 to 4 s serves today. Not built |
+| Judge each at its own first deadline, and then not until the last, at 8 s | Built in `9da6e89` |
+
+**It did not cure the fault.** In [the next audit](audit.md) two ordinary reorg runs passed, but `pile-up.toml` and one mint still failed, with refusals of up to 8.3 s.
+A sender that is spared by a wrong estimate is still refused late, so the builder and `check` still disagree.
