@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem, the options with their numbers, and what failed. An entry's figures are those of its day.
-[The manual](../README.md#documentation) describes the product as it is.
+[The manual](../README.md#documentation) describes the product as it is. [Bugs](bugs/README.md) have an entry each.
 
 ## The shape of the system
 
