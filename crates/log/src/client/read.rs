@@ -23,7 +23,9 @@ use std::{
 };
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// A page of the archive may take this long, and a second more for each [`SLOW_ARCHIVE_RATE`] bytes.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
+const SLOW_ARCHIVE_RATE: u64 = 64 << 10;
 /// How long to wait for a node before also asking another.
 const LISTING_PATIENCE: Duration = Duration::from_millis(100);
 /// Long enough to wait for a turn while a node paces the reads that follow a seal.
@@ -155,17 +157,16 @@ impl LogClient {
             return Err(LogError::NotFound);
         }
         let chains = chains.intersection(ChainSet::first(header.blocks.len() as u8));
-        let blocks = match &found {
-            Found::InArchive(_) => self.read_archived(&header, chains).await?,
-            _ => self.read_striped(listing, chains, read).await?,
-        };
-        for chain in chains.iter() {
-            let parts = blocks.get(&chain).ok_or(LogError::Corrupt)?;
-            if digest(chain, parts).await != header.blocks[chain.index()].digest {
-                return Err(LogError::Corrupt);
+        // What the log still holds comes first, since the archive may be out of reach.
+        let is_archived = matches!(found, Found::InArchive(_));
+        if !is_archived || !listing.frames.is_empty() || header.frames == 0 {
+            match self.read_striped(listing, chains, read).await {
+                Err(_) if is_archived => {}
+                blocks => return checked(header, chains, blocks?).await,
             }
         }
-        Ok(Record { header, blocks })
+        let blocks = self.read_archived(&header, chains).await?;
+        checked(header, chains, blocks).await
     }
 
     async fn read_striped(
@@ -222,9 +223,13 @@ impl LogClient {
         }
         let slot = header.slot();
         let read = |(turn, chains): (usize, ChainSet)| async move {
+            let bytes: u64 = chains.iter().map(|chain| header.blocks[chain.index()].bytes).sum();
+            let timeout =
+                ARCHIVE_TIMEOUT + Duration::from_secs(bytes.min(ARCHIVE_PAGE_BYTES) / SLOW_ARCHIVE_RATE);
             let mut blocks = vec![Vec::new(); chains.len()];
             for offset in (0..).step_by(ARCHIVE_PAGE_BYTES as usize) {
-                let pieces = self.read_archive_page(ReadArchive { slot, chains, offset }, turn).await?;
+                let pieces =
+                    self.read_archive_page(ReadArchive { slot, chains, offset }, turn, timeout).await?;
                 blocks.iter_mut().zip(&pieces).for_each(|(block, piece)| block.extend_from_slice(piece));
                 if pieces.iter().map(|piece| piece.len() as u64).sum::<u64>() < ARCHIVE_PAGE_BYTES {
                     break;
@@ -239,13 +244,18 @@ impl LogClient {
         Ok(groups.into_iter().flatten().collect())
     }
 
-    async fn read_archive_page(&self, request: ReadArchive, turn: usize) -> Result<Vec<Bytes>, LogError> {
+    async fn read_archive_page(
+        &self,
+        request: ReadArchive,
+        turn: usize,
+        timeout: Duration,
+    ) -> Result<Vec<Bytes>, LogError> {
         let mut stores = self.0.stores.all().to_vec();
         let first = (self.0.stores.salt + turn) % stores.len();
         stores.rotate_left(first);
         stores.sort_by_cached_key(|store| store.is_suspect());
         for store in stores {
-            match store.peer.call(&request, ARCHIVE_TIMEOUT).await {
+            match store.peer.call(&request, timeout).await {
                 Ok(Ok(pieces)) => return Ok(pieces),
                 _ => store.shun(),
             }
@@ -264,6 +274,16 @@ pub(crate) async fn ask_for_body(
         body.ok_or_else(|| StoreError::Failed("it sent a damaged body".into()))
     };
     Ok(peer.call(&GetBody(hash), READ_TIMEOUT).await?.and_then(|packed| packed.map(check).transpose()))
+}
+
+async fn checked(header: Arc<RecordHeader>, chains: ChainSet, blocks: Blocks) -> Result<Record, LogError> {
+    for chain in chains.iter() {
+        let parts = blocks.get(&chain).ok_or(LogError::Corrupt)?;
+        if digest(chain, parts).await != header.blocks[chain.index()].digest {
+            return Err(LogError::Corrupt);
+        }
+    }
+    Ok(Record { header, blocks })
 }
 
 /// Hashing a large block takes tens of milliseconds, so other tasks get turns meanwhile.

@@ -3,7 +3,7 @@
 //! The writer's word is not enough: its archive may be a local folder where a mount should be. So the log lets go of
 //! a record only once another machine has read all of it back.
 
-use super::{Archive, ArchiveError};
+use super::{Archive, ArchiveError, archive::BULK_TIMEOUT};
 use crate::{
     LogClient, LogError,
     ledger::Command,
@@ -13,7 +13,7 @@ use flotilla_net::Node;
 use flotilla_protocol::{RecordHeader, Slot};
 use std::time::Duration;
 
-/// A check may take this long, and a second more for each [`CHECK_RATE`] bytes.
+/// A check may take this long, a second more for each [`CHECK_RATE`] bytes, and as long as the record has waited.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_RATE: u64 = 5 << 20;
 
@@ -23,7 +23,9 @@ pub(super) enum Failure {
     Log(#[from] LogError),
     #[error(transparent)]
     Archive(#[from] ArchiveError),
-    #[error("no other machine can read it back, so this node may not share their archive: {0:?}")]
+    #[error(
+        "no other machine can read it back, so the archive is slow or this node does not share theirs: {0:?}"
+    )]
     Unconfirmed(Vec<String>),
 }
 
@@ -46,7 +48,10 @@ impl Archiver<'_> {
 
     async fn confirm(&self, header: &RecordHeader, duties: &Duties) -> Result<(), Failure> {
         let bytes: u64 = header.blocks.iter().map(|block| block.bytes).sum();
-        let timeout = CHECK_TIMEOUT + Duration::from_secs(bytes / CHECK_RATE);
+        // So each try gets longer than the last, and a slow archive is not taken for a silent one for ever.
+        let waited = duties.finalized.saturating_sub(header.slot()) * self.node.cluster.params.slot_ms;
+        let waited = Duration::from_millis(waited).min(BULK_TIMEOUT);
+        let timeout = CHECK_TIMEOUT + Duration::from_secs(bytes / CHECK_RATE) + waited;
         let (request, stores) = (CheckArchived(header.slot(), header.hash()), self.log.0.stores.all());
         let mut refusals = Vec::new();
         for store in readers(duties).filter_map(|id| stores.get(id)) {

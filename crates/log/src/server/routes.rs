@@ -234,8 +234,11 @@ async fn propose(voter: &Voter, caller: &Caller, command: Command) -> Result<Out
     {
         return Ok(Err(rejection));
     }
-    let written =
-        voter.leading_raft()?.client_write(Proposal { author: caller.name.to_string(), command }).await;
+    write(voter, &caller.name, command).await
+}
+
+async fn write(voter: &Voter, author: &str, command: Command) -> Result<Outcome, NotLeader> {
+    let written = voter.leading_raft()?.client_write(Proposal { author: author.into(), command }).await;
     written.map(|response| response.data).map_err(|_| NotLeader)
 }
 
@@ -348,30 +351,30 @@ async fn lookup(
             Ledger::status(ledger, String::new()),
         )
     });
-    // The slot that a restore began from has its frames in the archive only.
-    let held = held.filter(|held| held.frames.len() == held.info.header.frames as usize);
+    // The slot that a restore began from may have its frames in the archive only.
+    let held = held.filter(|held| !held.frames.is_empty() || held.info.header.frames == 0);
     let trim =
         |listing: Listing| if with_frames { listing } else { Listing { frames: [].into(), ..listing } };
     // An unfinal slot may have changed, and only the leader would know. A reader of frames checks the hash.
     if !with_frames && slot > status.finalized || slot > status.sealed {
         is_leader?;
     }
-    Ok(match (held, &shelves.archive) {
-        (Some(listing), _) => Found::OnLog(trim(listing)),
-        _ if slot > status.sealed => Found::NotSealed,
-        (_, Some(archive)) if slot <= status.archived => match archive.info(slot).await {
+    match held {
+        Some(listing) => return Ok(Found::OnLog(trim(listing))),
+        None if slot > status.sealed => return Ok(Found::NotSealed),
+        None => {}
+    }
+    let stored = shelves.store.listing(slot).await.ok().flatten().map(trim);
+    Ok(match (stored, shelves.archive.as_ref().filter(|_| slot <= status.archived)) {
+        (Some(listing), Some(_)) => Found::InArchive(listing),
+        (Some(listing), None) => Found::OnLog(listing),
+        (None, None) => Found::Missing,
+        (None, Some(archive)) => match archive.info(slot).await {
             Ok(info) => Found::InArchive(Listing { info, frames: [].into() }),
             Err(error) => {
                 tracing::error!(slot, %error, "cannot read the archive");
                 Found::Missing
             }
         },
-        _ => shelves
-            .store
-            .listing(slot)
-            .await
-            .ok()
-            .flatten()
-            .map_or(Found::Missing, |listing| Found::OnLog(trim(listing))),
     })
 }

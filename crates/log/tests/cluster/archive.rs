@@ -9,7 +9,12 @@ use flotilla_protocol::{
     Chain, ChainSet, Event, Params, Record, RecordHeader, Tip,
     cluster::{Cluster, Role},
 };
-use object_store::{ObjectStore, PutMode, aws::AmazonS3Builder};
+use object_store::{
+    ObjectStore, PutMode,
+    aws::AmazonS3Builder,
+    memory::InMemory,
+    throttle::{ThrottleConfig, ThrottledStore},
+};
 use std::{collections::BTreeMap, path::Path, time::Duration};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -265,7 +270,7 @@ async fn a_restored_voter_takes_empty_ones_along_but_never_replaces_an_unrestore
     let before = builder.log.status().await.unwrap();
     wipe(&mut log, "log-2").await;
     let newest = log.archive.as_ref().unwrap().survey(1, true, |_, _| ()).await.unwrap().newest;
-    restore::write_voter(&log.nodes.cluster, &log.nodes.node("log-2").data_dir, newest).await.unwrap();
+    restore_voter(&log, "log-2", newest).await;
     log.start_node("log-2");
     assert!(matches!(log.first_failure().await, (name, Error::MixedRestores) if name == "log-2"));
     assert_eq!(builder.log.status().await.unwrap().sealed, before.sealed);
@@ -302,7 +307,60 @@ async fn an_archived_block_may_be_larger_than_a_message() {
     let record = Record { header: tip.seal(0).into(), blocks };
     let info = SlotInfo { header: record.header.clone(), roots: None, is_final: true };
     log.archive.as_ref().unwrap().write(info.clone(), record.clone()).await.unwrap();
-    restore::write_voter(&log.nodes.cluster, &log.nodes.node("log-0").data_dir, info).await.unwrap();
+    restore_voter(&log, "log-0", info).await;
     log.start_all().await;
     assert!(log.client("gateway-0").read_record(1, record.header.hash(), ALL).await.unwrap() == record);
+}
+
+async fn restore_voter(log: &TestLog, voter: &str, newest: SlotInfo) {
+    restore::write_voter(&log.nodes.cluster, &log.nodes.node(voter).data_dir, newest).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_log_stops_at_an_archive_whose_oldest_records_were_moved_off() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = stopped_with_archive(dir.path(), config(3));
+    let mut tip = Tip::open(RecordHeader::genesis(&log.nodes.cluster.params).child(0, 0), CHAINS);
+    let header = std::sync::Arc::new((0..100).map(|_| tip.seal(0)).last().unwrap());
+    let record = Record { header: header.clone(), blocks: ALL.iter().map(|chain| (chain, vec![])).collect() };
+    let info = SlotInfo { header, roots: None, is_final: true };
+    log.archive.as_ref().unwrap().write(info, record).await.unwrap();
+    VOTERS.iter().for_each(|voter| log.start_node(voter));
+    let stop = tokio::time::timeout(Duration::from_secs(60), log.first_failure()).await;
+    assert!(matches!(stop.expect("it began a second history").1, Error::Behind { slot: 100, .. }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_the_log_still_holds_is_read_while_the_archive_is_away() {
+    let dir = tempfile::tempdir().unwrap();
+    let mount = dir.path().join("mount");
+    std::fs::create_dir(&mount).unwrap();
+    let mut log = stopped_with_archive(&mount, config(3));
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    archive_slots(&log, &mut builder, 14).await;
+    std::fs::rename(&mount, dir.path().join("away")).unwrap();
+    let reader = log.client("gateway-0");
+    assert_eq!(*reader.header(1).await.unwrap().unwrap().header, builder.records[0]);
+    builder.assert_readable(&reader, ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_is_slow_to_read_back_still_fills() {
+    let mut config = config(3);
+    config.params.slot_ms = 10_000;
+    let slow = ThrottleConfig { wait_get_per_call: Duration::from_secs(2), ..ThrottleConfig::default() };
+    let store = std::sync::Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+    let archive = Archive::new(store.clone(), "slow".into(), &config.params);
+    let mut log = TestLog::stopped(TestCluster::of(config), Tuning::default());
+    log.archive = Some(archive);
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    // A check makes three reads, so the first limit of 5 s is too short.
+    store.config_mut(|config| *config = slow);
+    builder.verified_slots(&log, 7).await;
+    eventually("an archived slot", async || {
+        builder.log.status().await.ok().filter(|status| status.archived > 0)
+    })
+    .await;
 }

@@ -20,12 +20,15 @@ use flotilla_protocol::{
 use futures::future::try_join_all;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, path::PathBuf, sync::Arc};
+use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 /// How many slots may be on their way to the archive. So fewer than this are missing below its newest.
 pub(super) const ARCHIVE_AHEAD: usize = 32;
 /// A check reads neighbouring blocks together, up to about this much.
 const CHECK_BYTES: u64 = 16 << 20;
+/// A request for more bytes than this has no usual limit in time, but [`BULK_TIMEOUT`].
+const BULK_BYTES: u64 = 256 << 10;
+pub(super) const BULK_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
@@ -80,6 +83,8 @@ type Layout = Vec<(Chain, Range<u64>)>;
 #[derive(Clone)]
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
+    /// The same store, for large requests.
+    bulk: Arc<dyn ObjectStore>,
     /// What the URL names.
     root: Path,
     /// This network's folder in `root`.
@@ -93,6 +98,10 @@ pub struct Archive {
 impl Archive {
     fn path(&self, slot: Slot) -> Path {
         self.prefix.clone().join(format!("{slot:012}.record"))
+    }
+
+    fn store_for(&self, bytes: u64) -> &dyn ObjectStore {
+        if bytes > BULK_BYTES { &*self.bulk } else { &*self.store }
     }
 
     async fn check_directory(&self) -> Result<(), ArchiveError> {
@@ -132,7 +141,11 @@ impl Archive {
 
     /// False if the object exists.
     async fn create(&self, path: &Path, contents: PutPayload) -> Result<bool, ArchiveError> {
-        match self.store.put_opts(path, contents, PutMode::Create.into()).await {
+        match self
+            .store_for(contents.content_length() as u64)
+            .put_opts(path, contents, PutMode::Create.into())
+            .await
+        {
             Ok(_) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             Err(error) => Err(error.into()),
@@ -167,7 +180,8 @@ impl Archive {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let bytes = self.store.get_range(&self.path(slot), range.clone()).await?;
+        let bytes =
+            self.store_for(range.end - range.start).get_range(&self.path(slot), range.clone()).await?;
         if bytes.len() as u64 != range.end - range.start {
             return Err(damaged(slot)(DecodeError::malformed("it is cut short")));
         }

@@ -1,8 +1,13 @@
 //! From an archive's URL to its store.
 
-use super::{Archive, ArchiveError};
+use super::{Archive, ArchiveError, BULK_TIMEOUT};
 use flotilla_protocol::{Params, RecordHeader, cluster::Cluster};
-use object_store::{ObjectStore, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem, path::Path};
+use object_store::{
+    ClientConfigKey, ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    local::LocalFileSystem,
+    path::Path,
+};
 use std::{env, sync::Arc};
 use url::Url;
 
@@ -35,10 +40,11 @@ impl Archive {
     pub fn open(url: &str, keys: Option<S3Keys>, params: &Params) -> Result<Self, ArchiveError> {
         let unusable = |cause: &dyn std::fmt::Display| ArchiveError::Url(format!("{url}: {cause}"));
         let parsed = Url::parse(url).map_err(|error| unusable(&error))?;
-        let (store, directory): (Arc<dyn ObjectStore>, _) = match parsed.scheme() {
+        let ([store, bulk], directory): ([Arc<dyn ObjectStore>; 2], _) = match parsed.scheme() {
             "file" => {
                 let directory = parsed.to_file_path().map_err(|()| unusable(&"it must be file:///DIR"))?;
-                (Arc::new(LocalFileSystem::new().with_fsync(true)), Some(directory))
+                let store = Arc::new(LocalFileSystem::new().with_fsync(true));
+                ([store.clone(), store], Some(directory))
             }
             "s3" => {
                 let keys = keys.ok_or(ArchiveError::Credentials)?;
@@ -60,18 +66,21 @@ impl Archive {
                 // The HTTP client takes its cryptography from here. Failure means that it is already set.
                 #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
                 drop(rustls::crypto::ring::default_provider().install_default());
-                (Arc::new(builder.build()?), None)
+                let timeout = format!("{}s", BULK_TIMEOUT.as_secs());
+                let bulk =
+                    builder.clone().with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout);
+                ([Arc::new(builder.build()?), Arc::new(bulk.build()?)], None)
             }
             _ => return Err(unusable(&"it must start with file:// or s3://")),
         };
         let folders: Vec<_> = parsed.path().split('/').filter(|folder| !folder.is_empty()).collect();
         let root = Path::from_url_path(folders.join("/")).map_err(|error| unusable(&error))?;
-        Ok(Self { directory, own_thread: true, ..Self::new(store, root, params) })
+        Ok(Self { bulk, directory, own_thread: true, ..Self::new(store, root, params) })
     }
 
     /// Uses no thread of its own, which suits a simulation.
     pub fn new(store: Arc<dyn ObjectStore>, root: Path, params: &Params) -> Self {
         let prefix = root.clone().join(format!("{:x}", RecordHeader::genesis(params).hash()));
-        Self { store, root, prefix, directory: None, own_thread: false }
+        Self { bulk: store.clone(), store, root, prefix, directory: None, own_thread: false }
     }
 }

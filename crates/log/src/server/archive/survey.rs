@@ -3,7 +3,11 @@
 use super::{ARCHIVE_AHEAD, Archive, ArchiveError};
 use crate::ledger::SlotInfo;
 use flotilla_protocol::{RecordHash, Slot};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{ready, try_join_all},
+    stream,
+};
 use object_store::{ObjectMeta, ObjectStoreExt};
 use std::collections::BTreeSet;
 
@@ -20,6 +24,10 @@ pub struct Survey {
     pub stranded: Vec<Slot>,
 }
 
+fn slot_of(object: &ObjectMeta) -> Option<Slot> {
+    object.location.filename()?.strip_suffix(".record")?.parse().ok()
+}
+
 impl Archive {
     /// The hash of a slot's record, if the archive has one.
     pub async fn hash_of(&self, slot: Slot) -> Result<Option<RecordHash>, ArchiveError> {
@@ -30,8 +38,11 @@ impl Archive {
         }
     }
 
-    /// A later slot that the archive has, if it has any.
-    pub(in crate::server) async fn later_than(&self, slot: Slot) -> Result<Option<Slot>, ArchiveError> {
+    /// Those of these slots that have an object, in order.
+    pub(in crate::server) async fn present(
+        &self,
+        slots: impl Iterator<Item = Slot>,
+    ) -> Result<Vec<Slot>, ArchiveError> {
         self.check_directory().await?;
         let probe = |slot| async move {
             match self.store.head(&self.path(slot)).await {
@@ -39,7 +50,19 @@ impl Archive {
                 found => found.map(|_| Some(slot)),
             }
         };
-        Ok(try_join_all((slot + 1..).take(ARCHIVE_AHEAD).map(probe)).await?.into_iter().max().flatten())
+        Ok(try_join_all(slots.map(probe)).await?.into_iter().flatten().collect())
+    }
+
+    /// A later slot that the archive has, if it has any.
+    pub(in crate::server) async fn later_than(&self, slot: Slot) -> Result<Option<Slot>, ArchiveError> {
+        let reach = ARCHIVE_AHEAD as u64;
+        if let Some(&near) = self.present(slot.saturating_sub(reach) + 1..=slot + reach).await?.last() {
+            return Ok(Some(near).filter(|near| *near > slot));
+        }
+        // The archive is far behind, or its older records have been moved off. Only a listing, which is slower, can tell.
+        let objects = self.store.list_with_offset(Some(&self.prefix), &self.path(slot));
+        let later = |object| ready(Ok(slot_of(&object).filter(|found| *found > slot)));
+        Ok(objects.try_filter_map(later).try_next().await?)
     }
 
     /// Fails if another network has a folder here.
@@ -60,10 +83,6 @@ impl Archive {
         progress: impl Fn(Slot, Slot),
     ) -> Result<Survey, ArchiveError> {
         self.check_directory().await?;
-        let slot_of = |object: &ObjectMeta| {
-            let name = object.location.filename().and_then(|name| name.strip_suffix(".record"));
-            name.and_then(|name| name.parse::<Slot>().ok())
-        };
         let objects = self.store.list_with_delimiter(Some(&self.prefix)).await?.objects;
         let slots: BTreeSet<_> = objects.iter().filter_map(slot_of).collect();
         let first = if slots.contains(&first) { first } else { 1 };
