@@ -8,24 +8,31 @@
 //! | `keys/` | each node's identity, the operator's, and the authority that signed them |
 //! | `revoked.json` | the keys that `revoke` has shut out, if any |
 //! | `data/<node>/` | what the node stores |
+//! | `archive/` | the archive of a cluster that `up` made, unless it was given another |
 //! | `history/` | what the newest `load` recorded |
 //! | `logs/`, `run/`, `cluster.json` | the output, process ids and commands of nodes |
 
 use crate::files;
-use anyhow::{Context, Result, ensure};
+use alloy_primitives::B256;
+use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::Population;
 use flotilla_net::{Identity, Network, Revocations};
 use flotilla_protocol::{
     cluster::{CONFIG_VERSION, Cluster},
+    codec,
     genesis::{GENESIS_VERSION, Genesis, GenesisState},
 };
+use serde::Deserialize;
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+use url::Url;
 
 /// In the cluster's directory, and in each node's data directory.
 pub const REVOCATIONS_FILE: &str = "revoked.json";
+/// What the config has in place of a URL for the directory's own archive, so that it goes along with a copy or a move.
+const OWN_ARCHIVE: &str = "./archive";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ClusterDir {
@@ -95,34 +102,110 @@ impl ClusterDir {
         self.keys().read_dir().is_ok_and(|mut files| files.next().is_some())
     }
 
+    /// A node's key stays here when the node is removed from the config.
+    pub fn holds_key_of(&self, node: &str) -> bool {
+        self.keys().join(format!("{node}.pem")).exists()
+    }
+
     pub fn create(
         &self,
-        cluster: &Cluster,
+        mut cluster: Cluster,
         genesis: &Genesis,
         population: Option<&Population>,
     ) -> Result<()> {
         ensure!(!self.holds_cluster(), "{} already holds a cluster", self.path.display());
         files::write_json(&self.genesis_file(), genesis)?;
         files::write_json(&self.population_file(), &population)?;
-        self.save(cluster)
+        cluster.params.genesis = Some(self.genesis_hash()?);
+        self.save(&cluster)
+    }
+
+    fn genesis_hash(&self) -> Result<B256> {
+        let hash = |path: PathBuf| files::read(&path).map(|bytes| codec::hash_bytes(&bytes));
+        Ok(codec::digest("genesis", &(hash(self.genesis_file())?, hash(self.population_file())?)))
+    }
+
+    /// Refuses genesis files other than those that the network was planned with.
+    pub fn check_genesis(&self) -> Result<()> {
+        let Some(planned) = self.cluster()?.params.genesis else { return Ok(()) };
+        ensure!(
+            self.genesis_hash()? == planned,
+            "genesis.json and population.json in {} are not, byte for byte, those that this network was planned with: \
+             copy both again, unchanged",
+            self.path.display()
+        );
+        Ok(())
     }
 
     /// Writes the config, and keys for the nodes that have none.
     pub fn save(&self, cluster: &Cluster) -> Result<()> {
+        cluster.validate()?;
         flotilla_net::write_keys_after(&self.keys(), cluster, &read_revocations(&self.revocations_file())?)?;
         self.save_config(cluster)
     }
 
     pub fn save_config(&self, cluster: &Cluster) -> Result<()> {
-        files::write(&self.config(), toml::to_string(cluster)?)
+        files::write(&self.config(), toml::to_string(&self.as_stored(cluster)?)?)
+    }
+
+    /// Leaves the file alone, with its comments, if it says the same.
+    pub fn update_config(&self, cluster: &Cluster) -> Result<()> {
+        let is_current = files::read_toml::<Cluster>(&self.config())? == self.as_stored(cluster)?;
+        if is_current { Ok(()) } else { self.save_config(cluster) }
+    }
+
+    fn as_stored(&self, cluster: &Cluster) -> Result<Cluster> {
+        let own = self.own_archive_url()?;
+        let archive = cluster.archive.clone().map(|url| if url == own { OWN_ARCHIVE.into() } else { url });
+        Ok(Cluster { archive, ..cluster.clone() })
+    }
+
+    pub fn own_archive(&self) -> PathBuf {
+        self.path.join("archive")
+    }
+
+    pub fn own_archive_url(&self) -> Result<String> {
+        let url = Url::from_file_path(self.own_archive());
+        Ok(url.map_err(|()| anyhow!("{} is not absolute", self.path.display()))?.into())
+    }
+
+    /// Where this directory was when `up` last ran it.
+    pub fn last_place(&self) -> Result<Option<Self>> {
+        #[derive(Deserialize)]
+        struct Manifest {
+            nodes: Vec<Listed>,
+        }
+        #[derive(Deserialize)]
+        struct Listed {
+            data_dir: PathBuf,
+        }
+        if !self.manifest().exists() {
+            return Ok(None);
+        }
+        let Manifest { nodes } = files::read_json(&self.manifest())?;
+        nodes.first().and_then(|node| node.data_dir.ancestors().nth(2)).map(Self::new).transpose()
+    }
+
+    /// Releases before 0.3.0 named the directory's own archive by where it was at the time.
+    fn is_own_archive(&self, url: &str) -> Result<bool> {
+        if url == OWN_ARCHIVE {
+            return Ok(true);
+        }
+        let Some(place) = self.last_place()? else { return Ok(false) };
+        Ok(place.own_archive_url()? == url)
     }
 
     pub fn cluster(&self) -> Result<Cluster> {
         let (dir, config) = (self.path.display(), self.config());
         ensure!(self.holds_cluster(), "{dir} holds no cluster; `flotilla up` or `flotilla plan` makes one");
-        let cluster: Cluster = files::read_toml(&config)?;
+        let mut cluster: Cluster = files::read_toml(&config)?;
         check_version(&config, cluster.version, CONFIG_VERSION)?;
         cluster.validate().with_context(|| config.display().to_string())?;
+        if let Some(url) = &mut cluster.archive
+            && self.is_own_archive(url)?
+        {
+            *url = self.own_archive_url()?;
+        }
         Ok(cluster)
     }
 
@@ -138,6 +221,7 @@ impl ClusterDir {
     }
 
     pub fn genesis(&self) -> Result<Genesis> {
+        self.check_genesis()?;
         let path = self.genesis_file();
         let genesis: Genesis = files::read_json(&path)?;
         check_version(&path, genesis.version, GENESIS_VERSION)?;

@@ -1,7 +1,7 @@
 //! The flags that say what a new network starts from, and turning them into its directory.
 
-use crate::{alloc, cluster_dir::ClusterDir, files, well_known};
-use anyhow::{Context, Result, anyhow, ensure};
+use crate::{alloc, cluster_dir::ClusterDir, commands::plan::check_archive, files, well_known};
+use anyhow::{Context, Result, ensure};
 use flotilla_load::{
     Population, Workload, dev_accounts,
     population::{COLD_KEY_BYTES, Uniswap},
@@ -12,7 +12,7 @@ use flotilla_protocol::{
     genesis::Genesis,
 };
 use std::{
-    path::{Path, PathBuf},
+    path::PathBuf,
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -140,6 +140,7 @@ impl Blueprint<'_> {
         let fault_injection = origin.fault_injection;
         let cluster = Cluster { version: CONFIG_VERSION, params, archive, fault_injection, nodes };
         cluster.validate()?;
+        cluster.archive.iter().try_for_each(|url| check_archive(url, &cluster.params))?;
 
         let mut genesis = match population {
             Some(population) => {
@@ -158,10 +159,7 @@ impl Blueprint<'_> {
         for argument in &origin.alloc {
             alloc::add(&mut genesis, argument, cluster.params.chains)?;
         }
-        dir.create(&cluster, &genesis, population.as_ref())
+        genesis.check_supply(cluster.params.all_chains())?;
+        dir.create(cluster, &genesis, population.as_ref())
     }
-}
-
-pub fn file_url(path: &Path) -> Result<String> {
-    Ok(url::Url::from_file_path(path).map_err(|()| anyhow!("{} is not absolute", path.display()))?.into())
 }

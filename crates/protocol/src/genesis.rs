@@ -1,6 +1,6 @@
 //! The state of slot 0.
 
-use crate::{Account, Chain, Key, SYSTEM_ADDRESS, Value};
+use crate::{Account, Chain, ChainSet, Key, SYSTEM_ADDRESS, Value};
 use alloy_primitives::{Address, B256, Bytes, U256, address, bytes, keccak256};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -108,7 +108,35 @@ impl Default for Genesis {
 #[error("account {0} has `storage` but neither `code` nor a `nonce`")]
 pub struct OrphanStorage(pub Address);
 
+/// The listed accounts of all chains together must have less than this. The other half of a balance's range is left
+/// for generated accounts. Coins are only moved or burned, so no balance can then overflow.
+const MAX_SUPPLY: U256 = U256::ONE.wrapping_shl(255);
+
+/// Names the account with the largest balance.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the balances on all chains add up to 2^255 wei or more, so one could overflow: lower that of {0}")]
+pub struct ExcessSupply(pub Address);
+
 impl Genesis {
+    pub fn check_supply(&self, chains: ChainSet) -> Result<(), ExcessSupply> {
+        let balances = || {
+            let on_chains = chains.iter().flat_map(|chain| self.listed(chain));
+            on_chains.map(|(address, account)| (account.balance, *address))
+        };
+        let supply = balances().fold(U256::ZERO, |sum, (balance, _)| sum.saturating_add(balance));
+        balances()
+            .max()
+            .filter(|_| supply >= MAX_SUPPLY)
+            .map_or(Ok(()), |(_, richest)| Err(ExcessSupply(richest)))
+    }
+
+    fn listed(&self, chain: Chain) -> impl Iterator<Item = (&Address, &GenesisAccount)> {
+        let own = self.chain_alloc.get(&chain);
+        let shared =
+            self.alloc.iter().filter(move |(address, _)| own.is_none_or(|own| !own.contains_key(*address)));
+        shared.chain(own.into_iter().flatten())
+    }
+
     pub fn validate(&self) -> Result<(), OrphanStorage> {
         let mut accounts = self.alloc.iter().chain(self.chain_alloc.values().flatten());
         let orphan =
@@ -121,8 +149,7 @@ impl Genesis {
         let factory = GenesisAccount::contract(CREATE2_FACTORY_CODE);
         let system = GenesisAccount::contract(SYSTEM_CODE);
         let mut accounts = BTreeMap::from([(&CREATE2_FACTORY, &factory)]);
-        accounts.extend(&self.alloc);
-        accounts.extend(self.chain_alloc.get(&chain).into_iter().flatten());
+        accounts.extend(self.listed(chain));
         accounts.insert(&SYSTEM_ADDRESS, &system);
 
         let mut state = BTreeMap::new();

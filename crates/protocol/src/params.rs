@@ -1,13 +1,20 @@
 //! The constants that genesis fixes for a network's lifetime.
 
 use crate::{ChainSet, Rules};
-use alloy_primitives::{Address, address};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use alloy_primitives::{Address, B256, address};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{Error, SeqAccess, Visitor},
+};
+use std::fmt;
 
 /// A verified record is final once this many more are sealed on top of it.
 pub const FINALITY_DEPTH: u64 = 4;
 /// The most gas that one transaction may ask for (EIP-7825).
 pub const TX_GAS_CAP: u64 = 1 << 24;
+
+/// Set in the binary form of `slot_ms` if `genesis` follows the other fields. Params without it keep their bytes and hash.
+const HAS_GENESIS: u64 = 1 << 47;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self", default, deny_unknown_fields)]
@@ -28,6 +35,9 @@ pub struct Params {
     /// Those with which the network began. The log records each later change. Files of release 0.1.0 name none.
     #[serde(default = "first_rules", skip_serializing_if = "are_first_rules")]
     pub rules: Rules,
+    /// The hash of the genesis files. Networks of releases before 0.3.0 have none, and slot 1's roots bind them instead.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub genesis: Option<B256>,
 }
 
 impl Default for Params {
@@ -41,6 +51,7 @@ impl Default for Params {
             slot_gas_limit: 100_000_000_000,
             max_unfinal_slots: 32,
             rules: Rules::NEWEST,
+            genesis: None,
         }
     }
 }
@@ -64,10 +75,23 @@ impl Serialize for Params {
         if serializer.is_human_readable() {
             return Self::serialize(self, serializer);
         }
-        let Self { chains, slot_ms, timestamp, base_fee, coinbase, slot_gas_limit, max_unfinal_slots, rules } =
-            self;
-        (chains, rules.pack(*slot_ms), timestamp, base_fee, coinbase, slot_gas_limit, max_unfinal_slots)
-            .serialize(serializer)
+        let Self {
+            chains,
+            slot_ms,
+            timestamp,
+            base_fee,
+            coinbase,
+            slot_gas_limit,
+            max_unfinal_slots,
+            rules,
+            genesis,
+        } = self;
+        let packed = rules.pack(slot_ms | genesis.map_or(0, |_| HAS_GENESIS));
+        let fixed = (chains, packed, timestamp, base_fee, coinbase, slot_gas_limit, max_unfinal_slots);
+        match genesis {
+            Some(genesis) => (fixed, genesis).serialize(serializer),
+            None => fixed.serialize(serializer),
+        }
     }
 }
 
@@ -76,9 +100,35 @@ impl<'de> Deserialize<'de> for Params {
         if deserializer.is_human_readable() {
             return Self::deserialize(deserializer);
         }
+        deserializer.deserialize_tuple(2, BinaryParams)
+    }
+}
+
+struct BinaryParams;
+
+impl<'de> Visitor<'de> for BinaryParams {
+    type Value = Params;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a network's parameters")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Params, A::Error> {
         let (chains, packed, timestamp, base_fee, coinbase, slot_gas_limit, max_unfinal_slots) =
-            Deserialize::deserialize(deserializer)?;
-        let (rules, slot_ms) = Rules::unpack(packed);
-        Ok(Self { chains, slot_ms, timestamp, base_fee, coinbase, slot_gas_limit, max_unfinal_slots, rules })
+            fields.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
+        let (rules, flagged) = Rules::unpack(packed);
+        let genesis = if flagged & HAS_GENESIS == 0 { None } else { fields.next_element()? };
+        let slot_ms = flagged & !HAS_GENESIS;
+        Ok(Params {
+            chains,
+            slot_ms,
+            timestamp,
+            base_fee,
+            coinbase,
+            slot_gas_limit,
+            max_unfinal_slots,
+            rules,
+            genesis,
+        })
     }
 }

@@ -1,7 +1,8 @@
 //! The files of `--alloc`: geth's `alloc`, alone or inside a genesis file, or a state dump of geth or anvil.
 
 use crate::files;
-use alloy_primitives::{Address, B256, Bytes, U64, U256, b256, keccak256};
+use alloy_consensus::proofs::storage_root_unhashed;
+use alloy_primitives::{Address, B256, Bytes, U64, U256, keccak256};
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_protocol::{
     Chain, SYSTEM_ADDRESS,
@@ -10,9 +11,6 @@ use flotilla_protocol::{
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::Value;
 use std::{collections::BTreeMap, path::Path};
-
-/// Ethereum's root of an account with no storage.
-const EMPTY_TRIE: B256 = b256!("0x56e81f171bcc55a6ff8345e692c0f86e5b48e01b996cadc001622fb5e363b421");
 
 /// A misspelt key is refused, since the account would silently lose that field.
 #[derive(Default, Deserialize)]
@@ -85,8 +83,12 @@ impl Listed {
             code_hash.is_none_or(|hash| hash == keccak256(&code)),
             "`code` does not have the `codeHash`: dump the code too"
         );
-        let lacks_storage = storage.is_empty() && root.is_some_and(|root| root != EMPTY_TRIE);
-        ensure!(!lacks_storage, "it has a `root` but no `storage`: dump the storage too");
+        let held =
+            storage.iter().filter(|(_, word)| !word.is_zero()).map(|(&slot, &word)| (slot.into(), word));
+        ensure!(
+            root.is_none_or(|root| root == storage_root_unhashed(held)),
+            "`storage` does not have the `root`: dump the storage too, all of it"
+        );
         Ok(GenesisAccount { balance: balance.0, nonce: nonce.unwrap_or_default(), code, storage })
     }
 }

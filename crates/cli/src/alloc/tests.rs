@@ -1,7 +1,11 @@
 use super::*;
+use alloy_consensus::EMPTY_ROOT_HASH;
+use alloy_primitives::b256;
 use serde_json::json;
 
 const HOLDER: Address = Address::repeat_byte(0x11);
+/// Ethereum's root of storage that has only 0x2a in slot 1.
+const ROOT: B256 = b256!("0xfcbdb9e7191a6bc6efbe2e1903a50bd3c79312366db1e46acf7e94788c2b4c3e");
 
 fn account(fields: serde_json::Value) -> Result<GenesisAccount> {
     Ok(parse(&json!({HOLDER.to_string(): fields}))?[&HOLDER].clone())
@@ -60,14 +64,14 @@ fn state_dumps_give_their_accounts() {
         json!({"nonce": 1, "balance": "0x10", "code": code, "storage": {&slot: B256::with_last_byte(0x2a)}});
     let geth = json!({
         "nonce": 1, "balance": "16", "code": code, "storage": {&slot: "2a"},
-        "root": B256::repeat_byte(1), "codeHash": keccak256(&code), "address": HOLDER, "key": keccak256(HOLDER),
+        "root": ROOT, "codeHash": keccak256(&code), "address": HOLDER, "key": keccak256(HOLDER),
     });
     for fields in [anvil, geth] {
         let dump =
             json!({"root": "0x01", "block": {"number": "0x1"}, "accounts": {HOLDER.to_string(): fields}});
         assert_eq!(parse(&dump).unwrap(), [(HOLDER, expected.clone())].into());
     }
-    assert!(account(json!({"balance": "1", "root": EMPTY_TRIE, "codeHash": keccak256([])})).is_ok());
+    assert!(account(json!({"balance": "1", "root": EMPTY_ROOT_HASH, "codeHash": keccak256([])})).is_ok());
 }
 
 #[test]
@@ -75,6 +79,7 @@ fn a_dump_that_is_not_whole_is_refused() {
     for (file, cause) in [
         (json!({"accounts": {HOLDER.to_string(): {"codeHash": keccak256([0x5f])}}}), "dump the code too"),
         (json!({"accounts": {HOLDER.to_string(): {"root": B256::repeat_byte(1)}}}), "dump the storage too"),
+        (json!({HOLDER.to_string(): {"root": ROOT, "storage": {"0x02": "0x2a"}}}), "dump the storage too"),
         (json!({"accounts": {}, "next": "AAE="}), "one page of several"),
         (json!({"accounts": {"pre(0x01)": {}}}), r#""pre(0x01)" is not an address"#),
         (json!("0x1f8b08"), "expected a JSON object of accounts"),

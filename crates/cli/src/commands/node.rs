@@ -95,7 +95,10 @@ async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
             flotilla_builder::run_with_trials(node, Some(trials)).await?;
         }
         Role::Verifier => flotilla_verifier::run(node).await?,
-        Role::Gateway => flotilla_gateway::run_with_genesis(node, Some(dir.genesis_files())).await?,
+        Role::Gateway => {
+            dir.check_genesis()?;
+            flotilla_gateway::run_with_genesis(node, Some(dir.genesis_files())).await?;
+        }
     }
     Ok(())
 }

@@ -7,7 +7,10 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use flotilla_log::server::{Archive, S3Keys};
-use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+use flotilla_protocol::{
+    Params,
+    cluster::{Cluster, NodeSpec, Role},
+};
 use std::{collections::BTreeMap, path::PathBuf};
 
 #[derive(clap::Args)]
@@ -46,12 +49,12 @@ pub fn run(Args { machines, dir, port, archive, add, full_gateways, sharding, or
         let first = cluster.nodes.len();
         for machine in &machines {
             ensure!(!machine.roles.is_empty(), "give {} its `roles`", machine.host);
-            layout::add_nodes(&mut cluster.nodes, machine);
+            layout::add_nodes(&mut cluster.nodes, machine, |name| dir.holds_key_of(name));
         }
         check_zones(&cluster.nodes)?;
         layout::choose_sending_gateways(&mut cluster.nodes, first, full_gateways.into());
         let port = layout::first_port(&cluster.nodes).unwrap_or(port);
-        layout::assign_ports(&mut cluster.nodes, port)?;
+        layout::assign_ports(&mut cluster.nodes, first, port)?;
         let adds_archive = add_archive(&mut cluster, archive)?;
         dir.save(&cluster)?;
         if adds_archive {
@@ -78,13 +81,19 @@ pub fn run(Args { machines, dir, port, archive, add, full_gateways, sharding, or
 pub fn add_archive(cluster: &mut Cluster, url: Option<String>) -> Result<bool> {
     let Some(url) = url.filter(|url| cluster.archive.as_ref() != Some(url)) else { return Ok(false) };
     ensure!(
-        cluster.archive.is_none(),
+        cluster.archive.as_ref().is_none_or(|old| check_archive(old, &cluster.params).is_err()),
         "this cluster has another archive; to move it, copy its objects and edit `archive` in config.toml"
     );
-    let no_keys = S3Keys { id: String::new(), secret: String::new(), token: None };
-    Archive::open(&url, Some(no_keys), &cluster.params)?;
+    check_archive(&url, &cluster.params)?;
     cluster.archive = Some(url);
     Ok(true)
+}
+
+/// Looks at the URL alone, and contacts nothing.
+pub fn check_archive(url: &str, params: &Params) -> Result<()> {
+    let no_keys = S3Keys { id: String::new(), secret: String::new(), token: None };
+    Archive::open(url, Some(no_keys), params)?;
+    Ok(())
 }
 
 fn check_zones(nodes: &[NodeSpec]) -> Result<()> {

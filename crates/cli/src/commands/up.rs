@@ -10,6 +10,8 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+use std::path::Path;
+use url::Url;
 
 const DEFAULT_PORT: u16 = 8545;
 
@@ -93,20 +95,17 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
     }
     let mut cluster = dir.cluster()?;
     origin.check_matches(&dir, &cluster)?;
-    if super::plan::add_archive(&mut cluster, size.archive.clone())? {
-        local::check_stopped(&dir, &cluster)?;
-        dir.save(&cluster)?;
-    }
+    super::plan::add_archive(&mut cluster, size.archive.clone())?;
     ensure!(
         cluster.nodes.iter().all(|node| node.host == LOOPBACK),
         "this cluster is planned for other machines; start its nodes there with `flotilla node`"
     );
-    let moved = port.filter(|port| Some(*port) != layout::first_port(&cluster.nodes));
-    if let Some(port) = moved {
-        local::check_stopped(&dir, &cluster)?;
-        layout::assign_ports(&mut cluster.nodes, port)?;
-        dir.save(&cluster)?;
+    if let Some(port) = port.filter(|port| Some(*port) != layout::first_port(&cluster.nodes)) {
+        layout::assign_ports(&mut cluster.nodes, 0, port)?;
     }
+    check_stands_alone(&dir, &cluster)?;
+    local::check_stopped(&dir, &cluster)?;
+    dir.update_config(&cluster)?;
     let local = LocalCluster::start(dir, cluster.clone(), size.gateway_cores.map(usize::from))?;
     if resumes {
         eprintln!("resuming: the genesis and nodes are those that the cluster was made with");
@@ -116,9 +115,31 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
 
 /// Creates `DIR/archive`, and gives its URL.
 fn own_archive(dir: &ClusterDir) -> Result<String> {
-    let path = dir.path().join("archive");
+    let path = dir.own_archive();
     std::fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
-    crate::origin::file_url(&path)
+    dir.own_archive_url()
+}
+
+/// Refuses a copy of a directory that would write into its original's archive.
+fn check_stands_alone(dir: &ClusterDir, cluster: &Cluster) -> Result<()> {
+    let Some(url) = &cluster.archive else { return Ok(()) };
+    // An earlier release may already have run the copy, which leaves only the archive's place to go by.
+    let around = Url::parse(url).ok().and_then(|url| url.to_file_path().ok());
+    let around = around.as_deref().and_then(Path::parent).map(ClusterDir::new).transpose()?;
+    for other in dir.last_place()?.into_iter().chain(around).filter(ClusterDir::holds_cluster) {
+        if other.path().canonicalize()? == dir.path().canonicalize()? {
+            continue;
+        }
+        let theirs = other.cluster()?;
+        ensure!(
+            theirs.params != cluster.params || theirs.archive != cluster.archive,
+            "{} is a copy of {}, and would write into its archive, {url}. Copy that too, and set `archive` in the \
+             copy's config.toml",
+            dir.path().display(),
+            other.path().display()
+        );
+    }
+    Ok(())
 }
 
 impl Default for Size {

@@ -10,7 +10,7 @@ pub use moves::Moves;
 pub use shards::{Sharding, parse_bits};
 pub use zones::weak_zones;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use flotilla_protocol::cluster::{NodeSpec, Role};
 use std::collections::HashSet;
 
@@ -40,11 +40,11 @@ pub fn lay_out(
 ) -> Result<Vec<NodeSpec>> {
     let mut nodes = Vec::new();
     for machine in machines {
-        add_nodes(&mut nodes, machine);
+        add_nodes(&mut nodes, machine, |_| false);
     }
     choose_voters(&mut nodes);
     sharding.place(chains, copies, &mut nodes)?;
-    assign_ports(&mut nodes, port)?;
+    assign_ports(&mut nodes, 0, port)?;
     Ok(nodes)
 }
 
@@ -80,12 +80,15 @@ pub fn check_voters_apart(nodes: &[NodeSpec]) -> Result<()> {
     )
 }
 
-/// Appends a machine's nodes, numbering each role on from those already there. Ports are left at zero.
-pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
+/// Appends a machine's nodes, under names that no node has and none `was_used`. Ports are left at zero.
+pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine, was_used: impl Fn(&str) -> bool) {
     let sharers = machine.roles.len();
     for &role in &machine.roles {
         let peers = machine.roles.iter().filter(|other| **other == role).count();
-        let number = nodes.iter().filter(|node| node.role == role).count();
+        let mut names = (nodes.iter().filter(|node| node.role == role).count()..)
+            .map(|number| format!("{role}-{number}"));
+        let is_new = |name: &String| !was_used(name) && nodes.iter().all(|node| node.name != *name);
+        let name = names.find(is_new).expect("the numbers do not end");
         // Roles on one machine peak at different times, so each may use more than an equal share of it.
         let cores = match role {
             Role::Builder => machine.cores,
@@ -101,7 +104,7 @@ pub fn add_nodes(nodes: &mut Vec<NodeSpec>, machine: &Machine) {
             _ => u64::MAX,
         };
         nodes.push(NodeSpec {
-            name: format!("{role}-{number}"),
+            name,
             role,
             host: machine.host.clone(),
             zone: machine.zone.clone(),
@@ -131,22 +134,28 @@ pub fn choose_sending_gateways(nodes: &mut [NodeSpec], first: usize, full: usize
     }
 }
 
-/// Numbers each machine's ports from `port`, in the order of its nodes.
-pub fn assign_ports(nodes: &mut [NodeSpec], port: u16) -> Result<()> {
+/// Gives each of `nodes[first..]` the lowest ports from `port` on that no earlier node has on its machine.
+pub fn assign_ports(nodes: &mut [NodeSpec], first: usize, port: u16) -> Result<()> {
     ensure!(port > 0 && port.checked_add(PORT_RANGE - 1).is_some(), "--port must be from 1 to 64536");
-    for at in 0..nodes.len() {
+    for at in first..nodes.len() {
         let (earlier, [node, ..]) = nodes.split_at_mut(at) else { unreachable!("`at` is in range") };
         let neighbours = earlier.iter().filter(|other| other.host == node.host);
-        let place = neighbours.clone().count() as u16;
-        let gateways = neighbours.filter(|other| other.role == Role::Gateway).count() as u16;
-        ensure!(
-            place < MAX_NODES_PER_MACHINE && gateways < FIRST_NODE_PORT,
-            "{} would run more than {MAX_NODES_PER_MACHINE} nodes or {FIRST_NODE_PORT} gateways",
-            node.host
+        let taken: HashSet<_> = neighbours
+            .flat_map(|other| other.rpc_port.into_iter().chain([other.port, other.metrics_port]))
+            .collect();
+        let free = |start, count| {
+            (port + start..port + start + count).find(|port| !taken.contains(port)).with_context(|| {
+                format!(
+                    "{} would run more than {MAX_NODES_PER_MACHINE} nodes or {FIRST_NODE_PORT} gateways",
+                    node.host
+                )
+            })
+        };
+        (node.port, node.metrics_port, node.rpc_port) = (
+            free(FIRST_NODE_PORT, MAX_NODES_PER_MACHINE)?,
+            free(FIRST_METRICS_PORT, MAX_NODES_PER_MACHINE)?,
+            (node.role == Role::Gateway).then(|| free(0, FIRST_NODE_PORT)).transpose()?,
         );
-        node.port = port + FIRST_NODE_PORT + place;
-        node.metrics_port = port + FIRST_METRICS_PORT + place;
-        node.rpc_port = (node.role == Role::Gateway).then_some(port + gateways);
     }
     Ok(())
 }

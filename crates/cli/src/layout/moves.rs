@@ -156,7 +156,7 @@ mod tests {
         };
         let sharding = Sharding { copies: None, bits: 0, hot: Vec::new() };
         let mut nodes = layout::lay_out(&[0, 1, 2].map(machine), 16, &sharding, 2, 1000).unwrap();
-        [3, 4].map(machine).iter().for_each(|machine| layout::add_nodes(&mut nodes, machine));
+        [3, 4].map(machine).iter().for_each(|machine| layout::add_nodes(&mut nodes, machine, |_| false));
         let params = Params { chains: 16, ..Params::default() };
         Cluster { version: 1, params, archive: None, fault_injection: false, nodes }
     }
@@ -186,7 +186,7 @@ mod tests {
         };
         let sharding = Sharding { copies: None, bits: 0, hot: Vec::new() };
         let mut nodes = layout::lay_out(&[0, 1, 2, 3].map(machine), 16, &sharding, 2, 1000).unwrap();
-        layout::add_nodes(&mut nodes, &machine(4));
+        layout::add_nodes(&mut nodes, &machine(4), |_| false);
         let cluster = Cluster { nodes, ..cluster() };
         let mut moves = Moves { cluster: &cluster, placement: Placement::of(&cluster) };
         moves.balance(&["chain-4".into()]).unwrap();

@@ -40,6 +40,7 @@ fn gateways_past_the_full_ones_only_send_and_added_ones_change_no_other() {
     add_nodes(
         &mut nodes,
         &Machine { host: "new".into(), zone: None, cores: 8, memory_gib: 8, roles: vec![Role::Gateway; 2] },
+        |_| false,
     );
     choose_sending_gateways(&mut nodes, first, 3);
     let kinds = nodes.iter().filter(|node| node.role == Role::Gateway).map(|node| node.sends_only);

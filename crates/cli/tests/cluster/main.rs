@@ -2,6 +2,7 @@
 
 mod budgets;
 mod commands;
+mod directory;
 mod examples;
 mod gateways;
 mod harness;

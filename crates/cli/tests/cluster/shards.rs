@@ -139,7 +139,7 @@ fn a_cluster_gains_an_archive_and_is_restored_from_its_snapshots_without_its_fir
     let (config, archive) = (cluster.dir.path().join("config.toml"), cluster.dir.path().join("archive"));
     assert!(cluster.stop());
     let mut bare: toml::Table = fs::read_to_string(&config).unwrap().parse().unwrap();
-    let url = bare.remove("archive").unwrap();
+    bare.remove("archive").unwrap();
     fs::write(&config, bare.to_string()).unwrap();
     [&archive, &cluster.dir.path().join("data")].iter().for_each(|dir| fs::remove_dir_all(dir).unwrap());
     fs::create_dir(&archive).unwrap();
@@ -150,7 +150,7 @@ fn a_cluster_gains_an_archive_and_is_restored_from_its_snapshots_without_its_fir
     gateway.reaches("final", &old);
     assert_eq!(slot(&cluster, "archived_slot"), 0);
 
-    exits(0, &mut cluster.command(&["plan", "--add", "--archive", url.as_str().unwrap()]));
+    exits(0, &mut cluster.command(&["plan", "--add", "--archive", &format!("file://{}", archive.display())]));
     assert!(
         exits(1, &mut cluster.command(&["plan", "--add", "--archive", "file:///other"])).contains("another")
     );

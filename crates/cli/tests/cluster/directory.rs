@@ -1,0 +1,217 @@
+//! A cluster's directory as operators treat it: planned, added to, copied, moved and handed out.
+
+use crate::{
+    SWAP_ON, fees_paid,
+    harness::{Cluster, exits, flotilla, ports, slot_of, until},
+    trade,
+};
+use alloy_primitives::{Address, U256};
+use flotilla_protocol::cluster::Cluster as Config;
+use serde_json::json;
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+use tempfile::TempDir;
+
+const SMALL: [&str; 8] = ["--slot-ms", "200", "--chain-nodes", "2", "--gateways", "1", "--builders", "1"];
+
+/// A folder with a list of machines, and the cluster that is planned from it.
+struct Plan(TempDir);
+
+impl Plan {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn path(&self, path: &str) -> PathBuf {
+        self.0.path().join(path)
+    }
+
+    /// Each host is in 127.0.0.0/8, and has these roles.
+    fn command(&self, hosts: &[u8], roles: &str, flags: &[&str]) -> Command {
+        let machine = |host| {
+            format!("[[machine]]\nhost = '127.0.0.{host}'\ncores = 2\nmemory_gib = 4\nroles = [{roles}]\n")
+        };
+        fs::write(self.path("machines.toml"), hosts.iter().map(machine).collect::<String>()).unwrap();
+        let mut plan = flotilla(&["plan", "machines.toml", "--dir", "net"]);
+        plan.current_dir(self.0.path()).args(flags);
+        plan
+    }
+
+    fn first(&self, flags: &[&str]) -> Command {
+        self.command(&[11, 12, 13], "'log', 'verifier', 'chain', 'builder', 'gateway'", flags)
+    }
+
+    fn config(&self) -> Config {
+        toml::from_str(&fs::read_to_string(self.path("net/config.toml")).unwrap()).unwrap()
+    }
+
+    fn edit(&self, change: impl FnOnce(&mut Config)) {
+        let mut config = self.config();
+        change(&mut config);
+        fs::write(self.path("net/config.toml"), toml::to_string(&config).unwrap()).unwrap();
+    }
+}
+
+fn files_under(folder: &Path) -> BTreeSet<String> {
+    let listing = exits(0, Command::new("find").arg(folder).args(["-type", "f", "-printf", "%P\n"]));
+    listing.lines().map(Into::into).collect()
+}
+
+fn copy_of(original: &Cluster) -> Cluster {
+    let copy = Cluster::stopped();
+    exits(0, Command::new("cp").arg("-aT").args([original.dir.path(), copy.dir.path()]));
+    copy
+}
+
+fn set_archive(cluster: &Cluster, folder: &Path) {
+    let path = cluster.dir.path().join("config.toml");
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    config["archive"] = format!("file://{}", folder.display()).into();
+    fs::write(path, config.to_string()).unwrap();
+}
+
+/// Makes a trade, and waits until the log has let go of its slot.
+fn trade_and_archive(cluster: &Cluster, nonce: u64) {
+    let slot = slot_of(&cluster.gateway(0).send(&trade(0, nonce, 1)));
+    until("it is archived", || (cluster.status()["archived_slot"].as_u64()? > slot + 8).then_some(()));
+}
+
+#[test]
+fn a_copied_or_moved_directory_stands_alone_even_if_it_named_its_archive_in_full() {
+    let mut original = Cluster::up(&SMALL);
+    trade_and_archive(&original, 0);
+    assert!(original.stop());
+    let archive = original.dir.path().join("archive");
+    let archived = files_under(&archive);
+
+    let mut copies = vec![copy_of(&original)];
+    // As releases before 0.3.0 wrote it.
+    set_archive(&original, &archive);
+    copies.push(copy_of(&original));
+    for mut copy in copies {
+        copy.resume(&[]);
+        assert_eq!(files_under(&archive), archived);
+        trade_and_archive(&copy, 1);
+        assert_eq!(files_under(&archive), archived);
+    }
+
+    let mut moved = copy_of(&original);
+    drop(original);
+    moved.resume(&[]);
+    assert_eq!(fees_paid(&moved.gateway(0), "latest"), 1);
+    assert_eq!(moved.gateway(0).receipt(SWAP_ON, &trade(0, 0, 1))["status"], "0x1");
+    trade_and_archive(&moved, 1);
+}
+
+#[test]
+fn a_copy_is_refused_while_it_would_share_an_archive_outside_it() {
+    let archive = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", archive.path().display());
+    let mut original = Cluster::up(&[&SMALL[..], &["--archive", &url]].concat());
+    assert!(original.stop());
+    let mut copy = copy_of(&original);
+    assert!(exits(1, &mut copy.command(&["up"])).contains("would write into its archive"));
+    drop(original);
+    copy.resume(&[]);
+}
+
+#[test]
+fn a_node_with_other_genesis_files_is_refused() {
+    let (plan, holder) = (Plan::new(), Address::repeat_byte(0x22));
+    fs::write(plan.path("alloc.json"), json!({holder.to_string(): {"balance": "0x1234"}}).to_string())
+        .unwrap();
+    let port = ports();
+    exits(0, &mut plan.first(&["--chains", "2", "--alloc", "alloc.json", "--port", &port.first.to_string()]));
+    let genesis = fs::read_to_string(plan.path("net/genesis.json")).unwrap();
+    fs::write(plan.path("net/genesis.json"), genesis.replace("\"0x1234\"", "\"0x1235\"")).unwrap();
+    for node in ["chain-1", "gateway-0"] {
+        let mut start = Command::new("timeout");
+        start.args(["60", env!("CARGO_BIN_EXE_flotilla"), "node", "--name", node, "--dir"]);
+        let refusal = exits(1, start.arg(plan.path("net")));
+        assert!(refusal.contains("those that this network was planned with"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_supply_that_could_overflow_a_balance_is_refused() {
+    let (plan, rich) = (Plan::new(), Address::repeat_byte(0x11));
+    let accounts =
+        json!({rich.to_string(): {"balance": U256::ONE << 254}, Address::ZERO.to_string(): {"balance": "1"}});
+    fs::write(plan.path("alloc.json"), accounts.to_string()).unwrap();
+    let refusal = exits(1, &mut plan.first(&["--chains", "2", "--alloc", "alloc.json"]));
+    assert!(refusal.contains(&format!("could overflow: lower that of {rich}")), "{refusal}");
+    exits(0, &mut plan.first(&["--chains", "2", "--alloc", "2=alloc.json"]));
+}
+
+#[test]
+fn adding_nodes_changes_none_that_exists_and_reuses_no_name() {
+    let plan = Plan::new();
+    exits(0, &mut plan.first(&["--chains", "2"]));
+    exits(0, &mut plan.command(&[14], "'verifier'", &["--add"]));
+    plan.edit(|config| {
+        config.nodes.retain(|node| !["verifier-0", "verifier-3"].contains(&&*node.name));
+        config.nodes.iter_mut().find(|node| node.name == "chain-1").unwrap().host = "127.0.0.15".into();
+    });
+    let before = plan.config().nodes;
+    exits(0, &mut plan.command(&[11, 12], "'verifier', 'gateway'", &["--add"]));
+    let after = plan.config();
+    assert_eq!(after.validate(), Ok(()));
+    let (kept, added) = after.nodes.split_at(before.len());
+    assert_eq!(kept, before);
+    assert_eq!(
+        Vec::from_iter(added.iter().map(|node| &node.name)),
+        ["verifier-4", "gateway-3", "verifier-5", "gateway-4"]
+    );
+}
+
+#[test]
+fn an_unusable_archive_is_refused_and_can_be_corrected() {
+    let plan = Plan::new();
+    assert!(exits(1, &mut plan.first(&["--archive", "/some/path"])).contains("/some/path"));
+    exits(0, &mut plan.first(&["--chains", "2"]));
+    plan.edit(|config| config.archive = Some("/some/path".into()));
+    exits(0, flotilla(&["plan", "--add", "--archive", "file:///some/path", "--dir"]).arg(plan.path("net")));
+    assert_eq!(plan.config().archive.unwrap(), "file:///some/path");
+}
+
+/// The manual's one block of shell commands that has `text`.
+fn printed(text: &str) -> &'static str {
+    let blocks = include_str!("../../../../docs/running-a-cluster.md").split("```sh\n").skip(1);
+    let mut blocks = blocks.filter_map(|rest| rest.split("```").next()).filter(|block| block.contains(text));
+    let block = blocks.next().unwrap_or_else(|| panic!("the manual has no `{text}`"));
+    assert_eq!(blocks.next(), None);
+    block
+}
+
+#[test]
+fn the_manuals_steps_give_a_machine_only_its_own_keys() {
+    let plan = Plan::new();
+    let hosts = plan.first(&["--chains", "2"]).output().unwrap().stdout;
+    fs::write(plan.path("hosts.txt"), hosts).unwrap();
+    // Each machine is a folder, and its disks are under it.
+    let ssh = r#"ssh() { mkdir -p "$1/var/lib"; eval "$(echo "${*:2}" | sed "s,sudo ,,g; s,/var/lib,$1&,g; s,chown,: ,")"; }"#;
+    let steps = format!("{ssh}\n{}", printed("ssh"));
+    exits(0, Command::new("bash").args(["-eo", "pipefail", "-c", &steps]).current_dir(plan.0.path()));
+
+    let config = plan.config();
+    for host in config.nodes.iter().map(|node| &node.host) {
+        let own = config
+            .nodes
+            .iter()
+            .filter(|node| node.host == *host)
+            .map(|node| format!("keys/{}.pem", node.name));
+        let shared = ["config.toml", "genesis.json", "population.json"].map(String::from);
+        assert_eq!(files_under(&plan.path(host).join("var/lib/flotilla")), own.chain(shared).collect());
+    }
+}
+
+#[test]
+fn the_manual_and_the_service_unit_start_a_node_alike() {
+    let unit = include_str!("../../../../deploy/flotilla@.service");
+    let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/")).unwrap();
+    assert_eq!(printed("flotilla node ").trim(), command.replace("%i", "chain-0"));
+}
