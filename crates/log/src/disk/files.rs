@@ -89,6 +89,15 @@ impl Disk for FileDisk {
         })
     }
 
+    /// Linux marks the pages of a failed write-back as clean, and reports the failure only once.
+    fn drop_cached(&self, file: String) -> Io<()> {
+        self.run(file, |path, _| {
+            let file = File::open(path)?;
+            file.sync_data()?;
+            Ok(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
+        })
+    }
+
     fn truncate(&self, file: String, length: u64) -> Io<()> {
         self.run(file, move |path, directory| {
             let file = File::options().write(true).open(path)?;

@@ -1,8 +1,12 @@
 //! Checksummed records in append-only segment files, with group commit.
 //!
 //! A segment is named `<journal>-<number>`. Each record is a 64-byte prefix and then its data. The prefix is,
-//! little-endian: `FLJ` and the version `2`; the offset of the record's batch (`u64`); the data's length and
+//! little-endian: `FLJ` and the version `3`; the offset of the record's batch (`u64`); the data's length and
 //! CRC-32 (`u32` each); a slot (`u64`) and a 32-byte key for the owner's use; and the CRC-32 of all that.
+//!
+//! A segment starts with a *head*: a prefix with no data, synced on its own, whose slot is a random *salt*. The
+//! CRC-32 of every other prefix starts from that, so no data that users choose can pass for a prefix. Segments of
+//! version `2` have no head and a salt of zero. They are read, and never added to.
 //!
 //! A batch is synced before the next is written. So damage in the last batch is taken for a write that power
 //! loss cut short, and is dropped. Damage anywhere before it is corruption, and an error.
@@ -20,7 +24,8 @@ use tokio::{
 
 const MAGIC: &[u8] = b"FLJ";
 /// An ASCII digit. It covers what the records mean too, such as how the state roots in them were hashed.
-const VERSION: u8 = b'2';
+const VERSION: u8 = b'3';
+const UNSALTED: u8 = b'2';
 const PREFIX_BYTES: u64 = 64;
 const MAX_BATCH: usize = 256;
 
@@ -51,28 +56,69 @@ struct Prefix {
     place: Place,
 }
 
+/// How a segment's prefixes are written.
+#[derive(Clone, Copy)]
+struct Format {
+    version: u8,
+    salt: u32,
+}
+
+impl Format {
+    /// Where the first record is.
+    fn start(self) -> u64 {
+        if self.version == UNSALTED { 0 } else { PREFIX_BYTES }
+    }
+}
+
+fn salted_checksum(salt: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(salt);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+/// Where the next batch goes.
+struct Tail {
+    segment: u64,
+    /// Zero until the segment has its head.
+    end: u64,
+    salt: u32,
+}
+
+impl Tail {
+    fn empty(segment: u64) -> Self {
+        Self { segment, end: 0, salt: rand::random() }
+    }
+
+    fn head(&self) -> Bytes {
+        let label = Label { slot: self.salt.into(), key: B256::ZERO };
+        let place = Place { segment: self.segment, offset: PREFIX_BYTES, length: 0, checksum: 0 };
+        Prefix { batch: 0, label, place }.encode(0)
+    }
+}
+
 impl Prefix {
-    fn encode(&self) -> Bytes {
+    fn encode(&self, salt: u32) -> Bytes {
         let mut bytes = [MAGIC, &[VERSION]].concat();
         bytes.put_u64_le(self.batch);
         bytes.put_u32_le(self.place.length);
         bytes.put_u32_le(self.place.checksum);
         bytes.put_u64_le(self.label.slot);
         bytes.put_slice(self.label.key.as_slice());
-        bytes.put_u32_le(crc32fast::hash(&bytes));
+        bytes.put_u32_le(salted_checksum(salt, &bytes));
         bytes.into()
     }
 
     /// The version and the fields of the prefix that `bytes` starts with, if it is whole.
-    fn checked(bytes: &[u8]) -> Option<(u8, &[u8])> {
+    fn checked(bytes: &[u8], salt: u32) -> Option<(u8, &[u8])> {
         let (covered, checksum) = bytes.get(..PREFIX_BYTES as usize)?.split_last_chunk()?;
         let (version, fields) = covered.strip_prefix(MAGIC)?.split_first()?;
-        (crc32fast::hash(covered) == u32::from_le_bytes(*checksum)).then_some((*version, fields))
+        (salted_checksum(salt, covered) == u32::from_le_bytes(*checksum)).then_some((*version, fields))
     }
 
     /// Reads the prefix that `bytes` starts with, which is at `offset` of `segment`.
-    fn decode(bytes: &[u8], segment: u64, offset: u64) -> Option<Self> {
-        let (VERSION, mut fields) = Self::checked(bytes)? else { return None };
+    fn decode(bytes: &[u8], format: Format, segment: u64, offset: u64) -> Option<Self> {
+        let (_, mut fields) =
+            Self::checked(bytes, format.salt).filter(|(found, _)| *found == format.version)?;
         Some(Self {
             batch: fields.get_u64_le(),
             place: Place {
@@ -124,19 +170,16 @@ impl Journal {
     ) -> Result<(Self, Vec<(Label, Place)>), Error> {
         let files = Files { disk, name };
         let (mut segments, mut records) = (files.segments().await?, Vec::new());
-        for &(segment, length) in &segments {
-            files.check_version(segment, length).await?;
-        }
         let last = segments.pop();
         for (segment, length) in segments {
             files.scan_closed(segment, length, &mut records).await?;
         }
-        let end = match last {
-            Some((segment, length)) => (segment, files.recover(segment, length, &mut records).await?),
-            None => (0, 0),
+        let tail = match last {
+            Some((segment, length)) => files.recover(segment, length, &mut records).await?,
+            None => Tail::empty(0),
         };
         let (queue, queued) = mpsc::channel(4 * MAX_BATCH);
-        let writer = files.clone().write_batches(queued, end, segment_bytes);
+        let writer = files.clone().write_batches(queued, tail, segment_bytes);
         tokio::spawn(async move { writer.await.unwrap_or_else(|error| halt.with(error.into())) });
         Ok((Self { files, queue }, records))
     }
@@ -211,15 +254,22 @@ impl Files {
         Ok(self.disk.read(self.file(segment), vec![range]).await?.pop().unwrap_or_default())
     }
 
-    /// Another version's segment would otherwise pass for a torn write, and be dropped.
-    async fn check_version(&self, segment: u64, length: u64) -> Result<(), Error> {
-        match Prefix::checked(&self.read(segment, 0..length.min(PREFIX_BYTES)).await?) {
-            None | Some((VERSION, _)) => Ok(()),
+    /// `None` if the segment has nothing but an unfinished head. Another version's is an error, and no torn write.
+    async fn format(&self, segment: u64, length: u64) -> Result<Option<Format>, Error> {
+        let first = self.read(segment, 0..length.min(PREFIX_BYTES)).await?;
+        match Prefix::checked(&first, 0) {
+            Some((version @ (VERSION | UNSALTED), _)) => {
+                let unsalted = Format { version, salt: 0 };
+                let head = Prefix::decode(&first, unsalted, segment, 0).filter(|_| version == VERSION);
+                Ok(Some(Format { version, salt: head.map_or(0, |head| head.label.slot as u32) }))
+            }
             Some((found, _)) => Err(Error::Version {
                 file: self.file(segment),
                 found: found.into(),
                 supported: VERSION.into(),
             }),
+            None if length <= PREFIX_BYTES => Ok(None),
+            None => Err(self.corrupt(segment, 0)),
         }
     }
 
@@ -230,10 +280,13 @@ impl Files {
         length: u64,
         records: &mut Vec<(Label, Place)>,
     ) -> Result<(), Error> {
-        let mut offset = 0;
+        let Some(format) = self.format(segment, length).await? else {
+            return if length == 0 { Ok(()) } else { Err(self.corrupt(segment, 0)) };
+        };
+        let mut offset = format.start();
         while offset < length {
-            let prefix =
-                Prefix::decode(&self.read(segment, offset..offset + PREFIX_BYTES).await?, segment, offset);
+            let bytes = self.read(segment, offset..offset + PREFIX_BYTES).await?;
+            let prefix = Prefix::decode(&bytes, format, segment, offset);
             let prefix = prefix.filter(|prefix| prefix.place.end() <= length);
             let Prefix { label, place, .. } = prefix.ok_or_else(|| self.corrupt(segment, offset))?;
             records.push((label, place));
@@ -242,55 +295,73 @@ impl Files {
         Ok(())
     }
 
-    /// Checks the newest segment, drops a torn tail, and returns the length that is left.
+    /// Checks the newest segment, and drops a torn tail.
     async fn recover(
         &self,
         segment: u64,
         length: u64,
         records: &mut Vec<(Label, Place)>,
-    ) -> Result<u64, Error> {
+    ) -> Result<Tail, Error> {
+        self.disk.drop_cached(self.file(segment)).await?;
+        let Some(format) = self.format(segment, length).await? else {
+            self.disk.truncate(self.file(segment), 0).await?;
+            return Ok(Tail::empty(segment));
+        };
         let bytes = self.read(segment, 0..length).await?;
-        let prefix_at = |offset: u64| Prefix::decode(bytes.get(offset as usize..)?, segment, offset);
+        let prefix_at = |offset: u64| Prefix::decode(bytes.get(offset as usize..)?, format, segment, offset);
         let is_whole = |Prefix { place, .. }: &Prefix| {
             bytes.get(place.offset as usize..place.end() as usize).map(crc32fast::hash)
                 == Some(place.checksum)
         };
-        let mut end = 0;
+        let mut end = format.start();
         while let Some(Prefix { label, place, .. }) = prefix_at(end).filter(is_whole) {
             records.push((label, place));
             end = place.end();
         }
-        if (end..length)
-            .any(|offset| prefix_at(offset).is_some_and(|later| (end + 1..=offset).contains(&later.batch)))
-        {
-            return Err(self.corrupt(segment, end));
+        let mut offset = end;
+        while offset < length {
+            offset = match prefix_at(offset) {
+                Some(later) if (end + 1..=offset).contains(&later.batch) => {
+                    return Err(self.corrupt(segment, end));
+                }
+                Some(torn) => torn.place.end(),
+                None => offset + 1,
+            };
         }
         if end < length {
             tracing::warn!(file = self.file(segment), bytes = length - end, "dropping an unfinished write");
         }
         self.disk.truncate(self.file(segment), end).await?;
-        Ok(end)
+        Ok(match format.version {
+            VERSION => Tail { segment, end, salt: format.salt },
+            _ => Tail::empty(segment + 1),
+        })
     }
 
     async fn write_batches(
         self,
         mut queue: mpsc::Receiver<Write>,
-        (mut segment, mut end): (u64, u64),
+        mut tail: Tail,
         segment_bytes: u64,
     ) -> io::Result<()> {
         let sync_time = metrics::histogram!("flotilla_log_sync_seconds", "journal" => self.name);
         let mut writes = Vec::new();
         while queue.recv_many(&mut writes, MAX_BATCH).await > 0 {
-            if end >= segment_bytes || writes.iter().any(|write| write.new_segment) {
-                (segment, end) = (segment + 1, 0);
+            if tail.end >= segment_bytes || writes.iter().any(|write| write.new_segment) {
+                tail = Tail::empty(tail.segment + 1);
             }
-            let (batch, mut chunks, mut waiting) = (end, Vec::new(), Vec::new());
+            if tail.end == 0 {
+                self.disk.append(self.file(tail.segment), vec![tail.head()]).await?;
+                tail.end = PREFIX_BYTES;
+            }
+            let Tail { segment, ref mut end, salt } = tail;
+            let (batch, mut chunks, mut waiting) = (*end, Vec::new(), Vec::new());
             for Write { label, data, done, .. } in writes.drain(..) {
                 let (length, checksum) = (data.len() as u32, crc32fast::hash(&data));
-                let place = Place { segment, offset: end + PREFIX_BYTES, length, checksum };
-                chunks.extend([Prefix { batch, label, place }.encode(), data]);
+                let place = Place { segment, offset: *end + PREFIX_BYTES, length, checksum };
+                chunks.extend([Prefix { batch, label, place }.encode(salt), data]);
                 waiting.push((done, place));
-                end = place.end();
+                *end = place.end();
             }
             let started = Instant::now();
             self.disk.append(self.file(segment), chunks).await?;

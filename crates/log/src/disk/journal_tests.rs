@@ -1,10 +1,12 @@
 use super::{
-    FileDisk,
+    Disk, FileDisk, Io,
     journal::{Journal, Label, Write},
 };
 use crate::server::{Error, Halt};
+use bytes::Bytes;
+use parking_lot::Mutex;
 use proptest::prelude::*;
-use std::{fs, path::Path, sync::Arc};
+use std::{fs, ops::Range, path::Path, sync::Arc};
 
 const FIRST_SEGMENT: &str = "test-0000000000";
 
@@ -65,9 +67,100 @@ proptest! {
         let segment_bytes = if closed { 1 } else { u64::MAX };
         reopen(dir.path(), segment_bytes, &records)?;
         let mut bytes = fs::read(dir.path().join(FIRST_SEGMENT))?;
-        bytes[at.index(64 + records[0].len())] ^= 0x10;
+        bytes[at.index(2 * 64 + records[0].len())] ^= 0x10;
         fs::write(dir.path().join(FIRST_SEGMENT), bytes)?;
         let is_corrupt = matches!(reopen(dir.path(), segment_bytes, &[]), Err(Error::Corrupt { .. }));
         prop_assert!(is_corrupt);
     }
+}
+
+/// A prefix as anyone can make it who does not know the salt.
+fn unsalted_prefix(version: u8, batch: u64, data: &[u8]) -> Vec<u8> {
+    let lengths = [data.len() as u32, crc32fast::hash(data)].map(u32::to_le_bytes).concat();
+    let fields = [b"FLJ", &[version][..], &batch.to_le_bytes(), &lengths, &[0; 40]].concat();
+    [&fields[..], &crc32fast::hash(&fields).to_le_bytes()].concat()
+}
+
+fn lookalikes() -> Vec<u8> {
+    (1..64).flat_map(|n| b"23".map(|version| unsalted_prefix(version, 64 * n, &[]))).flatten().collect()
+}
+
+#[test]
+fn a_torn_write_is_dropped_though_its_data_looks_like_later_batches() {
+    for loses_its_prefix in [false, true] {
+        let (dir, data) = (tempfile::tempdir().unwrap(), lookalikes());
+        reopen(dir.path(), u64::MAX, &[vec![7], data.clone()]).unwrap();
+        let mut bytes = fs::read(dir.path().join(FIRST_SEGMENT)).unwrap();
+        let start = bytes.len() - data.len();
+        match loses_its_prefix {
+            true => bytes[start - 64..start].fill(0),
+            false => bytes.truncate(bytes.len() - 1),
+        }
+        fs::write(dir.path().join(FIRST_SEGMENT), bytes).unwrap();
+        assert_eq!(reopen(dir.path(), u64::MAX, &[]).unwrap(), [[7]]);
+    }
+}
+
+#[test]
+fn a_segment_of_version_2_is_recovered_and_writing_goes_on_in_another() {
+    let (dir, torn) = (tempfile::tempdir().unwrap(), lookalikes());
+    let whole = [unsalted_prefix(b'2', 0, &[7]), vec![7]].concat();
+    let bytes = [&whole[..], &unsalted_prefix(b'2', 65, &torn), &torn[..torn.len() - 1]].concat();
+    fs::write(dir.path().join(FIRST_SEGMENT), bytes).unwrap();
+    assert_eq!(reopen(dir.path(), u64::MAX, &[vec![8]]).unwrap(), [[7]]);
+    assert_eq!(reopen(dir.path(), u64::MAX, &[]).unwrap(), [[7], [8]]);
+    assert_eq!(fs::read(dir.path().join(FIRST_SEGMENT)).unwrap(), whole);
+}
+
+/// Reads come from `cache` until that is dropped. All else goes to `disk`.
+struct Cached {
+    cache: Mutex<Option<FileDisk>>,
+    disk: FileDisk,
+}
+
+impl Disk for Cached {
+    fn read(&self, file: String, ranges: Vec<Range<u64>>) -> Io<Vec<Bytes>> {
+        self.cache.lock().as_ref().unwrap_or(&self.disk).read(file, ranges)
+    }
+
+    fn drop_cached(&self, file: String) -> Io<()> {
+        *self.cache.lock() = None;
+        self.disk.drop_cached(file)
+    }
+
+    fn list(&self) -> Io<Vec<(String, u64)>> {
+        self.disk.list()
+    }
+
+    fn append(&self, file: String, data: Vec<Bytes>) -> Io<()> {
+        self.disk.append(file, data)
+    }
+
+    fn truncate(&self, file: String, length: u64) -> Io<()> {
+        self.disk.truncate(file, length)
+    }
+
+    fn remove(&self, file: String) -> Io<()> {
+        self.disk.remove(file)
+    }
+
+    fn free_bytes(&self) -> Io<u64> {
+        self.disk.free_bytes()
+    }
+}
+
+#[test]
+fn a_record_that_a_failed_sync_left_only_in_the_cache_does_not_count() {
+    let [cache, disk] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    reopen(cache.path(), u64::MAX, &[vec![7], vec![8]]).unwrap();
+    let mut bytes = fs::read(cache.path().join(FIRST_SEGMENT)).unwrap();
+    let second = bytes.len() - 65;
+    bytes[second..].fill(0);
+    fs::write(disk.path().join(FIRST_SEGMENT), bytes).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let cache = Mutex::new(Some(FileDisk::open(cache.path()).await.unwrap()));
+        let disk = Arc::new(Cached { cache, disk: FileDisk::open(disk.path()).await.unwrap() });
+        let halt = Halt(tokio::sync::mpsc::channel(1).0);
+        assert_eq!(Journal::open(disk, "test", u64::MAX, halt).await.unwrap().1.len(), 1);
+    });
 }

@@ -21,6 +21,10 @@ pub trait Disk: Send + Sync + 'static {
     fn append(&self, file: String, data: Vec<Bytes>) -> Io<()>;
     /// Ranges that pass the end of the file come back short.
     fn read(&self, file: String, ranges: Vec<Range<u64>>) -> Io<Vec<Bytes>>;
+    /// Makes later reads give what the disk has. After a failed sync, a cache may keep bytes that never reached it.
+    fn drop_cached(&self, _file: String) -> Io<()> {
+        Box::pin(std::future::ready(Ok(())))
+    }
     /// Also makes what remains durable.
     fn truncate(&self, file: String, length: u64) -> Io<()>;
     fn remove(&self, file: String) -> Io<()>;
