@@ -3,7 +3,10 @@
 use crate::cluster_dir::ClusterDir;
 use anyhow::Result;
 use flotilla_log::LogClient;
-use flotilla_net::{Network, OPERATOR, control::Probe};
+use flotilla_net::{
+    Network, OPERATOR,
+    control::{GetReason, Probe},
+};
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
 use futures::future::join_all;
 use serde::Serialize;
@@ -43,6 +46,14 @@ impl Operator {
             (node, state)
         }))
         .await
+    }
+
+    /// Why a node in this state is not ready, if it says.
+    pub async fn reason(&self, node: &NodeSpec, state: NodeState) -> Option<String> {
+        if state != NodeState::NotReady {
+            return None;
+        }
+        self.net.peer(node).call(&GetReason, PROBE_TIMEOUT).await.ok()?
     }
 }
 

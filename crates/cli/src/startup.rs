@@ -32,7 +32,10 @@ impl Startup {
             (Role::Chain, NodeState::NotReady) if !self.bar.is_hidden() => self.chain_stage(node).await,
             _ => None,
         };
-        let (doing, share) = stage.unwrap_or((state.to_string(), ready as f64 / states.len() as f64));
+        let share = ready as f64 / states.len() as f64;
+        let reason = self.operator.reason(node, state).await;
+        let stage = stage.or(reason.map(|reason| (format!("not ready: {reason}"), share)));
+        let (doing, share) = stage.unwrap_or((state.to_string(), share));
         self.bar.set_position((share * 100.0) as u64);
         self.bar.set_message(format!(
             "{} is {doing}; {ready} of {} nodes are ready",

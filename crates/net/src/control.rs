@@ -20,6 +20,11 @@ pub struct Health {
     pub pid: u32,
 }
 
+/// Why the node is not ready, if it says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetReason;
+request!(GetReason, "node.reason", Option<String>);
+
 /// Silently cuts the node off from all others, though not from the operator. It replaces any earlier
 /// isolation, so a zero duration heals. The answer is false in a cluster without `fault_injection`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,7 +49,9 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     let (readiness, isolation) = (node.ready.clone(), node.net.isolation.clone());
     let allowed = node.cluster.fault_injection;
     let (clock, skewed) = (node.net.clock.clone(), node.net.clock.clone());
+    let explained = node.ready.clone();
     router
+        .route_operator(move |GetReason| ready(explained.reason()))
         .route_if(|_| true, move |_, ReadClock| ready(clock.now()))
         .route_operator(move |SkewClock { seconds }| {
             if allowed {

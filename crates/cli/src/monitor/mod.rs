@@ -40,9 +40,10 @@ pub async fn serve(node: &Node, recorder: PrometheusHandle) -> Result<()> {
     let (ready, scraped) = (node.ready.clone(), recorder.clone());
     let readiness = move || async move {
         if ready.get() {
-            (StatusCode::OK, "ready\n")
+            (StatusCode::OK, "ready\n".to_owned())
         } else {
-            (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+            let reason = ready.reason().map_or_else(String::new, |reason| format!(": {reason}"));
+            (StatusCode::SERVICE_UNAVAILABLE, format!("not ready{reason}\n"))
         }
     };
     let routes = Router::new()

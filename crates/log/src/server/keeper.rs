@@ -4,6 +4,8 @@
 //! whether it should have the body, and fetches it if not. It checks all unfinal frames regularly, and the
 //! final ones that are not yet archived at its start and whenever a node dies, returns, fills or gains room.
 //! So the same audit completes third copies, refills a wiped or old disk, and makes up for a dead node.
+//!
+//! A node is ready once those audits have covered all that was committed before it started. Then another may go.
 
 use super::{
     ArchiveError, Error,
@@ -19,7 +21,11 @@ use crate::{
 };
 use flotilla_net::Node;
 use flotilla_protocol::{Slot, cluster::Role};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{try_join, try_join5},
+    stream,
+};
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::watch, time::sleep};
 
@@ -35,18 +41,77 @@ pub(super) struct Keeper {
     log: LogClient,
     shelves: Arc<Shelves>,
     duties: watch::Sender<Option<Arc<Duties>>>,
+    /// False while a voter is not yet of use to Raft.
+    takes_part: watch::Receiver<bool>,
+    /// The node has its share of the final slots up to this one.
+    audited: watch::Sender<Slot>,
+    refill: watch::Sender<Refill>,
+}
+
+/// What a node that has started must still make sure of.
+#[derive(Clone, Copy)]
+enum Refill {
+    Unknown,
+    Unfinal { frames: usize },
+    Final { through: Slot },
+    Done,
 }
 
 impl Keeper {
-    pub fn new(node: Node, shelves: Arc<Shelves>) -> Self {
-        Self { node, log: shelves.log.clone(), shelves, duties: watch::Sender::new(None) }
+    pub fn new(node: Node, shelves: Arc<Shelves>, takes_part: watch::Receiver<bool>) -> Self {
+        Self {
+            node,
+            log: shelves.log.clone(),
+            shelves,
+            duties: watch::Sender::new(None),
+            takes_part,
+            audited: watch::Sender::new(0),
+            refill: watch::Sender::new(Refill::Unknown),
+        }
     }
 
     pub async fn run(self) -> Result<(), Error> {
         let (unfinal, history) = (self.audit_unfinal(), self.audit_history());
-        futures::future::try_join5(self.report(), unfinal, history, self.archive(), self.trim())
-            .await
-            .map(drop)
+        let upkeep = try_join5(self.report(), unfinal, history, self.archive(), self.trim());
+        try_join(upkeep, self.tell_readiness()).await.map(drop)
+    }
+
+    async fn tell_readiness(&self) -> Result<(), Error> {
+        let (mut refill, mut audited) = (self.refill.subscribe(), self.audited.subscribe());
+        let (mut takes_part, ready) = (self.takes_part.clone(), &self.node.ready);
+        loop {
+            let (stage, reached) = (*refill.borrow_and_update(), *audited.borrow_and_update());
+            let room = if self.shelves.store.has_room() { "" } else { ", and its disk is nearly full" };
+            match stage {
+                // The voter says why.
+                _ if !*takes_part.borrow_and_update() => {}
+                Refill::Unknown => ready.lacks("it has not heard from the log's leader"),
+                Refill::Unfinal { frames } => ready.lacks(format!("it lacks {frames} recent frames{room}")),
+                Refill::Final { through } if reached < through => {
+                    let slots = through - reached;
+                    ready.lacks(format!(
+                        "it has yet to check or fetch its share of {slots} final slots{room}"
+                    ));
+                }
+                Refill::Final { .. } => drop(self.refill.send_replace(Refill::Done)),
+                Refill::Done => ready.set(true),
+            }
+            tokio::select! {
+                biased;
+                Ok(()) = takes_part.changed() => {}
+                _ = refill.changed() => {}
+                _ = audited.changed() => {}
+            }
+        }
+    }
+
+    /// The leader's last answer, or else its first.
+    async fn last_duties(&self) -> Arc<Duties> {
+        let last = self.duties.borrow().clone();
+        match last {
+            Some(duties) => duties,
+            None => self.fresh_duties().await,
+        }
     }
 
     /// Waits for the leader's next answer.
@@ -71,9 +136,6 @@ impl Keeper {
                     self.log.0.stores.update(&duties.stores);
                     store.cool(duties.finalized);
                     self.duties.send_replace(Some(duties.into()));
-                    if !spec.voter {
-                        self.node.ready.set(true);
-                    }
                 }
                 Err(error) => tracing::warn!(%error, "cannot report to the leader"),
             }
@@ -88,8 +150,25 @@ impl Keeper {
         }
     }
 
+    /// Fetches this node's share of the unfinal frames. Gives a final slot that has all other committed frames.
+    async fn refill_unfinal(&self) -> Result<Slot, Error> {
+        loop {
+            let duties = self.last_duties().await;
+            if let Ok(unfinal) = self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await
+                && let Ok(status) = self.log.status().await
+            {
+                self.refill.send_replace(Refill::Unfinal { frames: self.missing(&unfinal, &duties).count() });
+                if self.restore(&unfinal, &duties).await? {
+                    return Ok(status.finalized);
+                }
+            }
+            sleep(REPORT_INTERVAL).await;
+        }
+    }
+
     /// Runs apart from the audit of history, which can wait seconds for a node that is cut off.
     async fn audit_unfinal(&self) -> Result<(), Error> {
+        self.refill.send_replace(Refill::Final { through: self.refill_unfinal().await? });
         loop {
             let unfinal =
                 self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await.unwrap_or_default();
@@ -101,10 +180,7 @@ impl Keeper {
     async fn audit_history(&self) -> Result<(), Error> {
         let (mut audited, mut last_roster) = (0, Vec::new());
         loop {
-            if self.fresh_duties().await.finalized < audited + AUDIT_SLOTS {
-                sleep(AUDIT_INTERVAL).await;
-            }
-            let duties = self.fresh_duties().await;
+            let duties = self.last_duties().await;
             // All that `is_duty` asks of the nodes. With none to spare, a death gives no other a new duty.
             let has_spares = duties.stores.len() > COPIES;
             let roster =
@@ -113,11 +189,18 @@ impl Keeper {
                 (audited, last_roster) = (0, roster);
             }
             audited = audited.max(duties.archived);
-            for slot in audited + 1..=duties.finalized.min(audited + AUDIT_SLOTS) {
-                if !self.audit_final(slot, &duties).await? {
-                    break;
+            let whole_pass = audited + AUDIT_SLOTS;
+            self.audited.send_replace(audited);
+            while audited < duties.finalized.min(whole_pass) && self.audit_final(audited + 1, &duties).await?
+            {
+                audited += 1;
+                self.audited.send_replace(audited);
+            }
+            if audited < whole_pass {
+                if self.node.ready.get() {
+                    sleep(AUDIT_INTERVAL).await;
                 }
-                audited = slot;
+                self.fresh_duties().await;
             }
         }
     }
@@ -136,11 +219,13 @@ impl Keeper {
 
     /// Whether this node now has all that it should of these frames.
     async fn restore(&self, frames: &[FrameRef], duties: &Duties) -> Result<bool, Error> {
-        let missing =
-            frames.iter().filter(|frame| !self.shelves.store.has_body(&frame.hash) && is_duty(frame, duties));
-        let repairs: Vec<_> = missing.map(|frame| self.repair(frame)).collect();
+        let repairs: Vec<_> = self.missing(frames, duties).map(|frame| self.repair(frame)).collect();
         let repaired: Vec<_> = stream::iter(repairs).buffer_unordered(PARALLEL_REPAIRS).try_collect().await?;
         Ok(!repaired.contains(&false))
+    }
+
+    fn missing<'a>(&self, frames: &'a [FrameRef], duties: &Duties) -> impl Iterator<Item = &'a FrameRef> {
+        frames.iter().filter(|frame| !self.shelves.store.has_body(&frame.hash) && is_duty(frame, duties))
     }
 
     /// From a log node or, failing that, from a builder's memory.

@@ -30,7 +30,10 @@ use keeper::Keeper;
 use routes::Shelves;
 use std::{io, sync::Arc};
 use store::Store;
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinSet,
+};
 use voter::Voter;
 
 /// Why a log node stopped.
@@ -41,7 +44,8 @@ pub enum Error {
     #[error("the disk failed: {0}")]
     Disk(#[from] io::Error),
     #[error(
-        "{file} is corrupt at byte {offset}; empty this node's directory and start it again to copy from the others"
+        "{file} is corrupt at byte {offset}. If the other log nodes are ready, move this node's directory aside and \
+         start it again to copy from them. Keep that directory until this node is ready: it may have the last copies"
     )]
     Corrupt { file: String, offset: u64 },
     #[error("{file} is in version {found} of its format; this release reads version {supported}")]
@@ -62,8 +66,8 @@ pub enum Error {
     #[error("an empty log does not start a history without checking its archive: {0}")]
     Unchecked(ArchiveError),
     #[error(
-        "the voters are not all from one `flotilla restore`; stop every node and run it for each voter, or empty \
-         the directory of the one that missed it"
+        "the voters are not all from one `flotilla restore`; stop every node and run it for each voter, or move \
+         aside the directory of the one that missed it"
     )]
     MixedRestores,
     #[error(transparent)]
@@ -156,11 +160,12 @@ where
     });
     let mut router = routes::of_store(Router::new(), shelves.clone());
     let mut tasks = JoinSet::new();
-    if let Some((voter, running)) = Voter::open(node, &host, store, Halt(halt)).await? {
+    let (takes_part, taking_part) = watch::channel(!node.spec.voter);
+    if let Some((voter, running)) = Voter::open(node, &host, store, Halt(halt), takes_part).await? {
         router = routes::of_voter(raft::routes(router, &voter), voter, shelves.clone());
         tasks.spawn(running);
     }
-    tasks.spawn(Keeper::new(node.clone(), shelves).run());
+    tasks.spawn(Keeper::new(node.clone(), shelves, taking_part).run());
     let ended = tokio::select! {
         biased;
         Some(error) = halted.recv() => Err(error),

@@ -42,6 +42,8 @@ pub(super) struct Voter {
     /// Whether the [`Guard`] lets this voter act as leader.
     pub trusted: watch::Sender<bool>,
     pub leading: watch::Sender<bool>,
+    /// Whether it has caught up with a log that serves. The keeper decides from there whether the node is ready.
+    takes_part: watch::Sender<bool>,
     /// Those of the config, with their cores.
     verifiers: Vec<(Arc<str>, u16)>,
     expected: Arc<[String]>,
@@ -54,6 +56,7 @@ impl Voter {
         host: &Host,
         store: Arc<Store>,
         halt: Halt,
+        takes_part: watch::Sender<bool>,
     ) -> Result<Option<(Arc<Self>, impl Future<Output = Result<(), Error>> + use<>)>, Error> {
         let voters: Vec<_> = crate::voters(&node.cluster).collect();
         let Some(id) = (0..).zip(&voters).find(|(_, voter)| voter.name == node.spec.name).map(|(id, _)| id)
@@ -74,6 +77,7 @@ impl Voter {
             last_term_led: 0.into(),
             trusted: watch::Sender::new(false),
             leading: watch::Sender::new(false),
+            takes_part,
             verifiers: node
                 .cluster
                 .with_role(Role::Verifier)
@@ -93,7 +97,7 @@ impl Voter {
             tracing::info!("caught up with the other voters");
             _ = raft.wait(None).metrics(|metrics| metrics.current_leader.is_some(), "a leader").await;
             _ = self.trusted.subscribe().wait_for(|trusted| *trusted).await;
-            node.ready.set(true);
+            self.takes_part.send_replace(true);
             Ok(())
         };
         let guard = Guard::new(&node, &self, &host).run();

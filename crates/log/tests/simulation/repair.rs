@@ -2,7 +2,7 @@
 
 use crate::{dice::Dice, for_seeds, network::Name, seeds, world::World};
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// `None` if it has an archive, which would take final frames off the log.
 async fn calm_world(dice: Dice, others: usize) -> Option<World> {
@@ -43,6 +43,33 @@ fn a_third_copy_does_not_wait_for_a_stuck_audit_of_history() {
         let next = (world.oracle.lock().transactions_made + 1).to_string();
         sleep(Duration::from_secs(3)).await;
         assert!(world.stored_on(&follower).contains(&next));
+        Some(())
+    });
+    assert!(runs.iter().any(Option::is_some));
+}
+
+#[test]
+fn an_emptied_node_is_not_ready_until_it_has_its_share_so_all_can_be_replaced_in_turn() {
+    let runs = for_seeds(seeds(0..12), async |dice| {
+        let mut world = calm_world(dice.clone(), dice.pick(&[0, 2])).await?;
+        world.settle().await;
+        world.oracle.lock().careful = true;
+        let builders = ["builder-0", "builder-1"].map(Name::from);
+        for name in Vec::from_iter(world.disks.keys().cloned()) {
+            // They would have recent bodies in memory.
+            builders.iter().for_each(|builder| world.cut_power(builder));
+            world.cut_power(&name);
+            let had = world.stored_on(&name);
+            world.disks[&name].lock().files.clear();
+            world.net.weather.lock().muted = Some((name.clone(), "log.body"));
+            world.start(&name);
+            sleep(Duration::from_secs(2)).await;
+            let ready = world.ready[&name].clone();
+            assert!(had.len() > 1 && !ready.get(), "{name} is ready with nothing");
+            world.calm();
+            timeout(Duration::from_secs(30), ready.wait()).await.expect("a refill");
+        }
+        world.settle().await;
         Some(())
     });
     assert!(runs.iter().any(Option::is_some));

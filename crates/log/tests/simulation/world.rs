@@ -12,7 +12,7 @@ use flotilla_log::{
     server::{Archive, Host, Tuning, run_on},
 };
 use flotilla_net::{
-    Caller, Node,
+    Caller, Node, Ready,
     testing::{cluster, specs},
 };
 use flotilla_protocol::{
@@ -44,6 +44,8 @@ pub struct World {
     pub dice: Dice,
     pub operator: LogClient,
     pub archive: Option<Archive>,
+    /// Of each node's newest life.
+    pub ready: BTreeMap<Name, Ready>,
     tuning: Tuning,
     running: BTreeMap<Name, JoinHandle<()>>,
 }
@@ -74,6 +76,7 @@ impl World {
             },
             oracle: Oracle::default(),
             running: BTreeMap::new(),
+            ready: BTreeMap::new(),
             archive,
             cluster,
             net,
@@ -107,6 +110,7 @@ impl World {
         });
         let node =
             Node { spec, cluster: self.cluster.clone(), data_dir: "".into(), net, ready: Default::default() };
+        self.ready.insert(name.clone(), node.ready.clone());
         let net = self.net.clone();
         let run = async move {
             let serve = |router| {

@@ -56,8 +56,12 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
         node.role != Role::Chain || !node.shards.is_empty() || *state != NodeState::Unreachable
     });
     let is_moving = placement.is_some_and(|placement| !placement.is_settled());
-    let trouble = states.iter().filter(|(_, state)| !state.is_ready());
-    let trouble: Vec<_> = trouble.map(|(node, state)| format!("{} is {state}", node.name)).collect();
+    let reasons = join_all(states.iter().map(|(node, state)| operator.reason(node, *state))).await;
+    let trouble = states.iter().zip(&reasons).filter(|((_, state), _)| !state.is_ready());
+    let trouble = Vec::from_iter(trouble.map(|((node, state), reason)| match reason {
+        Some(reason) => format!("{} is not ready: {reason}", node.name),
+        None => format!("{} is {state}", node.name),
+    }));
     let status = status.with_context(|| format!("the log gives no status ({})", trouble.join(", ")))?;
     let (full, releases) = (full?, releases?);
     // A reorg may have dropped the slot just now.
@@ -71,9 +75,16 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
             .stall();
 
     if json {
-        let nodes = states.iter().map(|(node, state)| {
+        let nodes = states.iter().zip(&reasons).map(|((node, state), reason)| {
             let (version, rules) = releases.nodes.get(&node.name).map(|it| (&it.version, it.rules)).unzip();
-            json!({"name": node.name, "role": node.role, "state": state, "version": version, "rules": rules})
+            json!({
+                "name": node.name,
+                "role": node.role,
+                "state": state,
+                "reason": reason,
+                "version": version,
+                "rules": rules,
+            })
         });
         let status = json!({
             "active_builder": status.lease.holder,
