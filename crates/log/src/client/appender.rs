@@ -6,10 +6,10 @@
 
 use super::{
     LogClient, LogError,
-    upload::{self, Upload, Zones},
+    stores::Store,
+    upload::{Safety, Upload},
 };
 use crate::{
-    SYNCED_COPIES,
     body::Body,
     ledger::{Applied, Command, Item, Rejection},
 };
@@ -97,7 +97,7 @@ impl Appender {
         let signals =
             Signals { heartbeat: Notify::new(), window_has_room: true.into(), disks_have_room: true.into() };
         let pipeline = Pipeline {
-            zones: upload::zones(&log.0.cluster),
+            safety: Safety::of(&log.0.cluster),
             log,
             epoch,
             large_body,
@@ -184,7 +184,7 @@ struct Pipeline {
     log: LogClient,
     epoch: Epoch,
     large_body: usize,
-    zones: Zones,
+    safety: Safety,
     signals: Arc<Signals>,
     /// Since when the oldest upload has been the oldest.
     stalled_since: parking_lot::Mutex<Option<Instant>>,
@@ -238,7 +238,7 @@ impl Pipeline {
                 let started = Instant::now();
                 let (stores, leader) = (&self.log.0.stores, self.log.0.leader.last_known());
                 let upload =
-                    Upload { stores, zones: &self.zones, leader, frame: hash, body: body.packed, turn };
+                    Upload { stores, safety: &self.safety, leader, frame: hash, body: body.packed, turn };
                 let holders = upload.run(self.large_body).await;
                 metrics::histogram!("flotilla_log_upload_seconds").record(started.elapsed());
                 Ok(Item::frame(frame.header.clone().into(), holders.map_err(AppendError::Invalid)?, ahead))
@@ -285,12 +285,9 @@ impl Pipeline {
     async fn watch_stores(&self) -> Result<(), AppendError> {
         loop {
             if self.log.refresh_stores().await.is_ok() {
-                let stores = self.log.0.stores.all();
-                let with_room = stores
-                    .iter()
-                    .filter(|store| store.alive.load(Relaxed) && store.has_room.load(Relaxed))
-                    .count();
-                self.signals.disks_have_room.store(with_room >= SYNCED_COPIES.min(stores.len()), Relaxed);
+                let has_room = |store: &Store| store.alive.load(Relaxed) && store.has_room.load(Relaxed);
+                let enough = self.safety.is_met(&self.log.0.stores.all(), has_room);
+                self.signals.disks_have_room.store(enough, Relaxed);
             }
             sleep(REFRESH_STORES).await;
         }

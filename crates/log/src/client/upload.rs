@@ -18,7 +18,7 @@ use flotilla_protocol::{
 };
 use futures::FutureExt;
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -39,16 +39,53 @@ const MAX_UPLOADING_BYTES: usize = 32 << 20;
 
 type Ack = (StoreId, Result<(), StoreError>);
 
-/// The zones of the log nodes that have one, by name.
-pub(super) type Zones = HashMap<String, String>;
+/// Which copies make a body as safe as Raft makes its header.
+pub(super) struct Safety {
+    /// One more than the voters that may be lost.
+    copies: usize,
+    /// Whether each voter has its own machine. Then two copies on one count once.
+    by_host: bool,
+    /// Of the log nodes that have one, by name.
+    zones: HashMap<String, String>,
+    /// The zones without which the voters still have a quorum.
+    losable: BTreeSet<String>,
+}
 
-pub(super) fn zones(cluster: &Cluster) -> Zones {
-    cluster.with_role(Role::Log).filter_map(|node| Some((node.name.clone(), node.zone.clone()?))).collect()
+impl Safety {
+    pub fn of(cluster: &Cluster) -> Self {
+        let voters = Vec::from_iter(crate::voters(cluster));
+        let zones =
+            cluster.with_role(Role::Log).filter_map(|node| Some((node.name.clone(), node.zone.clone()?)));
+        let zones = HashMap::<_, _>::from_iter(zones);
+        let outside = |zone| voters.iter().filter(|voter| voter.zone.as_ref() != Some(zone)).count();
+        Self {
+            copies: SYNCED_COPIES.max(voters.len() / 2 + 1),
+            by_host: BTreeSet::from_iter(voters.iter().map(|voter| &voter.host)).len() == voters.len(),
+            losable: zones.values().filter(|zone| outside(*zone) > voters.len() / 2).cloned().collect(),
+            zones,
+        }
+    }
+
+    /// Whether copies on these nodes, of `all`, outlast any minority of the voters and any zone that may be lost.
+    pub fn is_met(&self, all: &[Arc<Store>], holds: impl Fn(&Store) -> bool) -> bool {
+        let places = |holds: &dyn Fn(&Store) -> bool| {
+            let addresses = all.iter().filter(|store| holds(store)).map(|store| &store.address);
+            BTreeSet::from_iter(addresses.map(|it| if self.by_host { &it.host } else { &it.name })).len()
+        };
+        // A node that this config lacks may be in any zone.
+        let zones = all.iter().filter(|store| holds(store)).filter_map(|store| self.zone(store));
+        places(&holds) >= self.copies.min(places(&|_| true))
+            && self.losable.iter().all(|lost| zones.clone().any(|zone| zone != lost))
+    }
+
+    fn zone(&self, store: &Store) -> Option<&String> {
+        self.zones.get(&store.address.name)
+    }
 }
 
 pub(super) struct Upload<'a> {
     pub stores: &'a Stores,
-    pub zones: &'a Zones,
+    pub safety: &'a Safety,
     /// Its place among the stores, which start with the voters.
     pub leader: usize,
     pub frame: FrameHash,
@@ -95,8 +132,8 @@ impl Upload<'_> {
             put(store, PutPiece { frame: self.frame, holders, place: place as u8, piece }, bytes, &acks);
         }
         let (mut synced, mut sending) = (Vec::new(), holders.to_vec());
-        while synced.len() < SYNCED_COPIES {
-            if synced.len() + sending.len() < SYNCED_COPIES {
+        while !self.is_safe(&synced) {
+            if !self.is_safe(&[&synced[..], &sending].concat()) {
                 return None;
             }
             let (id, answer) = answers.recv().await?;
@@ -113,11 +150,13 @@ impl Upload<'_> {
         let mut wanted = COPIES;
         loop {
             let all = self.stores.all();
-            if synced.len() >= SYNCED_COPIES.min(all.len()) {
-                return Ok(synced.into_iter().chain(sending).take(COPIES).collect());
+            if self.is_safe(&synced) {
+                return Ok(self.holders(synced, sending));
             }
             let tried = |id| synced.contains(&id) || sending.contains(&id);
-            let spare = self.choose(wanted.saturating_sub(synced.len() + sending.len()), tried);
+            // Copies in one place may be as many as wanted, and still not enough.
+            let least = usize::from(!self.is_safe(&[&synced[..], &sending].concat()));
+            let spare = self.choose(wanted.saturating_sub(synced.len() + sending.len()).max(least), tried);
             sending.extend(spare.iter().map(|store| store.id));
             for store in &spare {
                 let share = pass_on.then(|| Share::among(&sending, store.id));
@@ -146,6 +185,20 @@ impl Upload<'_> {
         }
     }
 
+    fn is_safe(&self, holders: &[StoreId]) -> bool {
+        self.safety.is_met(&self.stores.all(), |store| holders.contains(&store.id))
+    }
+
+    /// A frame names only [`COPIES`] nodes, which must be enough by themselves.
+    fn holders(&self, mut synced: Vec<StoreId>, sending: Vec<StoreId>) -> Vec<StoreId> {
+        for place in (0..synced.len()).rev() {
+            if synced.len() > COPIES && self.is_safe(&[&synced[..place], &synced[place + 1..]].concat()) {
+                synced.remove(place);
+            }
+        }
+        synced.into_iter().chain(sending).take(COPIES).collect()
+    }
+
     /// The best `count` nodes that have not been `tried`.
     fn choose(&self, count: usize, tried: impl Fn(StoreId) -> bool) -> Vec<Arc<Store>> {
         let all = self.stores.all();
@@ -153,7 +206,7 @@ impl Upload<'_> {
         let leader = (all.len() >= NODES_TO_SPARE_LEADER).then(|| in_turn.remove(self.leader));
         let first = self.turn * COPIES % in_turn.len();
         in_turn.rotate_left(first);
-        let has_zones = !self.zones.is_empty();
+        let has_zones = !self.safety.zones.is_empty();
         if has_zones {
             // Taking turns would favour the first node of each zone.
             in_turn.sort_by_key(|store| self.frame[usize::from(store.id) % self.frame.len()]);
@@ -167,7 +220,7 @@ impl Upload<'_> {
         spare.sort_by_cached_key(|store| (trouble(store), backlog(store)));
         if has_zones {
             // Among nodes that are well, each zone gets a copy before any gets a second.
-            let zone = |store: &Store| self.zones.get(&store.address.name);
+            let zone = |store: &Store| self.safety.zone(store);
             let mut used =
                 Vec::from_iter(all.iter().filter(|store| tried(store.id)).map(|store| zone(store)));
             let mut rank = |store: &Store| {
@@ -218,6 +271,29 @@ mod tests {
     use flotilla_protocol::{Params, codec::hash_bytes};
     use std::collections::HashSet;
 
+    /// For five voters and one other node, with these zones and hosts.
+    fn is_safe(zones: Option<[u8; 6]>, hosts: [u8; 6], holders: &[StoreId]) -> bool {
+        let test = TestCluster::new(Params::default(), specs(Role::Log, 6));
+        let mut cluster = (*test.cluster).clone();
+        for (place, node) in cluster.nodes.iter_mut().enumerate() {
+            node.zone = zones.map(|zones| zones[place].to_string());
+            (node.voter, node.host) = (place < 5, format!("127.0.0.{}", hosts[place]));
+        }
+        let stores = Stores::new(test.operator(), cluster.nodes.iter().map(Into::into));
+        Safety::of(&cluster).is_met(&stores.all(), |store| holders.contains(&store.id))
+    }
+
+    #[test]
+    fn copies_are_enough_once_they_outlast_any_minority_and_any_zone_that_may_be_lost() {
+        let apart = [1, 2, 3, 4, 5, 6];
+        assert!(!is_safe(None, apart, &[0, 1]) && is_safe(None, apart, &[0, 1, 5]));
+        assert!(!is_safe(None, [1, 2, 3, 4, 5, 1], &[0, 1, 5]), "two are on one machine");
+        assert!(is_safe(None, [1; 6], &[0, 1, 5]), "there is no other machine");
+        let zones = Some([0, 0, 1, 1, 2, 0]);
+        assert!(!is_safe(zones, apart, &[0, 1, 5]) && is_safe(zones, apart, &[0, 1, 4]));
+        assert!(is_safe(Some([0, 0, 0, 1, 1, 1]), apart, &[0, 1, 2]), "nothing survives that zone");
+    }
+
     #[test]
     fn a_body_goes_to_three_zones_and_a_zone_s_nodes_share_its_copies() {
         let mut nodes = specs(Role::Log, 9);
@@ -226,10 +302,10 @@ mod tests {
         }
         let test = TestCluster::new(Params::default(), nodes);
         let stores = Stores::new(test.operator(), test.cluster.nodes.iter().map(Into::into));
-        let zones = &zones(&test.cluster);
+        let safety = &Safety::of(&test.cluster);
         let choose = |turn: usize| {
             let frame = hash_bytes(&turn.to_le_bytes());
-            Upload { stores: &stores, zones, leader: 0, frame, body: Bytes::new(), turn }
+            Upload { stores: &stores, safety, leader: 0, frame, body: Bytes::new(), turn }
                 .choose(COPIES, |_| false)
         };
         let zones =

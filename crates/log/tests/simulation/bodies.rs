@@ -11,8 +11,8 @@ use bytes::Bytes;
 use flotilla_log::{Appender, LogClient, Select, testing::made_up_frame};
 use flotilla_net::Caller;
 use flotilla_protocol::{Epoch, Tip, cluster::Role};
-use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use std::{pin::pin, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Bodies that go whole, and in pieces.
 const SMALL: usize = 1 << 10;
@@ -63,6 +63,22 @@ fn a_paused_holder_delays_large_frames_only_briefly() {
             let took = builder.commit(LARGE).await;
             assert!(took < Duration::from_millis(150), "a frame took {took:?}");
         }
+    });
+}
+
+#[test]
+fn a_committed_frame_outlasts_the_builder_and_any_two_of_five_voters() {
+    for_seeds(seeds(0..6), async |dice| {
+        let mut world = World::new(dice.clone(), 5, 0);
+        let mut builder = Builder::replace_clients(&mut world).await;
+        let leader = world.wait_for("the leader", |_| true).await.leader;
+        let far = world.disks.keys().filter(|name| ***name != *leader).skip(1);
+        let far = Vec::from_iter(far.map(|name| (Name::from("builder-0"), name.clone())));
+        world.net.weather.lock().cuts.extend(far.iter().cloned());
+        let mut commit = pin!(builder.commit(dice.pick(&[SMALL, LARGE])));
+        assert!(timeout(Duration::from_secs(2), &mut commit).await.is_err(), "committed with two copies");
+        world.net.weather.lock().cuts.remove(&far[0]);
+        timeout(Duration::from_secs(20), commit).await.expect("three copies are enough");
     });
 }
 
