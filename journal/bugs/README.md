@@ -11,3 +11,5 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N63: `plan --add` renumbered running nodes' ports](N63-renumbered-ports.md)
 - [N64: `plan --add` reused a removed node's name](N64-reused-names.md)
 - [N72: `plan` took an unusable archive](N72-unusable-archive.md)
+- [N13: a Safe's link came back when an owner change was undone](N13-safe-link-revives.md)
+- [N39: a link installed in a constructor allowed the wrong chains](N39-link-in-constructor.md)

@@ -7,8 +7,9 @@ import { parseAbi, parseEventLogs } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { EXECUTOR, setUpModular } from "./accounts/modular.mjs";
 import { SafeLink, setUpSafes, signed } from "./accounts/safe.mjs";
-import { balances, call, chainIds, declaring, leg, read, revertData, reverted, send, system } from "./contracts.mjs";
-import { Counter, FAUCET, calldata, connect, failure, newCounter } from "./support.mjs";
+import { balances, call, chainIds, declaring, leg, read, revertData, reverted, send, system, twin } from "./contracts.mjs";
+import { known } from "./known.mjs";
+import { Counter, FAUCET, calldata, compileFile, connect, failure, newCounter } from "./support.mjs";
 
 /** @import { Hex } from "viem" */
 /** @import { Safe } from "./accounts/safe.mjs" */
@@ -64,7 +65,7 @@ test("one leg of a Safe's payment cannot be sent alone, and none twice", async (
     assert.equal(await reverted(1, { ...payment, data: /** @type {Hex} */ (shortened) }), message("GS026"));
   }
   assert.equal(await reverted(2, payment), message("GS026"));
-  const arrival = call(link, "arrive", ONE, safe.address, legs[1]);
+  const arrival = call(link, "arrive", ONE, safe.address, await read(2, link, "ownersOf", safe.address), legs[1]);
   const wrongSender = revertData(link, "WrongSender", FAUCET.address);
   assert.equal(await reverted(2, arrival), wrongSender);
   assert.equal(await reverted(1, call(system, "run", [leg(2, arrival)])), wrongSender);
@@ -128,6 +129,39 @@ test("an owner removed on one chain cannot return through another", async () => 
   await send(2, await allow(2, renewed, 1));
   await send(1, await run(1, renewed, [pay(2, payee, 1n)]));
   assert.deepEqual(await balances([2], payee), [1n]);
+});
+
+/** A linked Safe that has changed its threshold on chain 2 and changed it back, while on chain 1 an owner was replaced. */
+async function revivedSafe() {
+  const { safe, payee } = await linkedSafe();
+  const [[kept, removed], added] = [safe.owners, stranger()];
+  await send(2, await signed(2, safe, call(safe, "changeThreshold", 1n)));
+  await send(1, await signed(1, safe, call(safe, "swapOwner", kept.address, removed.address, added.address)));
+  await send(2, await signed(2, { ...safe, owners: [kept] }, call(safe, "changeThreshold", 2n)));
+  return { safe, taken: { ...safe, owners: [kept, added] }, payee };
+}
+
+test("a change of owners that is undone does not let in those who have the Safe on another chain", async () => {
+  const { taken, payee } = await revivedSafe();
+  assert.equal(await reverted(1, await run(1, taken, [pay(2, payee, 1n)])), legFailed(0, revertData(link, "OtherOwnersOn", ONE)));
+});
+
+known("N13", "nor if they leave a module there and put the old owners back", async () => {
+  const { safe, taken, payee } = await revivedSafe();
+  const [kept, added] = taken.owners.map((owner) => owner.address);
+  await send(1, await signed(1, taken, call(safe, "enableModule", FAUCET.address)));
+  await send(1, await signed(1, taken, call(safe, "swapOwner", kept, added, safe.owners[1].address)));
+  const order = call(safe, "execTransactionFromModule", link.address, 0n, call(link, "run", [pay(2, payee, 1n)]).data, 0);
+  await connect(1, FAUCET).sendTransactionSync({ ...order, accessList, gas: 1_000_000n });
+  assert.deepEqual(await balances([2], payee), [0n], "N13: the link obeys with no `allow`");
+});
+
+test("an account's constructor can allow only chains where the account is", async () => {
+  const { EarlyAccount } = compileFile("accounts/Accounts.sol");
+  const { creation } = twin(EarlyAccount, [modular.link.address, ONE]);
+  await assert.rejects(send(2, { ...creation, accessList }), /revert/i);
+  await send(1, creation);
+  await send(2, { ...creation, accessList });
 });
 
 test("the module refuses an address that does not commit to its code", async () => {

@@ -26,6 +26,15 @@ contract ModularAccount is AccountERC7579 {
     }
 }
 
+/// Installs the link while it is made, obeying `home` on every other chain.
+contract EarlyAccount is ModularAccount {
+    constructor(address link, uint256 home) ModularAccount(IEntryPoint(address(0)), address(0)) {
+        uint256[] memory chainIds = new uint256[](1);
+        chainIds[0] = home;
+        if (block.chainid != home) _installModule(2, link, abi.encode(chainIds));
+    }
+}
+
 /// Pays for every operation.
 contract Sponsor {
     struct Operation { address sender; uint256 nonce; bytes initCode; bytes callData; bytes32 accountGasLimits;
