@@ -68,7 +68,7 @@ pub(super) struct Item {
     pub effort: Effort,
     /// Who signed its authorizations.
     authorities: Vec<Address>,
-    /// Once it has stepped out: its signer, and then those.
+    /// Once it has stepped out: its signers, whose new transactions wait for it.
     pub held: Option<Vec<Address>>,
     /// What its abandoned frame listed as dropped, if it has that frame's first place. The new branch says so
     /// again, once, in the frame that deals with this item.
@@ -89,8 +89,9 @@ impl Item {
         }
     }
 
-    pub fn signers(&self) -> Vec<Address> {
-        self.transaction.iter().map(|it| it.signer).chain(self.authorities.iter().copied()).collect()
+    /// Its own signer, and those of its authorizations.
+    pub fn signers(&self) -> impl Iterator<Item = Address> {
+        self.transaction.iter().map(|it| it.signer).chain(self.authorities.iter().copied())
     }
 
     fn new(place: u64, raw: &[u8], transaction: Option<Transaction>) -> Self {

@@ -12,8 +12,10 @@ mod claims;
 mod effort;
 mod load;
 mod orphans;
+mod pass;
 mod queue;
 mod schedule;
+mod solo;
 #[cfg(test)]
 mod tests;
 mod times;
@@ -23,7 +25,7 @@ pub use claims::Claims;
 pub use load::Loader;
 pub use orphans::refuse_orphans;
 pub use queue::{Hold, RUN_AHEAD, RedoQueue, Settled};
-pub use schedule::{Phase, Schedule};
+pub use schedule::Schedule;
 pub use times::Times;
 
 use alloy_primitives::map::B256Set;

@@ -1,15 +1,24 @@
 //! What is left of a redo. No I/O.
 //!
 //! The builder goes through it in passes, in the old order. While the redo is [on schedule](super::schedule) one pass
-//! does it all. After that a transaction that has to wait steps out, with its signer's later ones, for the next pass.
+//! does it all. After that a transaction that has to wait steps out, with its signers' later ones, for the next pass.
+//! What earlier transactions could change, such as a balance or a cost, drops one only when none of them is owed.
 
-use super::{Chunk, RedoStart, chunk::Item, schedule::Phase};
+use super::{
+    Chunk, RedoStart,
+    chunk::Item,
+    effort::Moment,
+    pass::{Pass, Signers},
+    schedule::Phase,
+    solo::Solo,
+};
+use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
 use flotilla_engine::{LeftOut, Order, Outcome};
 use flotilla_protocol::{Batch, FRAME_DROPPED, Places, RedoSource, Refusal, Transaction};
 use flotilla_view::ChainKey;
 use foldhash::HashSet;
-use std::{collections::VecDeque, hint::black_box, sync::Arc};
+use std::{collections::VecDeque, hint::black_box, sync::Arc, time::Instant};
 
 /// The most transactions, and signed bytes, that are offered for one frame. A large frame costs every node
 /// less for each transaction, and nobody is waiting for any one of these.
@@ -20,15 +29,15 @@ const FRAME_BYTES: usize = 1 << 20;
 pub const RUN_AHEAD: u64 = 8 * FRAME_TRANSACTIONS as u64;
 /// How many transactions are loaded ahead, so that their keys arrive before they are needed.
 const LOOKAHEAD: usize = 12 * FRAME_TRANSACTIONS;
-/// One pass tries transactions for about this much gas, and retries those that missed about this many keys.
+/// One attempt tries transactions for about this much gas.
 const TRIED_GAS: u64 = 4_000_000;
-const RETRIED_KEYS: usize = 1 << 15;
+/// A solo's rounds must be short. The transactions behind its own may prove costly meanwhile.
+const SOLO_TRANSACTIONS: usize = 32;
 
 pub struct RedoQueue {
     /// Then the plain machine [checks](crate::checked) every result, which takes strict order.
     pub after_invalid_record: bool,
     total: u64,
-    frames: u32,
     /// How many competing transactions lead the branch. Nothing passes those.
     leading: u64,
     /// How many places this queue has to deal with, has loaded, and has dealt with.
@@ -44,15 +53,8 @@ pub struct RedoQueue {
     /// In strict order a whole run of invalid transactions is found in one frame.
     has_met_invalid: bool,
     holds: Vec<Hold>,
-}
-
-/// What has stepped out in this pass.
-#[derive(Default)]
-struct Pass {
-    items: Vec<Item>,
-    signers: HashSet<Address>,
-    first_place: Option<u64>,
-    retried_keys: usize,
+    moment: Moment,
+    pub solo: Solo,
 }
 
 /// One of a signer's transactions or authorizations has stepped out, or has since been dealt with.
@@ -85,7 +87,6 @@ impl RedoQueue {
         Self {
             after_invalid_record: start.redo.after_invalid_record,
             total: start.redo.transactions(),
-            frames: start.frames(),
             leading: start.redo.sources.iter().take_while(is_competing).count() as u64,
             owed: start.sources().map(|(_, source)| source.transactions()).sum(),
             loaded: 0,
@@ -96,6 +97,8 @@ impl RedoQueue {
             pass: Pass::default(),
             has_met_invalid: false,
             holds: Vec::new(),
+            moment: Moment::default(),
+            solo: Solo::default(),
         }
     }
 
@@ -118,8 +121,13 @@ impl RedoQueue {
         self.cursor() < self.leading
     }
 
-    pub fn share_done(&self) -> f64 {
-        self.done as f64 / self.owed.max(1) as f64
+    /// Notes a frame of new work, or a seal.
+    pub fn disturb(&mut self) {
+        self.moment.other_steps += 1;
+    }
+
+    pub fn is_next_costly(&self) -> bool {
+        self.coming.front().is_some_and(|next| next.effort.is_costly(self.moment))
     }
 
     /// Whether a frame can be offered, given the furthest place that the log has.
@@ -129,13 +137,13 @@ impl RedoQueue {
     }
 
     /// The keys that everything is waiting for, if anything is.
-    pub fn blocked_on(&self, phase: Phase) -> &[ChainKey] {
-        let next = self.coming.front().filter(|_| self.is_in_order(phase));
+    pub fn blocked_on(&self, phase: Phase, now: Instant) -> &[ChainKey] {
+        let next = self.coming.front().filter(|_| self.is_in_order(phase, now));
         next.map_or(&[], |next| &next.effort.missing)
     }
 
-    fn is_in_order(&self, phase: Phase) -> bool {
-        phase == Phase::InOrder || self.is_leading()
+    fn is_in_order(&self, phase: Phase, now: Instant) -> bool {
+        phase == Phase::InOrder || self.is_leading() || self.solo.until(now).is_some()
     }
 
     pub fn wants_more(&self) -> bool {
@@ -152,53 +160,82 @@ impl RedoQueue {
         }));
     }
 
-    /// Starts another pass if this one is over, and marks what [costs too much](super::effort) to be dropped.
+    /// Starts another pass if this one is over, and sees to the oldest transactions that are owed.
     /// `burn_over` says for each transaction whether it would now spend more than so much gas.
-    pub fn next_pass(&mut self, phase: Phase, burn_over: impl FnOnce(&[(&Transaction, u64)]) -> Vec<bool>) {
-        if !self.coming.is_empty() || self.loaded < self.owed {
+    pub fn prepare(
+        &mut self,
+        phase: Phase,
+        now: Instant,
+        burn_over: impl FnOnce(&[(&Transaction, u64)]) -> Vec<bool>,
+    ) {
+        if self.coming.is_empty() && self.loaded >= self.owed {
+            let mut items = std::mem::take(&mut self.pass).items;
+            items.sort_by_key(|item| item.place);
+            self.coming = items.into();
+        }
+        if !self.pass.items.is_empty() {
             return;
         }
-        let mut items = std::mem::take(&mut self.pass).items;
-        items.sort_by_key(|item| item.place);
-        let (mut trials, mut tried_gas) = (Vec::new(), 0);
-        for (at, item) in items.iter_mut().enumerate().filter(|(_, item)| item.transaction.is_some()) {
-            if tried_gas < TRIED_GAS
-                && let Some(gas) = item.effort.take_trial(phase == Phase::Overdue)
-            {
-                tried_gas += gas;
-                trials.push((at, gas));
+        match phase {
+            Phase::InOrder => self.try_gas(1, burn_over),
+            Phase::Passing => {}
+            Phase::Overdue => self.try_gas(FRAME_TRANSACTIONS, burn_over),
+        }
+        // A competing transaction has no receipt to lose, and holds up everything.
+        let (moment, end) = (self.moment, if phase == Phase::Overdue { self.total } else { self.leading });
+        let oldest = self.coming.iter_mut().filter(|item| item.transaction.is_some());
+        oldest
+            .take_while(|item| item.place < end && item.effort.is_costly(moment))
+            .for_each(Item::strike_as_costly);
+        self.solo.end_if_over(self.coming.front(), moment, now);
+        // A second proof of cost is of no use while that neither keeps others waiting nor drops it.
+        let is_undecided = |item: &&mut Item| {
+            item.transaction.is_some() && !(phase == Phase::Passing && item.effort.was_ever_costly())
+        };
+        if let Some(oldest) = self.coming.front_mut().filter(is_undecided) {
+            self.solo.begin_if_due(oldest, moment, now);
+        }
+    }
+
+    /// Finds out which of the first `most` need too much gas, as far as the first that gives no cause to ask.
+    fn try_gas(&mut self, most: usize, burn_over: impl FnOnce(&[(&Transaction, u64)]) -> Vec<bool>) {
+        let (mut trials, mut efforts, mut tried_gas) = (Vec::new(), Vec::new(), 0);
+        for Item { transaction, effort, .. } in self.coming.iter_mut().take(most) {
+            let Some(transaction) = transaction.as_deref().filter(|_| !effort.is_costly(self.moment)) else {
+                continue;
+            };
+            let Some(gas) = effort.take_trial(transaction.envelope.gas_limit()) else { break };
+            trials.push((transaction, gas));
+            efforts.push(effort);
+            tried_gas += gas;
+            if tried_gas >= TRIED_GAS {
+                break;
             }
         }
-        let suspects = trials.iter().filter_map(|&(at, gas)| Some((items[at].transaction.as_deref()?, gas)));
-        for ((at, _), is_over) in trials.iter().zip(burn_over(&Vec::from_iter(suspects))) {
-            if is_over {
-                items[*at].strike_as_costly();
-            }
-        }
-        self.coming = items.into();
+        let costly = efforts.into_iter().zip(burn_over(&trials)).filter(|(_, is_over)| *is_over);
+        costly.for_each(|(effort, _)| effort.prove_costly(self.moment));
     }
 
     /// The next transactions before the place `end`. `is_wanted` says whether a key is on its way.
-    pub fn offer(&mut self, phase: Phase, end: u64, is_wanted: impl Fn(&ChainKey) -> bool) -> Offer {
-        let may_step_out = !self.is_in_order(phase);
-        // Strict order could have the execution thread run a long one.
-        let is_long = |item: &Item| item.transaction.is_some() && item.effort.is_long;
-        let seeks_invalid = may_step_out
-            && self.pass.items.is_empty()
-            && !self.coming.front().is_some_and(is_long)
-            && std::mem::take(&mut self.has_met_invalid);
-        let is_strict = !may_step_out || seeks_invalid || self.after_invalid_record;
+    pub fn offer(
+        &mut self,
+        phase: Phase,
+        end: u64,
+        now: Instant,
+        is_wanted: impl Fn(&ChainKey) -> bool,
+    ) -> Offer {
+        let seeks_invalid = self.pass.items.is_empty() && std::mem::take(&mut self.has_met_invalid);
+        let may_step_out = !self.is_in_order(phase, now) && !seeks_invalid;
+        let order = if may_step_out && !self.after_invalid_record { Order::BySigner } else { Order::Strict };
+        let most = self.solo.until(now).map_or(FRAME_TRANSACTIONS, |_| SOLO_TRANSACTIONS);
         // Each count is in another core's cache. Reads wait for them together, and increments would take turns.
         let next = self.coming.iter().take(FRAME_TRANSACTIONS).filter_map(|item| item.transaction.as_ref());
         black_box(next.map(|it| Arc::strong_count(it) + it.raw.len()).sum::<usize>());
 
-        let (mut items, mut hashes, mut bytes) = (Vec::new(), 0, 0);
-        while items.len() < FRAME_TRANSACTIONS
-            && let Some(mut item) = self.coming.pop_front_if(|next| next.place < end)
+        let (mut items, mut signers, mut hashes, mut bytes) = (Vec::new(), Signers::default(), 0, 0);
+        while items.len() < most
+            && let Some(item) = self.coming.pop_front_if(|next| next.place < end)
         {
-            if phase == Phase::Overdue && item.effort.is_hopeless(self.frames) {
-                item.strike_as_costly();
-            }
             if may_step_out && self.pass.holds_back(&item, &is_wanted) {
                 self.step_out(item);
                 continue;
@@ -206,26 +243,27 @@ impl RedoQueue {
             // Any of them may be dropped.
             hashes += item.listed.len() + usize::from(item.revisions);
             bytes += item.transaction.as_ref().map_or(0, |transaction| transaction.raw.len());
-            if !items.is_empty()
-                && (hashes > FRAME_DROPPED || bytes > FRAME_BYTES || seeks_invalid && is_long(&item))
-            {
+            let could_pass = may_step_out && !signers.admit(&item, order);
+            if !items.is_empty() && (hashes > FRAME_DROPPED || bytes > FRAME_BYTES || could_pass) {
                 self.coming.push_front(item);
                 break;
             }
             items.push(item);
         }
         let transactions = items.iter().filter_map(|item| item.transaction.clone()).collect();
-        Offer {
-            transactions,
-            order: if is_strict { Order::Strict } else { Order::BySigner },
-            items,
-            may_step_out,
-        }
+        Offer { transactions, order, items, may_step_out }
     }
 
     /// Takes an offer back. Its dealt with transactions are added to `garbage`, for another thread to free.
-    pub fn settle(&mut self, offer: Offer, outcome: Outcome, garbage: &mut Vec<Arc<Transaction>>) -> Settled {
+    pub fn settle(
+        &mut self,
+        offer: Offer,
+        outcome: Outcome,
+        now: Instant,
+        garbage: &mut Vec<Arc<Transaction>>,
+    ) -> Settled {
         let Outcome { mut batch, left_out, .. } = outcome;
+        self.moment.redone += batch.transactions.len() as u64;
         let (mut verdicts, mut offered, mut included) = (left_out.into_iter().peekable(), 0.., 0..);
         let (mut stayed, mut waiting) = (Vec::<Item>::new(), HashSet::default());
         let (mut places, mut missing) = (Vec::with_capacity(offer.items.len()), Vec::new());
@@ -239,21 +277,13 @@ impl RedoQueue {
                     batch.dropped.append(&mut item.listed);
                 }
                 (Some(transaction), Some(verdict)) => {
-                    self.has_met_invalid |= !verdict.will_return();
                     let is_oldest =
                         stayed.is_empty() && self.pass.first_place.is_none_or(|first| item.place < first);
-                    // In strict order the engine goes on to a refused signer's later transactions.
-                    let is_overtaken = || {
-                        let mut later = batch.transactions[included.start..].iter();
-                        offer.order == Order::Strict
-                            && later.any(|it| it.transaction.signer == transaction.signer)
-                    };
-                    if !is_final(&verdict, || is_oldest || is_overtaken()) {
+                    if !is_final(&verdict, is_oldest) {
+                        self.has_met_invalid |= offer.may_step_out && !verdict.will_return();
                         let is_turn = waiting.insert(transaction.signer) && has_turn;
                         let is_own_wait = is_turn && !matches!(verdict, LeftOut::Behind | LeftOut::NoRoom);
-                        if is_own_wait {
-                            item.effort.note(&verdict);
-                        }
+                        item.effort.note(&verdict, self.moment);
                         if let LeftOut::Missing(keys) = verdict {
                             missing.extend(keys);
                         }
@@ -264,13 +294,17 @@ impl RedoQueue {
                         }
                         continue;
                     }
+                    self.has_met_invalid = true;
                     item.drop_into(&mut batch.dropped);
                 }
                 (None, _) if !has_turn => {
                     stayed.push(item);
                     continue;
                 }
-                (None, _) => item.drop_into(&mut batch.dropped),
+                (None, _) => {
+                    self.has_met_invalid = true;
+                    item.drop_into(&mut batch.dropped);
+                }
             }
             places.push(item.place);
             self.holds.extend(item.held.into_iter().flatten().map(Hold::End));
@@ -278,6 +312,7 @@ impl RedoQueue {
         }
         garbage.extend(offer.transactions);
         stayed.into_iter().rev().for_each(|item| self.coming.push_front(item));
+        self.solo.end_if_over(self.coming.front(), self.moment, now);
         self.done += places.len() as u64;
         self.reached = places.last().map_or(self.reached, |last| self.reached.max(last + 1));
 
@@ -289,31 +324,19 @@ impl RedoQueue {
 
     fn step_out(&mut self, mut item: Item) {
         if item.held.is_none() {
-            let signers = item.signers();
+            let signers = Vec::from_iter(item.signers());
             self.holds.extend(signers.iter().copied().map(Hold::Begin));
             item.held = Some(signers);
         }
-        let Pass { items, signers, first_place, .. } = &mut self.pass;
-        signers.extend(item.held.iter().flat_map(|held| held.first()));
-        *first_place = Some(first_place.map_or(item.place, |first| first.min(item.place)));
-        items.push(item);
-    }
-}
-
-impl Pass {
-    fn holds_back(&mut self, item: &Item, is_wanted: impl Fn(&ChainKey) -> bool) -> bool {
-        let (Some(transaction), missing) = (&item.transaction, &item.effort.missing) else { return false };
-        let is_crowded = !missing.is_empty() && self.retried_keys > RETRIED_KEYS;
-        self.retried_keys += missing.len();
-        is_crowded || self.signers.contains(&transaction.signer) || missing.iter().any(is_wanted)
+        self.pass.add(item);
     }
 }
 
 /// Whether a transaction is to be dropped. One that lacks funds or a nonce may get them from any that is owed before it.
-fn is_final(verdict: &LeftOut, is_oldest: impl FnOnce() -> bool) -> bool {
+fn is_final(verdict: &LeftOut, is_oldest: bool) -> bool {
     match verdict {
         LeftOut::Refused(Refusal::Overloaded { .. }) => false,
-        LeftOut::Refused(Refusal::NonceTooHigh { .. } | Refusal::InsufficientFunds { .. }) => is_oldest(),
+        LeftOut::Refused(Refusal::NonceTooHigh { .. } | Refusal::InsufficientFunds { .. }) => is_oldest,
         other => !other.will_return(),
     }
 }

@@ -1,19 +1,17 @@
 //! The one clock that limits a redo. No I/O.
 //!
-//! On the new branch a transaction can take another path, even on purpose. And in strict order every wait for a key or
-//! for a long run is everyone's, so even honest traffic can cost far more than it first did. A redo therefore keeps its
-//! order only while that is cheap. `journal/costly-redos.md` has the alternatives.
+//! On the new branch a transaction can take another path, even on purpose, and in strict order every wait for it is
+//! everyone's. So a redo keeps its order unless [costly](super::effort) transactions hold it up, or it takes far too
+//! long. `journal/costly-redos.md` has the alternatives.
 
 use super::RedoStart;
 use std::time::{Duration, Instant};
 
-/// About what an abandoned frame took to build.
+/// How long costly transactions may hold up the others, in all.
+const MOST_HELD_UP: Duration = Duration::from_secs(1);
+/// A redo is overdue after this long, plus about what each abandoned frame took to build.
+const GRACE: Duration = Duration::from_secs(15);
 const FRAME_COST: Duration = Duration::from_millis(10);
-/// What any redo is given beyond its share of that cost: to keep its order, and to finish.
-const ORDER_GRACE: Duration = Duration::from_secs(1);
-const FINISH_GRACE: Duration = Duration::from_secs(4);
-/// New work stops for this long before a redo is overdue, since it may be what keeps moving a transaction's keys.
-const STILLNESS: Duration = Duration::from_millis(400);
 /// A longer time between two attempts is the log's or a shard's doing.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
@@ -22,41 +20,43 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 pub enum Phase {
     /// Everything waits for a transaction that has to wait.
     InOrder,
-    /// Only its signer does. One that has become far costlier is dropped.
+    /// Only what shares a signer with it does.
     Passing,
-    /// The same, with no new work until then.
-    Still(Instant),
-    /// [Less](super::effort) is tolerated.
+    /// The same, and the oldest is dropped if it is costly.
     Overdue,
 }
 
 pub struct Schedule {
-    cost: Duration,
+    allowed: Duration,
     worked: Duration,
+    held_up: Duration,
     tried_at: Option<Instant>,
-    pub phase: Phase,
 }
 
 impl Schedule {
     pub fn new(start: &RedoStart) -> Self {
-        Self {
-            cost: FRAME_COST * start.frames(),
-            worked: Duration::ZERO,
-            tried_at: None,
-            phase: Phase::InOrder,
+        let allowed = GRACE + FRAME_COST * start.frames();
+        Self { allowed, worked: Duration::ZERO, held_up: Duration::ZERO, tried_at: None }
+    }
+
+    /// Notes an attempt at a frame. Time does not count while a shard is down.
+    pub fn advance(&mut self, waits_for_costly: bool, is_shard_down: bool, now: Instant) {
+        if let Some(last) = self.tried_at.replace(now).filter(|_| !is_shard_down) {
+            let passed = now.saturating_duration_since(last).min(LONGEST_PAUSE);
+            self.worked += passed;
+            if waits_for_costly {
+                self.held_up += passed;
+            }
         }
     }
 
-    /// Notes an attempt at a frame, with this share of the redo done. Time does not count while a shard is down.
-    pub fn advance(&mut self, done: f64, is_shard_down: bool, now: Instant) {
-        if let Some(last) = self.tried_at.replace(now).filter(|_| !is_shard_down) {
-            self.worked += now.saturating_duration_since(last).min(LONGEST_PAUSE);
+    pub fn phase(&self) -> Phase {
+        if self.worked > self.allowed {
+            Phase::Overdue
+        } else if self.held_up > MOST_HELD_UP {
+            Phase::Passing
+        } else {
+            Phase::InOrder
         }
-        self.phase = match self.phase {
-            Phase::InOrder if self.worked > ORDER_GRACE + self.cost.mul_f64(done / 2.0) => Phase::Passing,
-            Phase::Passing if self.worked > FINISH_GRACE + 2 * self.cost => Phase::Still(now + STILLNESS),
-            Phase::Still(until) if now >= until => Phase::Overdue,
-            phase => phase,
-        };
     }
 }

@@ -3,7 +3,7 @@
 mod deadlines;
 mod passes;
 
-use super::{Chunk, Phase, RUN_AHEAD, RedoQueue, RedoStart, Source, chunk::Content};
+use super::{Chunk, RUN_AHEAD, RedoQueue, RedoStart, Source, chunk::Content, schedule::Phase};
 use crate::{
     assembler::{Linker, Lister},
     effect::{Effect, Job},
@@ -18,8 +18,9 @@ use flotilla_protocol::{
     Account, ChainSet, Entry, EntryKind, Event, FRAME_DROPPED, Key, Lease, Overload, Params, Part,
     RecordHeader, Redo, RedoSource, Refusal, Reorg, Transaction, TxContext, Value,
 };
-use flotilla_view::Fetched;
+use flotilla_view::{ChainKey, Fetched};
 use std::{
+    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -44,6 +45,10 @@ struct Bench {
     cursor: u64,
     /// What the shards hold.
     state: fn(&Key) -> Value,
+    /// Accounts that have coin on one chain, whatever `state` says.
+    is_rich: fn(&ChainKey) -> bool,
+    /// One of these is submitted before each step.
+    stream: VecDeque<Arc<Transaction>>,
     assembler: Option<(Lister, Linker)>,
 }
 
@@ -65,6 +70,8 @@ impl Bench {
             commits: false,
             cursor: 0,
             state: only_coin,
+            is_rich: |_| false,
+            stream: VecDeque::new(),
             assembler: None,
         };
         bench.follow(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 });
@@ -97,6 +104,10 @@ impl Bench {
         self.sequencer.handle(input, self.now);
         for _ in 0..10 {
             self.now += Duration::from_millis(10);
+            if let Some(transaction) = self.stream.pop_front() {
+                let transactions = vec![Pending::new(transaction, 0, self.now)];
+                self.sequencer.handle(Input::Submitted { epoch: 1, transactions }, self.now);
+            }
             self.sequencer.step(self.now);
             self.sequencer.fetch(self.now);
             self.sequencer.take_effects().into_iter().for_each(|effect| self.perform(effect));
@@ -127,7 +138,8 @@ impl Bench {
             }
             Effect::Fetch { mut keys, .. } => {
                 keys.retain(|(_, key)| Some(*key) != self.unreadable);
-                let values = keys.iter().map(|(_, key)| (self.state)(key)).collect();
+                let value = |key: &ChainKey| if (self.is_rich)(key) { rich() } else { (self.state)(&key.1) };
+                let values = keys.iter().map(value).collect();
                 self.sequencer.handle(Input::Fetched(Fetched { slot: 0, keys, values }), self.now);
             }
             _ => {}
@@ -159,11 +171,11 @@ impl Bench {
 
 fn only_coin(key: &Key) -> Value {
     let is_rich = USERS[..2].iter().any(|user| *key == Key::Account(address(*user)));
-    if is_rich {
-        Value::account(Account { balance: U256::from(u64::MAX), ..Account::default() })
-    } else {
-        Value::Absent
-    }
+    if is_rich { rich() } else { Value::Absent }
+}
+
+fn rich() -> Value {
+    Value::account(Account { balance: U256::from(u64::MAX), ..Account::default() })
 }
 
 fn source(owed: &Transaction) -> Source {
@@ -360,10 +372,11 @@ fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
     chunk.items.resize_with(frames, Default::default);
     chunk.items.iter_mut().for_each(|item| item.listed = vec![(home(0), B256::ZERO); each]);
     queue.extend(chunk, u64::MAX);
-    let mut listed = 0;
+    let (mut listed, now) = (0, Instant::now());
     while !queue.is_finished() {
-        let offer = queue.offer(Phase::InOrder, u64::MAX, |_| false);
-        let part = queue.settle(offer, Default::default(), &mut Vec::new()).batch.into_parts(0).remove(0);
+        let offer = queue.offer(Phase::InOrder, u64::MAX, now, |_| false);
+        let part =
+            queue.settle(offer, Default::default(), now, &mut Vec::new()).batch.into_parts(0).remove(0);
         listed += part.encode().1.decode().unwrap().dropped.len();
     }
     assert_eq!(listed, frames * each);

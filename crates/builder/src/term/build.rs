@@ -135,7 +135,10 @@ impl Term {
     /// Seals don't pile up while the log is stalled: each waits for the one before it.
     fn seal_due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let env = self.run.env.as_ref().filter(|env| env.slot == head.tip.env().slot)?;
-        Some(if self.is_spent(head, env, now) { now } else { self.run.seal_at })
+        let due = if self.is_spent(head, env, now) { now } else { self.run.seal_at };
+        Some(
+            self.run.redo.as_ref().and_then(|redo| redo.still_until(now)).map_or(due, |still| still.max(due)),
+        )
     }
 
     fn can_build(
@@ -153,6 +156,7 @@ impl Term {
     fn seal(&mut self, head: &mut Head, now: Instant, effects: &mut Vec<Effect>) {
         head.view.seal();
         self.run.env = None;
+        self.run.redo.iter_mut().for_each(Redoing::disturb);
         self.run.budget.next_slot();
         // Slots keep to the clock, but one that follows a long stall is not cut short by much.
         let slot = Duration::from_millis(head.params.slot_ms);
@@ -218,6 +222,7 @@ impl Term {
             let asked = settled.included.iter().map(|pending| u64::from(pending.gas_limit)).sum();
             let used = batch.transactions.iter().map(|included| included.executed.gas_used).sum();
             head.pace.spend(asked, used);
+            self.run.redo.iter_mut().for_each(Redoing::disturb);
             self.pool.note_gas(&settled.included, &batch);
             self.issue(head, (batch, load), settled.included, now, effects);
         }

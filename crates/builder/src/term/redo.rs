@@ -9,7 +9,7 @@ use crate::{
     executor::Executor,
     head::Head,
     pending::Pending,
-    redo::{Chunk, Claims, Phase, RedoQueue, RedoStart, Schedule, Settled, Times, refuse_orphans},
+    redo::{Chunk, Claims, RedoQueue, RedoStart, Schedule, Settled, Times, refuse_orphans},
 };
 use flotilla_engine::{GasProbe, Limits, Order};
 use flotilla_protocol::{Overload, Refusal, SlotEnv, Transaction};
@@ -54,8 +54,17 @@ impl Redoing {
     }
 
     pub fn lets_others_pass(&self, now: Instant) -> bool {
-        let is_still = matches!(self.schedule.phase, Phase::Still(until) if now < until);
-        self.may_be_passed() && !is_still
+        self.may_be_passed() && self.still_until(now).is_none()
+    }
+
+    /// Until when it may need the state kept still.
+    pub fn still_until(&self, now: Instant) -> Option<Instant> {
+        self.queue.solo.until(now)
+    }
+
+    /// Notes a frame of new work, or a seal. Either may move the keys that its transactions need.
+    pub fn disturb(&mut self) {
+        self.queue.disturb();
     }
 
     pub fn may_be_passed(&self) -> bool {
@@ -77,7 +86,7 @@ impl Redoing {
 
     pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let is_blocked =
-            self.queue.blocked_on(self.schedule.phase).iter().any(|key| head.cold.is_wanted(key));
+            self.queue.blocked_on(self.schedule.phase(), now).iter().any(|key| head.cold.is_wanted(key));
         (self.queue.is_ready(head.redo_reached) && !is_blocked).then(|| self.retry_at.unwrap_or(now))
     }
 }
@@ -140,15 +149,18 @@ impl Term {
         };
         (*passed, *retry_at) = (0, Some(now + RETRY_GAP));
         let Some(limits) = limits else { return };
-        schedule.advance(queue.share_done(), failing.is_some_and(|key| head.cold.is_failing(&key, now)), now);
-        queue.next_pass(schedule.phase, |trials| burn_over(head, env, trials));
-        let offer = queue.offer(schedule.phase, times.end_of(env.timestamp), |key| head.cold.is_wanted(key));
+        let is_shard_down = failing.is_some_and(|key| head.cold.is_failing(&key, now));
+        schedule.advance(queue.is_next_costly(), is_shard_down, now);
+        let phase = schedule.phase();
+        queue.prepare(phase, now, |trials| burn_over(head, env, trials));
+        let offer = queue.offer(phase, times.end_of(env.timestamp), now, |key| head.cold.is_wanted(key));
         let limits = Limits { order: offer.order, ..limits };
         let mut outcome =
             executor.execute(&head.view, env, &offer.transactions, limits, queue.after_invalid_record);
         refuse_orphans(&head.view, &offer.transactions, &mut outcome);
         let (load, mut garbage) = (outcome.load, Vec::new());
-        let Settled { batch, places, ahead, missing, holds } = queue.settle(offer, outcome, &mut garbage);
+        let Settled { batch, places, ahead, missing, holds } =
+            queue.settle(offer, outcome, now, &mut garbage);
         effects.push(Effect::Free(Box::new(garbage)));
         *failing = missing.iter().copied().find(|key| head.cold.is_failing(key, now)).or(*failing);
         missing.into_iter().for_each(|key| head.cold.want(key, None, now));

@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 const REDO_GRACE: Duration = Duration::from_secs(3);
 
 impl Term {
-    /// The least timestamp for the redo's next transaction, while it keeps its old ones.
+    /// The least timestamp for the redo's next transaction.
     fn old_time(&self) -> Option<u64> {
-        self.run.redo.as_ref()?.times.next()
+        self.run.redo.as_ref().map(|redo| redo.times.next())
     }
 
     fn has_new_work(&self) -> bool {

@@ -1,7 +1,10 @@
 //! A redo whose transactions have turned costly, with a real sequencer and engine.
 
 use super::*;
-use crate::{redo::effort::Effort, testing::sign_with_gas};
+use crate::{
+    redo::effort::{Effort, Moment},
+    testing::sign_with_gas,
+};
 use alloy_primitives::{Address, bytes, keccak256};
 
 /// Reads slots until its gas runs out. Each one's value is part of the next one's key.
@@ -10,6 +13,9 @@ const CHASE: Bytes = bytes!("335b8054015f5260205f20600156");
 /// Reads four such slots.
 const READER: Address = Address::repeat_byte(0xc1);
 const READ: Bytes = bytes!("338054015f5260205f208054015f5260205f208054015f5260205f20805400");
+/// Draws a ticket, and unless it is paid then reads eight slots whose keys follow from it and from each other.
+const LOTTERY: Address = Address::repeat_byte(0xc2);
+const DRAW: Bytes = bytes!("5f54600101805f55" "3415600e57005b" "5f5260205f20805401" "5f5260205f20805401" "5f5260205f20805401" "5f5260205f20805401" "5f5260205f20805401" "5f5260205f20805401" "5f5260205f20805401" "5f5260205f20805401");
 /// The user with no coin.
 const PAYEE: u8 = 4;
 
@@ -18,10 +24,13 @@ fn state(key: &Key) -> Value {
     match *key {
         Key::Account(CHASER) => Value::account(contract(&CHASE)),
         Key::Account(READER) => Value::account(contract(&READ)),
+        Key::Account(LOTTERY) => Value::account(contract(&DRAW)),
         Key::Account(who) if who == address(PAYEE) => Value::Absent,
-        Key::Account(_) => Value::account(Account { balance: U256::from(u64::MAX), ..Account::default() }),
-        Key::Code(hash) => Value::Code(if hash == keccak256(CHASE) { CHASE } else { READ }),
-        Key::Storage(CHASER | READER, slot) => Value::Word(slot | U256::ONE),
+        Key::Account(_) => rich(),
+        Key::Code(hash) => {
+            Value::Code([CHASE, READ, DRAW].into_iter().find(|it| keccak256(it) == hash).unwrap())
+        }
+        Key::Storage(CHASER | READER | LOTTERY, slot) => Value::Word(slot | U256::ONE),
         Key::Storage(..) => Value::Absent,
     }
 }
@@ -32,7 +41,11 @@ fn call(user: u8, nonce: u64, to: Address) -> Arc<Transaction> {
 
 /// Each transaction comes with the gas that it used on the old branch.
 fn redo(owed: &[(Arc<Transaction>, u64)]) -> Bench {
-    let mut bench = Bench { commits: true, state, ..Bench::new() };
+    redo_on(Bench::new(), owed)
+}
+
+fn redo_on(bench: Bench, owed: &[(Arc<Transaction>, u64)]) -> Bench {
+    let mut bench = Bench { commits: true, state, ..bench };
     bench.take_over();
     bench.reorg(owed.len() as u64);
     let sources = Vec::from_iter((0..).zip(owed).map(|(start, (it, _))| Source { start, ..source(it) }));
@@ -51,6 +64,16 @@ impl Bench {
     fn is_redone(&self) -> bool {
         !self.sequencer.wants_redo()
     }
+
+    /// Lets the redo run to its end, and gives the places of what it executed, in their new order.
+    fn finish(&mut self, owed: &[(Arc<Transaction>, u64)]) -> Vec<usize> {
+        (0..1_200).any(|_| {
+            self.submit([]);
+            self.is_redone()
+        });
+        assert!(self.is_redone());
+        self.executed.iter().filter_map(|hash| owed.iter().position(|(it, _)| it.hash == *hash)).collect()
+    }
 }
 
 #[test]
@@ -60,13 +83,13 @@ fn chasers_hold_others_up_for_a_second_and_are_dropped_together() {
     let mut bench = redo(&Vec::from_iter(chasers.chain([(payment.clone(), 21_000)])));
     bench.run_for(0.8);
     assert!(bench.executed.is_empty());
-    bench.run_for(0.4);
+    bench.run_for(1.0);
     assert_eq!(bench.executed, [payment.hash]);
 
     let (next, abroad) = (sign(0, 1, address(2), 1), sign_abroad(10, 0));
     bench.submit([&next, &abroad]);
     assert_eq!(bench.executed[1..], [next.hash], "only a chaser's signer still waits");
-    bench.run_for(1.3);
+    bench.run_for(14.0);
     assert!(bench.is_redone());
     assert_eq!(bench.executed[2..], [abroad.hash]);
 }
@@ -80,18 +103,83 @@ fn one_that_steps_out_keeps_its_signers_order_and_its_payee_is_not_dropped() {
         (sign_abroad(0, 0), 21_000),
         (sign(PAYEE, 0, address(2), 1), 21_000),
     ];
-    let mut bench = redo(&owed);
-    bench.run_for(3.0);
-    assert!(bench.is_redone());
-    assert!(bench.executed.iter().eq(owed[1..].iter().map(|(it, _)| &it.hash)));
+    assert_eq!(redo(&owed).finish(&owed), [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_spender_waits_for_its_payment_whatever_it_sent_on_another_chain() {
+    let owed = [
+        (call(10, 0, CHASER), 22_000),
+        (call(0, 0, LOTTERY), 50_000),
+        (sign(0, 1, address(PAYEE), PLENTY), 21_000),
+        (sign(PAYEE, 0, address(2), 1), 21_000),
+        (sign_abroad(PAYEE, 0), 21_000),
+    ];
+    let is_funded_abroad =
+        |(chain, key): &(_, _)| *chain != home(PAYEE) && *key == Key::Account(address(PAYEE));
+    for after_invalid_record in [false, true] {
+        let bench = Bench { after_invalid_record, is_rich: is_funded_abroad, ..Bench::new() };
+        assert_eq!(redo_on(bench, &owed).finish(&owed), [1, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn an_authorization_and_its_signers_transactions_do_not_pass_each_other() {
+    let owed = [
+        (call(10, 0, CHASER), 22_000),
+        // It is too late for the nonce that it names.
+        (call(0, 0, LOTTERY), 50_000),
+        (sign_sponsored(2, 0, 0), 50_000),
+        // It takes the nonce before its signer's transaction.
+        (call(6, 0, LOTTERY), 50_000),
+        (sign_sponsored(6, 1, 8), 50_000),
+        (sign_abroad(8, 0), 21_000),
+        (sign(8, 1, address(2), 1), 21_000),
+    ];
+    let order = redo(&owed).finish(&owed);
+    for chain in [&[1, 2][..], &[3, 4, 5, 6]] {
+        assert!(order.iter().filter(|place| chain.contains(place)).eq(chain), "{order:?}");
+    }
+}
+
+fn draws(count: u8) -> Vec<(Arc<Transaction>, u64)> {
+    (10..10 + count).map(|user| (call(user, 0, LOTTERY), 50_000)).collect()
+}
+
+#[test]
+fn a_slow_redo_of_what_costs_the_same_keeps_its_order() {
+    let owed = [draws(80), vec![(sign(0, 0, address(2), 1), 21_000)]].concat();
+    assert!(redo(&owed).finish(&owed).into_iter().eq(0..owed.len()));
+}
+
+#[test]
+fn transactions_that_move_each_others_keys_are_not_dropped_however_long_they_take() {
+    let owed = draws(240);
+    assert_eq!(redo(&owed).finish(&owed).len(), owed.len());
+}
+
+#[test]
+fn nor_is_one_whose_keys_are_moved_by_new_work_which_is_served_meanwhile() {
+    let owed = draws(1);
+    let mut bench = redo_on(Bench::new(), &owed);
+    // Each moves the ticket on, and needs no cold key.
+    bench.stream = (0..4_000).map(|nonce| sign(0, nonce, LOTTERY, 1)).collect();
+    assert_eq!(bench.finish(&owed), [0]);
+    assert!(bench.executed.iter().position(|hash| *hash == owed[0].0.hash) > Some(8));
+}
+
+#[test]
+fn one_that_needs_far_more_gas_is_redone_if_it_ends_in_time() {
+    let owed = [(sign_with_gas(10, 0, CHASER, 0, 600_000), 22_000), (sign(10, 1, address(2), 1), 21_000)];
+    assert_eq!(redo(&owed).finish(&owed), [0, 1]);
 }
 
 #[test]
 fn a_chaser_that_had_paid_for_its_gas_is_dropped_once_the_redo_is_overdue() {
     let mut bench = redo(&[(call(10, 0, CHASER), 5_000_000)]);
-    bench.run_for(4.0);
+    bench.run_for(14.5);
     assert!(!bench.is_redone());
-    bench.run_for(0.6);
+    bench.run_for(1.0);
     assert!(bench.is_redone() && bench.executed.is_empty());
 }
 
@@ -104,7 +192,7 @@ fn nothing_is_dropped_or_passed_for_a_shard_that_is_down() {
     let sources = [0, 1].map(|start| Source { start, ..source(&owed[start as usize].0) });
     bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources))));
     let key = (home(0), Key::Account(address(0)));
-    (0..80).for_each(|_| bench.handle(Input::FetchFailed(vec![key])));
+    (0..200).for_each(|_| bench.handle(Input::FetchFailed(vec![key])));
     assert!(bench.executed.is_empty());
     bench.unreadable = None;
     bench.handle(Input::FetchFailed(vec![key]));
@@ -112,15 +200,19 @@ fn nothing_is_dropped_or_passed_for_a_shard_that_is_down() {
 }
 
 #[test]
-fn waiting_for_the_same_keys_never_counts_against_a_transaction() {
+fn only_rounds_on_one_state_count_against_a_transaction_and_only_until_the_redo_changes_it() {
     let missing = |slot: u64| {
         flotilla_engine::LeftOut::Missing(vec![(home(0), Key::Storage(READER, U256::from(slot)))])
     };
-    let (mut patient, mut chasing) = (Effort::after_using(30_000), Effort::after_using(30_000));
+    let [mut patient, mut disturbed, mut chasing] = [30_000; 3].map(Effort::after_using);
+    let still = Moment::default();
     for round in 0..1_000 {
-        patient.note(&missing(0));
-        chasing.note(&missing(round));
+        patient.note(&missing(0), still);
+        disturbed.note(&missing(round), Moment { other_steps: round / 60, ..still });
+        chasing.note(&missing(round), still);
     }
-    assert!(!patient.is_hopeless(0) && patient.take_trial(true).is_none());
-    assert!(chasing.is_hopeless(0) && chasing.take_trial(true) == Some(60_000));
+    assert!(!patient.is_costly(still) && patient.take_trial(u64::MAX).is_none());
+    assert!(!disturbed.is_costly(still) && disturbed.take_solo().is_some());
+    assert!(chasing.is_costly(still) && chasing.take_trial(u64::MAX) == Some(260_000));
+    assert!(!chasing.is_costly(Moment { redone: 1, ..still }));
 }

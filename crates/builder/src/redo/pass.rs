@@ -1,0 +1,63 @@
+//! Who may pass whom, once a redo has given up its order. No I/O.
+//!
+//! Two transactions keep their order if one key signed both, or an authorization in either.
+
+use super::chunk::Item;
+use alloy_primitives::Address;
+use flotilla_engine::Order;
+use flotilla_protocol::Chain;
+use flotilla_view::ChainKey;
+use foldhash::{HashMap, HashSet};
+
+/// One pass retries transactions that missed about this many keys.
+const RETRIED_KEYS: usize = 1 << 15;
+
+/// What has stepped out in this pass.
+#[derive(Default)]
+pub(super) struct Pass {
+    pub items: Vec<Item>,
+    signers: HashSet<Address>,
+    pub first_place: Option<u64>,
+    retried_keys: usize,
+}
+
+impl Pass {
+    pub fn add(&mut self, item: Item) {
+        self.signers.extend(item.signers());
+        self.first_place = Some(self.first_place.map_or(item.place, |first| first.min(item.place)));
+        self.items.push(item);
+    }
+
+    pub fn holds_back(&mut self, item: &Item, is_wanted: impl Fn(&ChainKey) -> bool) -> bool {
+        let missing = &item.effort.missing;
+        let is_crowded = !missing.is_empty() && self.retried_keys > RETRIED_KEYS;
+        self.retried_keys += missing.len();
+        let must_wait = is_crowded || missing.iter().any(is_wanted);
+        item.transaction.is_some() && (must_wait || item.signers().any(|it| self.signers.contains(&it)))
+    }
+}
+
+/// How a key comes to be in an offer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// With the home chain, if the engine would go on to its other chains after refusing it.
+    Sender(Option<Chain>),
+    Authority,
+}
+
+/// The keys behind one offer.
+#[derive(Default)]
+pub(super) struct Signers(HashMap<Address, Role>);
+
+impl Signers {
+    /// Adds an item's, and says whether the engine is sure to keep it behind the others that they have signed.
+    pub fn admit(&mut self, item: &Item, order: Order) -> bool {
+        let Some(transaction) = &item.transaction else { return true };
+        let sender = Role::Sender((order != Order::BySigner).then_some(transaction.home));
+        let role = |signer| if signer == transaction.signer { sender } else { Role::Authority };
+        let is_kept =
+            item.signers().all(|it| self.0.get(&it).is_none_or(|was| *was == sender && role(it) == sender));
+        self.0.extend(item.signers().map(|signer| (signer, role(signer))));
+        is_kept
+    }
+}
