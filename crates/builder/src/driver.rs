@@ -5,6 +5,7 @@ use crate::{
     failover::HEARTBEAT_INTERVAL,
     fetch::Fetcher,
     intake::Intake,
+    offload::offload,
     run::{Run, Runner},
     sequencer::{Input, RunNews, Sequencer, Standing},
 };
@@ -53,7 +54,8 @@ impl Driver {
         let [on_inputs, on_steps] = ["inputs", "steps"]
             .map(|work| metrics::counter!("flotilla_builder_busy_microseconds_total", "on" => work));
         let mut watchers = JoinSet::new();
-        watchers.spawn_on(note_progress(self.sequencer.pulse(), self.standing.clone()), &self.runner.runtime);
+        let watching = note_progress(self.sequencer.pulse(), self.standing.clone());
+        watchers.spawn_on(self.runner.alarm.guard(watching), &self.runner.runtime);
         while !self.events.is_closed() {
             // Waking a thread costs more than handling most inputs, so they wait for the next frame.
             if let Some(until) = self.sequencer.resting_until() {
@@ -128,7 +130,10 @@ impl Driver {
                 Effect::Fetch { window, keys } => self.fetcher.fetch(window, keys),
                 Effect::Refuse { epoch, through, refusals } => {
                     let intake = self.intake.clone();
-                    self.runner.runtime.spawn_blocking(move || intake.refuse(epoch, through, refusals));
+                    let _runtime = self.runner.runtime.enter();
+                    tokio::spawn(
+                        self.runner.alarm.guard(offload(move || intake.refuse(epoch, through, refusals))),
+                    );
                 }
                 Effect::Report(pressure) => self.intake.report(pressure),
                 Effect::Free(transactions) => {

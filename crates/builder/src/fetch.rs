@@ -1,6 +1,6 @@
 //! Reads cold keys from the shards, and hands the answers to the sequencer.
 
-use crate::{cold::MAX_KEYS, sequencer::Input, stage::Stage};
+use crate::{alarm::Alarm, cold::MAX_KEYS, sequencer::Input, stage::Stage};
 use flotilla_protocol::Slot;
 use flotilla_view::{ChainKey, Fetched, Shards, Unfetched};
 use foldhash::HashSet;
@@ -23,6 +23,7 @@ const REFETCH_PAUSE: Duration = Duration::from_millis(25);
 #[derive(Clone)]
 pub struct Fetcher {
     runtime: Handle,
+    alarm: Alarm,
     shards: Shards,
     answers: mpsc::Sender<Input>,
     /// One permit for each key that may be on its way because of a prediction.
@@ -30,14 +31,14 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(shards: Shards, answers: mpsc::Sender<Input>) -> Self {
-        Self { runtime: Handle::current(), shards, answers, room: Semaphore::new(MAX_KEYS / 2).into() }
+    pub fn new(shards: Shards, answers: mpsc::Sender<Input>, alarm: Alarm) -> Self {
+        Self { runtime: Handle::current(), alarm, shards, answers, room: Semaphore::new(MAX_KEYS / 2).into() }
     }
 
     /// Reads keys that the sequencer waits for. It hears of each, whether that comes or fails.
     pub fn fetch(&self, window: RangeInclusive<Slot>, keys: Vec<ChainKey>) {
         let this = self.clone();
-        self.runtime.spawn(async move { this.deliver(this.read(window, keys)).await });
+        self.runtime.spawn(self.alarm.guard(async move { this.deliver(this.read(window, keys)).await }));
     }
 
     /// Reads predicted keys, unless too many are on their way. The receiver closes when the sequencer has been sent
@@ -50,7 +51,7 @@ impl Fetcher {
     ) -> Option<oneshot::Receiver<()>> {
         let room = self.room.clone().try_acquire_many_owned(keys.len().try_into().ok()?).ok()?;
         let ((hold, held), this) = (oneshot::channel(), self.clone());
-        self.runtime.spawn(async move {
+        self.runtime.spawn(self.alarm.guard(async move {
             let (_room, mut answers) = (room, pin!(this.read(window, keys.clone())));
             let prompt: Vec<_> = answers.as_mut().take_until(sleep(patience)).collect().await;
             let late = unanswered(keys, &prompt);
@@ -63,7 +64,7 @@ impl Fetcher {
                 drop(hold);
                 this.deliver(answers).await;
             }
-        });
+        }));
         Some(held)
     }
 

@@ -1,6 +1,10 @@
 //! What a builder knows whether or not it is building: the committed tip, and a warm view. No I/O.
 
-use crate::{clock::Clock, cold::ColdKeys, redo::RUN_AHEAD};
+use crate::{
+    clock::Clock,
+    cold::ColdKeys,
+    redo::{GRACE, RUN_AHEAD},
+};
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
     Chain, Changes, Event, FrameHeader, LogIndex, Params, Places, RecordHeader, Redo, RedoSource, SlotEnv,
@@ -39,6 +43,8 @@ pub struct Head {
     pub redo_untouched: u64,
     /// When new transactions began to wait for a redo.
     pub redo_since: Instant,
+    /// How long any redo may take before it is overdue.
+    pub redo_grace: Duration,
 }
 
 impl Head {
@@ -61,6 +67,7 @@ impl Head {
             redo_reached: 0,
             redo_untouched: 0,
             redo_since: now,
+            redo_grace: GRACE,
         }
     }
 

@@ -36,8 +36,6 @@ const INLINE_DECODE: usize = 64;
 const MAX_ANSWER: usize = 16_384;
 /// A session that leaves this many refusals uncollected has lost its gateway, and is told no more.
 const MAX_UNCOLLECTED: usize = 1 << 19;
-/// Sessions that have been silent for this long are forgotten when a new one starts.
-const SESSION_IDLE: Duration = Duration::from_secs(600);
 
 pub struct Intake {
     desk: watch::Sender<Option<Arc<Desk>>>,
@@ -59,7 +57,8 @@ struct Desk {
     epoch: Epoch,
     opened: tokio::time::Instant,
     greeted: watch::Sender<HashSet<Session>>,
-    lines: Mutex<HashMap<Session, (Arc<Line>, Instant)>>,
+    /// None is ever forgotten. Its gateway may come back, and only its next sequence number tells a new batch from a copy.
+    lines: Mutex<HashMap<Session, Arc<Line>>>,
     /// With its edition.
     pressure: watch::Sender<(u64, Pressure)>,
 }
@@ -221,13 +220,7 @@ impl Desk {
     }
 
     fn line(&self, session: Session) -> Arc<Line> {
-        let (mut lines, now) = (self.lines.lock(), Instant::now());
-        if !lines.contains_key(&session) {
-            lines.retain(|_, (_, used)| now - *used < SESSION_IDLE);
-        }
-        let (line, used) = lines.entry(session).or_insert_with(|| (Arc::default(), now));
-        *used = now;
-        line.clone()
+        self.lines.lock().entry(session).or_default().clone()
     }
 }
 
@@ -268,6 +261,23 @@ fn decode(
 mod tests {
     use super::*;
     use crate::testing::sign;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_session_goes_on_after_any_silence() {
+        let (sequencer, inputs) = mpsc::channel(4);
+        let scout = flotilla_engine::Engine::serial(Default::default()).scout();
+        let intake =
+            Intake::new(Predictor::new(scout, flotilla_view::View::new(1).census()), sequencer, None);
+        intake.serve(Some(1));
+        let submit =
+            |session, sequence| intake.submit(Submit { epoch: 1, session, sequence, transactions: vec![] });
+        submit(1, 0).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(86_400)).await;
+        for (session, sequence) in [(2, 0), (1, 0), (1, 1)] {
+            submit(session, sequence).await.unwrap();
+        }
+        assert_eq!(inputs.len(), 3, "the copy of its first batch is not taken again");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_copy_that_comes_before_another_gateway_names_it_is_tried_too() {

@@ -11,6 +11,7 @@
 //! runs it on its own thread. Decoding, encoding and waiting all happen elsewhere.
 
 mod admission;
+mod alarm;
 mod assembler;
 mod budget;
 mod checked;
@@ -49,6 +50,7 @@ mod trial;
 pub use trial::{TrialCommand, serve_trials};
 
 use crate::{
+    alarm::Alarm,
     driver::Driver,
     executor::Executor,
     extracts::Shelf,
@@ -91,7 +93,7 @@ pub enum Error {
     Rules(#[from] flotilla_protocol::UnknownRules),
     #[error("cannot start a thread: {0}")]
     Thread(#[from] std::io::Error),
-    #[error("the execution thread or the prefetcher panicked")]
+    #[error("one of the builder's tasks panicked")]
     Panicked,
 }
 
@@ -128,7 +130,8 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let [(follower, events), (stored, answers)] = [QUEUE; 2].map(mpsc::channel);
     let (gateways, arrivals) = mpsc::channel(QUEUE);
     let (submitter, submissions) = mpsc::channel(prefetch::ROUNDS);
-    let fetcher = Fetcher::new(shards.clone(), stored.clone());
+    let alarm = Alarm::default();
+    let fetcher = Fetcher::new(shards.clone(), stored.clone(), alarm.clone());
     let prefetching = Prefetcher { fetcher: fetcher.clone(), window }.run(arrivals, submitter.clone());
     let mut tasks = JoinSet::new();
     let court = command.map(|command| {
@@ -145,7 +148,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     });
     let trials = court.clone().map(|court| {
         let (docket, summons) = (court.docket.clone(), court.summons.clone());
-        tasks.spawn(court.run(tuning.longest_wait));
+        tasks.spawn(alarm.guard(court.run(tuning.longest_wait, alarm.clone())));
         Trials { docket, summons, gateways: cluster.with_role(Role::Gateway).count() }
     });
     let loader = Loader { log: log.clone(), census: sequencer.census(), court };
@@ -164,7 +167,16 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let encoders = spec.threads.div_ceil(3).max(1);
     let stopped = spawn_execution_thread(Driver {
         sequencer,
-        runner: Runner { runtime: Handle::current(), log, loader, faults, shelf, encoders, standing },
+        runner: Runner {
+            runtime: Handle::current(),
+            alarm: alarm.clone(),
+            log,
+            loader,
+            faults,
+            shelf,
+            encoders,
+            standing,
+        },
         run: None,
         fetcher,
         intake,
@@ -182,6 +194,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         unknown = following.run() => Err(unknown.into()),
         () = report_progress(shards, stored) => unreachable!("it never ends"),
         _ = tokio::spawn(prefetching) => Err(Error::Panicked),
+        () = alarm.raised() => Err(Error::Panicked),
         _ = stopped => Err(Error::Panicked),
     }
 }

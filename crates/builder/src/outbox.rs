@@ -42,8 +42,9 @@ impl Outbox {
         self.steps.len()
     }
 
+    /// How many refusals wait for the log. Those that a redo holds are bounded by what gateways keep pending.
     pub fn refusals(&self) -> usize {
-        self.queue.len() + self.held.len()
+        self.queue.len()
     }
 
     /// When the oldest unconfirmed step was issued.

@@ -1,6 +1,7 @@
 //! The tasks behind one run of frames: publishing, heartbeats, and loading a redo.
 
 use crate::{
+    alarm::Alarm,
     assembler::{Body, Linker, Lister, Share},
     effect::{Job, RunStart},
     extracts::{Receipts, Shelf, Submitters},
@@ -34,6 +35,7 @@ const ENCODING: usize = 6;
 #[derive(Clone)]
 pub struct Runner {
     pub runtime: Handle,
+    pub alarm: Alarm,
     pub log: LogClient,
     pub loader: Loader,
     pub faults: Arc<Faults>,
@@ -68,11 +70,13 @@ impl Runner {
         let mut tasks = JoinSet::new();
         if let Some(redo) = redo {
             let (survey, reporter) = (self.loader.clone().survey(redo.clone()), reporter.clone());
-            tasks.spawn(async move { _ = reporter.send(RunNews::Surveyed(survey.await)).await });
-            tasks.spawn(self.loader.clone().load(redo, loader));
+            tasks.spawn(
+                self.alarm.guard(async move { _ = reporter.send(RunNews::Surveyed(survey.await)).await }),
+            );
+            tasks.spawn(self.alarm.guard(self.loader.clone().load(redo, loader)));
         }
         let runner = self.clone();
-        tasks.spawn(async move {
+        tasks.spawn(self.alarm.guard(async move {
             let error = tokio::select! {
                 Err(error) = runner.publish(linker, &appender, queued, &reporter) => error,
                 error = appender.failed() => error,
@@ -83,7 +87,7 @@ impl Runner {
                 tracing::error!(%error, "giving the epoch up");
                 _ = reporter.send(RunNews::Failed).await;
             }
-        });
+        }));
         Run { jobs, news, redo: chunks, _tasks: tasks }
     }
 

@@ -126,6 +126,11 @@ impl Sequencer {
         (self.head.tuning, self.head.pace) = (tuning, Pace::new(tuning));
     }
 
+    #[cfg(test)]
+    pub fn set_redo_grace(&mut self, grace: Duration) {
+        self.head.redo_grace = grace;
+    }
+
     pub fn standing(&self, now: Instant) -> Standing {
         Standing {
             lease: self.lease.clone(),

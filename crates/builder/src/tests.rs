@@ -182,14 +182,19 @@ async fn a_standby_continues_the_same_slot() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn with_the_unfinal_window_full_it_refuses_work_and_seals_on() {
+async fn with_the_unfinal_window_full_it_refuses_work_and_seals_no_more() {
     let mut rig = Rig::start(Params { slot_ms: 50, max_unfinal_slots: 6, ..Params::default() }, 1).await;
     rig.follow_until(|rig| rig.sealed >= 6).await;
     rig.submit(0, 0, &[payment(1, 0)]).await;
     assert!(matches!(rig.refusals(0, 0).await.refusals[..], [(_, Refusal::Overloaded { .. })]));
 
-    let sealed = rig.sealed;
-    rig.follow_until(|rig| rig.sealed > sealed + 20).await;
+    let further = timeout(Duration::from_secs(1), rig.follow_until(|rig| rig.sealed > 6)).await;
+    assert!(further.is_err(), "it sealed a seventh slot");
+
+    // A reorg makes room, as finality would.
+    rig.log.operator().reorg(2, Vec::new()).await.unwrap();
+    rig.follow_until(|rig| rig.opened.last().is_some_and(|open| (open.branch, open.slot) == (1, 7))).await;
+    assert_eq!(rig.lease.epoch, 1);
     assert_eq!(rig.receipts, []);
 }
 

@@ -71,6 +71,11 @@ impl Pool {
         }))
     }
 
+    /// Removes all that wait for anything but an earlier nonce.
+    pub fn evict_all_but_early(&mut self) -> Vec<Pending> {
+        self.evict_where(|_, queue| !matches!(queue.wait, Wait::Nonce(_)))
+    }
+
     fn sweep_delay(&self) -> Duration {
         SWEEP_PER_SENDER * self.queues.len() as u32
     }

@@ -270,13 +270,30 @@ impl Pool {
                 }
             }
             Some(LeftOut::Refused(Refusal::NonceTooHigh { expected, .. })) => {
-                self.await_nonce(sender, queue, expected, now, settled);
+                self.await_nonce(sender, queue, expected, now, &mut settled.refused);
             }
             Some(_) => {
                 let (ticket, line) = self.line_up(sender, queue);
                 line.resumed.push_front(ticket);
             }
         }
+    }
+
+    /// Takes back one sender's evicted transactions, which wait for nonce `expected`. Returns those that have waited
+    /// long enough.
+    pub fn keep_early(
+        &mut self,
+        early: VecDeque<Pending>,
+        expected: u64,
+        now: Instant,
+    ) -> Vec<(Pending, Refusal)> {
+        let mut refused = Vec::new();
+        if let Some(sender) = early.front().map(Pending::sender) {
+            self.len += early.len();
+            self.bytes += early.iter().map(Pending::bytes).sum::<usize>();
+            self.await_nonce(sender, early, expected, now, &mut refused);
+        }
+        refused
     }
 
     /// Refuses the transactions that have waited long enough for nonce `expected`. The rest wait on.
@@ -286,7 +303,7 @@ impl Pool {
         queue: VecDeque<Pending>,
         expected: u64,
         now: Instant,
-        settled: &mut Settled,
+        refused: &mut Vec<(Pending, Refusal)>,
     ) {
         let deadline = |pending: &Pending| pending.arrived + EARLY_NONCE_WAIT;
         let (expired, waiting): (VecDeque<_>, VecDeque<_>) =
@@ -294,7 +311,7 @@ impl Pool {
         for pending in expired {
             self.forget(&pending);
             let refusal = Refusal::NonceTooHigh { expected, got: pending.nonce };
-            settled.refused.push((pending, refusal));
+            refused.push((pending, refusal));
         }
         if let Some(first) = waiting.iter().map(deadline).min() {
             let bytes = waiting.iter().map(Pending::bytes).sum();

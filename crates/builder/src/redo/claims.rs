@@ -64,6 +64,12 @@ impl Claims {
             .any(|(home, claim)| *home == pending.sender().0 && pending.nonce <= claim.highest_nonce)
     }
 
+    /// The nonce after the highest that the redo has for this sender, if it has any.
+    pub fn next_nonce(&self, pending: &Pending) -> Option<u64> {
+        let (_, claim) = self.of(pending).find(|(home, _)| *home == pending.sender().0)?;
+        Some(claim.highest_nonce.saturating_add(1))
+    }
+
     fn of(&self, pending: &Pending) -> impl Iterator<Item = &(Chain, Claim)> {
         self.signers.get(&pending.sender().1).into_iter().flatten()
     }

@@ -25,7 +25,7 @@ pub use claims::Claims;
 pub use load::Loader;
 pub use orphans::refuse_orphans;
 pub use queue::{Hold, RUN_AHEAD, RedoQueue, Settled};
-pub use schedule::Schedule;
+pub use schedule::{GRACE, Schedule};
 pub use times::Times;
 
 use alloy_primitives::map::B256Set;

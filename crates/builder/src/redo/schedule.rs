@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 /// How long costly transactions may hold up the others, in all.
 const MOST_HELD_UP: Duration = Duration::from_secs(1);
 /// A redo is overdue after this long, plus about what each abandoned frame took to build.
-const GRACE: Duration = Duration::from_secs(15);
+pub const GRACE: Duration = Duration::from_secs(15);
 const FRAME_COST: Duration = Duration::from_millis(10);
 /// A longer time between two attempts is the log's or a shard's doing.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -34,8 +34,8 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(start: &RedoStart) -> Self {
-        let allowed = GRACE + FRAME_COST * start.frames();
+    pub fn new(start: &RedoStart, grace: Duration) -> Self {
+        let allowed = grace + FRAME_COST * start.frames();
         Self { allowed, worked: Duration::ZERO, held_up: Duration::ZERO, tried_at: None }
     }
 

@@ -43,6 +43,7 @@ struct Bench {
     /// Whether the log commits frames.
     commits: bool,
     cursor: u64,
+    seals: u64,
     /// What the shards hold.
     state: fn(&Key) -> Value,
     /// Accounts that have coin on one chain, whatever `state` says.
@@ -69,6 +70,7 @@ impl Bench {
             after_invalid_record: false,
             commits: false,
             cursor: 0,
+            seals: 0,
             state: only_coin,
             is_rich: |_| false,
             stream: VecDeque::new(),
@@ -132,6 +134,7 @@ impl Bench {
                     self.sequencer.handle(Input::Log { index: 0, event, digest: None }, self.now);
                 }
             }
+            Effect::Publish(Job::Seal { .. }) => self.seals += 1,
             Effect::Refuse { refusals, .. } => {
                 self.refused.extend(refusals.iter().map(|(pending, _)| pending.transaction.hash));
                 self.refusals.extend(refusals.into_iter().map(|(_, refusal)| refusal));

@@ -1,6 +1,6 @@
 //! When to execute a frame and when to seal.
 
-use super::{Term, redo::Redoing};
+use super::{Term, is_window_full, redo::Redoing};
 use crate::{
     effect::{Effect, Job},
     executor::Executor,
@@ -102,8 +102,9 @@ impl Term {
         let blocks_all = stalled.is_some_and(|redo| is_closed || !redo.may_be_passed());
         self.admission.tick(is_closed || blocks_all, now);
         if stalled.is_some() {
-            let evicted = if blocks_all { self.pool.evict_all() } else { self.pool.evict_claimed() };
-            self.shed(evicted, Overload::RedoStalled);
+            let evicted =
+                if blocks_all { self.pool.evict_all_but_early() } else { self.pool.evict_claimed() };
+            self.shed_for_redo(head, evicted, now);
         } else if self.admission.has_given_up(now) && self.run.redo.is_none() {
             let evicted = self.pool.evict_all();
             self.shed(evicted, Overload::LogFull);
@@ -114,11 +115,15 @@ impl Term {
             self.shed(evicted, if head.pace.is_on() { Overload::Verification } else { Overload::Execution });
         }
         let evicted = self.pool.evict_late_claimed(deadline, self.gauge.tuning.longest_wait, now);
-        self.shed(evicted, Overload::RedoStalled);
+        self.shed_for_redo(head, evicted, now);
         if let Some(evicted) = self.pool.evict_overdue(self.gauge.tuning.longest_wait, now) {
             let (cold, rest): (Vec<_>, _) = evicted.into_iter().partition(|pending| pending.fetch_rounds > 0);
             self.shed(cold, Overload::ShardUnavailable);
-            self.shed(rest, if head.redo.is_some() { Overload::RedoStalled } else { Overload::Execution });
+            if head.redo.is_some() {
+                self.shed_for_redo(head, rest, now);
+            } else {
+                self.shed(rest, Overload::Execution);
+            }
             self.outbox.review_held();
         }
         let evicted = self.pool.evict_early_excess();
@@ -132,9 +137,11 @@ impl Term {
         metrics::gauge!("flotilla_builder_own_lines").set(self.pool.lines.own_lines() as f64);
     }
 
-    /// Seals don't pile up while the log is stalled: each waits for the one before it.
+    /// Seals don't pile up while the log is stalled: each waits for the one before it. Nor while finality is, since
+    /// every node holds the unfinal slots, and one that starts is sent them all.
     fn seal_due(&self, head: &Head, now: Instant) -> Option<Instant> {
-        let env = self.run.env.as_ref().filter(|env| env.slot == head.tip.env().slot)?;
+        let env =
+            self.run.env.as_ref().filter(|env| env.slot == head.tip.env().slot && !is_window_full(head))?;
         let due = if self.is_spent(head, env, now) { now } else { self.run.seal_at };
         Some(
             self.run.redo.as_ref().and_then(|redo| redo.still_until(now)).map_or(due, |still| still.max(due)),

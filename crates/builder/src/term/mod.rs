@@ -81,7 +81,7 @@ impl Run {
         let run = Self {
             env: Some(head.tip.env().clone()),
             budget,
-            redo: redo.as_ref().map(|start| Redoing::new(start, now)),
+            redo: redo.as_ref().map(|start| Redoing::new(start, head.redo_grace, now)),
             redo_cursor: head.redo_cursor,
             redo_ahead: Vec::new(),
             seal_at: if may_continue {
@@ -231,7 +231,11 @@ impl Term {
 
     /// Whether the log takes no frames for now. A frame sent anyway would hold up the seals behind it.
     fn is_closed(&self, head: &Head) -> bool {
-        let unfinal = head.view.head().slot() - 1 - head.view.final_slot();
-        unfinal >= head.params.max_unfinal_slots || !self.log_has_room
+        is_window_full(head) || !self.log_has_room
     }
+}
+
+/// Whether `max_unfinal_slots` await finality. That is over the finality depth, so they need no further seal.
+fn is_window_full(head: &Head) -> bool {
+    head.view.head().slot() - 1 - head.view.final_slot() >= head.params.max_unfinal_slots
 }

@@ -12,10 +12,13 @@ use crate::{
     redo::{Chunk, Claims, RedoQueue, RedoStart, Schedule, Settled, Times, refuse_orphans},
 };
 use flotilla_engine::{GasProbe, Limits, Order};
-use flotilla_protocol::{Overload, Refusal, SlotEnv, Transaction};
+use flotilla_protocol::{Key, Overload, Refusal, SlotEnv, StateReader, Transaction};
 use flotilla_view::ChainKey;
 use rayon::prelude::*;
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 /// How long one of a redo's frames may execute.
 const FRAME_TIME: Duration = Duration::from_millis(25);
@@ -40,10 +43,10 @@ pub struct Redoing {
 }
 
 impl Redoing {
-    pub fn new(start: &RedoStart, now: Instant) -> Self {
+    pub fn new(start: &RedoStart, grace: Duration, now: Instant) -> Self {
         Self {
             queue: RedoQueue::new(start),
-            schedule: Schedule::new(start),
+            schedule: Schedule::new(start, grace),
             times: Times::new(start),
             is_surveyed: false,
             passed: 0,
@@ -110,6 +113,29 @@ impl Term {
         }
     }
 
+    /// Refuses what has waited too long for the redo, given sender by sender. A nonce that would be early even after
+    /// the redo waits for the gap instead, as at any other time.
+    pub(super) fn shed_for_redo(&mut self, head: &Head, evicted: Vec<Pending>, now: Instant) {
+        let is_surveyed = self.run.redo.as_ref().is_some_and(|redo| redo.is_surveyed);
+        let mut evicted = evicted.into_iter().peekable();
+        while let Some(first) = evicted.peek() {
+            let sender = first.sender();
+            let known = nonce_after_redo(head, self.pool.claims(), first).filter(|_| is_surveyed);
+            let (mut expected, mut early) = (known.unwrap_or(u64::MAX), VecDeque::new());
+            while let Some(pending) = evicted.next_if(|next| next.sender() == sender) {
+                if pending.nonce > expected {
+                    early.push_back(pending);
+                } else {
+                    expected = expected.max(pending.nonce.saturating_add(1));
+                    self.shed([pending], Overload::RedoStalled);
+                }
+            }
+            for (pending, refusal) in self.pool.keep_early(early, expected, now) {
+                self.outbox.refuse(pending, refusal);
+            }
+        }
+    }
+
     /// A refusal for load need not wait for the redo, once its transaction is known not to be in it. Any other may
     /// rest on what the redo has yet to write, so it becomes one for load if the redo stalls, or at its last deadline.
     /// After an invalid record the survey may have a false signer, but gateways know revoked transactions by hash and
@@ -118,15 +144,20 @@ impl Term {
         let Some(redo) = self.run.redo.as_ref().filter(|redo| redo.is_surveyed) else { return Vec::new() };
         let (claims, is_stalled) = (self.pool.claims(), redo.is_stalled(now));
         let is_for_load = |refusal: &Refusal| matches!(refusal, Refusal::Overloaded { .. });
+        let stays_early = |pending: &Pending, refusal: &Refusal| {
+            matches!(refusal, Refusal::NonceTooHigh { .. })
+                && nonce_after_redo(head, claims, pending).is_some_and(|next| pending.nonce > next)
+        };
         let may_wait =
             |pending: &Pending| !is_stalled && now < pending.since + self.gauge.tuning.longest_wait;
         let mut released = self.outbox.release(|pending, refusal| {
-            (may_wait(pending) && !is_for_load(refusal))
+            (may_wait(pending) && !is_for_load(refusal) && !stays_early(pending, refusal))
                 || (claims.may_include(pending) && claims.until(pending) > head.redo_cursor)
         });
-        for (_, refusal) in &mut released {
+        for (pending, refusal) in &mut released {
             // No redo frees a nonce, and the gateway must find out what used it.
-            if !is_for_load(refusal) && !matches!(refusal, Refusal::NonceTooLow { .. }) {
+            let stands = matches!(refusal, Refusal::NonceTooLow { .. }) || stays_early(pending, refusal);
+            if !is_for_load(refusal) && !stands {
                 *refusal = Overload::RedoStalled.retry_in(SHED_RETRY);
             }
         }
@@ -184,6 +215,13 @@ impl Term {
             self.reconsider_refusals(head);
         }
     }
+}
+
+/// The highest that a sender's next nonce can be when the redo ends. `None` if its account is not in memory.
+fn nonce_after_redo(head: &Head, claims: &Claims, pending: &Pending) -> Option<u64> {
+    let (home, signer) = pending.sender();
+    let present = head.view.get(home, &Key::Account(signer)).map(|sender| sender.as_account().nonce);
+    present.max(claims.next_nonce(pending))
 }
 
 /// Whether each transaction would now spend more than so much gas.

@@ -16,6 +16,7 @@ pub use docket::Docket;
 pub use sitting::{Hearing, Ruling, Sitting};
 
 use crate::{
+    alarm::Alarm,
     faults::Faults,
     pending::{Pending, declared_keys},
     sequencer::Input,
@@ -73,8 +74,8 @@ pub struct Court {
 
 impl Court {
     /// A suspect that has no ruling `longest_wait` after it reached its gateway is refused.
-    pub async fn run(self, longest_wait: Duration) {
-        let _sittings = JoinSet::from_iter((0..SITTINGS).map(|_| self.clone().sit()));
+    pub async fn run(self, longest_wait: Duration, alarm: Alarm) {
+        let _sittings = JoinSet::from_iter((0..SITTINGS).map(|_| alarm.guard(self.clone().sit())));
         loop {
             sleep(SWEEP_INTERVAL).await;
             if let Some(cutoff) = Instant::now().checked_sub(longest_wait) {

@@ -107,9 +107,9 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
 }
 
 #[test]
-fn a_redo_drops_what_has_become_far_costlier_and_nothing_else() {
-    /// Too many to run before the redo falls behind.
-    const SPINS: u64 = 400;
+fn a_redo_drops_only_what_has_become_too_costly_to_end_in_time() {
+    /// Each needs hundreds of times its old gas, and together they take well under a second.
+    const SPINS: u64 = 4;
     let [flag, chaser, spinner, steady] = [0xf0, 0xf1, 0xf2, 0xf3].map(Address::repeat_byte);
     let repeat = |start: Asm, body: Asm| {
         let again = asm().push(20_000).ops(&[GAS, GT]).push(start.0.len() as u64).ops(&[JUMPI, STOP]);
@@ -137,7 +137,7 @@ fn a_redo_drops_what_has_become_far_costlier_and_nothing_else() {
     let depth = cluster.status()["sealed_slot"].as_u64().unwrap() + 1 - slots[0];
     exits(0, &mut cluster.command(&["reorg", "--depth", &(depth + 1).min(3).to_string(), "--first", &first]));
 
-    for (signed, state) in sent.iter().zip(["dropped", "dropped", "final", "final"]) {
+    for (signed, state) in sent.iter().zip(["final", "dropped", "final", "final"]) {
         assert_eq!(gateway.reaches(state, signed)["revisions"], 1);
     }
 }

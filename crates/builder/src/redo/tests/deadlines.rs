@@ -83,6 +83,48 @@ fn when_a_second_reorg_comes_just_as_its_wait_for_the_first_ends() {
 }
 
 #[test]
+fn but_an_early_nonce_waits_for_its_gap_as_at_any_other_time() {
+    let [payer, bystander, payee] = USERS;
+    let owed = sign(payer, 0, address(payee), 1);
+    let [next, early] = [1, 3].map(|nonce| sign(payer, nonce, address(payee), 1));
+    let unclaimed = sign(bystander, 1, address(payee), 1);
+    for is_stalled in [false, true] {
+        let mut bench = builder();
+        bench.reorg(1_000);
+        survey(&mut bench, &owed, 999);
+        bench.submit([&next, &early, &unclaimed]);
+        for _ in 0..130 {
+            if is_stalled { bench.submit([]) } else { advance(&mut bench) }
+        }
+        let refusal = |it: &Transaction| {
+            &bench.refusals[bench.refused.iter().position(|hash| *hash == it.hash).unwrap()]
+        };
+        assert!(matches!(refusal(&next), Refusal::Overloaded { reason: Overload::RedoStalled, .. }));
+        // A gateway that has given out the hash offers these again.
+        assert!(matches!(refusal(&early), Refusal::NonceTooHigh { got: 3, .. }), "{:?}", bench.refusals);
+        assert!(matches!(refusal(&unclaimed), Refusal::NonceTooHigh { got: 1, .. }), "{:?}", bench.refusals);
+    }
+}
+
+#[test]
+fn resends_that_a_redo_holds_do_not_stop_the_intake() {
+    let [payer, _, payee] = USERS;
+    let owed = sign(payer, 0, address(payee), 1);
+    let mut bench = builder();
+    bench.reorg(REDO);
+    survey(&mut bench, &owed, REDO - 1);
+    // With the log full each is refused at once, and held since it may be the revoked transaction.
+    bench.handle(Input::Run(RunNews::LogHasRoom(false)));
+    let resend = |number: u64| {
+        let hash = U256::from(number).into();
+        Pending::new(Arc::new(Transaction { hash, ..(*owed).clone() }), 0, bench.now)
+    };
+    let transactions = (0..1 << 17).map(resend).collect();
+    bench.handle(Input::Submitted { epoch: 1, transactions });
+    assert!(bench.refused.is_empty() && bench.sequencer.wants_transactions());
+}
+
+#[test]
 fn however_often_a_copy_comes() {
     let [payer, _, payee] = USERS;
     let (owed, next) = (sign(payer, 0, address(payee), 1), sign(payer, 1, address(payee), 1));

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::{
+    clock::Clock,
     redo::effort::{Effort, Moment},
     testing::sign_with_gas,
 };
@@ -91,6 +92,10 @@ fn chasers_hold_others_up_for_a_second_and_are_dropped_together() {
     assert_eq!(bench.executed[1..], [next.hash], "only a chaser's signer still waits");
     bench.run_for(14.0);
     assert!(bench.is_redone());
+    assert_eq!(bench.refused, [abroad.hash]);
+    // This log opens no further slot, so the first must stay recent.
+    bench.handle(Input::Time(Clock { time: Duration::ZERO, read_at: bench.now }));
+    bench.submit([&abroad]);
     assert_eq!(bench.executed[2..], [abroad.hash]);
 }
 
@@ -181,6 +186,18 @@ fn a_chaser_that_had_paid_for_its_gas_is_dropped_once_the_redo_is_overdue() {
     assert!(!bench.is_redone());
     bench.run_for(1.0);
     assert!(bench.is_redone() && bench.executed.is_empty());
+}
+
+#[test]
+fn one_that_has_stepped_out_does_not_get_the_present_time() {
+    let owed = [(sign_with_gas(10, 0, CHASER, 0, 1_000_000), 22_000)];
+    let mut bench = redo(&owed);
+    // The present is far from the redo's timestamp, and nothing new waits.
+    bench.handle(Input::Time(Clock { time: Duration::from_secs(1_000), read_at: bench.now }));
+    while bench.executed.is_empty() {
+        assert_eq!(bench.seals, 0);
+        bench.submit([]);
+    }
 }
 
 #[test]
