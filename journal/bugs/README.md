@@ -6,10 +6,21 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N5: one chain node's wrong genesis became final](N5-wrong-genesis.md)
 - [N10: the manual's data directory was not the unit's](N10-data-directory.md)
 - [N16: a genesis balance near 2^256 wrapped](N16-supply-overflow.md)
+- [N18: a filter skipped logs when its poll was in a large batch](N18-filter-skips-in-batch.md)
+- [N19: a filter skipped logs through a sending gateway](N19-filter-skips-after-pause.md)
+- [N20: `flotilla_revisions` called a final deposit dropped](N20-revisions-false-drop.md)
+- [N21: `flotilla_revisions` was silent on a guest chain](N21-revisions-guest-chain.md)
+- [N22: `already known` for a transaction that never ran](N22-already-known-but-dropped.md)
+- [N23: a final transaction was definitely refused](N23-known-refused-after-resend.md)
+- [N33: removed logs came oldest first within a block](N33-removed-logs-order.md)
+- [N34: events came before their subscription's id](N34-notification-before-id.md)
 - [N38: `--alloc` took a wrong storage root](N38-alloc-root.md)
+- [N40: a send that timed out never showed its refusal](N40-timed-out-send-hides-refusal.md)
 - [N46: the manual spread every key to every machine](N46-keys-on-every-machine.md)
 - [N63: `plan --add` renumbered running nodes' ports](N63-renumbered-ports.md)
 - [N64: `plan --add` reused a removed node's name](N64-reused-names.md)
 - [N72: `plan` took an unusable archive](N72-unusable-archive.md)
 - [N13: a Safe's link came back when an owner change was undone](N13-safe-link-revives.md)
 - [N39: a link installed in a constructor allowed the wrong chains](N39-link-in-constructor.md)
+- [N84: a cut-off gateway's subscriptions stayed open and silent](N84-cut-off-subscription-silent.md)
+- [N85: a filter stuck at a block with two million logs](N85-filter-stuck-on-large-block.md)

@@ -22,7 +22,7 @@ pub const REFUSAL_LINGER: Duration = Duration::from_secs(1);
 /// One HTTP body or WebSocket message.
 pub const REQUEST_BYTES: usize = 5 << 20;
 pub const BATCH_CALLS: usize = 10_000;
-/// Once a batch's replies pass this, its remaining calls are answered with an error.
+/// Once a batch's replies pass this, its remaining reads are answered with an error. Its receipts have as much again.
 pub const BATCH_REPLY_BYTES: usize = 64 << 20;
 /// Unanswered calls on one WebSocket. Past this the gateway stops reading from it.
 pub const SOCKET_BYTES: usize = 256 << 20;
@@ -36,6 +36,8 @@ pub const UNWRITTEN_BYTES: usize = 16 << 20;
 pub const WRITE_STALL: Duration = Duration::from_secs(30);
 pub const SOCKET_SUBSCRIPTIONS: usize = 256;
 pub const SUBSCRIPTIONS: usize = 8_192;
+/// A subscription that cannot get its next event for this long, or cannot tell that there is none, ends.
+pub const FEED_STALL: Duration = Duration::from_secs(10);
 
 /// Transactions that were taken in and have no outcome yet.
 pub const PENDING_TRANSACTIONS: usize = 1 << 18;
@@ -81,4 +83,6 @@ pub const FILTER_TERMS: usize = 10_000;
 /// What a filter or a subscription counts as before its terms.
 pub const WATCH_BYTES: usize = 8 << 10;
 pub const FILTERS_BYTES: usize = 64 << 20;
+/// A poll that has searched for this long gives what it has found.
+pub const POLL_TIME: Duration = Duration::from_secs(5);
 pub const FILTER_IDLE: Duration = Duration::from_secs(300);

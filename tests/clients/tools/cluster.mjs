@@ -28,6 +28,7 @@ export async function useOwnCluster(...options) {
   for await (const line of createInterface(cluster.stdout)) {
     if (!line.startsWith("ready")) continue;
     process.env.FLOTILLA_GATEWAY = `http://127.0.0.1:${port}`;
+    process.env.FLOTILLA_DIR = join(dir, "net");
     return void cluster.stdout.resume();
   }
   assert.fail("the cluster did not start");

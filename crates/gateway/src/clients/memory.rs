@@ -3,7 +3,7 @@
 //! A connection's reads wait while its replies pile up, so one that reads slowly is only served slowly.
 //! Eviction is for what waiting cannot bound, such as many connections that each hold a little.
 
-use super::{CURRENT, Connection, Holdings, Open, evict};
+use super::{CURRENT, Connection, Delivery, Holdings, Open, evict};
 use crate::{error::RpcError, limits, render::Json};
 use bytes::Bytes;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,6 +27,8 @@ struct Unwritten(Charge);
 pub struct Unsent {
     next: Bytes,
     later: std::vec::IntoIter<Bytes>,
+    /// Confirmed when the last piece is taken.
+    pub deliveries: Vec<Delivery>,
 }
 
 /// What a subscription tells its socket.
@@ -47,13 +49,17 @@ impl Unsent {
 
     /// The next bytes, up to `most` of them. They end on a whole character.
     pub fn take(&mut self, most: usize) -> Bytes {
-        match self.next.len() > most {
+        let piece = match self.next.len() > most {
             true => {
                 let starts_character = |at: &usize| self.next[*at] & 0xc0 != 0x80;
                 self.next.split_to((0..=most).rfind(starts_character).unwrap_or(most))
             }
             false => std::mem::replace(&mut self.next, self.later.next().unwrap_or_default()),
+        };
+        if self.is_empty() {
+            self.deliveries.drain(..).for_each(Delivery::confirm);
         }
+        piece
     }
 }
 
@@ -77,7 +83,8 @@ impl Connection {
     pub fn send(&self, message: Json) -> Unsent {
         let mut pieces =
             message.into_pieces().map(|text| Bytes::from_owner(self.outgoing(text.capacity(), text)));
-        Unsent { next: pieces.next().unwrap_or_default(), later: Vec::from_iter(pieces).into_iter() }
+        let next = pieces.next().unwrap_or_default();
+        Unsent { next, later: Vec::from_iter(pieces).into_iter(), deliveries: Vec::new() }
     }
 
     /// Whether it holds less than is free. So the fuller the gateway is, the sooner each connection has to wait,

@@ -3,11 +3,13 @@
 //! Connections and memory are shared by push-out, as in a switch's buffer: anyone may use what is free, and when
 //! nothing is, whoever holds the most gives way. So a client that holds little is served whatever the others do.
 
+mod delivery;
 mod memory;
 mod push_out;
 #[cfg(test)]
 mod tests;
 
+pub use delivery::Delivery;
 pub use memory::{Charge, Outgoing, Push, Unsent, hold};
 pub use push_out::{ClientId, heaviest};
 
@@ -155,6 +157,10 @@ impl Connection {
     /// Drives the connection's I/O, and drops it if the connection has to give way.
     pub async fn until_evicted(&self, io: impl Future) {
         self.0.holdings.evicted.run_until_cancelled(io).await;
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.0.holdings.evicted.is_cancelled()
     }
 
     /// `None` if the gateway has no place left, and this connection has the most.

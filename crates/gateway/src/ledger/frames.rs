@@ -1,8 +1,9 @@
 //! Walks the ledger a frame at a time, backwards out of a branch that a reorg abandoned.
 
-use super::{HeldSlot, Ledger};
+use super::{HeldSlot, Ledger, Revising};
 use crate::block::{BlockRef, FrameStart};
 use flotilla_protocol::{Branch, Chain, ChainSet, Slot, SlotEnv, rpc::shard::StoredPart};
+use std::sync::Arc;
 
 /// A place between two frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,8 +21,8 @@ pub struct FrameStep {
     pub parts: Vec<(BlockRef, StoredPart)>,
     /// A reorg abandoned it.
     pub removed: bool,
-    /// It redoes or drops some revoked transaction, on any chain.
-    pub revises: bool,
+    /// If it redoes or drops some revoked transaction, on any chain.
+    pub revising: Option<Arc<Revising>>,
 }
 
 /// The ledger no longer holds the cursor's slot.
@@ -58,7 +59,7 @@ impl Ledger {
                 frame,
                 parts: parts.collect(),
                 removed,
-                revises: held.revising.binary_search(&frame).is_ok(),
+                revising: held.revising.get(&frame).cloned(),
             }))
         };
         loop {

@@ -20,6 +20,14 @@ pub struct Place {
     /// The chains that have an entry for it.
     pub chains: ChainSet,
     pub revisions: u16,
+    success: bool,
+}
+
+impl Place {
+    /// The chains on which it has a receipt.
+    pub fn listed_on(&self) -> ChainSet {
+        if self.success { self.chains } else { ChainSet::only(self.home) }
+    }
 }
 
 /// Rehashing a large table would stall receipts, so a full one is left as it is and a larger one begun.
@@ -38,7 +46,8 @@ impl Index {
         for part in parts {
             for entry in &part.entries {
                 let (frame, rank, home) = (part.frame, entry.rank, entry.context.home);
-                let first = Place { frame, rank, home, chains: ChainSet::EMPTY, revisions: 0 };
+                let success = entry.context.success;
+                let first = Place { frame, rank, home, chains: ChainSet::EMPTY, revisions: 0, success };
                 let place = table.entry(entry.context.hash).or_insert(first);
                 place.chains.insert(part.chain);
                 place.revisions = entry.revisions.unwrap_or(place.revisions);

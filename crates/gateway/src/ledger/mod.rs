@@ -6,6 +6,7 @@
 mod frames;
 mod index;
 mod owed;
+mod revising;
 mod slot;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ mod tests;
 pub use frames::{FrameCursor, FrameStep};
 pub use index::Place;
 pub use owed::Inherited;
+pub use revising::Revising;
 pub use slot::HeldSlot;
 
 use crate::block::{Block, PlacedPart, SlotHeader, Stage};
@@ -45,6 +47,7 @@ pub struct Ledger {
     /// What was abandoned before those, for as long as anything is owed.
     inherited: Inherited,
     owed: Option<Owed>,
+    unusual: revising::Unusual,
     /// What final slots may take, and what abandoned slots may.
     budget_bytes: usize,
 }
@@ -87,6 +90,7 @@ impl Ledger {
             abandoned: VecDeque::new(),
             inherited: Inherited::default(),
             owed: None,
+            unusual: Default::default(),
             budget_bytes,
         }
     }
@@ -116,11 +120,14 @@ impl Ledger {
         let before = self.tip.record().blocks.clone();
         self.tip.extend(&frame.header)?;
         self.open.frames.push(self.tip.position().previous);
-        if let Some(mut owed) = self.owed.take() {
-            owed.follow(frame.header.redo_cursor);
+        self.owed.iter_mut().for_each(|owed| owed.follow(frame.header.redo_cursor));
+        self.open.index.add_frame(&parts);
+        if let Some(revising) = self.revising(&parts) {
+            self.open.revising.insert(frame.header.position.index, revising.into());
+        }
+        if let Some(owed) = self.owed.take() {
             self.owe(owed);
         }
-        self.open.index.add_frame(&parts);
         let place = |(part, encoded): (Outline, &EncodedPart)| {
             let before = before[part.chain.index()].totals;
             self.open.add(&part, encoded, before);
@@ -178,6 +185,7 @@ impl Ledger {
         dropped.push_back((open, self.reopen(reorg.open.clone())));
         self.verified = self.verified.min(fork);
         self.owe(Owed::new(&reorg.redo, 0));
+        self.unusual.values_mut().for_each(|past| _ = past.executed_in.take_if(|slot| *slot > fork));
         let revoked = dropped.iter().map(|(header, _)| header.record.transactions()).sum();
         self.abandoned.extend(dropped.into_iter().map(|(header, held)| Abandoned {
             header,

@@ -1,6 +1,7 @@
 //! One slot's transactions in memory.
 
 use super::{
+    Revising,
     index::{Index, Place},
     owed::Mention,
 };
@@ -9,6 +10,7 @@ use alloy_primitives::{TxHash, map::B256Map};
 use flotilla_protocol::{
     Chain, ChainSet, EncodedPart, FrameHash, Outline, Slot, SlotEnv, Totals, rpc::shard::StoredPart,
 };
+use std::{collections::BTreeMap, sync::Arc};
 
 pub struct HeldSlot {
     /// By chain index.
@@ -17,8 +19,8 @@ pub struct HeldSlot {
     /// The frame and the home chain of each listing of a dropped transaction.
     dropped: B256Map<Vec<(u32, Chain)>>,
     pub(super) frames: Vec<FrameHash>,
-    /// The frames that redo or drop revoked transactions, ascending.
-    pub(super) revising: Vec<u32>,
+    /// The frames that redo or drop revoked transactions.
+    pub(super) revising: BTreeMap<u32, Arc<Revising>>,
     part_bytes: usize,
 }
 
@@ -37,7 +39,7 @@ impl HeldSlot {
             index: Index::new(expected),
             dropped: B256Map::default(),
             frames: Vec::new(),
-            revising: Vec::new(),
+            revising: BTreeMap::new(),
             part_bytes: 0,
         }
     }
@@ -46,11 +48,6 @@ impl HeldSlot {
         let frame = part.frame;
         for hash in &part.dropped {
             self.dropped.entry(*hash).or_default().push((frame, part.chain));
-        }
-        if self.revising.last() != Some(&frame)
-            && (!part.dropped.is_empty() || part.entries.iter().any(|entry| entry.revisions > Some(0)))
-        {
-            self.revising.push(frame);
         }
         self.part_bytes += encoded.0.len();
         self.blocks[part.chain.index()].parts.push((frame, StoredPart { before, part: encoded.clone() }));
@@ -76,7 +73,7 @@ impl HeldSlot {
     /// What the slot says of a transaction, given that it has been abandoned.
     pub(super) fn mentions(&self, hash: &TxHash) -> impl Iterator<Item = Mention> {
         let hash_of = |frame: u32| self.frames[frame as usize];
-        let entry = self.place(hash).map(|Place { frame, rank, home, chains, revisions }| Mention {
+        let entry = self.place(hash).map(|Place { frame, rank, home, chains, revisions, .. }| Mention {
             frame: hash_of(frame),
             place: rank,
             home,

@@ -216,3 +216,65 @@ fn a_frame_cursor_whose_slot_has_left_memory_is_lost() {
     story.ledger.finalize(4);
     assert!(story.ledger.next_frame(&mut cursor, ChainSet::only(FAR)).is_err());
 }
+
+/// What the newest frame says of nonce 0: whether it has returned, and where it has no receipt any more.
+fn last_word(story: &Story) -> (bool, Option<(ChainSet, bool)>) {
+    let (open, hash) = (&story.ledger.open, transaction(0).hash);
+    open.revising.get(&(open.frames.len() as u32 - 1)).map_or((false, None), |revising| {
+        let loss = revising.losses.iter().find(|loss| loss.hash == hash);
+        (revising.returned.contains(&hash), loss.map(|loss| (loss.chains, loss.dropped_from.is_some())))
+    })
+}
+
+fn list_as_dropped(story: &mut Story, redo_cursor: u64) {
+    story.redo_cursor = redo_cursor;
+    story.publish(Batch { dropped: vec![(HOME, transaction(0).hash)], ..Batch::default() });
+}
+
+#[test]
+fn a_transaction_whose_copy_has_executed_is_not_dropped_however_long_ago_that_was() {
+    for slots in [0, 8] {
+        let mut story = Story::new(0);
+        story.execute(vec![crossing(0, true)]);
+        story.reorg(0);
+        story.execute(vec![crossing(0, true)]);
+        assert_eq!(last_word(&story), (true, None));
+        (0..slots).for_each(|_| _ = story.seal());
+        story.ledger.finalize(slots);
+        list_as_dropped(&mut story, 1);
+        assert_eq!(last_word(&story), (false, None), "{slots} slots later");
+    }
+}
+
+#[test]
+fn a_drop_is_told_to_every_chain_that_had_a_receipt_until_the_transaction_returns() {
+    let (mut story, everywhere) = (Story::new(0), (false, Some((ChainSet::first(2), true))));
+    story.execute(vec![crossing(0, true)]);
+    story.reorg(0);
+    list_as_dropped(&mut story, 1);
+    assert_eq!(last_word(&story), everywhere);
+    // A subscriber that was behind never sees the abandoned listing.
+    story.reorg(0);
+    list_as_dropped(&mut story, 1);
+    assert_eq!(last_word(&story), everywhere);
+
+    story.execute(vec![crossing(0, true)]);
+    assert_eq!(last_word(&story), (true, None));
+    story.reorg(0);
+    list_as_dropped(&mut story, 1);
+    assert_eq!(last_word(&story), (false, None), "it is still to be redone");
+    list_as_dropped(&mut story, 2);
+    assert_eq!(last_word(&story), everywhere);
+}
+
+#[test]
+fn a_chain_is_told_when_a_redone_transaction_no_longer_reaches_it() {
+    let mut story = Story::new(0);
+    story.execute(vec![crossing(0, true)]);
+    for (revisions, success, lost) in [(1, true, None), (2, false, Some((ChainSet::only(FAR), false)))] {
+        story.reorg(0);
+        story.redo_cursor = 1;
+        story.execute(vec![Included { revisions, ..crossing(0, success) }]);
+        assert_eq!(last_word(&story), (false, lost));
+    }
+}

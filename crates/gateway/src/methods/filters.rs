@@ -1,12 +1,15 @@
 //! Polled filters. They live in one gateway's memory.
 
-use super::{Api, Reply, watch::Watch};
+use super::{
+    Api, Reply,
+    watch::{Progress, Watch},
+};
 use crate::{
-    clients::{ClientId, Connection, heaviest},
+    clients::{ClientId, Connection, heaviest, hold},
     error::RpcError,
     limits,
     message::Params,
-    mirror::Cursor,
+    mirror::{Cursor, StepId},
     render::{Array, Json},
 };
 use alloy_primitives::U128;
@@ -26,7 +29,14 @@ pub type Filters = Mutex<Table<Arc<Installed>>>;
 pub struct Installed {
     chain: Chain,
     watch: Watch,
-    cursor: tokio::sync::Mutex<Cursor>,
+    position: tokio::sync::Mutex<Position>,
+}
+
+#[derive(Clone, Copy)]
+struct Position {
+    cursor: Cursor,
+    /// What is left of the cursor's last step.
+    rest: Option<(StepId, Progress)>,
 }
 
 /// Places for filters are shared by push-out, among the sockets and the HTTP requests that made them.
@@ -79,7 +89,7 @@ impl<T: Clone> Table<T> {
         Ok(entry.filter.clone())
     }
 
-    fn remove(&mut self, id: U128) -> bool {
+    pub(super) fn remove(&mut self, id: U128) -> bool {
         let Some(Entry { owner, bytes, .. }) = self.entries.swap_remove(&id) else { return false };
         self.bytes -= bytes;
         match self.bytes_by_owner[&owner] - bytes {
@@ -97,25 +107,55 @@ pub fn random_id() -> U128 {
 
 impl Api {
     pub(super) async fn new_filter(&self, chain: Chain, watch: Watch) -> Reply {
-        let cursor = Cursor::now(&self.mirror, chain).await?.into();
+        let position = Position { cursor: Cursor::now(&self.mirror, chain).await?, rest: None }.into();
         let (owner, bytes) = (Connection::current().requester(), watch.bytes());
-        let filter = Arc::new(Installed { chain, watch, cursor });
+        let filter = Arc::new(Installed { chain, watch, position });
         Ok(Json::of(&self.filters.lock().install(owner, filter, bytes, Instant::now())?))
     }
 
-    /// A poll that fails moves nothing. One that fills its reply leaves the rest for the next.
+    /// Gives what it can, and leaves the rest for the next poll. One that fails has passed no change.
     pub(super) async fn filter_changes(&self, params: &Params<'_>) -> Reply {
         let filter = self.filters.lock().touch(params.required(0)?, Instant::now())?;
         self.mirror.catch_up().await?;
-        let mut saved = filter.cursor.lock().await;
-        let (mut cursor, mut changes) = (*saved, Array::new());
-        while changes.bytes() < limits::LOG_REPLY_BYTES
-            && let Some(step) = cursor.step(&self.mirror).await?
-        {
-            self.add_report(&filter.watch, step, &mut changes, usize::MAX).await?;
+        let mut saved = filter.position.lock().await;
+        let (mut position, mut changes) = (*saved, Array::new());
+        let search = self.add_changes(&filter.watch, &mut position, &mut changes).await;
+        *saved = position;
+        match search {
+            Err(error) if changes.is_empty() => Err(error),
+            _ => Ok(changes.finish()),
         }
-        *saved = cursor;
-        Ok(changes.finish())
+    }
+
+    /// Wherever this stops, `position` is just after `changes`.
+    async fn add_changes(
+        &self,
+        watch: &Watch,
+        position: &mut Position,
+        changes: &mut Array,
+    ) -> Result<(), RpcError> {
+        let deadline = Instant::now() + limits::POLL_TIME;
+        while Instant::now() < deadline {
+            let (step, progress) = match position.rest {
+                Some((step, progress)) => (step.recall(&self.mirror).await?, progress),
+                None => match position.cursor.step(&self.mirror).await? {
+                    Some(step) => (step, Progress::default()),
+                    None => return Ok(()),
+                },
+            };
+            let (id, mut report) = (step.id(), watch.report(step));
+            (position.rest, report.next) = (Some((id, progress)), Some(progress));
+            while let Some(items) = self.next_page(&mut report).await? {
+                let bytes = items.list.iter().map(|item| item.len() + 1).sum::<usize>();
+                if !changes.is_empty() && changes.bytes() + bytes > limits::LOG_REPLY_BYTES {
+                    return Ok(());
+                }
+                hold(bytes)?;
+                items.list.into_iter().for_each(|item| changes.push(item));
+                position.rest = report.next.map(|progress| (id, progress));
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn filter_logs(&self, params: &Params<'_>) -> Reply {

@@ -95,28 +95,17 @@ impl Api {
     }
 
     async fn add_logs(&self, watch: &Watch, block: Block, logs: &mut Array) -> Result<(), RpcError> {
-        self.add_report(watch, Step { block, removed: false }, logs, limits::LOG_REPLY_BYTES).await
-    }
-
-    /// Adds all that a watcher is told of one block to a reply, which may not pass `most` bytes.
-    pub(super) async fn add_report(
-        &self,
-        watch: &Watch,
-        step: Step,
-        reply: &mut Array,
-        most: usize,
-    ) -> Result<(), RpcError> {
-        let mut report = watch.report(step);
+        let (mut report, most) = (watch.report(Step { block, removed: false }), limits::LOG_REPLY_BYTES);
         while let Some(items) = self.next_page(&mut report).await? {
             let bytes = items.list.iter().map(|item| item.len() + 1).sum::<usize>();
-            if reply.bytes() + bytes > most {
+            if logs.bytes() + bytes > most {
                 let most = most >> 20;
                 return Err(RpcError::Limit(format!(
                     "query returned more than {most} MiB of logs: narrow it"
                 )));
             }
             hold(bytes)?;
-            items.list.into_iter().for_each(|item| reply.push(item));
+            items.list.into_iter().for_each(|item| logs.push(item));
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ mod filters;
 mod logs;
 mod network;
 mod pending;
+mod polls;
 mod reads;
 mod revisions;
 mod sends;
@@ -17,13 +18,14 @@ mod simulate;
 mod subscriptions;
 mod traces;
 mod turns;
+mod verdict;
 mod watch;
 
 pub use evidence::GenesisFiles;
 pub use subscriptions::Subscriptions;
 
 use crate::{
-    clients::Connection,
+    clients::{Connection, Delivery},
     error::RpcError,
     limits,
     message::{Call, Params},
@@ -61,6 +63,7 @@ pub struct Api {
     reads_total: metrics::Counter,
     overloaded_total: metrics::Counter,
     filters: filters::Filters,
+    polls: polls::Polls,
     rendered: Arc<blocks::Rendered>,
     logged: Arc<watch::Logged>,
     part_logs: Arc<executed_logs::PartLogs>,
@@ -131,7 +134,8 @@ impl Client {
         call.method.starts_with("eth_sendRawTransaction")
     }
 
-    pub async fn call(&self, call: &Call<'_>, polling: Polling) -> Reply {
+    /// Sets `delivery` if something depends on the reply's being written.
+    pub async fn call(&self, call: &Call<'_>, polling: Polling, delivery: &mut Option<Delivery>) -> Reply {
         let raw_params = call.params.map(|params| params.get());
         let params = || Params::parse(raw_params);
         let (api, method) = (&self.api, &*call.method);
@@ -148,13 +152,24 @@ impl Client {
                 }
             }
             ("eth_sendRawTransaction", _) => Box::pin(api.send(chain, &params()?)).await,
+            ("eth_getFilterChanges", _) => {
+                Box::pin(self.poll_filter(chain, raw_params, polling, delivery)).await
+            }
             ("eth_subscribe" | "eth_unsubscribe", Some(open)) => match &api.sender.upstream {
                 Some(upstream) if !open.is_about_reorgs(method, &params()?) => {
-                    Box::pin(self.relay(upstream, chain, method, raw_params)).await
+                    let reply = Box::pin(self.relay(upstream, chain, method, raw_params)).await;
+                    let id = reply.as_ref().ok().filter(|_| method == "eth_subscribe");
+                    *delivery = id.and_then(|id| self.start_relayed_once_delivered(id));
+                    reply
                 }
-                _ if method == "eth_subscribe" => Box::pin(open.subscribe(self, chain, &params()?)).await,
+                _ if method == "eth_subscribe" => {
+                    Box::pin(open.subscribe(self, chain, &params()?, delivery)).await
+                }
                 _ => open.unsubscribe(&params()?),
             },
+            (subscriptions::START, Some(open)) if matches!(self.origin, Origin::Gateway) => {
+                open.start(&params()?)
+            }
             ("eth_subscribe" | "eth_unsubscribe", None) => {
                 Err(RpcError::InvalidRequest("notifications not supported: use a WebSocket".into()))
             }
@@ -192,6 +207,7 @@ impl Api {
             reads_total: metrics::counter!("flotilla_gateway_reads_total"),
             overloaded_total: errors_total(&RpcError::OVERLOADED),
             filters: filters::Filters::default(),
+            polls: polls::Polls::default(),
             rendered: Arc::new(sized_cache(RENDERED_BYTES)),
             logged: Arc::new(sized_cache(LOGGED_BYTES)),
             part_logs: Arc::new(sized_cache(PART_LOGS_BYTES)),

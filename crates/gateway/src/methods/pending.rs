@@ -53,7 +53,7 @@ impl Api {
         }
     }
 
-    /// A gateway that only sends remembers the transactions that a full one has shown its clients.
+    /// Remembers a transaction that a client was shown.
     pub(super) fn note_shown(&self, method: &str, params: Option<&str>, result: &Json) {
         let is_shown = match method {
             "flotilla_getTransactionStatus" => value(result)["state"] != "unknown",

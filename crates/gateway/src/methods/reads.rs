@@ -2,7 +2,7 @@
 
 use super::{Api, Client, Origin, Polling, Reply, accounts::Lookup, watch::Watch};
 use crate::{
-    clients::hold,
+    clients::{Delivery, hold},
     error::RpcError,
     limits,
     message::Params,
@@ -93,7 +93,13 @@ impl Client {
                 self.api.note_shown(method, params, &result);
                 result
             }
-            _ => self.read_here(url, method, params, polling).await?,
+            _ => {
+                let result = self.read_here(url, method, params, polling).await?;
+                if method == "eth_getTransactionReceipt" {
+                    self.api.note_shown(method, params, &result);
+                }
+                result
+            }
         };
         Ok(match amendment {
             Some(amendment) => amendment.apply(result),
@@ -116,6 +122,17 @@ impl Client {
         links
             .ask(upstream, upstream::Call { connection: &self.connection, pushes, chain, method, params })
             .await
+    }
+
+    /// The full gateway holds a subscription's events back until the client has its id.
+    pub(super) fn start_relayed_once_delivered(&self, id: &Json) -> Option<Delivery> {
+        let Origin::Client(links) = &self.origin else { return None };
+        let (links, connection, params) = (links.clone(), self.connection.clone(), format!("[{id}]"));
+        Some(Delivery::new(move |is_delivered| {
+            let method = if is_delivered { super::subscriptions::START } else { "eth_unsubscribe" };
+            let (connection, pushes, params) = (&connection, None, Some(&*params));
+            links.tell(upstream::Call { connection, pushes, chain: None, method, params });
+        }))
     }
 
     async fn read_here(

@@ -4,12 +4,12 @@ use super::{Api, watch::Items};
 use crate::{
     block::{BlockRef, PlacedPart},
     error::RpcError,
-    ledger::{FrameCursor, FrameStep},
+    ledger::{FrameCursor, FrameStep, Revising},
     render::{self, Json},
 };
 use alloy_primitives::{Address, B256, map::B256Set};
 use alloy_rpc_types_eth::FilterSet;
-use flotilla_protocol::{Chain, ChainSet, rpc::shard::StoredPart};
+use flotilla_protocol::{Chain, rpc::shard::StoredPart};
 use flotilla_view::SizedCache;
 use serde::Deserialize;
 use std::{convert::Infallible, sync::Arc};
@@ -25,8 +25,7 @@ pub struct RevisionFilter {
 
 pub struct Revision {
     chain: Chain,
-    /// A record does not say who signed a dropped transaction.
-    signer: Option<Address>,
+    signer: Address,
     json: Json,
 }
 
@@ -45,7 +44,7 @@ impl Api {
     pub(super) async fn revisions(
         &self,
         cursor: &mut FrameCursor,
-        chains: ChainSet,
+        url: Option<Chain>,
         filter: &Arc<RevisionFilter>,
     ) -> Result<Option<Items>, RpcError> {
         let (mut next, all) = (*cursor, self.mirror.params.all_chains());
@@ -53,16 +52,21 @@ impl Api {
         let mut items = Items::for_current_client();
         let items = match step {
             None => None,
-            Some(FrameStep { frame, parts, removed: false, revises: true }) => {
+            Some(FrameStep { frame, parts, removed: false, revising: Some(revising) }) => {
                 let (cache, filter) = (self.frame_revisions.clone(), filter.clone());
                 let select = move || {
-                    let read = || Ok::<_, Infallible>(revisions_in(&parts));
+                    let read = || Ok::<_, Infallible>(redone_in(&parts, &revising));
                     let Ok((all, _)) = cache.get_or_insert_with(&(parts[0].0.hash, frame), read);
                     let is_wanted = |it: &&Revision| {
-                        chains.contains(it.chain)
-                            && it.signer.is_none_or(|signer| filter.from.matches(&signer))
+                        url.is_none_or(|chain| chain == it.chain) && filter.from.matches(&it.signer)
                     };
-                    let mut wanted = all.iter().filter(is_wanted).map(|it| it.json.clone()).peekable();
+                    let redone = all.iter().filter(is_wanted).map(|it| it.json.clone());
+                    let lost = revising.losses.iter().filter_map(|loss| {
+                        let chain =
+                            url.map_or(loss.dropped_from, |url| loss.chains.contains(url).then_some(url));
+                        Some(render::dropped(chain?, &loss.hash))
+                    });
+                    let mut wanted = redone.chain(lost).peekable();
                     if wanted.peek().is_some() {
                         items.push(Json::array(wanted))?;
                     }
@@ -78,21 +82,19 @@ impl Api {
 }
 
 /// With their size. A garbled part counts as empty, as it does for receipts.
-fn revisions_in(parts: &[(BlockRef, StoredPart)]) -> (Arc<[Revision]>, usize) {
+fn redone_in(parts: &[(BlockRef, StoredPart)], revising: &Revising) -> (Arc<[Revision]>, usize) {
     let parts = Vec::from_iter(parts.iter().flat_map(|(block, part)| PlacedPart::decode(*block, part)));
     let entries = parts.iter().flat_map(|part| &part.outline.entries);
-    let redone = B256Set::from_iter(entries.filter(|it| it.revisions > Some(0)).map(|it| it.context.hash));
+    let mut redone =
+        B256Set::from_iter(entries.filter(|it| it.revisions > Some(0)).map(|it| it.context.hash));
+    redone.extend(&revising.returned);
     let mut revisions = Vec::new();
     for part in &parts {
         let chain = part.block.chain;
         for placed in part.select(|it, _| it.totals.listed > 0 && redone.contains(&it.context.hash)).flatten()
         {
-            let signer = Some(placed.entry().context.signer);
+            let signer = placed.entry().context.signer;
             revisions.push(Revision { chain, signer, json: render::revised(&placed) });
-        }
-        // It is listed once for each receipt that it has lost.
-        for listings in part.outline.dropped.chunk_by(PartialEq::eq) {
-            revisions.push(Revision { chain, signer: None, json: render::dropped(chain, &listings[0]) });
         }
     }
     let bytes = revisions.iter().map(|it| size_of::<Revision>() + it.json.footprint()).sum();

@@ -1,15 +1,18 @@
 //! `eth_sendRawTransaction` and `eth_sendRawTransactionSync`.
 
-use super::{Api, Reply};
+use super::{
+    Api, Client, Reply,
+    verdict::{Failure, Known, Method, verdict},
+};
 use crate::{
     block::Placed,
     error::RpcError,
     limits,
-    message::{Params, only_bytes},
+    message::{Call, Params, only_bytes},
     render::{self, Json},
-    send::{Nonce, Outcome},
+    send::{Nonce, Outcome, Sent},
 };
-use alloy_primitives::{Address, Bytes, TxHash, U64};
+use alloy_primitives::{Address, Bytes, TxHash, U64, keccak256};
 use flotilla_protocol::{Chain, Refusal, Transaction};
 use futures::{FutureExt, TryFutureExt, future::ready};
 use std::time::Duration;
@@ -21,6 +24,17 @@ const VERDICT_WAIT: Duration = Duration::from_secs(1);
 const EARLY_CHECK: Duration = Duration::from_millis(5);
 /// A gateway that only sends must ask a full one, so it lets most transactions have their outcome first.
 const REMOTE_EARLY_CHECK: Duration = Duration::from_millis(50);
+
+impl Client {
+    /// The answer to a send that is given up at any point.
+    pub fn unanswered(call: &Call, cause: &str) -> RpcError {
+        let raw =
+            Params::parse(call.params.map(|params| params.get())).and_then(|it| it.required::<Bytes>(0));
+        let unknown =
+            |raw| verdict(Method::Sync, keccak256(raw), Failure::Unknown(cause.into()), Known::Nothing);
+        raw.map_or_else(|invalid| invalid, unknown)
+    }
+}
 
 impl Api {
     /// Answers with the receipt. Sending a transaction again, at any time, gives that same receipt.
@@ -40,58 +54,41 @@ impl Api {
         };
         let transaction = self.decode(url, raw)?;
         let hash = transaction.hash;
-        let outcome = match self.sender.has_likely_executed(&hash) {
+        let fail = move |failure| self.fail(Method::Sync, hash, failure);
+        let entry = match self.sender.has_likely_executed(&hash) {
             true => Box::pin(self.find_or_send(transaction)).left_future(),
-            false => self.send_for_outcome(transaction, is_backlogged)?.map(Ok).right_future(),
+            false => self.send_for_entry(transaction, is_backlogged).map_err(fail)?.right_future(),
         };
-        let outcome = outcome.and_then(|outcome| match outcome {
-            Outcome::ExecutedEarlier(entry) => Box::pin(self.confirm(*entry)).map(Ok).left_future(),
-            outcome => ready(Ok(outcome)).right_future(),
-        });
         let late =
-            move |_| Ok(Outcome::Unknown(format!("it was not processed within {} ms", wait.as_millis())));
-        Ok(timeout(wait, outcome).map(move |outcome| match outcome.unwrap_or_else(late)? {
-            Outcome::Executed(transaction) => Ok(render::receipt(&transaction)),
-            Outcome::ExecutedEarlier(_) => unreachable!("it was confirmed"),
-            Outcome::Refused(Refusal::NonceTooHigh { expected, got }) => {
-                Err(self.refuse(hash, RpcError::NonceGap { expected, got }))
-            }
-            Outcome::Refused(refusal) => Err(self.refuse(hash, refusal.into())),
-            Outcome::Unknown(cause) => Err(RpcError::OutcomeUnknown { hash, cause }),
-        }))
+            move |_| Err(Failure::Unknown(format!("it was not processed within {} ms", wait.as_millis())));
+        Ok(timeout(wait, entry)
+            .map(move |entry| Ok(render::receipt(&entry.unwrap_or_else(late).map_err(fail)?))))
     }
 
-    async fn confirm(&self, entry: Placed) -> Outcome {
-        match self.sender.bring_up_to_date(entry).await {
-            Ok(Some(entry)) => Outcome::Executed(entry.into()),
-            Ok(None) => Outcome::Unknown("a reorg revoked its receipt".into()),
-            Err(error) => Outcome::Unknown(error.to_string()),
+    async fn confirm(&self, entry: Placed) -> Result<Placed, Failure> {
+        let entry = self.sender.bring_up_to_date(entry).await.map_err(not_found_out)?;
+        entry.ok_or_else(|| Failure::Unknown("a reorg revoked its receipt".into()))
+    }
+
+    async fn find_or_send(&self, transaction: Transaction) -> Result<Placed, Failure> {
+        match self.sender.find_current(transaction.home, transaction.hash).await.map_err(not_found_out)? {
+            Some(entry) => Ok(entry),
+            None => self.send_for_entry(transaction, false)?.await,
         }
     }
 
-    async fn find_or_send(&self, transaction: Transaction) -> Result<Outcome, RpcError> {
-        Ok(match self.sender.find_current(transaction.home, transaction.hash).await {
-            Ok(Some(executed)) => Outcome::Executed(executed.into()),
-            Ok(None) => self.send_for_outcome(transaction, false)?.await,
-            Err(error) => Outcome::Unknown(error.to_string()),
-        })
-    }
-
-    fn send_for_outcome(
+    fn send_for_entry(
         &self,
         transaction: Transaction,
         is_backlogged: bool,
-    ) -> Result<impl Future<Output = Outcome> + use<>, RpcError> {
-        let hash = transaction.hash;
-        let sent = self.sender.send(transaction, is_backlogged).map_err(|error| self.refuse(hash, error))?;
-        let is_repeat = sent.is_repeat;
-        Ok(sent.outcome.map(move |outcome| match outcome {
-            // The gateway held it when this copy came, so only the first is told of a missed deadline.
-            Ok(Outcome::Refused(refusal @ Refusal::Overloaded { .. })) if is_repeat => {
-                Outcome::Unknown(format!("it was already pending, and that send was refused: {refusal}"))
-            }
-            Ok(outcome) => outcome,
-            Err(_) => Outcome::Unknown("the gateway is stopping".into()),
+    ) -> Result<impl Future<Output = Result<Placed, Failure>> + use<'_>, Failure> {
+        let Sent { outcome, is_repeat } =
+            self.sender.send(transaction, is_backlogged).map_err(Failure::Refused)?;
+        let outcome = outcome.unwrap_or_else(|_| Outcome::Unknown("the gateway is stopping".into()));
+        Ok(outcome.then(move |outcome| match outcome {
+            Outcome::Executed(entry) => ready(Ok(*entry)).right_future(),
+            Outcome::ExecutedEarlier(entry) => Box::pin(self.confirm(*entry)).left_future(),
+            failed => ready(Err(Failure::of(failed, is_repeat).expect("it has not executed"))).right_future(),
         }))
     }
 
@@ -100,54 +97,39 @@ impl Api {
     pub(super) async fn send(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
         let transaction = self.decode(url, params.required(0)?)?;
         let hash = transaction.hash;
-        if self.sender.has_likely_executed(&hash)
-            && !matches!(self.sender.find_current(transaction.home, hash).await, Ok(None))
-        {
-            return Err(RpcError::AlreadyKnown);
+        let fail = |failure| self.fail(Method::Plain, hash, failure);
+        if self.sender.has_likely_executed(&hash) {
+            let found = self.sender.find_current(transaction.home, hash).await;
+            if found.map_err(not_found_out).map_err(fail)?.is_some() {
+                return Err(RpcError::AlreadyKnown);
+            }
         }
-        let refuse = |error| match self.refuse(hash, error) {
-            RpcError::OutcomeUnknown { .. } => RpcError::AlreadyKnown,
-            error => error,
-        };
-        let mut sent = self.sender.send(transaction, false).map_err(refuse)?;
-        if sent.is_repeat {
-            self.sender.acknowledge(&hash);
-            return Err(RpcError::AlreadyKnown);
-        }
+        let mut sent = self.sender.send(transaction, false).map_err(Failure::Refused).map_err(fail)?;
         let outcome = tokio::select! {
             biased;
             outcome = &mut sent.outcome => outcome.ok(),
-            _ = timeout(VERDICT_WAIT, self.found_early(hash)) => {
+            _ = timeout(VERDICT_WAIT, async { if !sent.is_repeat { self.found_early(hash).await } }) => {
                 self.sender.acknowledge(&hash);
                 // A refusal that came just before that has not been kept for its status.
                 sent.outcome.try_recv().ok()
             }
         };
-        match outcome {
-            Some(Outcome::Refused(refusal)) => Err(refuse(refusal.into())),
-            Some(Outcome::Unknown(cause)) => Err(RpcError::OutcomeUnknown { hash, cause }),
-            _ => Ok(Json::of(&hash)),
+        match outcome.and_then(|outcome| Failure::of(outcome, sent.is_repeat)) {
+            Some(failure) => Err(fail(failure)),
+            None if sent.is_repeat => Err(RpcError::AlreadyKnown),
+            None => Ok(Json::of(&hash)),
         }
     }
 
-    /// Every refusal of a decoded transaction passes here, so that none is given for one that the gateway knows.
-    fn refuse(&self, hash: TxHash, refusal: RpcError) -> RpcError {
+    fn fail(&self, method: Method, hash: TxHash, failure: Failure) -> RpcError {
         let in_ledger = self.mirror.ledger().ok().and_then(|ledger| {
-            // The builder executes a revoked transaction again by itself, whatever happens to a resend of it.
-            let revoked =
-                || ledger.awaits_redo(&hash).then_some("a reorg revoked it, and it is being redone");
-            ledger.executed(&hash).map(|_| "it has just executed").or_else(revoked)
+            let revoked = || ledger.awaits_redo(&hash).then_some(Known::Unsettled);
+            // A gateway that is behind may hold a receipt that is long revoked.
+            let executed = if self.sender.is_current() { Known::Executed } else { Known::Unsettled };
+            ledger.executed(&hash).map(|_| executed).or_else(revoked)
         });
-        // Any other refusal says that the transaction was looked at.
-        let is_blind = refusal.is_overload() || matches!(refusal, RpcError::NotReady(_));
-        let earlier = || {
-            (is_blind && self.sender.may_have_executed(&hash))
-                .then_some("it was sent before, and the gateway cannot look it up now")
-        };
-        match in_ledger.or_else(earlier) {
-            Some(cause) => RpcError::OutcomeUnknown { hash, cause: cause.into() },
-            None => refusal,
-        }
+        let earlier = || if self.sender.may_have_executed(&hash) { Known::Earlier } else { Known::Nothing };
+        verdict(method, hash, failure, in_ledger.unwrap_or_else(earlier))
     }
 
     /// Returns only if the pending transaction's nonce is ahead of its sender's.
@@ -173,6 +155,10 @@ impl Api {
             _ => Ok(transaction),
         }
     }
+}
+
+fn not_found_out(error: RpcError) -> Failure {
+    Failure::Unknown(error.to_string())
 }
 
 /// EIP-7966 has a timeout that is invalid, or over the node's maximum, replaced by the default.

@@ -1,13 +1,15 @@
 //! `eth_subscribe`. A subscription misses nothing: if it cannot go on, its socket is closed.
+//!
+//! It has its place in the log from the call on, but sends nothing until the client has its id.
 
 use super::{
-    Api, Client, Reply,
+    Api, Client, Origin, Reply,
     filters::random_id,
     revisions::RevisionFilter,
     watch::{Items, Report, Watch},
 };
 use crate::{
-    clients::{Connection, Push},
+    clients::{Connection, Delivery, Push},
     error::RpcError,
     ledger::FrameCursor,
     limits,
@@ -21,20 +23,62 @@ use flotilla_protocol::{Chain, ChainSet};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde_json::json;
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
-    sync::{broadcast, mpsc},
-    task::AbortHandle,
+    sync::{broadcast, mpsc, oneshot, watch},
+    time::{Instant, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 /// A subscription that wakes at every frame counts as this many.
 const BY_FRAME_PLACES: usize = 8;
+/// By this call a gateway that only sends says that its client has a subscription's id.
+pub const START: &str = "flotilla_startSubscription";
+/// A feed that failed tries again at its next event, or after this long.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// One socket's subscriptions, which end when this is dropped.
 pub struct Subscriptions {
     pub(super) socket: mpsc::Sender<Push>,
-    tasks: Mutex<HashMap<U128, AbortHandle>>,
+    tasks: Mutex<HashMap<U128, Task>>,
     turn: Turn,
+}
+
+struct Task {
+    handle: AbortOnDropHandle<()>,
+    /// Unless a [`Delivery`] has it. The task ends if this is dropped.
+    start: Option<oneshot::Sender<()>>,
+}
+
+/// Why a feed has ended.
+type Ended = &'static str;
+
+/// A feed's failures since it last moved.
+#[derive(Default)]
+struct Stall(Option<Instant>);
+
+impl Stall {
+    /// Takes a step's result, which says whether there was one, and waits until the next is worth trying.
+    async fn after(
+        &mut self,
+        step: Result<bool, RpcError>,
+        news: &mut watch::Receiver<()>,
+    ) -> Result<(), Ended> {
+        match step {
+            Ok(has_moved) => {
+                self.0 = None;
+                if !has_moved {
+                    _ = news.changed().await;
+                }
+            }
+            Err(RpcError::UnknownFilter) => return Err("a subscription fell too far behind"),
+            Err(_) if self.0.get_or_insert_with(Instant::now).elapsed() >= limits::FEED_STALL => {
+                return Err("a subscription cannot get its next event");
+            }
+            Err(_) => _ = timeout(RETRY_PAUSE, news.changed()).await,
+        }
+        Ok(())
+    }
 }
 
 /// A socket's subscriptions take turns to send a block, so many of them cost no more memory than one.
@@ -59,11 +103,12 @@ impl ByFrame {
         &self,
         api: &Api,
         cursor: &mut FrameCursor,
-        chains: ChainSet,
+        url: Option<Chain>,
     ) -> Result<Option<Items>, RpcError> {
+        let chains = url.map_or(api.mirror.params.all_chains(), ChainSet::only);
         match self {
             Self::Logs(filter) => api.executed_logs(cursor, chains, filter).await,
-            Self::Revisions(filter) => api.revisions(cursor, chains, filter).await,
+            Self::Revisions(filter) => api.revisions(cursor, url, filter).await,
         }
     }
 }
@@ -78,6 +123,7 @@ impl Subscriptions {
         client: &Client,
         chain: Option<Chain>,
         params: &Params<'_>,
+        delivery: &mut Option<Delivery>,
     ) -> Reply {
         let Client { api, connection, .. } = client;
         let name = params.required::<&str>(0)?;
@@ -120,13 +166,30 @@ impl Subscriptions {
             }
         };
         let mut tasks = self.tasks.lock();
+        tasks.retain(|_, task| !task.handle.is_finished());
         let places = (0..if by_frame { BY_FRAME_PLACES } else { 1 }).map(|_| connection.subscribe());
         let place = (tasks.len() < limits::SOCKET_SUBSCRIPTIONS)
             .then(|| places.collect::<Option<Vec<_>>>())
             .flatten();
         let place = place.ok_or_else(|| RpcError::Limit("too many subscriptions".into()))?;
-        let feed = feed.map(move |()| drop((place, charge)));
-        tasks.insert(id, tokio::spawn(feed).abort_handle());
+        let ((start, started), api, socket) = (oneshot::channel(), api.clone(), self.socket.clone());
+        let run = async move {
+            let _held = (place, charge);
+            let Ok(()) = started.await else { return };
+            let Err(reason) = tokio::select! {
+                ended = feed => ended,
+                () = api.sender.cut_off() => Err("this gateway is cut off from the settlement log"),
+            };
+            _ = socket.send(Push::Broken(reason)).await;
+        };
+        let mut task = Task { handle: AbortOnDropHandle::new(tokio::spawn(run)), start: None };
+        match client.origin {
+            Origin::Gateway => task.start = Some(start),
+            Origin::Client(_) => {
+                *delivery = Some(Delivery::new(move |is_delivered| _ = is_delivered.then(|| start.send(()))));
+            }
+        }
+        tasks.insert(id, task);
         Ok(Json::of(&id))
     }
 
@@ -140,7 +203,13 @@ impl Subscriptions {
 
     pub(super) fn unsubscribe(&self, params: &Params) -> Reply {
         let task = self.tasks.lock().remove(&params.required::<U128>(0)?);
-        Ok(Json::of(&task.inspect(AbortHandle::abort).is_some()))
+        Ok(Json::of(&task.is_some()))
+    }
+
+    pub(super) fn start(&self, params: &Params) -> Reply {
+        let start =
+            self.tasks.lock().get_mut(&params.required::<U128>(0)?).and_then(|task| task.start.take());
+        Ok(Json::of(&start.is_some_and(|start| start.send(()).is_ok())))
     }
 }
 
@@ -151,24 +220,17 @@ fn without_range(filter: Filter) -> Result<Filter, RpcError> {
     Ok(filter)
 }
 
-impl Drop for Subscriptions {
-    fn drop(&mut self) {
-        self.tasks.get_mut().values().for_each(AbortHandle::abort);
-    }
-}
-
 impl Subscriber {
-    async fn follow_blocks(self, api: Arc<Api>, watch: Watch, mut cursor: Cursor) {
-        let (mut sealed, mut report) = (api.mirror.watch_sealed(), None);
+    async fn follow_blocks(
+        self,
+        api: Arc<Api>,
+        watch: Watch,
+        mut cursor: Cursor,
+    ) -> Result<Infallible, Ended> {
+        let (mut sealed, mut report, mut stall) = (api.mirror.watch_sealed(), None, Stall::default());
         loop {
-            match self.connection.scope(self.step(&api, &watch, &mut cursor, &mut report)).await {
-                Ok(true) => {}
-                Err(RpcError::UnknownFilter) => {
-                    return self.break_off("a subscription fell too far behind").await;
-                }
-                // Any other failure is tried again with the next slot, from the same page.
-                Ok(false) | Err(_) => _ = sealed.changed().await,
-            }
+            let step = self.connection.scope(self.step(&api, &watch, &mut cursor, &mut report)).await;
+            stall.after(step, &mut sealed).await?;
         }
     }
 
@@ -200,32 +262,34 @@ impl Subscriber {
         api: &Arc<Api>,
         chain: Option<Chain>,
         what: ByFrame,
-    ) -> Result<impl Future<Output = ()> + use<>, RpcError> {
+    ) -> Result<impl Future<Output = Result<Infallible, Ended>> + use<>, RpcError> {
         api.mirror.catch_up().await?;
-        let chains = chain.map_or(api.mirror.params.all_chains(), ChainSet::only);
         let cursor = api.mirror.ledger()?.frames_end();
-        Ok(self.send_frames(api.clone(), chains, what, cursor))
+        Ok(self.send_frames(api.clone(), chain, what, cursor))
     }
 
-    async fn send_frames(self, api: Arc<Api>, chains: ChainSet, what: ByFrame, mut cursor: FrameCursor) {
-        let mut executed = api.mirror.watch_executed();
+    async fn send_frames(
+        self,
+        api: Arc<Api>,
+        url: Option<Chain>,
+        what: ByFrame,
+        mut cursor: FrameCursor,
+    ) -> Result<Infallible, Ended> {
+        let (mut executed, mut stall) = (api.mirror.watch_executed(), Stall::default());
         loop {
             self.connection.room_for_replies().await;
-            match self.connection.scope(what.next(&api, &mut cursor, chains)).await {
-                Ok(Some(items)) => {
-                    for item in items.list {
-                        self.notify(item).await;
-                    }
+            let step = async {
+                let Some(items) = what.next(&api, &mut cursor, url).await? else { return Ok(false) };
+                for item in items.list {
+                    self.notify(item).await;
                 }
-                Err(RpcError::UnknownFilter) => {
-                    return self.break_off("a subscription fell too far behind").await;
-                }
-                Ok(None) | Err(_) => _ = executed.changed().await,
-            }
+                Ok(true)
+            };
+            stall.after(self.connection.scope(step).await, &mut executed).await?;
         }
     }
 
-    async fn follow_reorgs(self, mut reorgs: broadcast::Receiver<Upheaval>) {
+    async fn follow_reorgs(self, mut reorgs: broadcast::Receiver<Upheaval>) -> Result<Infallible, Ended> {
         while let Ok(Upheaval::Reorg { reorg, revoked }) = reorgs.recv().await {
             let event = json!({
                 "forkSlot": U64::from(reorg.fork.slot()),
@@ -236,15 +300,11 @@ impl Subscriber {
             });
             self.notify(Json::of(&event)).await;
         }
-        self.break_off("this gateway may have missed a reorg").await;
+        Err("this gateway may have missed a reorg")
     }
 
     async fn notify(&self, item: Json) {
         self.connection.room_for_replies().await;
         _ = self.socket.send(Push::Notification(self.connection.send(notification(&self.id, item)))).await;
-    }
-
-    async fn break_off(&self, reason: &'static str) {
-        _ = self.socket.send(Push::Broken(reason)).await;
     }
 }

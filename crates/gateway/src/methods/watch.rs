@@ -5,7 +5,7 @@ use super::{
     logs::{ends, reversed_range},
 };
 use crate::{
-    block::{Block, LogPlace, Placed},
+    block::{Block, LogPlace},
     clients::{Charge, Connection},
     error::RpcError,
     limits,
@@ -19,13 +19,14 @@ use flotilla_protocol::Log;
 use flotilla_view::SizedCache;
 use std::{hash::Hash, sync::Arc};
 
-/// A page is whole parts, and ends with the one that takes it past this.
+/// A page ends with the log, or the part of transactions, that takes it past this.
 const PAGE_BYTES: usize = 4 << 20;
 
-/// Pages of sealed blocks' logs, by block hash and first part. Every filter and subscription of a chain reads the same ones.
-pub type Logged = SizedCache<(B256, usize), Arc<LogPage>>;
+/// Sealed blocks' logs in runs of whole parts, by block hash, whether they are reversed, and first part. Every filter
+/// and subscription of a chain reads the same ones.
+pub type Logged = SizedCache<(B256, bool, usize), Arc<LogRun>>;
 
-pub struct LogPage {
+pub struct LogRun {
     logs: Vec<(LogPlace, Log)>,
     next_part: usize,
 }
@@ -35,7 +36,15 @@ pub struct Report {
     watch: Watch,
     step: Arc<Step>,
     /// `None` once all is told.
-    next_part: Option<usize>,
+    pub next: Option<Progress>,
+}
+
+/// Where a report's next page begins. The parts of a removed block count from its end.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    part: usize,
+    /// In the run that begins with that part.
+    logs: usize,
 }
 
 /// What a filter or a subscription is after.
@@ -83,7 +92,7 @@ impl Watch {
     }
 
     pub fn report(&self, step: Step) -> Report {
-        Report { watch: self.clone(), step: step.into(), next_part: Some(0) }
+        Report { watch: self.clone(), step: step.into(), next: Some(Progress::default()) }
     }
 }
 
@@ -108,37 +117,44 @@ impl Items {
 impl Api {
     /// `None` at the end. After an error, it gives the same page again.
     pub(super) async fn next_page(&self, report: &mut Report) -> Result<Option<Items>, RpcError> {
-        let (Some(first), step) = (report.next_part, report.step.clone()) else { return Ok(None) };
+        let (Some(from), step) = (report.next, report.step.clone()) else { return Ok(None) };
         let Step { block, removed } = &*report.step;
         let (hash, totals) = (block.header.block(block.chain).hash, block.header.totals(block.chain));
         let mut items = Items::for_current_client();
-        let mut next_part = block.parts.len();
+        let mut next = Progress { part: block.parts.len(), logs: 0 };
         match report.watch.clone() {
             Watch::Logs(filter) if totals.logs > 0 && covers(&filter, block) => {
                 let cache = self.logged.clone();
                 let select = move || {
-                    let (page, _) =
-                        cache.get_or_insert_with(&(hash, first), || logs_from(&step.block, first))?;
+                    let key = (hash, step.removed, from.part);
+                    let (run, _) = cache.get_or_insert_with(&key, || logs_from(&step, from.part))?;
                     let is_wanted = matcher(&filter);
-                    for (place, log) in page.logs.iter().filter(|(_, log)| is_wanted(log)) {
+                    let logs = run.logs.iter().enumerate().skip(from.logs);
+                    for (nth, (place, log)) in logs.filter(|(_, (_, log))| is_wanted(log)) {
+                        if items.charge.bytes() >= PAGE_BYTES {
+                            return Ok((items, Progress { logs: nth, ..from }));
+                        }
                         items.push(render::log(place, log, step.removed))?;
                     }
-                    Ok((items, page.next_part))
+                    Ok((items, Progress { part: run.next_part, logs: 0 }))
                 };
-                (items, next_part) = self.workers.run(select).await?;
+                (items, next) = self.workers.run(select).await?;
             }
             Watch::Transactions { in_full } if totals.listed > 0 && !removed => {
                 let select = move || {
-                    let next_part = visit_page(&step.block, first, |transaction| {
-                        items.push(match in_full {
-                            true => Json::of(&render::placed_transaction(&transaction)),
-                            false => Json::of(&transaction.hash()),
+                    let mut part = from.part;
+                    while items.charge.bytes() < PAGE_BYTES && part < step.block.parts.len() {
+                        step.block.try_for_each_in_part(part, |transaction| {
+                            items.push(match in_full {
+                                true => Json::of(&render::placed_transaction(&transaction)),
+                                false => Json::of(&transaction.hash()),
+                            })
                         })?;
-                        Ok(items.charge.bytes())
-                    })?;
-                    Ok((items, next_part))
+                        part += 1;
+                    }
+                    Ok((items, Progress { part, logs: 0 }))
                 };
-                (items, next_part) = self.workers.run(select).await?;
+                (items, next) = self.workers.run(select).await?;
             }
             Watch::BlockHashes if !removed => items.push(Json::of(&hash))?,
             Watch::Headers if !removed => {
@@ -146,35 +162,29 @@ impl Api {
             }
             _ => {}
         }
-        report.next_part = Some(next_part).filter(|next| *next < block.parts.len());
+        report.next = Some(next).filter(|next| next.part < block.parts.len());
         Ok(Some(items))
     }
 }
 
-/// Visits the page that starts at `part`, and says where the next one starts. `visit` gives the page's size so far.
-fn visit_page(
-    block: &Block,
-    mut part: usize,
-    mut visit: impl FnMut(Placed) -> Result<usize, RpcError>,
-) -> Result<usize, RpcError> {
-    let mut bytes = 0;
-    while bytes < PAGE_BYTES && part < block.parts.len() {
-        block.try_for_each_in_part(part, |transaction| visit(transaction).map(|so_far| bytes = so_far))?;
-        part += 1;
-    }
-    Ok(part)
-}
-
-fn logs_from(block: &Block, first: usize) -> Result<(Arc<LogPage>, usize), RpcError> {
-    let (mut logs, mut bytes) = (Vec::new(), 0);
-    let next_part = visit_page(block, first, |transaction| {
-        for (place, log) in transaction.logs() {
-            bytes += size_of::<(LogPlace, Log)>() + size_of_val(&log.topics[..]) + log.data.len();
-            logs.push((place, log.clone()));
+fn logs_from(Step { block, removed }: &Step, first: usize) -> Result<(Arc<LogRun>, usize), RpcError> {
+    let (mut logs, mut bytes, mut next_part) = (Vec::new(), 0, first);
+    while bytes < PAGE_BYTES && next_part < block.parts.len() {
+        let (start, part) =
+            (logs.len(), if *removed { block.parts.len() - 1 - next_part } else { next_part });
+        block.try_for_each_in_part(part, |transaction| {
+            for (place, log) in transaction.logs() {
+                bytes += size_of::<(LogPlace, Log)>() + size_of_val(&log.topics[..]) + log.data.len();
+                logs.push((place, log.clone()));
+            }
+            Ok::<_, RpcError>(())
+        })?;
+        if *removed {
+            logs[start..].reverse();
         }
-        Ok(bytes)
-    })?;
-    Ok((LogPage { logs, next_part }.into(), bytes))
+        next_part += 1;
+    }
+    Ok((LogRun { logs, next_part }.into(), bytes))
 }
 
 /// Tests a log's address and topics. Most criteria have one value, and comparing is far quicker than hashing.

@@ -23,6 +23,35 @@ pub struct Step {
     pub removed: bool,
 }
 
+/// A step that is not held.
+#[derive(Clone, Copy, Debug)]
+pub struct StepId {
+    block: Cursor,
+    removed: bool,
+}
+
+impl Step {
+    pub fn id(&self) -> StepId {
+        let Block { chain, header, .. } = &self.block;
+        StepId {
+            block: Cursor { chain: *chain, slot: header.slot(), record: header.hash },
+            removed: self.removed,
+        }
+    }
+}
+
+impl StepId {
+    /// The same step again, whatever has become of its block since.
+    pub async fn recall(self, mirror: &Mirror) -> Result<Step, RpcError> {
+        let Cursor { chain, slot, record } = self.block;
+        let block = match mirror.block(chain, slot).await?.filter(|block| block.header.hash == record) {
+            None => mirror.ledger()?.abandoned_block(&record, chain),
+            current => current,
+        };
+        Ok(Step { block: block.ok_or(RpcError::UnknownFilter)?, removed: self.removed })
+    }
+}
+
 impl Cursor {
     /// At the newest sealed slot.
     pub async fn now(mirror: &Mirror, chain: Chain) -> Result<Self, RpcError> {

@@ -11,7 +11,7 @@ mod revised;
 mod state;
 mod transactions;
 
-pub use cursor::{Cursor, Step};
+pub use cursor::{Cursor, Step, StepId};
 pub use state::State;
 pub use transactions::Fate;
 

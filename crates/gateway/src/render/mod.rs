@@ -40,13 +40,17 @@ impl Array {
     }
 
     pub fn push(&mut self, item: Json) {
-        let comma = if self.bytes > 1 { "," } else { "" };
+        let comma = if self.is_empty() { "" } else { "," };
         self.bytes += comma.len() + item.len();
         self.json.long_text(comma).append(item);
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 1
     }
 
     pub fn finish(mut self) -> Json {

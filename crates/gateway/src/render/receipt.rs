@@ -67,9 +67,9 @@ pub fn revised(transaction: &Placed) -> Json {
     json
 }
 
-pub fn dropped(home: Chain, hash: &TxHash) -> Json {
+pub fn dropped(chain: Chain, hash: &TxHash) -> Json {
     let mut json = Json::default();
-    json.number(r#"{"chainId":"#, home.id())
+    json.number(r#"{"chainId":"#, chain.id())
         .fixed(r#","transactionHash":"#, hash)
         .text(r#","dropped":true}"#);
     json

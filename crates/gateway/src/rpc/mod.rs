@@ -7,6 +7,7 @@
 //! | `/` | The status page. |
 
 mod backlog;
+mod batch;
 mod listener;
 #[cfg(test)]
 mod listener_tests;
@@ -17,9 +18,8 @@ use crate::{
     clients::{Capacity, Clients, Connection, Unsent},
     error::RpcError,
     limits,
-    message::{Call, Message, rejection, reply},
+    message::{Message, rejection, reply},
     methods::{Api, Client, Origin, Polling},
-    render::Json,
     upstream::{Links, Opening},
 };
 use axum::{
@@ -35,14 +35,9 @@ use axum::{
 };
 use backlog::Kind;
 use flotilla_protocol::{Chain, cluster::Role};
-use futures::{
-    FutureExt, StreamExt,
-    future::OptionFuture,
-    stream::{self, FuturesUnordered},
-};
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream};
 use std::{io, net::SocketAddr, sync::Arc};
-use tokio::{task::coop::unconstrained, time::timeout};
-use tokio_util::sync::CancellationToken;
+use tokio::time::timeout;
 use tower_http::cors::CorsLayer;
 
 type Shared = State<Arc<Api>>;
@@ -159,58 +154,23 @@ struct Answer {
 
 /// Answers one message. Notifications get no reply.
 async fn answer(client: &Client, message: &[u8], polling: Polling) -> Option<Answer> {
-    let (text, kind, is_overloaded) = match Message::parse(message) {
+    let (text, kind, is_overloaded, deliveries) = match Message::parse(message) {
         Ok(Message::Single(call)) => {
-            let result = client.call(&call, polling).await;
+            let mut delivery = None;
+            let result = client.call(&call, polling, &mut delivery).await;
             let (kind, is_overloaded) = match &result {
                 Err(error) => (Kind::Error, error.is_overload()),
                 Ok(_) => (if Client::is_send(&call) { Kind::Receipt } else { Kind::Other }, false),
             };
-            (reply(call.id?, result), kind, is_overloaded)
+            (reply(call.id?, result), kind, is_overloaded, Vec::from_iter(delivery))
         }
         Ok(Message::Batch(calls)) => {
-            let (text, kind) = Box::pin(answer_batch(client, calls, polling)).await?;
-            (text, kind, false)
+            let (text, kind, deliveries) = Box::pin(batch::answer(client, calls, polling)).await?;
+            (text, kind, false, deliveries)
         }
-        Err(invalid) => (invalid.reply(), Kind::Error, false),
+        Err(invalid) => (invalid.reply(), Kind::Error, false, Vec::new()),
     };
-    Some(Answer { text: client.connection.send(text), kind, is_overloaded })
-}
-
-/// Runs a batch's calls concurrently, starting them in order, and replies in order.
-async fn answer_batch(client: &Client, calls: Vec<&str>, polling: Polling) -> Option<(Json, Kind)> {
-    let mut replies = vec![None; calls.len()];
-    let calls_bytes = calls.len() * limits::CALL_BYTES;
-    let (mut charge, too_large) = (client.connection.charge(calls_bytes), CancellationToken::new());
-    // A send has happened whether or not its reply fits, and must not look refused. Reads stop at the limit.
-    let run = async |index, call| {
-        let result = match Client::is_send(&call) {
-            true => Some(client.call(&call, polling).await),
-            false => too_large.run_until_cancelled(client.call(&call, polling)).await,
-        };
-        (index, result, call)
-    };
-    let mut running = FuturesUnordered::new();
-    for (index, call) in calls.into_iter().enumerate() {
-        match Call::parse(call) {
-            Ok(call) => running.push(unconstrained(run(index, call))),
-            Err(invalid) => replies[index] = Some(invalid.reply()),
-        }
-    }
-    let (mut bytes, mut kind) = (0, Kind::Other);
-    while let Some((index, result, call)) = running.next().await {
-        let is_send = Client::is_send(&call);
-        kind = if is_send { Kind::Receipt } else { kind };
-        let Some(id) = call.id else { continue };
-        let text = result.map(|result| reply(id, result));
-        let text = text.filter(|text| is_send || bytes + text.len() <= limits::BATCH_REPLY_BYTES);
-        let text = text.unwrap_or_else(|| {
-            too_large.cancel();
-            reply(id, Err(RpcError::Limit("response too large".into())))
-        });
-        bytes += text.len();
-        charge.resize(calls_bytes + bytes);
-        replies[index] = Some(text);
-    }
-    replies.iter().any(Option::is_some).then(|| (Json::array(replies.into_iter().flatten()), kind))
+    let mut text = client.connection.send(text);
+    text.deliveries = deliveries;
+    Some(Answer { text, kind, is_overloaded })
 }

@@ -41,7 +41,7 @@ const QUEUED_NOTIFICATIONS: usize = 1024;
 /// The most messages that one round reads. It may finish twice as many calls, so that those never pile up.
 const BURST: usize = 256;
 /// A socket with a backlog lets other tasks run this often.
-const TURN: Duration = Duration::from_millis(2);
+pub(super) const TURN: Duration = Duration::from_millis(2);
 /// One that is being refused for load lets requests gather this long. A write costs more than several refusals.
 const REST: Duration = Duration::from_millis(3);
 
@@ -109,6 +109,10 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
                 if let Some(Answer { text, kind, is_overloaded }) = answer {
                     has_refused |= is_overloaded;
                     wire.queue(text, kind);
+                    // A round can make hundreds of large replies.
+                    if client.connection.is_evicted() {
+                        return Poll::Ready(Err(Ended));
+                    }
                 }
             }
         }

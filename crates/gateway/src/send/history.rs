@@ -26,12 +26,17 @@ impl Sender {
         }
     }
 
-    /// The same, as of the log's committed position.
+    /// The same, as of the log's committed position. What is found is remembered, since a client is told of it.
     pub async fn find_current(&self, home: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
         if self.upstream.is_none() {
             self.mirror.catch_up().await?;
         }
-        self.find(home, hash).await
+        Ok(self.find(home, hash).await?.inspect(|_| self.note_shown(&hash)))
+    }
+
+    /// Whether the gateway is known to be at most a moment behind the log.
+    pub fn is_current(&self) -> bool {
+        self.lag.is_short()
     }
 
     /// Replaces an entry at home by the transaction's newest, if it has one.

@@ -38,7 +38,12 @@ impl Lag {
 
     /// Whether it is known to be under that. While the log does not answer, neither is known.
     pub fn is_short(&self) -> bool {
-        self.current_at.lock().elapsed() <= FOLLOWER_LAG
+        self.unconfirmed() <= FOLLOWER_LAG
+    }
+
+    /// How long ago the follower was last known to be current.
+    pub fn unconfirmed(&self) -> Duration {
+        self.current_at.lock().elapsed()
     }
 
     /// `ask` asks the log for its position, and gives a future that ends when the follower has reached it.

@@ -21,6 +21,7 @@ mod recover;
 pub use extracts::Inbox;
 pub use outcome::Outcome;
 pub use pending::Nonce;
+pub use recent::Recent;
 
 use crate::{
     block::{FrameStart, Placed, PlacedPart},
@@ -75,6 +76,8 @@ pub struct Sender {
     lag: Lag,
     /// Sweeps since the log's last event.
     silent_sweeps: AtomicU32,
+    /// Whether the gateway has long had neither events nor proof that there are none.
+    is_cut_off: watch::Sender<bool>,
     /// The longest wait for a receipt in each of the last few sweeps.
     waits: Mutex<[Duration; 4]>,
 }
@@ -100,6 +103,7 @@ impl Sender {
             has_reached_builder: AtomicBool::new(false),
             lag: Lag::default(),
             silent_sweeps: AtomicU32::new(0),
+            is_cut_off: watch::Sender::new(false),
             waits: Mutex::default(),
         }
     }
@@ -200,8 +204,16 @@ impl Sender {
     }
 
     fn is_ready(&self) -> bool {
-        let silence = SWEEP_INTERVAL.saturating_mul(self.silent_sweeps.load(Relaxed));
-        self.has_reached_builder.load(Relaxed) && silence < limits::LOG_SILENCE
+        self.has_reached_builder.load(Relaxed) && self.silence() < limits::LOG_SILENCE
+    }
+
+    fn silence(&self) -> Duration {
+        SWEEP_INTERVAL.saturating_mul(self.silent_sweeps.load(Relaxed))
+    }
+
+    /// Returns once the log may have had events for [`limits::FEED_STALL`] without the gateway's hearing any.
+    pub async fn cut_off(&self) {
+        _ = self.is_cut_off.subscribe().wait_for(|is_cut_off| *is_cut_off).await;
     }
 
     async fn watch_lag(self: Arc<Self>) -> Infallible {
@@ -214,6 +226,8 @@ impl Sender {
             tokio::time::sleep(SWEEP_INTERVAL).await;
             self.silent_sweeps.fetch_add(1, Relaxed);
             self.node.ready.set(self.is_ready() && self.mirror.ledger().is_ok());
+            let is_cut_off = self.silence().min(self.lag.unconfirmed()) >= limits::FEED_STALL;
+            self.is_cut_off.send_if_modified(|was| std::mem::replace(was, is_cut_off) != is_cut_off);
             let (count, limited, wait) = {
                 let mut pending = self.pending();
                 pending.sweep(Instant::now());

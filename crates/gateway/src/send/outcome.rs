@@ -19,23 +19,32 @@ pub enum Outcome {
 /// The requests for one transaction. Waking them can cost the caller its core, so it should hold no lock.
 #[must_use]
 #[derive(Default)]
-pub struct Waiters(Vec<oneshot::Sender<Outcome>>);
+pub struct Waiters {
+    waiting: Vec<oneshot::Sender<Outcome>>,
+    has_repeats: bool,
+}
 
 impl Waiters {
     pub fn add(&mut self) -> oneshot::Receiver<Outcome> {
         let (sender, receiver) = oneshot::channel();
-        self.0.retain(|waiter| !waiter.is_closed());
-        if self.0.len() < crate::limits::WAITERS_PER_TRANSACTION {
-            self.0.reserve_exact(1);
-            self.0.push(sender);
+        self.has_repeats = !self.waiting.is_empty();
+        self.waiting.retain(|waiter| !waiter.is_closed());
+        if self.waiting.len() < crate::limits::WAITERS_PER_TRANSACTION {
+            self.waiting.reserve_exact(1);
+            self.waiting.push(sender);
         } else {
             _ = sender.send(Outcome::Unknown("too many requests are waiting for it".into()));
         }
         receiver
     }
 
+    /// Whether a refusal would reach every request as such. One that has left, or is a repeat, is told to ask the status.
+    pub fn would_all_hear(&self) -> bool {
+        !self.has_repeats && !self.waiting.iter().any(oneshot::Sender::is_closed)
+    }
+
     pub fn tell(self, outcome: Outcome) {
-        let outcomes = std::iter::repeat_n(outcome, self.0.len());
-        self.0.into_iter().zip(outcomes).for_each(|(waiter, outcome)| _ = waiter.send(outcome));
+        let outcomes = std::iter::repeat_n(outcome, self.waiting.len());
+        self.waiting.into_iter().zip(outcomes).for_each(|(waiter, outcome)| _ = waiter.send(outcome));
     }
 }

@@ -44,14 +44,10 @@ struct Request {
     id: u64,
     frame: Vec<u8>,
     subscribes: bool,
-    answer: oneshot::Sender<Answer>,
+    answer: oneshot::Sender<Option<Answer>>,
 }
 
-struct Answer {
-    result: Outgoing<Result<Json, RpcError>>,
-    /// The link reads no further until this is dropped, so that no notification overtakes its subscription's id.
-    _taken: Option<oneshot::Sender<()>>,
-}
+type Answer = Outgoing<Result<Json, RpcError>>;
 
 struct Conversation {
     connection: Connection,
@@ -80,20 +76,26 @@ impl Links {
     pub async fn ask(&self, upstream: &Arc<Upstream>, call: Call<'_>) -> Result<Json, RpcError> {
         let mut first_failure = None;
         loop {
-            if let Ok(answer) = self.send(upstream, &call).await {
-                return answer.result.reply;
+            match self.send(upstream, &call).await {
+                Ok(Some(answer)) => return answer.reply,
+                // The poll may have moved its filter on, so another would skip those changes without a word.
+                Ok(None) if call.method == "eth_getFilterChanges" => return Err(RpcError::UnknownFilter),
+                Ok(None) | Err(_) => {}
             }
-            // A poll may have moved its filter on, so another would skip those changes without a word.
-            let has_waited =
-                first_failure.get_or_insert_with(Instant::now).elapsed() > limits::CATCH_UP_TIMEOUT;
-            if has_waited || call.method == "eth_getFilterChanges" {
+            if first_failure.get_or_insert_with(Instant::now).elapsed() > limits::CATCH_UP_TIMEOUT {
                 return Err(unreachable());
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    fn send(&self, upstream: &Arc<Upstream>, call: &Call) -> oneshot::Receiver<Answer> {
+    /// Makes a call about the present link's subscriptions. If that has broken, they have ended.
+    pub fn tell(&self, call: Call) {
+        self.0.lock().iter_mut().for_each(|link| drop(link.send(&call)));
+    }
+
+    /// Gives `None` if the link broke after the call was written, and fails if it did before.
+    fn send(&self, upstream: &Arc<Upstream>, call: &Call) -> oneshot::Receiver<Option<Answer>> {
         let mut link = self.0.lock();
         link.take_if(|link| link.requests.is_closed());
         let link = link.get_or_insert_with(|| {
@@ -104,10 +106,16 @@ impl Links {
             );
             Link { requests, next_id: 0 }
         });
-        link.next_id += 1;
-        let (id, (answer, answered)) = (link.next_id, oneshot::channel());
+        link.send(call)
+    }
+}
+
+impl Link {
+    fn send(&mut self, call: &Call) -> oneshot::Receiver<Option<Answer>> {
+        self.next_id += 1;
+        let (id, (answer, answered)) = (self.next_id, oneshot::channel());
         let frame = frames::text(message::relay(id, call.chain, call.method, call.params).as_bytes());
-        _ = link.requests.send(Request { id, frame, subscribes: call.method == "eth_subscribe", answer });
+        _ = self.requests.send(Request { id, frame, subscribes: call.method == "eth_subscribe", answer });
         answered
     }
 }
@@ -126,7 +134,8 @@ impl Conversation {
         };
         upstream.with_chosen(converse).await;
         drop(queue);
-        let has_subscribed = std::mem::take(&mut *self.state.lock()).has_subscribed;
+        let State { unanswered, has_subscribed } = std::mem::take(&mut *self.state.lock());
+        unanswered.into_values().for_each(|request| _ = request.answer.send(None));
         if let Some(pushes) = self.pushes.filter(|_| has_subscribed) {
             _ = pushes.send(Push::Broken("the gateway that served a subscription has broken it off")).await;
         }
@@ -175,14 +184,8 @@ impl Conversation {
         match Relayed::parse(text) {
             Relayed::Reply { id, result } => {
                 let Some(request) = self.state.lock().unanswered.remove(&id) else { return };
-                let (taken, is_taken) = (request.subscribes && result.is_ok()).then(oneshot::channel).unzip();
-                self.state.lock().has_subscribed |= taken.is_some();
-                _ = request
-                    .answer
-                    .send(Answer { result: self.connection.outgoing(bytes, result), _taken: taken });
-                if let Some(is_taken) = is_taken {
-                    _ = is_taken.await;
-                }
+                self.state.lock().has_subscribed |= request.subscribes && result.is_ok();
+                _ = request.answer.send(Some(self.connection.outgoing(bytes, result)));
             }
             Relayed::Notification(text) => {
                 if let Some(pushes) = &self.pushes {

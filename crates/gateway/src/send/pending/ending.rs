@@ -67,7 +67,7 @@ impl Pending {
         let Some(waiting) = self.remove(hash, false) else { return };
         if let Outcome::Refused(refusal) = &outcome {
             // A status shows this only if the log does not have the transaction, so it need not be definite.
-            if waiting.acknowledged.is_some() {
+            if waiting.acknowledged.is_some() || !waiting.waiters.would_all_hear() {
                 self.refused.insert(*hash, (waiting.nonce.home, refusal.clone()));
             }
         } else {
@@ -120,7 +120,7 @@ impl Pending {
         self.known.get(&prefix(hash)).is_some()
     }
 
-    /// The home chain of an acknowledged transaction that was lately refused, and why it was.
+    /// The home chain of a transaction that was lately refused after its sender had a hash or code 4, and why it was.
     pub fn refusal(&self, hash: &TxHash) -> Option<(Chain, Refusal)> {
         self.refused.get(hash).cloned()
     }

@@ -1,0 +1,108 @@
+//! The answer to a send that gets no receipt. Every one is chosen here, from what the gateway knows. No I/O.
+
+use crate::{error::RpcError, send::Outcome};
+use alloy_primitives::TxHash;
+use flotilla_protocol::Refusal;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    /// `eth_sendRawTransaction`.
+    Plain,
+    /// `eth_sendRawTransactionSync`.
+    Sync,
+}
+
+/// What the gateway knows of a transaction, apart from this send of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Known {
+    Nothing,
+    /// It had a receipt here, or was left with a builder. It may have been dropped since, or never have run.
+    Earlier,
+    /// It had a receipt that a reorg has revoked, or may have. The builder then redoes or drops it by itself, whatever
+    /// happens to a resend.
+    Unsettled,
+    Executed,
+}
+
+/// Why a send has no receipt.
+#[derive(Debug)]
+pub enum Failure {
+    Refused(RpcError),
+    /// It joined an earlier send that was still pending, and that was refused.
+    JoinedRefused(Refusal),
+    Unknown(String),
+}
+
+impl Failure {
+    /// `None` if it has executed.
+    pub fn of(outcome: Outcome, is_repeat: bool) -> Option<Self> {
+        match outcome {
+            Outcome::Executed(_) | Outcome::ExecutedEarlier(_) => None,
+            Outcome::Refused(refusal) if is_repeat => Some(Self::JoinedRefused(refusal)),
+            Outcome::Refused(refusal) => Some(Self::Refused(refusal.into())),
+            Outcome::Unknown(cause) => Some(Self::Unknown(cause)),
+        }
+    }
+}
+
+pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> RpcError {
+    let unknown = |cause: &str| RpcError::OutcomeUnknown { hash, cause: cause.into() };
+    let refusal = match failure {
+        _ if (method, known) == (Method::Plain, Known::Executed) => return RpcError::AlreadyKnown,
+        Failure::Unknown(cause) => return unknown(&cause),
+        // The gateway held it when this copy came, so only the first is told of a missed deadline.
+        Failure::JoinedRefused(refusal @ Refusal::Overloaded { .. }) => {
+            return unknown(&format!("it was already pending, and that send was refused: {refusal}"));
+        }
+        Failure::JoinedRefused(refusal) => refusal.into(),
+        Failure::Refused(refusal) => refusal,
+    };
+    // Any other refusal says that the transaction was looked at.
+    let is_blind = refusal.is_overload() || matches!(refusal, RpcError::NotReady(_));
+    match (known, refusal) {
+        (Known::Executed, _) => unknown("it has just executed"),
+        (Known::Unsettled, _) => unknown("it has had a receipt, and may be being redone"),
+        (Known::Earlier, _) if is_blind => {
+            unknown("it was sent before, and the gateway cannot look it up now")
+        }
+        (_, RpcError::Refused(Refusal::NonceTooHigh { expected, got })) if method == Method::Sync => {
+            RpcError::NonceGap { expected, got }
+        }
+        (_, refusal) => refusal,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_protocol::Overload;
+    use std::time::Duration;
+
+    #[test]
+    fn only_what_has_executed_is_already_known_and_nothing_that_may_is_refused() {
+        const KNOWN: i32 = 0;
+        let (load, gap) =
+            (Overload::NoBuilder.retry_in(Duration::ZERO), Refusal::NonceTooHigh { expected: 0, got: 1 });
+        let refused = |refusal: &Refusal| Failure::Refused(refusal.clone().into());
+        // For a gateway that knows nothing, an earlier send, a revoked receipt and a standing one.
+        let table: [(&dyn Fn() -> Failure, _, _); 7] = [
+            (&|| refused(&load), [-32005, 4, 4, KNOWN], [-32005, 4, 4, 4]),
+            (&|| Failure::Refused(RpcError::NotReady(TxHash::ZERO)), [5, 4, 4, KNOWN], [5, 4, 4, 4]),
+            (&|| refused(&Refusal::NonceTaken), [-32000, -32000, 4, KNOWN], [-32000, -32000, 4, 4]),
+            (&|| refused(&gap), [-32000, -32000, 4, KNOWN], [6, 6, 4, 4]),
+            (&|| Failure::JoinedRefused(load.clone()), [4, 4, 4, KNOWN], [4; 4]),
+            (&|| Failure::JoinedRefused(gap.clone()), [-32000, -32000, 4, KNOWN], [6, 6, 4, 4]),
+            (&|| Failure::Unknown("no full gateway answers".into()), [4, 4, 4, KNOWN], [4; 4]),
+        ];
+        for (failure, plain, sync) in table {
+            for (method, expected) in [(Method::Plain, plain), (Method::Sync, sync)] {
+                let code = |known| match verdict(method, TxHash::ZERO, failure(), known) {
+                    RpcError::AlreadyKnown => KNOWN,
+                    error => error.code(),
+                };
+                let codes = [Known::Nothing, Known::Earlier, Known::Unsettled, Known::Executed].map(code);
+                assert_eq!(codes, expected, "{method:?}, {:?}", failure());
+            }
+        }
+    }
+}

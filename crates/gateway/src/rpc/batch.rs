@@ -1,0 +1,103 @@
+//! A batch: its calls run concurrently, starting in order, and it replies in order.
+
+use super::{backlog::Kind, socket::TURN};
+use crate::{
+    clients::Delivery,
+    error::RpcError,
+    limits,
+    message::{Call, reply},
+    methods::{Client, Polling},
+    render::Json,
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::time::Instant;
+use tokio::{sync::Mutex, task::coop::unconstrained};
+use tokio_util::sync::CancellationToken;
+
+/// What becomes of a call once there is no room for more replies.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    /// It is given up.
+    Read,
+    /// It is given up only when receipts have filled a room of their own, and then it must not look refused.
+    SyncSend,
+    /// A filter's poll is given up only before it begins. They run one at a time, so one at most passes the limit.
+    Poll,
+    /// It has an effect and a short reply, so it goes on.
+    Short,
+}
+
+impl Class {
+    fn of(call: &Call) -> Self {
+        match &*call.method {
+            "eth_sendRawTransactionSync" => Self::SyncSend,
+            "eth_getFilterChanges" => Self::Poll,
+            "eth_sendRawTransaction" | "eth_subscribe" | "eth_unsubscribe" | "eth_uninstallFilter" => {
+                Self::Short
+            }
+            _ => Self::Read,
+        }
+    }
+}
+
+pub async fn answer(
+    client: &Client,
+    calls: Vec<&str>,
+    polling: Polling,
+) -> Option<(Json, Kind, Vec<Delivery>)> {
+    let mut replies = vec![None; calls.len()];
+    let mut charge = client.connection.charge(calls.len() * limits::CALL_BYTES);
+    let (is_full, polls) = ([(); 2].map(|()| CancellationToken::new()), Mutex::new(()));
+    let room_of = |class| usize::from(class == Class::SyncSend);
+    let run = async |index, call| {
+        let (class, mut delivery) = (Class::of(&call), None);
+        let is_full = &is_full[room_of(class)];
+        let turn = if class == Class::Poll { Some(polls.lock().await) } else { None };
+        let result = match class {
+            Class::Poll if is_full.is_cancelled() => None,
+            Class::Poll | Class::Short => Some(client.call(&call, polling, &mut delivery).await),
+            Class::Read | Class::SyncSend => {
+                is_full.run_until_cancelled(client.call(&call, polling, &mut delivery)).await
+            }
+        };
+        (index, result, call, delivery, turn)
+    };
+    let mut running = FuturesUnordered::new();
+    for (index, call) in calls.into_iter().enumerate() {
+        match Call::parse(call) {
+            Ok(call) => running.push(unconstrained(run(index, call))),
+            Err(invalid) => replies[index] = Some(invalid.reply()),
+        }
+    }
+    let (mut bytes, mut kind, mut deliveries, mut turn_began) =
+        ([0; 2], Kind::Other, Vec::new(), Instant::now());
+    while let Some((index, result, call, delivery, _turn)) = running.next().await {
+        if turn_began.elapsed() > TURN {
+            tokio::task::yield_now().await;
+            turn_began = Instant::now();
+        }
+        kind = if Client::is_send(&call) { Kind::Receipt } else { kind };
+        let (Some(id), class) = (call.id, Class::of(&call)) else { continue };
+        let (bytes, is_full) = (&mut bytes[room_of(class)], &is_full[room_of(class)]);
+        let text = result.map(|result| reply(id, result));
+        let fits = text.as_ref().is_some_and(|text| *bytes + text.len() <= limits::BATCH_REPLY_BYTES);
+        if !fits {
+            is_full.cancel();
+        }
+        let text = text.filter(|_| fits || matches!(class, Class::Poll | Class::Short));
+        let text = text.unwrap_or_else(|| match class {
+            Class::SyncSend => {
+                reply(id, Err(Client::unanswered(&call, "the batch has no room for more receipts")))
+            }
+            _ => reply(id, Err(RpcError::Limit("response too large".into()))),
+        });
+        *bytes += text.len();
+        charge.resize(charge.bytes() + text.len());
+        deliveries.extend(delivery);
+        replies[index] = Some(text);
+    }
+    replies
+        .iter()
+        .any(Option::is_some)
+        .then(|| (Json::array(replies.into_iter().flatten()), kind, deliveries))
+}

@@ -1,0 +1,49 @@
+// Every answer to a send is true. Gateways 0 and 1 are full, and gateway 2 only sends.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { keccak256, parseEther } from "viem";
+import { useOwnCluster } from "./tools/cluster.mjs";
+
+await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "700");
+const { ask, eventually, newUser, reached, rpc } = await import("./support.mjs");
+const { paused, reorg, skip, urlAt } = await import("./tools/operator.mjs");
+
+/** @param {number} gateway @param {import("viem").Hex} raw */
+const status = async (gateway, raw) => (await ask(urlAt(gateway, 1), "flotilla_getTransactionStatus", keccak256(raw))).result;
+/** @param {number} gateway @param {import("viem").Hex} raw */
+const sendSync = (gateway, raw, ms = 30_000) => ask(urlAt(gateway, 1), "eth_sendRawTransactionSync", raw, ms);
+
+test("a sync send that timed out shows its refusal", { skip }, async () => {
+  const early = await (await newUser(1)).sign(1);
+  await Promise.all([0, 2].map(async (gateway) => {
+    assert.equal((await sendSync(gateway, early, 200)).error?.code, 4);
+    await eventually(async () => (await status(gateway, early)).state !== "pending");
+    assert.match((await status(gateway, early)).reason ?? "none", /nonce too high/);
+  }));
+});
+
+test("with no builder, a dropped transaction is not already known, and an old resend is not refused", { skip }, async () => {
+  const [alice, bob, prober] = [await newUser(1), await newUser(1), await newUser(1)];
+  const old = await bob.sign(0);
+  const { result: receipt } = await sendSync(0, old);
+  assert.deepEqual((await sendSync(1, old)).result, receipt);
+  await reached("finalized", receipt.blockNumber);
+
+  const value = parseEther("0.6");
+  const [first, dropped] = [await alice.sign(0), await alice.sign(1, { value })];
+  for (const raw of [first, dropped]) await sendSync(0, raw);
+  await reorg(4, await alice.sign(0, { value }));
+  await eventually(async () => (await status(0, dropped)).state === "dropped");
+  // Past the 16 final slots that a gateway holds.
+  await reached("finalized", BigInt(receipt.blockNumber) + 18n);
+
+  await paused("builder", async () => {
+    let nonce = 0;
+    for (const gateway of [0, 1]) await eventually(async () => (await sendSync(gateway, await prober.sign(nonce++), 100)).error?.code === 5);
+    assert.equal((await ask(urlAt(0, 1), "eth_sendRawTransaction", dropped)).error?.code, 4);
+    assert.equal((await sendSync(1, old)).error?.code, 4);
+  });
+  assert.equal((await rpc(1, "flotilla_getTransactionStatus", keccak256(dropped))).state, "dropped");
+});

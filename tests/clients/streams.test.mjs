@@ -1,0 +1,160 @@
+// A filter or a subscription is complete, or it ends. Gateway 0 is full, and gateway 1 only sends.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { Agent, request } from "node:http";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import WebSocket from "ws";
+import { useOwnCluster } from "./tools/cluster.mjs";
+
+await useOwnCluster("--chains", "2", "--gateways", "2", "--full-gateways", "1", "--slot-ms", "1000");
+const { FAUCET, ask, connect, eventually, newUser, post, reached, rpc } = await import("./support.mjs");
+const { paused, reorg, skip, urlAt } = await import("./tools/operator.mjs");
+
+const GATEWAYS = [0, 1];
+/** Deploys code that emits as many empty logs as its input's first word says. */
+const LOGGER = "0x6f5f355b5f5fa0600190038060025700005f5260106010f3";
+
+/** @param {string} method @param {unknown[]} params */
+const call = (method, params, id = 0) => ({ jsonrpc: "2.0", id, method, params });
+/** @param {any} log */
+const place = (log) => `${Number(log.blockNumber)}.${Number(log.logIndex)}`;
+
+async function newLogger() {
+  const { contractAddress: address } = await connect(1, FAUCET).sendTransactionSync({ data: LOGGER });
+  const { sign } = await newUser(1);
+  let nonce = 0;
+  /** @param {number} count */
+  const signed = (count) => sign(nonce++, { to: address, gas: BigInt(30_000 + 410 * count), data: `0x${count.toString(16).padStart(64, "0")}` });
+  /** Sends a call for each count, and gives their logs' places once they are sealed. @param {number[]} counts */
+  const emit = async (...counts) => {
+    const logs = [];
+    for (const count of counts) logs.push((await rpc(1, "eth_sendRawTransactionSync", await signed(count))).logs);
+    await reached("latest", logs.at(-1)[0].blockNumber);
+    return logs.flat().map(place);
+  };
+  /** @param {number} gateway @returns {Promise<string>} */
+  const filter = async (gateway) => (await ask(urlAt(gateway, 1), "eth_newFilter", { address })).result;
+  return { address, signed, emit, filter };
+}
+
+/** A socket, with the messages that it has had. @param {import("node:test").TestContext} t @param {number} gateway */
+async function listen(t, gateway) {
+  const socket = new WebSocket(urlAt(gateway, 1).replace("http", "ws"));
+  t.after(() => socket.terminate());
+  /** @type {any[]} */
+  const messages = [];
+  socket.on("message", (text) => messages.push(JSON.parse(text.toString())));
+  await once(socket, "open");
+  return { socket, messages };
+}
+
+test("polls that overfill a batch leave the rest of their logs for the next", { skip }, async () => {
+  const { emit, filter } = await newLogger();
+  const filters = await Promise.all(GATEWAYS.map((gateway) => Promise.all([0, 1, 2].map(() => filter(gateway)))));
+  const emitted = await emit(...Array(9).fill(10_000));
+  for (const gateway of GATEWAYS) {
+    const seen = filters[gateway].map(() => /** @type {string[][]} */ ([]));
+    for (let round = 0; round < 4; round++) {
+      const polls = filters[gateway].map((filter, id) => call("eth_getFilterChanges", [filter], id));
+      for (const { id, result = [] } of await (await post(urlAt(gateway, 1), polls)).json()) seen[id].push(result.map(place));
+    }
+    assert.deepEqual(seen.map((polls) => polls.flat().join() === emitted.join()), [true, true, true], `gateway ${gateway}`);
+  }
+});
+
+test("a poll stops within a block that does not fit one reply", { skip }, async () => {
+  const { signed, filter } = await newLogger();
+  const [id, raws] = [await filter(0), await Promise.all(Array.from({ length: 24 }, () => signed(10_000)))];
+  // The last nonces wait for the first, so they execute together.
+  for (const raw of raws.toReversed()) await rpc(1, "eth_sendRawTransaction", raw);
+  /** @type {string[]} */
+  let seen = [];
+  await eventually(async () => {
+    const text = await (await post(urlAt(0, 1), call("eth_getFilterChanges", [id]))).text();
+    assert.ok(text.length < (64 << 20) + 100, `${text.length} bytes`);
+    seen = seen.concat(JSON.parse(text).result.map(place));
+    return seen.length >= 240_000;
+  });
+  assert.deepEqual([seen.length, new Set(seen).size], [240_000, 240_000]);
+});
+
+test("a filter ends if its connection closes before the reply is written", { skip }, async () => {
+  const { emit, filter } = await newLogger();
+  const filters = await Promise.all(GATEWAYS.map(filter));
+  await emit(...Array(6).fill(10_000));
+  for (const gateway of GATEWAYS) {
+    const poll = request(urlAt(gateway, 1), { method: "POST", agent: new Agent() }).on("error", () => {});
+    await once(poll.end(JSON.stringify(call("eth_getFilterChanges", [filters[gateway]]))), "response");
+    await emit(1);
+    assert.deepEqual((await ask(urlAt(gateway, 1), "eth_getFilterChanges", filters[gateway])).result, [], "it passed an unwritten reply");
+    poll.destroy();
+    const { message } = await eventually(async () => (await ask(urlAt(gateway, 1), "eth_getFilterChanges", filters[gateway])).error);
+    assert.equal(message, "filter not found");
+  }
+});
+
+test("a filter whose reply is cut off between the gateways does not go on without it", { skip }, async (t) => {
+  const { emit, filter } = await newLogger();
+  const [filters, { socket, messages }] = [[await filter(1), await filter(1)], await listen(t, 1)];
+  const emitted = await emit(...Array(7).fill(10_000));
+  // The first reply fills the sending gateway's room, so the second stays on its way there.
+  socket.pause();
+  filters.forEach((filter, id) => socket.send(JSON.stringify(call("eth_getFilterChanges", [filter], id))));
+  await sleep(2_000);
+  await paused("gateway-0", () => sleep(8_000));
+  socket.resume();
+  await eventually(async () => messages.length === 2 && (await ask(urlAt(1, 1), "eth_syncing")).result === false);
+  for (const { id, result = [] } of messages) {
+    const next = await ask(urlAt(1, 1), "eth_getFilterChanges", filters[id]);
+    if (next.result) assert.equal(result.length + next.result.length, emitted.length);
+    else assert.equal(next.error?.message, "filter not found");
+  }
+});
+
+test("removed logs come newest first, within a block and a transaction too", { skip }, async (t) => {
+  const { address, emit, filter } = await newLogger();
+  await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
+  const [id, { socket, messages }] = [await filter(0), await listen(t, 0)];
+  socket.send(JSON.stringify(call("eth_subscribe", ["logs", { address }])));
+  await eventually(() => messages.length);
+  const emitted = await emit(2, 3);
+  await rpc(1, "eth_getFilterChanges", id);
+  await reorg(4);
+  await eventually(() => messages.length >= 16);
+  for (const logs of [await rpc(1, "eth_getFilterChanges", id), messages.slice(1).map(({ params }) => params.result)]) {
+    assert.deepEqual(logs.filter((/** @type {any} */ log) => log.removed).map(place), emitted.toReversed());
+  }
+});
+
+test("in a batch, a subscription has the events since its call, and gives them after its id", { skip }, async (t) => {
+  const { address, signed } = await newLogger();
+  for (const gateway of GATEWAYS) {
+    const { socket, messages } = await listen(t, gateway);
+    // The send waits for an earlier nonce, which keeps the batch waiting.
+    const { sign } = await newUser(1);
+    const batch = [call("eth_subscribe", ["flotilla_executedLogs", { address }]), call("eth_sendRawTransactionSync", [await sign(1)], 1)];
+    socket.send(JSON.stringify(batch));
+    await reached("latest", BigInt(await rpc(1, "eth_blockNumber")) + 2n);
+    await rpc(1, "eth_sendRawTransactionSync", await signed(3));
+    await rpc(1, "eth_sendRawTransactionSync", await sign(0));
+    await eventually(() => messages.length === 4);
+    assert.deepEqual(messages.slice(1).map((event) => event.params?.subscription), Array(3).fill(messages[0][0]?.result ?? "the id"));
+  }
+});
+
+test("subscriptions close when their gateway cannot hear the log", { skip, timeout: 120_000 }, async (t) => {
+  const closed = [];
+  for (const gateway of GATEWAYS) {
+    for (const name of ["newHeads", "logs", "flotilla_executedLogs", "flotilla_revisions", "flotilla_reorgs"]) {
+      const { socket, messages } = await listen(t, gateway);
+      socket.send(JSON.stringify(call("eth_subscribe", [name])));
+      await eventually(() => messages[0]?.result);
+      closed.push(once(socket, "close", { signal: AbortSignal.timeout(60_000) }).then(([code]) => code));
+    }
+  }
+  const codes = Promise.all(closed);
+  assert.deepEqual(await paused("log", () => codes), Array(10).fill(1013));
+});
