@@ -13,10 +13,11 @@ use flotilla_log::{LogClient, LogError};
 use flotilla_net::control::Probe;
 use flotilla_protocol::{
     Chain, FINALITY_DEPTH, Holder, Placement, Shard, Slot,
+    cluster::Cluster,
     rpc::shard::{GetHolding, Holding},
 };
 use futures::future::{join_all, try_join_all};
-use std::{path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -85,12 +86,12 @@ pub async fn run(Args { dir, change }: Args) -> Result<()> {
     {
         bail!("config.toml lacks {}, which holds shards: use the newest copy of the directory", unknown.name);
     }
-    match change {
-        Change::Finish => {}
+    let begun = match change {
+        Change::Finish => placement,
         Change::Cancel => {
             ensure!(!placement.is_settled(), "no change is under way");
             placement.holders.iter_mut().for_each(|holder| holder.target = holder.shards.clone());
-            place(&log, placement.arrived()).await?;
+            place(&log, placement.arrived()).await?
         }
         change => {
             ensure!(
@@ -101,10 +102,10 @@ pub async fn run(Args { dir, change }: Args) -> Result<()> {
             wait_for_splits(&log, &placement).await?;
             let mut moves = Moves { cluster: &operator.cluster, placement };
             change.plan(&mut moves)?;
-            begin(&operator, &log, moves.placement).await?;
+            begin(&operator, &log, moves.placement).await?
         }
-    }
-    let placement = finish(&operator, &log).await?;
+    };
+    let placement = finish(&operator, &log, begun).await?;
     let mut cluster = dir.cluster()?;
     placement.impose_on(&mut cluster);
     dir.save_config(&cluster)?;
@@ -130,14 +131,15 @@ impl Change {
     }
 }
 
-async fn place(log: &LogClient, placement: Placement) -> Result<(), LogError> {
-    log.place(Placement { version: placement.version + 1, ..placement }).await
+async fn place(log: &LogClient, placement: Placement) -> Result<Placement, LogError> {
+    let next = Placement { version: placement.version + 1, ..placement };
+    log.place(next.clone()).await.map(|()| next)
 }
 
-async fn begin(operator: &Operator, log: &LogClient, placement: Placement) -> Result<()> {
+async fn begin(operator: &Operator, log: &LogClient, placement: Placement) -> Result<Placement> {
     if placement.is_settled() {
         println!("nothing needs to move");
-        return Ok(());
+        return Ok(placement);
     }
     let gainers = placement.holders.iter().filter(|holder| gains(holder).next().is_some());
     let probe = async |holder: &Holder| {
@@ -147,28 +149,37 @@ async fn begin(operator: &Operator, log: &LogClient, placement: Placement) -> Re
         })
     };
     try_join_all(gainers.map(probe)).await?;
-    place(log, placement.clone()).await.context("`flotilla shards` shows whether the change has begun")?;
+    let placement =
+        place(log, placement).await.context("`flotilla shards` shows whether the change has begun")?;
     println!("{} copies of shards are on their way", placement.holders.iter().flat_map(gains).count());
-    Ok(())
+    Ok(placement)
 }
 
 /// Waits until every node has its target, through any failure of the log, and makes that the placement.
-async fn finish(operator: &Operator, log: &LogClient) -> Result<Placement> {
+/// Fails if someone else ends the change that has `begun` in another way.
+async fn finish(operator: &Operator, log: &LogClient, begun: Placement) -> Result<Placement> {
     let mut reported = Instant::now();
     loop {
         let step = async {
             let (placement, finalized) = (log.placement().await?, log.status().await?.finalized);
-            if placement.is_settled() {
+            if placement.is_settled() || placement.version != begun.version {
                 return Ok(Ok(placement));
             }
-            let awaited = awaited(&placement, &holdings(operator, &placement).await, finalized);
+            let awaited =
+                awaited(&operator.cluster, &placement, &holdings(operator, &placement).await, finalized);
             if awaited.is_empty() {
                 place(log, placement.arrived()).await?;
             }
             Ok(Err(awaited.join(", ")))
         };
         let awaited = match step.await {
-            Ok(Ok(placement)) => return Ok(placement),
+            Ok(Ok(placement)) => {
+                ensure!(
+                    served(&placement) == served(&begun.arrived()),
+                    "another command has called this change off, or changed the shards since; `flotilla shards` shows where they are"
+                );
+                return Ok(placement);
+            }
             Ok(Err(nodes)) => nodes,
             Err(LogError::Unavailable) => "the log".into(),
             Err(error) => return Err(error.into()),
@@ -181,24 +192,37 @@ async fn finish(operator: &Operator, log: &LogClient) -> Result<Placement> {
     }
 }
 
+/// What readers ask of each node.
+fn served(placement: &Placement) -> BTreeMap<&str, &[Shard]> {
+    let holders = placement.holders.iter().filter(|holder| !holder.shards.is_empty());
+    holders.map(|holder| (&*holder.name, &*holder.shards)).collect()
+}
+
 fn gains(holder: &Holder) -> impl Iterator<Item = Shard> {
     holder.target.iter().copied().filter(|shard| !holder.shards.contains(shard))
 }
 
 /// The nodes that cannot yet serve all of their targets, and why.
-fn awaited(placement: &Placement, holdings: &[Option<Holding>], finalized: Slot) -> Vec<String> {
+fn awaited(
+    cluster: &Cluster,
+    placement: &Placement,
+    holdings: &[Option<Holding>],
+    finalized: Slot,
+) -> Vec<String> {
     let nodes = || placement.holders.iter().zip(holdings);
-    // With no other copy, finality waits for the new one, so its read window cannot fill.
     let is_served = |shard| {
         nodes()
             .any(|(holder, holding)| holder.serves(shard) && holding.as_ref().is_some_and(|it| it.has(shard)))
     };
-    let obstacle = |holding: &Option<Holding>, shard: Shard| {
+    // While any shard has no copy up, nothing becomes final, so no read window can fill.
+    let is_moving = placement.holders.iter().flat_map(|holder| &holder.shards).copied().all(is_served);
+    let obstacle = |holder: &Holder, holding: &Option<Holding>, shard: Shard| {
         let Some(holding) = holding else { return Some("does not answer") };
+        let window = cluster.node(&holder.name).and_then(|node| node.state_slots).unwrap_or(READ_WINDOW);
         match holding.shards.iter().find(|(held, _)| *held == shard) {
             None => Some("is copying"),
             Some(_) if holding.slot + FINALITY_DEPTH < finalized => Some("is catching up"),
-            Some(&(_, oldest)) if oldest > holding.slot.saturating_sub(READ_WINDOW) && is_served(shard) => {
+            Some(&(_, oldest)) if oldest > holding.slot.saturating_sub(window) && is_moving => {
                 Some("is filling its read window")
             }
             Some(_) => None,
@@ -206,7 +230,7 @@ fn awaited(placement: &Placement, holdings: &[Option<Holding>], finalized: Slot)
     };
     let first = |(holder, holding): (&Holder, _)| {
         gains(holder)
-            .find_map(|shard| obstacle(holding, shard))
+            .find_map(|shard| obstacle(holder, holding, shard))
             .map(|why| format!("{}, which {why}", holder.name))
     };
     nodes().filter_map(first).collect()
@@ -255,5 +279,44 @@ fn show(placement: &Placement, holdings: &[Option<Holding>]) {
     }
     if !placement.is_settled() {
         println!("a change is under way: + is coming and - is going. `flotilla shards finish` waits for it");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_net::testing::{cluster, specs};
+    use flotilla_protocol::{Params, cluster::Role};
+
+    /// Whether `replace chain-0 chain-3` waits, at slot 200, once chain-3 has both shards from `oldest` on. Chain-0 is
+    /// dead, and chain-1 and chain-2 each have the other copy of one.
+    fn waits(state_slots: Option<u64>, oldest: Slot, is_chain_1_up: bool) -> bool {
+        let [a, b] = [1, 2].map(|chain| Shard::of_block(Chain::new(chain).unwrap(), 0, 0));
+        let mut nodes = specs(Role::Chain, 4);
+        for (node, shards) in nodes.iter_mut().zip([vec![a, b], vec![a], vec![b], vec![]]) {
+            (node.shards, node.state_slots) = (shards, state_slots);
+        }
+        let cluster = cluster(Params { chains: 2, ..Params::default() }, nodes);
+        let mut placement = Placement::of(&cluster);
+        placement.holders[3].target = std::mem::take(&mut placement.holders[0].target);
+        let holding = |shards| Some(Holding { slot: 200, shards, bytes: 0 });
+        let holdings = [
+            None,
+            holding(vec![(a, 0)]).filter(|_| is_chain_1_up),
+            holding(vec![(b, 0)]),
+            holding(vec![(a, oldest), (b, oldest)]),
+        ];
+        !awaited(&cluster, &placement, &holdings, 200).is_empty()
+    }
+
+    #[test]
+    fn a_change_waits_for_all_the_state_that_nodes_are_set_to_keep() {
+        assert!(waits(None, 169, true) && !waits(None, 168, true));
+        assert!(waits(Some(128), 73, true) && !waits(Some(128), 72, true));
+    }
+
+    #[test]
+    fn a_change_does_not_wait_for_finality_that_waits_for_it() {
+        assert!(waits(None, 200, true) && !waits(None, 200, false));
     }
 }

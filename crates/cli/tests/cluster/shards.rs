@@ -183,3 +183,16 @@ fn a_cluster_gains_an_archive_and_is_restored_from_its_snapshots_without_its_fir
     gateway.reaches("final", &new);
     assert_eq!(gateway.balance(HOME, PAYEE, "finalized"), U256::from(21));
 }
+
+#[test]
+fn a_drain_that_is_called_off_fails() {
+    let cluster = Cluster::up(&["--chains", "3", "--chain-nodes", "3"]);
+    let held = held_by(&cluster, "chain-0");
+    std::thread::scope(|scope| {
+        let drain = scope.spawn(|| shards(&cluster, 1, "drain chain-0"));
+        until("the change has begun", || (cluster.status()["shards_moving"] == true).then_some(()));
+        shards(&cluster, 0, "cancel");
+        assert!(drain.join().unwrap().contains("called this change off"));
+    });
+    assert_eq!(held_by(&cluster, "chain-0"), held);
+}
