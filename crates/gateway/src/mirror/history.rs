@@ -23,6 +23,13 @@ pub(super) fn only_as_pending(id: BlockId, open: Slot) -> Result<(), RpcError> {
     }
 }
 
+/// Refuses a chain node's parts unless they are the ones that the log's header names.
+fn checked(block: Block) -> Result<Block, RpcError> {
+    let parts = Vec::from_iter(block.parts.iter().map(|stored| stored.part.clone()));
+    let is_right = block.header.record.blocks[block.chain.index()].commits_to(&parts);
+    is_right.then_some(block).ok_or_else(|| RpcError::unavailable("a chain node's block is not the log's"))
+}
+
 impl Heights {
     pub fn slot_of(&self, tag: BlockNumberOrTag) -> Slot {
         match tag {
@@ -146,7 +153,7 @@ impl Mirror {
                 self.view.shards().parts(chain, slot, None).await?
             }
         };
-        Ok(Some(Block { chain, header, parts }))
+        checked(Block { chain, header, parts }).map(Some)
     }
 
     /// A range of sealed blocks, all on one branch, in order. Empty ones may be left out.
@@ -168,7 +175,7 @@ impl Mirror {
             if parts.is_empty() {
                 return Ok(None);
             }
-            Ok(Some(Block { chain, header: self.final_header(slot).await?, parts }))
+            checked(Block { chain, header: self.final_header(slot).await?, parts }).map(Some)
         };
         let fetched = stream::iter(first..=last.min(stored)).map(fetch).buffered(BLOCKS_FETCHED_AT_ONCE);
         Ok(fetched.try_filter_map(async |block| Ok(block)).chain(stream::iter(held).map(Ok)))
@@ -194,5 +201,26 @@ impl Mirror {
             self.log.read_record(slot, header.hash, chains).await.map_err(RpcError::unavailable)?
         };
         Ok(Some((record, Stage::Final)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{HOME, Story, crossing};
+
+    #[test]
+    fn a_block_is_refused_unless_it_has_just_its_headers_parts() {
+        let [kept, lost] = [0, 1].map(|nonce| {
+            let mut story = Story::new(1 << 20);
+            story.execute(vec![crossing(nonce, true)]);
+            story.execute(vec![crossing(2, true)]);
+            story.seal();
+            story.ledger.block(HOME, 1).unwrap()
+        });
+        assert!(checked(kept.clone()).is_ok());
+        for parts in [lost.parts, kept.parts[..1].to_vec(), Vec::new()] {
+            assert!(checked(Block { parts, ..kept.clone() }).is_err());
+        }
     }
 }
