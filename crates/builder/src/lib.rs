@@ -91,6 +91,8 @@ pub enum Error {
     Serve(#[from] ServeError),
     #[error(transparent)]
     Rules(#[from] flotilla_protocol::UnknownRules),
+    #[error(transparent)]
+    OtherHistory(#[from] flotilla_log::OtherHistory),
     #[error("cannot start a thread: {0}")]
     Thread(#[from] std::io::Error),
     #[error("one of the builder's tasks panicked")]
@@ -161,6 +163,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         sequencer: follower,
         standing: standing.clone(),
     };
+    let followed = log.clone();
     let shelf = Arc::<Shelf>::default();
     let router = shelf.serve(log.serve_bodies(router(&intake, &faults, cluster.fault_injection)));
     // The next frame is executing meanwhile, and waits for any helper that loses its core.
@@ -192,6 +195,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     tokio::select! {
         served = node.serve(router) => Ok(served?),
         unknown = following.run() => Err(unknown.into()),
+        other = followed.other_history() => Err(other.into()),
         () = report_progress(shards, stored) => unreachable!("it never ends"),
         _ = tokio::spawn(prefetching) => Err(Error::Panicked),
         () = alarm.raised() => Err(Error::Panicked),

@@ -1,5 +1,6 @@
 //! Why a chain node stops.
 
+use crate::index::Chunk;
 use alloy_primitives::B256;
 use flotilla_protocol::{Shard, Slot};
 use std::{
@@ -21,8 +22,10 @@ pub enum Error {
         "the data directory holds shards that the config does not give this node; copy the newest config.toml here, or empty the directory"
     )]
     OtherShards,
-    #[error("slot {0} in the data directory is not the log's; is the directory from another network?")]
-    OtherNetwork(Slot),
+    #[error(
+        "{0}. If that recurs at the next start, the data directory is another network's or has missed a restore"
+    )]
+    OtherHistory(#[from] flotilla_log::OtherHistory),
     #[error("the leaves given for {0} repeat a key, are out of order or belong to another shard")]
     BadLeaves(Shard),
     #[error("after slot {slot}, {shard} has root {ours} here, but the verified root is {verified}")]
@@ -69,6 +72,8 @@ pub(crate) enum Failure {
     /// The log or its archive is.
     #[error("{0}")]
     Log(String),
+    #[error("shards/{} in the archive is missing or damaged", .0.object())]
+    LostChunk(Chunk),
     #[error("they need {} MiB of disk, and {} are free", needed >> 20, free >> 20)]
     NoRoom { needed: u64, free: u64 },
     #[error(transparent)]

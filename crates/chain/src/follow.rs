@@ -1,13 +1,7 @@
 //! Keeps a ledger up with the log. A task fetches records, a little ahead of the thread that applies them.
 
-use crate::{
-    Ledger,
-    error::{Error, Result},
-    in_thread,
-    stored::Stored,
-};
-use flotilla_log::{LogClient, LogError, RecordReader, Select};
-use flotilla_net::Ready;
+use crate::{Ledger, error::Result, in_thread, stored::Stored};
+use flotilla_log::{LogClient, LogError, OtherHistory, RecordReader, Select};
 use flotilla_protocol::{ChainRoots, ChainSet, Event, Record, RecordHash, Slot};
 use std::{
     convert::Infallible,
@@ -41,7 +35,7 @@ pub fn publish(publisher: &Publisher, ledger: &Ledger) {
 pub async fn follow<T>(
     ledger: Ledger,
     log: LogClient,
-    ready: Ready,
+    caught_up: watch::Sender<bool>,
     publisher: Publisher,
     pause: impl Future<Output = Result<T>>,
 ) -> Result<(Ledger, T)> {
@@ -59,25 +53,25 @@ pub async fn follow<T>(
             reason = pause => reason,
         }
     };
-    tokio::try_join!(in_thread(move || take_steps(ledger, queue, &ready, &publisher)), fed)
+    tokio::try_join!(in_thread(move || take_steps(ledger, queue, &caught_up, &publisher)), fed)
 }
 
 fn take_steps(
     mut ledger: Ledger,
     mut queue: mpsc::Receiver<Step>,
-    ready: &Ready,
+    caught_up: &watch::Sender<bool>,
     publisher: &Publisher,
 ) -> Result<Ledger> {
     while let Some(step) = queue.blocking_recv().filter(|_| !queue.is_closed()) {
         let started = Instant::now();
         match step {
             Step::Base(slot, record) if ledger.record_at(slot) != Some(record) => {
-                return Err(Error::OtherNetwork(slot));
+                return Err(OtherHistory::Record(slot).into());
             }
-            Step::Base(..) => ready.set(false),
+            Step::Base(..) => _ = caught_up.send_replace(false),
             Step::CaughtUp => {
                 tracing::info!(final_slot = ledger.final_slot(), "caught up with the log");
-                ready.set(true);
+                caught_up.send_replace(true);
             }
             Step::Apply(record) => {
                 ledger.apply(&record)?;
@@ -101,6 +95,7 @@ fn take_steps(
             }
         }
     }
+    caught_up.send_replace(false);
     Ok(ledger)
 }
 

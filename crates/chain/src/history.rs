@@ -132,13 +132,16 @@ pub struct History {
 
 impl History {
     pub fn open(dir: &StoreDir, budget: Budget) -> Result<Self> {
-        let database = Database::builder(dir.history())
-            .cache_size(budget.history_cache())
-            .max_journaling_size(JOURNAL_BYTES)
-            .journal_compression(CompressionType::None)
-            // With more, one of them spins whenever another is compacting.
-            .worker_threads(1)
-            .open()?;
+        let open = || {
+            Database::builder(dir.history())
+                .cache_size(budget.history_cache())
+                .max_journaling_size(JOURNAL_BYTES)
+                .journal_compression(CompressionType::None)
+                // With more, one of them spins whenever another is compacting.
+                .worker_threads(1)
+                .open()
+        };
+        let database = crate::database::recover(&dir.history(), open)?;
         // Rows are mostly hashes, which do not compress. Filters and indexes are paged through the
         // cache, so that memory does not grow with history.
         let rows = || {

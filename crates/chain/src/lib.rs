@@ -15,12 +15,15 @@
 //!
 //! The log's placement says which shards those are. A node copies those that it lacks from other nodes, and failing that
 //! replays the log from a snapshot in the archive, or from genesis. A new shard's read window starts at the slot
-//! copied. Any failure of the disk stops the node.
+//! copied. Any failure of the disk stops the node. So does a store that is not of the log's history, from which nothing is
+//! served.
 
 pub mod genesis;
 
+mod archivist;
 mod blocks;
 mod budget;
+mod database;
 mod error;
 mod files;
 mod follow;
@@ -30,6 +33,7 @@ mod keeper;
 mod ledger;
 mod os;
 mod proof;
+mod readiness;
 mod recall;
 mod service;
 mod snapshot;
@@ -41,7 +45,7 @@ mod witnesses;
 
 pub use error::Error;
 pub use ledger::Ledger;
-pub use snapshot::{snapshot_folder, snapshot_slots};
+pub use snapshot::{snapshot_belongs_to, snapshot_folder, snapshot_slots};
 pub use stored::Stored;
 pub use witnesses::{MAX_WITNESS_SLOTS, MIN_WITNESS_SLOTS, WITNESS_BYTES};
 
@@ -49,13 +53,14 @@ use budget::Budget;
 use error::Result;
 use files::StoreDir;
 use flotilla_log::{GetFinalSlot, LogClient};
-use flotilla_net::Node;
+use flotilla_net::{Node, Router};
 use flotilla_protocol::{RecordHash, Shard, Slot, cluster::NodeSpec, genesis::GenesisState};
 use keeper::{Change, Keeper};
 use service::Service;
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -68,6 +73,8 @@ pub const MAX_READ_KEYS: usize = 16 << 10;
 pub const INDEX_SLOTS: u64 = 256;
 
 const DEFAULT_BLOCKS_MIB: u64 = 2048;
+/// A voter that has just started asks every second what is final here, and must not miss a node that is ahead of it.
+const LAST_WORD: Duration = Duration::from_secs(5);
 
 /// Runs a chain node. Returns only on a fatal error.
 pub async fn run(node: Node, genesis: Arc<dyn GenesisState>) -> Result<()> {
@@ -83,7 +90,7 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let budget = budget::Budget::new(node.spec.cache_mib, node.spec.shards.len());
     let recall = recall::Recall::new(log.clone(), budget.recalled_blocks());
     let finder = index::Finder::new(log.clone(), budget.recalled_blocks() / 4);
-    let placements = log.placements();
+    let (placements, suspect) = (log.placements(), finder.suspect.clone());
     let service = Service::new(published.clone(), failures, recall, finder, node.spec.threads)?;
     let router = transfer::add_routes(service.clone().router(), service);
     let router = flotilla_view::add_relay_routes(router, &node.net, placements.clone());
@@ -91,22 +98,28 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     // The log starts only once it knows that this node is not ahead of it, so the answer waits for nothing else.
     let on_disk = settings.clone();
     let started_at = in_thread(move || final_on_disk(&on_disk)).await?.map_or(0, |(slot, _)| slot);
-    let router = router.route(move |GetFinalSlot| {
+    let tell_final = move |GetFinalSlot| {
         std::future::ready(newest.borrow().as_ref().map_or(started_at, |stored| stored.slot))
-    });
-    let keeper = Keeper { node: node.clone(), log, settings, genesis, placements, published };
+    };
+    let keeper =
+        Keeper { node: node.clone(), log: log.clone(), settings, genesis, placements, published, suspect };
     let stopped = tokio::select! {
-        served = node.serve(router) => served.map_err(Error::from),
+        served = node.serve(router.route(tell_final.clone())) => served.map_err(Error::from),
         worked = work(keeper, publisher) => worked,
+        other = log.other_history() => Err(other.into()),
         Some(failure) = failed.recv() => Err(failure),
     };
     node.ready.set(false);
+    if let Err(error @ Error::OtherHistory(_)) = &stopped {
+        tracing::error!(%error, "this node stops");
+        _ = tokio::time::timeout(LAST_WORD, node.serve(Router::new().route(tell_final))).await;
+    }
     stopped
 }
 
 async fn work(keeper: Keeper, publisher: follow::Publisher) -> Result<()> {
     let settings = keeper.settings.clone();
-    let mut ledger = in_thread(move || {
+    let ledger = in_thread(move || {
         if !StoreDir::of(&settings.data_dir).exists()? {
             let dir = StoreDir::incoming(&settings.data_dir)?;
             history::History::open(&dir, settings.budget)?.complete(&history::Head::default())?;
@@ -115,6 +128,24 @@ async fn work(keeper: Keeper, publisher: follow::Publisher) -> Result<()> {
         Ledger::open(settings)
     })
     .await?;
+    if let Some(record) = ledger.record_at(ledger.final_slot()).filter(|_| !ledger.shards().is_empty()) {
+        keeper.log.confirm_final(ledger.final_slot(), record).await?;
+    }
+    keeper.learn_placement().await;
+    let (caught_up, progress) = watch::channel(false);
+    tokio::select! {
+        stopped = serve(ledger, &keeper, publisher, caught_up) => stopped,
+        never = readiness::report(&keeper.node, keeper.placements.clone(), keeper.published.clone(), progress) => match never {},
+    }
+}
+
+/// Publishes the store, and keeps it up with the log and the placement.
+async fn serve(
+    mut ledger: Ledger,
+    keeper: &Keeper,
+    publisher: follow::Publisher,
+    caught_up: watch::Sender<bool>,
+) -> Result<()> {
     loop {
         tracing::info!(
             final_slot = ledger.final_slot(),
@@ -123,8 +154,8 @@ async fn work(keeper: Keeper, publisher: follow::Publisher) -> Result<()> {
         );
         metrics::gauge!("flotilla_chain_shards").set(ledger.shards().len() as f64);
         follow::publish(&publisher, &ledger);
-        let (log, ready, change) = (keeper.log.clone(), keeper.node.ready.clone(), keeper.next_change());
-        let (mut paused, change) = follow::follow(ledger, log, ready, publisher.clone(), change).await?;
+        let (log, caught_up, change) = (keeper.log.clone(), caught_up.clone(), keeper.next_change());
+        let (mut paused, change) = follow::follow(ledger, log, caught_up, publisher.clone(), change).await?;
         ledger = match change {
             Change::Hold(shards) => in_thread(move || paused.hold(shards).map(|()| paused)).await?,
             Change::Join(joiner) => {

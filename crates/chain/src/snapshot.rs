@@ -3,7 +3,9 @@
 //! | Object | Holds |
 //! |---|---|
 //! | `state/<hash>` | the leaves of one slice of a shard, or a piece of them |
-//! | `snapshots/<chain>-<bits>-<index>/<slot>-<last slot of its index>-<hash>` | a [`Snapshot`], which is written last |
+//! | `snapshots/<chain>-<bits>-<index>/<slot>-<last slot of its index>-<the slot's record>-<hash>` | a [`Snapshot`], which is written last |
+//!
+//! A restore may give up the history that a snapshot is of. Another can have the same root, but not the same index.
 
 use crate::{
     error::{Error, Failure},
@@ -11,16 +13,16 @@ use crate::{
     index::Manifest,
     state::{Grid, Size, leaves},
     stored::Stored,
-    transfer::Supply,
+    transfer::{Supply, final_record},
 };
 use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_log::LogClient;
-use flotilla_protocol::{Shard, Slot, codec};
+use flotilla_protocol::{Branch, RecordHeader, Shard, Slot, codec};
 use flotilla_view::{SizedCache, sized_cache};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use serde::{Deserialize, Serialize};
-use std::{cmp::Reverse, sync::Arc};
+use std::sync::Arc;
 
 /// A slice has up to twice this much, unless someone has crowded it.
 const SLICE_BYTES: u64 = 1 << 20;
@@ -30,6 +32,8 @@ const SLICES_AT_ONCE: usize = 4;
 const ENTRY_COST: u64 = 256;
 /// and replaying [`INDEX_SLOTS`](crate::INDEX_SLOTS) empty slots.
 const EMPTY_COST: u64 = 1 << 20;
+/// No restored log is on an earlier branch.
+const FIRST_RESTORED_BRANCH: Branch = 1 << 24;
 
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
@@ -52,19 +56,38 @@ pub fn snapshot_slots(name: &str) -> Option<(Slot, Slot)> {
     numbers.next()?.zip(numbers.next()?)
 }
 
-/// The names of a shard's snapshots up to `slot`, newest first.
-pub async fn list(log: &LogClient, shard: Shard, slot: Slot) -> Result<Vec<String>, Failure> {
-    let mut names = log.list_objects(&snapshot_folder(shard)).await?;
-    names.retain(|name| snapshot_slots(name).is_some_and(|(taken, _)| taken <= slot));
-    names.sort_by_key(|name| Reverse(snapshot_slots(name)));
-    Ok(names)
+/// Whether the snapshot with this name is of the history in which its slot has this record. Release 0.2.0 named no
+/// record, so its snapshots count only up to a network's first restore.
+pub fn snapshot_belongs_to(name: &str, record: &RecordHeader) -> bool {
+    match Vec::from_iter(name.split('-'))[..] {
+        [_, _, named, _] => named == format!("{:x}", record.hash()),
+        [_, _, _] => record.env.branch < FIRST_RESTORED_BRANCH,
+        _ => false,
+    }
+}
+
+/// The name of a shard's newest snapshot of the log's history, other than those `passed`.
+pub async fn newest(log: &LogClient, shard: Shard, passed: &[String]) -> Result<Option<String>, Failure> {
+    let names = log.list_objects(&snapshot_folder(shard)).await?;
+    let finalized = log.status().await?.finalized;
+    let dated = names.into_iter().filter_map(|name| Some((snapshot_slots(&name)?.0, name)));
+    let mut usable =
+        Vec::from_iter(dated.filter(|(slot, name)| (1..=finalized).contains(slot) && !passed.contains(name)));
+    usable.sort();
+    while let Some((slot, name)) = usable.pop() {
+        match final_record(log, slot).await {
+            Ok((record, _)) if snapshot_belongs_to(&name, &record) => return Ok(Some(name)),
+            Ok(_) => tracing::debug!(%shard, name, "passing over a snapshot of another history"),
+            Err(cause) => return Err(Failure::Log(cause)),
+        }
+    }
+    Ok(None)
 }
 
 /// An object whose name ends with its hash.
 async fn get(log: &LogClient, name: String) -> Result<Bytes, Failure> {
-    let bytes = log.get_object(&name, None).await?;
-    let is_whole = name.ends_with(&format!("{:x}", codec::hash_bytes(&bytes)));
-    is_whole.then_some(bytes).ok_or_else(|| Failure::Log(format!("shards/{name} in the archive is damaged")))
+    let is_whole = |bytes: &[u8]| name.ends_with(&format!("{:x}", codec::hash_bytes(bytes)));
+    Ok(log.get_object(&name, None, is_whole).await?)
 }
 
 async fn put(log: &LogClient, start_of_name: &str, bytes: Bytes) -> Result<B256, Failure> {
@@ -94,9 +117,8 @@ pub async fn take_if_due(
 ) -> Result<(), Failure> {
     let (slot, index) = (stored.slot, stored.history.manifest(shard).within(shard));
     let (mut since, mut entries) = (0, 0);
-    // Another copy may be a little ahead. A snapshot that is far ahead is of a history that a restore gave up.
-    if let Some(name) = list(log, shard, slot + crate::READ_WINDOW).await?.first()
-        && let Ok(last) = Snapshot::read(log, shard, name).await
+    if let Ok(Some(name)) = newest(log, shard, &[]).await
+        && let Ok(last) = Snapshot::read(log, shard, &name).await
     {
         (since, entries) = (last.slot, last.index.entries());
     }
@@ -120,7 +142,7 @@ pub async fn take_if_due(
         }
     };
     let objects = stream::iter(0..slices.buckets()).map(write).buffered(SLICES_AT_ONCE).try_collect().await?;
-    let name = format!("{}/{slot:012}-{}-", snapshot_folder(shard), index.through);
+    let name = format!("{}/{slot:012}-{}-{:x}-", snapshot_folder(shard), index.through, stored.record);
     let snapshot = codec::encode(&Snapshot { slot, size, index, slices, objects });
     put(log, &name, snapshot.into()).await?;
     tracing::info!(%shard, slot, bytes = size.bytes, "took a snapshot");

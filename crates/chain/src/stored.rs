@@ -8,7 +8,7 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{
-    Chain, Key, Shard, Slot, Value,
+    Chain, Key, RecordHash, Shard, Slot, Value,
     rpc::shard::{Holding, ShardError},
 };
 use flotilla_trie::paths;
@@ -20,6 +20,7 @@ use std::{
 pub struct Stored {
     /// The newest final slot.
     pub slot: Slot,
+    pub(crate) record: RecordHash,
     /// A shard that came lately cannot be read as far back.
     pub oldest_readable: Slot,
     pub(crate) oldest_witnessed: Slot,

@@ -265,6 +265,34 @@ fn a_corrupt_footer_fails_the_start() {
 }
 
 #[test]
+fn a_last_batch_that_is_torn_in_its_middle_is_dropped_and_an_earlier_one_is_corruption() {
+    let mut rig = Rig::new(Filled(500), 1000);
+    (0..7).for_each(|_| rig.advance(50).unwrap());
+    rig.ledger = None;
+    let path = rig.dir.join("store/history/0.jnl");
+    let whole = fs::read(&path).unwrap();
+    // Each slot's batch has its record's hash.
+    let torn_in = |slot: usize| {
+        let (mut bytes, record) = (whole.clone(), rig.headers[slot].hash());
+        let at = bytes.windows(32).position(|hash| hash == record).unwrap();
+        bytes[at..][..32].fill(0);
+        bytes
+    };
+    let (earlier, last) = (torn_in(2), torn_in(3));
+    fs::write(&path, &earlier).unwrap();
+    assert!(matches!(rig.restart(), Err(Error::Corrupt(_))));
+    assert!(fs::read(&path).unwrap() == earlier, "each start would drop one more batch");
+
+    fs::write(&path, last).unwrap();
+    rig.restart().unwrap();
+    assert_eq!(rig.ledger().final_slot(), 2);
+    rig.advance(50).unwrap();
+    rig.restart().unwrap();
+    let (keys, values) = rig.model.sample(3, 300);
+    assert_eq!(rig.ledger().stored().read(3, &keys).unwrap(), Ok(values));
+}
+
+#[test]
 fn a_table_that_is_older_than_the_database_fails_the_start() {
     let mut rig = Rig::new(Filled(2000), 20_000);
     let first_table = fs::read(rig.table()).unwrap();

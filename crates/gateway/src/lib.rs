@@ -51,6 +51,8 @@ pub enum Error {
     Frame { slot: Slot, cause: ExtendError },
     #[error(transparent)]
     Rules(#[from] flotilla_protocol::UnknownRules),
+    #[error(transparent)]
+    OtherHistory(#[from] flotilla_log::OtherHistory),
     #[error("cannot start threads: {0}")]
     Threads(io::Error),
     #[error("the thread that follows the log panicked")]
@@ -77,8 +79,8 @@ pub async fn run_on(node: Node, events: Events) -> Result<(), Error> {
     serve(node, Some(events), None, Tuning::default()).await
 }
 
-fn follow_log(node: &Node, inbox: &Arc<send::Inbox>) -> Events {
-    let (log, inbox) = (LogClient::new(&node.net, node.cluster.clone()), inbox.clone());
+fn follow_log(node: &Node, log: &LogClient, inbox: &Arc<send::Inbox>) -> Events {
+    let inbox = inbox.clone();
     let follower = match node.spec.sends_only {
         true => log.follow_headers(Box::new(move |hash| Box::pin(inbox.clone().claim(hash)))),
         false => log.follow(Select::Frames),
@@ -103,7 +105,8 @@ async fn serve(
     let mirror = Arc::new(mirror::Mirror::new(node.cluster.params.clone(), log, view, slot_bytes));
     let sender = Arc::new(send::Sender::new(node.clone(), mirror.clone(), tuning));
     let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers, genesis));
-    let events = events.unwrap_or_else(|| follow_log(&node, &sender.inbox));
+    let followed = LogClient::new(&node.net, node.cluster.clone());
+    let events = events.unwrap_or_else(|| follow_log(&node, &followed, &sender.inbox));
     let (clients, mut router) = (rpc::clients(), Router::new());
     if !node.spec.sends_only {
         router = rpc::serve_tunnels(upstream::answer_senders(router, &mirror), clients.clone(), api.clone());
@@ -113,6 +116,7 @@ async fn serve(
         result = node.serve(router) => Ok(result?),
         result = rpc::serve(address, clients, api) => result.map_err(|cause| Error::Listen { address, cause }),
         result = follow::follow(events, mirror, sender.clone(), node.spec.threads) => result,
+        other = followed.other_history() => Err(other.into()),
         never = sender.run() => match never {},
     }
 }

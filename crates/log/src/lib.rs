@@ -16,7 +16,7 @@ mod members;
 mod messages;
 
 pub use body::MAX_FRAME_BYTES;
-pub use client::{AppendError, Appender, Follower, LogClient, LogError, RecordReader, Select};
+pub use client::{AppendError, Appender, Follower, LogClient, LogError, OtherHistory, RecordReader, Select};
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use members::{Dismissal, attend};
 pub use messages::{GetFinalSlot, Release, Releases, Work};

@@ -2,7 +2,7 @@
 
 use crate::{
     COPIES,
-    ledger::{Command, FrameRef, Listing, Notice, Outcome, Status, StoreAddress, StoreId, Unverified},
+    ledger::{Command, FrameRef, Listing, Mark, Notice, Outcome, Status, StoreAddress, StoreId, Unverified},
 };
 use bytes::Bytes;
 use flotilla_net::Revocations;
@@ -50,17 +50,24 @@ request!(Propose, "log.propose", Result<Outcome, NotLeader>);
 pub struct GetStatus;
 request!(GetStatus, "log.status", Result<Status, NotLeader>);
 
-/// Linearizable. Gives the ledger's replay, and the index that it reaches.
+/// Linearizable. Gives the ledger's replay, and where that leads.
 #[derive(Serialize, Deserialize)]
 pub struct Subscribe {
     pub with_frames: bool,
 }
-request!(Subscribe, "log.subscribe", Result<(Vec<Notice>, LogIndex), NotLeader>);
+request!(Subscribe, "log.subscribe", Result<(Vec<Notice>, Cursor), NotLeader>);
+
+/// How far a follower has come, and on which history.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Cursor {
+    pub index: LogIndex,
+    pub mark: Mark,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Poll {
     pub with_frames: bool,
-    pub after: LogIndex,
+    pub after: Cursor,
 }
 request!(Poll, "log.poll", Result<Polled, NotLeader>);
 
@@ -73,12 +80,11 @@ impl Poll {
 #[derive(Serialize, Deserialize)]
 pub enum Polled {
     /// All wanted notices up to `through`, and how long the holder of an epoch has been silent.
-    News {
-        notices: Vec<(LogIndex, Notice)>,
-        through: LogIndex,
-        silence: (Epoch, Duration),
-    },
+    News { notices: Vec<(LogIndex, Notice)>, through: Cursor, silence: (Epoch, Duration) },
+    /// The follower must start again.
     TooFarBehind,
+    /// The log has lost something that the follower was given.
+    OtherHistory,
 }
 
 #[derive(Serialize, Deserialize)]

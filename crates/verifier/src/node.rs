@@ -26,6 +26,8 @@ pub enum Error {
     Serve(#[from] ServeError),
     #[error(transparent)]
     Rules(#[from] UnknownRules),
+    #[error(transparent)]
+    OtherHistory(#[from] flotilla_log::OtherHistory),
 }
 
 pub async fn run(node: Node) -> Result<(), Error> {
@@ -33,13 +35,15 @@ pub async fn run(node: Node) -> Result<(), Error> {
     let sources = Sources::new(&node.net, node.cluster.clone());
     let signers = Arc::new(Signers::new((node.spec.cache_mib as usize) << 19));
     let shared = Arc::new(Shared { sources, signers, room: Room::new() });
-    let helping = shared.clone();
+    let (helping, log) = (shared.clone(), shared.sources.log.clone());
     let router = Router::new()
         .route_operator(move |GetReport| std::future::ready(report.borrow().clone()))
         .route_role(Role::Verifier, move |_, segment| help(helping.clone(), segment));
     tokio::select! {
         stopped = node.serve(router) => Ok(stopped?),
         unknown = take_work(&node, shared, reporter) => Err(unknown.into()),
+        // What it knows of the placement would be of the old history.
+        other = log.watch_history() => Err(other.into()),
     }
 }
 

@@ -14,7 +14,8 @@ use flotilla_protocol::{
 };
 use flotilla_view::{SizedCache, sized_cache};
 use futures::future::try_join_all;
-use std::{fs::File, ops::Range, os::unix::fs::FileExt, time::Duration};
+use parking_lot::Mutex;
+use std::{fs::File, ops::Range, os::unix::fs::FileExt, sync::Arc, time::Duration};
 use tokio::{
     sync::Semaphore,
     time::{Instant, timeout_at},
@@ -24,8 +25,12 @@ const READS_AT_ONCE: usize = 32;
 /// How long a request waits for its reads to start. A caller waits 3 s for the answer.
 const TURN_WAIT: Duration = Duration::from_secs(2);
 
+/// A chunk that a lookup could not read from the archive, until someone has looked into that.
+pub type Suspect = Arc<Mutex<Option<Chunk>>>;
+
 pub struct Finder {
     log: LogClient,
+    pub suspect: Suspect,
     reads: Semaphore,
     /// Directories, and pages from the archive, by chunk and offset. So polling for one hash is cheap.
     cached: SizedCache<(B256, u64), Bytes>,
@@ -41,7 +46,12 @@ pub struct Search {
 
 impl Finder {
     pub fn new(log: LogClient, cached_bytes: u64) -> Self {
-        Self { log, reads: Semaphore::new(READS_AT_ONCE), cached: sized_cache(cached_bytes) }
+        Self {
+            log,
+            suspect: Suspect::default(),
+            reads: Semaphore::new(READS_AT_ONCE),
+            cached: sized_cache(cached_bytes),
+        }
     }
 
     /// This may wait for the disk.
@@ -138,9 +148,11 @@ impl Finder {
             let turn = timeout_at(latest_start, self.reads.acquire()).await;
             let _turn = turn.ok().filter(|_| Instant::now() < latest_start).ok_or(ShardError::Busy)?;
             metrics::counter!("flotilla_chain_archived_index_reads_total").increment(1);
-            let bytes = self.log.get_object(&chunk.object(), Some(range)).await;
-            let bytes = bytes.map_err(|error| ShardError::Failed(error.to_string()))?;
-            is_whole(&bytes).then(|| weighed(bytes)).ok_or_else(|| damaged(chunk))
+            let bytes = self.log.get_object(&chunk.object(), Some(range), is_whole).await;
+            bytes.map(weighed).map_err(|error| {
+                *self.suspect.lock() = Some(*chunk);
+                ShardError::Failed(error.to_string())
+            })
         };
         Ok(self.cached.get_or_insert_async(&place, fetch).await?.0)
     }

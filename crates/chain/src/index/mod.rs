@@ -2,16 +2,17 @@
 //!
 //! A node's database has a shard's rows after the last slot of its [`Manifest`], and the manifest's runs have the rest.
 //! Runs are merged as they pile up, so their number grows with the logarithm of the network's age. The node's disk
-//! caches the smallest.
+//! caches the smallest. If the archive loses a chunk, the shard's runs are made again from the records.
 
 mod lookup;
+mod rebuild;
 mod run;
 #[cfg(test)]
 mod tests;
 mod upkeep;
 
-pub use lookup::Finder;
-pub use run::{CHUNK_ROWS, Prefix, Row, prefix_of, prefixes_in};
+pub use lookup::{Finder, Suspect};
+pub use run::{CHUNK_ROWS, Chunk, Prefix, Row, prefix_of, prefixes_in};
 pub use upkeep::Archiver;
 
 use flotilla_protocol::{Shard, Slot};
@@ -36,6 +37,10 @@ impl Manifest {
     /// About how many transactions it has.
     pub fn entries(&self) -> u64 {
         self.runs[Series::Entries as usize].iter().map(Run::rows).sum()
+    }
+
+    pub fn has(&self, chunk: &Chunk) -> bool {
+        self.runs.iter().flatten().any(|run| run.0.contains(chunk))
     }
 
     /// What a part of its shard needs of it.

@@ -98,13 +98,23 @@ impl Chunk {
         codec::hash_bytes(bytes) == self.id
     }
 
-    /// All its rows. `None` if the bytes are damaged.
-    pub fn decode(&self, bytes: &[u8]) -> Option<Vec<Row>> {
+    /// `None` if any of the bytes are damaged.
+    fn pages<'a>(&self, bytes: &'a [u8]) -> Option<Vec<&'a [u8]>> {
         let part = |range: &Range<u64>| bytes.get(range.start as usize..range.end as usize);
         let directory = part(&self.directory()).filter(|directory| self.has_directory(directory))?;
+        let pages = (0..directory.len() / ENTRY_BYTES).map(|number| Page::nth(directory, number));
+        pages.map(|page| part(&page.bytes).filter(|bytes| page.is(bytes))).collect()
+    }
+
+    pub fn is(&self, bytes: &[u8]) -> bool {
+        self.pages(bytes).is_some()
+    }
+
+    /// All its rows. `None` if the bytes are damaged.
+    pub fn decode(&self, bytes: &[u8]) -> Option<Vec<Row>> {
         let mut rows = Vec::with_capacity(self.rows as usize);
-        for page in (0..directory.len() / ENTRY_BYTES).map(|number| Page::nth(directory, number)) {
-            rows.extend(page.decode(part(&page.bytes)?)?);
+        for page in self.pages(bytes)? {
+            rows.extend(codec::decode::<Vec<Row>>(page).ok()?);
         }
         Some(rows)
     }

@@ -13,7 +13,7 @@ use crate::{
     in_thread,
 };
 use bytes::Bytes;
-use flotilla_log::LogClient;
+use flotilla_log::{LogClient, LogError};
 use flotilla_protocol::{Shard, Slot};
 use std::{
     collections::{HashSet, VecDeque},
@@ -36,7 +36,7 @@ pub struct Archiver<'a> {
 
 /// A run that is being written.
 #[derive(Default)]
-struct Draft {
+pub(super) struct Draft {
     run: Run,
     rows: Vec<Row>,
 }
@@ -44,7 +44,7 @@ struct Draft {
 impl Archiver<'_> {
     /// Writes a shard's rows up to `through` to the archive, and gives the manifest that has them.
     pub async fn extend(&self, shard: Shard, through: Slot) -> Result<Manifest, Failure> {
-        let mut manifest = self.history.manifest(shard).within(shard);
+        let manifest = self.history.manifest(shard).within(shard);
         let (mut drafts, mut from) = (<[Draft; 2]>::default(), Bound::Included(*prefixes_in(shard).start()));
         loop {
             let (history, slots, most) =
@@ -58,6 +58,16 @@ impl Archiver<'_> {
                 self.add(draft, rows).await?;
             }
         }
+        self.append(shard, Manifest { through, ..manifest }, drafts).await
+    }
+
+    /// Adds a run to each series.
+    pub(super) async fn append(
+        &self,
+        shard: Shard,
+        mut manifest: Manifest,
+        drafts: [Draft; 2],
+    ) -> Result<Manifest, Failure> {
         for (runs, draft) in manifest.runs.iter_mut().zip(drafts) {
             runs.push(self.finish(draft).await?);
             runs.retain(|run| run.rows() > 0);
@@ -66,7 +76,7 @@ impl Archiver<'_> {
                 runs.push(merged);
             }
         }
-        Ok(Manifest { through, ..manifest })
+        Ok(manifest)
     }
 
     /// Holds one chunk of each run at a time.
@@ -92,11 +102,7 @@ impl Archiver<'_> {
                     let below = rows.partition_point(|row| row.key <= bound);
                     merged.extend(rows.drain(..below).filter(|row| keys.contains(&row.key)));
                 }
-                merged.sort_by_key(|row| row.key);
-                merged.dedup_by(|later, kept| {
-                    (later.key == kept.key).then(|| kept.locations.append(&mut later.locations)).is_some()
-                });
-                Ok((inputs, merged))
+                Ok((inputs, united(merged)))
             };
             let merged;
             (inputs, merged) = in_thread(merge).await?;
@@ -104,7 +110,7 @@ impl Archiver<'_> {
         }
     }
 
-    async fn add(&self, draft: &mut Draft, rows: Vec<Row>) -> Result<(), Failure> {
+    pub(super) async fn add(&self, draft: &mut Draft, rows: Vec<Row>) -> Result<(), Failure> {
         draft.rows.extend(rows);
         while draft.rows.len() >= self.chunk_rows {
             self.write(draft).await?;
@@ -131,7 +137,7 @@ impl Archiver<'_> {
     }
 
     /// A checked chunk, from this disk or else from the archive.
-    async fn read(&self, chunk: Chunk) -> Result<(Bytes, Vec<Row>), Failure> {
+    pub async fn read(&self, chunk: Chunk) -> Result<(Bytes, Vec<Row>), Failure> {
         let (path, open) =
             (self.dir.chunk(chunk.id), move |bytes: Bytes| chunk.decode(&bytes).map(|rows| (bytes, rows)));
         if let Some(read) =
@@ -139,9 +145,14 @@ impl Archiver<'_> {
         {
             return Ok(read);
         }
-        let bytes = self.log.get_object(&chunk.object(), None).await?;
-        let read = in_thread(move || Ok(open(bytes))).await?;
-        read.ok_or_else(|| Failure::Log(format!("shards/{} in the archive is damaged", chunk.object())))
+        let read = match self.log.get_object(&chunk.object(), None, |bytes| chunk.is(bytes)).await {
+            Err(LogError::ObjectLost(_)) => None,
+            bytes => {
+                let bytes = bytes?;
+                in_thread(move || Ok(open(bytes))).await?
+            }
+        };
+        read.ok_or(Failure::LostChunk(chunk))
     }
 
     /// It is not synced. Readers check it, and one that a crash tore only sends them to the archive.
@@ -178,6 +189,15 @@ impl Archiver<'_> {
         }
         Ok(())
     }
+}
+
+/// Sorts rows that are oldest first, and makes one of those that share a key.
+pub(super) fn united(mut rows: Vec<Row>) -> Vec<Row> {
+    rows.sort_by_key(|row| row.key);
+    rows.dedup_by(|later, kept| {
+        (later.key == kept.key).then(|| kept.locations.append(&mut later.locations)).is_some()
+    });
+    rows
 }
 
 /// Given the sizes of runs, oldest first. The runs from there on are to become one.

@@ -4,6 +4,7 @@ use crate::{
     blocks::Block,
     error::Result,
     history::{Batch, IndexKey},
+    index::{Row, prefix_of},
 };
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
@@ -36,6 +37,19 @@ impl Rows {
     pub fn add_to(self, batch: &mut Batch, chain: Chain, slot: Slot) -> Result<()> {
         self.index.into_iter().for_each(|(key, location)| batch.index(key, location));
         self.drops.iter().try_for_each(|(hash, frames)| batch.drops(chain, hash, slot, frames))
+    }
+
+    /// As the archive has them, for each series.
+    pub fn into_series(self, slot: Slot) -> [Vec<Row>; 2] {
+        let entry = |(key, location): (IndexKey, _)| Row {
+            key: key.order().to_be_bytes(),
+            locations: vec![location],
+        };
+        let listings = |(hash, frames): (_, Vec<u32>)| Row {
+            key: prefix_of(&hash),
+            locations: frames.into_iter().map(|frame| Location { slot, frame }).collect(),
+        };
+        [self.index.into_iter().map(entry).collect(), self.drops.into_iter().map(listings).collect()]
     }
 }
 

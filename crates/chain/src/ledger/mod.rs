@@ -17,6 +17,7 @@ use crate::{
 };
 use alloy_primitives::B256;
 use checkpoint::Checkpoint;
+use flotilla_log::OtherHistory;
 use flotilla_protocol::{Chain, ChainRoots, MAX_SHARD_BITS, Record, RecordHash, Shard, Slot};
 use flotilla_trie::{combine, witness};
 use rayon::{ThreadPool, prelude::*};
@@ -128,7 +129,7 @@ impl Ledger {
         if !self.tablets.is_empty()
             && (self.head.slot, self.head.record) != (other.head.slot, other.head.record)
         {
-            return Err(Error::OtherNetwork(self.head.slot));
+            return Err(OtherHistory::Record(self.head.slot).into());
         }
         self.rewind(self.head.slot)?;
         (self.checkpoint, other.checkpoint) = (None, None);
@@ -186,6 +187,7 @@ impl Ledger {
         };
         Stored {
             slot: self.head.slot,
+            record: self.head.record,
             oldest_readable: self.head.slot.saturating_sub(self.settings.read_window).max(oldest_table),
             oldest_witnessed: oldest_witnessed.unwrap_or(self.head.slot + 1),
             shards: self.head.shards.clone(),

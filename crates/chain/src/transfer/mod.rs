@@ -16,12 +16,12 @@ mod leaves;
 mod serve;
 mod sources;
 
-pub use history::patiently;
+pub use history::{final_record, patiently};
 pub use leaves::Supply;
 pub use serve::add_routes;
 
 use crate::{
-    Ledger, READ_WINDOW, Settings,
+    Ledger, Settings,
     error::{Failure, Result},
     files::StoreDir,
     genesis,
@@ -107,7 +107,7 @@ impl<'a> Job<'a> {
         rest.retain(|shard| !pieces.iter().any(|piece: &Ledger| piece.shards().contains(shard)));
         let mut from_genesis = Vec::new();
         for shard in rest {
-            match if finalized > 0 { self.restore(shard, finalized).await? } else { None } {
+            match if finalized > 0 { self.restore(shard).await? } else { None } {
                 Some(piece) => pieces.push(piece),
                 None => from_genesis.push(shard),
             }
@@ -128,9 +128,18 @@ impl<'a> Job<'a> {
             joiner = catch_up(self.log, joiner, later.final_slot()).await?;
             joiner = in_thread(move || joiner.absorb(later).map(|()| joiner)).await?;
         }
-        // Tablets that replace the node's own must first be readable as far back.
+        // Tablets that replace the node's own must first be readable as far back. But finality may be waiting for shards
+        // that readers ask for already, so those do not wait for it.
+        let placement = self.keeper.placements.borrow().clone();
+        let is_late = placement
+            .holder(&self.keeper.node.spec.name)
+            .is_some_and(|holder| self.missing.iter().any(|shard| holder.shards.contains(shard)));
         let replaces = self.missing.iter().any(|shard| shard.is_covered_by(&self.held));
-        let least = joiner.final_slot() + if replaces { READ_WINDOW } else { 0 };
+        let least = joiner.final_slot().saturating_add(if replaces && !is_late {
+            self.settings.read_window
+        } else {
+            0
+        });
         let mut published = self.keeper.published.clone();
         while !self.held.is_empty() {
             let slot = self.keeper.stored().slot;
@@ -146,12 +155,10 @@ impl<'a> Job<'a> {
     }
 
     /// From the newest snapshot that proves right, if there is one.
-    async fn restore(&self, shard: Shard, finalized: Slot) -> Result<Option<Ledger>, Failure> {
+    async fn restore(&self, shard: Shard) -> Result<Option<Ledger>, Failure> {
         let mut failed = Vec::new();
         // While the archive is out of reach the listing fails too, so only a bad snapshot is passed over.
-        while let Some(name) =
-            snapshot::list(self.log, shard, finalized).await?.into_iter().find(|name| !failed.contains(name))
-        {
+        while let Some(name) = snapshot::newest(self.log, shard, &failed).await? {
             let attempt = async {
                 let snapshot = Snapshot::read(self.log, shard, &name).await?;
                 let (reader, index) = (snapshot::Reader::new(self.log, &snapshot), snapshot.index.clone());

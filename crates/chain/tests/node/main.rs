@@ -7,7 +7,7 @@ mod moves;
 mod support;
 
 use flotilla_chain::{Error, MAX_READ_KEYS};
-use flotilla_log::{Appender, LogClient, server::Archive, testing::TestLog};
+use flotilla_log::{Appender, GetFinalSlot, LogClient, OtherHistory, server::Archive, testing::TestLog};
 use flotilla_net::{
     Ready,
     testing::{TestCluster, spec, specs},
@@ -361,4 +361,26 @@ async fn serves_from_the_log_the_blocks_that_it_has_no_room_for() {
     fs::remove_dir_all(rig.store("whole")).unwrap();
     rig.start("whole", Filled(0)).await;
     rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_of_another_history_answers_nothing_and_stops_the_node() {
+    let mut other = Rig::started(&["whole"], 12).await;
+    other.stop("whole").await;
+    let mut rig = Rig::new().await;
+    fs::create_dir_all(rig.store("whole")).unwrap();
+    fs::rename(other.store("whole"), rig.store("whole")).unwrap();
+    let peer = rig.log.nodes.operator().peer(rig.log.nodes.cluster.node("whole").unwrap());
+    for expected in [OtherHistory::Ahead { slot: 8, finalized: 3 }, OtherHistory::Record(8)] {
+        rig.advance(7).await;
+        rig.launch("whole", GENESIS);
+        let mut is_heard = false;
+        while !rig.running["whole"].0.is_finished() {
+            let read = peer.call(&Read { oldest: 0, newest: 8, keys: Vec::new() }, PATIENCE).await;
+            assert!(!matches!(read, Ok(Ok(_))), "it served {read:?}");
+            is_heard |= peer.call(&GetFinalSlot, PATIENCE).await.is_ok();
+        }
+        assert!(is_heard, "no voter could have learnt of it");
+        assert!(matches!(rig.failure("whole").await, Error::OtherHistory(found) if found == expected));
+    }
 }

@@ -1,6 +1,7 @@
 //! Shards that move and split, and history that goes to the archive.
 
 use super::*;
+use alloy_primitives::B256;
 use flotilla_log::LogError;
 
 const SPLIT: Chain = CHAINS[1].0;
@@ -69,6 +70,19 @@ impl Rig {
         let mut whole = Vec::from_iter(files.filter(|path| !path.to_str().unwrap().contains('#')));
         whole.sort();
         whole
+    }
+
+    /// With `whole` stopped and empty, and the only holder.
+    async fn with_snapshots() -> Self {
+        let mut rig = Rig::with(None, Some(4)).await;
+        rig.start("whole", GENESIS).await;
+        let has_snapshots =
+            async |rig: &Rig| all_shards().into_iter().all(|shard| rig.snapshots(shard).len() > 1);
+        rig.advance_until("each shard has two snapshots", has_snapshots).await;
+        rig.advance(8).await;
+        rig.wipe("whole").await;
+        rig.place(&[("left", &[]), ("right", &[])], true).await;
+        rig
     }
 
     async fn wipe(&mut self, name: &str) {
@@ -209,14 +223,7 @@ async fn a_split_that_is_undone_loses_no_row_of_the_index() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_every_copy_lost_a_node_starts_from_the_newest_snapshot_that_has_the_verified_root() {
-    let mut rig = Rig::with(None, Some(4)).await;
-    rig.start("whole", GENESIS).await;
-    let has_snapshots =
-        async |rig: &Rig| all_shards().into_iter().all(|shard| rig.snapshots(shard).len() > 1);
-    rig.advance_until("each shard has two snapshots", has_snapshots).await;
-    rig.advance(8).await;
-    rig.wipe("whole").await;
-    rig.place(&[("left", &[]), ("right", &[])], true).await;
+    let mut rig = Rig::with_snapshots().await;
 
     // One more that is sound in itself, but has the leaves of an earlier slot.
     let snapshots = rig.snapshots(all_shards()[4]);
@@ -225,11 +232,107 @@ async fn with_every_copy_lost_a_node_starts_from_the_newest_snapshot_that_has_th
     let (taken, rest) = postcard::take_from_bytes::<Slot>(&wrong[1..]).unwrap();
     assert!(taken < slot);
     wrong = [&codec::encode(&slot)[..], rest].concat();
-    fs::write(snapshots[0].with_file_name(format!("{slot:012}-0-{:x}", codec::hash_bytes(&wrong))), wrong)
-        .unwrap();
+    let name = format!("{slot:012}-0-{:x}-{:x}", rig.records[slot as usize], codec::hash_bytes(&wrong));
+    fs::write(snapshots[0].with_file_name(name), wrong).unwrap();
 
     // Building this genesis could not lead to the right roots.
     rig.start("whole", Filled(0)).await;
     rig.advance(2).await;
     rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_of_another_history_is_passed_over_and_one_that_names_none_is_used() {
+    let mut rig = Rig::with_snapshots().await;
+    // The right state and another index, as a history that a restore gave up can leave.
+    let newest = rig.snapshots(all_shards()[4]).pop().unwrap();
+    let bytes = fs::read(&newest).unwrap();
+    type Runs = [Vec<Vec<(B256, [u8; 16], [u8; 16], u32)>>; 2];
+    let (([slot, leaves, size, through], _), rest) =
+        postcard::take_from_bytes::<([u64; 4], Runs)>(&bytes[1..]).unwrap();
+    let other = [&codec::encode(&([slot, leaves, size, through], Runs::default()))[..], rest].concat();
+    fs::remove_file(&newest).unwrap();
+
+    // Release 0.2.0 named the others so.
+    for path in all_shards().into_iter().flat_map(|shard| rig.snapshots(shard)) {
+        let words = Vec::from_iter(path.file_name().unwrap().to_str().unwrap().split('-'));
+        fs::rename(&path, path.with_file_name([words[0], words[1], words[words.len() - 1]].join("-")))
+            .unwrap();
+    }
+    let name = format!("{slot:012}-{through}-{:x}-{:x}", B256::ZERO, codec::hash_bytes(&other));
+    fs::write(newest.with_file_name(name), other).unwrap();
+    rig.start("whole", Filled(0)).await;
+    rig.advance(2).await;
+    rig.expect_everything().await;
+
+    // Past a restore, nothing shows which history such a snapshot is of.
+    let mut record = RecordHeader::genesis(&params());
+    record.env.branch = 1 << 24;
+    assert!(!flotilla_chain::snapshot_belongs_to("000000000000-0-ab", &record));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_that_the_archive_has_lost_or_damaged_is_rebuilt_from_the_records() {
+    let mut rig = Rig::with_snapshots().await;
+    for (place, chunk) in fs::read_dir(rig.archived().join("shards/index")).unwrap().enumerate() {
+        let path = chunk.unwrap().path();
+        let bytes = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        if place % 3 > 0 {
+            fs::write(path, &bytes[..bytes.len() * (place % 3 - 1) / 2]).unwrap();
+        }
+    }
+    rig.start("whole", Filled(0)).await;
+    rig.advance(2).await;
+    let last = rig.wait_for_final("whole").await;
+    let blocks = (1..=last).flat_map(|slot| rig.model.at(slot).frames.iter().flatten());
+    let sought = blocks.flat_map(|part| {
+        [part.entries[0].context.hash, part.dropped[0]].map(|hash| Sought::new(part.chain, hash, last))
+    });
+    let deadline = tokio::time::Instant::now() + PATIENCE;
+    for sought in Vec::from_iter(sought) {
+        while let Err(error) = rig.ask("whole", Locate(vec![sought])).await {
+            assert!(tokio::time::Instant::now() < deadline, "it was not rebuilt: {error}");
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+    rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_keeps_a_shard_whose_new_holder_is_behind_it() {
+    let (all, mut rig) = (all_shards(), Rig::started(&["whole", "left"], 8).await);
+    let stale = Holding { slot: 1, shards: all.iter().map(|&shard| (shard, 0)).collect(), bytes: 0 };
+    let (right, answer) =
+        (rig.log.nodes.node("right"), move |GetHolding| std::future::ready(Ok(stale.clone())));
+    let stand_in = tokio::spawn(async move { right.serve(flotilla_net::Router::new().route(answer)).await });
+    rig.place(&[("whole", &all[..1])], true).await;
+    rig.advance_until("it lets some go", async |rig| rig.holds("whole").await != all).await;
+    assert_eq!(rig.holds("whole").await, [all[0], all[3], all[4]]);
+    stand_in.abort();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_is_not_ready_while_it_lacks_a_shard_that_readers_ask_it_for() {
+    let (all, mut rig) = (all_shards(), Rig::started(&["left"], 6).await);
+    rig.stop("left").await;
+    rig.place(&[("left", &all)], true).await;
+    // It waits for the other holders, which are down.
+    rig.launch("left", GENESIS);
+    let (_, ready) = &rig.running["left"];
+    tokio::time::timeout(PATIENCE, ready.wait()).await.unwrap();
+    assert_eq!(rig.holds("left").await, all);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_missed_a_split_takes_the_parts_into_use_with_no_new_final_slot() {
+    let (all, rig) = (all_shards(), Rig::started(&["whole"], 6).await);
+    let split = [&all[..4], &Vec::from_iter(Shard::all(SPLIT, 5))].concat();
+    rig.place(&[("whole", &split), ("left", &[]), ("right", &[])], true).await;
+    let taken = async {
+        while rig.holds("whole").await != split {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, taken).await.expect("it waits for finality");
 }

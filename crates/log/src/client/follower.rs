@@ -2,17 +2,18 @@
 //!
 //! One loop polls the leader for notices. Another gets the bodies of many frames at once, unless they
 //! came [early](super::early), and hands the events over in order. Both are bounded, so a slow reader only falls behind, and if it falls too far it
-//! starts again.
+//! starts again. It never passes from one history to another: the leader compares each poll with its own past, and a
+//! new start is compared with the last final record.
 
-use super::{LogClient, LogError, early::Early};
+use super::{LogClient, LogError, OtherHistory, early::Early};
 use crate::{
     ledger::{FrameRef, Notice},
-    messages::{Poll, Polled, Subscribe},
+    messages::{Cursor, Poll, Polled, Subscribe},
 };
 use flotilla_protocol::{Epoch, Event, Frame, FrameHash, FrameHeader, LogIndex, RecordHeader, Slot, SlotEnv};
 use futures::{StreamExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep},
@@ -81,7 +82,7 @@ impl Follower {
             tokio::select! {
                 biased;
                 () = feed.events.closed() => {}
-                () = feed.run(select) => {}
+                other = feed.run(select) => drop(feed.log.0.other_history.set(other)),
                 () = feed.early.clone().run(feed.log.clone()), if feed.with_frames && feed.headers.is_none() => {}
             }
         });
@@ -127,20 +128,40 @@ struct Progress {
     index: LogIndex,
     /// The final slot to start from, unless that is always the newest.
     base: Option<Slot>,
+    /// From the newest final one on.
+    records: BTreeMap<Slot, Arc<RecordHeader>>,
+}
+
+impl Progress {
+    fn note(&mut self, index: LogIndex, event: &Event) {
+        self.index = index;
+        match event {
+            Event::Start { base, .. } => self.records = [(base.slot(), base.clone())].into(),
+            Event::Sealed { record, .. } => _ = self.records.insert(record.slot(), record.clone()),
+            Event::Final { slot } => {
+                self.base = self.base.map(|_| *slot);
+                self.records = self.records.split_off(slot);
+            }
+            _ => {}
+        }
+    }
 }
 
 impl Feed {
-    async fn run(&self, select: Select) {
+    async fn run(&self, select: Select) -> OtherHistory {
         let base = match select {
             Select::Frames => None,
             Select::Records { after } => Some(after),
         };
-        let mut progress = Progress { index: 0, base };
+        let mut progress = Progress { index: 0, base, records: BTreeMap::new() };
         loop {
             let (notices, queued) = mpsc::channel(QUEUED_NOTICES);
             let (index, base) = (progress.index, progress.base);
+            let last_final = progress.records.values().next().cloned();
             let poll = async move {
-                self.poll(index, base, &notices).await;
+                if let Err(other) = self.poll(index, base, last_final, &notices).await {
+                    return other;
+                }
                 // The other loop ends once it has handed over what is queued.
                 drop(notices);
                 std::future::pending().await
@@ -148,7 +169,7 @@ impl Feed {
             tokio::select! {
                 biased;
                 () = self.deliver(queued, &mut progress) => {}
-                () = poll => {}
+                other = poll => return other,
             }
             tracing::warn!("this follower fell too far behind the log, and starts again");
             metrics::counter!("flotilla_log_follower_restarts_total").increment(1);
@@ -156,16 +177,22 @@ impl Feed {
     }
 
     /// Returns when the leader no longer has the next notice.
-    async fn poll(&self, index: LogIndex, base: Option<Slot>, out: &mpsc::Sender<Queued>) {
+    async fn poll(
+        &self,
+        index: LogIndex,
+        base: Option<Slot>,
+        last_final: Option<Arc<RecordHeader>>,
+        out: &mpsc::Sender<Queued>,
+    ) -> Result<(), OtherHistory> {
         let (with_frames, leader) = (self.with_frames, &self.log.0.leader);
-        let mut after = self.introduce(index, base, out).await;
+        let mut after = self.introduce(index, base, last_final, out).await?;
         loop {
             let request = Poll { with_frames, after };
             let hold = request.hold();
-            let Polled::News { notices, through, silence: (epoch, silence) } =
-                persist(|| leader.call(&request, hold)).await
-            else {
-                return;
+            let (notices, through, (epoch, silence)) = match persist(|| leader.call(&request, hold)).await {
+                Polled::News { notices, through, silence } => (notices, through, silence),
+                Polled::TooFarBehind => return Ok(()),
+                Polled::OtherHistory => return Err(OtherHistory::Events),
             };
             *self.pulse.lock() =
                 Some(Pulse { valid_until: Instant::now() + hold + LEADER_GRACE, epoch, silence });
@@ -177,11 +204,21 @@ impl Feed {
         }
     }
 
-    /// Sends everything from `Start` to `CaughtUp`, and returns the index that this reaches.
-    async fn introduce(&self, index: LogIndex, base: Option<Slot>, out: &mpsc::Sender<Queued>) -> LogIndex {
+    /// Sends everything from `Start` to `CaughtUp`, and returns where that leads.
+    async fn introduce(
+        &self,
+        index: LogIndex,
+        base: Option<Slot>,
+        last_final: Option<Arc<RecordHeader>>,
+        out: &mpsc::Sender<Queued>,
+    ) -> Result<Cursor, OtherHistory> {
         let send = async |event| _ = out.send((index, Notice::Other(event), None)).await;
         let (request, leader) = (Subscribe { with_frames: self.with_frames }, &self.log.0.leader);
         let (replay, reached) = persist(|| leader.call(&request, Duration::ZERO)).await;
+        let starts_at = |last: &Arc<RecordHeader>| matches!(replay.first(), Some(Notice::Other(Event::Start { base, .. })) if base == last);
+        if let Some(last) = last_final.filter(|last| !starts_at(last)) {
+            self.log.confirm_final(last.slot(), last.hash()).await?;
+        }
         let last_seal =
             replay.iter().rposition(|notice| matches!(notice, Notice::Other(Event::Sealed { .. })));
         for (place, notice) in replay.into_iter().enumerate() {
@@ -189,17 +226,17 @@ impl Feed {
                 Notice::Frame(_) if self.headers.is_some() && Some(place) < last_seal => {}
                 Notice::Other(Event::Start { base: newest, open }) => match base {
                     Some(base) if base != newest.slot() => {
-                        self.history(base, &newest, open, out, index).await
+                        self.history(base, &newest, open, out, index).await?
                     }
                     _ => send(Event::Start { base: newest, open }).await,
                 },
                 Notice::Other(Event::CaughtUp { .. }) => {
-                    _ = out.send((reached, notice, Some(Instant::now()))).await
+                    _ = out.send((reached.index, notice, Some(Instant::now()))).await
                 }
                 _ => _ = out.send((index, notice, None)).await,
             }
         }
-        reached
+        Ok(reached)
     }
 
     /// Starts at `base`, and leads through each final slot to `newest`, on top of which `open` opens.
@@ -210,13 +247,9 @@ impl Feed {
         open: SlotEnv,
         out: &mpsc::Sender<Queued>,
         index: LogIndex,
-    ) {
+    ) -> Result<(), OtherHistory> {
         if base > newest.slot() {
-            tracing::error!(
-                base,
-                "this node holds a slot that the log does not have as final; stop it and run `flotilla restore`"
-            );
-            return std::future::pending().await;
+            return Err(OtherHistory::Ahead { slot: base, finalized: newest.slot() });
         }
         let read =
             |slot| persist(move || async move { self.log.header(slot).await?.ok_or(LogError::NotFound) });
@@ -236,6 +269,7 @@ impl Feed {
                 _ = out.send((index, Notice::Other(event), None)).await;
             }
         }
+        Ok(())
     }
 
     /// Returns when the notices end, or a body is no longer on the log.
@@ -253,9 +287,8 @@ impl Feed {
             if let (Event::Frame(_), Some(heard)) = (&event, heard) {
                 metrics::histogram!("flotilla_log_body_wait_seconds").record(heard.elapsed());
             }
-            progress.index = index;
+            progress.note(index, &event);
             if let Event::Final { slot } = event {
-                progress.base = progress.base.map(|_| slot);
                 self.log.0.unfinal.lock().release(slot);
             }
             _ = self.events.send((index, event)).await;
@@ -305,7 +338,7 @@ impl Feed {
     }
 }
 
-async fn persist<T, F: Future<Output = Result<T, LogError>>>(attempt: impl Fn() -> F) -> T {
+pub(super) async fn persist<T, F: Future<Output = Result<T, LogError>>>(attempt: impl Fn() -> F) -> T {
     loop {
         match attempt().await {
             Ok(value) => return value,

@@ -4,6 +4,7 @@ mod appender;
 mod early;
 mod follower;
 mod leader;
+mod lineage;
 mod objects;
 mod placement;
 mod read;
@@ -14,6 +15,7 @@ mod upload;
 
 pub use appender::{AppendError, Appender};
 pub use follower::{Follower, Select};
+pub use lineage::OtherHistory;
 pub(crate) use read::ask_for_body;
 pub use records::RecordReader;
 
@@ -30,7 +32,7 @@ use flotilla_protocol::{
 };
 use futures::future::{BoxFuture, FutureExt, Shared};
 use std::{sync::Arc, time::Duration};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce};
 
 /// With one, a caller would wait for the rest of a round trip before its own began.
 const READS_AT_ONCE: usize = 4;
@@ -52,6 +54,8 @@ pub enum LogError {
     Corrupt,
     #[error("cannot use the archive: {0}")]
     Archive(String),
+    #[error("shards/{0} in the archive is missing or damaged")]
+    ObjectLost(String),
 }
 
 /// Cheap to clone. Calls find the leader themselves, and retry through elections.
@@ -71,6 +75,7 @@ pub(crate) struct Inner {
     next_read: parking_lot::Mutex<Option<SharedRead>>,
     /// Turns for such reads.
     reading: Semaphore,
+    other_history: SetOnce<OtherHistory>,
 }
 
 type SharedRead = Shared<BoxFuture<'static, Result<LogIndex, LogError>>>;
@@ -90,6 +95,7 @@ impl LogClient {
             clock: network.clock.clone(),
             next_read: None.into(),
             reading: Semaphore::new(READS_AT_ONCE),
+            other_history: SetOnce::new(),
             cluster,
         }))
     }
@@ -102,6 +108,7 @@ impl LogClient {
         })
     }
 
+    /// Whoever keeps what it learns from this must also watch [`Self::other_history`].
     pub fn follow(&self, select: Select) -> Follower {
         Follower::start(self.clone(), select)
     }

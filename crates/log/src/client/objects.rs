@@ -1,40 +1,78 @@
 //! Chain nodes' objects in the archive. Log nodes read and write them, so nobody else needs the archive's keys.
+//!
+//! An object is never replaced. If its name holds damaged bytes, it goes under a spare name, where readers look next.
 
 use super::{LogClient, LogError, stores::Store};
 use crate::messages::{GetObject, ListObjects, PutObject, StoreError};
 use bytes::Bytes;
 use flotilla_protocol::rpc::Request;
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{iter, ops::Range, sync::Arc, time::Duration};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+const SPARE_NAMES: usize = 2;
 
 impl LogClient {
-    /// Returns once the archive has these bytes, which the name must identify. As for a record, the writer's word is
-    /// not enough: another machine reads them back.
+    /// Returns once the archive has these bytes, which the name must identify. As for a record, no one node's word is
+    /// enough: another machine reads all of them back, whoever wrote them.
     pub async fn put_object(&self, name: &str, bytes: Bytes) -> Result<(), LogError> {
-        let (stores, get) = (self.in_turn(name), |range| GetObject { name: name.into(), range });
-        if let (Some(_), first) = ask_any(&stores, &get(Some(0..1))).await?
-            && let (Some(_), _) = ask_any(&apart_from(&first, &stores), &get(Some(0..1))).await?
-        {
-            return Ok(());
+        for name in names(name) {
+            if self.create_object(&name, &bytes).await? == bytes {
+                return Ok(());
+            }
+            tracing::warn!("shards/{name} in the archive is damaged, and may be removed");
         }
-        let ((), writer) = ask_any(&stores, &PutObject { name: name.into(), bytes: bytes.clone() }).await?;
-        match ask_any(&apart_from(&writer, &stores), &get(None)).await?.0 {
-            Some(stored) if stored == bytes => Ok(()),
-            Some(_) => Err(LogError::Archive(format!("{name} is there already, with other contents"))),
-            None => Err(LogError::Archive(format!("{} does not share it", writer.peer.name()))),
-        }
+        Err(LogError::Archive(format!("shards/{name} and its spares are damaged: remove them")))
     }
 
-    /// All of an object, or a range. The caller checks the bytes.
-    pub async fn get_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, LogError> {
-        let (found, _) = ask_any(&self.in_turn(name), &GetObject { name: name.into(), range }).await?;
-        found.ok_or_else(|| LogError::Archive(format!("it has no object shards/{name}")))
+    /// Writes the object unless there is one, and gives what another machine then reads.
+    async fn create_object(&self, name: &str, bytes: &Bytes) -> Result<Bytes, LogError> {
+        let (stores, get) = (self.in_turn(name), |range| GetObject { name: name.into(), range });
+        let mut failure = LogError::Unavailable;
+        for writer in &stores {
+            let attempt = async {
+                let exists = match ask(writer, &get(Some(0..1))).await {
+                    Err(LogError::Unavailable) => return Err(LogError::Unavailable),
+                    // An object that is cut short may have no first byte.
+                    found => found.is_ok_and(|found| found.is_some()),
+                };
+                if !exists {
+                    ask(writer, &PutObject { name: name.into(), bytes: bytes.clone() }).await?;
+                }
+                let stored = find(&apart_from(writer, &stores), &get(None), Option::is_some).await?;
+                stored.ok_or_else(|| LogError::Archive(format!("{} does not share it", writer.peer.name())))
+            };
+            match attempt.await {
+                Ok(stored) => return Ok(stored),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    /// All of an object, or a range, that `is_whole` accepts.
+    pub async fn get_object(
+        &self,
+        name: &str,
+        range: Option<Range<u64>>,
+        is_whole: impl Fn(&[u8]) -> bool,
+    ) -> Result<Bytes, LogError> {
+        let mut failure = LogError::ObjectLost(name.into());
+        for name in names(name) {
+            let (stores, request) = (self.in_turn(&name), GetObject { name, range: range.clone() });
+            match find(&stores, &request, Option::is_some).await {
+                Ok(Some(bytes)) if is_whole(&bytes) => return Ok(bytes),
+                Ok(_) => {}
+                // The range may be past the end of a damaged object.
+                Err(error @ LogError::Archive(_)) if range.is_some() => failure = error,
+                Err(error) => return Err(error),
+            }
+        }
+        Err(failure)
     }
 
     /// The last parts of the names in a folder. A cluster with no archive has none.
     pub async fn list_objects(&self, folder: &str) -> Result<Vec<String>, LogError> {
-        Ok(ask_any(&self.in_turn(folder), &ListObjects(folder.into())).await?.0)
+        find(&self.in_turn(folder), &ListObjects(folder.into()), |names| !names.is_empty()).await
     }
 
     fn in_turn(&self, name: &str) -> Vec<Arc<Store>> {
@@ -44,6 +82,11 @@ impl LogClient {
         stores.sort_by_cached_key(|store| store.is_suspect());
         stores
     }
+}
+
+/// Where an object may be, in order.
+fn names(name: &str) -> impl Iterator<Item = String> {
+    iter::once(name.into()).chain((1..=SPARE_NAMES).map(move |spare| format!("spare-{spare}/{name}")))
 }
 
 /// Those on other hosts or, if the log has only one host, all others.
@@ -57,17 +100,33 @@ fn apart_from(one: &Store, stores: &[Arc<Store>]) -> Vec<Arc<Store>> {
         .collect()
 }
 
-async fn ask_any<T, R>(stores: &[Arc<Store>], request: &R) -> Result<(T, Arc<Store>), LogError>
+/// The first answer that `is_found`. One machine may lack the archive's mount, so it alone cannot say that there is none.
+async fn find<T, R>(stores: &[Arc<Store>], request: &R, is_found: fn(&T) -> bool) -> Result<T, LogError>
 where
     R: Request<Response = Result<T, StoreError>>,
 {
-    let mut failure = LogError::Unavailable;
+    let (mut denials, mut failure) = (Vec::<(&Store, T)>::new(), None);
     for store in stores {
-        match store.peer.call(request, TIMEOUT).await {
-            Ok(Ok(answer)) => return Ok((answer, store.clone())),
-            Ok(Err(error)) => failure = LogError::Archive(error.to_string()),
-            Err(_) => store.shun(),
+        let is_apart = |other: &Store| apart_from(other, stores).iter().any(|apart| apart.id == store.id);
+        match ask(store, request).await {
+            Ok(answer) if is_found(&answer) || denials.iter().any(|(other, _)| is_apart(other)) => {
+                return Ok(answer);
+            }
+            Ok(nothing) => denials.push((store, nothing)),
+            Err(LogError::Unavailable) => _ = failure.get_or_insert(LogError::Unavailable),
+            Err(error) => failure = Some(error),
         }
     }
-    Err(failure)
+    match failure {
+        Some(failure) if denials.len() < 2 => Err(failure),
+        _ => denials.pop().map(|(_, nothing)| nothing).ok_or(LogError::Unavailable),
+    }
+}
+
+async fn ask<T, R>(store: &Store, request: &R) -> Result<T, LogError>
+where
+    R: Request<Response = Result<T, StoreError>>,
+{
+    let answer = store.peer.call(request, TIMEOUT).await.inspect_err(|_| store.shun());
+    answer.or(Err(LogError::Unavailable))?.map_err(|error| LogError::Archive(error.to_string()))
 }

@@ -18,7 +18,7 @@ pub use review::Unverified;
 use flotilla_net::Revocations;
 use flotilla_protocol::{
     ChainRoots, ChainSet, Event, FINALITY_DEPTH, FrameHash, Lease, LogIndex, Params, Placement, RecordHash,
-    RecordHeader, Rules, Slot, Tip, cluster::NodeSpec,
+    RecordHeader, Rules, Slot, Tip, cluster::NodeSpec, codec,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -97,6 +97,10 @@ impl Sealed {
         &self.listing.info.header
     }
 }
+
+/// Stands for all that a ledger has told its followers, bar heartbeats. Two histories may share an index, but not this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark(alloy_primitives::B256);
 
 /// What applying commands has brought about.
 #[derive(Debug, Default)]
@@ -252,6 +256,10 @@ impl Ledger {
 
     pub fn index(&self) -> LogIndex {
         self.index
+    }
+
+    pub(crate) fn mark(&self) -> Mark {
+        Mark(codec::digest("mark", &(self.tip.position(), &self.lease, self.verified, self.finalized)))
     }
 
     pub fn sealed_slot(&self) -> Slot {

@@ -1,7 +1,10 @@
 //! A voter's ledger and its recent notices, shared between Raft and the handlers that wait on them.
 
-use crate::ledger::{Effects, Ledger, Listing, Notice, Outcome, Proposal};
-use flotilla_protocol::{Event, LogIndex, Slot};
+use crate::{
+    ledger::{Effects, Ledger, Listing, Mark, Notice, Outcome, Proposal},
+    messages::{Cursor, Polled},
+};
+use flotilla_protocol::{Epoch, Event, LogIndex, Slot};
 use parking_lot::Mutex;
 use std::{collections::VecDeque, time::Duration};
 use tokio::{sync::watch, time::timeout};
@@ -24,6 +27,14 @@ struct State {
     ledger: Ledger,
     /// Consecutive, and ending at the ledger's index.
     notices: VecDeque<(LogIndex, Notice)>,
+    /// The ledger's before the first notice, and after the command that brought about each.
+    marks: VecDeque<Mark>,
+}
+
+impl State {
+    fn new(ledger: Ledger) -> Self {
+        Self { marks: [ledger.mark()].into(), notices: VecDeque::new(), ledger }
+    }
 }
 
 fn is_of_records(notice: &Notice) -> bool {
@@ -42,7 +53,7 @@ impl Feed {
             work_version: watch::Sender::new(ledger.work_version()),
             placement_version: watch::Sender::new(ledger.placement_version()),
             revocations_version: watch::Sender::new(ledger.revocations().version()),
-            state: State { ledger, notices: VecDeque::new() }.into(),
+            state: State::new(ledger).into(),
         }
     }
 
@@ -59,7 +70,10 @@ impl Feed {
             raise(&self.newest_of_records, state.ledger.index());
         }
         state.notices.extend(effects.notices);
-        state.notices.drain(..state.notices.len().saturating_sub(KEPT_NOTICES));
+        state.marks.resize(state.notices.len() + 1, state.ledger.mark());
+        let surplus = state.notices.len().saturating_sub(KEPT_NOTICES);
+        state.notices.drain(..surplus);
+        state.marks.drain(..surplus);
         raise(&self.newest, state.ledger.index());
         raise(&self.work_version, state.ledger.work_version());
         raise(&self.placement_version, state.ledger.placement_version());
@@ -73,7 +87,7 @@ impl Feed {
         raise(&self.work_version, ledger.work_version());
         raise(&self.placement_version, ledger.placement_version());
         raise(&self.revocations_version, ledger.revocations().version());
-        *self.state.lock() = State { ledger, notices: VecDeque::new() };
+        *self.state.lock() = State::new(ledger);
     }
 
     pub async fn wait_for_notices(&self, after: LogIndex, with_frames: bool, hold: Duration) {
@@ -102,14 +116,22 @@ impl Feed {
             .await;
     }
 
-    /// The next wanted notices and the index that they cover, or `None` if some are no longer kept.
-    pub fn notices(&self, after: LogIndex, with_frames: bool) -> Option<(Vec<(LogIndex, Notice)>, LogIndex)> {
-        let State { ledger, notices } = &*self.state.lock();
-        let unseen = usize::try_from(ledger.index().saturating_sub(after)).ok()?;
-        let unseen = notices.range(notices.len().checked_sub(unseen)?..);
-        let wanted = unseen.filter(|(_, notice)| with_frames || is_of_records(notice));
+    /// The next wanted notices. A follower that is ahead of the ledger is refused, so the ledger must be up to date.
+    pub fn news(&self, after: Cursor, with_frames: bool, silence: (Epoch, Duration)) -> Polled {
+        let State { ledger, notices, marks } = &*self.state.lock();
+        let unseen = ledger.index().saturating_sub(after.index) as usize;
+        let Some(seen) = notices.len().checked_sub(unseen) else { return Polled::TooFarBehind };
+        if marks[seen] != after.mark {
+            return Polled::OtherHistory;
+        }
+        if after.index > ledger.index() {
+            // Only heartbeats were lost.
+            return Polled::TooFarBehind;
+        }
+        let wanted = notices.range(seen..).filter(|(_, notice)| with_frames || is_of_records(notice));
         let wanted: Vec<_> = wanted.take(MAX_NOTICES_SENT).cloned().collect();
-        let through = wanted.get(MAX_NOTICES_SENT - 1).map_or(ledger.index().max(after), |(index, _)| *index);
-        Some((wanted, through))
+        let index = wanted.get(MAX_NOTICES_SENT - 1).map_or(ledger.index(), |(index, _)| *index);
+        let through = Cursor { index, mark: marks[seen + (index - after.index) as usize] };
+        Polled::News { notices: wanted, through, silence }
     }
 }

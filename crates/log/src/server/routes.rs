@@ -164,7 +164,11 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
             voter.read_confirmed(|ledger| ledger.status(voter.name().into())).await
         })
         .add(None, |voter, _, Subscribe { with_frames }| async move {
-            voter.read_confirmed(|ledger| (ledger.replay(with_frames), ledger.index())).await
+            voter
+                .read_confirmed(|ledger| {
+                    (ledger.replay(with_frames), Cursor { index: ledger.index(), mark: ledger.mark() })
+                })
+                .await
         })
         .add(None, |voter, _, ListUnfinal(only)| async move {
             voter.lead(|_, _| ())?;
@@ -245,18 +249,22 @@ async fn write(voter: &Voter, author: &str, command: Command) -> Result<Outcome,
 async fn poll(voter: &Voter, pacer: &Pacer, request: Poll) -> Result<Polled, NotLeader> {
     voter.lead(|_, _| ())?;
     let Poll { with_frames, after } = request;
-    voter.feed.wait_for_notices(after, with_frames, request.hold()).await;
+    // A new leader may not have applied all that the follower has seen.
+    let is_ahead = |ledger: &Ledger| after.index > ledger.index();
+    if !(voter.feed.read(is_ahead) && voter.read_confirmed(is_ahead).await?) {
+        voter.feed.wait_for_notices(after.index, with_frames, request.hold()).await;
+    }
     let epoch = voter.feed.read(|ledger| ledger.lease().epoch);
     let silence = (epoch, voter.lead(|roster, acked| roster.builder_silence(epoch, acked))?);
-    let news = voter.feed.notices(after, with_frames);
-    if let (false, Some((notices, _))) = (with_frames, &news) {
+    let news = voter.feed.news(after, with_frames, silence);
+    if let (false, Polled::News { notices, .. }) = (with_frames, &news) {
         // Hundreds of followers of records are woken at once, and frames must not wait behind them.
         let is_large = |(_, notice): &&(_, Notice)| {
             matches!(notice, Notice::Other(Event::Sealed { .. } | Event::Verified { .. }))
         };
         pacer.pace(notices.iter().filter(is_large).count() * RECORD_NOTICE_BYTES).await;
     }
-    Ok(news.map_or(Polled::TooFarBehind, |(notices, through)| Polled::News { notices, through, silence }))
+    Ok(news)
 }
 
 async fn work(

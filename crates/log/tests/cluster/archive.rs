@@ -1,6 +1,6 @@
 use crate::support::*;
 use flotilla_log::{
-    Error, LogClient, Select, SlotInfo,
+    Error, LogClient, LogError, Select, SlotInfo,
     server::{Archive, ArchiveError, S3Keys, Tuning, restore},
     testing::{S3Server, TestLog, made_up_frame},
 };
@@ -138,9 +138,18 @@ async fn chain_nodes_keep_objects(log: &TestLog) {
     for name in ["a/one", "a/one", "a/two", "../000000000001.record"] {
         chain.put_object(name, "contents".into()).await.unwrap();
     }
-    assert_eq!(chain.get_object("a/one", Some(2..5)).await.unwrap(), "nte");
-    assert_eq!(chain.get_object("../000000000001.record", None).await.unwrap(), "contents");
-    assert!(chain.get_object("a/three", None).await.unwrap_err().to_string().contains("no object"));
+    assert_eq!(chain.get_object("a/one", Some(2..5), |_| true).await.unwrap(), "nte");
+    assert_eq!(chain.get_object("../000000000001.record", None, |_| true).await.unwrap(), "contents");
+    assert_eq!(
+        chain.get_object("a/three", None, |_| true).await,
+        Err(LogError::ObjectLost("a/three".into()))
+    );
+    // A write that was cut short has left these. They stay, and do not pass for the object.
+    chain.put_object("b/torn", "cont".into()).await.unwrap();
+    chain.put_object("b/torn", "contents".into()).await.unwrap();
+    assert_eq!(chain.get_object("b/torn", None, |_| true).await.unwrap(), "cont");
+    assert_eq!(chain.get_object("b/torn", None, |bytes| bytes.len() == 8).await.unwrap(), "contents");
+    assert_eq!(chain.get_object("b/torn", Some(5..8), |bytes| bytes.len() == 3).await.unwrap(), "nts");
     let mut names = chain.list_objects("a").await.unwrap();
     names.sort();
     assert_eq!(names, ["one", "two"]);
@@ -194,12 +203,20 @@ async fn a_record_in_one_nodes_local_folder_does_not_count_as_archived() {
     assert!(archive.survey(1, true, |_, _| ()).await.unwrap().newest.header.slot() >= archived);
 
     // Nor does a chain node's object. These names go to each log node in turn.
-    let (chain, mut stored) = (chain_node(&log), Vec::new());
-    for name in ["a/0", "a/1", "a/2"] {
-        stored.extend(chain.put_object(name, "contents".into()).await.ok().map(|()| name[2..].to_owned()));
+    let chain = chain_node(&log);
+    for (folder, name) in [("a", "a/0"), ("b", "b/0"), ("c", "c/0")] {
+        chain.put_object(name, "contents".into()).await.unwrap();
+        assert_eq!(archive.list_objects(folder).await.unwrap(), ["0"]);
     }
-    let shared = archive.list_objects("a").await.unwrap();
-    assert!(shared.len() == 2 && stored.iter().all(|name| shared.contains(name)), "{stored:?} {shared:?}");
+    std::fs::rename(
+        local.path().join(format!("{:x}", builder.records[0].env.parent)),
+        local.path().join("old"),
+    )
+    .unwrap();
+    for (folder, name) in [("a", "a/0"), ("b", "b/0"), ("c", "c/0")] {
+        assert_eq!(chain.list_objects(folder).await.unwrap(), ["0"]);
+        assert_eq!(chain.get_object(name, None, |_| true).await.unwrap(), "contents");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,4 +3,5 @@
 mod archive;
 mod basics;
 mod faults;
+mod lineage;
 mod support;

@@ -1,0 +1,47 @@
+//! Whether the log has the history that a node has seen. After a restore, or on old disks, it may not.
+
+use super::{LogClient, LogError, Select, follower::persist};
+use flotilla_protocol::{RecordHash, Slot};
+
+/// A node that learns this must stop, since all that it keeps may be of a history that was given up.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OtherHistory {
+    #[error("this node has slot {slot} as final, and the log only slot {finalized}")]
+    Ahead { slot: Slot, finalized: Slot },
+    #[error("this node's final slot {0} is not the log's")]
+    Record(Slot),
+    #[error("the log no longer has events that it gave this node")]
+    Events,
+}
+
+impl LogClient {
+    /// Fails unless the log has this record as final. It waits for as long as the log or its archive cannot say.
+    pub async fn confirm_final(&self, slot: Slot, record: RecordHash) -> Result<(), OtherHistory> {
+        let compare = || async {
+            let finalized = self.status().await?.finalized;
+            if finalized < slot {
+                return Ok(Err(OtherHistory::Ahead { slot, finalized }));
+            }
+            let logged = self.header(slot).await?.ok_or(LogError::NotFound)?.header.hash();
+            Ok(if logged == record { Ok(()) } else { Err(OtherHistory::Record(slot)) })
+        };
+        persist(compare).await
+    }
+
+    /// Returns if any of this client's followers finds the log on another history. That follower gives no more events.
+    pub async fn other_history(&self) -> OtherHistory {
+        self.0.other_history.wait().await.clone()
+    }
+
+    /// The same, for a role that has no follower of its own.
+    pub async fn watch_history(&self) -> OtherHistory {
+        let mut follower = self.follow(Select::Records { after: persist(|| self.status()).await.finalized });
+        loop {
+            tokio::select! {
+                biased;
+                other = self.other_history() => return other,
+                _ = follower.next() => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Followers that outlive the history that they followed.
+
+use crate::support::*;
+use flotilla_log::{Follower, LogClient, OtherHistory, Select, server::restore, testing::TestLog};
+use flotilla_protocol::{Event, Slot};
+use futures::FutureExt;
+use std::time::Duration;
+
+/// A log with six final slots, and a client whose follower has been given them.
+async fn followed(select: Select) -> (TestLog, Builder, LogClient, Follower) {
+    let log = start(config(1)).await;
+    let gateway = log.client("gateway-0");
+    let mut follower = gateway.follow(select);
+    find(&mut follower, |event| matches!(event, Event::CaughtUp { .. }).then_some(())).await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    builder.verified_slots(&log, 10).await;
+    find(&mut follower, |event| matches!(event, Event::Verified { slot: 10, .. }).then_some(())).await;
+    (log, builder, gateway, follower)
+}
+
+async fn restore_to(log: &mut TestLog, slot: Slot) {
+    let newest = log.operator().header(slot).await.unwrap().unwrap();
+    wipe(log, "log-0").await;
+    restore::write_voter(&log.nodes.cluster, &log.nodes.node("log-0").data_dir, newest).await.unwrap();
+    log.start_all().await;
+}
+
+async fn verdict(client: &LogClient, follower: &mut Follower) -> OtherHistory {
+    let other = eventually("the follower stop", async || client.other_history().now_or_never()).await;
+    let next = tokio::time::timeout(Duration::from_millis(100), follower.next()).await;
+    assert!(next.is_err(), "it went on with {next:?}");
+    other
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_stops_at_a_log_that_went_back() {
+    for select in [Select::Frames, Select::Records { after: 0 }] {
+        let (mut log, _, gateway, mut follower) = followed(select).await;
+        wipe(&mut log, "log-0").await;
+        log.start_node("log-0");
+        assert_eq!(verdict(&gateway, &mut follower).await, OtherHistory::Events);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_stops_at_a_restore_that_gave_up_its_final_slots() {
+    let (mut log, builder, gateway, mut follower) = followed(Select::Frames).await;
+    restore_to(&mut log, 3).await;
+    assert_eq!(verdict(&gateway, &mut follower).await, OtherHistory::Ahead { slot: 6, finalized: 3 });
+
+    // Nor does it help that the log gets as far again.
+    Builder::take_over(log.client("builder-1")).await.verified_slots(&log, 8).await;
+    assert_eq!(gateway.confirm_final(6, builder.records[5].hash()).await, Err(OtherHistory::Record(6)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_starts_afresh_at_a_restore_that_kept_its_final_slots() {
+    let (mut log, builder, gateway, mut follower) = followed(Select::Frames).await;
+    restore_to(&mut log, 6).await;
+    let first = find(&mut follower, Some).await;
+    assert!(matches!(&first, Event::Start { base, .. } if **base == builder.records[5]), "{first:?}");
+    assert_eq!(gateway.other_history().now_or_never(), None);
+}
