@@ -56,6 +56,7 @@ violations! {
     7 RevocationHidden "revocation-hidden": "Clients could not learn of a revocation, or of the transaction's new outcome.",
     7 BranchWithoutReorg "branch-without-reorg": "A new branch began although nobody had caused a reorg.",
     7 RedoOvertaken "redo-overtaken": "What a signer sent after a receipt ran before that revoked transaction's redo.",
+    7 WrongDrop "wrong-drop": "A redo dropped a transaction that was still valid, and cannot have been too costly.",
     8 KnownRefused "known-refused": "A gateway definitely refused a transaction that it held or knew.",
     8 RefusedExecuted "refused-executed": "A transaction is final although every send of it was refused.",
     8 SilentlyDropped "silently-dropped": "A send was neither refused nor executed.",

@@ -85,6 +85,8 @@ pub struct History {
     pub resends: Vec<(usize, Resend)>,
     /// When each send's client heard of a refusal, in order, even if an earlier attempt in doubt kept it from relying on that.
     pub refusals: Vec<(u32, Micros)>,
+    /// Each attempt whose client was told that it was dropped, and when.
+    pub drops: Vec<(usize, Micros)>,
     pub reads: Vec<StateRead>,
     pub faults: Vec<FaultNote>,
     /// Every generator's file is here, to its end.
@@ -236,7 +238,10 @@ impl Loader<'_> {
             Outcome::Unknown(cause) if cause != history::NOT_SENT => {}
             Outcome::Refused(_) | Outcome::Unknown(_) => send.unrefused = send.unrefused.saturating_sub(1),
             Outcome::Revoked => send.told_revoked = true,
-            Outcome::Dropped => send.told_dropped = true,
+            Outcome::Dropped => {
+                send.told_dropped = true;
+                history.drops.push((attempt, at));
+            }
         }
     }
 

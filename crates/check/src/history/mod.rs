@@ -2,6 +2,7 @@
 
 mod clock;
 mod conditions;
+mod drops;
 mod finality;
 mod index;
 mod outcomes;
@@ -59,6 +60,7 @@ pub fn judge(history: &History, ledger: &Ledger, evidence: &Evidence<'_>, tally:
         scope.spawn(|_| reads::check(case, &clock, &forks));
         scope.spawn(|_| timestamps::check(case, &clock, evidence.params.slot_ms));
         scope.spawn(|_| redo::check(case));
+        scope.spawn(|_| drops::check(case));
         scope.spawn(|_| resends::check(case));
         scope.spawn(|_| outcomes::check(case));
         scope.spawn(|_| service::check(case));

@@ -3,10 +3,12 @@
 use crate::{
     assert_finds,
     network::{Signer, chain},
-    run::{OVERLOADED, Run, SECOND},
+    run::{COUNTER, OVERLOADED, Run, SECOND},
 };
+use alloy_consensus::TxEip1559;
 use flotilla_check::{Findings, Violation::*};
 use flotilla_load::history::{Class::*, *};
+use flotilla_protocol::Transaction;
 
 #[test]
 fn a_timestamp_that_is_ahead_with_or_without_transactions() {
@@ -56,10 +58,7 @@ fn passing(signer: u8, goes_first: bool, is_dropped: bool) -> Findings {
     let new_id = run.note_send(&new, Other);
     let redo = |run: &mut Run| {
         if is_dropped {
-            let filler = Signer(3).sign(run.network.blank(Signer(3), chain(1)));
-            run.note_send(&filler, Probe);
-            run.network.tampered_frame(vec![filler], |parts| parts[0].dropped.push(revoked.hash));
-            return run.answer(revoked_id, Outcome::Dropped);
+            return drop_all(run, &[(revoked_id, &revoked)]);
         }
         run.network.revisions = 1;
         let receipt = run.execute(&revoked);
@@ -75,12 +74,54 @@ fn passing(signer: u8, goes_first: bool, is_dropped: bool) -> Findings {
     run.judge()
 }
 
+fn drop_all(run: &mut Run, revoked: &[(SendId, &Transaction)]) {
+    let filler = Signer(3).sign(run.network.blank(Signer(3), chain(1)));
+    run.note_send(&filler, Probe);
+    let hashes = revoked.iter().map(|(_, transaction)| transaction.hash);
+    run.network.tampered_frame(vec![filler], |parts| parts[0].dropped.extend(hashes));
+    revoked.iter().for_each(|(id, _)| run.answer(*id, Outcome::Dropped));
+}
+
+/// Signer 0's two transactions are revoked, and dropped this much later. Gives how many of the drops are wrong.
+fn wrong_drops(is_payment: bool, has_rival: bool, after: Micros) -> u64 {
+    let mut run = Run::new();
+    let (fork, blank) = (run.network.clone(), run.network.blank(Signer(0), chain(1)));
+    let rival = Signer(0).sign(TxEip1559 { gas_limit: 30_000, ..blank.clone() });
+    let rival_id = has_rival.then(|| run.note_send(&rival, Probe));
+    let to = if is_payment { blank.to } else { COUNTER.into() };
+    let revoked = [0, 1].map(|nonce| Signer(0).sign(TxEip1559 { nonce, to, ..blank.clone() }));
+    let revoked = revoked.each_ref().map(|transaction| {
+        let id = run.note_send(transaction, Other);
+        let receipt = run.execute(transaction);
+        run.answer(id, receipt);
+        (id, transaction)
+    });
+    run.reorg(fork);
+    if let Some(id) = rival_id {
+        let receipt = run.execute(&rival);
+        run.answer(id, receipt);
+    }
+    run.now += after;
+    drop_all(&mut run, &revoked);
+    run.judge().found.get(&WrongDrop).map_or(0, |seen| seen.count)
+}
+
+#[test]
+fn a_drop_needs_a_lost_nonce_or_time_to_have_proved_too_costly() {
+    // The second always goes with the first.
+    assert_eq!(wrong_drops(false, false, 14 * SECOND), 1);
+    assert_eq!(wrong_drops(false, false, 16 * SECOND), 0);
+    assert_eq!(wrong_drops(true, false, 16 * SECOND), 1);
+    assert_eq!(wrong_drops(true, true, 0), 0);
+}
+
 #[test]
 fn a_signer_that_passes_its_own_redo_from_another_chain() {
-    for is_dropped in [false, true] {
-        assert_finds(&passing(0, false, is_dropped), &[]);
-        assert_finds(&passing(1, true, is_dropped), &[]);
-        assert_finds(&passing(0, true, is_dropped), &[RedoOvertaken]);
+    // Nothing here gives cause for a drop.
+    for (is_dropped, drop) in [(false, &[][..]), (true, &[WrongDrop])] {
+        assert_finds(&passing(0, false, is_dropped), drop);
+        assert_finds(&passing(1, true, is_dropped), drop);
+        assert_finds(&passing(0, true, is_dropped), &[&[RedoOvertaken], drop].concat());
     }
 }
 

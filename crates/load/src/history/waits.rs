@@ -9,7 +9,7 @@ use rayon::prelude::*;
 pub struct Wait {
     pub signer: SignerDigest,
     pub home: Chain,
-    nonce: u32,
+    pub nonce: u32,
     pub sent: Micros,
     /// When its outcome arrived, or [`NEVER`].
     pub outcome: Micros,
