@@ -1,5 +1,7 @@
 # A transaction that is cheap at first and costly in a redo
 
+The limits below [have since been replaced](bugs/N80-cheap-calls-dropped.md), because they dropped transactions for what others did.
+
 ## The problem
 
 Admission judges a transaction by what it costs when it first runs. A redo ran it again on other state, in strict order, with everything
@@ -22,7 +24,7 @@ Three audits then found three faults, and each got a patch. Counting rounds for 
 Counting them only at a transaction's turn made fifty chasers take 12 s, 500 over 30 s, and a stream 55 s. A bug in the machine stopped a redo for
 good, which got a backstop of 20 s for each transaction. No limit for one transaction can bound a sum of thousands that are paid one after another.
 
-## Now: give up the order when it gets dear
+## Then: give up the order when it gets dear
 
 | Option | Verdict |
 |---|---|

@@ -24,3 +24,12 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N39: a link installed in a constructor allowed the wrong chains](N39-link-in-constructor.md)
 - [N84: a cut-off gateway's subscriptions stayed open and silent](N84-cut-off-subscription-silent.md)
 - [N85: a filter stuck at a block with two million logs](N85-filter-stuck-on-large-block.md)
+- [N3: a redo ran an authorization before its signer's transaction](N3-authorization-overtakes.md)
+- [N79: a redo dropped a transfer whose funds had only stepped out](N79-funded-payment-dropped.md)
+- [N80, K6, K11: a redo dropped and reordered what had done nothing wrong](N80-cheap-calls-dropped.md)
+- [N27: a redone transaction that nothing passed got a later timestamp](N27-later-timestamp.md)
+- [N86: a redo cut an early nonce's wait short](N86-early-nonce-in-a-redo.md)
+- [N48: a stall of finality of some hours could never end](N48-endless-seals.md)
+- [N53: a gateway that was away for ten minutes never sent again](N53-forgotten-session.md)
+- [N73: a builder's task could die unseen](N73-builder-tasks.md)
+- [N74: resends in a long redo could stop all intake](N74-held-refusals.md)

@@ -114,8 +114,7 @@ fn one_that_steps_out_keeps_its_signers_order_and_its_payee_is_not_dropped() {
 #[test]
 fn a_spender_waits_for_its_payment_whatever_it_sent_on_another_chain() {
     let owed = [
-        (call(10, 0, CHASER), 22_000),
-        (call(0, 0, LOTTERY), 50_000),
+        (sign_with_gas(0, 0, CHASER, 0, 400_000), 400_000),
         (sign(0, 1, address(PAYEE), PLENTY), 21_000),
         (sign(PAYEE, 0, address(2), 1), 21_000),
         (sign_abroad(PAYEE, 0), 21_000),
@@ -124,7 +123,7 @@ fn a_spender_waits_for_its_payment_whatever_it_sent_on_another_chain() {
         |(chain, key): &(_, _)| *chain != home(PAYEE) && *key == Key::Account(address(PAYEE));
     for after_invalid_record in [false, true] {
         let bench = Bench { after_invalid_record, is_rich: is_funded_abroad, ..Bench::new() };
-        assert_eq!(redo_on(bench, &owed).finish(&owed), [1, 2, 3, 4]);
+        assert_eq!(redo_on(bench, &owed).finish(&owed), [0, 1, 2, 3]);
     }
 }
 

@@ -1,0 +1,12 @@
+# N48: a stall of finality of some hours could never end
+
+**Found by** a model reviewer of the design, and a model tester of shards. After 15,000 unfinal slots no node could start, not even the one that finality waited for.
+
+**Cause.** The builder sealed on. Every node holds the unfinal slots, and a follower's first reply has them all.
+
+**Fix.** No seal while `max_unfinal_slots` are unfinal. That is over the finality depth, so finality needs none. A cluster that an earlier release left with more simply seals again once it is under the limit.
+The log still takes such seals, because its old entries must apply as they did.
+
+**Test.** `with_the_unfinal_window_full_it_refuses_work_and_seals_no_more`, which used to demand the opposite.
+
+**Cost.** Block numbers stand still in a stall, and a read that names the open block times out.

@@ -1,0 +1,27 @@
+# N80, K6, K11: a redo dropped and reordered what had done nothing wrong
+
+**Found by** model testers of recovery and of the known bugs. One reorg dropped up to 569 of 900 calls that needed their old gas and eight cold reads (N80). A call that needed more gas was dropped
+after a second (K6). Five seconds of long calls were enough to run an allowance's use before its grant (K11).
+
+**Cause.** The redo gave up its order after 1 s, whatever slowed it. It then counted a round against a transaction whenever that missed new keys, although others had moved them.
+
+**Fix.** One notion, *costly*, replaces the two gas limits, the count of frames and the pause before being overdue.
+
+- A round counts only if nothing has executed and no slot has been sealed since the last. A proof of cost lapses when another of the redo's transactions executes.
+- The order is kept until costly transactions have held it up for 1 s, or for 15 s plus 10 ms a frame. Only after that time is anything valid dropped, and only the oldest that is owed.
+- Since rounds that others spoil no longer count, new work could starve the oldest for ever. So it gets a *solo*, in which nothing else runs (`redo/solo.rs`).
+
+| Option | Why not |
+|---|---|
+| Never give up the order | One call of 28,000 gas that turns to 7,600 dependent reads holds every revoked payment for minutes. |
+| Never drop | Hundreds of those keep the redo open for hours, and everything with an authorization waits for its end. |
+| Earn time by the gas that is redone | An ordinary large redo would earn most of an hour. |
+
+My first version gave a known chaser a new solo each time its proof lapsed, which paused new work for nothing. It now gets none until the redo is overdue.
+
+**Tests.** `transactions_that_move_each_others_keys_are_not_dropped_however_long_they_take`, `a_slow_redo_of_what_costs_the_same_keeps_its_order`, `one_that_needs_far_more_gas_is_redone_if_it_ends_in_time`.
+
+**Cost.** A slow redo of honest work holds the revoked transactions behind it, and their signers, for up to 15 s plus 10 ms a frame. A chaser is dropped then, not after 1 s. Transactions that
+stay under both limits and move each other's keys are never dropped, so their redo takes one round after another for as long as that needs.
+
+**Left.** An overdue redo still reorders, and drops a costly transaction that is valid. New work still passes after 0.5 s, which promise 10 needs, and then timestamps over 13 s old move.
