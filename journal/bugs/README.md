@@ -3,8 +3,12 @@
 A file for each: who found it, how it showed, its cause, the fix with the attempts that failed, its test and its cost. The list is in order of id.
 
 - [N2: a copied directory wrote into its original's archive](N2-copied-directory.md)
+- [N3: a redo ran an authorization before its signer's transaction](N3-authorization-overtakes.md)
 - [N5: one chain node's wrong genesis became final](N5-wrong-genesis.md)
+- [N6: a snapshot of a given-up history was used](N6-stale-snapshot.md)
+- [N7 and K5: a damaged index object was accepted, and nothing rebuilt it](N7-damaged-index-object.md)
 - [N10: the manual's data directory was not the unit's](N10-data-directory.md)
+- [N13: a Safe's link came back when an owner change was undone](N13-safe-link-revives.md)
 - [N16: a genesis balance near 2^256 wrapped](N16-supply-overflow.md)
 - [N18: a filter skipped logs when its poll was in a large batch](N18-filter-skips-in-batch.md)
 - [N19: a filter skipped logs through a sending gateway](N19-filter-skips-after-pause.md)
@@ -12,24 +16,33 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N21: `flotilla_revisions` was silent on a guest chain](N21-revisions-guest-chain.md)
 - [N22: `already known` for a transaction that never ran](N22-already-known-but-dropped.md)
 - [N23: a final transaction was definitely refused](N23-known-refused-after-resend.md)
+- [N24: a chain node served another network's disk](N24-foreign-store.md)
+- [N25: a chain node that missed a restore served lost blocks](N25-missed-restore.md)
+- [N26: a gateway that ran through a restore answered from the lost history](N26-follower-through-restore.md)
+- [N27: a redone transaction that nothing passed got a later timestamp](N27-later-timestamp.md)
+- [N28: a cancelled drain said that it was done](N28-cancelled-drain.md)
+- [N29: a chain node was ready while it lacked a shard](N29-ready-while-lacking.md)
 - [N33: removed logs came oldest first within a block](N33-removed-logs-order.md)
 - [N34: events came before their subscription's id](N34-notification-before-id.md)
+- [N35: a move dropped the state that `state_slots` promises](N35-state-slots-after-move.md)
 - [N38: `--alloc` took a wrong storage root](N38-alloc-root.md)
+- [N39: a link installed in a constructor allowed the wrong chains](N39-link-in-constructor.md)
 - [N40: a send that timed out never showed its refusal](N40-timed-out-send-hides-refusal.md)
 - [N46: the manual spread every key to every machine](N46-keys-on-every-machine.md)
-- [N63: `plan --add` renumbered running nodes' ports](N63-renumbered-ports.md)
-- [N64: `plan --add` reused a removed node's name](N64-reused-names.md)
-- [N72: `plan` took an unusable archive](N72-unusable-archive.md)
-- [N13: a Safe's link came back when an owner change was undone](N13-safe-link-revives.md)
-- [N39: a link installed in a constructor allowed the wrong chains](N39-link-in-constructor.md)
-- [N84: a cut-off gateway's subscriptions stayed open and silent](N84-cut-off-subscription-silent.md)
-- [N85: a filter stuck at a block with two million logs](N85-filter-stuck-on-large-block.md)
-- [N3: a redo ran an authorization before its signer's transaction](N3-authorization-overtakes.md)
-- [N79: a redo dropped a transfer whose funds had only stepped out](N79-funded-payment-dropped.md)
-- [N80, K6, K11: a redo dropped and reordered what had done nothing wrong](N80-cheap-calls-dropped.md)
-- [N27: a redone transaction that nothing passed got a later timestamp](N27-later-timestamp.md)
-- [N86: a redo cut an early nonce's wait short](N86-early-nonce-in-a-redo.md)
 - [N48: a stall of finality of some hours could never end](N48-endless-seals.md)
 - [N53: a gateway that was away for ten minutes never sent again](N53-forgotten-session.md)
+- [N58: `shards replace` waited for finality, which waited for it](N58-replace-two-dead.md)
+- [N59: a holder with a disk from before a split waited for finality](N59-old-disk-after-split.md)
+- [N63: `plan --add` renumbered running nodes' ports](N63-renumbered-ports.md)
+- [N64: `plan --add` reused a removed node's name](N64-reused-names.md)
+- [N68: one log machine without its mount stopped the index and snapshots](N68-one-missing-mount.md)
+- [N70: a chain node could not start after a batch torn out of order](N70-torn-batch.md)
+- [N72: `plan` took an unusable archive](N72-unusable-archive.md)
 - [N73: a builder's task could die unseen](N73-builder-tasks.md)
 - [N74: resends in a long redo could stop all intake](N74-held-refusals.md)
+- [N79: a redo dropped a transfer whose funds had only stepped out](N79-funded-payment-dropped.md)
+- [N80, K6, K11: a redo dropped and reordered what had done nothing wrong](N80-cheap-calls-dropped.md)
+- [N82: an old holder freed a shard on the word of a stale copy](N82-old-holder-frees.md)
+- [N84: a cut-off gateway's subscriptions stayed open and silent](N84-cut-off-subscription-silent.md)
+- [N85: a filter stuck at a block with two million logs](N85-filter-stuck-on-large-block.md)
+- [N86: a redo cut an early nonce's wait short](N86-early-nonce-in-a-redo.md)
