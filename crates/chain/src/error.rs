@@ -22,9 +22,7 @@ pub enum Error {
         "the data directory holds shards that the config does not give this node; copy the newest config.toml here, or empty the directory"
     )]
     OtherShards,
-    #[error(
-        "{0}. If that recurs at the next start, the data directory is another network's or has missed a restore"
-    )]
+    #[error("this node stops; empty its data directory if it does so again")]
     OtherHistory(#[from] flotilla_log::OtherHistory),
     #[error("the leaves given for {0} repeat a key, are out of order or belong to another shard")]
     BadLeaves(Shard),

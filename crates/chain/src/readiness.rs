@@ -18,15 +18,14 @@ pub async fn report(
         let held = published.borrow_and_update().as_ref().map(|stored| stored.shards.clone());
         let placement = placements.borrow_and_update().clone();
         let (holder, is_caught_up) = (placement.holder(&node.spec.name), *caught_up.borrow_and_update());
-        node.ready.set(held.is_some_and(|held| {
-            let has_all = holder.is_none_or(|holder| holder.shards.iter().all(|shard| held.contains(shard)));
-            has_all
-                && if held.is_empty() {
-                    holder.is_none_or(|holder| holder.target.is_empty())
-                } else {
-                    is_caught_up
-                }
-        }));
+        let (served, target) = holder.map_or((&[][..], &[][..]), |holder| (&holder.shards, &holder.target));
+        match held.as_ref().map(|held| (held, served.iter().find(|shard| !held.contains(shard)))) {
+            None => node.ready.set(false),
+            Some((_, Some(shard))) => node.ready.lacks(format!("it does not have {shard} yet")),
+            Some((held, None)) => {
+                node.ready.set(if held.is_empty() { target.is_empty() } else { is_caught_up })
+            }
+        }
         tokio::select! {
             Ok(()) = placements.changed() => {}
             Ok(()) = published.changed() => {}
