@@ -46,3 +46,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N84: a cut-off gateway's subscriptions stayed open and silent](N84-cut-off-subscription-silent.md)
 - [N85: a filter stuck at a block with two million logs](N85-filter-stuck-on-large-block.md)
 - [N86: a redo cut an early nonce's wait short](N86-early-nonce-in-a-redo.md)
+- [N83: future block hashes could be foreseen](N83-foreseeable-block-hashes.md)

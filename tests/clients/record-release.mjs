@@ -1,4 +1,4 @@
-// Makes a fixture for crates/cli/tests/cluster/upgrade.rs, in about four minutes:
+// Makes a fixture for crates/cli/tests/cluster/upgrade.rs, in about ten minutes:
 //   FLOTILLA_GATEWAY=http://127.0.0.1:8545 node record-release.mjs RELEASED_BINARY OUT.tar.zst
 // It holds a stopped cluster without its keys, its archive, a load's history, an export, and what its gateway answered.
 // @ts-check
@@ -80,7 +80,7 @@ async function recordAnswers(exported) {
   const open = status().sealed_slot + 1;
   for (const chain of CHAINS) {
     for (let slot = 1; slot <= open; slot++) {
-      for (const hash of (await rpc(chain, "eth_getBlockByNumber", toHex(slot), false)).transactions) {
+      for (const hash of (await rpc(chain, "eth_getBlockByNumber", slot === open ? "pending" : toHex(slot), false)).transactions) {
         const { from } = await note(chain, "eth_getTransactionReceipt", hash);
         await note(chain, "eth_getBalance", from, "latest");
       }
@@ -95,6 +95,9 @@ const flags = ["--dir", dir, "--port", new URL(GATEWAY).port, "--workload", `${d
 const up = spawn(binary, ["up", ...flags, ...size], { stdio: ["ignore", "pipe", "inherit"] });
 try {
   await once(up.stdout, "data");
+  // These reach the archived index.
+  await sendEdgeCases();
+  await until(() => readdirSync(`${dir}/archive`, { recursive: true }).some((name) => name.includes("shards/index/")));
   // Raft's first snapshot begins a new segment. The entries of all that follows come after it.
   await until(() => !readdirSync(`${dir}/data/log-0/log`).includes("raft-0000000001"));
   flotilla("load", `${dir}/workload.toml`);
@@ -115,6 +118,6 @@ try {
   up.kill();
   await once(up, "exit");
 }
-const kept = ["answers.json", "archive", "config.toml", "data", "export", "genesis.json", "history", "population.json"];
+const kept = ["answers.json", "archive", "cluster.json", "config.toml", "data", "export", "genesis.json", "history", "population.json"];
 execFileSync("tar", ["-c", "-I", "zstd -19 --long", "--owner=0", "--group=0", "-f", out, "-C", dir, ...kept]);
 rmSync(dir, { recursive: true });

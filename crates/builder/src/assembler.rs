@@ -4,6 +4,7 @@
 //! [`Share::encode`], runs for several frames at once.
 
 use crate::faults::Faults;
+use alloy_primitives::B256;
 use flotilla_protocol::{
     Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Part, PartInfo, Position, Rules,
     SlotEnv, Tip,
@@ -118,10 +119,10 @@ impl Linker {
         Frame { header, body }
     }
 
-    /// Returns the seal's place, and the slot that it opens under `rules`, if those are newer.
-    pub fn seal(&mut self, timestamp: u64, rules: Rules) -> (Position, SlotEnv) {
+    /// Returns the seal's place, and the slot that it opens under `rules`, if those are newer, with `salt`.
+    pub fn seal(&mut self, timestamp: u64, rules: Rules, salt: B256) -> (Position, SlotEnv) {
         let position = self.tip.position();
-        self.tip.seal_and_upgrade(timestamp, rules);
+        self.tip.seal_and_upgrade(timestamp, rules, salt);
         (position, self.tip.env().clone())
     }
 }

@@ -130,16 +130,14 @@ impl Runner {
                 }
                 Step::Seal { next_timestamp } => {
                     let old_rules = linker.tip.env().rules;
-                    let (position, next) = linker.seal(next_timestamp, *agreed_rules.borrow());
-                    let (slot, rules) = (next.slot, next.rules);
-                    _ = id.set(seal_id(&next));
-                    _ = reporter.send(RunNews::SlotOpened(next)).await;
-                    if rules == old_rules {
-                        appender.seal(position, next_timestamp).await?;
-                    } else {
-                        tracing::info!(slot, %rules, "moving to newer execution rules");
-                        appender.upgrade(position, next_timestamp, rules).await?;
+                    let salt = rand::random::<[u8; 32]>().into();
+                    let (position, next) = linker.seal(next_timestamp, *agreed_rules.borrow(), salt);
+                    if next.rules != old_rules {
+                        tracing::info!(slot = next.slot, rules = %next.rules, "moving to newer execution rules");
                     }
+                    _ = id.set(seal_id(&next));
+                    _ = reporter.send(RunNews::SlotOpened(next.clone())).await;
+                    appender.seal_into(position, &next).await?;
                 }
             }
         }

@@ -47,7 +47,9 @@ pub struct Listed {
 /// Checks that `header` is the one record that can follow `parent` on its branch.
 pub fn check_link(parent: &RecordHeader, header: &RecordHeader, params: &Params, tally: &Tally) {
     let (slot, env) = (parent.slot() + 1, &header.env);
-    if *env != parent.child(env.branch.max(parent.env.branch), env.timestamp).upgraded(env.rules) {
+    if *env
+        != parent.child(env.branch.max(parent.env.branch), env.timestamp).upgraded(env.rules).salted(env.salt)
+    {
         report!(tally, BrokenRecord, "slot {slot} does not extend record {}", parent.hash());
     }
     let gas = header.blocks.iter().fold(0u64, |sum, block| sum.saturating_add(block.totals.gas_used));

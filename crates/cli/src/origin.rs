@@ -159,7 +159,7 @@ impl Blueprint<'_> {
         for argument in &origin.alloc {
             alloc::add(&mut genesis, argument, cluster.params.chains)?;
         }
-        genesis.check_supply(cluster.params.all_chains())?;
+        genesis.check_supply(cluster.params.all_chains()).context("--alloc")?;
         dir.create(cluster, &genesis, population.as_ref())
     }
 }

@@ -361,7 +361,7 @@ fn the_rules_change_at_a_seal_and_never_go_back() {
     bench.slots(1);
     for rules in [new, old] {
         let upgrade = Item::Upgrade { position: bench.tip.position(), next_timestamp: 0, rules };
-        bench.tip.seal_and_upgrade(0, rules);
+        bench.tip.seal_and_upgrade(0, rules, Default::default());
         assert_eq!(bench.append(&[upgrade.clone(), upgrade]), (2, None));
     }
     bench.slots(1);

@@ -11,6 +11,7 @@ pub mod genesis;
 pub mod rpc;
 pub mod weight;
 
+mod block_hash;
 mod budgets;
 mod chain;
 mod event;
@@ -34,6 +35,7 @@ mod tip;
 mod transaction;
 mod verdict;
 
+pub use block_hash::slot_of_block_hash;
 pub use budgets::*;
 pub use chain::*;
 pub use event::*;

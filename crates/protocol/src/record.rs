@@ -1,8 +1,8 @@
 //! Records: one sealed slot, holding a block for every chain.
 
-use crate::{Branch, Chain, EncodedPart, Params, PartInfo, Rules, Slot, Totals, codec};
+use crate::{Branch, Chain, EncodedPart, Params, PartInfo, Rules, Slot, Totals, block_hash, codec};
 use alloy_primitives::B256;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{collections::BTreeMap, sync::Arc};
 
 pub type RecordHash = B256;
@@ -20,22 +20,33 @@ pub struct SlotEnv {
     /// Seconds since the Unix epoch.
     pub timestamp: u64,
     pub parent: RecordHash,
-    /// The [seeds](Self::seed) of up to [`BLOCK_HASH_WINDOW`] earlier slots, oldest first.
+    /// The builder's random choice, so that nobody can work out this slot's seed before it opens. Zero before
+    /// [`Rules::V3`], and in the first slot of a new or restored log.
+    pub salt: B256,
+    /// What gives the block hashes of up to [`BLOCK_HASH_WINDOW`] earlier slots, oldest first.
     pub ancestors: Arc<[B256]>,
 }
 
 impl Serialize for SlotEnv {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { slot, rules, branch, timestamp, parent, ancestors } = self;
-        (rules.pack(*slot), branch, timestamp, parent, ancestors).serialize(serializer)
+        let Self { slot, rules, branch, timestamp, parent, salt, ancestors } = self;
+        // The salt ends the list, so that a release that lacks these rules can still decode this and name them.
+        let list = Vec::from_iter(ancestors.iter().chain((*rules >= Rules::V3).then_some(salt)));
+        (rules.pack(*slot), branch, timestamp, parent, list).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for SlotEnv {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (packed, branch, timestamp, parent, ancestors) = Deserialize::deserialize(deserializer)?;
+        let (packed, branch, timestamp, parent, mut list): (_, _, _, _, Vec<B256>) =
+            Deserialize::deserialize(deserializer)?;
         let (rules, slot) = Rules::unpack(packed);
-        Ok(Self { slot, rules, branch, timestamp, parent, ancestors })
+        let salt = if rules >= Rules::V3 {
+            list.pop().ok_or_else(|| Error::missing_field("salt"))?
+        } else {
+            B256::ZERO
+        };
+        Ok(Self { slot, rules, branch, timestamp, parent, salt, ancestors: list.into() })
     }
 }
 
@@ -45,33 +56,36 @@ impl SlotEnv {
         Self { rules: self.rules.max(rules), ..self }
     }
 
+    /// The same slot with `salt`, if its rules have one.
+    pub fn salted(self, salt: B256) -> Self {
+        if self.rules >= Rules::V3 { Self { salt, ..self } } else { self }
+    }
+
     /// Stands for this slot on this branch. Also every block's `prevrandao`.
     pub fn seed(&self) -> B256 {
-        codec::digest("slot", &(self.slot, self.branch, self.parent))
+        let place = (self.slot, self.branch, self.parent);
+        if self.rules >= Rules::V3 {
+            codec::digest("slot", &(place, self.salt))
+        } else {
+            codec::digest("slot", &place)
+        }
+    }
+
+    /// What gives this slot's block hashes, now and once it is an ancestor under any rules.
+    fn hash_source(&self) -> B256 {
+        if self.rules >= Rules::V3 { block_hash::masking(self.seed()) } else { self.seed() }
     }
 
     pub fn block_hash(&self, chain: Chain) -> B256 {
-        block_hash(chain, self.slot, self.seed())
+        block_hash::of(chain, self.slot, self.hash_source())
     }
 
     /// The hash of an earlier block, or zero outside the window.
     pub fn ancestor_hash(&self, chain: Chain, slot: Slot) -> B256 {
         let age = self.slot.checked_sub(slot).and_then(|age| usize::try_from(age).ok());
-        let seed = age.and_then(|age| self.ancestors.get(self.ancestors.len().checked_sub(age)?));
-        seed.map_or(B256::ZERO, |seed| block_hash(chain, slot, *seed))
+        let source = age.and_then(|age| self.ancestors.get(self.ancestors.len().checked_sub(age)?));
+        source.map_or(B256::ZERO, |source| block_hash::of(chain, slot, *source))
     }
-}
-
-/// A block's hash ends in its slot number, so finding a block by hash needs no index.
-pub fn block_hash(chain: Chain, slot: Slot, seed: B256) -> B256 {
-    let mut hash = codec::digest("block", &(chain.id(), seed));
-    hash[26..].copy_from_slice(&slot.to_be_bytes()[2..]);
-    hash
-}
-
-/// The only slot in which a block with this hash can be.
-pub fn slot_of_block_hash(hash: &B256) -> Slot {
-    hash[26..].iter().fold(0, |slot, byte| slot << 8 | Slot::from(*byte))
 }
 
 /// A commitment to one chain's parts in one slot.
@@ -114,7 +128,8 @@ impl RecordHeader {
         let parent = codec::digest("params", params);
         // Timestamps never decrease, so the clock of the one machine that planned the network must not set the first.
         let (rules, timestamp) = (params.rules, if params.rules >= Rules::V2 { 0 } else { params.timestamp });
-        let env = SlotEnv { slot: 0, rules, branch: 0, timestamp, parent, ancestors: [].into() };
+        let env =
+            SlotEnv { slot: 0, rules, branch: 0, timestamp, parent, salt: B256::ZERO, ancestors: [].into() };
         Self { env, frames: 0, blocks: vec![BlockSummary::default(); params.chains.into()] }
     }
 
@@ -143,7 +158,8 @@ impl RecordHeader {
             branch,
             timestamp: timestamp.max(self.env.timestamp),
             parent: self.hash(),
-            ancestors: kept.iter().copied().chain([self.env.seed()]).collect(),
+            salt: B256::ZERO,
+            ancestors: kept.iter().copied().chain([self.env.hash_source()]).collect(),
         }
     }
 }

@@ -34,9 +34,11 @@ pub struct UnknownRules(pub Rules);
 impl Rules {
     /// Those of release 0.1.0.
     pub const V1: Self = Self(NonZeroU16::MIN);
-    /// `docs/upgrading.md` lists what it changes. Once a version is released, its results never change.
+    /// Those of release 0.2.0.
     pub const V2: Self = Self::V1.next();
-    pub const NEWEST: Self = Self::V2;
+    /// `docs/upgrading.md` lists what each changes. Once a version is released, its results never change.
+    pub const V3: Self = Self::V2.next();
+    pub const NEWEST: Self = Self::V3;
 
     pub const fn new(number: NonZeroU16) -> Self {
         Self(number)

@@ -64,12 +64,12 @@ impl Tip {
 
     /// Turns the open slot into a record, and opens the next at `timestamp`.
     pub fn seal(&mut self, timestamp: u64) -> RecordHeader {
-        self.seal_and_upgrade(timestamp, self.open.env.rules)
+        self.seal_and_upgrade(timestamp, self.open.env.rules, B256::ZERO)
     }
 
-    /// The same, but the next slot has `rules` if those are newer.
-    pub fn seal_and_upgrade(&mut self, timestamp: u64, rules: Rules) -> RecordHeader {
-        let next = self.open.child(self.open.env.branch, timestamp).upgraded(rules);
+    /// The same, but the next slot has `rules` if those are newer, and `salt`.
+    pub fn seal_and_upgrade(&mut self, timestamp: u64, rules: Rules, salt: B256) -> RecordHeader {
+        let next = self.open.child(self.open.env.branch, timestamp).upgraded(rules).salted(salt);
         let chains = self.open.blocks.len() as u8;
         std::mem::replace(self, Self::open(next, chains)).open
     }

@@ -1,18 +1,22 @@
 //! Slots and parameters name their execution rules.
 
-use flotilla_protocol::{Params, RecordHeader, Rules, Tip, UnknownRules, codec};
+use alloy_primitives::{B256, U256};
+use flotilla_protocol::{Chain, Params, RecordHeader, Rules, Tip, UnknownRules, codec, slot_of_block_hash};
+use std::collections::BTreeSet;
+
+const HOME: Chain = Chain::new(1).unwrap();
 
 #[test]
 fn a_records_hash_commits_to_its_rules_even_unknown_ones() {
     let genesis = RecordHeader::genesis(&Params { rules: Rules::V1, ..Params::default() });
-    let hashes = [Rules::V1, Rules::V2, Rules::NEWEST.next()].map(|rules| {
+    let hashes = [Rules::V1, Rules::V2, Rules::V3, Rules::NEWEST.next()].map(|rules| {
         let record = Tip::open(genesis.child(0, 1).upgraded(rules), 64).seal(2);
         let read: RecordHeader = codec::decode(&codec::encode(&record)).unwrap();
         assert_eq!((read.slot(), read.env.rules, read.child(0, 2).rules), (1, rules, rules));
         assert_eq!(rules.check().err(), (rules > Rules::NEWEST).then_some(UnknownRules(rules)));
         read.hash()
     });
-    assert!(hashes[0] != hashes[1] && hashes[1] != hashes[2]);
+    assert_eq!(BTreeSet::from(hashes).len(), hashes.len());
 }
 
 #[test]
@@ -20,4 +24,40 @@ fn a_new_network_begins_with_the_newest_rules() {
     let params: Params = codec::decode(&codec::encode(&Params::default())).unwrap();
     assert_eq!(params, Params::default());
     assert_eq!(RecordHeader::genesis(&params).child(0, 0).rules, Rules::NEWEST);
+}
+
+#[test]
+fn the_first_record_commits_to_the_genesis_files() {
+    let hashes = [None, Some(B256::ZERO), Some(B256::repeat_byte(1))].map(|genesis| {
+        let params = Params { genesis, ..Params::default() };
+        assert_eq!(codec::decode(&codec::encode(&(&params, 7u8))), Ok((params.clone(), 7u8)));
+        RecordHeader::genesis(&params).hash()
+    });
+    assert_eq!(BTreeSet::from(hashes).len(), hashes.len());
+}
+
+#[test]
+fn no_bit_of_a_blocks_hash_follows_from_the_slots_before_it() {
+    let tip = Tip::open(RecordHeader::genesis(&Params::default()).child(0, 1), 64);
+    let (mut ones, mut zeros) = (B256::ZERO, B256::ZERO);
+    for salt in 0..64 {
+        let mut tip = tip.clone();
+        tip.seal_and_upgrade(2, Rules::NEWEST, U256::from(salt).into());
+        assert_eq!(codec::decode(&codec::encode(&tip)), Ok(tip.clone()));
+        let hash = tip.env().block_hash(HOME);
+        (ones, zeros) = (ones | hash, zeros | !hash);
+    }
+    assert_eq!(ones & zeros, !B256::ZERO);
+}
+
+#[test]
+fn blocks_keep_their_hashes_and_are_found_by_them_under_later_rules() {
+    let genesis = RecordHeader::genesis(&Params { rules: Rules::V1, ..Params::default() });
+    let mut tip = Tip::open(genesis.child(0, 1), 64);
+    let seal = |rules| tip.seal_and_upgrade(2, rules, B256::repeat_byte(9)).env.block_hash(HOME);
+    let hashes = [Rules::V2, Rules::V3, Rules::V3, Rules::V3].map(seal);
+    for (slot, hash) in (1..).zip(hashes) {
+        assert_eq!((slot_of_block_hash(&hash), tip.env().ancestor_hash(HOME, slot)), (slot, hash));
+    }
+    assert_eq!(hashes[1][26..], [0, 0, 0, 0, 0, 2]);
 }

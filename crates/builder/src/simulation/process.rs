@@ -212,10 +212,11 @@ impl Run {
             }
             Job::Seal { id, next_timestamp } => {
                 self.lister.next_slot();
-                let (position, next) = self.linker.seal(next_timestamp, flotilla_protocol::Rules::NEWEST);
+                let (rules, salt) = (flotilla_protocol::Rules::NEWEST, self.linker.tip.position().previous);
+                let (position, next) = self.linker.seal(next_timestamp, rules, salt);
                 id.set(seal_id(&next)).unwrap();
                 self.news.push_back(RunNews::SlotOpened(next));
-                Item::Seal { position, next_timestamp }
+                Item::SaltedSeal { position, next_timestamp, rules, salt }
             }
         };
         log.wires[self.wire].items.push_back(item);

@@ -124,3 +124,11 @@ async fn a_builder_stops_at_rules_that_it_does_not_know() {
     let stopped = timeout(PATIENCE, crate::run(log.nodes.node("builder-0"))).await.unwrap().unwrap_err();
     assert!(matches!(stopped, crate::Error::Rules(unknown) if unknown.0 == rules), "{stopped}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_slot_opens_with_a_salt_of_its_own() {
+    let mut rig = Rig::start(slots_of(200), 1).await;
+    rig.follow_until(|rig| rig.opened.len() >= 4).await;
+    let salts = std::collections::BTreeSet::from_iter(rig.opened.iter().map(|slot| slot.salt));
+    assert_eq!(salts.len(), rig.opened.len());
+}

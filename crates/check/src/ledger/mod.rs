@@ -8,7 +8,7 @@ pub use writes::{Held, Writes};
 
 use crate::replay::Staged;
 use alloy_primitives::{B256, TxHash, map::HashMap};
-use flotilla_protocol::{Branch, Chain, Params, RecordHash, RecordHeader, Slot, block_hash};
+use flotilla_protocol::{Branch, Chain, Params, RecordHash, RecordHeader, Slot};
 use std::{io, path::Path};
 
 /// A state that clients can see, named by how many frames since genesis lead to it.
@@ -41,7 +41,7 @@ pub struct FinalRecord {
 impl Ledger {
     pub fn new(params: &Params, scratch: &Path) -> io::Result<Self> {
         Ok(Self {
-            slots: vec![FinalRecord::new(0, &RecordHeader::genesis(params), &[], 0)],
+            slots: vec![FinalRecord::new(&RecordHeader::genesis(params), &[], 0)],
             fates: Fates::default(),
             writes: Writes::new(scratch)?,
             dropped: HashMap::default(),
@@ -57,7 +57,7 @@ impl Ledger {
                 dropped.receipts_lost = dropped.receipts_lost.saturating_add(1);
             }
         }
-        self.slots.push(FinalRecord::new(slot, header, roots, start + frames.len() as Point));
+        self.slots.push(FinalRecord::new(header, roots, start + frames.len() as Point));
         rayon::join(|| self.writes.enter(frames), || self.fates.enter(slot, start, frames)).0
     }
 
@@ -86,11 +86,10 @@ impl Ledger {
 }
 
 impl FinalRecord {
-    fn new(slot: Slot, header: &RecordHeader, roots: &[Option<(B256, B256)>], end: Point) -> Self {
-        let seed = header.env.seed();
+    fn new(header: &RecordHeader, roots: &[Option<(B256, B256)>], end: Point) -> Self {
         let block = |chain: Chain| {
             (
-                block_hash(chain, slot, seed),
+                header.env.block_hash(chain),
                 roots.get(chain.index()).copied().flatten().map(|(_, after)| after),
             )
         };

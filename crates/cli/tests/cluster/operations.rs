@@ -15,6 +15,8 @@ use tokio::runtime::Runtime;
 const EVERY_KIND: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/every-kind.toml");
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 
+const NEWEST: u16 = flotilla_protocol::Rules::NEWEST.number();
+
 fn scrape(cluster: &Cluster, node: &str) -> String {
     let request = ureq::get(cluster.node(node).metrics).config().proxy(None).build();
     request.call().unwrap().body_mut().read_to_string().unwrap()
@@ -161,7 +163,7 @@ fn keys_are_revoked_and_reissued_under_load_and_stay_revoked_after_restarts() {
             }
             revoke(&cluster, 0, &[name, "--reissue"]);
             restarted.push(start(&cluster, name, &[]));
-            await_ready(&cluster, name, 2);
+            await_ready(&cluster, name, NEWEST);
         });
     }
     finish_load(&cluster, load, &outages);
@@ -225,13 +227,16 @@ fn a_network_moves_to_new_rules_only_once_its_last_node_is_upgraded() {
         outages += &timed(name, || {
             running.remove(name);
             running.insert(name.clone(), start(&cluster, name, &[]));
-            await_ready(&cluster, name, 2);
+            await_ready(&cluster, name, NEWEST);
         });
     }
     let holds_for_a_while = || {
         await_slots(&cluster, 45);
         let printed = exits(0, &mut cluster.command(&["status"]));
-        assert!(printed.contains("rules       1; the move to 2 waits for verifier-2\n"), "{printed}");
+        assert!(
+            printed.contains(&format!("rules       1; the move to {NEWEST} waits for verifier-2\n")),
+            "{printed}"
+        );
         printed
     };
     assert!(holds_for_a_while().contains("with rules up to 1: verifier-2\n"));
@@ -242,9 +247,12 @@ fn a_network_moves_to_new_rules_only_once_its_last_node_is_upgraded() {
         holds_for_a_while();
         running.insert(last.into(), start(&cluster, last, &[]));
     });
-    until("the rules have changed", || (cluster.status()["rules"] == json!(2)).then_some(()));
+    until("the rules have changed", || (cluster.status()["rules"] == json!(NEWEST)).then_some(()));
     finish_load(&cluster, load, &outages);
     assert!(running.values_mut().all(|node| node.0.try_wait().unwrap().is_none()), "a node has stopped");
     running.remove(last);
-    assert!(exits(1, &mut cluster.command(&["node", "--name", last, "--rules", "1"])).contains("version 2"));
+    assert!(
+        exits(1, &mut cluster.command(&["node", "--name", last, "--rules", "1"]))
+            .contains(&format!("version {NEWEST}"))
+    );
 }

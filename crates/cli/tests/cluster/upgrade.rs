@@ -1,7 +1,8 @@
 //! What a released version stored opens whole, and the network goes on under the newest rules.
 //!
-//! `tests/clients/record-release.mjs` made the fixture with the released binary. It has a Raft snapshot and later entries,
-//! archived slots, reorgs, slots that nobody has verified, and an open one with transactions. Never make it again.
+//! `tests/clients/record-release.mjs` made each fixture with the released binary. It has a Raft snapshot and later entries,
+//! archived slots, reorgs, slots that nobody has verified, and an open one with transactions. That of 0.2.0 also has
+//! an archived index and snapshots of shards. Never make one again.
 
 use crate::harness::{Cluster, Gateway, exits, flotilla, read_json, slot_of, until};
 use alloy_primitives::Address;
@@ -10,19 +11,31 @@ use flotilla_protocol::{Chain, HISTORY_ADDRESS, Rules, cluster};
 use serde_json::{Value, json};
 use std::{fs, path::Path};
 
-const RELEASE: &[u8] = include_bytes!("releases/0.1.0.tar.zst");
-const HOME: Chain = Chain::new(1).unwrap();
-
-fn unpack(dir: &Path) {
-    tar::Archive::new(zstd::Decoder::new(RELEASE).unwrap()).unpack(dir).unwrap();
+struct Release {
+    fixture: &'static [u8],
+    rules: Rules,
+    /// The newest slot in its archive.
+    archived: u64,
 }
 
-/// Gives the cluster new keys, and tells it where its archive is now.
+const RELEASES: [Release; 2] = [
+    Release { fixture: include_bytes!("releases/0.1.0.tar.zst"), rules: Rules::V1, archived: 155 },
+    Release { fixture: include_bytes!("releases/0.2.0.tar.zst"), rules: Rules::V2, archived: 312 },
+];
+const HOME: Chain = Chain::new(1).unwrap();
+
+fn unpack(release: &Release, dir: &Path) {
+    tar::Archive::new(zstd::Decoder::new(release.fixture).unwrap()).unpack(dir).unwrap();
+}
+
+/// Gives the cluster new keys. One that does not say where it last ran is told where its archive is now.
 fn settle_in(dir: &Path) {
     let path = dir.join("config.toml");
     let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
-    config["archive"] = format!("file://{}/archive", dir.display()).into();
-    fs::write(&path, config.to_string()).unwrap();
+    if !dir.join("cluster.json").exists() {
+        config["archive"] = format!("file://{}/archive", dir.display()).into();
+        fs::write(&path, config.to_string()).unwrap();
+    }
     flotilla_net::write_keys(&dir.join("keys"), &config.try_into::<cluster::Cluster>().unwrap()).unwrap();
 }
 
@@ -49,8 +62,12 @@ fn assert_answers_as_before(dir: &Path, gateway: &Gateway) {
 
 #[test]
 fn an_old_export_verifies_and_an_old_history_reads() {
+    RELEASES.iter().for_each(verify_and_report);
+}
+
+fn verify_and_report(release: &Release) {
     let dir = tempfile::tempdir().unwrap();
-    unpack(dir.path());
+    unpack(release, dir.path());
     for flags in [&[][..], &["--chain", "1"], &["--chain", "2"], &["--chain", "3"]] {
         exits(0, flotilla(&["verify"]).arg(dir.path().join("export")).args(flags));
     }
@@ -59,9 +76,13 @@ fn an_old_export_verifies_and_an_old_history_reads() {
 
 #[test]
 fn an_old_cluster_keeps_its_answers_and_moves_to_the_newest_rules() {
+    RELEASES.iter().for_each(resume);
+}
+
+fn resume(release: &Release) {
     let mut cluster = Cluster::stopped();
     let dir = cluster.dir.path().to_owned();
-    unpack(&dir);
+    unpack(release, &dir);
     settle_in(&dir);
     cluster.resume(&[]);
     let gateway = cluster.gateway(0);
@@ -80,7 +101,7 @@ fn an_old_cluster_keeps_its_answers_and_moves_to_the_newest_rules() {
 
     gateway.reaches("final", &payment);
     assert_eq!(cluster.status()["branch"], 2, "an old slot was rejected");
-    for (slot, rules) in [(old, Rules::V1), (new, Rules::NEWEST)] {
+    for (slot, rules) in [(old, release.rules), (new, Rules::NEWEST)] {
         let out = dir.join(format!("export-{slot}"));
         exits(0, cluster.command(&["export", "--slot", &slot.to_string()]).arg("--out").arg(&out));
         exits(0, flotilla(&["verify"]).arg(&out));
@@ -101,12 +122,19 @@ fn an_old_cluster_keeps_its_answers_and_moves_to_the_newest_rules() {
 
 #[test]
 fn an_old_archive_alone_restores_its_cluster() {
+    RELEASES.iter().for_each(restore);
+}
+
+fn restore(release: &Release) {
     let mut cluster = Cluster::stopped();
     let dir = cluster.dir.path().to_owned();
-    unpack(&dir);
+    unpack(release, &dir);
     settle_in(&dir);
     fs::remove_dir_all(dir.join("data")).unwrap();
-    assert!(exits(0, &mut cluster.command(&["restore"])).contains("restored to slot 155"));
+    assert!(
+        exits(0, &mut cluster.command(&["restore"]))
+            .contains(&format!("restored to slot {}", release.archived))
+    );
     cluster.resume(&[]);
 
     let (gateway, answers) = (cluster.gateway(0), read_json(&dir.join("answers.json")));
@@ -116,11 +144,12 @@ fn an_old_archive_alone_restores_its_cluster() {
     for old in receipts {
         let chain = serde_json::from_value(old["chain"].clone()).unwrap();
         let new = gateway.call(chain, "eth_getTransactionReceipt", old["params"].clone());
-        let expected = if slot_of(&old["result"]) <= 155 { &old["result"] } else { &Value::Null };
+        let expected =
+            if slot_of(&old["result"]) <= release.archived { &old["result"] } else { &Value::Null };
         assert!(includes(&new, expected), "it was {old}\nand is {new}");
     }
     until("a new slot is archived", || {
-        (cluster.status()["archived_slot"].as_u64() > Some(156)).then_some(())
+        (cluster.status()["archived_slot"].as_u64() > Some(release.archived + 1)).then_some(())
     });
     exits(0, &mut cluster.command(&["check", "--records-only"]));
 }

@@ -13,7 +13,7 @@ use crate::{
     body::Body,
     ledger::{Applied, Command, Item, Rejection},
 };
-use flotilla_protocol::{Branch, Epoch, Frame, Lease, Places, Position, Rules};
+use flotilla_protocol::{Branch, Epoch, Frame, Lease, Places, Position, SlotEnv};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, FuturesOrdered, FuturesUnordered},
@@ -134,14 +134,11 @@ impl Appender {
         self.queue(Input::Append(Unstored::Seal(Item::Seal { position, next_timestamp }))).await
     }
 
-    /// The same, and the next slot opens under `rules`.
-    pub async fn upgrade(
-        &self,
-        position: Position,
-        next_timestamp: u64,
-        rules: Rules,
-    ) -> Result<(), AppendError> {
-        self.queue(Input::Append(Unstored::Seal(Item::Upgrade { position, next_timestamp, rules }))).await
+    /// The same, and the next slot opens with the timestamp, rules and salt of `next`.
+    pub async fn seal_into(&self, position: Position, next: &SlotEnv) -> Result<(), AppendError> {
+        let &SlotEnv { timestamp: next_timestamp, rules, salt, .. } = next;
+        self.queue(Input::Append(Unstored::Seal(Item::SaltedSeal { position, next_timestamp, rules, salt })))
+            .await
     }
 
     /// Tells the log that the builder is alive, ahead of anything queued.

@@ -1,6 +1,7 @@
 //! Epochs, frames and seals.
 
 use super::{Applied, Effects, FrameRef, Item, Ledger, Notice, Outcome, Rejection, Sealed, StoreId};
+use alloy_primitives::B256;
 use flotilla_protocol::{Epoch, Event, ExtendError, FrameHeader, Lease, Places, Position, Rules};
 use std::sync::Arc;
 
@@ -63,14 +64,25 @@ impl Ledger {
             _ if item.position() != tip => Err(Rejection::Extend(ExtendError::NotAtTip)),
             Item::Frame { header, holders } => self.add_frame(&header, holders, Vec::new(), out),
             Item::FrameAhead { header, holders, ahead } => self.add_frame(&header, holders, ahead, out),
-            Item::Seal { next_timestamp, .. } => self.seal(next_timestamp, self.tip.env().rules, out),
-            Item::Upgrade { next_timestamp, rules, .. } => self.seal(next_timestamp, rules, out),
+            Item::Seal { next_timestamp, .. } => {
+                self.seal(next_timestamp, self.tip.env().rules, B256::ZERO, out)
+            }
+            Item::Upgrade { next_timestamp, rules, .. } => self.seal(next_timestamp, rules, B256::ZERO, out),
+            Item::SaltedSeal { next_timestamp, rules, salt, .. } => {
+                self.seal(next_timestamp, rules, salt, out)
+            }
         }
     }
 
     /// It takes rules that this release does not know, because voters of all releases must reach the same state.
-    fn seal(&mut self, next_timestamp: u64, rules: Rules, out: &mut Effects) -> Result<(), Rejection> {
-        let record = Arc::new(self.tip.seal_and_upgrade(next_timestamp, rules));
+    fn seal(
+        &mut self,
+        next_timestamp: u64,
+        rules: Rules,
+        salt: B256,
+        out: &mut Effects,
+    ) -> Result<(), Rejection> {
+        let record = Arc::new(self.tip.seal_and_upgrade(next_timestamp, rules, salt));
         self.sealed.push_back(Sealed::new(record.clone(), std::mem::take(&mut self.open_frames)));
         self.work_version += 1;
         self.emit(Notice::Other(Event::Sealed { record, next: self.tip.env().clone() }), out);
@@ -86,9 +98,12 @@ impl Ledger {
                 let frames = sealed.map_or(&self.open_frames[..], |sealed| &sealed.listing.frames);
                 frames.get(index as usize).is_some_and(|frame| frame.hash == header.hash())
             }
-            Item::Seal { .. } | Item::Upgrade { .. } => sealed.is_some_and(|sealed| {
-                previous == sealed.listing.frames.last().map_or(sealed.header().env.parent, |last| last.hash)
-            }),
+            Item::Seal { .. } | Item::Upgrade { .. } | Item::SaltedSeal { .. } => {
+                sealed.is_some_and(|sealed| {
+                    previous
+                        == sealed.listing.frames.last().map_or(sealed.header().env.parent, |last| last.hash)
+                })
+            }
         }
     }
 

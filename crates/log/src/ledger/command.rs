@@ -1,7 +1,7 @@
 //! What Raft orders, and what comes of it.
 
 use super::{FrameRef, StoreAddress, StoreId};
-use alloy_primitives::Bytes;
+use alloy_primitives::{B256, Bytes};
 use flotilla_protocol::{
     Branch, Epoch, ExtendError, FrameHeader, Lease, Placement, Places, Position, RecordHash, Reorg, Rules,
     Slot, Verdict,
@@ -80,7 +80,7 @@ pub enum Item {
         position: Position,
         next_timestamp: u64,
     },
-    /// A seal after which the network runs under `rules`, if those are newer.
+    /// How release 0.2.0 sealed a slot after which the network runs under `rules`, if those are newer.
     Upgrade {
         position: Position,
         next_timestamp: u64,
@@ -91,6 +91,13 @@ pub enum Item {
         header: Arc<FrameHeader>,
         holders: Vec<StoreId>,
         ahead: Places,
+    },
+    /// A seal after which the next slot has `salt`, and `rules` if those are newer.
+    SaltedSeal {
+        position: Position,
+        next_timestamp: u64,
+        rules: Rules,
+        salt: B256,
     },
 }
 
@@ -105,7 +112,9 @@ impl Item {
     pub fn position(&self) -> Position {
         match self {
             Self::Frame { header, .. } | Self::FrameAhead { header, .. } => header.position,
-            Self::Seal { position, .. } | Self::Upgrade { position, .. } => *position,
+            Self::Seal { position, .. }
+            | Self::Upgrade { position, .. }
+            | Self::SaltedSeal { position, .. } => *position,
         }
     }
 }

@@ -89,7 +89,7 @@ impl Ledger {
         let place = self.place(fork);
         let dropped = self.sealed.split_off(place + 1);
         // The rules do not go back, even if the slot that changed them is abandoned. Under version 1 nor did the time.
-        let SlotEnv { branch, timestamp: latest, rules, .. } = *self.tip.env();
+        let SlotEnv { branch, timestamp: latest, rules, salt, .. } = *self.tip.env();
         let time_of =
             |sealed: &Sealed| if rules >= Rules::V2 { sealed.header().env.timestamp } else { latest };
         let timestamp = dropped.front().map_or(latest, time_of);
@@ -121,7 +121,7 @@ impl Ledger {
             Arc::new(Redo { sources, after_invalid_record: nonce.is_none() || earlier.after_invalid_record });
 
         let fork_header = self.sealed[place].header().clone();
-        let open = fork_header.child(branch + 1, timestamp).upgraded(rules);
+        let open = fork_header.child(branch + 1, timestamp).upgraded(rules).salted(salt);
         self.tip = Tip::open(open.clone(), self.params.chains);
         self.verified = self.verified.min(fork);
         self.work_version += 1;

@@ -21,10 +21,12 @@ pub(super) async fn vet(voter: &Voter, items: &[Item]) -> Result<Result<(), Reje
         let timestamp = match *item {
             Item::Frame { .. } | Item::FrameAhead { .. } => continue,
             Item::Seal { next_timestamp, .. } => next_timestamp,
-            Item::Upgrade { next_timestamp, rules, .. } => match rules.check() {
-                Ok(()) => next_timestamp,
-                Err(unknown) => return Ok(Err(Rejection::Invalid(unknown.to_string()))),
-            },
+            Item::Upgrade { next_timestamp, rules, .. } | Item::SaltedSeal { next_timestamp, rules, .. } => {
+                match rules.check() {
+                    Ok(()) => next_timestamp,
+                    Err(unknown) => return Ok(Err(Rejection::Invalid(unknown.to_string()))),
+                }
+            }
         };
         if timestamp > voter.feed.read(Ledger::timestamp) && !has_come(voter, timestamp).await? {
             return Ok(Err(Rejection::Invalid(format!(

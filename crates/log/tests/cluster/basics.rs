@@ -179,7 +179,8 @@ async fn a_seal_into_the_future_or_into_unknown_rules_is_refused() {
     let seals = [(now + 3_600, Rules::NEWEST), (u64::MAX, Rules::NEWEST), (now, Rules::NEWEST.next())];
     for (timestamp, rules) in seals {
         let Builder { appender, tip, .. } = Builder::take_over(log.client("builder-0")).await;
-        appender.upgrade(tip.position(), timestamp, rules).await.unwrap();
+        let next = flotilla_protocol::SlotEnv { timestamp, rules, ..tip.env().clone() };
+        appender.seal_into(tip.position(), &next).await.unwrap();
         assert!(matches!(appender.flush().await, Err(AppendError::Invalid(_))), "{timestamp}, {rules}");
     }
     let Builder { appender, tip, .. } = Builder::take_over(log.client("builder-0")).await;

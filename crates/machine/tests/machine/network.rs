@@ -89,6 +89,7 @@ impl Network {
             branch: 0,
             timestamp: 1_000,
             parent: B256::repeat_byte(2),
+            salt: B256::repeat_byte(3),
             ancestors,
         };
         let mut network =
