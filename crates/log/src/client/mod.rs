@@ -25,7 +25,7 @@ use crate::{
     messages::{GetBody, GetStatus, GetWork, IDLE_POLL, ListStores, Propose, Work},
 };
 use alloy_primitives::Bytes;
-use flotilla_net::{Network, Refusal, Router, WallClock};
+use flotilla_net::{Network, Refusal, Router};
 use flotilla_protocol::{
     Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
     cluster::{Cluster, Role},
@@ -68,7 +68,6 @@ pub(crate) struct Inner {
     cluster: Arc<Cluster>,
     /// This node's, as its config gives them.
     cores: u16,
-    clock: WallClock,
     /// On a builder, the bodies that it has appended or fetched and that are not final. Elsewhere, none.
     unfinal: parking_lot::Mutex<BodyCache>,
     /// A read of the committed index that has not been sent yet, so that new callers may share it.
@@ -92,7 +91,6 @@ impl LogClient {
             leader: leader::Leader::new(voters),
             stores: stores::Stores::new(network.clone(), crate::voters(&cluster).map(Into::into)),
             cores: own.map_or(1, |node| node.threads as u16),
-            clock: network.clock.clone(),
             next_read: None.into(),
             reading: Semaphore::new(READS_AT_ONCE),
             other_history: SetOnce::new(),
