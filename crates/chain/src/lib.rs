@@ -97,9 +97,9 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let settings = Settings { index_slots, ..Settings::new(&node.spec, node.data_dir.clone()) };
     // The log starts only once it knows that this node is not ahead of it, so the answer waits for nothing else.
     let on_disk = settings.clone();
-    let started_at = in_thread(move || final_on_disk(&on_disk)).await?.map_or(0, |(slot, _)| slot);
+    let started_at = in_thread(move || final_on_disk(&on_disk)).await?.unwrap_or_default();
     let tell_final = move |GetFinalSlot| {
-        std::future::ready(newest.borrow().as_ref().map_or(started_at, |stored| stored.slot))
+        std::future::ready(newest.borrow().as_ref().map_or(started_at, |stored| (stored.slot, stored.record)))
     };
     let keeper =
         Keeper { node: node.clone(), log: log.clone(), settings, genesis, placements, published, suspect };

@@ -10,7 +10,7 @@
 //! | `data/<node>/` | what the node stores |
 //! | `archive/` | the archive of a cluster that `up` made, unless it was given another |
 //! | `history/` | what the newest `load` recorded |
-//! | `logs/`, `run/`, `cluster.json` | the output, process ids and commands of nodes |
+//! | `logs/`, `run/`, `cluster.json` | the output, process ids and commands of nodes, and which voters have seen the network run |
 
 use crate::files;
 use alloy_primitives::B256;
@@ -68,6 +68,11 @@ impl ClusterDir {
 
     pub fn lock(&self, node: &str) -> PathBuf {
         self.path.join("run").join(format!("{node}.pid"))
+    }
+
+    /// Exists once this voter has seen the network leave genesis.
+    pub fn started(&self, voter: &str) -> PathBuf {
+        self.lock(voter).with_extension("started")
     }
 
     fn config(&self) -> PathBuf {

@@ -48,6 +48,8 @@ enum Command {
     Reorg(reorg::Args),
     /// Shut a node's key or the operator's out of a running cluster, and reissue it
     Revoke(revoke::Args),
+    /// Tell waiting voters that nothing out of reach is newer than their disks. If it is, the log forks
+    Vouch(vouch::Args),
     /// Rebuild a stopped cluster whose disks are lost or old from its archive
     Restore(restore::Args),
     /// Write one record with its roots and witnesses
@@ -84,6 +86,7 @@ fn main() {
         Command::Shards(args) => block_on(shards::run(args)),
         Command::Reorg(args) => block_on(reorg::run(args)),
         Command::Revoke(args) => block_on(revoke::run(args)),
+        Command::Vouch(args) => block_on(vouch::run(args)),
         Command::Restore(args) => block_on(restore::run(args)),
         Command::Export(args) => block_on(export::run(args)),
         Command::Verify(args) => verify::run(args),

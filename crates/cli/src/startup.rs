@@ -4,13 +4,16 @@ use crate::operator::{NodeState, Operator};
 use anyhow::Result;
 use flotilla_protocol::cluster::{NodeSpec, Role};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use std::time::Duration;
+use std::{cell::RefCell, time::Duration};
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this, a voter's reason to wait is printed even where there is no bar to show it.
+const QUIET: Duration = Duration::from_secs(10);
 
 pub struct Startup {
     operator: Operator,
     bar: ProgressBar,
+    told: RefCell<String>,
 }
 
 impl Startup {
@@ -18,6 +21,7 @@ impl Startup {
         let style = ProgressStyle::with_template("{bar:30} {percent:>3}% {elapsed}  {wide_msg}")?;
         Ok(Self {
             operator,
+            told: RefCell::default(),
             bar: ProgressBar::new(100).with_style(style).with_finish(ProgressFinish::AndClear),
         })
     }
@@ -34,6 +38,13 @@ impl Startup {
         };
         let share = ready as f64 / states.len() as f64;
         let reason = self.operator.reason(node, state).await;
+        if self.bar.is_hidden() && self.bar.elapsed() > QUIET && node.voter {
+            let is_news = |reason: &&String| self.told.replace(reason.to_string()) != **reason;
+            reason
+                .iter()
+                .filter(is_news)
+                .for_each(|reason| eprintln!("{} is not ready: {reason}", node.name));
+        }
         let stage = stage.or(reason.map(|reason| (format!("not ready: {reason}"), share)));
         let (doing, share) = stage.unwrap_or((state.to_string(), share));
         self.bar.set_position((share * 100.0) as u64);

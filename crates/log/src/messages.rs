@@ -10,7 +10,12 @@ use flotilla_protocol::{
     ChainSet, EncodedPart, Epoch, FrameHash, LogIndex, Placement, RecordHash, Rules, Slot, request,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 /// The longest that the leader holds a [`Poll`] for frames, and so how stale its report of silence can be.
 const FRAMES_POLL: Duration = Duration::from_millis(50);
@@ -36,9 +41,9 @@ pub struct NotLeader;
 
 // Requests for the leader.
 
-/// Answered as soon as the voter leads, or after [`IDLE_POLL`].
+/// Answered as soon as the voter leads, or after [`IDLE_POLL`]. It says how far the caller has followed the log.
 #[derive(Serialize, Deserialize)]
-pub struct AwaitLead;
+pub struct AwaitLead(pub Option<Cursor>);
 request!(AwaitLead, "log.await_lead", Result<(), NotLeader>);
 
 #[derive(Serialize, Deserialize)]
@@ -201,29 +206,43 @@ pub struct Duties {
 }
 
 /// Linearizable, and answered by Raft's leader even while it refuses everything else.
-#[derive(Serialize, Deserialize)]
-pub struct GetReach;
+#[derive(Default, Serialize, Deserialize)]
+pub struct GetReach {
+    /// Final slots whose hashes are wanted.
+    pub slots: BTreeSet<Slot>,
+    /// By name, how far followers have come.
+    pub followers: BTreeMap<String, Cursor>,
+}
 request!(GetReach, "log.reach", Result<Reach, NotLeader>);
 
 /// How far the log's history goes.
 #[derive(Serialize, Deserialize)]
 pub struct Reach {
     pub finalized: Slot,
-    /// The oldest final record that does not count as archived.
-    pub unarchived: Option<(Slot, RecordHash)>,
+    /// Of those asked for, the newest final slot and the oldest that is not archived, the ones that the leader has.
+    pub records: BTreeMap<Slot, RecordHash>,
+    /// Set if one of the followers was given something that the log lacks.
+    pub loss: Option<String>,
     /// No builder has ever held an epoch.
     pub is_new: bool,
+    /// One holds an epoch now.
+    pub has_builder: bool,
     /// The leader has found nobody ahead of the log, and serves.
     pub is_trusted: bool,
     pub placement: Option<Arc<Placement>>,
 }
 
-/// A voter asks a chain node for the newest final slot on its disk, which is 0 if that is empty.
+/// A voter asks a chain node for the newest final record on its disk, whose slot is 0 if that is empty.
 #[derive(Serialize, Deserialize)]
 pub struct GetFinalSlot;
-request!(GetFinalSlot, "chain.final_slot", Slot);
+request!(GetFinalSlot, "chain.final_slot", (Slot, RecordHash));
 
 // Requests for any voter.
+
+/// The operator's word that nothing out of reach is newer than the voters' disks. A voter that waits then goes on.
+#[derive(Serialize, Deserialize)]
+pub struct Vouch;
+request!(Vouch, "log.vouch", ());
 
 /// Only the leader says that a slot is not sealed.
 #[derive(Serialize, Deserialize)]

@@ -92,8 +92,13 @@ impl TestLog {
         let (node, tuning, archive) = (self.nodes.node(name), self.tuning.clone(), self.archive.clone());
         let run = async move {
             let usual = Host::of(&node).await?;
-            let host =
-                Host { tuning, archive: archive.or(usual.archive), disk: usual.disk, has_chain_nodes: false };
+            let host = Host {
+                tuning,
+                archive: archive.or(usual.archive),
+                disk: usual.disk,
+                has_chain_nodes: false,
+                has_started: false,
+            };
             run_on(&node, host, |router| node.serve(router)).await
         };
         assert!(self.running.insert(name.into(), tokio::spawn(run)).is_none(), "{name} is already running");

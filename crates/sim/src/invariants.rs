@@ -59,7 +59,7 @@ pub async fn recovered(world: &World) -> Result<(), String> {
         let mut lagging = world.unready();
         goal = goal.or(world.log.status().await.ok().map(|status| status.finalized + 1));
         for node in world.cluster.with_role(Role::Chain) {
-            let stored = world.net.peer(node).call(&GetFinalSlot, RECOVERY).await.ok();
+            let stored = world.net.peer(node).call(&GetFinalSlot, RECOVERY).await.ok().map(|(slot, _)| slot);
             lagging
                 .extend(stored.zip(goal).is_none_or(|(stored, goal)| stored < goal).then_some(&*node.name));
         }

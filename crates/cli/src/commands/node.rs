@@ -6,14 +6,18 @@ use crate::{
 };
 use anyhow::{Context, Result, bail};
 use flotilla_builder::TrialCommand;
-use flotilla_log::Release;
+use flotilla_log::{
+    LogClient, Release,
+    server::{Host, run_on},
+};
 use flotilla_net::{Node, Ready, Revocations};
 use flotilla_protocol::{Rules, cluster::Role};
-use std::{io::IsTerminal, num::NonZeroU16, path::PathBuf};
+use std::{io::IsTerminal, num::NonZeroU16, path::PathBuf, time::Duration};
 use tracing_subscriber::EnvFilter;
 
 /// What to log unless `RUST_LOG` says otherwise.
 const DEFAULT_LOG_FILTER: &str = "warn,flotilla=info,openraft=off";
+const START_POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -85,9 +89,26 @@ async fn keep_revocations(path: PathBuf, revocations: Revocations) {
     }
 }
 
+/// The mark is outside the data directory, so that it is still found if that is empty or another.
+async fn note_start(log: LogClient, mark: PathBuf) {
+    while !log.status().await.is_ok_and(|status| status.lease.epoch > 0) {
+        tokio::time::sleep(START_POLL).await;
+    }
+    if let Ok(Err(error)) = tokio::task::spawn_blocking(move || files::write(&mark, "")).await {
+        tracing::error!("{error:#}");
+    }
+}
+
 async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
     match node.spec.role {
-        Role::Log => flotilla_log::run(node).await?,
+        Role::Log => {
+            let mark = dir.started(&node.spec.name);
+            let host = Host { has_started: mark.try_exists()?, ..Host::of(&node).await? };
+            if node.spec.voter && !host.has_started {
+                tokio::spawn(note_start(LogClient::new(&node.net, node.cluster.clone()), mark));
+            }
+            run_on(&node, host, |router| node.serve(router)).await?;
+        }
         Role::Chain => flotilla_chain::run(node, dir.genesis_state()?).await?,
         Role::Builder => {
             // This is the running binary even after an upgrade has replaced its file.

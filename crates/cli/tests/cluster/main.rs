@@ -16,6 +16,7 @@ mod shards;
 mod signers;
 mod stalls;
 mod upgrade;
+mod voters;
 
 use alloy_primitives::U256;
 use flotilla_load::{

@@ -82,6 +82,7 @@ async fn on_links(options: Options, nodes: Vec<NodeSpec>) {
                 disk: Arc::new(SlowDisk),
                 archive: None,
                 has_chain_nodes: false,
+                has_started: false,
                 tuning: Tuning::default(),
             };
             let serve = |router| {

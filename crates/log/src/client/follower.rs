@@ -187,6 +187,7 @@ impl Feed {
         let (with_frames, leader) = (self.with_frames, &self.log.0.leader);
         let mut after = self.introduce(index, base, last_final, out).await?;
         loop {
+            *leader.seen.lock() = Some(after);
             let request = Poll { with_frames, after };
             let hold = request.hold();
             let (notices, through, (epoch, silence)) = match persist(|| leader.call(&request, hold)).await {

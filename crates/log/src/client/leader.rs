@@ -4,7 +4,7 @@
 //! proves to lead. So a paused leader costs no more than the election, and an overloaded one gets no retries.
 
 use super::LogError;
-use crate::messages::{AwaitLead, IDLE_POLL, NotLeader};
+use crate::messages::{AwaitLead, Cursor, IDLE_POLL, NotLeader};
 use flotilla_net::{CallError, Peer, Refusal};
 use flotilla_protocol::rpc::Request;
 use futures::{
@@ -13,7 +13,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -32,13 +32,16 @@ pub(crate) struct Leader {
     known: watch::Sender<usize>,
     /// It ends when its last caller leaves.
     search: Mutex<Option<WeakShared<Search>>>,
+    /// How far this client has followed the log. Searches tell the voters, who must not serve if they lack that.
+    pub seen: Seen,
 }
 
+type Seen = Arc<Mutex<Option<Cursor>>>;
 type Search = BoxFuture<'static, usize>;
 
 impl Leader {
     pub fn new(voters: Vec<Peer>) -> Self {
-        Self { voters, known: watch::Sender::new(0), search: Mutex::default() }
+        Self { voters, known: watch::Sender::new(0), search: Mutex::default(), seen: Seen::default() }
     }
 
     /// The voter that was last found to lead.
@@ -95,18 +98,19 @@ impl Leader {
         let mut newest = self.search.lock();
         let running = newest.as_ref().and_then(WeakShared::upgrade).filter(|search| search.peek().is_none());
         running.unwrap_or_else(|| {
-            let search = find(self.voters.clone(), self.known.clone()).boxed().shared();
+            let search = find(self.voters.clone(), self.known.clone(), self.seen.clone()).boxed().shared();
             *newest = search.downgrade();
             search
         })
     }
 }
 
-async fn find(voters: Vec<Peer>, known: watch::Sender<usize>) -> usize {
+async fn find(voters: Vec<Peer>, known: watch::Sender<usize>, seen: Seen) -> usize {
+    let request = || AwaitLead(*seen.lock());
     let claim = async |(index, voter): (usize, Peer)| {
         // A caller whose key is revoked goes to any voter that will tell it so.
         while !matches!(
-            voter.call(&AwaitLead, 4 * IDLE_POLL).await,
+            voter.call(&request(), 4 * IDLE_POLL).await,
             Ok(Ok(())) | Err(CallError::Refused(Refusal::Revoked))
         ) {
             sleep(2 * RETRY_PAUSE).await;

@@ -35,6 +35,11 @@ impl State {
     fn new(ledger: Ledger) -> Self {
         Self { marks: [ledger.mark()].into(), notices: VecDeque::new(), ledger }
     }
+
+    /// How many of the notices a follower has seen, unless it is further behind.
+    fn place(&self, seen: Cursor) -> Option<usize> {
+        self.notices.len().checked_sub(self.ledger.index().saturating_sub(seen.index) as usize)
+    }
 }
 
 fn is_of_records(notice: &Notice) -> bool {
@@ -116,11 +121,16 @@ impl Feed {
             .await;
     }
 
+    /// Whether a follower was given something that this ledger lacks. It must be up to date.
+    pub fn contradicts(&self, seen: Cursor) -> bool {
+        let state = self.state.lock();
+        state.place(seen).is_some_and(|place| state.marks[place] != seen.mark)
+    }
+
     /// The next wanted notices. A follower that is ahead of the ledger is refused, so the ledger must be up to date.
     pub fn news(&self, after: Cursor, with_frames: bool, silence: (Epoch, Duration)) -> Polled {
-        let State { ledger, notices, marks } = &*self.state.lock();
-        let unseen = ledger.index().saturating_sub(after.index) as usize;
-        let Some(seen) = notices.len().checked_sub(unseen) else { return Polled::TooFarBehind };
+        let state @ State { ledger, notices, marks } = &*self.state.lock();
+        let Some(seen) = state.place(after) else { return Polled::TooFarBehind };
         if marks[seen] != after.mark {
             return Polled::OtherHistory;
         }

@@ -1,93 +1,116 @@
-//! Keeps a log that has lost final slots from making them again.
+//! Keeps a log that may have gone back from serving.
 //!
-//! Rejoining protects a voter whose disk is empty or old, but not a log in which all are. So a starting voter asks
-//! the archive and the chain nodes what is final, and then asks Raft's leader. It does not act as leader until the
-//! answers agree, or it has seen another leader act. It stops if the log is behind, however late it learns that.
+//! Rejoining protects a voter whose disk is empty or old, but not a log in which a quorum's are. So a
+//! [doubt](super::trust) is cleared only once the archive and every chain node that has shards have said what is final,
+//! running followers have had time to say what they saw, and Raft's leader then has all of it. The voter stops if
+//! the log is behind, however late it learns that.
 
-use super::{Archive, ArchiveError, Error, store::Store, voter::Voter};
-use crate::messages::{GetFinalSlot, GetReach, NotLeader, Reach};
+use super::{Archive, ArchiveError, Error, store::Store, trust::Doubts, voter::Voter};
+use crate::{
+    ledger::Ledger,
+    messages::{Cursor, GetFinalSlot, GetReach, NotLeader, Reach},
+};
 use flotilla_net::Node;
-use flotilla_protocol::{Holder, Placement, Slot};
+use flotilla_protocol::{Holder, Placement, RecordHash, Slot, cluster::Role};
 use futures::{
     FutureExt,
-    future::{join_all, select_ok, try_join},
+    future::{join_all, select_ok, try_join3},
 };
-use std::{
-    collections::{BTreeMap, HashSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
 
-/// How long to wait for all chain nodes before settling for enough.
-const WAIT_FOR_ALL: Duration = Duration::from_secs(2);
+/// Running followers look for a leader all the time, and are heard within this.
+const HEARING: Duration = Duration::from_secs(1);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const SLOW_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// Each chain node's newest final slot, by name.
-type Finals = BTreeMap<String, Slot>;
+/// What has been heard from outside the log.
+#[derive(Clone, Default)]
+struct Heard {
+    /// Each chain node's newest final record, by name.
+    finals: BTreeMap<String, (Slot, RecordHash)>,
+    /// Whether the archive is no further than the log, or why that is not known. `None` before the first try.
+    archive: Option<Result<(), String>>,
+}
 
 pub(super) struct Guard<'a> {
     pub node: &'a Node,
     pub voter: &'a Voter,
     pub archive: Option<&'a Archive>,
     pub has_chain_nodes: bool,
+    pub has_started: bool,
 }
 
 impl<'a> Guard<'a> {
     pub fn new(node: &'a Node, voter: &'a Voter, host: &'a super::Host) -> Self {
-        Self { node, voter, archive: host.archive.as_ref(), has_chain_nodes: host.has_chain_nodes }
+        Self {
+            node,
+            voter,
+            archive: host.archive.as_ref(),
+            has_chain_nodes: host.has_chain_nodes,
+            has_started: host.has_started,
+        }
     }
 
-    /// Returns once everyone has answered, or with the reason to stop.
+    /// Compares the log at the start and after each new doubt. Returns only with the reason to stop.
     pub async fn run(self) -> Result<(), Error> {
-        let finals = watch::Sender::new(Finals::new());
+        let mut belief = self.voter.trust.watch();
+        let error = loop {
+            let doubts = belief.borrow().open.clone();
+            tokio::select! {
+                biased;
+                _ = async { belief.wait_for(|belief| !belief.open.is_subset(&doubts)).await.is_ok() } => {}
+                Err(error) = self.compare(&doubts) => break error,
+            }
+        };
+        self.voter.trust.lose(error.to_string());
+        // The other voters need a leader to reach the same conclusion, and say so too.
+        sleep(SLOW_RETRY_PAUSE).await;
+        Err(error)
+    }
+
+    /// Returns once everyone has answered and `doubts` are cleared.
+    async fn compare(&self, doubts: &Doubts) -> Result<(), Error> {
+        let (heard, started) = (watch::Sender::new(Heard::default()), Instant::now());
         let holders = self.holders().await;
-        let asking = join_all(holders.iter().map(|holder| self.ask_chain_node(holder, &finals)));
-        let archive_tried = watch::Sender::new(self.archive.is_none());
-        let checks = try_join(
-            self.check_archive(&archive_tried),
-            self.check_chains(&holders, &finals, &archive_tried),
-        );
-        let outcome = try_join(asking.map(Ok), checks).await.map(drop);
-        if let Err(error) = &outcome {
-            self.voter.trusted.send_replace(false);
-            tracing::error!(%error, "this voter stops");
-            // The other voters need a leader to reach the same conclusion, and say so too.
-            sleep(SLOW_RETRY_PAUSE).await;
-        }
-        outcome
+        let asking = join_all(holders.iter().map(|holder| self.ask_chain_node(holder, &heard)));
+        let judging = self.judge(doubts, started, &holders, heard.subscribe());
+        try_join3(asking.map(Ok), self.check_archive(&heard), judging).await.map(drop)
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        !self.voter.trust.get().open.is_empty()
     }
 
     /// The chain nodes that have shards. This node's config may be older than the log's placement.
     async fn holders(&self) -> Vec<Holder> {
         let cluster = &self.node.cluster;
-        let placed = self.reach().await.placement.map(Arc::unwrap_or_clone);
+        let placed = self.reach(&GetReach::default()).await.placement.map(Arc::unwrap_or_clone);
         let mut holders = placed.unwrap_or_else(|| Placement::of(cluster)).addressed_by(cluster).holders;
         holders.retain(|holder| self.has_chain_nodes && !holder.shards.is_empty());
         holders
     }
 
-    async fn ask_chain_node(&self, node: &Holder, finals: &watch::Sender<Finals>) {
+    async fn ask_chain_node(&self, node: &Holder, heard: &watch::Sender<Heard>) {
         let peer = self.node.net.peer(&node.spec());
         loop {
-            if let Ok(slot) = peer.call(&GetFinalSlot, ASK_TIMEOUT).await {
-                return finals.send_modify(|finals| _ = finals.insert(node.name.clone(), slot));
+            if let Ok(newest) = peer.call(&GetFinalSlot, ASK_TIMEOUT).await {
+                return heard.send_modify(|heard| _ = heard.finals.insert(node.name.clone(), newest));
             }
-            sleep(if *self.voter.trusted.borrow() { SLOW_RETRY_PAUSE } else { RETRY_PAUSE }).await;
+            sleep(if self.is_in_doubt() { RETRY_PAUSE } else { SLOW_RETRY_PAUSE }).await;
         }
     }
 
     /// The leader's answer, which is newer than anything heard before this call.
-    async fn reach(&self) -> Reach {
+    async fn reach(&self, request: &GetReach) -> Reach {
         loop {
             let ask = |peer: &'a flotilla_net::Peer| {
-                async { peer.call(&GetReach, ASK_TIMEOUT).await.map_err(|_| NotLeader)? }.boxed()
+                async { peer.call(request, ASK_TIMEOUT).await.map_err(|_| NotLeader)? }.boxed()
             };
             match select_ok(self.voter.peers.iter().map(ask)).await {
                 Ok((reach, _)) => return reach,
@@ -96,65 +119,113 @@ impl<'a> Guard<'a> {
         }
     }
 
-    async fn check_chains(
+    async fn judge(
         &self,
+        doubts: &Doubts,
+        started: Instant,
         holders: &[Holder],
-        finals: &watch::Sender<Finals>,
-        archive_tried: &watch::Sender<bool>,
+        mut news: watch::Receiver<Heard>,
     ) -> Result<(), Error> {
-        let (mut finals, started) = (finals.subscribe(), Instant::now());
-        let mut warned = started;
+        let trust = &self.voter.trust;
         loop {
-            let heard = finals.borrow_and_update().clone();
-            let reach = self.reach().await;
-            if let Some((name, &slot)) = heard.iter().max_by_key(|(_, slot)| **slot) {
-                reach.check_covers(slot, name)?;
+            let (heard, is_in_doubt) = (news.borrow_and_update().clone(), self.is_in_doubt());
+            let has_listened = started.elapsed() > HEARING;
+            let request = GetReach {
+                slots: heard.finals.values().map(|(slot, _)| *slot).collect(),
+                followers: if is_in_doubt { trust.followers() } else { BTreeMap::new() },
+            };
+            let reach = self.reach(&request).await;
+            if let Some((name, (slot, _))) = heard.finals.iter().max_by_key(|(_, (slot, _))| *slot) {
+                reach.check_covers(*slot, name)?;
             }
-            let heard_all = heard.len() == holders.len();
-            let heard_enough =
-                heard_all || started.elapsed() > WAIT_FOR_ALL && Self::are_enough(holders, &heard, &reach);
-            if reach.is_trusted || heard_enough && *archive_tried.borrow() {
-                self.voter.trusted.send_replace(true);
-                if heard_all || finals.changed().await.is_err() {
-                    return Ok(());
+            if let Some(loss) = &reach.loss {
+                trust.lose(loss.clone());
+            } else if is_in_doubt {
+                let mut missing = self.missing(holders, &heard, &reach).await;
+                if reach.has_builder && doubts.iter().any(|doubt| doubt.emptied) {
+                    // Only a builder that has kept running knows of every frame that it made.
+                    let builders = self.node.cluster.with_role(Role::Builder);
+                    let unheard = builders.filter(|node| !request.followers.contains_key(&node.name));
+                    missing.extend(unheard.map(|node| {
+                        format!("{} as it ran before most voters' disks were emptied", node.name)
+                    }));
                 }
-            } else if !heard_enough && warned.elapsed() > 2 * WAIT_FOR_ALL {
-                tracing::warn!(heard = heard.len(), "waiting for chain nodes to say what is final");
-                warned = Instant::now();
+                let is_vouched = trust.get().vouched && heard.archive.is_some();
+                if has_listened && (missing.is_empty() || is_vouched) {
+                    if reach.is_new && self.has_started {
+                        return Err(Error::SecondGenesis);
+                    }
+                    trust.clear(doubts);
+                } else if has_listened && !missing.is_empty() {
+                    trust.wait_for(&missing.join(", "));
+                }
+            } else if heard.finals.len() == holders.len() || news.changed().await.is_err() {
+                return Ok(());
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// A new log needs a copy of every shard, without which nothing could become final anyway.
-    fn are_enough(holders: &[Holder], heard: &Finals, reach: &Reach) -> bool {
-        let answered = holders.iter().filter(|holder| heard.contains_key(&holder.name));
-        let covered: HashSet<_> = answered.flat_map(|holder| &holder.shards).collect();
-        let mut shards = holders.iter().flat_map(|holder| &holder.shards);
-        !heard.is_empty() && (!reach.is_new || shards.all(|shard| covered.contains(shard)))
+    /// Those that may have final slots which the log lacks.
+    async fn missing(&self, holders: &[Holder], heard: &Heard, reach: &Reach) -> Vec<String> {
+        let mut missing = Vec::from_iter(match &heard.archive {
+            Some(Ok(())) => None,
+            Some(Err(error)) => Some(format!("the archive ({error})")),
+            None => Some("the archive".into()),
+        });
+        for Holder { name, .. } in holders {
+            match heard.finals.get(name) {
+                None => missing.push(name.clone()),
+                Some(&(slot, hash)) if slot > 0 && self.is_other(slot, hash, reach).await => {
+                    missing.push(format!("{name} to have the log's slot {slot}, and not another"));
+                }
+                Some(_) => {}
+            }
+        }
+        missing
     }
 
-    /// A log that has a history serves while its archive is out of reach. A new one does not.
-    async fn check_archive(&self, tried: &watch::Sender<bool>) -> Result<(), Error> {
-        let Some(archive) = self.archive else { return Ok(()) };
-        loop {
-            let reach = self.reach().await;
-            let probed = timeout(ARCHIVE_TIMEOUT, probe(archive, &reach)).await;
-            match probed.unwrap_or(Err(ArchiveError::Silent)) {
-                Ok(later) => {
-                    if let Some(slot) = later {
-                        self.reach().await.check_covers(slot, "the archive")?;
-                    }
-                    tried.send_replace(true);
-                    return Ok(());
+    async fn is_other(&self, slot: Slot, hash: RecordHash, reach: &Reach) -> bool {
+        let own = match (reach.records.get(&slot), self.archive) {
+            (None, Some(archive)) => {
+                timeout(ASK_TIMEOUT, archive.hash_of(slot)).await.ok().and_then(Result::ok).flatten()
+            }
+            (own, _) => own.copied(),
+        };
+        own.is_some_and(|own| own != hash)
+    }
+
+    /// A log that has a history waits for an archive that is out of reach. A new one stops.
+    async fn check_archive(&self, heard: &watch::Sender<Heard>) -> Result<(), Error> {
+        let tell = |outcome| heard.send_modify(|heard| heard.archive = Some(outcome));
+        while let Some(archive) = self.archive {
+            let reach = self.reach(&GetReach::default()).await;
+            let mut probing = pin!(probe(archive, &reach));
+            let probed = match timeout(ARCHIVE_TIMEOUT, &mut probing).await {
+                Ok(probed) => probed,
+                Err(_) if reach.is_new && !reach.is_trusted => Err(ArchiveError::Silent),
+                Err(_) => {
+                    tell(Err(ArchiveError::Silent.to_string()));
+                    probing.await
+                }
+            };
+            match probed {
+                Ok(None) => break,
+                Ok(Some(slot)) => {
+                    self.reach(&GetReach::default()).await.check_covers(slot, "the archive")?;
+                    break;
                 }
                 Err(error @ ArchiveError::OtherRecord(_)) => return Err(error.into()),
                 Err(error) if reach.is_new && !reach.is_trusted => return Err(Error::Unchecked(error)),
-                Err(error) => tracing::warn!(%error, "cannot compare the log with its archive yet"),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot compare the log with its archive yet");
+                    tell(Err(error.to_string()));
+                }
             }
-            tried.send_replace(true);
             sleep(SLOW_RETRY_PAUSE).await;
         }
+        tell(Ok(()));
+        Ok(())
     }
 }
 
@@ -164,12 +235,12 @@ async fn probe(archive: &Archive, reach: &Reach) -> Result<Option<Slot>, Archive
     if reach.is_new && !reach.is_trusted && later.is_none() {
         archive.check_unshared().await?;
     }
-    match reach.unarchived {
-        Some((slot, hash)) if archive.hash_of(slot).await?.is_some_and(|archived| archived != hash) => {
-            Err(ArchiveError::OtherRecord(slot))
+    for (&slot, &hash) in &reach.records {
+        if archive.hash_of(slot).await?.is_some_and(|archived| archived != hash) {
+            return Err(ArchiveError::OtherRecord(slot));
         }
-        _ => Ok(later),
     }
+    Ok(later)
 }
 
 impl Reach {
@@ -181,25 +252,40 @@ impl Reach {
     }
 }
 
+/// What to tell the operator of a follower that is not on the history of this up-to-date ledger.
+pub(super) fn loss(ledger: &Ledger, follower: &str, seen: Cursor) -> String {
+    format!(
+        "the log has gone back, because most voters' disks are empty or old: it lacks events that {follower} was \
+         given, up to number {}. It is at number {}, in slot {}, and receipts that it lacks are void. Put the \
+         voters' newest disks back, or give those receipts up: stop every node, and start them all again",
+        seen.index,
+        ledger.index(),
+        ledger.sealed_slot() + 1,
+    )
+}
+
 /// Answers [`GetReach`].
-pub(super) async fn reach(voter: &Voter, store: &Store) -> Result<Reach, NotLeader> {
-    let is_trusted = *voter.trusted.borrow();
-    let (status, held, placement) = voter
-        .read_untrusted(|ledger| {
-            let status = ledger.status(String::new());
-            let held = ledger.listing(status.archived + 1).cloned();
-            (status, held, ledger.placement().cloned())
-        })
-        .await?;
-    let listing = match held {
-        None => store.listing(status.archived + 1).await.ok().flatten(),
-        held => held,
-    };
-    let header = listing.filter(|listing| listing.info.is_final).map(|listing| listing.info.header);
+pub(super) async fn reach(voter: &Voter, store: &Store, request: GetReach) -> Result<Reach, NotLeader> {
+    let is_trusted = voter.trust.get().is_sure();
+    let (status, placement) =
+        voter.read_untrusted(|ledger| (ledger.status(String::new()), ledger.placement().cloned())).await?;
+    let mut records = BTreeMap::new();
+    let slots = request.slots.into_iter().chain([status.archived + 1, status.finalized]);
+    for slot in slots.filter(|slot| (1..=status.finalized).contains(slot)) {
+        let listing = match voter.feed.read(|ledger| ledger.listing(slot).cloned()) {
+            None => store.listing(slot).await.ok().flatten(),
+            held => held,
+        };
+        records.extend(listing.map(|listing| (slot, listing.info.header.hash())));
+    }
+    let astray = request.followers.into_iter().filter(|(_, seen)| voter.feed.contradicts(*seen));
+    let furthest = astray.max_by_key(|(_, seen)| seen.index);
     Ok(Reach {
         finalized: status.finalized,
-        unarchived: header.map(|header| (header.slot(), header.hash())),
+        records,
+        loss: furthest.map(|(name, seen)| voter.feed.read(|ledger| loss(ledger, &name, seen))),
         is_new: status.lease.epoch == 0,
+        has_builder: status.lease.holder.is_some(),
         is_trusted,
         placement,
     })

@@ -11,6 +11,7 @@ use super::{
     ArchiveError, Error,
     archiver::{Archiver, Failure},
     routes::Shelves,
+    trust::Trust,
 };
 use crate::{
     COPIES, LogClient, LogError,
@@ -23,7 +24,7 @@ use flotilla_net::Node;
 use flotilla_protocol::{Slot, cluster::Role};
 use futures::{
     StreamExt, TryStreamExt,
-    future::{try_join, try_join5},
+    future::{OptionFuture, try_join, try_join5},
     stream,
 };
 use std::{sync::Arc, time::Duration};
@@ -41,8 +42,8 @@ pub(super) struct Keeper {
     log: LogClient,
     shelves: Arc<Shelves>,
     duties: watch::Sender<Option<Arc<Duties>>>,
-    /// False while a voter is not yet of use to Raft.
-    takes_part: watch::Receiver<bool>,
+    /// A voter's.
+    trust: Option<Arc<Trust>>,
     /// The node has its share of the final slots up to this one.
     audited: watch::Sender<Slot>,
     refill: watch::Sender<Refill>,
@@ -58,13 +59,13 @@ enum Refill {
 }
 
 impl Keeper {
-    pub fn new(node: Node, shelves: Arc<Shelves>, takes_part: watch::Receiver<bool>) -> Self {
+    pub fn new(node: Node, shelves: Arc<Shelves>, trust: Option<Arc<Trust>>) -> Self {
         Self {
             node,
             log: shelves.log.clone(),
             shelves,
             duties: watch::Sender::new(None),
-            takes_part,
+            trust,
             audited: watch::Sender::new(0),
             refill: watch::Sender::new(Refill::Unknown),
         }
@@ -78,13 +79,13 @@ impl Keeper {
 
     async fn tell_readiness(&self) -> Result<(), Error> {
         let (mut refill, mut audited) = (self.refill.subscribe(), self.audited.subscribe());
-        let (mut takes_part, ready) = (self.takes_part.clone(), &self.node.ready);
+        let (mut belief, ready) = (self.trust.as_deref().map(Trust::watch), &self.node.ready);
         loop {
             let (stage, reached) = (*refill.borrow_and_update(), *audited.borrow_and_update());
             let room = if self.shelves.store.has_room() { "" } else { ", and its disk is nearly full" };
+            let hindrance = belief.as_mut().and_then(|belief| belief.borrow_and_update().hindrance());
             match stage {
-                // The voter says why.
-                _ if !*takes_part.borrow_and_update() => {}
+                _ if hindrance.is_some() => ready.lacks(hindrance.unwrap_or_default()),
                 Refill::Unknown => ready.lacks("it has not heard from the log's leader"),
                 Refill::Unfinal { frames } => ready.lacks(format!("it lacks {frames} recent frames{room}")),
                 Refill::Final { through } if reached < through => {
@@ -98,7 +99,7 @@ impl Keeper {
             }
             tokio::select! {
                 biased;
-                Ok(()) = takes_part.changed() => {}
+                Some(_) = OptionFuture::from(belief.as_mut().map(watch::Receiver::changed)) => {}
                 _ = refill.changed() => {}
                 _ = audited.changed() => {}
             }

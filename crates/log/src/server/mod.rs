@@ -16,6 +16,7 @@ mod roster;
 mod routes;
 mod seals;
 mod store;
+mod trust;
 mod voter;
 
 pub use archive::{Archive, ArchiveError, S3Keys, Survey};
@@ -30,10 +31,7 @@ use keeper::Keeper;
 use routes::Shelves;
 use std::{io, sync::Arc};
 use store::Store;
-use tokio::{
-    sync::{mpsc, watch},
-    task::JoinSet,
-};
+use tokio::{sync::mpsc, task::JoinSet};
 use voter::Voter;
 
 /// Why a log node stopped.
@@ -63,6 +61,12 @@ pub enum Error {
          Put their newest disks back, or stop every node and run `flotilla restore`"
     )]
     Behind { finalized: Slot, holder: String, slot: Slot },
+    #[error(
+        "this network has run before, but the voters' disks are empty. Start them with their earlier data \
+         directories, or run `flotilla restore`. To begin again from genesis, remove `run/*.started` in the \
+         cluster's directory"
+    )]
+    SecondGenesis,
     #[error("an empty log does not start a history without checking its archive: {0}")]
     Unchecked(ArchiveError),
     #[error(
@@ -118,6 +122,8 @@ pub struct Host {
     pub archive: Option<Archive>,
     /// False where the config's chain nodes are stand-ins, which voters must not wait for.
     pub has_chain_nodes: bool,
+    /// The machine knows that the network has run, so a log that is still at genesis must not serve.
+    pub has_started: bool,
     pub tuning: Tuning,
 }
 
@@ -127,6 +133,7 @@ impl Host {
         Ok(Self {
             archive: Archive::of(&node.cluster)?,
             has_chain_nodes: true,
+            has_started: false,
             disk: Arc::new(FileDisk::open(&restore::folder(&node.data_dir)).await?),
             tuning: Tuning::default(),
         })
@@ -160,12 +167,13 @@ where
     });
     let mut router = routes::of_store(Router::new(), shelves.clone());
     let mut tasks = JoinSet::new();
-    let (takes_part, taking_part) = watch::channel(!node.spec.voter);
-    if let Some((voter, running)) = Voter::open(node, &host, store, Halt(halt), takes_part).await? {
+    let mut trust = None;
+    if let Some((voter, running)) = Voter::open(node, &host, store, Halt(halt)).await? {
+        trust = Some(voter.trust.clone());
         router = routes::of_voter(raft::routes(router, &voter), voter, shelves.clone());
         tasks.spawn(running);
     }
-    tasks.spawn(Keeper::new(node.clone(), shelves, taking_part).run());
+    tasks.spawn(Keeper::new(node.clone(), shelves, trust).run());
     let ended = tokio::select! {
         biased;
         Some(error) = halted.recv() => Err(error),

@@ -150,7 +150,8 @@ async fn keep(node: &Shelves, caller: Caller, body: Body, share: Option<Share>) 
 
 pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> Router {
     let router = Routes(router, voter.clone())
-        .add(None, |voter, _, AwaitLead| async move {
+        .add(None, |voter, caller, AwaitLead(seen)| async move {
+            seen.into_iter().for_each(|seen| voter.trust.hear(&caller.name, seen));
             _ = timeout(IDLE_POLL, voter.leading.subscribe().wait_for(|leading| *leading)).await;
             voter.lead(|_, _| ())
         })
@@ -204,9 +205,16 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
         .add(Some(Role::Verifier), work)
         .add(Some(Role::Log), report)
         .0;
+    let trust = voter.trust.clone();
+    let router = router.route_operator(move |Vouch| {
+        trust.vouch();
+        std::future::ready(())
+    });
     Routes(router, Arc::new((voter, shelves)))
-        .add(None, |node, _, request| async move { poll(&node.0, &node.1.pacer, request).await })
-        .add(Some(Role::Log), |node, _, GetReach| async move { guard::reach(&node.0, &node.1.store).await })
+        .add(None, |node, caller, request| async move { poll(&node.0, &node.1.pacer, caller, request).await })
+        .add(Some(Role::Log), |node, _, request| async move {
+            guard::reach(&node.0, &node.1.store, request).await
+        })
         .add(None, |node, _, request| async move { lookup(&node.0, &node.1, request).await })
         .0
 }
@@ -246,7 +254,7 @@ async fn write(voter: &Voter, author: &str, command: Command) -> Result<Outcome,
     written.map(|response| response.data).map_err(|_| NotLeader)
 }
 
-async fn poll(voter: &Voter, pacer: &Pacer, request: Poll) -> Result<Polled, NotLeader> {
+async fn poll(voter: &Voter, pacer: &Pacer, caller: Caller, request: Poll) -> Result<Polled, NotLeader> {
     voter.lead(|_, _| ())?;
     let Poll { with_frames, after } = request;
     // A new leader may not have applied all that the follower has seen.
@@ -257,6 +265,9 @@ async fn poll(voter: &Voter, pacer: &Pacer, request: Poll) -> Result<Polled, Not
     let epoch = voter.feed.read(|ledger| ledger.lease().epoch);
     let silence = (epoch, voter.lead(|roster, acked| roster.builder_silence(epoch, acked))?);
     let news = voter.feed.news(after, with_frames, silence);
+    if matches!(news, Polled::OtherHistory) {
+        voter.trust.lose(voter.feed.read(|ledger| guard::loss(ledger, &caller.name, after)));
+    }
     if let (false, Polled::News { notices, .. }) = (with_frames, &news) {
         // Hundreds of followers of records are woken at once, and frames must not wait behind them.
         let is_large = |(_, notice): &&(_, Notice)| {

@@ -8,6 +8,7 @@ use super::{
     raft::{self, LEAD_EXPIRY, Machine, Raft, Rejoin, Wal},
     roster::Roster,
     store::Store,
+    trust::Trust,
 };
 use crate::{ledger::Ledger, messages::NotLeader};
 use flotilla_net::{Node, Peer};
@@ -39,11 +40,9 @@ pub(super) struct Voter {
     /// Kept only while this voter leads.
     roster: Mutex<Option<Roster>>,
     last_term_led: AtomicU64,
-    /// Whether the [`Guard`] lets this voter act as leader.
-    pub trusted: watch::Sender<bool>,
+    /// It acts as leader only while this is sure.
+    pub trust: Arc<Trust>,
     pub leading: watch::Sender<bool>,
-    /// Whether it has caught up with a log that serves. The keeper decides from there whether the node is ready.
-    takes_part: watch::Sender<bool>,
     /// Those of the config, with their cores.
     verifiers: Vec<(Arc<str>, u16)>,
     expected: Arc<[String]>,
@@ -56,7 +55,6 @@ impl Voter {
         host: &Host,
         store: Arc<Store>,
         halt: Halt,
-        takes_part: watch::Sender<bool>,
     ) -> Result<Option<(Arc<Self>, impl Future<Output = Result<(), Error>> + use<>)>, Error> {
         let voters: Vec<_> = crate::voters(&node.cluster).collect();
         let Some(id) = (0..).zip(&voters).find(|(_, voter)| voter.name == node.spec.name).map(|(id, _)| id)
@@ -67,17 +65,17 @@ impl Voter {
         let wal = Wal::open(host.disk.clone(), voters.len() as u64, &genesis, halt).await?;
         let machine = Machine::new(wal.clone(), store, &genesis)?;
         let peers: Vec<_> = voters.iter().map(|voter| node.net.peer(voter)).collect();
+        let trust = Arc::<Trust>::default();
         let voter = Arc::new(Self {
             id,
             feed: machine.feed.clone(),
-            rejoin: Rejoin::new(id, &peers, wal.clone()),
+            rejoin: Rejoin::new(id, &peers, wal.clone(), trust.clone()),
             peers,
             raft: OnceLock::new(),
             roster: Mutex::default(),
             last_term_led: 0.into(),
-            trusted: watch::Sender::new(false),
+            trust,
             leading: watch::Sender::new(false),
-            takes_part,
             verifiers: node
                 .cluster
                 .with_role(Role::Verifier)
@@ -95,9 +93,7 @@ impl Voter {
         let catch_up = async {
             self.rejoin.catch_up(raft).await;
             tracing::info!("caught up with the other voters");
-            _ = raft.wait(None).metrics(|metrics| metrics.current_leader.is_some(), "a leader").await;
-            _ = self.trusted.subscribe().wait_for(|trusted| *trusted).await;
-            self.takes_part.send_replace(true);
+            self.rejoin.share_clearings().await;
             Ok(())
         };
         let guard = Guard::new(&node, &self, &host).run();
@@ -140,7 +136,7 @@ impl Voter {
     /// If this voter leads, runs `act` on the roster and the time at which a quorum last followed it.
     pub fn lead<T>(&self, act: impl FnOnce(&mut Roster, Instant) -> T) -> Result<T, NotLeader> {
         let mut roster = self.roster.lock();
-        let mandate = self.mandate().filter(|_| *self.trusted.borrow());
+        let mandate = self.mandate().filter(|_| self.trust.get().is_sure());
         roster.take_if(|roster| mandate.is_none_or(|(term, _)| term != roster.term));
         if self.leading.send_if_modified(|leading| std::mem::replace(leading, mandate.is_some()) != *leading)
         {

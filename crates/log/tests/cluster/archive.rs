@@ -1,10 +1,10 @@
 use crate::support::*;
 use flotilla_log::{
-    Error, LogClient, LogError, Select, SlotInfo,
+    Error, LogClient, LogError, Select, SlotInfo, Vouch,
     server::{Archive, ArchiveError, S3Keys, Tuning, restore},
     testing::{S3Server, TestLog, made_up_frame},
 };
-use flotilla_net::{Caller, testing::TestCluster};
+use flotilla_net::{Caller, control::GetReason, testing::TestCluster};
 use flotilla_protocol::{
     Chain, ChainSet, Event, Params, Record, RecordHeader, Tip,
     cluster::{Cluster, Role},
@@ -176,6 +176,21 @@ async fn archive_slots(log: &TestLog, builder: &mut Builder, count: usize) -> u6
 
 const VOTERS: [&str; 3] = ["log-0", "log-1", "log-2"];
 
+/// The voters cannot know that their disks are the newest, so it takes the operator's word.
+async fn start_without_archive(log: &mut TestLog) {
+    VOTERS.iter().for_each(|voter| log.start_node(voter));
+    for voter in VOTERS {
+        let peer = log.nodes.operator().peer(log.nodes.cluster.node(voter).unwrap());
+        let reason = async || peer.call(&GetReason, Duration::from_secs(1)).await.ok()?;
+        eventually("a reason", async || reason().await.filter(|it| it.contains("waits for the archive")))
+            .await;
+    }
+    assert!(tokio::time::timeout(Duration::from_secs(1), log.operator().status()).await.is_err());
+    let peer = log.nodes.operator().peer(log.nodes.cluster.node("log-1").unwrap());
+    peer.call(&Vouch, Duration::from_secs(30)).await.unwrap();
+    log.leader().await;
+}
+
 async fn stop_all(log: &mut TestLog) {
     for voter in VOTERS {
         log.stop_node(voter).await;
@@ -235,7 +250,7 @@ async fn a_missing_directory_is_not_created_and_stops_only_a_new_log() {
 
     stop_all(&mut log).await;
     std::fs::rename(&mount, &away).unwrap();
-    log.start_all().await;
+    start_without_archive(&mut log).await;
     builder.verified_slots(&log, 4).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert!(!mount.exists() && builder.log.status().await.unwrap().archived == archived);
@@ -263,7 +278,7 @@ async fn an_old_log_that_forked_while_its_archive_was_away_stops_and_changes_not
         std::fs::write(path, bytes).unwrap();
     }
     std::fs::rename(&mount, &away).unwrap();
-    log.start_all().await;
+    start_without_archive(&mut log).await;
     let mut forker = Builder::take_over(log.client("builder-1")).await;
     log.verify_all(forker.slot(1).await).await;
     forker.verified_slots(&log, 8).await;

@@ -11,7 +11,7 @@ use std::{fs, io, ops::Range, sync::Arc, time::Duration};
 
 const LOGS: [&str; 3] = ["log-0", "log-1", "log-2"];
 
-async fn isolate(log: &TestLog, node: &str, seconds: u64) {
+pub async fn isolate(log: &TestLog, node: &str, seconds: u64) {
     let (peer, duration) =
         (log.nodes.operator().peer(log.nodes.cluster.node(node).unwrap()), Duration::from_secs(seconds));
     assert!(
@@ -252,7 +252,8 @@ async fn a_nearly_full_disk_refuses_only_frames_and_a_full_one_stops_the_node() 
     let (node, free) = (nodes.node("log-0"), tokio::sync::watch::Sender::new(1));
     let disk =
         Arc::new(SmallDisk { disk: FileDisk::open(&node.data_dir).await.unwrap(), free: free.subscribe() });
-    let host = Host { disk, archive: None, has_chain_nodes: false, tuning: Default::default() };
+    let host =
+        Host { disk, archive: None, has_chain_nodes: false, has_started: false, tuning: Default::default() };
     let running = tokio::spawn(async move { run_on(&node, host, |router| node.serve(router)).await });
     let mut builder =
         Builder::take_over(LogClient::new(&nodes.node("builder-0").net, nodes.cluster.clone())).await;

@@ -1,7 +1,8 @@
 //! Followers that outlive the history that they followed.
 
-use crate::support::*;
+use crate::{faults::isolate, support::*};
 use flotilla_log::{Follower, LogClient, OtherHistory, Select, server::restore, testing::TestLog};
+use flotilla_net::{Router, control::GetReason};
 use flotilla_protocol::{Event, Slot};
 use futures::FutureExt;
 use std::time::Duration;
@@ -9,7 +10,9 @@ use std::time::Duration;
 /// A log with six final slots, and a client whose follower has been given them.
 async fn followed(select: Select) -> (TestLog, Builder, LogClient, Follower) {
     let log = start(config(1)).await;
-    let gateway = log.client("gateway-0");
+    let node = log.nodes.node("gateway-0");
+    let gateway = LogClient::new(&node.net, node.cluster.clone());
+    tokio::spawn(async move { node.serve(Router::new()).await });
     let mut follower = gateway.follow(select);
     find(&mut follower, |event| matches!(event, Event::CaughtUp { .. }).then_some(())).await;
     let mut builder = Builder::take_over(log.client("builder-0")).await;
@@ -33,12 +36,17 @@ async fn verdict(client: &LogClient, follower: &mut Follower) -> OtherHistory {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_follower_stops_at_a_log_that_went_back() {
+async fn a_follower_that_returns_to_a_log_that_went_back_stops_and_so_does_the_log() {
     for select in [Select::Frames, Select::Records { after: 0 }] {
         let (mut log, _, gateway, mut follower) = followed(select).await;
+        isolate(&log, "gateway-0", 600).await;
         wipe(&mut log, "log-0").await;
-        log.start_node("log-0");
+        log.start_all().await;
+        isolate(&log, "gateway-0", 0).await;
         assert_eq!(verdict(&gateway, &mut follower).await, OtherHistory::Events);
+        let voter = log.nodes.operator().peer(log.nodes.cluster.node("log-0").unwrap());
+        let reason = async || voter.call(&GetReason, Duration::from_secs(1)).await.ok()?;
+        eventually("the loss named", async || reason().await.filter(|it| it.contains("gone back"))).await;
     }
 }
 

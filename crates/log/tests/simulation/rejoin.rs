@@ -1,7 +1,7 @@
 //! Scripted races in which one of five voters rejoins without hearing from the leader.
 
 use crate::{dice::Dice, for_seeds, network::Name, seeds, world::World};
-use flotilla_log::{LogClient, LogError};
+use flotilla_log::{LogClient, LogError, Vouch};
 use flotilla_net::Caller;
 use flotilla_protocol::{Lease, cluster::Role};
 use std::time::Duration;
@@ -65,4 +65,79 @@ fn a_barred_leader_stands_again() {
         others.iter().for_each(|name| world.cut_power(name));
         world.settle().await;
     });
+}
+
+/// Cuts off all but a bare quorum while more is committed. Gives the voters, with the leader first.
+async fn leave_behind(dice: Dice, voters: usize) -> (World, Vec<Name>) {
+    let world = World::new(dice, voters, 0);
+    world.oracle.lock().careful = true;
+    let leader = world.wait_for("a final slot", |status| status.finalized > 0).await.leader;
+    let mut logs = Vec::from_iter(world.disks.keys().cloned());
+    logs.sort_by_key(|name| **name != leader);
+    let ahead = Vec::from_iter(logs[1..=voters / 2].iter().map(|name| (&logs[0], name)));
+    connect_only(&world, &ahead);
+    let receipts = world.oracle.lock().receipts.len();
+    world.wait_for("new receipts", |_| world.oracle.lock().receipts.len() > receipts + 10).await;
+    (world, logs)
+}
+
+fn empty(world: &mut World, voters: &[Name]) {
+    for name in voters {
+        world.cut_power(name);
+        world.disks[name].lock().files.clear();
+        world.start(name);
+    }
+}
+
+async fn assert_waits(world: &World, voter: &Name, why: &str) {
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(world.operator.status().await, Err(LogError::Unavailable));
+    let reason = world.ready[voter].reason().unwrap();
+    assert!(reason.contains(why), "{reason}");
+}
+
+#[test]
+fn two_emptied_voters_of_five_wait_for_the_third_that_has_their_entries() {
+    for_seeds(seeds(0..8), async |dice| {
+        let (mut world, logs) = leave_behind(dice, 5).await;
+        world.cut_power(&logs[0]);
+        world.calm();
+        empty(&mut world, &logs[1..3]);
+        assert_waits(&world, &logs[1], &format!("waits for {}", logs[0])).await;
+        world.settle().await;
+    });
+}
+
+/// `None` if it has an archive, which may stop the voters first.
+async fn lose_a_quorum(dice: Dice) -> Option<(World, Vec<Name>)> {
+    let (mut world, logs) = leave_behind(dice, 3).await;
+    world.archive.is_none().then_some(())?;
+    empty(&mut world, &logs[..2]);
+    Some((world, logs))
+}
+
+#[test]
+fn a_log_that_lacks_what_a_running_follower_saw_says_so_and_does_not_serve() {
+    let runs = for_seeds(seeds(0..16), async |dice| {
+        let (world, logs) = lose_a_quorum(dice).await?;
+        world.calm();
+        assert_waits(&world, &logs[2], "the log has gone back").await;
+        Some(())
+    });
+    assert!(runs.iter().any(Option::is_some));
+}
+
+#[test]
+fn with_most_disks_empty_and_no_builder_to_ask_the_log_waits_for_the_operator() {
+    let runs = for_seeds(seeds(0..16), async |dice| {
+        let (mut world, logs) = lose_a_quorum(dice).await?;
+        world.names().iter().for_each(|name| world.cut_power(name));
+        world.calm();
+        logs.iter().for_each(|name| world.start(name));
+        assert_waits(&world, &logs[2], "disks were emptied").await;
+        let voter = world.net.connect(Caller::operator()).peer(world.cluster.node(&logs[2]).unwrap());
+        voter.call(&Vouch, Duration::from_secs(1)).await.unwrap();
+        Some(world.wait_for("the survivor's log", |status| status.finalized > 0).await)
+    });
+    assert!(runs.iter().any(Option::is_some));
 }

@@ -106,6 +106,7 @@ impl World {
             disk: Arc::new(SimDisk::mount(platter.clone(), self.dice.clone())),
             archive: self.archive.clone(),
             has_chain_nodes: false,
+            has_started: false,
             tuning: self.tuning.clone(),
         });
         let node =

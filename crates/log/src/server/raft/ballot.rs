@@ -69,7 +69,7 @@ impl Ballots {
     }
 
     async fn is_still_in(&self, voter: u64, boot: Boot) -> bool {
-        let standing = self.voters[voter as usize].call(&GetStanding { bar: None }, ASK_TIMEOUT).await;
+        let standing = self.voters[voter as usize].call(&GetStanding::default(), ASK_TIMEOUT).await;
         standing.is_ok_and(|standing| standing.boot == boot)
     }
 }

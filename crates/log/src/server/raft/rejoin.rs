@@ -6,20 +6,34 @@
 //! for election or vote for a log that is older. Peers answer while they are starting too, so a whole cluster
 //! can restart.
 //!
+//! Only a peer that is *sure* counts towards "enough", since one that has just started may have forgotten as much.
+//! With too few of those, the voter waits for every peer, and raises a [doubt](crate::server::trust) with them all.
+//!
 //! With more than three voters, "enough" may leave out the leader, which could still be counting a forgotten
 //! acknowledgement towards a quorum. Then the peers that did answer are first made to *bar* that leader. It may
 //! also leave out a candidate that holds a forgotten vote, which [`super::ballot`] deals with.
 
 use super::{LogId, Raft, Types, Vote, Wal};
-use crate::{ledger::RESTORE_STRIDE, server::Error};
+use crate::{
+    ledger::RESTORE_STRIDE,
+    server::{
+        Error,
+        trust::{Doubt, Doubts, Trust},
+    },
+};
 use flotilla_net::Peer;
 use flotilla_protocol::request;
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
 use openraft::{storage::RaftLogStorage, type_config::alias::LeaderIdOf};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 use tokio::{
@@ -40,20 +54,23 @@ type LeaderId = LeaderIdOf<Types>;
 /// Tells one start of a voter from all others.
 pub(super) type Boot = u64;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct GetStanding {
     /// Before answering, stop taking messages from this leader and all earlier ones.
     pub bar: Option<LeaderId>,
+    pub doubt: Option<Doubt>,
 }
 request!(GetStanding, "raft.standing", Standing);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct Standing {
     pub boot: Boot,
     pub vote: Vote,
     pub last: Option<LogId>,
     pub floor: Option<LogId>,
     pub barred: Option<LeaderId>,
+    pub is_sure: bool,
+    pub cleared: Doubts,
 }
 
 /// By voter id.
@@ -64,21 +81,47 @@ pub(in crate::server) struct Rejoin {
     pub(super) boot: Boot,
     others: BTreeMap<u64, Peer>,
     wal: Wal,
+    trust: Arc<Trust>,
     floor: Mutex<Option<LogId>>,
     /// Held for reading while Raft handles a message, so that none is half done when the bar rises.
     barred: RwLock<Option<LeaderId>>,
 }
 
 impl Rejoin {
-    pub fn new(id: u64, voters: &[Peer], wal: Wal) -> Self {
+    pub fn new(id: u64, voters: &[Peer], wal: Wal, trust: Arc<Trust>) -> Self {
         let others = (0..).zip(voters.iter().cloned()).filter(|(other, _)| *other != id).collect();
-        Self { id, boot: rand::random(), others, wal, floor: Mutex::default(), barred: RwLock::default() }
+        Self {
+            id,
+            boot: rand::random(),
+            others,
+            wal,
+            trust,
+            floor: Mutex::default(),
+            barred: RwLock::default(),
+        }
     }
 
-    pub(super) async fn answer(&self, GetStanding { bar }: GetStanding) -> Standing {
+    pub(super) async fn answer(&self, GetStanding { bar, doubt }: GetStanding) -> Standing {
+        doubt.into_iter().for_each(|doubt| self.trust.raise(doubt));
         let barred = self.raise_bar(bar).await;
         let (vote, last) = self.wal.standing();
-        Standing { boot: self.boot, vote, last, floor: *self.floor.lock(), barred }
+        let (floor, belief) = (*self.floor.lock(), self.trust.get());
+        let (is_sure, cleared) = (belief.is_sure(), belief.cleared.clone());
+        Standing { boot: self.boot, vote, last, floor, barred, is_sure, cleared }
+    }
+
+    /// Takes over what other voters have cleared, for ever. They may reach an archive or a node that this one cannot.
+    pub async fn share_clearings(&self) {
+        let share = async |peer: &Peer| {
+            loop {
+                _ = self.trust.watch().wait_for(|belief| !belief.open.is_empty()).await;
+                if let Ok(standing) = peer.call(&GetStanding::default(), ASK_TIMEOUT).await {
+                    self.trust.clear(&standing.cleared);
+                }
+                sleep(4 * RETRY_PAUSE).await;
+            }
+        };
+        join_all(self.others.values().map(share)).await;
     }
 
     async fn raise_bar(&self, bar: Option<LeaderId>) -> Option<LeaderId> {
@@ -115,6 +158,7 @@ impl Rejoin {
         if logs.map(|last| last.leader_id.term / RESTORE_STRIDE).collect::<BTreeSet<_>>().len() > 1 {
             return Err(Error::MixedRestores);
         }
+        self.doubt_unless_sure(&answers).await;
         *self.floor.lock() = self.floor_of(&answers);
         let leader_id = answers.values().map(|peer| peer.vote.leader_id).fold(own.leader_id, Ord::max);
         // A leader must be elected again: it may have forgotten entries that it sent in its term.
@@ -130,9 +174,12 @@ impl Rejoin {
         let lower_floor = async {
             loop {
                 sleep(10 * RETRY_PAUSE).await;
-                let fresh = self.floor_of(&self.survey().await);
-                let mut floor = self.floor.lock();
-                *floor = fresh.min(*floor);
+                let answers = self.survey().await;
+                let fresh = self.floor_of(&answers);
+                if fresh < *self.floor.lock() {
+                    self.doubt_unless_sure(&answers).await;
+                    *self.floor.lock() = fresh;
+                }
             }
         };
         let reached = async {
@@ -145,6 +192,36 @@ impl Rejoin {
             () = reached => raft.runtime_config().elect(true),
             () = lower_floor => {}
         }
+        self.trust.catch_up();
+    }
+
+    fn quorum(&self) -> usize {
+        let voters = self.others.len() + 1;
+        voters / 2 + 1
+    }
+
+    /// Whether every quorum has a member among these peers that has forgotten nothing.
+    fn are_sure(&self, answers: &Answers) -> bool {
+        answers.values().filter(|peer| peer.is_sure).count() + self.quorum() > self.others.len() + 1
+    }
+
+    /// Returns once all these peers have the doubt, so that no leader that this voter helps is without it.
+    async fn doubt_unless_sure(&self, answers: &Answers) {
+        if self.are_sure(answers) {
+            return;
+        }
+        let logs = answers.values().map(|peer| peer.last).chain([self.wal.standing().1]);
+        let empty = logs.filter(|last| last.is_none_or(|last| last.index == 0)).count();
+        let doubt = Doubt { id: rand::random(), emptied: empty >= self.quorum() };
+        self.trust.raise(doubt);
+        let request = GetStanding { bar: None, doubt: Some(doubt) };
+        let tell = async |id| {
+            while self.others[id].call(&request, ASK_TIMEOUT).await.is_err() && !self.trust.get().vouched {
+                self.trust.wait_for(self.others[id].name());
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        join_all(answers.keys().map(tell)).await;
     }
 
     /// A peer that is itself catching up stands in with its floor for peers that did not answer.
@@ -165,7 +242,7 @@ impl Rejoin {
             } else {
                 self.bar_silent(answers).await
             };
-            if let Some(answers) = answers {
+            if let Some(answers) = answers.filter(|answers| self.are_enough(answers)) {
                 // Bars are kept in memory only, so a voter that restarts takes them back from its peers.
                 self.raise_bar(answers.values().map(|peer| peer.barred).max().flatten()).await;
                 return answers;
@@ -173,20 +250,26 @@ impl Rejoin {
         }
     }
 
+    /// All, or enough that are sure. On the operator's word, any quorum will do.
+    fn are_enough(&self, answers: &Answers) -> bool {
+        let is_vouched = self.trust.get().vouched && answers.len() + 1 >= self.quorum();
+        answers.len() == self.others.len() || self.are_sure(answers) || is_vouched
+    }
+
     async fn ask_around(&self) -> Answers {
-        let voters = self.others.len() + 1;
-        let quorum = voters / 2 + 1;
-        let enough = (voters - quorum + 1).min(self.others.len());
-        let mut asking: FuturesUnordered<_> = self.others.iter().map(|(&id, peer)| ask(id, peer)).collect();
-        let (mut answers, deadline) = (Answers::new(), Instant::now() + WAIT_FOR_ALL);
-        while let Ok(Some((id, answer))) = timeout_at(deadline, asking.next()).await {
-            answers.insert(id, answer);
+        loop {
+            let mut asking: FuturesUnordered<_> =
+                self.others.iter().map(|(&id, peer)| ask(id, peer)).collect();
+            let (mut answers, deadline) = (Answers::new(), Instant::now() + WAIT_FOR_ALL);
+            while let Ok(Some((id, answer))) = timeout_at(deadline, asking.next()).await {
+                answers.insert(id, answer);
+            }
+            if self.are_enough(&answers) {
+                return answers;
+            }
+            let silent = self.others.iter().filter(|(id, _)| !answers.contains_key(id));
+            self.trust.wait_for(&Vec::from_iter(silent.map(|(_, peer)| peer.name())).join(", "));
         }
-        while answers.len() < enough {
-            tracing::warn!(heard = answers.len(), enough, "waiting for other voters before taking part");
-            answers.extend(asking.next().await);
-        }
-        answers
     }
 
     /// Has the same peers bar each silent voter from any term in which it may have been elected, and gives their
@@ -196,7 +279,10 @@ impl Rejoin {
         let silent = self.others.keys().filter(|id| !answers.contains_key(id));
         let bar = silent.filter_map(|&id| newest_term_of(id, highest)).max();
         let ask_again = answers.keys().map(|&id| async move {
-            self.others[&id].call(&GetStanding { bar }, ASK_TIMEOUT).await.map(|answer| (id, answer))
+            self.others[&id]
+                .call(&GetStanding { bar, doubt: None }, ASK_TIMEOUT)
+                .await
+                .map(|answer| (id, answer))
         });
         Some(try_join_all(ask_again).await.ok()?.into_iter().collect())
     }
@@ -210,7 +296,7 @@ pub(super) fn newest_term_of(voter: u64, highest: LeaderId) -> Option<LeaderId> 
 
 async fn ask(id: u64, peer: &Peer) -> (u64, Standing) {
     loop {
-        match peer.call(&GetStanding { bar: None }, ASK_TIMEOUT).await {
+        match peer.call(&GetStanding::default(), ASK_TIMEOUT).await {
             Ok(standing) => return (id, standing),
             Err(_) => sleep(RETRY_PAUSE).await,
         }

@@ -24,7 +24,15 @@ impl Transport for Running {
 
 impl Channel for Running {
     fn exchange(&self, _: &'static str, _: Bytes, _: Duration) -> BoxFuture<'_, Result<Bytes, CallError>> {
-        let standing = Standing { boot: 1, vote: Vote::new(0, 0), last: None, floor: None, barred: None };
+        let standing = Standing {
+            boot: 1,
+            vote: Vote::new(0, 0),
+            last: None,
+            floor: None,
+            barred: None,
+            is_sure: true,
+            cleared: [].into(),
+        };
         Box::pin(async move { Ok(codec::encode(&standing).into()) })
     }
 }

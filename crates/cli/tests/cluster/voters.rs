@@ -1,0 +1,44 @@
+//! Voters that cannot know whether they are behind.
+
+use crate::{
+    fees_paid,
+    harness::{Cluster, Restarted, exits, until},
+    trade,
+};
+use std::fs;
+
+#[test]
+fn after_a_full_stop_the_log_waits_for_every_chain_node_or_the_operators_word() {
+    let mut cluster = Cluster::up(&["--slot-ms", "400"]);
+    cluster.gateway(0).send(&trade(0, 0, 1));
+    assert!(cluster.stop());
+    let others = cluster.nodes().into_iter().filter(|node| node.name != "chain-1");
+    let _running = Vec::from_iter(others.map(|node| Restarted::once_stopped(&node)));
+    until("a voter says what it waits for", || {
+        let status = cluster.command(&["status"]).output().unwrap();
+        assert!(!status.status.success(), "the log serves");
+        String::from_utf8(status.stderr).unwrap().contains("waits for chain-1.").then_some(())
+    });
+    exits(0, &mut cluster.command(&["vouch"]));
+    let gateway = cluster.gateway(0);
+    until("the gateway is back", || gateway.answers().then_some(()));
+    gateway.send(&trade(0, 1, 20));
+    assert_eq!(fees_paid(&gateway, "latest"), 21);
+}
+
+#[test]
+fn a_network_that_has_run_does_not_start_again_from_genesis() {
+    let mut cluster = Cluster::up(&["--slot-ms", "60000"]);
+    let dir = cluster.dir.path().to_owned();
+    cluster.gateway(0).send(&trade(0, 0, 1));
+    let marks = [0, 1, 2].map(|voter| dir.join(format!("run/log-{voter}.started")));
+    until("every voter has noted it", || marks.iter().all(|mark| mark.exists()).then_some(()));
+    assert!(cluster.stop());
+    fs::rename(dir.join("data"), dir.join("elsewhere")).unwrap();
+    assert!(exits(1, &mut cluster.command(&["up"])).contains("has run before"));
+
+    fs::remove_dir_all(dir.join("data")).unwrap();
+    fs::rename(dir.join("elsewhere"), dir.join("data")).unwrap();
+    cluster.resume(&[]);
+    assert_eq!(fees_paid(&cluster.gateway(0), "latest"), 1);
+}

@@ -1,0 +1,141 @@
+//! Whether a voter can be sure that the log has all that it ever committed. No I/O.
+//!
+//! A voter that has kept running has forgotten nothing, and one that starts learns from enough of those. If too few
+//! are left, a whole quorum may have forgotten an entry. The starting voter then raises a *doubt* with every voter,
+//! and none acts as leader until some voter's [`Guard`](super::guard::Guard) has cleared it.
+
+use crate::messages::Cursor;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use tokio::sync::watch;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Doubt {
+    /// Tells it from all others.
+    pub id: u64,
+    /// A quorum of the voters have empty disks, so the rest may well lack the newest entries.
+    pub emptied: bool,
+}
+
+pub(super) type Doubts = BTreeSet<Doubt>;
+
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Belief {
+    /// Its log has all that its peers had when it started.
+    pub caught_up: bool,
+    pub open: Doubts,
+    pub cleared: Doubts,
+    /// The operator has said not to wait for whoever is away.
+    pub vouched: bool,
+    waits_for: Option<String>,
+    /// What the log is known to have lost. It stays until the voter stops.
+    loss: Option<String>,
+}
+
+impl Belief {
+    pub fn is_sure(&self) -> bool {
+        self.caught_up && self.open.is_empty() && self.loss.is_none()
+    }
+
+    /// Why the voter is not sure.
+    pub fn hindrance(&self) -> Option<String> {
+        let said = self.loss.as_ref().or(self.waits_for.as_ref());
+        (!self.is_sure()).then(|| said.map_or("it is catching up with the other voters", |said| said).into())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Trust {
+    belief: watch::Sender<Belief>,
+    /// By name, how far the followers had come that have looked for a leader since this voter was last sure.
+    followers: Mutex<BTreeMap<String, Cursor>>,
+}
+
+impl Trust {
+    pub fn get(&self) -> watch::Ref<'_, Belief> {
+        self.belief.borrow()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Belief> {
+        self.belief.subscribe()
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Belief)) {
+        self.belief.send_if_modified(|belief| {
+            let old = belief.clone();
+            change(belief);
+            if belief.is_sure() {
+                (belief.vouched, belief.waits_for) = (false, None);
+                self.followers.lock().clear();
+            }
+            *belief != old
+        });
+    }
+
+    pub fn catch_up(&self) {
+        self.change(|belief| belief.caught_up = true);
+    }
+
+    pub fn raise(&self, doubt: Doubt) {
+        self.change(|belief| belief.open.extend(Some(doubt).filter(|it| !belief.cleared.contains(it))));
+    }
+
+    pub fn clear(&self, doubts: &Doubts) {
+        self.change(|belief| {
+            belief.cleared.extend(belief.open.extract_if(.., |doubt| doubts.contains(doubt)));
+        });
+    }
+
+    pub fn vouch(&self) {
+        self.change(|belief| belief.vouched = true);
+    }
+
+    pub fn wait_for(&self, what: &str) {
+        let reason = Some(format!(
+            "it cannot know whether the log is behind, and waits for {what}. \
+             If that is gone for good, run `flotilla vouch`"
+        ));
+        if self.get().waits_for != reason {
+            tracing::warn!(reason, "this voter waits");
+            self.change(|belief| belief.waits_for = reason);
+        }
+    }
+
+    pub fn lose(&self, loss: String) {
+        if self.get().loss.is_none() {
+            tracing::error!(error = loss, "this voter no longer serves");
+            self.change(|belief| belief.loss = Some(loss));
+        }
+    }
+
+    pub fn hear(&self, follower: &str, cursor: Cursor) {
+        if !self.get().is_sure() {
+            self.followers.lock().insert(follower.into(), cursor);
+        }
+    }
+
+    pub fn followers(&self) -> BTreeMap<String, Cursor> {
+        self.followers.lock().clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_doubt_is_cleared_once_and_only_by_its_own_check() {
+        let (trust, [old, new]) = (Trust::default(), [1, 2].map(|id| Doubt { id, emptied: false }));
+        trust.catch_up();
+        trust.raise(old);
+        trust.raise(new);
+        trust.vouch();
+        trust.clear(&[old].into());
+        assert!(!trust.get().is_sure());
+        trust.clear(&[new].into());
+        trust.raise(old);
+        assert!(trust.get().is_sure(), "a late message reopened it");
+        assert!(!trust.get().vouched, "the operator's word would count for the next start");
+    }
+}
