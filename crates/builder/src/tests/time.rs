@@ -63,6 +63,20 @@ async fn nor_does_the_leaders_while_another_voter_is_down() {
     rig.assert_unmoved_by(&leader).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_a_machine_that_has_the_builder_and_one_of_the_two_voters_left() {
+    let mut rig = Rig::start(slots_of(200), 1).await;
+    let leader = rig.log.leader().await;
+    rig.log.stop_node(VOTERS.into_iter().find(|voter| *voter != leader).unwrap()).await;
+    for node in ["builder-0", &leader] {
+        rig.skew(node, YEAR).await;
+    }
+    rig.settle().await;
+    let later = now() + 1;
+    rig.follow_until(|rig| rig.opened.last().unwrap().timestamp >= later).await;
+    assert!(rig.opened.last().unwrap().timestamp <= now());
+}
+
 /// To the builder, a jump of every voter's clock is the same as a stop.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_gets_a_new_slot_if_the_open_one_is_old() {

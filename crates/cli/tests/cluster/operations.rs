@@ -212,7 +212,7 @@ fn a_network_moves_to_new_rules_only_once_its_last_node_is_upgraded() {
     let mut config: toml::Table = fs::read_to_string(dir.join("config.toml")).unwrap().parse().unwrap();
     config["params"]["rules"] = 1.into();
     fs::write(dir.join("config.toml"), config.to_string()).unwrap();
-    ["data", "archive"].iter().for_each(|folder| fs::remove_dir_all(dir.join(folder)).unwrap());
+    ["data", "archive", "run"].iter().for_each(|folder| fs::remove_dir_all(dir.join(folder)).unwrap());
     fs::create_dir(dir.join("archive")).unwrap();
     let old =
         |node: crate::harness::Node| (node.name.clone(), start(&cluster, &node.name, &["--rules", "1"]));

@@ -5,6 +5,7 @@ use crate::{
     harness::{Cluster, Restarted, exits, until},
     trade,
 };
+use serde_json::Value;
 use std::fs;
 
 #[test]
@@ -21,7 +22,8 @@ fn after_a_full_stop_the_log_waits_for_every_chain_node_or_the_operators_word() 
     });
     exits(0, &mut cluster.command(&["vouch"]));
     let gateway = cluster.gateway(0);
-    until("the gateway is back", || gateway.answers().then_some(()));
+    let is_ready = |node: &Value| node["state"] == "ready" || node["name"] == "chain-1";
+    until("the rest are ready", || cluster.status()["nodes"].as_array()?.iter().all(is_ready).then_some(()));
     gateway.send(&trade(0, 1, 20));
     assert_eq!(fees_paid(&gateway, "latest"), 21);
 }
