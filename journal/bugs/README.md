@@ -47,3 +47,10 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N85: a filter stuck at a block with two million logs](N85-filter-stuck-on-large-block.md)
 - [N86: a redo cut an early nonce's wait short](N86-early-nonce-in-a-redo.md)
 - [N83: future block hashes could be foreseen](N83-foreseeable-block-hashes.md)
+- [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
+- [N4: the log went back unnoticed](N4-log-goes-back.md)
+- [K2: old disks served a fork](K2-old-disks-fork.md)
+- [K3: a receipt rested on two copies](K3-two-copies.md)
+- [N11: calldata made a torn write look like corruption](N11-torn-write.md)
+- [N12: one wrong clock moved final time](N12-one-wrong-clock.md)
+- [N17: after a failed sync, a restart trusted the page cache](N17-failed-sync.md)
