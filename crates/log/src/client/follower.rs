@@ -7,7 +7,7 @@
 
 use super::{LogClient, LogError, OtherHistory, early::Early};
 use crate::{
-    ledger::{FrameRef, Notice},
+    ledger::{FrameRef, Notice, RESTORE_STRIDE},
     messages::{Cursor, Poll, Polled, Subscribe},
 };
 use flotilla_protocol::{Epoch, Event, Frame, FrameHash, FrameHeader, LogIndex, RecordHeader, Slot, SlotEnv};
@@ -124,12 +124,15 @@ struct Feed {
 type Queued = (LogIndex, Notice, Option<Instant>);
 
 /// What the reader has been given.
+#[derive(Clone)]
 struct Progress {
     index: LogIndex,
     /// The final slot to start from, unless that is always the newest.
     base: Option<Slot>,
     /// From the newest final one on.
     records: BTreeMap<Slot, Arc<RecordHeader>>,
+    /// When it last caught up.
+    epoch: Option<Epoch>,
 }
 
 impl Progress {
@@ -138,6 +141,7 @@ impl Progress {
         match event {
             Event::Start { base, .. } => self.records = [(base.slot(), base.clone())].into(),
             Event::Sealed { record, .. } => _ = self.records.insert(record.slot(), record.clone()),
+            Event::CaughtUp { lease, .. } => self.epoch = Some(lease.epoch),
             Event::Final { slot } => {
                 self.base = self.base.map(|_| *slot);
                 self.records = self.records.split_off(slot);
@@ -153,13 +157,12 @@ impl Feed {
             Select::Frames => None,
             Select::Records { after } => Some(after),
         };
-        let mut progress = Progress { index: 0, base, records: BTreeMap::new() };
+        let mut progress = Progress { index: 0, base, records: BTreeMap::new(), epoch: None };
         loop {
             let (notices, queued) = mpsc::channel(QUEUED_NOTICES);
-            let (index, base) = (progress.index, progress.base);
-            let last_final = progress.records.values().next().cloned();
+            let given = progress.clone();
             let poll = async move {
-                if let Err(other) = self.poll(index, base, last_final, &notices).await {
+                if let Err(other) = self.poll(&given, &notices).await {
                     return other;
                 }
                 // The other loop ends once it has handed over what is queued.
@@ -177,15 +180,9 @@ impl Feed {
     }
 
     /// Returns when the leader no longer has the next notice.
-    async fn poll(
-        &self,
-        index: LogIndex,
-        base: Option<Slot>,
-        last_final: Option<Arc<RecordHeader>>,
-        out: &mpsc::Sender<Queued>,
-    ) -> Result<(), OtherHistory> {
+    async fn poll(&self, given: &Progress, out: &mpsc::Sender<Queued>) -> Result<(), OtherHistory> {
         let (with_frames, leader) = (self.with_frames, &self.log.0.leader);
-        let mut after = self.introduce(index, base, last_final, out).await?;
+        let mut after = self.introduce(given, out).await?;
         loop {
             *leader.seen.lock() = Some(after);
             let request = Poll { with_frames, after };
@@ -205,21 +202,31 @@ impl Feed {
         }
     }
 
+    /// Fails unless a new start goes on from what the reader has been `given`.
+    async fn compare(&self, given: &Progress, replay: &[Notice]) -> Result<(), OtherHistory> {
+        let (
+            Some(Notice::Other(Event::Start { base, .. })),
+            Some(Notice::Other(Event::CaughtUp { lease, .. })),
+        ) = (replay.first(), replay.last())
+        else {
+            return Err(OtherHistory::Events);
+        };
+        if let Some(last_final) = given.records.values().next().filter(|&last| last != base) {
+            self.log.confirm_final(last_final.slot(), last_final.hash()).await?;
+        }
+        // Even a restore that loses no final slot starts the placement's versions again.
+        let is_restored =
+            given.epoch.is_some_and(|epoch| epoch / RESTORE_STRIDE != lease.epoch / RESTORE_STRIDE);
+        if is_restored { Err(OtherHistory::Restored) } else { Ok(()) }
+    }
+
     /// Sends everything from `Start` to `CaughtUp`, and returns where that leads.
-    async fn introduce(
-        &self,
-        index: LogIndex,
-        base: Option<Slot>,
-        last_final: Option<Arc<RecordHeader>>,
-        out: &mpsc::Sender<Queued>,
-    ) -> Result<Cursor, OtherHistory> {
+    async fn introduce(&self, given: &Progress, out: &mpsc::Sender<Queued>) -> Result<Cursor, OtherHistory> {
+        let (index, base) = (given.index, given.base);
         let send = async |event| _ = out.send((index, Notice::Other(event), None)).await;
         let (request, leader) = (Subscribe { with_frames: self.with_frames }, &self.log.0.leader);
         let (replay, reached) = persist(|| leader.call(&request, Duration::ZERO)).await;
-        let starts_at = |last: &Arc<RecordHeader>| matches!(replay.first(), Some(Notice::Other(Event::Start { base, .. })) if base == last);
-        if let Some(last) = last_final.filter(|last| !starts_at(last)) {
-            self.log.confirm_final(last.slot(), last.hash()).await?;
-        }
+        self.compare(given, &replay).await?;
         let last_seal =
             replay.iter().rposition(|notice| matches!(notice, Notice::Other(Event::Sealed { .. })));
         for (place, notice) in replay.into_iter().enumerate() {

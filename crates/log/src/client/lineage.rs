@@ -12,6 +12,8 @@ pub enum OtherHistory {
     Record(Slot),
     #[error("the log no longer has events that it gave this node")]
     Events,
+    #[error("the log was restored while this node ran")]
+    Restored,
 }
 
 impl LogClient {

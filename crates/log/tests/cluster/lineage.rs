@@ -62,10 +62,8 @@ async fn a_follower_stops_at_a_restore_that_gave_up_its_final_slots() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_follower_starts_afresh_at_a_restore_that_kept_its_final_slots() {
-    let (mut log, builder, gateway, mut follower) = followed(Select::Frames).await;
+async fn a_follower_stops_at_a_restore_that_kept_its_final_slots() {
+    let (mut log, _, gateway, mut follower) = followed(Select::Frames).await;
     restore_to(&mut log, 6).await;
-    let first = find(&mut follower, Some).await;
-    assert!(matches!(&first, Event::Start { base, .. } if **base == builder.records[5]), "{first:?}");
-    assert_eq!(gateway.other_history().now_or_never(), None);
+    assert_eq!(verdict(&gateway, &mut follower).await, OtherHistory::Restored);
 }
