@@ -2,14 +2,19 @@
 
 A file for each: who found it, how it showed, its cause, the fix with the attempts that failed, its test and its cost. The list is in order of id.
 
+- [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
 - [N2: a copied directory wrote into its original's archive](N2-copied-directory.md)
 - [N3: a redo ran an authorization before its signer's transaction](N3-authorization-overtakes.md)
+- [N4: the log went back unnoticed](N4-log-goes-back.md)
 - [N5: one chain node's wrong genesis became final](N5-wrong-genesis.md)
 - [N6: a snapshot of a given-up history was used](N6-stale-snapshot.md)
 - [N7 and K5: a damaged index object was accepted, and nothing rebuilt it](N7-damaged-index-object.md)
 - [N10: the manual's data directory was not the unit's](N10-data-directory.md)
+- [N11: calldata made a torn write look like corruption](N11-torn-write.md)
+- [N12: one wrong clock moved final time](N12-one-wrong-clock.md)
 - [N13: a Safe's link came back when an owner change was undone](N13-safe-link-revives.md)
 - [N16: a genesis balance near 2^256 wrapped](N16-supply-overflow.md)
+- [N17: after a failed sync, a restart trusted the page cache](N17-failed-sync.md)
 - [N18: a filter skipped logs when its poll was in a large batch](N18-filter-skips-in-batch.md)
 - [N19: a filter skipped logs through a sending gateway](N19-filter-skips-after-pause.md)
 - [N20: `flotilla_revisions` called a final deposit dropped](N20-revisions-false-drop.md)
@@ -22,19 +27,32 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N27: a redone transaction that nothing passed got a later timestamp](N27-later-timestamp.md)
 - [N28: a cancelled drain said that it was done](N28-cancelled-drain.md)
 - [N29: a chain node was ready while it lacked a shard](N29-ready-while-lacking.md)
+- [N30: a `state` override kept what earlier simulated blocks wrote](N30-simulate-state-override.md)
+- [N31: BLOCKHASH was zero in simulations](N31-simulate-blockhash.md)
+- [N32: `eth_createAccessList` left out a chain](N32-access-list-misses-chain.md)
 - [N33: removed logs came oldest first within a block](N33-removed-logs-order.md)
 - [N34: events came before their subscription's id](N34-notification-before-id.md)
 - [N35: a move dropped the state that `state_slots` promises](N35-state-slots-after-move.md)
 - [N38: `--alloc` took a wrong storage root](N38-alloc-root.md)
 - [N39: a link installed in a constructor allowed the wrong chains](N39-link-in-constructor.md)
 - [N40: a send that timed out never showed its refusal](N40-timed-out-send-hides-refusal.md)
+- [N43: one request took a gateway past 4 GiB](N43-one-request-exhausts-memory.md)
 - [N46: the manual spread every key to every machine](N46-keys-on-every-machine.md)
+- [N47: no gateway reached a builder that `plan --add` had added](N47-added-builder-unreachable.md)
 - [N48: a stall of finality of some hours could never end](N48-endless-seals.md)
+- [N50: pings that were not read grew a gateway without bound](N50-unread-pongs.md)
+- [N51: a WebSocket header cost 2 MiB that was not counted](N51-uncounted-frame-header.md)
+- [N52: one send of 128 KB made a gateway copy 128 MB](N52-run-label-copies.md)
 - [N53: a gateway that was away for ten minutes never sent again](N53-forgotten-session.md)
+- [N54: one slow reader stopped every other client's lookups](N54-slow-reader-blocks-all.md)
+- [N55: one slow resender left others' sends with no outcome](N55-slow-resender-blocks-all.md)
+- [N56: batches of small reads starved sends](N56-reads-starve-sends.md)
+- [N57: 64 waiting proofs shut out all other reads](N57-waiting-proofs-block-reads.md)
 - [N58: `shards replace` waited for finality, which waited for it](N58-replace-two-dead.md)
 - [N59: a holder with a disk from before a split waited for finality](N59-old-disk-after-split.md)
 - [N63: `plan --add` renumbered running nodes' ports](N63-renumbered-ports.md)
 - [N64: `plan --add` reused a removed node's name](N64-reused-names.md)
+- [N65: sending gateways never used an added full gateway](N65-added-full-gateway-unused.md)
 - [N68: one log machine without its mount stopped the index and snapshots](N68-one-missing-mount.md)
 - [N70: a chain node could not start after a batch torn out of order](N70-torn-batch.md)
 - [N72: `plan` took an unusable archive](N72-unusable-archive.md)
@@ -43,14 +61,14 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N79: a redo dropped a transfer whose funds had only stepped out](N79-funded-payment-dropped.md)
 - [N80, K6, K11: a redo dropped and reordered what had done nothing wrong](N80-cheap-calls-dropped.md)
 - [N82: an old holder freed a shard on the word of a stale copy](N82-old-holder-frees.md)
+- [N83: future block hashes could be foreseen](N83-foreseeable-block-hashes.md)
 - [N84: a cut-off gateway's subscriptions stayed open and silent](N84-cut-off-subscription-silent.md)
 - [N85: a filter stuck at a block with two million logs](N85-filter-stuck-on-large-block.md)
 - [N86: a redo cut an early nonce's wait short](N86-early-nonce-in-a-redo.md)
-- [N83: future block hashes could be foreseen](N83-foreseeable-block-hashes.md)
-- [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
-- [N4: the log went back unnoticed](N4-log-goes-back.md)
+- [N90: subscriptions were silent on a connection that had served an HTTP read](N90-subscription-silent-after-keepalive.md)
+- [N91: a sending gateway stayed with a full one that reached no chain node](N91-sender-keeps-broken-full-gateway.md)
+- [N92: `eth_call` failed for good on a long linked list](N92-long-list-call-fails.md)
+- [N93: `flotilla_getProof` read a key without `0x` as decimal](N93-proof-key-decimal.md)
+- [N96: `eth_estimateGas` said that a valid `run` reverts](N96-estimate-run-home-leg.md)
 - [K2: old disks served a fork](K2-old-disks-fork.md)
 - [K3: a receipt rested on two copies](K3-two-copies.md)
-- [N11: calldata made a torn write look like corruption](N11-torn-write.md)
-- [N12: one wrong clock moved final time](N12-one-wrong-clock.md)
-- [N17: after a failed sync, a restart trusted the page cache](N17-failed-sync.md)

@@ -3,7 +3,6 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import { Agent, request } from "node:http";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
@@ -12,9 +11,8 @@ import { toHex } from "viem";
 import WebSocket from "ws";
 import { openSocket } from "./socket.mjs";
 import { FAUCET, connect, eventually, failure, httpUrl, newUser, reached, rpc, socketUrl } from "./support.mjs";
+import { skip, within } from "./tools/operator.mjs";
 
-const { FLOTILLA_DIR: dir = "" } = process.env;
-const skip = !dir && "no operator's directory was given";
 const TARGET = `0x${"77".repeat(20)}`;
 /** The arguments of an `eth_call` that runs this code. @param {string} code */
 const running = (code) => [{ to: TARGET }, "latest", { [TARGET]: { code } }];
@@ -31,18 +29,6 @@ const calls = (count, method, params) => Array.from({ length: count }, (_, id) =
 async function postAlone(body) {
   const sent = request(httpUrl(1), { method: "POST", agent: new Agent() }).end(JSON.stringify(body));
   return json((await once(sent, "response"))[0]);
-}
-
-/** Fails if the gateway's resident memory grows by more than `mib` while `run` runs. @param {number} mib @param {() => Promise<void>} run */
-async function within(mib, run) {
-  const { nodes } = JSON.parse(readFileSync(`${dir}/cluster.json`, "utf8"));
-  const { pid } = nodes.find((/** @type {{ name: string }} */ node) => node.name === "gateway-0");
-  const resident = () => Number(/VmRSS:\s+(\d+)/.exec(readFileSync(`/proc/${pid}/status`, "utf8"))?.[1]) / 1024;
-  const before = resident();
-  let peak = before;
-  const watch = setInterval(() => (peak = Math.max(peak, resident())), 20);
-  await run().finally(() => clearInterval(watch));
-  assert.ok(peak - before < mib, `it grew from ${before} to ${peak} MiB`);
 }
 
 /** A socket that sends `requests` and reads nothing. @param {import("node:test").TestContext} t @param {unknown[]} requests */

@@ -64,3 +64,30 @@ test("validation enforces fees, nonces and the declaration, and limits are refus
   ];
   for (const [code, request] of refused) assert.equal((await failure(1, "eth_simulateV1", request)).code, code);
 });
+
+const SCRATCH = `0x${"77".repeat(20)}`;
+
+test("a state override replaces what earlier blocks wrote too", async () => {
+  // Returns slot 1, and then stores 42 there.
+  const code = "0x6001545f52602a60015560205ff3";
+  const [calls, state] = [[{ to: SCRATCH }], { [toHex(2, { size: 32 })]: toHex(7, { size: 32 }) }];
+  const blockStateCalls = [{ stateOverrides: { [SCRATCH]: { code } }, calls }, { calls }, { stateOverrides: { [SCRATCH]: { state } }, calls }];
+  const blocks = await rpc(1, "eth_simulateV1", { blockStateCalls }, "latest");
+  assert.deepEqual(blocks.map((/** @type {any} */ block) => Number(block.calls[0].returnData)), [0, 42, 0]);
+});
+
+test("BLOCKHASH gives the parent's hash in simulated blocks, and in a call with the next number", async () => {
+  const [stateOverrides, calls] = [{ [SCRATCH]: { code: "0x60014303405f5260205ff3" } }, [{ to: SCRATCH }]];
+  const { number, hash } = await rpc(1, "eth_getBlockByNumber", "finalized", false);
+  for (const base of [number, "latest"]) {
+    const blocks = await rpc(1, "eth_simulateV1", { blockStateCalls: [{ stateOverrides, calls }, { calls }, { calls }] }, base);
+    for (const { parentHash, calls } of blocks) assert.equal(calls[0].returnData, parentHash);
+  }
+  assert.equal(await rpc(1, "eth_call", calls[0], number, stateOverrides, { number: toHex(BigInt(number) + 1n) }), hash);
+});
+
+test("a call may find each of thousands of cold keys only from the one before", async () => {
+  // For i from 1,500 down, reads the slot at the hash of i, and fails if that is not empty.
+  const stateOverrides = { [SCRATCH]: { code: "0x6105dc5b805f5260205f20545f576001900380600357" } };
+  assert.equal(await rpc(1, "eth_call", { to: SCRATCH }, "latest", stateOverrides), "0x");
+});

@@ -40,9 +40,9 @@ async function newLogger() {
   return { address, signed, emit, filter };
 }
 
-/** A socket, with the messages that it has had. @param {import("node:test").TestContext} t @param {number} gateway */
-async function listen(t, gateway) {
-  const socket = new WebSocket(urlAt(gateway, 1).replace("http", "ws"));
+/** A socket, with the messages that it has had. @param {import("node:test").TestContext} t @param {number} gateway @param {Agent} [agent] */
+async function listen(t, gateway, agent) {
+  const socket = new WebSocket(urlAt(gateway, 1).replace("http", "ws"), { agent });
   t.after(() => socket.terminate());
   /** @type {any[]} */
   const messages = [];
@@ -143,6 +143,15 @@ test("in a batch, a subscription has the events since its call, and gives them a
     await eventually(() => messages.length === 4);
     assert.deepEqual(messages.slice(1).map((event) => event.params?.subscription), Array(3).fill(messages[0][0]?.result ?? "the id"));
   }
+});
+
+test("a subscription works on a connection that served an HTTP read before its upgrade", { skip }, async (t) => {
+  const agent = new Agent({ keepAlive: true, maxSockets: 1 });
+  const read = request(urlAt(1, 1), { method: "POST", agent }).end(JSON.stringify(call("eth_getBalance", [FAUCET.address, "latest"])));
+  await once((await once(read, "response"))[0].resume(), "end");
+  const { socket, messages } = await listen(t, 1, agent);
+  socket.send(JSON.stringify(call("eth_subscribe", ["newHeads"])));
+  await eventually(() => messages.length > 1);
 });
 
 test("subscriptions close when their gateway cannot hear the log", { skip, timeout: 120_000 }, async (t) => {

@@ -4,8 +4,8 @@ use alloy_consensus::TxEnvelope;
 use alloy_eips::Decodable2718;
 use alloy_primitives::{B256, Bytes, TxHash};
 use flotilla_protocol::{
-    Branch, Chain, ChainRoots, Entry, EntryKind, EntryOutline, Log, Outline, RecordHash, RecordHeader, Slot,
-    SlotEnv, Totals,
+    Branch, Call, Chain, ChainRoots, Entry, EntryKind, EntryOutline, Log, Outline, RecordHash, RecordHeader,
+    Slot, SlotEnv, Totals,
     codec::DecodeError,
     rpc::{extracts::Receipt, shard::StoredPart},
 };
@@ -149,7 +149,7 @@ impl PlacedPart {
         self.outline.entries.iter().filter_map(move |entry| {
             let before = totals;
             totals += entry.totals;
-            let place = |entry| Placed { block, frame, before, entry };
+            let place = |entry| Placed { block, frame, before, entry: Arc::new(entry) };
             wanted(entry, before).then(|| decode(&self.outline, entry).map(place))
         })
     }
@@ -166,7 +166,7 @@ pub struct Placed {
     frame: u32,
     /// The totals of the block's earlier transactions.
     pub before: Totals,
-    entry: Entry,
+    entry: Arc<Entry>,
 }
 
 /// Where the open slot's next frame begins.
@@ -197,7 +197,7 @@ impl Placed {
     pub fn from_receipt(start: &FrameStart, receipt: Receipt, raw: Bytes) -> Option<Self> {
         let &(block, mut before) = start.blocks.get(receipt.context.home.index())?;
         before += receipt.before;
-        Some(Self { block, frame: start.frame, before, entry: receipt.into_entry(raw) })
+        Some(Self { block, frame: start.frame, before, entry: receipt.into_entry(raw).into() })
     }
 
     pub fn place(&self) -> TxPlace {
@@ -213,6 +213,14 @@ impl Placed {
 
     pub fn entry(&self) -> &Entry {
         &self.entry
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let Entry { logs, calls, .. } = self.entry();
+        let log = |log: &Log| size_of::<Log>() + size_of_val(&log.topics[..]) + log.data.len();
+        let call = |call: &Call| size_of::<Call>() + call.request.input.len() + call.response.output.len();
+        size_of::<Entry>() + logs.iter().map(log).chain(calls.iter().map(call)).sum::<usize>()
     }
 
     pub fn hash(&self) -> TxHash {

@@ -68,6 +68,9 @@ pub enum RpcError {
     /// A read named the open block by number or hash. The gateway tries again once that is sealed.
     #[error("unavailable: block {0} has not been sealed in time")]
     Unsealed(Slot),
+    /// A proof needs a verified slot to be final. The gateway tries again then.
+    #[error("unavailable: block {0} has not become final in time")]
+    Unfinal(Slot),
     #[error("internal error: {0}")]
     Internal(String),
     /// The error object that a full gateway gave.
@@ -107,7 +110,7 @@ impl RpcError {
             Self::MethodNotFound(_) => -32601,
             Self::InvalidParams(_) | Self::Refused(Refusal::Malformed(_)) => -32602,
             Self::Internal(_) | Self::Relayed(_) => -32603,
-            Self::Unavailable(_) | Self::Superseded | Self::Unsealed(_) => -32002,
+            Self::Unavailable(_) | Self::Superseded | Self::Unsealed(_) | Self::Unfinal(_) => -32002,
             Self::Limit(_) | Self::Refused(Refusal::Overloaded { .. }) => -32005,
             _ => -32000,
         }
@@ -148,6 +151,12 @@ enum Data<'a> {
 impl From<DecodeError> for RpcError {
     fn from(error: DecodeError) -> Self {
         Self::Internal(error.to_string())
+    }
+}
+
+impl From<tokio::task::JoinError> for RpcError {
+    fn from(panic: tokio::task::JoinError) -> Self {
+        Self::Internal(panic.to_string())
     }
 }
 

@@ -107,7 +107,7 @@ async fn serve(
     let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers, genesis));
     let followed = LogClient::new(&node.net, node.cluster.clone());
     let events = events.unwrap_or_else(|| follow_log(&node, &followed, &sender.inbox));
-    let (clients, mut router) = (rpc::clients(), Router::new());
+    let (clients, mut router) = (rpc::clients(), sender.directory.add_routes(Router::new(), &node));
     if !node.spec.sends_only {
         router = rpc::serve_tunnels(upstream::answer_senders(router, &mirror), clients.clone(), api.clone());
     }

@@ -65,14 +65,17 @@ pub const CONCURRENT_READS: usize = 16_384;
 pub const CLIENT_READS: usize = 1_024;
 /// Those of them that may be with the workers at once.
 pub const CLIENT_JOBS: usize = 16;
+/// Searches of the history that one connection's sends may have under way.
+pub const CLIENT_LOOKUPS: usize = 512;
 pub const READ_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a read waits for the gateway to reach the log's committed position.
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request for a revoked transaction's receipt waits for the redo, and how many may.
 pub const REDO_WAIT: Duration = Duration::from_secs(2);
 pub const AWAITED_REDOS: usize = 1 << 18;
-/// Rounds of fetching cold keys for one call. Each round fetches all that the last run found missing.
-pub const FETCH_ROUNDS: usize = 1_024;
+/// Rounds of fetching cold keys for one call. Each fetches all that the last run found missing, which may be one key.
+/// No key costs under 1,000 gas, counting an account and its code as two, so no call within the gas cap needs more.
+pub const FETCH_ROUNDS: usize = flotilla_protocol::TX_GAS_CAP as usize / 1_000;
 pub const LOG_QUERY_BLOCKS: u64 = 10_000;
 pub const BLOCKS_FETCHED_AT_ONCE: usize = 16;
 /// The logs in one reply.

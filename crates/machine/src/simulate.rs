@@ -1,11 +1,12 @@
 //! Unsigned calls: `eth_call`, `eth_estimateGas` and `eth_createAccessList`.
 
-use crate::{Env, Error, Machine, Outcome, Status, Touch, tx::Tx};
+use crate::{Env, Error, IChains, Machine, Outcome, Status, Touch, abi::Function, tx::Tx};
 use alloy_eips::{
     eip2930::{AccessList, AccessListItem},
     eip7702::SignedAuthorization,
 };
 use alloy_primitives::{Address, B256, Bytes, TxHash, TxKind, U256};
+use alloy_sol_types::SolError;
 use flotilla_protocol::{Chain, ChainSet, Key, Refusal, SYSTEM_ADDRESS, StateReader, TX_GAS_CAP};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -82,13 +83,25 @@ impl Unsigned {
         Tx { also_declared, ..self.as_tx(env) }
     }
 
-    /// With no more gas than the sender can pay for.
-    fn as_affordable_tx(&self, env: &Env, state: &dyn StateReader) -> Tx<'_> {
+    /// What a `run`'s legs pay on the home chain.
+    fn paid_by_legs(&self, env: &Env) -> U256 {
+        match (self.to == TxKind::Call(SYSTEM_ADDRESS)).then(|| Function::decode(env.rules, &self.input)) {
+            Some(Some(Function::Run(legs))) => {
+                let at_home = legs.iter().filter(|(leg, _)| env.chain(leg.chain_id) == Some(self.chain));
+                at_home.fold(U256::ZERO, |sum, (_, value)| sum.saturating_add(*value))
+            }
+            _ => U256::ZERO,
+        }
+    }
+
+    /// With no more gas than the sender can pay for, and have `kept` left beside the value.
+    fn as_affordable_tx(&self, env: &Env, state: &dyn StateReader, kept: U256) -> Tx<'_> {
         let tx = self.as_tx(env);
         // If the sender is missing, or cannot even pay the value, running the call will say so.
         let balance = state.get(self.chain, &Key::Account(self.from)).map(|value| value.as_account().balance);
-        let affordable =
-            balance.and_then(|balance| balance.checked_sub(self.value)?.checked_div(U256::from(tx.max_fee)));
+        let affordable = balance.and_then(|balance| {
+            balance.checked_sub(self.value.saturating_add(kept))?.checked_div(U256::from(tx.max_fee))
+        });
         Tx { gas_limit: affordable.map_or(tx.gas_limit, |gas| tx.gas_limit.min(gas.saturating_to())), ..tx }
     }
 }
@@ -108,7 +121,7 @@ impl Machine {
         state: &impl StateReader,
         call: &Unsigned,
     ) -> Result<Estimate, Error> {
-        let mut tx = call.as_affordable_tx(env, state);
+        let mut tx = self.with_most_gas(env, state, call)?;
         let allowance = tx.gas_limit;
         let Outcome { executed, status, gas_spent, .. } = match self.execute_tx(env, state, &tx) {
             // The sender's balance is what cut the gas, so let the full amount name the real problem.
@@ -144,7 +157,7 @@ impl Machine {
         state: &impl StateReader,
         call: &Unsigned,
     ) -> Result<(AccessList, Outcome), Error> {
-        let affordable = call.as_affordable_tx(env, state);
+        let affordable = self.with_most_gas(env, state, call)?;
         let implied = Tx { access_list: &[], ..affordable }.declared(env);
         let mut list = call.access_list.clone().unwrap_or_default();
         let mut rounds_left = ACCESS_LIST_ROUNDS;
@@ -157,11 +170,39 @@ impl Machine {
             rounds_left = rounds_left.saturating_sub(1);
             let chains = outcome.executed.touched().difference(implied);
             let touches = if rounds_left > 0 { &outcome.access.touches[..] } else { &[] };
-            let wider = self.widen(env, call, &list, chains, touches);
+            let mut wider = self.widen(env, call, &list, chains, touches);
+            if wider == list {
+                // A crossing must be declared even if it has too little gas to begin, and so is in no journal.
+                let real = self.execute_tx(env, state, &Tx { access_list: &list, ..affordable })?;
+                let missed = IChains::UndeclaredChain::abi_decode(&real.executed.output).ok();
+                let missed = missed.filter(|_| real.status == Status::Undeclared);
+                let missed = missed.and_then(|error| Chain::from_word(error.chainId));
+                wider = self.widen(env, call, &list, missed.into_iter().collect(), &[]);
+            }
             if wider == list {
                 return Ok((list, outcome));
             }
             list = wider;
+        }
+    }
+
+    /// Gas is paid for first, so the most that the sender can afford may leave too little for its legs. Those may also
+    /// be paid out of what earlier ones earn.
+    fn with_most_gas<'a>(
+        &mut self,
+        env: &Env,
+        state: &impl StateReader,
+        call: &'a Unsigned,
+    ) -> Result<Tx<'a>, Error> {
+        let [most, sparing] =
+            [U256::ZERO, call.paid_by_legs(env)].map(|kept| call.as_affordable_tx(env, state, kept));
+        if sparing.gas_limit >= most.gas_limit {
+            return Ok(most);
+        }
+        match self.execute_tx(env, state, &Tx { also_declared: env.chains, ..sparing }) {
+            Ok(Outcome { status: Status::Success, .. }) => Ok(sparing),
+            Ok(_) | Err(Error::Refused(_)) => Ok(most),
+            Err(missing) => Err(missing),
         }
     }
 

@@ -11,6 +11,7 @@ pub mod testing;
 mod client;
 mod clock;
 mod connection;
+mod directory;
 mod identity;
 mod isolation;
 mod network;
@@ -22,6 +23,7 @@ mod tunnel;
 mod wire;
 
 pub use clock::WallClock;
+pub use directory::Directory;
 pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys, write_keys_after};
 pub use network::{CallError, Channel, Network, Peer, Transport};
 pub use node::{Node, Ready};

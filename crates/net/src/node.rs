@@ -1,6 +1,6 @@
 //! What every role is started with.
 
-use crate::{Network, Router, ServeError, control, server};
+use crate::{Network, Router, ServeError, control, directory, server};
 use flotilla_protocol::cluster::{Cluster, NodeSpec};
 use std::{path::PathBuf, sync::Arc};
 use tokio::sync::watch;
@@ -18,7 +18,11 @@ impl Node {
     /// Answers `router`'s requests and the [`control`] ones. Every role calls this once, as early as it can.
     /// It returns only if it cannot listen. Dropping it closes its connections and stops their handlers.
     pub async fn serve(&self, router: Router) -> Result<(), ServeError> {
-        server::serve(&self.spec, &self.net, control::add_routes(router, self)).await
+        tokio::select! {
+            biased;
+            result = server::serve(&self.spec, &self.net, control::add_routes(router, self)) => result,
+            never = directory::keep_introducing(self) => match never {},
+        }
     }
 
     /// Returns if most voters turn this node away for having other parameters, and names them.

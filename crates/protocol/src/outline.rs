@@ -36,6 +36,11 @@ pub struct EntryOutline {
 }
 
 impl Outline {
+    /// The part's size once it is decompressed.
+    pub fn packed_bytes(&self) -> usize {
+        self.packed.len()
+    }
+
     pub fn empty(chain: Chain, frame: u32) -> Self {
         Self {
             chain,

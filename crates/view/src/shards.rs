@@ -34,7 +34,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -100,6 +100,7 @@ struct Shared {
     newest: Mutex<Arc<Replicas>>,
     turn: AtomicUsize,
     polls: AtomicUsize,
+    were_all_reached: AtomicBool,
 }
 
 impl Shards {
@@ -111,7 +112,14 @@ impl Shards {
     pub fn following(network: &Network, placements: watch::Receiver<Arc<Placement>>) -> Self {
         let replicas = Arc::new(Replicas::new(network, placements.borrow().clone()));
         let (network, newest) = (network.clone(), replicas.clone().into());
-        let shared = Shared { network, placements, newest, turn: 0.into(), polls: 0.into() };
+        let shared = Shared {
+            network,
+            placements,
+            newest,
+            turn: 0.into(),
+            polls: 0.into(),
+            were_all_reached: true.into(),
+        };
         Self { replicas, shared: shared.into() }
     }
 
@@ -221,7 +229,16 @@ impl Shards {
         let (shards, poll) = (self.newest(), self.shared.polls.fetch_add(1, Relaxed));
         let polls = shards.replicas.groups.iter().map(|group| shards.progress_of(&group.rota, poll));
         let reached = join_all(polls).await.concat();
-        shards.replicas.by_shard().map(|holders| holders.iter().filter_map(|id| reached[*id]).max()).min()?
+        let by_shard =
+            shards.replicas.by_shard().map(|holders| holders.iter().filter_map(|id| reached[*id]).max());
+        let progress = by_shard.min().flatten();
+        self.shared.were_all_reached.store(progress.is_some(), Relaxed);
+        progress
+    }
+
+    /// Whether some copy of every shard answered the last poll of [`Self::progress`].
+    pub fn were_all_reached(&self) -> bool {
+        self.shared.were_all_reached.load(Relaxed)
     }
 
     /// Polls [`Self::progress`] for ever. That also finds dead nodes, and those that are back, before a read has to.

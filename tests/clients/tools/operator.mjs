@@ -1,6 +1,7 @@
-// What an operator, or a fault, does to a file's own cluster.
+// What an operator, or a fault, does to the cluster under test.
 // @ts-check
 
+import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { promisify } from "node:util";
@@ -27,4 +28,16 @@ export const pidsOf = (prefix) =>
 export async function paused(prefix, run) {
   pidsOf(prefix).forEach((pid) => process.kill(pid, "SIGSTOP"));
   return run().finally(() => pidsOf(prefix).forEach((pid) => process.kill(pid, "SIGCONT")));
+}
+
+/** Fails if a gateway's resident memory grows by more than `mib` while `run` runs. @param {number} mib @param {() => Promise<void>} run */
+export async function within(mib, run, gateway = 0) {
+  const [pid] = pidsOf(`gateway-${gateway}`);
+  const resident = () => Number(/VmRSS:\s+(\d+)/.exec(readFileSync(`/proc/${pid}/status`, "utf8"))?.[1]) / 1024;
+  const before = resident();
+  let peak = before;
+  const watch = setInterval(() => (peak = Math.max(peak, resident())), 20);
+  await run().finally(() => clearInterval(watch));
+  peak = Math.max(peak, resident());
+  assert.ok(peak - before < mib, `it grew from ${before} to ${peak} MiB`);
 }

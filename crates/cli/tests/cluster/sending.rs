@@ -3,15 +3,16 @@
 use crate::{
     CHAINS, SWAP_ON,
     gateways::payment,
-    harness::{Cluster, slot_of, until},
+    harness::{Cluster, Restarted, exits, slot_of, until},
     trade,
 };
 use flotilla_load::{
     dev_accounts,
     run::{Http, RpcFailure},
 };
+use flotilla_protocol::cluster::{self, Role};
 use serde_json::{Value, json};
-use std::time::Duration;
+use std::{fs, process::Stdio, time::Duration};
 
 fn cluster(flags: &[&str]) -> Cluster {
     Cluster::up(&[&["--gateways", "3"], flags].concat())
@@ -79,4 +80,52 @@ fn it_reads_its_writes_while_one_full_gateway_is_left_and_sends_without_any() {
         Err(RpcFailure::Answered(error)) => assert_eq!(error.code, -32002),
         other => panic!("{other:?}"),
     }
+}
+
+/// Waits until gateway 2 has the balance of an account that nobody has read.
+fn reads_cold_state(cluster: &Cluster) {
+    let http = Http::new(&cluster.url(2), Duration::from_secs(60));
+    let stranger = alloy_primitives::Address::repeat_byte(0x51);
+    until("it reads", || {
+        http.call::<Value>(Some(SWAP_ON), "eth_getBalance", json!([stranger, "latest"])).ok()
+    });
+}
+
+#[test]
+fn it_finds_a_builder_and_a_full_gateway_that_were_added_while_it_ran() {
+    let cluster = cluster(&["--chains", "8"]);
+    let (original, machines) = (cluster.nodes(), cluster.dir.path().join("more.toml"));
+    let machine =
+        "[[machine]]\nhost = '127.0.0.1'\ncores = 4\nmemory_gib = 2\nroles = ['builder', 'gateway']";
+    fs::write(&machines, machine).unwrap();
+    exits(0, cluster.command(&["plan", "--add", "--full-gateways", "3"]).arg(&machines));
+    let start =
+        |name| Restarted(cluster.command(&["node", "--name", name]).stderr(Stdio::null()).spawn().unwrap());
+    let _added = ["builder-2", "gateway-3"].map(start);
+    for node in original.iter().filter(|node| node.name != "gateway-2") {
+        ["builder", "gateway"].contains(&&*node.role).then(|| node.kill());
+    }
+
+    reads_cold_state(&cluster);
+    let (http, raw) = (Http::new(&cluster.url(2), Duration::from_secs(60)), payment(0, 0, 1, 1).raw);
+    until("it sends", || http.call::<Value>(Some(SWAP_ON), "eth_sendRawTransactionSync", json!([raw])).ok());
+}
+
+#[test]
+fn it_leaves_a_full_gateway_that_reaches_the_log_but_no_chain_node() {
+    let cluster = cluster(&["--chains", "8"]);
+    let path = cluster.dir.path().join("config.toml");
+    let mut config: cluster::Cluster = toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
+    for (unused, node) in (900..).zip(config.nodes.iter_mut().filter(|node| node.role == Role::Chain)) {
+        node.port = cluster.ports.first + unused;
+    }
+    fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
+    let _restarted = [0, 2].map(|gateway| {
+        let node = cluster.node(&format!("gateway-{gateway}"));
+        node.kill();
+        let restarted = Restarted::once_stopped(&node);
+        until("it answers", || cluster.gateway(gateway).answers().then_some(()));
+        restarted
+    });
+    reads_cold_state(&cluster);
 }

@@ -66,6 +66,7 @@ struct Open {
     clients: Arc<Clients>,
     holdings: Arc<Holdings>,
     jobs: Semaphore,
+    lookups: Semaphore,
     /// Numbers the HTTP request that it is serving, or the upgrade that made it a WebSocket.
     request: AtomicU64,
 }
@@ -94,6 +95,7 @@ impl Clients {
             clients: self.clone(),
             holdings,
             jobs,
+            lookups: Semaphore::new(crate::limits::CLIENT_LOOKUPS),
             request: id.connection.into(),
         })))
     }
@@ -152,6 +154,11 @@ impl Connection {
     /// Limits the jobs that it has with the workers, and so the replies that it can have made but not yet counted.
     pub fn jobs(&self) -> &Semaphore {
         &self.0.jobs
+    }
+
+    /// Limits the searches that its sends have begun, and whose results they have yet to take.
+    pub fn lookups(&self) -> &Semaphore {
+        &self.0.lookups
     }
 
     /// Drives the connection's I/O, and drops it if the connection has to give way.

@@ -33,7 +33,7 @@ impl Lookup {
 }
 
 /// As in geth, up to 64 digits, which are hex with or without `0x`.
-fn storage_key(text: &str) -> Result<U256, RpcError> {
+pub(super) fn storage_key(text: &str) -> Result<U256, RpcError> {
     let digits = text.strip_prefix("0x").or(text.strip_prefix("0X")).unwrap_or(text);
     if digits.len() > 64 {
         return Err(RpcError::invalid_params("storage key too long (want at most 32 bytes)"));

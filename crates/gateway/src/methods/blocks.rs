@@ -63,8 +63,9 @@ impl Api {
         let render = move || {
             let mut receipts = Array::new();
             block.try_for_each_listed(|transaction| {
+                charge.try_grow(render::receipt_bytes(&transaction))?;
                 receipts.push(render::receipt(&transaction));
-                charge.try_grow(receipts.bytes() - charge.bytes())
+                Ok::<_, RpcError>(())
             })?;
             Ok(receipts.finish())
         };
@@ -99,9 +100,9 @@ impl Api {
     }
 
     /// Waiting for the redo takes no turn among the reads. `None` leaves the answer to [`Self::receipt`].
-    pub(super) async fn revised_receipt(&self, url: Option<Chain>, params: Option<&str>) -> Option<Json> {
+    pub(super) async fn revised_entry(&self, url: Option<Chain>, params: Option<&str>) -> Option<Placed> {
         let entry = self.mirror.revised_entry(Params::parse(params).ok()?.required(0).ok()?).await?;
-        url.is_none_or(|chain| chain == entry.block().chain).then(|| render::receipt(&entry))
+        url.is_none_or(|chain| chain == entry.block().chain).then_some(entry)
     }
 
     pub(super) async fn receipt(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
@@ -111,7 +112,8 @@ impl Api {
             Some(chain) => self.mirror.transaction(chain, hash).await?,
             None => self.mirror.transaction_at_home(hash).await?,
         };
-        Ok(transaction.as_ref().map_or_else(Json::null, render::receipt))
+        let Some(entry) = transaction else { return Ok(Json::null()) };
+        self.render_receipt(&Connection::current(), entry).await
     }
 
     pub(super) async fn transaction(&self, chain: Chain, params: &Params<'_>) -> Reply {

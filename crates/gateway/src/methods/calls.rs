@@ -7,9 +7,10 @@ use crate::{error::RpcError, limits, message::Params, mirror::State, render::Jso
 use alloy_primitives::{Bytes, TxKind, U64};
 use alloy_rpc_types_eth::TransactionRequest;
 use flotilla_machine::{Env, Error, Estimate, Machine, Status, Unsigned};
-use flotilla_protocol::{Chain, TX_GAS_CAP};
+use flotilla_protocol::{Chain, Slot, TX_GAS_CAP};
 use overrides::Overrides;
 use serde_json::json;
+use std::sync::Arc;
 
 impl Api {
     pub(super) async fn call(&self, chain: Chain, params: &Params<'_>) -> Reply {
@@ -53,10 +54,21 @@ impl Api {
     ) -> Result<(Unsigned, Env, State), RpcError> {
         let request = params.required(0)?;
         let mut state = self.mirror.state(chain, params.or_default(1)?).await?;
-        let mut env = Env::new(&self.mirror.params, &self.mirror.env(state.slot).await?);
+        let mut env = self.env_on(state.slot).await?;
         overrides.apply(chain, &mut env, &mut state).await?;
         let call = unsigned(chain, request, env.base_fee)?;
         Ok((call, env, state))
+    }
+
+    /// A slot's environment, which also has the slot's own hashes, since a call may be given a later number.
+    pub(super) async fn env_on(&self, slot: Slot) -> Result<Env, RpcError> {
+        let real = self.mirror.env(slot).await?;
+        let mut env = Env::new(&self.mirror.params, &real);
+        env.ancestor_hash = Arc::new(move |chain, number| match number == slot {
+            true => real.block_hash(chain),
+            false => real.ancestor_hash(chain, number),
+        });
+        Ok(env)
     }
 
     pub(super) async fn simulate<T: Send + 'static>(

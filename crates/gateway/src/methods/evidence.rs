@@ -1,6 +1,6 @@
 //! What lets anyone verify the network: witnesses, proofs and the genesis.
 
-use super::{Api, Reply};
+use super::{Api, Reply, accounts::storage_key};
 use crate::{block::Stage, clients::hold, error::RpcError, message::Params, render::Json};
 use alloy_primitives::{Address, B256, Bytes, U64, U256};
 use flotilla_protocol::{
@@ -68,7 +68,8 @@ impl Api {
     }
 
     pub(super) async fn proof(&self, chain: Chain, params: &Params<'_>) -> Reply {
-        let (address, words): (Address, Vec<U256>) = (params.required(0)?, params.required(1)?);
+        let (address, words): (Address, Vec<String>) = (params.required(0)?, params.required(1)?);
+        let words: Vec<_> = words.iter().map(|word| storage_key(word)).collect::<Result<_, _>>()?;
         if words.len() >= Prove::MOST_KEYS {
             let most = Prove::MOST_KEYS - 1;
             return Err(RpcError::InvalidParams(format!("a proof has at most {most} storage keys")));
@@ -105,16 +106,27 @@ impl Api {
         })))
     }
 
-    /// Chain nodes prove only what they have stored, so this waits until a verified slot is final.
+    /// Chain nodes prove only what they have stored, so a verified slot must become final first.
     async fn final_root(&self, chain: Chain, slot: Slot) -> Result<B256, RpcError> {
-        loop {
-            let header = self.mirror.header(slot).await?.ok_or(RpcError::UnknownBlock)?;
-            match header.roots_of(chain) {
-                None => return Err(RpcError::Execution(format!("slot {slot} is not verified yet"))),
-                Some(roots) if header.stage == Stage::Final => return Ok(roots.after),
-                Some(_) => tokio::time::sleep(FINALITY_POLL).await,
-            }
+        let header = self.mirror.header(slot).await?.ok_or(RpcError::UnknownBlock)?;
+        match header.roots_of(chain) {
+            None => Err(RpcError::Execution(format!("slot {slot} is not verified yet"))),
+            Some(roots) if header.stage == Stage::Final => Ok(roots.after),
+            Some(_) => Err(RpcError::Unfinal(slot)),
         }
+    }
+
+    /// Waits while a slot is verified but not final.
+    pub(super) async fn await_finality(&self, slot: Slot) -> Result<(), RpcError> {
+        while self
+            .mirror
+            .ledger()
+            .map(|it| it.heights())
+            .map(|at| at.finalized < slot && slot <= at.verified)?
+        {
+            tokio::time::sleep(FINALITY_POLL).await;
+        }
+        Ok(())
     }
 }
 

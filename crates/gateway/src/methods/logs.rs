@@ -8,6 +8,7 @@ use crate::{
     limits,
     mirror::Step,
     render::Array,
+    workers::apart,
 };
 use alloy_eips::BlockNumberOrTag;
 use alloy_rpc_types_eth::Filter;
@@ -82,16 +83,24 @@ impl Api {
         Ok(logs.finish())
     }
 
-    async fn stored_block(&self, chain: Chain, slot: Slot) -> Result<Option<(Block, Charge)>, RpcError> {
-        let fetch = async {
-            let block = pin!(self.mirror.blocks(chain, slot..=slot)?).try_next().await?;
-            let bytes = block.as_ref().map_or(0, |block| block.stored_bytes() + HEADER_BYTES);
-            Ok::<_, RpcError>((block, bytes))
-        };
-        let (block, bytes) = self.fetched.get_or_insert_async(&(chain, slot), fetch).await?;
-        let mut charge = Connection::current().charge(0);
-        charge.try_grow(bytes)?;
-        Ok(block.map(|block| (block, charge)))
+    /// It runs apart, since the query stands still whenever its client has no room for more logs.
+    fn stored_block(
+        &self,
+        chain: Chain,
+        slot: Slot,
+    ) -> impl Future<Output = Result<Option<(Block, Charge)>, RpcError>> {
+        let (mirror, fetched, mut charge) =
+            (self.mirror.clone(), self.fetched.clone(), Connection::current().charge(0));
+        apart(async move {
+            let fetch = async {
+                let block = pin!(mirror.blocks(chain, slot..=slot)?).try_next().await?;
+                let bytes = block.as_ref().map_or(0, |block| block.stored_bytes() + HEADER_BYTES);
+                Ok::<_, RpcError>((block, bytes))
+            };
+            let (block, bytes) = fetched.get_or_insert_async(&(chain, slot), fetch).await?;
+            charge.try_grow(bytes)?;
+            Ok(block.map(|block| (block, charge)))
+        })
     }
 
     async fn add_logs(&self, watch: &Watch, block: Block, logs: &mut Array) -> Result<(), RpcError> {

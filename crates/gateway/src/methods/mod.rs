@@ -12,6 +12,7 @@ mod network;
 mod pending;
 mod polls;
 mod reads;
+mod receipts;
 mod revisions;
 mod sends;
 mod simulate;
@@ -68,7 +69,7 @@ pub struct Api {
     logged: Arc<watch::Logged>,
     part_logs: Arc<executed_logs::PartLogs>,
     frame_revisions: Arc<revisions::FrameRevisions>,
-    fetched: logs::Fetched,
+    fetched: Arc<logs::Fetched>,
 }
 
 /// One connection, or one HTTP request.
@@ -146,12 +147,13 @@ impl Client {
         // The commonest calls are polled in place. The rest are boxed, to keep this future small.
         let reply = match (method, &self.subscriptions) {
             ("eth_sendRawTransactionSync", _) => {
-                match api.send_and_wait(chain, raw_params, self.is_backlogged.load(Relaxed)) {
+                match api.send_and_wait(&self.connection, chain, raw_params, self.is_backlogged.load(Relaxed))
+                {
                     Ok(reply) => reply.await,
                     Err(error) => Err(error),
                 }
             }
-            ("eth_sendRawTransaction", _) => Box::pin(api.send(chain, &params()?)).await,
+            ("eth_sendRawTransaction", _) => Box::pin(api.send(&self.connection, chain, &params()?)).await,
             ("eth_getFilterChanges", _) => {
                 Box::pin(self.poll_filter(chain, raw_params, polling, delivery)).await
             }
@@ -212,7 +214,7 @@ impl Api {
             logged: Arc::new(sized_cache(LOGGED_BYTES)),
             part_logs: Arc::new(sized_cache(PART_LOGS_BYTES)),
             frame_revisions: Arc::new(sized_cache(REVISIONS_BYTES)),
-            fetched: sized_cache(FETCHED_BYTES),
+            fetched: Arc::new(sized_cache(FETCHED_BYTES)),
         }
     }
 

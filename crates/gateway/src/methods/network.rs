@@ -1,10 +1,20 @@
 //! The `flotilla_` methods, which speak of the whole network.
 
 use super::{Api, Reply};
-use crate::{block::Stage, error::RpcError, message::Params, mirror::Fate, render::Json};
+use crate::{
+    block::{Placed, Stage},
+    clients::hold,
+    error::RpcError,
+    message::Params,
+    mirror::Fate,
+    render::Json,
+};
 use alloy_primitives::{B256, U64};
 use flotilla_protocol::{Call, CallKind, CallOutcome, Chain, ChainSet, StorageAccess, codec};
 use serde_json::{Value, json};
+
+/// How many times its entries' size a journal takes while it is made.
+const JOURNAL_BYTES: usize = 4;
 
 impl Api {
     pub(super) async fn network_status(&self) -> Reply {
@@ -100,6 +110,7 @@ impl Api {
         if entries.is_empty() {
             return Ok(Json::null());
         }
+        hold(JOURNAL_BYTES * entries.iter().map(Placed::bytes).sum::<usize>())?;
         // Both ends hold each call, but only the far end has its reads and writes.
         let received = entries.iter().flat_map(|transaction| {
             transaction.entry().calls.iter().filter(|call| call.to_chain == transaction.block().chain)

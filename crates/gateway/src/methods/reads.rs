@@ -8,13 +8,14 @@ use crate::{
     message::Params,
     render::Json,
     upstream::{self, Upstream},
+    workers::apart,
 };
 use alloy_primitives::{Bytes, keccak256};
 use flotilla_protocol::Chain;
 use futures::{FutureExt, TryFutureExt};
+use serde_json::value::RawValue;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout, timeout_at};
-use tokio_util::task::AbortOnDropHandle;
 
 /// A reorg can take away the state that a read began on. It then starts again, up to this many times in all.
 /// An attempt that lasted a slot does not count: its state grew old while it waited, as it does for a slow client.
@@ -149,14 +150,15 @@ impl Client {
             return reply;
         }
         if method == "eth_getTransactionReceipt"
-            && let Some(receipt) = Box::pin(self.api.revised_receipt(url, params)).await
+            && let Some(entry) = Box::pin(self.api.revised_entry(url, params)).await
         {
-            return Ok(receipt);
+            return self.api.render_receipt(&self.connection, entry).await;
         }
         Box::pin(self.read_once_sealed(url, method, params, polling)).await
     }
 
-    /// A read that names the open block gives up its turn, waits for the seal, and starts again.
+    /// A read that names the open block gives up its turn, waits for the seal, and starts again. So does a proof,
+    /// for finality.
     async fn read_once_sealed(
         &self,
         url: Option<Chain>,
@@ -166,8 +168,18 @@ impl Client {
     ) -> Reply {
         let mirror = &self.api.mirror;
         let deadline = Instant::now() + Duration::from_millis(mirror.params.slot_ms) + limits::READ_TIMEOUT;
+        let mut pinned = None;
         loop {
-            match self.read_in_turn(url, method, params, polling).await {
+            match self.read_in_turn(url, method, pinned.as_deref().or(params), polling).await {
+                Err(RpcError::Unfinal(slot)) => {
+                    // Its tag may name a later slot by then.
+                    let asked = Params::parse(params)?;
+                    let [address, keys]: [&RawValue; 2] = [asked.required(0)?, asked.required(1)?];
+                    pinned = Some(format!("[{address},{keys},{}]", Json::quantity(slot)));
+                    timeout_at(deadline, self.api.await_finality(slot))
+                        .await
+                        .or(Err(RpcError::Unfinal(slot)))??;
+                }
                 Err(RpcError::Unsealed(slot)) => {
                     timeout_at(deadline, mirror.await_seal(slot))
                         .await
@@ -211,9 +223,7 @@ impl Client {
         }
         // While its call is paused, the read must not hold its turn, nor go uncounted.
         let connection = self.connection.clone();
-        let counted = read.map(move |reply| connection.outgoing(size_of_reply(&reply), reply));
-        let finished = AbortOnDropHandle::new(tokio::spawn(counted)).await;
-        finished.map_err(|panic| RpcError::Internal(panic.to_string()))?.reply
+        apart(read.map(move |reply| Ok(connection.outgoing(size_of_reply(&reply), reply)))).await?.reply
     }
 }
 

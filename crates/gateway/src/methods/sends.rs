@@ -2,14 +2,16 @@
 
 use super::{
     Api, Client, Reply,
+    receipts::look_up,
     verdict::{Failure, Known, Method, verdict},
 };
 use crate::{
     block::Placed,
+    clients::Connection,
     error::RpcError,
     limits,
     message::{Call, Params, only_bytes},
-    render::{self, Json},
+    render::Json,
     send::{Nonce, Outcome, Sent},
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64, keccak256};
@@ -40,12 +42,13 @@ impl Api {
     /// Answers with the receipt. Sending a transaction again, at any time, gives that same receipt.
     ///
     /// The future does not hold the transaction, since thousands of them wait at once.
-    pub(super) fn send_and_wait(
-        &self,
+    pub(super) fn send_and_wait<'a>(
+        &'a self,
+        connection: &'a Connection,
         url: Option<Chain>,
         params: Option<&str>,
         is_backlogged: bool,
-    ) -> Result<impl Future<Output = Reply> + use<'_>, RpcError> {
+    ) -> Result<impl Future<Output = Reply> + use<'a>, RpcError> {
         let (raw, wait) = match only_bytes(params) {
             Some(raw) => (raw, limits::DEFAULT_SYNC_TIMEOUT),
             None => {
@@ -56,59 +59,88 @@ impl Api {
         let hash = transaction.hash;
         let fail = move |failure| self.fail(Method::Sync, hash, failure);
         let entry = match self.sender.has_likely_executed(&hash) {
-            true => Box::pin(self.find_or_send(transaction)).left_future(),
-            false => self.send_for_entry(transaction, is_backlogged).map_err(fail)?.right_future(),
+            true => Box::pin(self.find_or_send(connection, transaction, is_backlogged)).left_future(),
+            false => {
+                self.send_for_entry(connection, transaction, is_backlogged).map_err(fail)?.right_future()
+            }
         };
         let late =
             move |_| Err(Failure::Unknown(format!("it was not processed within {} ms", wait.as_millis())));
-        Ok(timeout(wait, entry)
-            .map(move |entry| Ok(render::receipt(&entry.unwrap_or_else(late).map_err(fail)?))))
+        Ok(timeout(wait, entry).then(move |entry| match entry.unwrap_or_else(late) {
+            Ok(entry) => self
+                .render_receipt(connection, entry)
+                .map_err(move |error| fail(not_found_out(error)))
+                .left_future(),
+            Err(failure) => ready(Err(fail(failure))).right_future(),
+        }))
     }
 
-    async fn confirm(&self, entry: Placed) -> Result<Placed, Failure> {
-        let entry = self.sender.bring_up_to_date(entry).await.map_err(not_found_out)?;
-        entry.ok_or_else(|| Failure::Unknown("a reorg revoked its receipt".into()))
+    async fn confirm(&self, connection: &Connection, entry: Placed) -> Result<Placed, Failure> {
+        let sender = self.sender.clone();
+        let entry = look_up(connection, async move { sender.bring_up_to_date(entry).await }, bytes_of).await;
+        entry.map_err(not_found_out)?.ok_or_else(|| Failure::Unknown("a reorg revoked its receipt".into()))
     }
 
-    async fn find_or_send(&self, transaction: Transaction) -> Result<Placed, Failure> {
-        match self.sender.find_current(transaction.home, transaction.hash).await.map_err(not_found_out)? {
+    async fn find(
+        &self,
+        connection: &Connection,
+        transaction: &Transaction,
+    ) -> Result<Option<Placed>, Failure> {
+        let (sender, home, hash) = (self.sender.clone(), transaction.home, transaction.hash);
+        look_up(connection, async move { sender.find_current(home, hash).await }, bytes_of)
+            .await
+            .map_err(not_found_out)
+    }
+
+    async fn find_or_send(
+        &self,
+        connection: &Connection,
+        transaction: Transaction,
+        is_backlogged: bool,
+    ) -> Result<Placed, Failure> {
+        match self.find(connection, &transaction).await? {
             Some(entry) => Ok(entry),
-            None => self.send_for_entry(transaction, false)?.await,
+            None => self.send_for_entry(connection, transaction, is_backlogged)?.await,
         }
     }
 
-    fn send_for_entry(
-        &self,
+    fn send_for_entry<'a>(
+        &'a self,
+        connection: &'a Connection,
         transaction: Transaction,
         is_backlogged: bool,
-    ) -> Result<impl Future<Output = Result<Placed, Failure>> + use<'_>, Failure> {
+    ) -> Result<impl Future<Output = Result<Placed, Failure>> + use<'a>, Failure> {
         let Sent { outcome, is_repeat } =
             self.sender.send(transaction, is_backlogged).map_err(Failure::Refused)?;
         let outcome = outcome.unwrap_or_else(|_| Outcome::Unknown("the gateway is stopping".into()));
         Ok(outcome.then(move |outcome| match outcome {
             Outcome::Executed(entry) => ready(Ok(*entry)).right_future(),
-            Outcome::ExecutedEarlier(entry) => Box::pin(self.confirm(*entry)).left_future(),
+            Outcome::ExecutedEarlier(entry) => Box::pin(self.confirm(connection, *entry)).left_future(),
             failed => ready(Err(Failure::of(failed, is_repeat).expect("it has not executed"))).right_future(),
         }))
     }
 
     /// Only the builder can check nonces and funds, and clients expect those errors from this call. So it waits
     /// for the outcome too, but briefly, and not at all for a nonce that is ahead of its turn.
-    pub(super) async fn send(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
+    pub(super) async fn send(
+        &self,
+        connection: &Connection,
+        url: Option<Chain>,
+        params: &Params<'_>,
+    ) -> Reply {
         let transaction = self.decode(url, params.required(0)?)?;
         let hash = transaction.hash;
         let fail = |failure| self.fail(Method::Plain, hash, failure);
-        if self.sender.has_likely_executed(&hash) {
-            let found = self.sender.find_current(transaction.home, hash).await;
-            if found.map_err(not_found_out).map_err(fail)?.is_some() {
-                return Err(RpcError::AlreadyKnown);
-            }
+        if self.sender.has_likely_executed(&hash)
+            && self.find(connection, &transaction).await.map_err(fail)?.is_some()
+        {
+            return Err(RpcError::AlreadyKnown);
         }
         let mut sent = self.sender.send(transaction, false).map_err(Failure::Refused).map_err(fail)?;
         let outcome = tokio::select! {
             biased;
             outcome = &mut sent.outcome => outcome.ok(),
-            _ = timeout(VERDICT_WAIT, async { if !sent.is_repeat { self.found_early(hash).await } }) => {
+            _ = timeout(VERDICT_WAIT, async { if !sent.is_repeat { self.found_early(connection, hash).await } }) => {
                 self.sender.acknowledge(&hash);
                 // A refusal that came just before that has not been kept for its status.
                 sent.outcome.try_recv().ok()
@@ -133,7 +165,7 @@ impl Api {
     }
 
     /// Returns only if the pending transaction's nonce is ahead of its sender's.
-    async fn found_early(&self, hash: TxHash) {
+    async fn found_early(&self, connection: &Connection, hash: TxHash) {
         let Nonce { home, signer, nonce } = loop {
             tokio::time::sleep(if self.sender.upstream.is_some() { REMOTE_EARLY_CHECK } else { EARLY_CHECK })
                 .await;
@@ -141,7 +173,9 @@ impl Api {
                 break nonce;
             }
         };
-        if !self.sender.nonce(home, signer).await.is_ok_and(|next| next < nonce) {
+        let sender = self.sender.clone();
+        let next = look_up(connection, async move { sender.nonce(home, signer).await }, |_| 0);
+        if !next.await.is_ok_and(|next| next < nonce) {
             std::future::pending().await
         }
     }
@@ -155,6 +189,10 @@ impl Api {
             _ => Ok(transaction),
         }
     }
+}
+
+fn bytes_of(entry: &Option<Placed>) -> usize {
+    entry.as_ref().map_or(0, Placed::bytes)
 }
 
 fn not_found_out(error: RpcError) -> Failure {

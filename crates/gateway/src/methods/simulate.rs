@@ -70,8 +70,9 @@ impl Api {
         // The newest state lies within the open block, so the first made-up block takes that one's place.
         let is_open = base.is_latest() || base.is_pending();
         let parent = self.mirror.env(state.slot - u64::from(is_open)).await?;
-        let mut env = Env::new(&self.mirror.params, &self.mirror.env(state.slot).await?);
-        let (mut hash, mut first_time) = (parent.block_hash(chain), is_open.then_some(env.timestamp));
+        let mut env = self.env_on(state.slot).await?;
+        let real_hash = env.ancestor_hash.clone();
+        let (mut hashes, mut first_time) = (vec![parent.block_hash(chain)], is_open.then_some(env.timestamp));
         let (step, mut gas_left, mut blocks) =
             (self.mirror.params.slot_ms.div_ceil(1_000), MOST_GAS, Vec::new());
         (env.slot, env.timestamp) = (parent.slot, parent.timestamp);
@@ -91,7 +92,7 @@ impl Api {
             };
             while env.slot + 1 < number {
                 advance(&mut env);
-                blocks.push(render(&env, &mut hash, &[], false));
+                blocks.push(render(&env, &mut hashes, &[], false));
             }
             if block.time.is_some_and(|time| time <= env.timestamp) {
                 return Err(RpcError::Simulation(-38021, "block timestamps must increase".into()));
@@ -101,6 +102,11 @@ impl Api {
                 .apply(chain, &mut env, &mut state)
                 .await?;
 
+            let (real_hash, made_up, base) = (real_hash.clone(), hashes.clone(), parent.slot);
+            env.ancestor_hash = Arc::new(move |chain, number| match number.checked_sub(base) {
+                None | Some(0) => real_hash(chain, number),
+                Some(later) => made_up.get(later as usize).copied().unwrap_or_default(),
+            });
             let (shared, mut ran) = (Arc::new(env.clone()), Vec::new());
             for call in calls {
                 let one;
@@ -110,7 +116,7 @@ impl Api {
                     .ok_or_else(|| beyond_limit(MOST_GAS, "gas"))?;
                 ran.push(one);
             }
-            blocks.push(render(&env, &mut hash, &ran, request.return_full_transactions));
+            blocks.push(render(&env, &mut hashes, &ran, request.return_full_transactions));
         }
         self.workers.run(move || Ok(Json::of(&blocks))).await
     }
@@ -177,10 +183,10 @@ fn refused(refusal: Refusal) -> RpcError {
     RpcError::Simulation(code, refusal.to_string())
 }
 
-/// One block, after the one with this `hash`, which becomes its own.
-fn render(env: &Env, hash: &mut B256, ran: &[Ran], in_full: bool) -> Value {
+/// One block, after those with these `hashes`, to which it adds its own.
+fn render(env: &Env, hashes: &mut Vec<B256>, ran: &[Ran], in_full: bool) -> Value {
     let header = alloy_rpc_types_eth::Header::new(Header {
-        parent_hash: *hash,
+        parent_hash: hashes[hashes.len() - 1],
         number: env.slot,
         timestamp: env.timestamp,
         beneficiary: env.coinbase,
@@ -190,7 +196,7 @@ fn render(env: &Env, hash: &mut B256, ran: &[Ran], in_full: bool) -> Value {
         base_fee_per_gas: Some(env.base_fee),
         ..Header::default()
     });
-    *hash = header.hash;
+    hashes.push(header.hash);
     let (mut transactions, mut calls, mut log_counts) =
         (Vec::new(), Vec::new(), BTreeMap::<Chain, u64>::new());
     for (index, ran) in (0u64..).zip(ran) {

@@ -7,32 +7,38 @@
 use crate::{
     block::{BlockRef, Placed, PlacedPart},
     error::RpcError,
+    workers::apart,
 };
 use alloy_primitives::{B256, TxHash};
-use flotilla_protocol::rpc::shard::StoredPart;
+use flotilla_protocol::{EntryOutline, codec::DecodeError, rpc::shard::StoredPart};
 use flotilla_view::{SizedCache, sized_cache};
 use std::sync::Arc;
-use tokio::{
-    sync::Semaphore,
-    task::{JoinError, JoinSet, spawn_blocking},
-};
+use tokio::{sync::Semaphore, task::spawn_blocking};
 
 const CACHED_BYTES: u64 = 64 << 20;
-/// About how many times its stored size a decoded part takes.
+/// About how many times its stored size a decoded part takes, unless it compresses unusually well.
 const UNPACKED: usize = 5;
 /// A smaller part is not worth the wake-ups of handing it to another thread.
 const SMALL_PART_BYTES: usize = 16 << 10;
+/// An entry with more logs is decoded like a part, and shared.
+const SMALL_ENTRY_LOGS: u64 = 256;
 const DECODED_AT_ONCE: usize = 2;
 
 pub struct Parts {
     /// By block hash and frame.
     decoded: SizedCache<(B256, u32), Arc<PlacedPart>>,
+    /// By block hash and transaction.
+    large_entries: SizedCache<(B256, TxHash), Option<Placed>>,
     turns: Semaphore,
 }
 
 impl Parts {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { decoded: sized_cache(CACHED_BYTES), turns: Semaphore::new(DECODED_AT_ONCE) })
+        Arc::new(Self {
+            decoded: sized_cache(CACHED_BYTES),
+            large_entries: sized_cache(CACHED_BYTES / 2),
+            turns: Semaphore::new(DECODED_AT_ONCE),
+        })
     }
 
     /// A transaction's entry in one part, which `fetch` gives if need be.
@@ -42,44 +48,79 @@ impl Parts {
         fetch: impl Future<Output = Result<StoredPart, RpcError>> + Send + 'static,
         hash: &TxHash,
     ) -> Result<Option<Placed>, RpcError> {
-        let key = (block.hash, frame);
-        if let Some((part, _)) = self.decoded.get(&key) {
+        let (key, parts) = ((block.hash, frame), self.clone());
+        let load = async move {
+            let decode = async {
+                let stored = fetch.await?;
+                let stored_bytes = stored.part.0.len();
+                let decode = move || PlacedPart::decode(block, &stored);
+                let part =
+                    if stored_bytes < SMALL_PART_BYTES { decode()? } else { parts.in_turn(decode).await? };
+                let bytes = (UNPACKED * stored_bytes).max(2 * part.outline.packed_bytes());
+                Ok::<_, RpcError>((part.into(), bytes))
+            };
+            parts.decoded.get_or_insert_async(&key, decode).await
+        };
+        let (part, _) = match self.decoded.get(&key) {
+            Some(cached) => cached,
+            None => apart(load).await?,
+        };
+        let is_large = |it: &EntryOutline| it.totals.logs > SMALL_ENTRY_LOGS && it.context.hash == *hash;
+        if !part.outline.entries.iter().any(is_large) {
             return Ok(part.find(hash)?);
         }
-        // Others may wait for this load, and the caller's task stands still whenever its client does.
-        // If the caller leaves, the set ends the load and one of them takes it up.
-        let (parts, mut loading) = (self.clone(), JoinSet::new());
-        loading.spawn(async move {
-            let load = async {
-                let stored = fetch.await?;
-                let bytes = UNPACKED * stored.part.0.len();
-                Ok::<_, RpcError>((parts.decode(block, stored).await?.into(), bytes))
+        let (parts, hash) = (self.clone(), *hash);
+        let load = async move {
+            let decode = async {
+                let entry = parts.in_turn(move || part.find(&hash)).await?;
+                let bytes = entry.as_ref().map_or(0, Placed::bytes);
+                Ok::<_, RpcError>((entry, bytes))
             };
-            parts.decoded.get_or_insert_async(&key, load).await
-        });
-        let (part, _) = loading.join_next().await.expect("it has a task").map_err(panicked)??;
-        Ok(part.find(hash)?)
+            parts.large_entries.get_or_insert_async(&(block.hash, hash), decode).await
+        };
+        Ok(apart(load).await?.0)
     }
 
-    async fn decode(&self, block: BlockRef, stored: StoredPart) -> Result<PlacedPart, RpcError> {
-        if stored.part.0.len() < SMALL_PART_BYTES {
-            return Ok(PlacedPart::decode(block, &stored)?);
-        }
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        decode: impl FnOnce() -> Result<T, DecodeError> + Send + 'static,
+    ) -> Result<T, RpcError> {
         let _turn = self.turns.acquire().await;
-        Ok(spawn_blocking(move || PlacedPart::decode(block, &stored)).await.map_err(panicked)??)
+        Ok(spawn_blocking(decode).await??)
     }
-}
-
-fn panicked(panic: JoinError) -> RpcError {
-    RpcError::Internal(panic.to_string())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use flotilla_protocol::{Chain, Params, RecordHeader};
-    use std::time::Duration;
+    use crate::fixtures::{HOME, Story, TARGET, crossing};
+    use flotilla_protocol::{Chain, Log, Params, RecordHeader};
+    use std::{future::ready, time::Duration};
     use tokio::{sync::oneshot, time::timeout};
+
+    /// Looks twice for a transaction with these logs.
+    async fn find_twice(logs: Vec<Log>) -> (Arc<Parts>, [Placed; 2]) {
+        let (mut story, mut included, parts) = (Story::new(0), crossing(0, true), Parts::new());
+        included.executed.logs = logs.into_iter().map(|log| (HOME, log)).collect();
+        let (hash, block) = (included.transaction.hash, story.execute(vec![included])[0].block);
+        let stored = story.ledger.block(HOME, 1).unwrap().parts.remove(0);
+        let find = async || parts.find((block, 0), ready(Ok(stored.clone())), &hash).await.unwrap().unwrap();
+        (parts.clone(), [find().await, find().await])
+    }
+
+    #[tokio::test]
+    async fn an_entry_with_many_logs_is_decoded_once() {
+        let log = Log { address: TARGET, topics: Vec::new(), data: Default::default() };
+        let (_, [first, second]) = find_twice(vec![log; 1_000]).await;
+        assert!(std::ptr::eq(first.entry(), second.entry()));
+    }
+
+    #[tokio::test]
+    async fn a_part_counts_as_what_it_takes_however_well_it_compresses() {
+        let log = Log { address: TARGET, topics: Vec::new(), data: vec![0xab; 1 << 20].into() };
+        // Each repeated word is packed as one byte.
+        assert!(find_twice(vec![log]).await.0.decoded.weight() >= 1 << 15);
+    }
 
     #[tokio::test]
     async fn a_fetch_ends_when_its_caller_gives_up() {

@@ -1,13 +1,16 @@
 //! The state of all chains at one point, with cold keys fetched on demand.
 
 use super::{Mirror, history::only_as_pending};
-use crate::{clients::hold, error::RpcError, limits};
+use crate::{clients::hold, error::RpcError};
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, Bytes};
 use flotilla_machine::{Access, Overlay};
 use flotilla_protocol::{Account, Chain, Key, Slot, StateReader, Value};
 use flotilla_view::{ChainKey, LoadError, SharedView, Snapshot};
 use std::collections::{HashMap, HashSet};
+
+/// A key that was fetched can leave the cache before it is read.
+const READ_ATTEMPTS: usize = 1_024;
 
 pub struct State {
     /// The slot that the point ends, or lies in.
@@ -19,6 +22,8 @@ pub struct State {
     /// What the chain nodes said of such a slot.
     fetched: HashMap<ChainKey, Value>,
     overrides: HashMap<ChainKey, Value>,
+    /// The keys among those that are in each account's storage.
+    stored: HashMap<(Chain, Address), Vec<Key>>,
     /// Accounts whose storage holds nothing but `overrides`.
     cleared: HashSet<(Chain, Address)>,
 }
@@ -70,6 +75,7 @@ impl Mirror {
             held: point.map(|point| self.view.snapshot(point)),
             fetched: HashMap::new(),
             overrides: HashMap::new(),
+            stored: HashMap::new(),
             cleared: HashSet::new(),
         })
     }
@@ -93,7 +99,7 @@ impl State {
     }
 
     pub async fn read(&mut self, chain: Chain, key: Key) -> Result<Value, RpcError> {
-        for _ in 0..limits::FETCH_ROUNDS {
+        for _ in 0..READ_ATTEMPTS {
             match self.get(chain, &key) {
                 Some(value) => return Ok(value),
                 None => self.load(vec![(chain, key)]).await?,
@@ -115,7 +121,9 @@ impl State {
 
     /// Changes a value for this reader alone.
     pub fn set(&mut self, chain: Chain, key: Key, value: Value) {
-        self.overrides.insert((chain, key), value);
+        if let (None, Key::Storage(address, _)) = (self.overrides.insert((chain, key), value), key) {
+            self.stored.entry((chain, address)).or_default().push(key);
+        }
     }
 
     /// Applies a transaction that ran on this state, for this reader alone.
@@ -128,6 +136,9 @@ impl State {
     }
 
     pub fn clear_storage(&mut self, chain: Chain, address: Address) {
+        for key in self.stored.remove(&(chain, address)).into_iter().flatten() {
+            self.overrides.remove(&(chain, key));
+        }
         self.cleared.insert((chain, address));
     }
 }

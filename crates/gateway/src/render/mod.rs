@@ -9,7 +9,7 @@ mod tests;
 mod transaction;
 
 pub use block::{Contents, block};
-pub use receipt::{dropped, executed_log, log, receipt, revised};
+pub use receipt::{dropped, executed_log, log, receipt, receipt_bytes, revised};
 pub use transaction::{placed_transaction, signed_transaction};
 
 use alloy_primitives::{FixedBytes, hex};

@@ -6,10 +6,16 @@ use alloy_consensus::{Transaction as _, TxType};
 use alloy_primitives::{Bloom, Keccak256, TxHash};
 use flotilla_protocol::{Chain, Log, SYSTEM_ADDRESS};
 
+/// About the length of its receipt.
+pub fn receipt_bytes(transaction: &Placed) -> usize {
+    let log = |log: &Log| 400 + 70 * log.topics.len() + 2 * log.data.len();
+    1280 + transaction.entry().logs.iter().map(log).sum::<usize>()
+}
+
 pub fn receipt(transaction: &Placed) -> Json {
     let entry = transaction.entry();
     let (context, gas_used) = (&entry.context, entry.totals().gas_used);
-    let mut json = Json::with_capacity(1280 + 768 * entry.logs.len());
+    let mut json = Json::with_capacity(receipt_bytes(transaction));
     json.number(r#"{"status":"#, context.success);
     position(&mut json, &transaction.place());
     match transaction.envelope() {

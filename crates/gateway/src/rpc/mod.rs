@@ -8,6 +8,7 @@
 
 mod backlog;
 mod batch;
+mod inflow;
 mod listener;
 #[cfg(test)]
 mod listener_tests;
@@ -121,10 +122,11 @@ async fn receive(body: Body, connection: &Connection) -> Result<Vec<u8>, StatusC
 async fn over_socket(
     State(api): Shared,
     Extension(connection): Extension<Connection>,
-    Extension(links): Extension<Links>,
     path: ChainPath,
     request: Request,
 ) -> Response {
+    // A link that earlier HTTP requests made on this connection has nowhere to send notifications.
+    let links = Links::default();
     match chain_in(&api, &path) {
         Ok(chain) => socket::accept(request, api, connection, Origin::Client(links), chain),
         Err(number) => no_such_chain(number),

@@ -1,17 +1,16 @@
 //! The frames of one WebSocket: whole requests in, and replies out in the [`Backlog`]'s order.
 
-use super::backlog::{Backlog, Kind};
+use super::{
+    backlog::{Backlog, Kind},
+    inflow::Inflow,
+};
 use crate::{
     clients::{Connection, Push, Unsent},
     limits,
 };
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
-use parking_lot::Mutex;
-use std::{
-    sync::Arc,
-    task::{Context, Poll, ready},
-};
+use std::task::{Context, Poll, ready};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     time::{Instant, Interval, MissedTickBehavior, interval_at},
@@ -36,6 +35,8 @@ const READ_BUFFER_BYTES: usize = 16 << 10;
 /// Longer replies go in fragments. The library copies a frame into a buffer that never shrinks, and moves the
 /// rest of it after every partial write.
 const FRAGMENT_BYTES: usize = 128 << 10;
+/// The library queues a pong for every ping. After this many, reading waits until they are written.
+const UNWRITTEN_PONGS: usize = 64;
 
 /// The socket has closed or failed, or its client no longer answers pings.
 pub struct Ended;
@@ -55,8 +56,8 @@ pub struct Wire {
     pub backlog: Backlog<(Out, bool)>,
     /// How many of those there are. The rest wait in their subscriptions.
     pub pushed: usize,
-    /// Bytes read since the last whole request.
-    unparsed: Arc<Mutex<usize>>,
+    /// Pings read since the library was last known to have nothing to write.
+    pongs: usize,
     pings: Interval,
     /// Intervals in a row in which nothing was read or written.
     quiet: u8,
@@ -75,13 +76,10 @@ struct Writer {
 
 impl Wire {
     pub async fn open(stream: impl Stream + 'static, connection: &Connection) -> Self {
-        // The library keeps room for the longest request that it has read, and reads one whole before handing it over.
-        let (unparsed, mut buffers) = (Arc::new(Mutex::new(0)), connection.charge(limits::CONNECTION_BYTES));
-        let read = unparsed.clone();
+        let (mut inflow, mut buffers) = (Inflow::default(), connection.charge(limits::CONNECTION_BYTES));
         let stream = InspectReader::new(stream, move |bytes: &[u8]| {
-            let mut read = read.lock();
-            *read += bytes.len();
-            buffers.resize(buffers.bytes().max(*read));
+            let longest = inflow.read(bytes).min(limits::REQUEST_BYTES as u64);
+            buffers.resize(limits::CONNECTION_BYTES + longest as usize);
         });
         let config = WebSocketConfig::default()
             .max_message_size(Some(limits::REQUEST_BYTES))
@@ -92,25 +90,23 @@ impl Wire {
         let mut pings = interval_at(Instant::now() + limits::PING_INTERVAL, limits::PING_INTERVAL);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let writer = Writer { socket, rest: Unsent::default() };
-        Self { writer, backlog: Backlog::new(), pushed: 0, unparsed, pings, quiet: 0 }
+        Self { writer, backlog: Backlog::new(), pushed: 0, pongs: 0, pings, quiet: 0 }
     }
 
     /// A client's silence counts only while this is being polled.
     pub fn poll_request(&mut self, cx: &mut Context) -> Poll<Result<Bytes, Ended>> {
-        while let Poll::Ready(message) = self.writer.socket.poll_next_unpin(cx) {
+        loop {
+            if self.pongs >= UNWRITTEN_PONGS {
+                ready!(self.writer.socket.poll_flush_unpin(cx))?;
+                self.pongs = 0;
+            }
+            let Poll::Ready(message) = self.writer.socket.poll_next_unpin(cx) else { break };
             self.quiet = 0;
-            let request = match message.ok_or(Ended)?? {
-                Message::Text(text) => text.into(),
-                Message::Binary(bytes) => bytes,
-                // It came whole, so the count goes down by its payload and a short header.
-                control => {
-                    let mut unparsed = self.unparsed.lock();
-                    *unparsed = unparsed.saturating_sub(control.len() + 6);
-                    continue;
-                }
-            };
-            *self.unparsed.lock() = 0;
-            return Poll::Ready(Ok(request));
+            match message.ok_or(Ended)?? {
+                Message::Text(text) => return Poll::Ready(Ok(text.into())),
+                Message::Binary(bytes) => return Poll::Ready(Ok(bytes)),
+                control => self.pongs += usize::from(control.is_ping()),
+            }
         }
         loop {
             ready!(self.pings.poll_tick(cx));

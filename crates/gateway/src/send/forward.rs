@@ -45,10 +45,9 @@ impl Sender {
     }
 
     async fn converse(&self, lease: Lease) -> Infallible {
-        let Some(builder) = lease.holder.as_ref().and_then(|name| self.node.cluster.node(name)) else {
-            return pending().await;
-        };
-        let (peer, epoch, session) = (self.node.net.peer(builder), lease.epoch, rand::random());
+        let Some(holder) = &lease.holder else { return pending().await };
+        let builder = self.directory.find(holder).await;
+        let (peer, epoch, session) = (self.node.net.peer(&builder), lease.epoch, rand::random());
         tokio::select! {
             biased;
             never = self.inbox.collect(&peer, session), if self.upstream.is_some() => never,

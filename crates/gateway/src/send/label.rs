@@ -7,10 +7,9 @@
 
 use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
-use alloy_sol_types::SolCall;
 use flotilla_lanes::LONG_GAS;
-use flotilla_machine::IChains;
-use flotilla_protocol::{SYSTEM_ADDRESS, Transaction, rpc::builder::Lane};
+use flotilla_machine::abi::Function;
+use flotilla_protocol::{Rules, SYSTEM_ADDRESS, Transaction, rpc::builder::Lane};
 use foldhash::quality::FixedState;
 use std::hash::{BuildHasher, Hash};
 
@@ -35,9 +34,14 @@ pub struct Marks {
 impl Marks {
     pub fn of(transaction: &Transaction) -> Self {
         let (to, input) = (transaction.envelope.to(), transaction.envelope.input());
-        let run = (to == Some(SYSTEM_ADDRESS)).then(|| IChains::runCall::abi_decode(input).ok()).flatten();
-        let marks = match run.iter().flat_map(|run| &run.legs).max_by_key(|leg| leg.data.len()) {
-            Some(leg) => Self::of_call(leg.chainId.saturating_to(), Some(leg.to), &leg.data),
+        // Alloy's decoder would copy every leg's data, and the legs may all name the same bytes.
+        let is_run = to == Some(SYSTEM_ADDRESS) && Function::is_run(input);
+        let legs = match is_run.then(|| Function::decode(Rules::V1, input)) {
+            Some(Some(Function::Run(legs))) => legs,
+            _ => Vec::new(),
+        };
+        let marks = match legs.into_iter().map(|(leg, _)| leg).max_by_key(|leg| leg.data.len()) {
+            Some(leg) => Self::of_call(leg.chain_id.saturating_to(), Some(leg.to), &input[leg.data]),
             None => Self::of_call(transaction.home.id(), to, input),
         };
         Self { contract: marks.contract ^ u64::from(transaction.envelope.gas_limit() > LONG_GAS), ..marks }

@@ -32,7 +32,7 @@ use crate::{
 };
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use flotilla_lanes::Tuning;
-use flotilla_net::Node;
+use flotilla_net::{Directory, Node};
 use flotilla_protocol::{
     Chain, Event, FrameHeader, Lease, Overload, Refusal, Transaction, rpc::extracts::Receipt,
 };
@@ -58,6 +58,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Sender {
     node: Node,
+    pub directory: Directory,
     mirror: Arc<Mirror>,
     /// Only a gateway that only sends has this, and uses the inbox.
     pub upstream: Option<Arc<Upstream>>,
@@ -90,9 +91,11 @@ pub struct Sent {
 
 impl Sender {
     pub fn new(node: Node, mirror: Arc<Mirror>, tuning: Tuning) -> Self {
+        let directory = Directory::new(&node);
         Self {
             recovery: recover::Threads::new(node.spec.threads.max(1)),
-            upstream: node.spec.sends_only.then(|| Upstream::new(&node).into()),
+            upstream: node.spec.sends_only.then(|| Upstream::new(&node, directory.clone()).into()),
+            directory,
             inbox: Arc::default(),
             node,
             mirror,

@@ -11,10 +11,18 @@ use std::{net::IpAddr, sync::Arc};
 #[derive(Serialize, Deserialize)]
 pub struct Opening(pub IpAddr);
 
-/// Whether the gateway reaches the log's committed position.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Probe;
-request!(Probe, "gateway.probe", bool);
+request!(Probe, "gateway.probe", Health);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Health {
+    /// It does not reach the log's committed position.
+    Behind,
+    /// It hears from no copy of some shard.
+    LacksShards,
+    Well,
+}
 
 /// A transaction's entry at home, as of the log's committed position. It fails for one that is still to be redone.
 #[derive(Serialize, Deserialize)]
@@ -31,7 +39,13 @@ pub fn answer_senders(router: Router, mirror: &Arc<Mirror>) -> Router {
     router
         .route_role(Role::Gateway, move |_, Probe| {
             let mirror = probed.clone();
-            async move { mirror.catch_up().await.is_ok() }
+            async move {
+                match mirror.catch_up().await {
+                    Err(_) => Health::Behind,
+                    Ok(()) if mirror.shards().were_all_reached() => Health::Well,
+                    Ok(()) => Health::LacksShards,
+                }
+            }
         })
         .route_role(Role::Gateway, move |_, Find(home, hash)| {
             let mirror = searched.clone();

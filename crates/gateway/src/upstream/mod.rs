@@ -11,10 +11,10 @@ pub use link::{Call, Links};
 pub use messages::{Find, GetNonce, Opening, answer_senders};
 
 use crate::{error::RpcError, limits};
-use flotilla_net::{Node, Peer};
+use flotilla_net::{Directory, Network, Node, Peer};
 use flotilla_protocol::{cluster::Role, rpc::Request};
-use futures::future::join_all;
-use messages::Probe;
+use futures::future::{OptionFuture, join_all};
+use messages::{Health, Probe};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
     sync::{Semaphore, watch},
@@ -29,48 +29,66 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const LOOKUPS_AT_ONCE: usize = 2_048;
 
 pub struct Upstream {
-    /// The full gateways, in this one's order of preference.
-    peers: Vec<Peer>,
+    net: Network,
+    directory: Directory,
+    /// This gateway's place among those that only send, which spreads them over the full ones.
+    place: usize,
     /// `None` once none has answered for a while.
     chosen: watch::Sender<Option<Peer>>,
     lookups: Semaphore,
 }
 
 impl Upstream {
-    pub fn new(node: &Node) -> Self {
-        let mut peers = Vec::from_iter(node.cluster.full_gateways().map(|spec| node.net.peer(spec)));
+    pub fn new(node: &Node, directory: Directory) -> Self {
         let senders = node.cluster.with_role(Role::Gateway).filter(|spec| spec.sends_only);
-        let first = senders.take_while(|spec| spec.name != node.spec.name).count() % peers.len();
+        let place = senders.take_while(|spec| spec.name != node.spec.name).count();
+        let (chosen, lookups) = (watch::Sender::new(None), Semaphore::new(LOOKUPS_AT_ONCE));
+        let upstream = Self { net: node.net.clone(), directory, place, chosen, lookups };
+        upstream.chosen.send_replace(upstream.peers().into_iter().next());
+        upstream
+    }
+
+    /// The full gateways, in this one's order of preference.
+    fn peers(&self) -> Vec<Peer> {
+        let mut peers = Vec::from_iter(self.directory.full_gateways().iter().map(|spec| self.net.peer(spec)));
+        let first = self.place % peers.len();
         peers.rotate_left(first);
-        Self {
-            chosen: watch::Sender::new(Some(peers[0].clone())),
-            peers,
-            lookups: Semaphore::new(LOOKUPS_AT_ONCE),
-        }
+        peers
     }
 
     /// Keeps a full gateway chosen.
     pub async fn run(&self) -> Infallible {
-        let mut answered = Instant::now();
+        let (mut answered, mut outdone) = (Instant::now(), None);
         loop {
             let chosen = self.chosen.borrow().clone();
-            let works = match &chosen {
-                Some(peer) if is_caught_up(peer).await => true,
-                Some(_) if answered.elapsed() < PATIENCE => false,
-                _ => self.choose_another(answered).await,
+            let health = OptionFuture::from(chosen.as_ref().map(health)).await;
+            // A shard that is down is so for every gateway, and each finds out in its own time.
+            let is_outdone = health == Some(Health::LacksShards)
+                && self.survey().await.iter().any(|(_, health)| *health == Health::Well);
+            outdone = is_outdone.then(|| outdone.unwrap_or_else(Instant::now));
+            let works = match health {
+                Some(Health::Behind) if answered.elapsed() < PATIENCE => false,
+                Some(Health::Behind) | None => self.choose_another(answered).await,
+                _ if outdone.is_some_and(|since| since.elapsed() >= PATIENCE) => {
+                    self.choose_another(answered).await
+                }
+                _ => true,
             };
             answered = if works { Instant::now() } else { answered };
             sleep(if works { PROBE_INTERVAL } else { RETRY_PAUSE }).await;
         }
     }
 
+    async fn survey(&self) -> Vec<(Peer, Health)> {
+        join_all(self.peers().into_iter().map(async |peer| (peer.clone(), health(&peer).await))).await
+    }
+
     /// Says whether any answers. While the log elects a leader none does, and then the choice stands.
     async fn choose_another(&self, answered: Instant) -> bool {
-        let answers = join_all(self.peers.iter().map(is_caught_up)).await;
-        let mut working = self.peers.iter().zip(answers).filter_map(|(peer, works)| works.then_some(peer));
-        let before = self.chosen.borrow().clone();
-        let first = working.clone().next();
-        let choice = working.find(|peer| is_same(peer, &before)).or(first);
+        let (survey, before) = (self.survey().await, self.chosen.borrow().clone());
+        let working = survey.iter().rev().filter(|(_, health)| *health > Health::Behind);
+        let choice =
+            working.max_by_key(|(peer, health)| (*health, is_same(peer, &before))).map(|(peer, _)| peer);
         let has_changed = match choice {
             Some(peer) => !is_same(peer, &before),
             None => before.is_some() && answered.elapsed() > limits::CATCH_UP_TIMEOUT,
@@ -116,8 +134,8 @@ fn is_same(peer: &Peer, other: &Option<Peer>) -> bool {
     other.as_ref().is_some_and(|other| other.name() == peer.name())
 }
 
-async fn is_caught_up(peer: &Peer) -> bool {
-    peer.call(&Probe, PATIENCE).await == Ok(true)
+async fn health(peer: &Peer) -> Health {
+    peer.call(&Probe, PATIENCE).await.unwrap_or(Health::Behind)
 }
 
 fn unreachable() -> RpcError {

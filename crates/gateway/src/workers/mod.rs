@@ -5,6 +5,7 @@ mod fair;
 use crate::{clients::Connection, error::RpcError};
 use fair::FairJobs;
 use flotilla_machine::Machine;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use std::{
     iter,
@@ -13,8 +14,17 @@ use std::{
     time::Instant,
 };
 use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
 
 type Job = Box<dyn FnOnce(&mut Machine) + Send>;
+
+/// Starts `work` as a task of its own, which ends if the result is dropped. It is for work that holds what others wait
+/// for, since a request stands still whenever its client does.
+pub fn apart<T: Send + 'static>(
+    work: impl Future<Output = Result<T, RpcError>> + Send + 'static,
+) -> impl Future<Output = Result<T, RpcError>> {
+    AbortOnDropHandle::new(tokio::spawn(work)).map(|ended| ended?)
+}
 
 /// The threads end when this is dropped.
 pub struct Workers {

@@ -126,3 +126,25 @@ fn a_list_that_never_settles_still_declares_every_chain() {
         );
     }
 }
+
+#[test]
+fn a_created_access_list_declares_a_crossing_that_has_too_little_gas_to_begin() {
+    let (mut network, call) = three_hops();
+    let starved = asm().address(SYSTEM_ADDRESS).push(1_000);
+    network.deploy(A, X, asm().invoke(revm::bytecode::opcode::CALL, starved, 0, &call_on(B, Y, &[])));
+    let (access_list, _) = network.machine.create_access_list(&network.env, &network.state, &call).unwrap();
+    assert_eq!(access_list.first(), declare(&[B]).first());
+    assert!(network.send(TxEip1559 { access_list, ..network.tx(A, X, &[], &[]) }).context.success);
+}
+
+#[test]
+fn a_run_whose_home_leg_spends_most_of_the_balance_has_an_estimate() {
+    let (mut network, balance) = (Network::new(), 1 << 40);
+    network.fund(A, USER, balance);
+    let Network { env, state, mut machine } = network;
+    let input = run(&[(A, Z, balance - 200_000 * env.base_fee, &[])]);
+    let unsigned = Unsigned::new(A, SYSTEM_ADDRESS.into(), input.into());
+    let call = Unsigned { from: USER, max_fee_per_gas: env.base_fee.into(), ..unsigned };
+    assert!(matches!(machine.estimate_gas(&env, &state, &call), Ok(Estimate::Gas(_))));
+    assert_eq!(machine.create_access_list(&env, &state, &call).unwrap().1.status, Status::Success);
+}

@@ -1,0 +1,91 @@
+// A gateway counts memory before it takes it, and no client holds what others need while it waits.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { Agent, request } from "node:http";
+import { json } from "node:stream/consumers";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { concat, keccak256, toFunctionSelector, toHex } from "viem";
+import WebSocket from "ws";
+import { useOwnCluster } from "./tools/cluster.mjs";
+
+// A gateway reuses what earlier tests made it take, so those that allow it least come first.
+await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "500");
+const { FAUCET, SYSTEM, ask, chainId, connect, eventually, newUser, reached, rpc } = await import("./support.mjs");
+const { paused, skip, urlAt, within } = await import("./tools/operator.mjs");
+
+/** @param {number} count @param {string} method @param {unknown[]} params */
+const calls = (count, method, params) => Array.from({ length: count }, (_, id) => ({ jsonrpc: "2.0", id, method, params }));
+
+/** A socket, and the connection beneath it. @param {import("node:test").TestContext} t @param {number} gateway */
+async function open(t, gateway) {
+  const socket = new WebSocket(urlAt(gateway, 1).replace("http", "ws")).on("error", () => {});
+  t.after(() => socket.terminate());
+  const [[response]] = await Promise.all([once(socket, "upgrade"), once(socket, "open")]);
+  return { socket, tcp: /** @type {import("node:net").Socket} */ (response.socket) };
+}
+
+/** @param {number} gateway @param {unknown} body @returns {Promise<any>} */
+const postAlone = async (gateway, body) =>
+  json((await once(request(urlAt(gateway, 1), { method: "POST", agent: new Agent() }).end(JSON.stringify(body)), "response"))[0]);
+
+test("the legs of a run may all name the same bytes", { skip }, async () => {
+  const [legs, bytes] = [2_000, 62_000];
+  const words = [32, legs, ...Array(legs).fill(32 * legs), chainId(2), 1, 0, 128, bytes].map((word) => toHex(word, { size: 32 }));
+  const data = concat([toFunctionSelector("run((uint256,address,uint256,bytes)[])"), ...words, `0x${"01".repeat(bytes + 16)}`]);
+  const raw = await (await newUser(1)).sign(0, { to: SYSTEM, data });
+  await within(60, async () => assert.match((await ask(urlAt(1, 1), "eth_sendRawTransaction", raw)).error?.message ?? "", /gas/), 1);
+});
+
+test("pongs that are not read do not pile up", { skip }, async (t) => {
+  const { socket, tcp } = await open(t, 1);
+  socket.pause();
+  const pings = Buffer.concat(Array(8_192).fill(Buffer.from([0x89, 0x80 | 125, ...Array(4 + 125).fill(0)])));
+  await within(100, async () => {
+    // Until 300 MiB have gone, or the gateway stops reading.
+    for (let sent = 0; sent < 300 && (await Promise.race([new Promise((resolve) => tcp.write(pings, () => resolve(true))), sleep(2_000)])); ) sent++;
+  }, 1);
+});
+
+test("a message counts from its header on", { skip }, async (t) => {
+  const sockets = await Promise.all(Array.from({ length: 300 }, () => open(t, 1)));
+  for (const { tcp } of sockets) tcp.write(Buffer.from([0x81, 0x80 | 127, 0, 0, 0, 0, 0, 0x50, 0, 0, 0, 0, 0, 0]));
+  // 1 GiB has room for 204 messages of 5 MiB. Silence alone would close them after a minute.
+  await Promise.race([eventually(() => sockets.filter(({ socket }) => socket.readyState === WebSocket.OPEN).length <= 204), sleep(30_000, null, { ref: false }).then(() => assert.fail("all are still open"))]);
+});
+
+test("a large receipt that is asked for hundreds of times at once stays within the clients' memory", { skip }, async (t) => {
+  const { contractAddress: to } = await connect(1, FAUCET).sendTransactionSync({ data: "0x6c5b5f5fa05a611388105f5700005f52600d6013f3" });
+  const raw = await (await newUser(1)).sign(0, { to, gas: 16_000_000n });
+  for (const gateway of [0, 2]) {
+    const { result: receipt } = await ask(urlAt(gateway, 1), "eth_sendRawTransactionSync", raw);
+    assert.ok(receipt.logs.length > 30_000);
+    await within(1_024, async () => {
+      const replies = await postAlone(gateway, calls(150, "eth_sendRawTransactionSync", [raw]));
+      const told = replies.filter((/** @type {any} */ { result, error }) => (result?.transactionHash ?? (error.code === 4 && error.data)) === keccak256(raw));
+      assert.equal(told.length, 150);
+      assert.ok(replies.some((/** @type {any} */ reply) => reply.result));
+
+      const { socket } = await open(t, gateway);
+      let receipts = 0;
+      socket.on("message", (/** @type {Buffer} */ text) => (receipts += Number(text.length > 1e7)));
+      calls(100, "eth_getTransactionReceipt", [keccak256(raw)]).forEach((call) => socket.send(JSON.stringify(call)));
+      await eventually(() => receipts === 100);
+    }, gateway);
+  }
+});
+
+test("proofs that wait for finality take no turns from other reads", { skip }, async () => {
+  await reached("finalized", 1n);
+  const [proof] = calls(1, "flotilla_getProof", [FAUCET.address, ["10"], "safe"]);
+  // With no seals, what is verified does not become final.
+  const proofs = await paused("builder", async () => {
+    const proofs = Array.from({ length: 64 }, () => postAlone(0, proof));
+    for (let nth = 0; nth < 20; nth++) await sleep(50).then(() => rpc(1, "eth_blockNumber"));
+    return proofs;
+  });
+  const keys = (await Promise.all(proofs)).flatMap(({ result }) => (result ? [Number(result.storage[0].key)] : []));
+  assert.deepEqual(new Set(keys), new Set([16]), "a storage key is hex");
+});
