@@ -151,3 +151,34 @@ fn a_redo_that_lacks_its_guards_or_does_not_check_its_keys_is_noticed() {
         });
     }
 }
+
+/// Each call is handed 32 KiB in which no byte runs into the next, and the tracer would keep 400 KiB for it.
+#[test]
+fn the_tracer_gives_up_before_it_keeps_much() {
+    use crate::{
+        calls::{Entry, Split},
+        facts::Facts,
+        trace,
+    };
+    use asm::*;
+    use duel::{CHAINS, Duel, call, user};
+
+    let trace_with = |bytes: u64| {
+        let (mut duel, target, idle) = (Duel::new(), user(20), user(21));
+        let double = |code: Asm, bit: u32| code.push(1u64 << bit).push(0).push(1u64 << bit).ops(&[MCOPY]);
+        let spread = (0..15).fold(asm().push(4).ops(&[CALLDATALOAD, PUSH0, MSTORE8]), double);
+        let hand = |code: Asm, _| {
+            code.push(0).push(0).push(bytes).push(0).address(idle).ops(&[GAS, STATICCALL, POP])
+        };
+        duel.install(CHAINS[0], target, &(0..200).fold(spread, hand).0, 0);
+        duel.install(CHAINS[0], idle, &[STOP], 0);
+        let transaction = duel.sign(user(0), call(CHAINS[0], target, vec![1; 36]));
+        let params = flotilla_protocol::Params { base_fee: 7, ..Default::default() };
+        let env = flotilla_machine::Env::new(&params, &duel.slot);
+        let facts = Facts::new(&flotilla_machine::Machine::new(), &env, &transaction).unwrap();
+        let mut split = Split::default();
+        split.insert(&Entry::call(alloy_primitives::keccak256([STOP]), &[1; 4], 1, true));
+        trace::trace_calls(&facts, &duel.state, &mut split, true).map(drop)
+    };
+    assert_eq!([32, 32 << 10].map(trace_with), [Ok(()), Err(trace::Unsupported::TooLong)]);
+}

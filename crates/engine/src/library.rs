@@ -134,7 +134,13 @@ impl Library {
         self.gaps.get(&fork).is_some_and(|gap| gap.tries > 0 && !gap.is_being_traced)
     }
 
-    pub fn add(&mut self, fork: Fork, program: Program, slice: Slice) -> Option<PathId> {
+    pub fn add(
+        &mut self,
+        fork: Fork,
+        program: Program,
+        slice: Slice,
+        opening: Option<Opening>,
+    ) -> Option<PathId> {
         if self.bytes > CAPACITY_BYTES {
             self.clear();
             return None;
@@ -146,7 +152,7 @@ impl Library {
         let (root, depth) = self.lineage(fork).unwrap_or((id, 0));
         // Scouts keep a copy of the program.
         self.bytes += 2 * program.bytes() + slice.bytes();
-        let opening = opening(&mut self.recipes, &program);
+        let opening = opening.map(|opening| numbered(&mut self.recipes, opening));
         self.paths.push(Path {
             weight: program.effects.weight(),
             opening,
@@ -185,7 +191,7 @@ impl Library {
         for path in &mut self.paths {
             change(&mut path.program);
             path.program.compile();
-            path.opening = opening(&mut self.recipes, &path.program);
+            path.opening = Opening::new(&path.program).map(|opening| numbered(&mut self.recipes, opening));
             path.slice = Slice::new(&path.program, Some(&path.slice), None);
         }
     }
@@ -206,7 +212,7 @@ impl Library {
     }
 }
 
-fn opening(recipes: &mut HashMap<Recipe, u32>, program: &Program) -> Option<(u32, Opening)> {
-    let (opening, next) = (Opening::new(program)?, recipes.len() as u32);
-    Some((*recipes.entry(opening.recipe.clone()).or_insert(next), opening))
+fn numbered(recipes: &mut HashMap<Recipe, u32>, opening: Opening) -> (u32, Opening) {
+    let next = recipes.len() as u32;
+    (*recipes.entry(opening.recipe.clone()).or_insert(next), opening)
 }

@@ -6,7 +6,7 @@ use crate::{
     draft::Drafts,
     facts::Facts,
     library::Fork,
-    program::{Arena, Program, Registers, Slice},
+    program::{Arena, Opening, Program, Registers, Slice},
     scout::Sketch,
     trace::{Unsupported, trace_calls, trace_whole},
 };
@@ -35,7 +35,7 @@ pub struct Learned {
 }
 
 pub enum Programs {
-    Whole(Box<(Program, Slice, Sketch)>),
+    Whole(Box<(Program, Slice, Option<Opening>, Sketch)>),
     Calls(Vec<Arc<Fragment>>),
 }
 
@@ -103,7 +103,8 @@ impl Learner {
         tracing::debug!(ops = program.ops.len(), hashes = program.hashes(), slice = slice.len(), fork = ?lesson.fork, "learned");
         tracing::trace!("the program is:\n{program}");
         let sketch = Sketch::new(&program, &self.regs);
-        Ok(Programs::Whole(Box::new((program, slice, sketch))))
+        let opening = Opening::new(&program);
+        Ok(Programs::Whole(Box::new((program, slice, opening, sketch))))
     }
 
     fn fragments(
@@ -156,6 +157,7 @@ impl Learner {
         draft.apply(&mut ours, None, gas_used);
         theirs.commit_plain(&expected.access);
         program.effects.executed(facts, &self.regs, &mut Arena::default()) == expected.executed
+            && facts.terms.gas_spent(program.effects.ending.spent(&self.regs)) == expected.gas_spent
             && facts.terms.tip(gas_used) == expected.access.tip.map_or(U256::ZERO, |tip| tip.amount)
             && ours.changes() == theirs.changes()
     }

@@ -115,9 +115,9 @@ impl Parallel {
                     self.library.add_fragments(fork, fragments);
                 }
                 Ok(Programs::Whole(whole)) if edition == self.library.edition => {
-                    let (program, slice, mut sketch) = *whole;
+                    let (program, slice, opening, mut sketch) = *whole;
                     self.stats.programs += 1;
-                    if let Some(id) = self.library.add(fork, program, slice) {
+                    if let Some(id) = self.library.add(fork, program, slice, opening) {
                         sketch.opening.clone_from(&self.library.path(id).opening);
                         self.guide.announce(fork, id, sketch);
                     }

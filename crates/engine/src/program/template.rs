@@ -80,6 +80,10 @@ impl Template {
         self.base.len()
     }
 
+    pub fn patches(&self) -> usize {
+        self.patches.len()
+    }
+
     /// How much memory it takes.
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + self.base.len() + size_of_val(&self.patches[..])

@@ -7,7 +7,7 @@ use super::{
     meter::Meter,
     world::{AccountId, World, is_precompile},
 };
-use crate::program::{Byte, COSTS, EndingShape, Input, Pure, Reg, Template};
+use crate::program::{Byte, COSTS, EndingShape, Input, Pure, Reg};
 use alloy_eips::eip7702::constants::EIP7702_DELEGATION_DESIGNATOR;
 use alloy_primitives::{Address, B256, Bytes, U256};
 use flotilla_machine::proxy;
@@ -77,7 +77,8 @@ impl<W: World> Tracer<'_, W> {
             is_delegated: false,
         };
         let ending = self.call(&message, &callee)?;
-        Ok(self.shape_of(&ending))
+        let shape = self.shape_of(&ending);
+        self.check_size().map(|()| shape)
     }
 
     /// CALL, DELEGATECALL or STATICCALL, up to the push of its result.
@@ -168,10 +169,13 @@ impl<W: World> Tracer<'_, W> {
         Some(self.graph.constant(address.into_word().into()))
     }
 
+    /// The system contract and proxies refuse to be delegated to, which only the machine models.
     fn delegated_code(&mut self, owner: AccountId) -> Result<(B256, Bytes), Unsupported> {
         match self.reserved(self.world.address(owner)) {
             Some(SYSTEM_ADDRESS) => Err(Unsupported::Native),
-            _ => self.code(owner),
+            _ => Some(self.code(owner)?)
+                .filter(|(_, code)| proxy::parse(code).is_none())
+                .ok_or(Unsupported::Native),
         }
     }
 
@@ -232,7 +236,7 @@ impl<W: World> Tracer<'_, W> {
             outcome: *outcome,
             spent: meter.spent(&mut self.graph),
             refund: meter.refund,
-            output: Template::new(output),
+            output: self.graph.template(output),
         }
     }
 }

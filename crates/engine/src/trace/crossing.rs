@@ -7,7 +7,7 @@ use super::{
     meter::Meter,
     world::World,
 };
-use crate::program::{Byte, COSTS, Input, Pure, Reg, RequestShape, Template};
+use crate::program::{Byte, COSTS, Input, Pure, Reg, RequestShape};
 use alloy_primitives::{Address, U256};
 use alloy_sol_types::{SolCall, SolError};
 use flotilla_machine::{IChains, gas, proxy};
@@ -157,7 +157,8 @@ impl<W: World> Tracer<'_, W> {
     }
 
     fn cross(&mut self, request: RequestShape, input: &[Byte]) -> Result<Ending, Unsupported> {
-        let crossing = self.world.enter(&mut self.graph, request.clone(), Template::new(input));
+        let template = self.graph.template(input);
+        let crossing = self.world.enter(&mut self.graph, request.clone(), template);
         let ending = self.arrive(&request, input)?;
         let shape = self.shape_of(&ending);
         self.world.exit(&mut self.graph, crossing, shape);

@@ -2,6 +2,7 @@
 
 use super::{
     Unsupported,
+    budget::STEP,
     graph::{Graph, ZERO},
 };
 use crate::program::{COSTS, Pure, Reg, SPEC};
@@ -49,6 +50,7 @@ impl Cursor {
 
     /// Executes the next instruction, unless it needs a guard or anything outside the cursor. Returns whether it did.
     pub fn step(&mut self, graph: &mut Graph, code: &Bytecode) -> Result<bool, Unsupported> {
+        graph.budget.spend(STEP);
         let opcode = self.opcode(code);
         let mut next = self.pc + 1;
         match opcode {
@@ -96,6 +98,7 @@ impl Cursor {
     /// At a JUMPI whose arms meet again having touched only the stack, takes both arms at once, so that the
     /// program needs no guard. Returns the gas that depends on the condition.
     pub fn merge(&mut self, graph: &mut Graph, code: &Bytecode) -> Option<Reg> {
+        graph.budget.spend(self.stack.len());
         let mut fork = self.clone();
         let [target, condition] = fork.pop().ok()?;
         fork.gas += u64::from(BASE_COST[usize::from(JUMPI)]);

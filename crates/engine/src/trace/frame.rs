@@ -2,13 +2,14 @@
 
 use super::{
     Tracer, Unsupported,
+    budget::STEP,
     call::{Ending, Message},
     cursor::{BASE_COST, Cursor},
     graph::{Graph, ONE, ZERO},
     meter::Meter,
     world::World,
 };
-use crate::program::{Byte, COSTS, Input, LogShape, Pure, Reg, Template};
+use crate::program::{Byte, COSTS, Input, LogShape, Pure, Reg};
 use alloy_primitives::{Bytes, U256};
 use flotilla_protocol::{CHAIN_ID_BASE, CallOutcome};
 use revm::bytecode::{Bytecode, opcode::*};
@@ -35,6 +36,7 @@ impl Frame<'_> {
         }
         let start: usize = graph.pin(offset).saturating_to();
         let end = start.checked_add(len).filter(|end| *end <= MAX_MEMORY).ok_or(Unsupported::TooLong)?;
+        graph.budget.spend(len + end.saturating_sub(self.memory.len()));
         if end > self.memory.len() {
             let words = end.div_ceil(32);
             self.meter.charge(COSTS.memory_cost(words) - COSTS.memory_cost(self.memory.len() / 32));
@@ -68,6 +70,7 @@ impl Frame<'_> {
 
 impl<W: World> Tracer<'_, W> {
     pub(super) fn run_code(&mut self, message: &Message, code: &Bytes) -> Result<Ending, Unsupported> {
+        self.graph.budget.spend(code.len() / STEP);
         let code = &Bytecode::new_legacy(code.clone());
         // A selector chooses the path, so it is better checked once than compared with every function's.
         let selector = message.input.iter().take(4);
@@ -233,8 +236,9 @@ impl<W: World> Tracer<'_, W> {
                 if end > U256::from(frame.returned.len()) {
                     return Err(Unsupported::Halt);
                 }
-                let returned = frame.returned.clone();
+                let returned = std::mem::take(&mut frame.returned);
                 frame.copy(graph, |at| returned.get(at).copied())?;
+                frame.returned = returned;
             }
             SSTORE => {
                 let [slot, value] = frame.cursor.pop()?;
@@ -248,15 +252,10 @@ impl<W: World> Tracer<'_, W> {
                 let range = frame.pop_range(graph)?;
                 frame.meter.charge(COSTS.log_cost(opcode - LOG0, range.len() as u64));
                 let topics = (LOG0..opcode).map(|_| frame.cursor.pop().map(|[topic]| topic));
-                self.world.log(
-                    graph,
-                    LogShape {
-                        chain: message.chain,
-                        address: message.target,
-                        topics: topics.collect::<Result<_, _>>()?,
-                        data: Template::new(&frame.memory[range]),
-                    },
-                );
+                let topics = topics.collect::<Result<_, _>>()?;
+                let data = graph.template(&frame.memory[range]);
+                self.world
+                    .log(graph, LogShape { chain: message.chain, address: message.target, topics, data });
             }
             _ => return Err(Unsupported::Instruction(opcode)),
         }

@@ -4,6 +4,7 @@
 //! shifts and trips through memory only rearrange bytes, so a word that is packed, copied and unpacked
 //! comes back as the node that it was and costs the program nothing.
 
+use super::budget::{Budget, STEP};
 use crate::{
     program::{Byte, Code, Field, Input, Op, Pure, Reg, Template, runs},
     routine::Known,
@@ -46,6 +47,7 @@ pub struct Graph {
     /// Offsets in the transaction's data that decided a pinned value.
     pub structural: HashSet<u16>,
     pub calldata: Bytes,
+    pub budget: Budget,
     constants: HashMap<U256, Reg>,
     by_op: HashMap<Op, Reg>,
     by_bytes: HashMap<Word, Reg>,
@@ -54,21 +56,25 @@ pub struct Graph {
     guarded: HashSet<Reg>,
     /// Nodes whose value a guard has settled.
     pinned: HashSet<Reg>,
+    /// Where [`Self::mark_structural`] has been, and at which depth.
+    marked: HashSet<(Reg, u8)>,
 }
 
 impl Graph {
-    pub fn new(calldata: Bytes) -> Self {
+    pub fn new(calldata: Bytes, budget: Budget) -> Self {
         let mut graph = Self {
             nodes: Vec::new(),
             hashed: Vec::new(),
             structural: HashSet::default(),
             calldata,
+            budget,
             constants: HashMap::default(),
             by_op: HashMap::default(),
             by_bytes: HashMap::default(),
             by_preimage: HashMap::default(),
             guarded: HashSet::default(),
             pinned: HashSet::default(),
+            marked: HashSet::default(),
         };
         graph.constant(U256::ZERO);
         graph.constant(U256::ONE);
@@ -134,6 +140,13 @@ impl Graph {
         self.intern(Code::Returned, [output, ZERO, ZERO], offset, value, 256)
     }
 
+    /// One that the program will keep.
+    pub fn template(&mut self, bytes: &[Byte]) -> Template {
+        let template = Template::new(bytes);
+        self.budget.keep(&template);
+        template
+    }
+
     pub fn keccak(&mut self, bytes: &[Byte]) -> Reg {
         let preimage = Template::new(bytes);
         if let Some(&reg) = self.by_preimage.get(&preimage) {
@@ -145,6 +158,7 @@ impl Graph {
             return self.constant(hash);
         }
         let reg = self.intern(Code::Keccak, [ZERO; 3], self.hashed.len() as u16, hash, 256);
+        self.budget.keep(&preimage);
         self.hashed.push(preimage.clone());
         self.by_preimage.insert(preimage, reg);
         reg
@@ -263,19 +277,26 @@ impl Graph {
 
     /// Notes the data that an offset or a length was computed from, looking back at most `depth` operations.
     fn mark_structural(&mut self, reg: Reg, depth: u8) {
-        let Node { op: Some(op), bytes, .. } = *self.node(reg) else { return };
-        let mut opaque = false;
-        for (_, run) in runs(&bytes) {
-            match run[0] {
-                Byte::Const(_) => {}
-                Byte::Calldata(offset) => self.structural.extend(offset..offset + run.len() as u16),
-                Byte::Of(source, _) if source == reg => opaque = true,
-                Byte::Of(source, _) => self.mark_structural(source, depth.saturating_sub(1)),
-            }
-        }
         use Pure::{Add, And, Div, Mul, Shl, Shr, Sub};
-        if opaque && depth > 0 && matches!(op.code, Code::Pure(Add | Sub | Mul | Div | And | Shl | Shr)) {
-            op.operands().iter().for_each(|operand| self.mark_structural(*operand, depth - 1));
+        let mut ahead = vec![(reg, depth)];
+        while let Some((reg, depth)) = ahead.pop() {
+            let Node { op: Some(op), bytes, .. } = *self.node(reg) else { continue };
+            if !self.marked.insert((reg, depth)) {
+                continue;
+            }
+            self.budget.spend(STEP * bytes.len());
+            let mut opaque = false;
+            for (_, run) in runs(&bytes) {
+                match run[0] {
+                    Byte::Const(_) => {}
+                    Byte::Calldata(offset) => self.structural.extend(offset..offset + run.len() as u16),
+                    Byte::Of(source, _) if source == reg => opaque = true,
+                    Byte::Of(source, _) => ahead.push((source, depth.saturating_sub(1))),
+                }
+            }
+            if opaque && depth > 0 && matches!(op.code, Code::Pure(Add | Sub | Mul | Div | And | Shl | Shr)) {
+                ahead.extend(op.operands().iter().map(|operand| (*operand, depth - 1)));
+            }
         }
     }
 

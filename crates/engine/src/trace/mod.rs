@@ -7,6 +7,7 @@
 //! It models only the common part of the machine, and gives up on the rest. The machine stays the authority:
 //! a program is used only after it has reproduced the machine's result for the transaction that it came from.
 
+mod budget;
 mod call;
 mod compile;
 mod crossing;
@@ -28,6 +29,7 @@ use crate::{
     program::{Input, Reg},
 };
 use alloy_primitives::Bytes;
+use budget::Budget;
 use graph::Graph;
 
 const MAX_STEPS: usize = 60_000;
@@ -59,8 +61,14 @@ pub struct Tracer<'a, W> {
 
 impl<'a, W> Tracer<'a, W> {
     /// `calldata` is that of the outermost frame that it will trace.
-    fn new(facts: &'a Facts<'a>, calldata: &[u8], merge_branches: bool, world: W) -> Self {
-        Self { facts, merge_branches, graph: Graph::new(Bytes::copy_from_slice(calldata)), world, steps: 0 }
+    fn new(facts: &'a Facts<'a>, calldata: &[u8], merge_branches: bool, budget: Budget, world: W) -> Self {
+        Self {
+            facts,
+            merge_branches,
+            graph: Graph::new(Bytes::copy_from_slice(calldata), budget.handed_on()),
+            world,
+            steps: 0,
+        }
     }
 
     fn input(&mut self, input: Input) -> Reg {
@@ -69,7 +77,11 @@ impl<'a, W> Tracer<'a, W> {
 
     fn count_step(&mut self) -> Result<(), Unsupported> {
         self.steps += 1;
-        if self.steps > MAX_STEPS || self.graph.nodes.len() > MAX_NODES {
+        self.check_size()
+    }
+
+    fn check_size(&self) -> Result<(), Unsupported> {
+        if self.steps > MAX_STEPS || self.graph.nodes.len() > MAX_NODES || !self.graph.budget.holds() {
             Err(Unsupported::TooLong)
         } else {
             Ok(())

@@ -3,6 +3,7 @@
 
 use super::{
     Tracer, Unsupported,
+    budget::Budget,
     call::{Callee, Ending, Message},
     graph::{Graph, ONE},
     meter::Meter,
@@ -56,14 +57,16 @@ pub fn trace_calls(
     split: &mut Split,
     merge_branches: bool,
 ) -> Result<Vec<Trace>, Unsupported> {
+    let mut budget = Budget::default();
     loop {
         let (state, traces) = (State::default(), Vec::new());
         let mut shared = Shared { facts, source, split, too_long: None, state, traces, nodes: 0 };
         shared.state.start(facts, source).ok_or(Unsupported::Unread)?;
-        let mut tracer = Single::tracer(&mut shared, facts.calldata, false, merge_branches);
+        let mut tracer = Single::tracer(&mut shared, facts.calldata, false, merge_branches, budget);
         let ending = tracer.transaction((0..facts.calldata.len() as u16).map(Byte::Calldata).collect());
+        budget.take_back(tracer.graph.budget);
         let result = ending.and_then(|ending| tracer.finish(Entry::transaction(facts.calldata), ending));
-        match shared.too_long {
+        match shared.too_long.filter(|_| budget.has_work_left()) {
             Some(entry) => split.insert(&entry),
             None => return result.map(|()| shared.traces),
         }
@@ -76,12 +79,14 @@ impl<'s, 'a> Single<'s, 'a> {
         input: &[u8],
         inlines: bool,
         merge_branches: bool,
+        budget: Budget,
     ) -> Tracer<'a, Self> {
         let facts = shared.facts;
         Tracer::new(
             facts,
             input,
             merge_branches,
+            budget,
             Self {
                 shared,
                 inlines,
@@ -153,7 +158,8 @@ impl Tracer<'_, Single<'_, '_>> {
         callee: &Callee,
     ) -> Result<Returned, Unsupported> {
         let inlines = !self.world.shared.split.contains(&entry);
-        let mut tracer = Single::tracer(self.world.shared, input, inlines, self.merge_branches);
+        let mut tracer =
+            Single::tracer(self.world.shared, input, inlines, self.merge_branches, self.graph.budget);
         let mut values = params(message).into_iter().map(|param| self.graph.value(param));
         let [chain, origin_chain, caller, target, value, gas] =
             PARAM_BITS.map(|bits| tracer.graph.given(values.next().expect("each has a length"), bits));
@@ -162,12 +168,15 @@ impl Tracer<'_, Single<'_, '_>> {
             |(at, byte): (u16, &u8)| if at < selector { Byte::Const(*byte) } else { Byte::Calldata(at) };
         let input = (0..).zip(input).map(byte).collect();
         let message = Message { chain, origin_chain, caller, target, value, gas, input, ..*message };
-        let ending = tracer.run_code(&message, &callee.code).inspect_err(|why| {
-            if inlines && *why == Unsupported::TooLong {
-                tracer.world.shared.too_long.get_or_insert(entry);
-            }
-        })?;
-        let (shape, output) = (tracer.shape_of(&ending), tracer.concrete(&ending.output)?);
+        let ending = tracer.run_code(&message, &callee.code).map(|ending| (tracer.shape_of(&ending), ending));
+        self.graph.budget.take_back(tracer.graph.budget);
+        let (shape, ending) =
+            ending.and_then(|ending| tracer.check_size().map(|()| ending)).inspect_err(|why| {
+                if inlines && *why == Unsupported::TooLong {
+                    tracer.world.shared.too_long.get_or_insert(entry);
+                }
+            })?;
+        let output = tracer.concrete(&ending.output)?;
         let gas = [shape.spent, shape.refund].map(|reg| tracer.graph.value(reg));
         tracer.finish(entry, shape).map(|()| (ending.outcome, output, gas))
     }
@@ -179,7 +188,7 @@ impl Tracer<'_, Single<'_, '_>> {
         message: &Message,
         (outcome, output, [spent, refund]): Returned,
     ) -> Ending {
-        let effect = Effect::Invoke(Box::new((callee, params(message), Template::new(&message.input))));
+        let effect = Effect::Invoke(Box::new((callee, params(message), self.graph.template(&message.input))));
         let results = [U256::ZERO, U256::from(Effect::shape(outcome, output.len())), spent, refund];
         let [place, shape, spent, refund] =
             self.world.emit(&mut self.graph, effect, results.map(|value| (value, 64)));

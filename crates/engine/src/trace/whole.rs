@@ -5,6 +5,7 @@
 
 use super::{
     Tracer, Unsupported,
+    budget::Budget,
     call::{Callee, Ending, Message},
     graph::{Graph, ONE, ZERO},
     journal::{Journal, Mark},
@@ -78,7 +79,7 @@ pub fn trace_whole(
             journal: Journal::default(),
             standing: ZERO,
         };
-        let mut tracer = Tracer::new(facts, facts.calldata, merge_branches, world);
+        let mut tracer = Tracer::new(facts, facts.calldata, merge_branches, Budget::default(), world);
         let byte = |(offset, byte): (u16, &u8)| {
             if fixed.contains(&offset) { Byte::Const(*byte) } else { Byte::Calldata(offset) }
         };

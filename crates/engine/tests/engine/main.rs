@@ -14,6 +14,7 @@ mod budgets;
 mod ethereum;
 mod history;
 mod isolation;
+mod learning;
 mod leaving_out;
 mod programs;
 mod uniswap;
