@@ -72,3 +72,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N96: `eth_estimateGas` said that a valid `run` reverts](N96-estimate-run-home-leg.md)
 - [K2: old disks served a fork](K2-old-disks-fork.md)
 - [K3: a receipt rested on two copies](K3-two-copies.md)
+- [N42: cheap transactions stalled the sequencer](N42-sequencer-stall.md)
+- [N44: a short transaction made the tracer take gigabytes](N44-learner-memory.md)
+- [N45: six transactions hung the tracers](N45-learner-hang.md)
+- [N98: a program forwarded a call to an account that delegates to a proxy](N98-delegated-proxy.md)
+- [N109: `--alloc` could take an account's first listing](N109-first-listing-won.md)
