@@ -2,6 +2,8 @@
 
 A file for each: who found it, how it showed, its cause, the fix with the attempts that failed, its test and its cost. The list is in order of id.
 
+- [K1 and K4: `restore` gave up final slots that disks still held](K1-restore-drops-final-slots.md)
+- [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
 - [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
 - [N2: a copied directory wrote into its original's archive](N2-copied-directory.md)
 - [N3: a redo ran an authorization before its signer's transaction](N3-authorization-overtakes.md)
@@ -9,10 +11,14 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N5: one chain node's wrong genesis became final](N5-wrong-genesis.md)
 - [N6: a snapshot of a given-up history was used](N6-stale-snapshot.md)
 - [N7 and K5: a damaged index object was accepted, and nothing rebuilt it](N7-damaged-index-object.md)
+- [N8: nobody noticed that the archive lacked archived records](N8-archive-lacks-archived-records.md)
+- [N9: an empty log began a second history under a pruned archive](N9-empty-log-with-pruned-archive.md)
 - [N10: the manual's data directory was not the unit's](N10-data-directory.md)
 - [N11: calldata made a torn write look like corruption](N11-torn-write.md)
 - [N12: one wrong clock moved final time](N12-one-wrong-clock.md)
 - [N13: a Safe's link came back when an owner change was undone](N13-safe-link-revives.md)
+- [N14: one slowly read record stopped archiving for good](N14-slow-archive.md)
+- [N15: `restore` replaced intact logs just after a reorg](N15-restore-overrides-healthy-voters.md)
 - [N16: a genesis balance near 2^256 wrapped](N16-supply-overflow.md)
 - [N17: after a failed sync, a restart trusted the page cache](N17-failed-sync.md)
 - [N18: a filter skipped logs when its poll was in a large batch](N18-filter-skips-in-batch.md)
@@ -54,17 +60,20 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N64: `plan --add` reused a removed node's name](N64-reused-names.md)
 - [N65: sending gateways never used an added full gateway](N65-added-full-gateway-unused.md)
 - [N68: one log machine without its mount stopped the index and snapshots](N68-one-missing-mount.md)
+- [N69: with one disk left of five voters, the manual's steps left the cluster down](N69-one-voter-of-five.md)
 - [N70: a chain node could not start after a batch torn out of order](N70-torn-batch.md)
 - [N72: `plan` took an unusable archive](N72-unusable-archive.md)
 - [N73: a builder's task could die unseen](N73-builder-tasks.md)
 - [N74: resends in a long redo could stop all intake](N74-held-refusals.md)
 - [N79: a redo dropped a transfer whose funds had only stepped out](N79-funded-payment-dropped.md)
 - [N80, K6, K11: a redo dropped and reordered what had done nothing wrong](N80-cheap-calls-dropped.md)
+- [N81: `restore` trusted a snapshot by its name](N81-restore-trusts-snapshot-names.md)
 - [N82: an old holder freed a shard on the word of a stale copy](N82-old-holder-frees.md)
 - [N83: future block hashes could be foreseen](N83-foreseeable-block-hashes.md)
 - [N84: a cut-off gateway's subscriptions stayed open and silent](N84-cut-off-subscription-silent.md)
 - [N85: a filter stuck at a block with two million logs](N85-filter-stuck-on-large-block.md)
 - [N86: a redo cut an early nonce's wait short](N86-early-nonce-in-a-redo.md)
+- [N88: a chain node could not catch up while the archive was away](N88-catching-up-in-an-archive-outage.md)
 - [N90: subscriptions were silent on a connection that had served an HTTP read](N90-subscription-silent-after-keepalive.md)
 - [N91: a sending gateway stayed with a full one that reached no chain node](N91-sender-keeps-broken-full-gateway.md)
 - [N92: `eth_call` failed for good on a long linked list](N92-long-list-call-fails.md)

@@ -15,7 +15,7 @@ use flotilla_protocol::{
 use std::{collections::BTreeMap, io, ops::RangeInclusive};
 
 /// Bounds the number of files while the network is idle.
-const MAX_BLOCK_SLOTS: usize = 1 << 16;
+pub const MAX_BLOCK_SLOTS: usize = 1 << 16;
 
 /// A block's parts, each with its frame.
 pub type Block = Vec<(u32, StoredPart)>;
@@ -42,15 +42,28 @@ pub fn write(window: &Window, slot: Slot, blocks: &[(Chain, Block)]) -> Result<(
 /// A page of a final block. `None` if the node does not have it.
 pub fn read(dir: &StoreDir, Parts { chain, slot, frames }: &Parts) -> Result<Option<Page>> {
     let Some(file) = SlotFile::open(&dir.blocks(), *slot)? else { return Ok(None) };
-    let corrupt = || Error::corrupt(&file.path);
     let Some(list) = file.footer::<Footer>()?.remove(chain) else { return Ok(None) };
-    let list = file.read(&list)?;
-    let list: List = codec::decode(&list).map_err(|_| corrupt())?;
+    let list = read_list(&file, &list)?;
     let (taken, next) = page(&list, frames, PIECE_BYTES, |(frame, _, extent)| (*frame, extent.bytes));
     let part = |(_, before, extent): &(_, Totals, _)| {
         Ok(StoredPart { before: *before, part: EncodedPart(file.read(extent)?) })
     };
     Ok(Some(Page { parts: taken.iter().map(part).collect::<Result<_>>()?, next }))
+}
+
+/// Every block in a slot's file, whether or not the slot is final.
+pub fn read_all(dir: &StoreDir, slot: Slot) -> Result<Vec<(Chain, Vec<EncodedPart>)>> {
+    let Some(file) = SlotFile::open(&dir.blocks(), slot)? else { return Ok(Vec::new()) };
+    let block = |(chain, list)| {
+        let list = read_list(&file, &list)?;
+        let parts = list.iter().map(|(_, _, extent)| file.read(extent).map(EncodedPart));
+        Ok((chain, parts.collect::<Result<_>>()?))
+    };
+    file.footer::<Footer>()?.into_iter().map(block).collect()
+}
+
+fn read_list(file: &SlotFile, list: &Extent) -> Result<List> {
+    codec::decode(&file.read(list)?).map_err(|_| Error::corrupt(&file.path))
 }
 
 /// The first parts in `frames` that fit in `bytes`, but at least one, and the frame of the first that is left out.

@@ -5,6 +5,7 @@
 //! store/tables/      one table for each tablet
 //! store/index/       some chunks of the archived index
 //! store/blocks/      one file for each recent slot
+//! store/records/     one file for each recent slot
 //! store/witnesses/   one file for each recent slot
 //! incoming/          a store that is being built, and becomes `store` by one rename
 //! ```
@@ -71,6 +72,10 @@ impl StoreDir {
 
     pub fn blocks(&self) -> PathBuf {
         self.0.join("blocks")
+    }
+
+    pub fn records(&self) -> PathBuf {
+        self.0.join("records")
     }
 
     pub fn witnesses(&self) -> PathBuf {

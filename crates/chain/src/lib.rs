@@ -35,6 +35,8 @@ mod os;
 mod proof;
 mod readiness;
 mod recall;
+mod records;
+mod salvage;
 mod service;
 mod snapshot;
 mod state;
@@ -45,6 +47,7 @@ mod witnesses;
 
 pub use error::Error;
 pub use ledger::Ledger;
+pub use salvage::{ChainDisk, Soundness, check_snapshot};
 pub use snapshot::{snapshot_belongs_to, snapshot_folder, snapshot_slots};
 pub use stored::Stored;
 pub use witnesses::{MAX_WITNESS_SLOTS, MIN_WITNESS_SLOTS, WITNESS_BYTES};
@@ -52,9 +55,9 @@ pub use witnesses::{MAX_WITNESS_SLOTS, MIN_WITNESS_SLOTS, WITNESS_BYTES};
 use budget::Budget;
 use error::Result;
 use files::StoreDir;
-use flotilla_log::{GetFinalSlot, LogClient};
+use flotilla_log::{GetFinalHeader, GetFinalSlot, LogClient};
 use flotilla_net::{Node, Router};
-use flotilla_protocol::{RecordHash, Shard, Slot, cluster::NodeSpec, genesis::GenesisState};
+use flotilla_protocol::{Shard, cluster::NodeSpec, genesis::GenesisState};
 use keeper::{Change, Keeper};
 use service::Service;
 use std::{
@@ -94,10 +97,15 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let service = Service::new(published.clone(), failures, recall, finder, node.spec.threads)?;
     let router = transfer::add_routes(service.clone().router(), service);
     let router = flotilla_view::add_relay_routes(router, &node.net, placements.clone());
+    let stores = published.clone();
+    let router = router.route(move |GetFinalHeader(slot)| records::serve(stores.borrow().clone(), slot));
     let settings = Settings { index_slots, ..Settings::new(&node.spec, node.data_dir.clone()) };
     // The log starts only once it knows that this node is not ahead of it, so the answer waits for nothing else.
     let on_disk = settings.clone();
-    let started_at = in_thread(move || final_on_disk(&on_disk)).await?.unwrap_or_default();
+    let started_at = in_thread(move || ChainDisk::open(&on_disk))
+        .await?
+        .map(|disk| (disk.slot, disk.record))
+        .unwrap_or_default();
     let tell_final = move |GetFinalSlot| {
         std::future::ready(newest.borrow().as_ref().map_or(started_at, |stored| (stored.slot, stored.record)))
     };
@@ -169,13 +177,6 @@ async fn serve(
 /// The folder that holds a node's store.
 pub fn store_folder(data_dir: &Path) -> PathBuf {
     data_dir.join("store")
-}
-
-/// The newest final slot and record in a store that is not open, if there is a store.
-pub fn final_on_disk(settings: &Settings) -> Result<Option<(Slot, RecordHash)>> {
-    let dir = StoreDir::of(&settings.data_dir);
-    let head = dir.exists()?.then(|| history::History::open(&dir, settings.budget)?.head()).transpose()?;
-    Ok(head.map(|head| (head.slot, head.record)))
 }
 
 /// What a store needs to know of its node.

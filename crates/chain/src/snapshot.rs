@@ -84,10 +84,17 @@ pub async fn newest(log: &LogClient, shard: Shard, passed: &[String]) -> Result<
     Ok(None)
 }
 
-/// An object whose name ends with its hash.
+/// Every object's name ends with its hash.
+pub fn is_named_by(name: &str, bytes: &[u8]) -> bool {
+    name.ends_with(&format!("{:x}", codec::hash_bytes(bytes)))
+}
+
+fn state_object(hash: &B256) -> String {
+    format!("state/{hash:x}")
+}
+
 async fn get(log: &LogClient, name: String) -> Result<Bytes, Failure> {
-    let is_whole = |bytes: &[u8]| name.ends_with(&format!("{:x}", codec::hash_bytes(bytes)));
-    Ok(log.get_object(&name, None, is_whole).await?)
+    Ok(log.get_object(&name, None, |bytes| is_named_by(&name, bytes)).await?)
 }
 
 async fn put(log: &LogClient, start_of_name: &str, bytes: Bytes) -> Result<B256, Failure> {
@@ -99,10 +106,18 @@ async fn put(log: &LogClient, start_of_name: &str, bytes: Bytes) -> Result<B256,
 impl Snapshot {
     pub async fn read(log: &LogClient, shard: Shard, name: &str) -> Result<Self, Failure> {
         let bytes = get(log, format!("{}/{name}", snapshot_folder(shard))).await?;
+        Self::decode(shard, &bytes)
+            .ok_or_else(|| Failure::Log(format!("{name} is not a snapshot of {shard}")))
+    }
+
+    pub fn decode(shard: Shard, bytes: &[u8]) -> Option<Self> {
         let is_sound =
             |read: &Self| read.slices.shard == shard && read.slices.buckets() == read.objects.len();
-        let snapshot = codec::decode(&bytes).ok().filter(is_sound);
-        snapshot.ok_or_else(|| Failure::Log(format!("{name} is not a snapshot of {shard}")))
+        codec::decode(bytes).ok().filter(is_sound)
+    }
+
+    pub fn state_objects(&self) -> impl Iterator<Item = String> {
+        self.objects.iter().flatten().map(state_object)
     }
 }
 
@@ -166,7 +181,7 @@ impl<'a> Reader<'a> {
         let fetch = async {
             let mut bytes = Vec::new();
             for hash in &self.snapshot.objects[number] {
-                bytes.extend_from_slice(&get(self.log, format!("state/{hash:x}")).await?);
+                bytes.extend_from_slice(&get(self.log, state_object(hash)).await?);
             }
             let size = bytes.len();
             Ok::<_, Failure>((bytes.into(), size))

@@ -2,7 +2,10 @@
 
 use crate::{
     COPIES,
-    ledger::{Command, FrameRef, Listing, Mark, Notice, Outcome, Status, StoreAddress, StoreId, Unverified},
+    ledger::{
+        Command, FrameRef, Listing, Mark, Notice, Outcome, SlotInfo, Status, StoreAddress, StoreId,
+        Unverified,
+    },
 };
 use bytes::Bytes;
 use flotilla_net::Revocations;
@@ -237,6 +240,11 @@ pub struct Reach {
 pub struct GetFinalSlot;
 request!(GetFinalSlot, "chain.final_slot", (Slot, RecordHash));
 
+/// A voter asks a chain node for a final slot's header and roots, if it still has them.
+#[derive(Serialize, Deserialize)]
+pub struct GetFinalHeader(pub Slot);
+request!(GetFinalHeader, "chain.final_header", Option<SlotInfo>);
+
 // Requests for any voter.
 
 /// The operator's word that nothing out of reach is newer than the voters' disks. A voter that waits then goes on.
@@ -255,7 +263,7 @@ request!(Lookup, "log.lookup", Result<Found, NotLeader>);
 #[derive(Serialize, Deserialize)]
 pub enum Found {
     OnLog(Listing),
-    /// The listing has no frames: use [`ReadArchive`].
+    /// Use [`ReadArchive`]. The listing has its frames only if the voter still has it, and their bodies may be gone.
     InArchive(Listing),
     NotSealed,
     /// The slot is final, but this voter cannot read it.

@@ -40,7 +40,11 @@ impl Manifest {
     }
 
     pub fn has(&self, chunk: &Chunk) -> bool {
-        self.runs.iter().flatten().any(|run| run.0.contains(chunk))
+        self.chunks().any(|own| own == chunk)
+    }
+
+    pub fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.runs.iter().flatten().flat_map(|run| &run.0)
     }
 
     /// What a part of its shard needs of it.

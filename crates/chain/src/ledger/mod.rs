@@ -10,6 +10,7 @@ use crate::{
     error::{At, Error, Result},
     files::StoreDir,
     history::{Head, History},
+    records,
     state::State,
     stored::{Stored, is_made_of},
     window::Window,
@@ -18,26 +19,28 @@ use crate::{
 use alloy_primitives::B256;
 use checkpoint::Checkpoint;
 use flotilla_log::OtherHistory;
-use flotilla_protocol::{Chain, ChainRoots, MAX_SHARD_BITS, Record, RecordHash, Shard, Slot};
+use flotilla_protocol::{Chain, ChainRoots, MAX_SHARD_BITS, Record, RecordHash, RecordHeader, Shard, Slot};
 use flotilla_trie::{combine, witness};
 use rayon::{ThreadPool, prelude::*};
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, VecDeque},
     fs,
+    sync::Arc,
 };
 use tablet::Tablet;
 
 /// A record that is applied and not yet final. Each tablet has a layer for it.
 struct Sealed {
     record: RecordHash,
+    header: Arc<RecordHeader>,
     rows: Vec<(Chain, block::Rows)>,
     verified: bool,
 }
 
 enum Standing {
     /// The store's head is this ledger's.
-    Own { witnesses: Window, blocks: Window },
+    Own { witnesses: Window, blocks: Window, records: Box<Window> },
     /// It has shards on their way in, and takes only final records. The node's own ledger indexes these shards.
     Joining { indexed: Vec<Shard> },
 }
@@ -48,12 +51,13 @@ impl Standing {
         Ok(Self::Own {
             witnesses: witnesses::open(&dir, slot)?,
             blocks: blocks::open(&dir, settings.block_bytes, slot)?,
+            records: records::open(&dir, settings.block_bytes, slot)?.into(),
         })
     }
 
     fn windows(&mut self) -> impl Iterator<Item = &mut Window> {
         match self {
-            Self::Own { witnesses, blocks } => Some([witnesses, blocks]),
+            Self::Own { witnesses, blocks, records } => Some([witnesses, blocks, records]),
             Self::Joining { .. } => None,
         }
         .into_iter()
@@ -227,16 +231,19 @@ impl Ledger {
             stored.extend(block.stored.map(|parts| (block.chain, parts)));
             proofs.extend(block.witnesses);
         }
-        if let Standing::Own { witnesses, blocks } = &self.standing {
+        if let Standing::Own { witnesses, blocks, records } = &self.standing {
             let (proved, kept) = self.pool.join(
                 || witnesses::write(witnesses, slot, hash, &proofs),
-                || blocks::write(blocks, slot, &stored),
+                || {
+                    blocks::write(blocks, slot, &stored)
+                        .and_then(|()| records::write(records, &record.header, None))
+                },
             );
             proved.and(kept)?;
         } else {
             witnesses::extend(&StoreDir::of(&self.settings.data_dir), slot, hash, &proofs, false)?;
         }
-        self.sealed.push_back(Sealed { record: hash, rows, verified: false });
+        self.sealed.push_back(Sealed { record: hash, header: record.header.clone(), rows, verified: false });
         Ok(())
     }
 
@@ -268,7 +275,11 @@ impl Ledger {
         for (shard, ours) in self.roots(slot)? {
             check_root(shard, slot, ours, roots)?;
         }
-        self.sealed[(slot - self.head.slot - 1) as usize].verified = true;
+        let sealed = &mut self.sealed[(slot - self.head.slot - 1) as usize];
+        if let Standing::Own { records, .. } = &self.standing {
+            records::write(records, &sealed.header, Some(roots))?;
+        }
+        sealed.verified = true;
         Ok(())
     }
 

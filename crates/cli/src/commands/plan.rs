@@ -82,7 +82,8 @@ pub fn add_archive(cluster: &mut Cluster, url: Option<String>) -> Result<bool> {
     let Some(url) = url.filter(|url| cluster.archive.as_ref() != Some(url)) else { return Ok(false) };
     ensure!(
         cluster.archive.as_ref().is_none_or(|old| check_archive(old, &cluster.params).is_err()),
-        "this cluster has another archive; to move it, copy its objects and edit `archive` in config.toml"
+        "this cluster has another archive; to move it, stop the log's nodes, copy its objects, edit `archive` in \
+         config.toml and start them again"
     );
     check_archive(&url, &cluster.params)?;
     cluster.archive = Some(url);

@@ -5,7 +5,10 @@ use crate::{
     harness::{Cluster, exits, flotilla, slot_of, until},
     trade,
 };
+use alloy_primitives::Address;
+use flotilla_load::{dev_accounts, keys::Signer, traffic::Unsigned};
 use flotilla_log::testing::S3Server;
+use flotilla_protocol::Chain;
 use serde_json::{Value, json};
 use std::{
     fs,
@@ -14,6 +17,7 @@ use std::{
 };
 
 const FLAGS: [&str; 2] = ["--slot-ms", "400"];
+const CHAIN_NODES: [&str; 4] = ["chain-0", "chain-1", "chain-2", "chain-3"];
 
 /// A cluster, and what its clients have been told is final.
 struct Network {
@@ -54,7 +58,7 @@ impl Network {
     }
 
     fn stop_once_archived(&mut self) {
-        self.cluster.nodes().iter().filter(|node| node.role == "builder").for_each(|node| node.kill());
+        self.kill("builder");
         until("all that can be final is archived", || {
             let status = self.cluster.status();
             let settled = status["verified_slot"] == status["sealed_slot"];
@@ -64,7 +68,54 @@ impl Network {
     }
 
     fn lose_voters(&self) {
-        (0..3).for_each(|voter| fs::remove_dir_all(self.path(&format!("data/log-{voter}"))).unwrap());
+        self.lose(&["log-0", "log-1", "log-2"]);
+    }
+
+    fn lose(&self, nodes: &[&str]) {
+        nodes.iter().for_each(|node| fs::remove_dir_all(self.path(&format!("data/{node}"))).unwrap());
+    }
+
+    fn kill(&self, role: &str) {
+        self.cluster.nodes().iter().filter(|node| node.role == role).for_each(|node| node.kill());
+    }
+
+    fn folder(&self) -> PathBuf {
+        let mut entries = fs::read_dir(self.path("archive")).unwrap().flatten().map(|entry| entry.path());
+        entries.find(|path| path.is_dir()).unwrap()
+    }
+
+    fn record(&self, slot: u64) -> PathBuf {
+        self.folder().join(format!("{slot:012}.record"))
+    }
+
+    /// As if the archive had been out of reach from this slot on.
+    fn unarchive_from(&self, slot: u64) {
+        assert!((slot..).take_while(|&slot| fs::remove_file(self.record(slot)).is_ok()).count() > 0);
+    }
+
+    /// Stops with one more trade in a slot that is sealed and not final, and gives its receipt.
+    fn stop_with_a_sealed_trade(&mut self) -> Value {
+        self.kill("verifier");
+        self.stop_once_sealed()
+    }
+
+    fn stop_once_sealed(&mut self) -> Value {
+        let receipt = self.cluster.gateway(0).send(&trade(0, self.told.len() as u64, 1));
+        let has_it =
+            |node: &str| self.path(&format!("data/{node}/store/blocks/{}", slot_of(&receipt) + 1)).exists();
+        until("the chain nodes have its slot", || CHAIN_NODES.into_iter().all(has_it).then_some(()));
+        assert!(self.cluster.stop());
+        receipt
+    }
+
+    /// Starts again, and sees that receipt become final.
+    fn resume_with(&mut self, sealed: &Value) {
+        self.cluster.resume(&[]);
+        self.cluster.gateway(0).reaches("final", &trade(0, self.told.len() as u64, 1));
+        let answers = self.answers(self.told.len());
+        assert_eq!(answers.0["blockHash"], sealed["blockHash"]);
+        self.told.push(answers);
+        self.go_on();
     }
 
     fn refuses_to_start(&self) -> String {
@@ -127,13 +178,13 @@ fn an_s3_server_brings_back_old_disks_all_disks_and_the_voters_disks() {
 }
 
 #[test]
-fn restore_names_the_final_slots_that_were_not_archived_and_keeps_their_data() {
+fn restore_names_the_final_slots_that_no_disk_has_whole_and_keeps_their_data() {
     let mut network = Network::up(&[]);
     network.go_on();
     network.go_on();
     network.stop_once_archived();
     let (lost, _) = network.told.pop().unwrap();
-    let folder = fs::read_dir(network.path("archive")).unwrap().next().unwrap().unwrap().path();
+    let folder = network.folder();
     let record = |slot: u64| folder.join(format!("{slot:012}.record"));
     let gap = slot_of(&lost) - 1;
     fs::remove_file(record(gap)).unwrap();
@@ -143,8 +194,11 @@ fn restore_names_the_final_slots_that_were_not_archived_and_keeps_their_data() {
     let config = fs::read_to_string(network.path("config.toml")).unwrap();
     fs::write(network.path("config.toml"), config.replace("archive = ", "# ")).unwrap();
     assert!(network.refuses_to_start().contains("but chain-"));
-    assert!(network.restore(1, &[]).contains("no archive"));
     fs::write(network.path("config.toml"), config).unwrap();
+
+    // One chain node shows what was final, but has only some of the shards, and none of those blocks.
+    network.lose(&CHAIN_NODES[1..]);
+    fs::remove_dir_all(network.path("data/chain-0/store/records")).unwrap();
 
     let whole = fs::read(record(1)).unwrap();
     fs::write(record(1), &whole[..whole.len() - 1]).unwrap();
@@ -182,9 +236,186 @@ fn machines_that_restore_apart_agree() {
     for voter in ["log-0", "log-2"] {
         let machine = tempfile::tempdir().unwrap();
         copy(&network.path("config.toml"), machine.path());
+        std::os::unix::fs::symlink(network.path("archive"), machine.path().join("archive")).unwrap();
         let mut restore = flotilla(&["restore", "--name", voter, "--data-dir"]);
         exits(0, restore.arg(network.path("data").join(voter)).arg("--dir").arg(machine.path()));
     }
     network.cluster.resume(&[]);
     network.go_on();
+}
+
+fn damage(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn chain_nodes_make_up_for_what_the_archive_lacks() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.go_on();
+    let [first, second] = [0, 1].map(|nonce| slot_of(&network.told[nonce].0));
+    until("both are archived", || {
+        (network.cluster.status()["archived_slot"].as_u64()? >= second).then_some(())
+    });
+    let sealed = network.stop_with_a_sealed_trade();
+    network.lose_voters();
+    network.unarchive_from(second);
+    fs::remove_file(network.record(first + 1)).unwrap();
+    damage(&network.record(first));
+    let printed = network.restore(0, &[]);
+    assert!(!printed.contains("LOST"), "{printed}");
+
+    // The restored log has no copy of this one, so it gets it from the chain nodes as it runs.
+    let whole = fs::read(network.record(first)).unwrap();
+    fs::remove_file(network.record(first)).unwrap();
+    network.cluster.resume(&[]);
+    assert!(until("the record is written again", || fs::read(network.record(first)).ok()) == whole);
+    assert!(network.cluster.stop());
+    network.resume_with(&sealed);
+    exits(0, &mut network.cluster.command(&["check", "--records-only"]));
+}
+
+#[test]
+fn with_no_archive_the_chain_nodes_give_the_log_its_whole_history() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    let sealed = network.stop_with_a_sealed_trade();
+    let config = fs::read_to_string(network.path("config.toml")).unwrap();
+    fs::write(network.path("config.toml"), config.replace("archive = ", "# ")).unwrap();
+    fs::remove_dir_all(network.path("archive")).unwrap();
+    network.lose_voters();
+    let printed = network.restore(0, &[]);
+    assert!(!printed.contains("LOST"), "{printed}");
+
+    // Only the log is left to answer from.
+    fs::remove_dir_all(network.path("restore")).unwrap();
+    network.lose(&CHAIN_NODES);
+    network.resume_with(&sealed);
+    exits(0, &mut network.cluster.command(&["check", "--records-only"]));
+}
+
+#[test]
+fn state_that_is_final_outlives_records_that_are_nowhere() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.go_on();
+    network.stop_once_archived();
+    network.lose_voters();
+    let gone = slot_of(&network.told[0].0);
+    fs::remove_file(network.record(gone)).unwrap();
+    for node in CHAIN_NODES {
+        fs::remove_file(network.path(&format!("data/{node}/store/records/{gone}"))).unwrap();
+    }
+    assert!(network.restore(1, &[]).contains(&format!("1 records before slot {} are missing", gone + 1)));
+    assert!(network.restore(0, &["--force"]).contains("LOST: 1 records before"));
+    network.cluster.resume(&[]);
+    assert_eq!(network.answers(1), network.told[1]);
+    assert_eq!(fees_paid(&network.cluster.gateway(0), "finalized"), 2);
+}
+
+#[test]
+fn machines_put_together_what_none_has_whole() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    let slot = slot_of(&network.told[0].0);
+    until("it is archived", || (network.cluster.status()["archived_slot"].as_u64()? >= slot).then_some(()));
+    let sealed = network.stop_with_a_sealed_trade();
+    network.lose_voters();
+    network.unarchive_from(slot);
+    let run = |node: &str| network.cluster.command(&["restore", "--name", node]).output().unwrap();
+    let outcome = |node: &str| {
+        let printed = String::from_utf8(run(node).stdout).unwrap();
+        printed.lines().find(|line| line.starts_with("restored to")).map(str::to_owned)
+    };
+    let early = outcome("log-0").unwrap();
+    assert_eq!(outcome("chain-0"), None, "one chain node has only some of the blocks");
+    assert!(!network.path("data/chain-0/store.before-restore-1").exists());
+    CHAIN_NODES.into_iter().for_each(|node| drop(run(node)));
+    let outcomes = ["log-0", "log-1", "log-2", "chain-0"].map(|node| outcome(node).unwrap());
+    assert!(outcomes.iter().all(|outcome| *outcome == outcomes[0] && *outcome != early), "{outcomes:?}");
+    network.resume_with(&sealed);
+}
+
+#[test]
+fn one_voter_of_five_and_the_chain_nodes_keep_every_sealed_slot() {
+    let mut network = Network::up(&["--log-nodes", "5"]);
+    network.go_on();
+    let gateway = network.cluster.gateway(0);
+    network.kill("verifier");
+    // Enough frames that no one voter has them all.
+    let others = Vec::from_iter((0..30).map(|nonce| trade(1, nonce, 0)));
+    let receipts = Vec::from_iter(others.iter().map(|signed| gateway.send(signed)));
+    let sealed = network.stop_once_sealed();
+    assert!(network.restore(1, &[]).contains("is not behind"));
+    network.lose(&["log-1", "log-2", "log-3", "log-4"]);
+    assert!(network.restore(1, &["--name", "log-0"]).contains("--replace-log"));
+    assert!(!network.restore(0, &[]).contains("LOST"));
+    network.resume_with(&sealed);
+    for (signed, receipt) in others.iter().zip(receipts) {
+        assert_eq!(
+            network.cluster.gateway(0).receipt(signed.home, signed)["blockHash"],
+            receipt["blockHash"]
+        );
+    }
+}
+
+#[test]
+fn a_voters_disk_makes_up_for_what_the_archive_lacks() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    let slot = slot_of(&network.told[0].0);
+    until("it is archived", || (network.cluster.status()["archived_slot"].as_u64()? >= slot).then_some(()));
+    let sealed = network.stop_with_a_sealed_trade();
+    network.unarchive_from(slot);
+    network.lose(&["log-1", "log-2"]);
+    network.lose(&CHAIN_NODES);
+    assert!(!network.restore(0, &["--replace-log"]).contains("LOST"));
+    network.resume_with(&sealed);
+}
+
+#[test]
+fn intact_logs_are_left_alone_just_after_a_reorg() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.kill("builder");
+    let unfinal = until("all that can be final is", || {
+        let status = network.cluster.status();
+        let unfinal = status["sealed_slot"].as_u64()? - status["final_slot"].as_u64()?;
+        (status["verified_slot"] == status["sealed_slot"]).then_some(unfinal)
+    });
+    exits(0, &mut network.cluster.command(&["reorg", "--depth", &unfinal.to_string()]));
+    assert!(network.cluster.stop());
+    assert!(network.restore(1, &[]).contains("is not behind"));
+    assert!(!network.path("data/log-0/log.before-restore-1").exists());
+}
+
+#[test]
+fn a_snapshot_stands_in_for_records_only_if_all_of_it_is_whole() {
+    let mut network =
+        Network { cluster: Cluster::up(&["--chains", "1", "--slot-ms", "100"]), told: Vec::new() };
+    let payment = Unsigned::transfer(Chain::new(1).unwrap(), Address::repeat_byte(7), 1);
+    network.cluster.gateway(0).send(&payment.sign(dev_accounts()[0], 0, &mut Signer::new(0)));
+    let taken = until("there is a snapshot", || {
+        let mut names = fs::read_dir(network.path("archive"))
+            .ok()?
+            .flatten()
+            .find_map(|folder| fs::read_dir(folder.path().join("shards/snapshots/1-0-0")).ok())?;
+        Some(flotilla_chain::snapshot_slots(names.next()?.ok()?.file_name().to_str()?)?.0)
+    });
+    until("its slot is archived", || {
+        (network.cluster.status()["archived_slot"].as_u64()? >= taken).then_some(())
+    });
+    network.stop_once_archived();
+    fs::remove_dir_all(network.path("data")).unwrap();
+    damage(&network.record(5));
+    for objects in ["state", "index"] {
+        assert!(network.restore(0, &[]).contains("the records before were not read"));
+        let files = fs::read_dir(network.folder().join("shards").join(objects)).unwrap();
+        let files = Vec::from_iter(files.map(|file| file.unwrap().path()));
+        files.iter().for_each(|file| damage(file));
+        assert!(network.restore(1, &[]).contains("slot 5 is damaged"));
+        files.iter().for_each(|file| damage(file));
+    }
 }

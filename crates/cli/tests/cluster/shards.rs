@@ -141,7 +141,9 @@ fn a_cluster_gains_an_archive_and_is_restored_from_its_snapshots_without_its_fir
     let mut bare: toml::Table = fs::read_to_string(&config).unwrap().parse().unwrap();
     bare.remove("archive").unwrap();
     fs::write(&config, bare.to_string()).unwrap();
-    [&archive, &cluster.dir.path().join("data")].iter().for_each(|dir| fs::remove_dir_all(dir).unwrap());
+    for folder in ["archive", "data", "run"] {
+        fs::remove_dir_all(cluster.dir.path().join(folder)).unwrap();
+    }
     fs::create_dir(&archive).unwrap();
     cluster.resume(&[]);
     until("there are slots to lose", || (slot(&cluster, "final_slot") > 20).then_some(()));

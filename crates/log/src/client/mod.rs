@@ -5,7 +5,7 @@ mod early;
 mod follower;
 mod leader;
 mod lineage;
-mod objects;
+pub(crate) mod objects;
 mod placement;
 mod read;
 mod records;

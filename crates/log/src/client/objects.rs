@@ -85,7 +85,7 @@ impl LogClient {
 }
 
 /// Where an object may be, in order.
-fn names(name: &str) -> impl Iterator<Item = String> {
+pub(crate) fn names(name: &str) -> impl Iterator<Item = String> {
     iter::once(name.into()).chain((1..=SPARE_NAMES).map(move |spare| format!("spare-{spare}/{name}")))
 }
 

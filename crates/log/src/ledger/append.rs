@@ -131,15 +131,7 @@ impl Ledger {
             return Err(Rejection::WindowFull);
         }
         self.tip.extend(header).map_err(Rejection::Extend)?;
-        let frame = FrameRef {
-            hash: self.tip.position().previous,
-            slot: header.position.slot,
-            holders,
-            chains: header.parts.iter().map(|part| part.chain).collect(),
-            // Capped so that even a wrong builder's counts can be added up.
-            transactions: header.transactions().min(u32::MAX.into()),
-            bytes: header.body_bytes(),
-        };
+        let frame = FrameRef::new(self.tip.position().previous, header, holders);
         self.recovery.note_frame(frame.slot, header.redo_cursor);
         if !ahead.is_empty() {
             self.recovery.note_ahead(&ahead);

@@ -57,6 +57,11 @@ pub enum Command {
     Place(Placement),
     /// Adds to the keys that are revoked.
     Revoke(flotilla_net::Revocations),
+    /// Moves a restored log's open slot `offset` past `least` and all its own branches. Only the first has an effect.
+    Branch {
+        least: Branch,
+        offset: u32,
+    },
 }
 
 impl Command {

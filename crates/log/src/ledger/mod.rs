@@ -17,8 +17,8 @@ pub use review::Unverified;
 
 use flotilla_net::Revocations;
 use flotilla_protocol::{
-    ChainRoots, ChainSet, Event, FINALITY_DEPTH, FrameHash, Lease, LogIndex, Params, Placement, RecordHash,
-    RecordHeader, Rules, Slot, Tip, cluster::NodeSpec, codec,
+    ChainRoots, ChainSet, Event, FINALITY_DEPTH, FrameHash, FrameHeader, Lease, LogIndex, Params, Placement,
+    RecordHash, RecordHeader, Rules, Slot, Tip, cluster::NodeSpec, codec,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -56,6 +56,21 @@ pub struct FrameRef {
     pub chains: ChainSet,
     pub transactions: u64,
     pub bytes: u64,
+}
+
+impl FrameRef {
+    /// `hash` is the header's.
+    pub(crate) fn new(hash: FrameHash, header: &FrameHeader, holders: Vec<StoreId>) -> Self {
+        Self {
+            hash,
+            slot: header.position.slot,
+            holders,
+            chains: header.parts.iter().map(|part| part.chain).collect(),
+            // Capped so that even a wrong builder's counts can be added up.
+            transactions: header.transactions().min(u32::MAX.into()),
+            bytes: header.body_bytes(),
+        }
+    }
 }
 
 /// A sealed slot.
@@ -174,6 +189,7 @@ impl Ledger {
             Command::Archived(slot) => self.note_archived(slot),
             Command::Place(placement) => self.place_shards(placement),
             Command::Revoke(revocations) => self.revoke(&revocations),
+            Command::Branch { least, offset } => self.begin_branch(least, offset, out),
         };
         self.advance_verified(out);
         self.advance_final(out);

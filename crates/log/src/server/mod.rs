@@ -9,6 +9,7 @@ mod attendance;
 mod feed;
 mod guard;
 mod keeper;
+mod mender;
 mod pacer;
 mod pieces;
 mod raft;
@@ -19,7 +20,7 @@ mod store;
 mod trust;
 mod voter;
 
-pub use archive::{Archive, ArchiveError, S3Keys, Survey};
+pub use archive::{Archive, ArchiveError, S3Keys};
 
 use crate::{
     LogClient,
@@ -54,7 +55,10 @@ pub enum Error {
     OtherCluster,
     #[error("max_unfinal_slots must be over {FINALITY_DEPTH}")]
     Window,
-    #[error("every copy of frame {frame} of slot {slot} is lost; restore a log node's disk that has it")]
+    #[error(
+        "every copy of frame {frame} of slot {slot} is lost; put back a log node's disk that has it, or stop every node and \
+         run `flotilla restore --replace-log`"
+    )]
     BodyLost { slot: Slot, frame: FrameHash },
     #[error(
         "the log's last final slot is {finalized}, but {holder} has slot {slot}: the voters' disks are empty or old. \
@@ -172,6 +176,9 @@ where
         trust = Some(voter.trust.clone());
         router = routes::of_voter(raft::routes(router, &voter), voter, shelves.clone());
         tasks.spawn(running);
+        if let Some(archive) = host.archive.clone() {
+            tasks.spawn(mender::Mender { node: node.clone(), log: shelves.log.clone(), archive }.run());
+        }
     }
     tasks.spawn(Keeper::new(node.clone(), shelves, trust).run());
     let ended = tokio::select! {

@@ -19,7 +19,10 @@ use crate::{
 use bytes::Bytes;
 use flotilla_net::{Caller, Revocations, Router};
 use flotilla_protocol::{EncodedPart, Event, Placement, RecordHeader, Rules, cluster::Role, rpc::Request};
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 use tokio::time::timeout;
 
 /// How many records verifiers are shown.
@@ -30,6 +33,8 @@ const ARCHIVE_TURN: u64 = 8;
 const SEAL_DELAY: Duration = Duration::from_millis(40);
 /// About the size of a notice of a seal or of roots.
 const RECORD_NOTICE_BYTES: usize = 20 << 10;
+/// About a second's worth.
+const BRANCH_SPREAD: u32 = 1 << 20;
 
 /// Builds a router whose handlers share one piece of state.
 struct Routes<S>(Router, Arc<S>);
@@ -162,9 +167,11 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
             propose(&voter, &caller, command).await
         })
         .add(None, |voter, _, GetStatus| async move {
+            begin_branch(&voter).await?;
             voter.read_confirmed(|ledger| ledger.status(voter.name().into())).await
         })
         .add(None, |voter, _, Subscribe { with_frames }| async move {
+            begin_branch(&voter).await?;
             voter
                 .read_confirmed(|ledger| {
                     (ledger.replay(with_frames), Cursor { index: ledger.index(), mark: ledger.mark() })
@@ -228,7 +235,7 @@ fn may_propose(voter: &Voter, caller: &Caller, command: &Command) -> bool {
             caller.is_operator() || voter.peers.iter().any(|peer| peer.name() == &*caller.name)
         }
         Command::Archived(_) => caller.role == Some(Role::Log),
-        Command::Join(_) => false,
+        Command::Join(_) | Command::Branch { .. } => false,
     }
 }
 
@@ -246,7 +253,19 @@ async fn propose(voter: &Voter, caller: &Caller, command: Command) -> Result<Out
     {
         return Ok(Err(rejection));
     }
+    begin_branch(voter).await?;
     write(voter, &caller.name, command).await
+}
+
+/// A block's hash depends on its slot, parent and branch alone. So a restored log takes a branch that no lost log
+/// can have had: the time in microseconds, and a random part in case the clock has been set back.
+async fn begin_branch(voter: &Voter) -> Result<(), NotLeader> {
+    if voter.feed.read(Ledger::awaits_branch) {
+        let least = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let offset = rand::random_range(0..BRANCH_SPREAD);
+        _ = write(voter, voter.name(), Command::Branch { least, offset }).await?;
+    }
+    Ok(())
 }
 
 async fn write(voter: &Voter, author: &str, command: Command) -> Result<Outcome, NotLeader> {

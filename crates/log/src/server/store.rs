@@ -55,7 +55,7 @@ impl Index {
     }
 }
 
-fn listing_key(slot: Slot) -> B256 {
+pub(super) fn listing_key(slot: Slot) -> B256 {
     B256::left_padding_from(&slot.to_be_bytes())
 }
 

@@ -1,7 +1,8 @@
 use crate::support::*;
 use flotilla_log::{
     Error, LogClient, LogError, Select, SlotInfo, Vouch,
-    server::{Archive, ArchiveError, S3Keys, Tuning, restore},
+    ledger::Listing,
+    server::{Archive, ArchiveError, S3Keys, Tuning, restore::NewVoter},
     testing::{S3Server, TestLog, made_up_frame},
 };
 use flotilla_net::{Caller, control::GetReason, testing::TestCluster};
@@ -215,7 +216,7 @@ async fn a_record_in_one_nodes_local_folder_does_not_count_as_archived() {
             _ => assert!(builder.records.len() < 600, "no other node took over log-0's slots"),
         }
     };
-    assert!(archive.survey(1, true, |_, _| ()).await.unwrap().newest.header.slot() >= archived);
+    assert!(newest_in(&archive).await.header.slot() >= archived);
 
     // Nor does a chain node's object. These names go to each log node in turn.
     let chain = chain_node(&log);
@@ -288,8 +289,8 @@ async fn an_old_log_that_forked_while_its_archive_was_away_stops_and_changes_not
         let (_, error) = log.first_failure().await;
         assert!(matches!(error, Error::Archive(ArchiveError::OtherRecord(_))), "{error}");
     }
-    let survey = log.archive.as_ref().unwrap().survey(1, true, |_, _| ()).await.unwrap();
-    assert_eq!(*survey.newest.header, builder.records[archived as usize - 1]);
+    let newest = newest_in(log.archive.as_ref().unwrap()).await;
+    assert_eq!(*newest.header, builder.records[archived as usize - 1]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -301,7 +302,7 @@ async fn a_restored_voter_takes_empty_ones_along_but_never_replaces_an_unrestore
     let archived = archive_slots(&log, &mut builder, 8).await;
     let before = builder.log.status().await.unwrap();
     wipe(&mut log, "log-2").await;
-    let newest = log.archive.as_ref().unwrap().survey(1, true, |_, _| ()).await.unwrap().newest;
+    let newest = newest_in(log.archive.as_ref().unwrap()).await;
     restore_voter(&log, "log-2", newest).await;
     log.start_node("log-2");
     assert!(matches!(log.first_failure().await, (name, Error::MixedRestores) if name == "log-2"));
@@ -344,8 +345,17 @@ async fn an_archived_block_may_be_larger_than_a_message() {
     assert!(log.client("gateway-0").read_record(1, record.header.hash(), ALL).await.unwrap() == record);
 }
 
-async fn restore_voter(log: &TestLog, voter: &str, newest: SlotInfo) {
-    restore::write_voter(&log.nodes.cluster, &log.nodes.node(voter).data_dir, newest).await.unwrap();
+pub async fn restore_voter(log: &TestLog, voter: &str, newest: SlotInfo) {
+    let (slot, newest) = (newest.header.slot(), Listing { info: newest, frames: [].into() });
+    let voter = NewVoter::create(&log.nodes.node(voter).data_dir).await.unwrap();
+    voter.finish(&log.nodes.cluster, slot, newest, Vec::new()).await.unwrap();
+}
+
+/// The end of the archive's records, which must be whole and follow each other from genesis.
+async fn newest_in(archive: &Archive) -> SlotInfo {
+    let slots = archive.slots().await.unwrap();
+    let unbroken = (1..).take_while(|slot| slots.contains(slot)).last().unwrap();
+    archive.survey(1..=unbroken, |_| ()).await.unwrap().unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -395,4 +405,48 @@ async fn an_archive_that_is_slow_to_read_back_still_fills() {
         builder.log.status().await.ok().filter(|status| status.archived > 0)
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn records_that_go_missing_from_the_archive_are_written_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = stopped_with_archive(dir.path(), config(3));
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    let archived = archive_slots(&log, &mut builder, 14).await;
+    let folder = dir.path().join(format!("{:x}", RecordHeader::genesis(&log.nodes.cluster.params).hash()));
+    let archive = log.archive.clone().unwrap();
+    let remove = |slot: u64| std::fs::remove_file(folder.join(format!("{slot:012}.record"))).unwrap();
+    let is_whole = async || (archive.slots().await.ok()?.len() as u64 == archived).then_some(());
+
+    // As if it were moved while the log was stopped, and then put back from a backup while the log runs.
+    stop_all(&mut log).await;
+    (2..5).for_each(remove);
+    log.start_all().await;
+    eventually("the gap filled", is_whole).await;
+    (3..=archived).for_each(remove);
+    eventually("the end written again", is_whole).await;
+    assert_eq!(*newest_in(&archive).await.header, builder.records[archived as usize - 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_restores_at_one_slot_open_different_blocks() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = stopped_with_archive(dir.path(), config(3));
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    let archived = archive_slots(&log, &mut builder, 6).await;
+    let newest = builder.log.header(archived).await.unwrap().unwrap();
+    let mut seeds = Vec::new();
+    for _ in 0..2 {
+        for voter in VOTERS {
+            wipe(&mut log, voter).await;
+            restore_voter(&log, voter, newest.clone()).await;
+        }
+        log.start_all().await;
+        let open = Builder::take_over(log.client("builder-0")).await.tip.env().clone();
+        assert!(open.slot == archived + 1 && open.branch < 1 << 53);
+        seeds.push(open.seed());
+    }
+    assert_ne!(seeds[0], seeds[1]);
 }

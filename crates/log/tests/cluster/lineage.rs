@@ -1,7 +1,7 @@
 //! Followers that outlive the history that they followed.
 
 use crate::{faults::isolate, support::*};
-use flotilla_log::{Follower, LogClient, OtherHistory, Select, server::restore, testing::TestLog};
+use flotilla_log::{Follower, LogClient, OtherHistory, Select, testing::TestLog};
 use flotilla_net::{Router, control::GetReason};
 use flotilla_protocol::{Event, Slot};
 use futures::FutureExt;
@@ -24,7 +24,7 @@ async fn followed(select: Select) -> (TestLog, Builder, LogClient, Follower) {
 async fn restore_to(log: &mut TestLog, slot: Slot) {
     let newest = log.operator().header(slot).await.unwrap().unwrap();
     wipe(log, "log-0").await;
-    restore::write_voter(&log.nodes.cluster, &log.nodes.node("log-0").data_dir, newest).await.unwrap();
+    crate::archive::restore_voter(log, "log-0", newest).await;
     log.start_all().await;
 }
 

@@ -6,10 +6,10 @@
 
 mod objects;
 mod open;
+mod salvage;
 mod survey;
 
 pub use open::S3Keys;
-pub use survey::Survey;
 
 use crate::ledger::SlotInfo;
 use bytes::{Buf, Bytes};
@@ -20,7 +20,7 @@ use flotilla_protocol::{
 use futures::future::try_join_all;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 /// How many slots may be on their way to the archive. So fewer than this are missing below its newest.
 pub(super) const ARCHIVE_AHEAD: usize = 32;
@@ -56,8 +56,8 @@ pub enum ArchiveError {
          run `flotilla restore` with that network's config and genesis"
     )]
     OtherNetwork(String),
-    #[error("the archive holds no record of slot 1 of this network, which would be in {0}")]
-    NoRecords(String),
+    #[error("{0} is damaged; remove it, and run `flotilla restore` again on every machine")]
+    DamagedSalvage(String),
 }
 
 impl ArchiveError {
@@ -160,32 +160,45 @@ impl Archive {
             if info.header.hash() != hash {
                 return Err(ArchiveError::OtherRecord(slot));
             }
-            for group in layout.chunk_by(|(_, a), (_, b)| a.start / CHECK_BYTES == b.start / CHECK_BYTES) {
-                let whole = group[0].1.start..group[group.len() - 1].1.end;
-                let mut bytes = archive.read_range(slot, whole).await?;
-                for (chain, range) in group {
-                    let block = bytes.split_to((range.end - range.start) as usize);
-                    let parts: Vec<EncodedPart> = codec::decode(&block).map_err(damaged(slot))?;
-                    if !info.header.blocks[chain.index()].commits_to(&parts) {
-                        return Err(damaged(slot)(DecodeError::malformed("a block does not match its hash")));
-                    }
-                }
-            }
-            Ok(())
+            archive.read_blocks(&info, &layout, |_, _| ()).await
         })
         .await
+    }
+
+    async fn read_blocks(
+        &self,
+        info: &SlotInfo,
+        layout: &Layout,
+        mut take: impl FnMut(Chain, Vec<EncodedPart>),
+    ) -> Result<(), ArchiveError> {
+        let slot = info.header.slot();
+        for group in layout.chunk_by(|(_, a), (_, b)| a.start / CHECK_BYTES == b.start / CHECK_BYTES) {
+            let whole = group[0].1.start..group[group.len() - 1].1.end;
+            let mut bytes = self.read_range(slot, whole).await?;
+            for (chain, range) in group {
+                let block = bytes.split_to((range.end - range.start) as usize);
+                let parts: Vec<EncodedPart> = codec::decode(&block).map_err(damaged(slot))?;
+                if !info.header.blocks[chain.index()].commits_to(&parts) {
+                    return Err(damaged(slot)(DecodeError::malformed("a block does not match its hash")));
+                }
+                take(*chain, parts);
+            }
+        }
+        Ok(())
     }
 
     async fn read_range(&self, slot: Slot, range: Range<u64>) -> Result<Bytes, ArchiveError> {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let bytes =
-            self.store_for(range.end - range.start).get_range(&self.path(slot), range.clone()).await?;
-        if bytes.len() as u64 != range.end - range.start {
-            return Err(damaged(slot)(DecodeError::malformed("it is cut short")));
+        let (path, length) = (self.path(slot), range.end - range.start);
+        let is_short = async || self.store.head(&path).await.is_ok_and(|object| object.size < range.end);
+        match self.store_for(length).get_range(&path, range.clone()).await {
+            Ok(bytes) if bytes.len() as u64 == length => Ok(bytes),
+            Err(error @ object_store::Error::NotFound { .. }) => Err(error.into()),
+            Err(error) if !is_short().await => Err(error.into()),
+            _ => Err(damaged(slot)(DecodeError::malformed("it is cut short"))),
         }
-        Ok(bytes)
     }
 
     async fn index(&self, slot: Slot) -> Result<(SlotInfo, Layout), ArchiveError> {
@@ -206,7 +219,15 @@ impl Archive {
         Ok((info, ChainSet::first(u8::MAX).iter().zip(lengths).map(place).collect()))
     }
 
-    pub(super) async fn info(&self, slot: Slot) -> Result<SlotInfo, ArchiveError> {
+    /// All of a record, checked against its header.
+    pub async fn record(&self, slot: Slot) -> Result<(SlotInfo, Record), ArchiveError> {
+        let (info, layout) = self.index(slot).await?;
+        let mut blocks = BTreeMap::new();
+        self.read_blocks(&info, &layout, |chain, parts| drop(blocks.insert(chain, parts))).await?;
+        Ok((info.clone(), Record { header: info.header, blocks }))
+    }
+
+    pub async fn info(&self, slot: Slot) -> Result<SlotInfo, ArchiveError> {
         Ok(self.index(slot).await?.0)
     }
 

@@ -30,6 +30,20 @@ impl Archive {
         }
     }
 
+    /// The object under this name or a spare one, if `is_whole` accepts it.
+    pub async fn whole_object(
+        &self,
+        name: &str,
+        is_whole: impl Fn(&[u8]) -> bool,
+    ) -> Result<Option<Bytes>, ArchiveError> {
+        for name in crate::client::objects::names(name) {
+            if let found @ Some(_) = self.get_object(&name, None).await?.filter(|bytes| is_whole(bytes)) {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+
     pub async fn list_objects(&self, folder: &str) -> Result<Vec<String>, ArchiveError> {
         self.check_directory().await?;
         let listed = self.store.list_with_delimiter(Some(&self.object(folder))).await?.objects;

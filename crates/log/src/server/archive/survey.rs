@@ -9,20 +9,9 @@ use futures::{
     stream,
 };
 use object_store::{ObjectMeta, ObjectStoreExt};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 const PARALLEL_READS: usize = 8;
-
-/// All of a network's archive.
-pub struct Survey {
-    /// The first record that was read, and how many before it the archive lacks.
-    pub first: Slot,
-    pub missing: u64,
-    /// The end of the records that follow each other from there.
-    pub newest: SlotInfo,
-    /// Later slots that have an object, in order. A missing record, or one of another history, cuts them off.
-    pub stranded: Vec<Slot>,
-}
 
 fn slot_of(object: &ObjectMeta) -> Option<Slot> {
     object.location.filename()?.strip_suffix(".record")?.parse().ok()
@@ -74,53 +63,50 @@ impl Archive {
         other.map_or(Ok(()), |folder| Err(ArchiveError::OtherNetwork(folder.to_string())))
     }
 
-    /// Reads the header of every record from slot `first` on and, if `whole`, checks its blocks. Without that slot's it
-    /// starts at slot 1. Reports each slot, and the last to come.
+    /// Every slot that has an object.
+    pub async fn slots(&self) -> Result<BTreeSet<Slot>, ArchiveError> {
+        self.check_directory().await?;
+        Ok(self
+            .store
+            .list_with_delimiter(Some(&self.prefix))
+            .await?
+            .objects
+            .iter()
+            .filter_map(slot_of)
+            .collect())
+    }
+
+    /// Checks all of each record in turn, and reports its slot. Gives the last of those that follow each other from
+    /// the first, or from genesis.
     pub async fn survey(
         &self,
-        first: Slot,
-        whole: bool,
-        progress: impl Fn(Slot, Slot),
-    ) -> Result<Survey, ArchiveError> {
-        self.check_directory().await?;
-        let objects = self.store.list_with_delimiter(Some(&self.prefix)).await?.objects;
-        let slots: BTreeSet<_> = objects.iter().filter_map(slot_of).collect();
-        let first = if slots.contains(&first) { first } else { 1 };
-        let missing = first - 1 - slots.range(1..first).count() as u64;
-        let unbroken = (first..).take_while(|slot| slots.contains(slot)).last().unwrap_or(0);
+        slots: RangeInclusive<Slot>,
+        progress: impl Fn(Slot),
+    ) -> Result<Option<SlotInfo>, ArchiveError> {
         let read = |slot| async move {
             let info = self.info(slot).await?;
-            if whole {
-                self.check(slot, info.header.hash()).await?;
-            }
-            Ok::<_, ArchiveError>(info)
+            self.check(slot, info.header.hash()).await.map(|()| info)
         };
-        let mut records = stream::iter(first..=unbroken).map(read).buffered(PARALLEL_READS);
+        let mut records = stream::iter(slots).map(read).buffered(PARALLEL_READS);
         let mut newest = None::<SlotInfo>;
         while let Some(info) = records.try_next().await? {
-            let parent = info.header.env.parent;
+            let (slot, parent) = (info.header.slot(), info.header.env.parent);
             let follows = match &newest {
                 Some(previous) => previous.header.hash() == parent,
-                None => first > 1 || self.prefix.filename() == Some(&format!("{parent:x}")),
+                None => slot > 1 || self.prefix.filename() == Some(&format!("{parent:x}")),
             };
             if !follows {
                 break;
             }
-            progress(info.header.slot(), unbroken);
+            progress(slot);
             newest = Some(info);
         }
-        let newest = newest.ok_or_else(|| ArchiveError::NoRecords(self.prefix.to_string()))?;
-        Ok(Survey {
-            first,
-            missing,
-            stranded: slots.range(newest.header.slot() + 1..).copied().collect(),
-            newest,
-        })
+        Ok(newest)
     }
 
-    /// Renames a stranded record to `<slot>.stranded-<its bytes' hash>`, so that its slot can be written.
+    /// Renames a stranded or damaged record to `<slot>.stranded-<its bytes' hash>`, so that its slot can be written.
     pub async fn set_aside(&self, slot: Slot) -> Result<(), ArchiveError> {
-        let bytes = self.store.get(&self.path(slot)).await?.bytes().await?;
+        let bytes = self.bulk.get(&self.path(slot)).await?.bytes().await?;
         let name = format!("{slot:012}.stranded-{:x}", flotilla_protocol::codec::hash_bytes(&bytes));
         self.create(&self.prefix.clone().join(name), bytes.into()).await?;
         Ok(self.store.delete(&self.path(slot)).await?)

@@ -9,7 +9,7 @@ use crate::{
         Disk,
         journal::{Journal, Label, Place, Write},
     },
-    ledger::{Effects, Ledger, RESTORE_STRIDE},
+    ledger::{Effects, Ledger},
     server::{Error, Halt},
 };
 use bytes::Bytes;
@@ -45,7 +45,7 @@ impl State {
     /// after genesis, so that a voter with an empty disk is sent it.
     fn first(voters: u64, ledger: &Ledger) -> Self {
         let slot = ledger.sealed_slot();
-        let nobody = LeaderIdOf::<Types> { term: slot * RESTORE_STRIDE, node_id: 0 };
+        let nobody = LeaderIdOf::<Types> { term: ledger.first_term(), node_id: 0 };
         let first = Some(LogId::new(nobody, slot));
         let members = Membership::new_with_defaults(vec![(0..voters).collect()], []);
         let meta =

@@ -1,0 +1,118 @@
+//! What one node's data directory holds.
+
+use anyhow::{Context, Result};
+use flotilla_chain::{ChainDisk, Settings};
+use flotilla_log::server::restore::{self, LogDisk, Remains};
+use flotilla_protocol::{
+    RecordHash, Shard, Slot,
+    cluster::{Cluster, NodeSpec, Role},
+};
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
+
+/// The newest record that a node's disk has as final.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Claim {
+    pub node: String,
+    pub slot: Slot,
+    pub record: RecordHash,
+    /// Those whose state it has at that slot.
+    pub shards: Vec<Shard>,
+}
+
+pub struct Disk<'a> {
+    pub node: &'a NodeSpec,
+    pub data_dir: PathBuf,
+    contents: Contents,
+}
+
+enum Contents {
+    Nothing,
+    Unreadable,
+    Log(Box<LogDisk>),
+    Chain(ChainDisk),
+}
+
+fn folder(node: &NodeSpec, data_dir: &Path) -> Option<PathBuf> {
+    let folder = match node.role {
+        Role::Log => restore::folder(data_dir),
+        Role::Chain => flotilla_chain::store_folder(data_dir),
+        _ => return None,
+    };
+    folder.exists().then_some(folder)
+}
+
+impl<'a> Disk<'a> {
+    pub async fn read(cluster: &Cluster, node: &'a NodeSpec, data_dir: PathBuf) -> Self {
+        let read = async {
+            anyhow::Ok(match node.role {
+                _ if folder(node, &data_dir).is_none() => Contents::Nothing,
+                Role::Log => Contents::Log(LogDisk::open(cluster, &data_dir, node.voter).await?.into()),
+                _ => ChainDisk::open(&Settings::new(node, data_dir.clone()))?
+                    .map_or(Contents::Nothing, Contents::Chain),
+            })
+        };
+        let contents = read.await.unwrap_or_else(|error| {
+            println!("{}: cannot tell what its data holds: {error}", node.name);
+            Contents::Unreadable
+        });
+        Self { node, data_dir, contents }
+    }
+
+    pub fn log(&self) -> Option<&LogDisk> {
+        if let Contents::Log(log) = &self.contents { Some(log) } else { None }
+    }
+
+    /// `None` if it has nothing after genesis.
+    pub fn claim(&self) -> Option<Claim> {
+        let ((slot, record), shards) = match &self.contents {
+            Contents::Log(log) => (log.newest_final()?, Vec::new()),
+            Contents::Chain(store) => ((store.slot, store.record), store.shards.clone()),
+            Contents::Nothing | Contents::Unreadable => return None,
+        };
+        (slot > 0).then(|| Claim { node: self.node.name.clone(), slot, record, shards })
+    }
+
+    /// Those that it has anything of.
+    pub fn slots(&self) -> Vec<Slot> {
+        match &self.contents {
+            Contents::Log(log) => log.slots().collect(),
+            Contents::Chain(store) => store.slots().collect(),
+            Contents::Nothing | Contents::Unreadable => Vec::new(),
+        }
+    }
+
+    pub async fn remains(&self, slot: Slot) -> Remains {
+        match &self.contents {
+            Contents::Log(log) => log.remains(slot).await,
+            Contents::Chain(store) => store.remains(slot),
+            Contents::Nothing | Contents::Unreadable => Remains::default(),
+        }
+    }
+
+    /// Renames a voter's log, and any data that is unreadable or of a history that is given up. Frames alone fit
+    /// any history.
+    pub fn make_way(self, misfits: &[Claim]) -> Result<()> {
+        let Self { node, data_dir, contents } = self;
+        let fits =
+            !matches!(contents, Contents::Unreadable) && misfits.iter().all(|claim| claim.node != node.name);
+        drop(contents);
+        if let Some(folder) = folder(node, &data_dir).filter(|_| node.voter || !fits) {
+            let kept = set_aside(&folder).with_context(|| format!("cannot rename {}", folder.display()))?;
+            println!("{}: its earlier data is kept in {}", node.name, kept.display());
+        }
+        Ok(())
+    }
+}
+
+/// Renames a folder to the first free `<name>.before-restore-<n>`.
+fn set_aside(folder: &Path) -> std::io::Result<PathBuf> {
+    let mut names = (1..).map(|number| folder.with_extension(format!("before-restore-{number}")));
+    let kept = names.find(|name| !name.exists()).expect("the numbers never end");
+    fs::rename(folder, &kept)?;
+    File::open(kept.with_file_name("."))?.sync_all()?;
+    Ok(kept)
+}

@@ -1,0 +1,189 @@
+//! Finds the newest unbroken run of records from which every shard can get its state, and checks it.
+
+use super::{disk::Claim, gather::Pool};
+use anyhow::{Result, bail};
+use flotilla_chain::{Soundness, check_snapshot, snapshot_belongs_to, snapshot_folder, snapshot_slots};
+use flotilla_log::{
+    SlotInfo,
+    server::{Archive, ArchiveError},
+};
+use flotilla_protocol::{Shard, Slot, cluster::Cluster};
+use indicatif::ProgressBar;
+use std::{collections::BTreeSet, ops::RangeInclusive};
+
+pub struct History {
+    /// The archive has every record from this slot to `newest`.
+    pub first: Slot,
+    pub newest: SlotInfo,
+    /// Chain nodes need no record before this one, unless the history is incomplete.
+    pub checked_from: Slot,
+    /// How many records before `first` the archive lacks.
+    pub missing: u64,
+    /// Whether the archive alone can give every shard its state and its index.
+    is_complete: bool,
+}
+
+/// Where shards can start from, within one run of records.
+struct Bases {
+    oldest_needed: Slot,
+    is_complete: bool,
+}
+
+impl History {
+    /// Gathers records into the archive as it goes.
+    pub async fn find(cluster: &Cluster, pool: &mut Pool<'_>) -> Result<Self> {
+        pool.leave_claims().await?;
+        // Older records may have been moved off on purpose, so they come back only if they are needed.
+        let mut gathered_from = pool.archived.first().copied().unwrap_or(1);
+        pool.gather(gathered_from..).await?;
+        let mut limit = Slot::MAX;
+        loop {
+            let run = newest_run(&pool.archived, limit);
+            let bases = match &run {
+                Some(run) => Bases::within(cluster, pool, run).await?,
+                None => None,
+            };
+            if gathered_from > 1 && bases.as_ref().is_none_or(|bases| !bases.is_complete) {
+                pool.gather(..std::mem::replace(&mut gathered_from, 1)).await?;
+                limit = Slot::MAX;
+                continue;
+            }
+            let Some(run) = run else {
+                bail!(
+                    "no history can be restored yet: that needs whole records from slot 1, from a snapshot of each shard \
+                     or, with --force, from the chain nodes' state. Run this on every machine that has a disk left"
+                );
+            };
+            let Some(Bases { oldest_needed, is_complete }) = bases else {
+                limit = run.start() - 1;
+                continue;
+            };
+            match survey(pool, oldest_needed..=*run.end()).await? {
+                Some(newest) if newest.header.slot() == *run.end() => {
+                    let first = *run.start();
+                    let missing = first - 1 - pool.archived.range(..first).count() as u64;
+                    return Ok(Self { first, newest, checked_from: oldest_needed, missing, is_complete });
+                }
+                // The later records are of another history.
+                linked => limit = linked.map_or(0, |newest| newest.header.slot()),
+            }
+        }
+    }
+
+    pub fn last(&self) -> Slot {
+        self.newest.header.slot()
+    }
+
+    /// A record that is missing from before the run cannot be compared, and no state can go on from there.
+    pub async fn has(&self, archive: &Archive, claim: &Claim) -> Result<bool> {
+        Ok((self.first..=self.last()).contains(&claim.slot)
+            && archive.hash_of(claim.slot).await? == Some(claim.record))
+    }
+
+    /// What was final and cannot be brought back, given this machine's disks that do not fit.
+    pub fn losses(&self, pool: &Pool, misfits: &[Claim]) -> Vec<String> {
+        let (last, known, mut losses) = (self.last(), pool.newest_final(), Vec::new());
+        if known > last {
+            let holder = pool
+                .claims
+                .iter()
+                .find(|claim| claim.slot == known)
+                .map_or("a later record", |claim| &claim.node);
+            losses.push(format!(
+                "slots {} to {known} were final, as {holder} shows, but the archive lacks this history's slot {0}, and \
+                 no disk has all of it",
+                last + 1
+            ));
+        }
+        for Claim { node, slot, .. } in
+            misfits.iter().filter(|claim| (self.first..=last).contains(&claim.slot))
+        {
+            losses.push(format!("{node} has another record as final in slot {slot}"));
+        }
+        if !self.is_complete {
+            losses.push(format!(
+                "{} records before slot {} are missing. Their effects stay, but they cannot be read, and a chain node \
+                 that loses its disk may be unable to rebuild it",
+                self.missing, self.first
+            ));
+        }
+        losses
+    }
+}
+
+/// The last slots up to `limit` that have no gap between them.
+fn newest_run(slots: &BTreeSet<Slot>, limit: Slot) -> Option<RangeInclusive<Slot>> {
+    let last = *slots.range(..=limit).next_back()?;
+    Some((1..=last).rev().take_while(|slot| slots.contains(slot)).last()?..=last)
+}
+
+/// Replaces damaged records from the disks.
+async fn survey(pool: &mut Pool<'_>, slots: RangeInclusive<Slot>) -> Result<Option<SlotInfo>> {
+    let mut replaced = BTreeSet::new();
+    loop {
+        let bar = ProgressBar::new(*slots.end());
+        let surveyed = pool.archive.survey(slots.clone(), |slot| bar.set_position(slot)).await;
+        bar.finish_and_clear();
+        match surveyed {
+            Err(ArchiveError::Damaged { slot, .. })
+                if replaced.insert(slot) && pool.recover(slot).await? =>
+            {
+                println!("the archived record of slot {slot} was damaged, and has been written again");
+            }
+            surveyed => return Ok(surveyed?),
+        }
+    }
+}
+
+impl Bases {
+    /// `None` if some shard has no way to its state.
+    async fn within(cluster: &Cluster, pool: &Pool<'_>, run: &RangeInclusive<Slot>) -> Result<Option<Self>> {
+        let (mut stored, mut bases) = (Vec::new(), Self { oldest_needed: *run.end(), is_complete: true });
+        for claim in pool.claims.iter().filter(|claim| run.contains(&claim.slot)) {
+            if pool.hash_of(claim.slot).await? == Some(claim.record) {
+                stored.extend(&claim.shards);
+                bases.oldest_needed = bases.oldest_needed.min(claim.slot);
+            }
+        }
+        for shard in
+            cluster.params.all_chains().iter().flat_map(|chain| Shard::all(chain, cluster.shard_bits(chain)))
+        {
+            let (from, soundness) = snapshot_within(pool, shard, run).await?;
+            if soundness == Soundness::Whole {
+                bases.oldest_needed = bases.oldest_needed.min(from);
+                continue;
+            }
+            let has_state = soundness == Soundness::StateOnly || shard.is_covered_by(&stored);
+            if *run.start() > 1 && !has_state {
+                return Ok(None);
+            }
+            bases = Self { oldest_needed: *run.start(), is_complete: *run.start() == 1 };
+        }
+        Ok(Some(bases))
+    }
+}
+
+/// The snapshot that a chain node would start from: the first record that it then needs, and how sound it is.
+async fn snapshot_within(
+    pool: &Pool<'_>,
+    shard: Shard,
+    run: &RangeInclusive<Slot>,
+) -> Result<(Slot, Soundness)> {
+    let names = pool.archive.list_objects(&snapshot_folder(shard)).await?;
+    let dated = BTreeSet::from_iter(names.iter().filter_map(|name| Some((snapshot_slots(name)?, name))));
+    for ((slot, indexed), name) in dated.into_iter().rev() {
+        let from = indexed.max(1);
+        if run.contains(&slot)
+            && run.contains(&from)
+            && pool.header(slot).await?.is_some_and(|info| snapshot_belongs_to(name, &info.header))
+        {
+            match check_snapshot(pool.archive, shard, name).await? {
+                Soundness::Useless => {
+                    println!("the snapshot of {shard} at slot {slot} is damaged, and is passed over")
+                }
+                soundness => return Ok((from, soundness)),
+            }
+        }
+    }
+    Ok((1, Soundness::Useless))
+}

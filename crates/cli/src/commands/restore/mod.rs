@@ -1,0 +1,192 @@
+//! `flotilla restore`: rebuilds a stopped cluster's log from its archive and whatever its disks still hold.
+//!
+//! It first [gathers](gather) records into the archive, which is also where runs on different machines meet. The
+//! [history] to go on from then depends on the archive alone, so those runs agree. Chain nodes replay what they lack
+//! when they start. Data that does not fit the restored history is renamed, and never deleted.
+
+mod disk;
+mod gather;
+mod history;
+
+use crate::{cluster_dir::ClusterDir, local, node_lock};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use disk::Disk;
+use flotilla_log::{
+    ledger::Listing,
+    server::{
+        Archive,
+        restore::{Framed, NewVoter},
+    },
+};
+use flotilla_protocol::{
+    Slot,
+    cluster::{Cluster, NodeSpec},
+};
+use gather::Pool;
+use history::History;
+use std::{fs, net::IpAddr, path::PathBuf};
+use url::Url;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    dir: ClusterDir,
+    /// Restore only this node [default: every node, in DIR/data]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where that node stores its data [default: DIR/data/NAME]
+    #[arg(long, requires = "name")]
+    data_dir: Option<PathBuf>,
+    /// Replace a voter's log although it is not behind, because frames that it needs were lost with other disks
+    #[arg(long)]
+    replace_log: bool,
+    /// The same, and go on although some final slots cannot be brought back
+    #[arg(long)]
+    force: bool,
+}
+
+pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Result<()> {
+    let cluster = dir.cluster()?;
+    let nodes = match &name {
+        Some(name) => {
+            vec![cluster.node(name).with_context(|| format!("the config has no node named {name:?}"))?]
+        }
+        None => cluster.nodes.iter().collect(),
+    };
+    local::check_stopped(&dir, &cluster).context("stop every node first")?;
+    let _locks =
+        nodes.iter().map(|node| node_lock::acquire(&dir.lock(&node.name))).collect::<Result<Vec<_>>>()?;
+    let has_every_disk = name.is_none() && has_one_machine(&cluster);
+    let mut disks = Vec::new();
+    for node in nodes {
+        disks
+            .push(Disk::read(&cluster, node, data_dir.clone().unwrap_or_else(|| dir.data(&node.name))).await);
+    }
+
+    let archive = open_archive(&dir, &cluster)?;
+    let mut pool = Pool::open(&cluster, &archive, &disks, force).await.context("nothing was changed")?;
+    if !force && !replace_log {
+        check_needed(&pool, &disks, has_every_disk).await?;
+    }
+    let history = History::find(&cluster, &mut pool).await.context("no node's data was changed")?;
+    let mut misfits = Vec::new();
+    for claim in disks.iter().filter_map(Disk::claim) {
+        misfits.extend((!history.has(&archive, &claim).await?).then_some(claim));
+    }
+    let losses = history.losses(&pool, &misfits);
+    ensure!(
+        force || losses.is_empty(),
+        "no node's data was changed: {}. Run `flotilla restore` on every machine that has a disk left{}, put back any \
+         record that exists elsewhere, and run it here again. Only then use --force, which gives those up",
+        losses.join("; "),
+        if cluster.archive.is_none() { ", taking DIR/restore from one to the next" } else { "" }
+    );
+    let unfinal = pool.sealed_after(&history.newest).await?;
+    losses.iter().for_each(|loss| println!("LOST: {loss}"));
+
+    for &slot in pool.archived.range(history.last() + 1..) {
+        archive.set_aside(slot).await?;
+    }
+    let mut voters = Vec::new();
+    for disk in disks {
+        let (node, data_dir) = (disk.node, disk.data_dir.clone());
+        disk.make_way(&misfits)?;
+        if node.voter {
+            voters.push(
+                NewVoter::create(&data_dir).await.with_context(|| format!("cannot restore {}", node.name))?,
+            );
+        }
+    }
+    write_logs(&cluster, &archive, &history, &unfinal, voters).await.context("cannot write a voter's log")?;
+    report(&history, history.last() + unfinal.len() as Slot, has_every_disk);
+    Ok(())
+}
+
+fn has_one_machine(cluster: &Cluster) -> bool {
+    let is_loopback = |node: &NodeSpec| node.host.parse().is_ok_and(|address: IpAddr| address.is_loopback());
+    cluster.nodes.iter().all(is_loopback)
+        || cluster.nodes.iter().all(|node| node.host == cluster.nodes[0].host)
+}
+
+/// A cluster that has none gets a folder in its place, which only this command uses.
+fn open_archive(dir: &ClusterDir, cluster: &Cluster) -> Result<Archive> {
+    if let Some(archive) = Archive::of(cluster)? {
+        return Ok(archive);
+    }
+    let folder = dir.path().join("restore");
+    fs::create_dir_all(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    let url = Url::from_file_path(&folder).map_err(|()| anyhow!("{} is not absolute", folder.display()))?;
+    Ok(Archive::open(url.as_str(), None, &cluster.params)?)
+}
+
+/// Refuses to replace a log that can go on as it is, with its open slot and its redo.
+async fn check_needed(pool: &Pool<'_>, disks: &[Disk<'_>], has_every_disk: bool) -> Result<()> {
+    let (logs, known) = (Vec::from_iter(disks.iter().filter_map(Disk::log)), pool.newest_final());
+    for disk in disks {
+        let Some(log) = disk.log().filter(|log| log.has_served()) else { continue };
+        if log.newest_final().is_none_or(|(slot, _)| slot < known) {
+            continue;
+        }
+        let refusal = format!(
+            "nothing was changed: {} is not behind, and has slot {known} as final. Start the nodes as usual",
+            disk.node.name
+        );
+        match log.lacking(&logs).await {
+            0 => bail!("{refusal}, and the others copy from it"),
+            lacking if !has_every_disk => bail!(
+                "{refusal}, unless several log nodes have lost their disks. Its log needs {lacking} frames that \
+                 are not here. If they may be nowhere, add --replace-log"
+            ),
+            lacking => println!("{}: its log needs {lacking} frames that no log node has", disk.node.name),
+        }
+    }
+    Ok(())
+}
+
+/// With no archive, every voter gets every record.
+async fn write_logs(
+    cluster: &Cluster,
+    archive: &Archive,
+    history: &History,
+    unfinal: &[Framed],
+    voters: Vec<NewVoter>,
+) -> Result<()> {
+    let archived = if cluster.archive.is_some() { history.last() } else { history.first - 1 };
+    let mut newest = Listing { info: history.newest.clone(), frames: [].into() };
+    let add = async |framed: &Framed| {
+        futures::future::try_join_all(voters.iter().map(|voter| voter.add(framed))).await
+    };
+    for slot in (archived + 1..=history.last()).filter(|_| !voters.is_empty()) {
+        let (info, record) = archive.record(slot).await?;
+        let framed =
+            Framed::new(cluster, info, record).with_context(|| format!("slot {slot} is malformed"))?;
+        add(&framed).await?;
+        newest = framed.listing;
+    }
+    for framed in unfinal {
+        add(framed).await?;
+    }
+    for voter in voters {
+        let unfinal = unfinal.iter().map(|framed| framed.listing.clone()).collect();
+        voter.finish(cluster, archived, newest.clone(), unfinal).await?;
+    }
+    Ok(())
+}
+
+fn report(history: &History, sealed: Slot, has_every_disk: bool) {
+    let (first, last, timestamp) =
+        (history.checked_from, history.last(), history.newest.header.env.timestamp);
+    println!("slots {first} to {last} are whole and final; the last has timestamp {timestamp}");
+    if first > 1 {
+        println!("the records before were not read; the archive lacks {} of those", history.missing);
+    }
+    println!("receipts from after slot {sealed} are void, and their transactions can be sent again");
+    println!("restored to slot {last}, with {} more that are sealed", sealed - last);
+    match has_every_disk {
+        true => println!("the nodes can be started as usual"),
+        false => println!(
+            "before you start any node, run this on every machine, and then again wherever the line above differs \
+             from the last machine's"
+        ),
+    }
+}

@@ -1,0 +1,163 @@
+//! What `flotilla restore` reads from a stopped log node's data directory, and writes to it.
+
+mod remains;
+
+pub use remains::{Framed, Remains};
+
+use super::{
+    Error, Halt, Tuning,
+    raft::Wal,
+    store::{Store, listing_key},
+};
+use crate::{
+    body::Body,
+    disk::{
+        Disk, FileDisk,
+        journal::{Journal, Label, Place},
+    },
+    ledger::{Ledger, Listing},
+};
+use alloy_primitives::B256;
+use flotilla_protocol::{RecordHash, Slot, cluster::Cluster, codec};
+use futures::future::try_join_all;
+use std::{
+    collections::{BTreeMap, HashMap},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+/// The folder that holds all of a log node's data.
+pub fn folder(data_dir: &Path) -> PathBuf {
+    data_dir.join("log")
+}
+
+/// Failures reach the caller as errors, and there is no node to stop.
+fn no_halt() -> Halt {
+    Halt(tokio::sync::mpsc::channel(1).0)
+}
+
+async fn open_wal(cluster: &Cluster, disk: Arc<dyn Disk>, first: &Ledger) -> Result<Wal, Error> {
+    Wal::open(disk, crate::voters(cluster).count() as u64, first, no_halt()).await
+}
+
+/// What a stopped log node holds.
+pub struct LogDisk {
+    /// A voter's, counting entries that may not have been committed.
+    ledger: Option<Ledger>,
+    journal: Journal,
+    places: BTreeMap<Slot, HashMap<B256, Place>>,
+}
+
+impl LogDisk {
+    pub async fn open(cluster: &Cluster, data_dir: &Path, is_voter: bool) -> Result<Self, Error> {
+        let disk = Arc::new(FileDisk::open(&folder(data_dir)).await?);
+        let mut ledger = None;
+        if is_voter {
+            let replayed = open_wal(cluster, disk.clone(), &crate::genesis(cluster)).await?.replay()?;
+            if *ledger.insert(replayed).params() != cluster.params {
+                return Err(Error::OtherCluster);
+            }
+        }
+        let (journal, records) = Journal::open(disk, "bodies", u64::MAX, no_halt()).await?;
+        let mut places = BTreeMap::<_, HashMap<_, _>>::new();
+        for (Label { slot, key }, place) in records {
+            places.entry(slot).or_default().insert(key, place);
+        }
+        Ok(Self { ledger, journal, places })
+    }
+
+    /// A voter's newest final record.
+    pub fn newest_final(&self) -> Option<(Slot, RecordHash)> {
+        let ledger = self.ledger.as_ref()?;
+        let header = &ledger.listing(ledger.status(String::new()).finalized)?.info.header;
+        Some((header.slot(), header.hash()))
+    }
+
+    /// Whether it is a voter's log that has served since genesis or the last restore.
+    pub fn has_served(&self) -> bool {
+        self.ledger.as_ref().is_some_and(|ledger| ledger.lease().epoch > 0 && !ledger.awaits_branch())
+    }
+
+    /// How many frames this voter's log still needs that none of `disks` has. A lost listing counts as one.
+    pub async fn lacking(&self, disks: &[&Self]) -> usize {
+        let Some(ledger) = &self.ledger else { return 0 };
+        let is_lacking = |slot, hash| !disks.iter().any(|disk| disk.place(slot, hash).is_some());
+        let mut count = ledger.unfinal_frames().filter(|frame| is_lacking(frame.slot, frame.hash)).count();
+        for slot in ledger.unarchived() {
+            count += self.listing(slot).await.map_or(1, |listing| {
+                listing.frames.iter().filter(|frame| is_lacking(slot, frame.hash)).count()
+            });
+        }
+        count
+    }
+
+    /// Those that it has anything of, in no order.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        let status = self.ledger.as_ref().map(|ledger| ledger.status(String::new()));
+        let held = status.into_iter().flat_map(|status| status.finalized..=status.sealed);
+        self.places.keys().copied().chain(held)
+    }
+
+    /// Leaves out what is damaged, since another disk may have it.
+    pub async fn remains(&self, slot: Slot) -> Remains {
+        let mut remains = Remains::default();
+        remains.headers.extend(self.listing(slot).await.map(|listing| listing.info));
+        for (_, &place) in
+            self.places.get(&slot).into_iter().flatten().filter(|(key, _)| **key != listing_key(slot))
+        {
+            let body = self.journal.read(place).await.ok().and_then(|packed| Body::unpack(packed).ok());
+            remains.frames.extend(body.map(|body| (body.frame.header.hash(), body.frame)));
+        }
+        remains
+    }
+
+    fn place(&self, slot: Slot, key: B256) -> Option<Place> {
+        self.places.get(&slot)?.get(&key).copied()
+    }
+
+    async fn listing(&self, slot: Slot) -> Option<Listing> {
+        match self.ledger.as_ref()?.listing(slot) {
+            Some(held) => Some(held.clone()),
+            None => codec::decode(&self.journal.read(self.place(slot, listing_key(slot))?).await.ok()?).ok(),
+        }
+    }
+}
+
+/// The log of a voter that has no [`folder`]. It counts as empty until it is finished.
+pub struct NewVoter {
+    disk: Arc<dyn Disk>,
+    store: Store,
+}
+
+impl NewVoter {
+    pub async fn create(data_dir: &Path) -> Result<Self, Error> {
+        let disk = Arc::new(FileDisk::open(&folder(data_dir)).await?);
+        Ok(Self { store: Store::open(disk.clone(), 0, &Tuning::default(), no_halt()).await?, disk })
+    }
+
+    /// Stores a slot that is not archived.
+    pub async fn add(&self, Framed { listing, bodies }: &Framed) -> Result<(), Error> {
+        try_join_all(bodies.iter().map(|body| self.store.put(body.clone())))
+            .await
+            .map_err(io::Error::other)?;
+        if listing.info.is_final {
+            self.store.put_listing(listing).await?.await?;
+        }
+        Ok(())
+    }
+
+    /// Ends the log at the final slot `newest` and the `unfinal` ones that follow it, in one synced write. Every
+    /// slot after `archived` must have been added.
+    pub async fn finish(
+        self,
+        cluster: &Cluster,
+        archived: Slot,
+        newest: Listing,
+        unfinal: Vec<Listing>,
+    ) -> Result<(), Error> {
+        open_wal(cluster, self.disk, &crate::genesis(cluster).restored(archived, newest, unfinal))
+            .await
+            .map(drop)
+    }
+}

@@ -1,0 +1,13 @@
+# N81: `restore` trusted a snapshot by its name
+
+**Found by** a model tester of recovery. With a damaged snapshot and a damaged older record, `restore` succeeded and finality never
+returned. With the index missing, final statuses failed.
+
+**Cause.** It skipped the records before the newest snapshot's name.
+
+**Fix.** It reads every object of the snapshot that a chain node would use, state and index. If one is damaged it checks the records that
+chain nodes will need in its place, and writes damaged or missing ones again from the disks. Chain nodes rebuild the index themselves.
+
+**Test.** `a_snapshot_stands_in_for_records_only_if_all_of_it_is_whole` in `crates/cli/tests/cluster/restore.rs`.
+
+**Cost.** Each run of `restore` reads every shard's snapshot once, and all records since, on machines with no voter too.
