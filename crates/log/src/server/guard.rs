@@ -87,12 +87,18 @@ impl<'a> Guard<'a> {
         !self.voter.trust.get().open.is_empty()
     }
 
-    /// The chain nodes that have shards. This node's config may be older than the log's placement.
+    /// Every chain node, with shards if the log or the config gives it any. Either of the two may be the older.
     async fn holders(&self) -> Vec<Holder> {
         let cluster = &self.node.cluster;
         let placed = self.reach(&GetReach::default()).await.placement.map(Arc::unwrap_or_clone);
-        let mut holders = placed.unwrap_or_else(|| Placement::of(cluster)).addressed_by(cluster).holders;
-        holders.retain(|holder| self.has_chain_nodes && !holder.shards.is_empty());
+        let mut holders = placed.map_or_else(Vec::new, |placed| placed.addressed_by(cluster).holders);
+        for listed in Placement::of(cluster).holders {
+            match holders.iter_mut().find(|holder| holder.name == listed.name) {
+                Some(holder) => holder.shards.extend(listed.shards),
+                None => holders.push(listed),
+            }
+        }
+        holders.retain(|_| self.has_chain_nodes);
         holders
     }
 
@@ -173,8 +179,14 @@ impl<'a> Guard<'a> {
             Some(Err(error)) => Some(format!("the archive ({error})")),
             None => Some("the archive".into()),
         });
-        for Holder { name, .. } in holders {
+        // A holder that has nothing may have given its shards to any node.
+        let is_bare = |holder: &Holder| {
+            !holder.shards.is_empty() && heard.finals.get(&holder.name).is_some_and(|(slot, _)| *slot == 0)
+        };
+        let may_have_moved = reach.finalized > 0 && holders.iter().any(is_bare);
+        for Holder { name, shards, .. } in holders {
             match heard.finals.get(name) {
+                None if shards.is_empty() && !may_have_moved => {}
                 None => missing.push(name.clone()),
                 Some(&(slot, hash)) if slot > 0 && self.is_other(slot, hash, reach).await => {
                     missing.push(format!("{name} to have the log's slot {slot}, and not another"));
@@ -256,8 +268,9 @@ impl Reach {
 pub(super) fn loss(ledger: &Ledger, follower: &str, seen: Cursor) -> String {
     format!(
         "the log has gone back, because most voters' disks are empty or old: it lacks events that {follower} was \
-         given, up to number {}. It is at number {}, in slot {}, and receipts that it lacks are void. Put the \
-         voters' newest disks back, or give those receipts up: stop every node, and start them all again",
+         given, up to number {}. It is at number {}, in slot {}, and receipts that it lacks are void. Stop every \
+         node. Then put the newest disks back and move the other voters' directories aside, or start all as they \
+         are to give those receipts up",
         seen.index,
         ledger.index(),
         ledger.sealed_slot() + 1,

@@ -1,12 +1,16 @@
 use crate::support::*;
 use flotilla_log::{
-    Error, LogClient, LogError, Select,
+    Error, GetFinalSlot, LogClient, LogError, Select,
     disk::{Disk, FileDisk, Io},
     server::{Host, run_on},
     testing::TestLog,
 };
-use flotilla_net::{Router, control::Isolate, testing::TestCluster};
-use flotilla_protocol::{Event, Frame};
+use flotilla_net::{
+    Router,
+    control::Isolate,
+    testing::{TestCluster, specs},
+};
+use flotilla_protocol::{Event, Frame, Holder, Placement, Shard, cluster::Role};
 use std::{fs, io, ops::Range, sync::Arc, time::Duration};
 
 const LOGS: [&str; 3] = ["log-0", "log-1", "log-2"];
@@ -209,6 +213,26 @@ async fn a_disk_from_another_genesis_is_refused() {
     Arc::make_mut(&mut log.nodes.cluster).params.timestamp += 1;
     log.start_node("log-0");
     assert!(matches!(log.first_failure().await.1, Error::OtherCluster));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_log_also_asks_the_chain_nodes_that_its_placement_lacks() {
+    let mut config = config(1);
+    config.nodes.extend(specs(Role::Chain, 2));
+    let mut log = start(config).await;
+    let mut old = Holder::of(log.nodes.cluster.node("chain-0").unwrap());
+    old.shards = ALL.iter().flat_map(|chain| Shard::all(chain, 0)).collect();
+    old.target = old.shards.clone();
+    log.operator().place(Placement { version: 1, holders: vec![old], splits: vec![] }).await.unwrap();
+    log.stop_node("log-0").await;
+    for (name, slot) in [("chain-0", 0), ("chain-1", 9)] {
+        let router = Router::new().route(move |GetFinalSlot| std::future::ready((slot, Default::default())));
+        let node = log.nodes.node(name);
+        tokio::spawn(async move { node.serve(router).await });
+    }
+    let node = log.nodes.node("log-0");
+    let ended = tokio::time::timeout(Duration::from_secs(30), flotilla_log::run(node)).await;
+    assert!(matches!(ended, Ok(Err(Error::Behind { slot: 9, .. }))), "{ended:?}");
 }
 
 /// Says that it has `free` bytes, and fails to write once that is zero.
