@@ -335,6 +335,11 @@ pub struct NewBodies {
     pub through: u64,
 }
 
+/// For each frame, whether the node has synced its body.
+#[derive(Serialize, Deserialize)]
+pub struct HasBodies(pub Vec<FrameHash>);
+request!(HasBodies, "log.has_bodies", Vec<bool>);
+
 #[derive(Serialize, Deserialize)]
 pub struct GetBody(pub FrameHash);
 request!(GetBody, "log.body", Result<Option<Bytes>, StoreError>);

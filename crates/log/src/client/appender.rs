@@ -4,11 +4,7 @@
 //! that are not yet acknowledged. So proposals may overlap, pass each other or be repeated, and the log still
 //! takes each item once and in order.
 
-use super::{
-    LogClient, LogError,
-    stores::Store,
-    upload::{Safety, Upload},
-};
+use super::{LogClient, LogError, Safety, stores::Store, upload::Upload};
 use crate::{
     body::Body,
     ledger::{Applied, Command, Item, Rejection},

@@ -9,6 +9,7 @@ pub(crate) mod objects;
 mod placement;
 mod read;
 mod records;
+mod safety;
 mod stores;
 mod time;
 mod upload;
@@ -18,6 +19,7 @@ pub use follower::{Follower, Select};
 pub use lineage::OtherHistory;
 pub(crate) use read::ask_for_body;
 pub use records::RecordReader;
+pub(crate) use safety::Safety;
 
 use crate::{
     cache::BodyCache,

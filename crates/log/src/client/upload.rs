@@ -4,21 +4,19 @@
 //! third, and they exchange those. That is sooner on slow links and takes a third of the builder's traffic, but it
 //! needs all three to be prompt. If they are not, the body goes whole after all.
 
-use super::stores::{Store, Stores, patience};
+use super::{
+    Safety,
+    stores::{Store, Stores, patience},
+};
 use crate::{
-    COPIES, SYNCED_COPIES,
+    COPIES,
     ledger::StoreId,
     messages::{PutBody, PutPiece, Share, StoreError},
 };
 use bytes::Bytes;
-use flotilla_protocol::{
-    FrameHash,
-    cluster::{Cluster, Role},
-    rpc::Request,
-};
+use flotilla_protocol::{FrameHash, rpc::Request};
 use futures::FutureExt;
 use std::{
-    collections::{BTreeSet, HashMap},
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -38,50 +36,6 @@ const PUT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_UPLOADING_BYTES: usize = 32 << 20;
 
 type Ack = (StoreId, Result<(), StoreError>);
-
-/// Which copies make a body as safe as Raft makes its header.
-pub(super) struct Safety {
-    /// One more than the voters that may be lost.
-    copies: usize,
-    /// Whether each voter has its own machine. Then two copies on one count once.
-    by_host: bool,
-    /// Of the log nodes that have one, by name.
-    zones: HashMap<String, String>,
-    /// The zones without which the voters still have a quorum.
-    losable: BTreeSet<String>,
-}
-
-impl Safety {
-    pub fn of(cluster: &Cluster) -> Self {
-        let voters = Vec::from_iter(crate::voters(cluster));
-        let zones =
-            cluster.with_role(Role::Log).filter_map(|node| Some((node.name.clone(), node.zone.clone()?)));
-        let zones = HashMap::<_, _>::from_iter(zones);
-        let outside = |zone| voters.iter().filter(|voter| voter.zone.as_ref() != Some(zone)).count();
-        Self {
-            copies: SYNCED_COPIES.max(voters.len() / 2 + 1),
-            by_host: BTreeSet::from_iter(voters.iter().map(|voter| &voter.host)).len() == voters.len(),
-            losable: zones.values().filter(|zone| outside(*zone) > voters.len() / 2).cloned().collect(),
-            zones,
-        }
-    }
-
-    /// Whether copies on these nodes, of `all`, outlast any minority of the voters and any zone that may be lost.
-    pub fn is_met(&self, all: &[Arc<Store>], holds: impl Fn(&Store) -> bool) -> bool {
-        let places = |holds: &dyn Fn(&Store) -> bool| {
-            let addresses = all.iter().filter(|store| holds(store)).map(|store| &store.address);
-            BTreeSet::from_iter(addresses.map(|it| if self.by_host { &it.host } else { &it.name })).len()
-        };
-        // A node that this config lacks may be in any zone.
-        let zones = all.iter().filter(|store| holds(store)).filter_map(|store| self.zone(store));
-        places(&holds) >= self.copies.min(places(&|_| true))
-            && self.losable.iter().all(|lost| zones.clone().any(|zone| zone != lost))
-    }
-
-    fn zone(&self, store: &Store) -> Option<&String> {
-        self.zones.get(&store.address.name)
-    }
-}
 
 pub(super) struct Upload<'a> {
     pub stores: &'a Stores,
@@ -206,8 +160,7 @@ impl Upload<'_> {
         let leader = (all.len() >= NODES_TO_SPARE_LEADER).then(|| in_turn.remove(self.leader));
         let first = self.turn * COPIES % in_turn.len();
         in_turn.rotate_left(first);
-        let has_zones = !self.safety.zones.is_empty();
-        if has_zones {
+        if self.safety.has_zones() {
             // Taking turns would favour the first node of each zone.
             in_turn.sort_by_key(|store| self.frame[usize::from(store.id) % self.frame.len()]);
         }
@@ -218,22 +171,16 @@ impl Upload<'_> {
         let backlog = |store: &Store| store.uploading.load(Relaxed) / (4 * self.body.len() + (1 << 20));
         let trouble = |store: &Store| (!store.has_room.load(Relaxed), store.is_suspect());
         spare.sort_by_cached_key(|store| (trouble(store), backlog(store)));
-        if has_zones {
-            // Among nodes that are well, each zone gets a copy before any gets a second.
-            let zone = |store: &Store| self.safety.zone(store);
-            let mut used =
-                Vec::from_iter(all.iter().filter(|store| tried(store.id)).map(|store| zone(store)));
-            let mut rank = |store: &Store| {
-                used.push(zone(store));
-                used.iter().filter(|used| **used == zone(store)).count()
-            };
-            let mut ranked =
-                Vec::from_iter(spare.into_iter().map(|store| ((trouble(&store), rank(&store)), store)));
-            ranked.sort_by_key(|(key, _)| *key);
-            spare = ranked.into_iter().map(|(_, store)| store).collect();
+        // Among nodes that are well, each machine and each zone gets a copy before any gets a second.
+        let mut chosen = Vec::<Arc<Store>>::new();
+        while chosen.len() < count {
+            let used = all.iter().filter(|store| tried(store.id)).chain(&chosen);
+            let used = Vec::from_iter(used.map(|store| &store.address));
+            let rank = |&at: &usize| (trouble(&spare[at]), self.safety.crowding(&spare[at].address, &used));
+            let Some(best) = (0..spare.len()).min_by_key(rank) else { break };
+            chosen.push(spare.remove(best));
         }
-        spare.truncate(count);
-        spare
+        chosen
     }
 }
 
@@ -268,7 +215,7 @@ mod tests {
     use super::*;
     use crate::messages::StoreInfo;
     use flotilla_net::testing::{TestCluster, specs};
-    use flotilla_protocol::{Params, codec::hash_bytes};
+    use flotilla_protocol::{Params, cluster::Role, codec::hash_bytes};
     use std::collections::HashSet;
 
     /// For five voters and one other node, with these zones and hosts.
@@ -292,6 +239,25 @@ mod tests {
         let zones = Some([0, 0, 1, 1, 2, 0]);
         assert!(!is_safe(zones, apart, &[0, 1, 5]) && is_safe(zones, apart, &[0, 1, 4]));
         assert!(is_safe(Some([0, 0, 0, 1, 1, 1]), apart, &[0, 1, 2]), "nothing survives that zone");
+    }
+
+    #[test]
+    fn a_body_goes_to_three_machines_though_one_has_several_nodes() {
+        let test = TestCluster::new(Params::default(), specs(Role::Log, 5));
+        let mut cluster = (*test.cluster).clone();
+        cluster
+            .nodes
+            .iter_mut()
+            .zip([1, 2, 3, 3, 3])
+            .for_each(|(node, at)| node.host = format!("127.0.0.{at}"));
+        let stores = &Stores::new(test.operator(), cluster.nodes.iter().map(Into::into));
+        let safety = &Safety::of(&cluster);
+        for turn in 0..5 {
+            let upload =
+                Upload { stores, safety, leader: 0, frame: FrameHash::ZERO, body: Bytes::new(), turn };
+            let holders = upload.choose(COPIES, |_| false);
+            assert_eq!(HashSet::<_>::from_iter(holders.iter().map(|it| &it.address.host)).len(), 3);
+        }
     }
 
     #[test]

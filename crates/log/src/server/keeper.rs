@@ -1,6 +1,6 @@
 //! Every log node's upkeep: report to the leader, restore missing copies, archive, and delete.
 //!
-//! Nobody assigns copies. From a frame's holders and the list of live nodes, each node works out for itself
+//! Nobody assigns copies. From the holders that do have a frame and the list of live nodes, each node works out for itself
 //! whether it should have the body, and fetches it if not. It checks all unfinal frames regularly, and the
 //! final ones that are not yet archived at its start and whenever a node dies, returns, fills or gains room.
 //! So the same audit completes third copies, refills a wiped or old disk, and makes up for a dead node.
@@ -16,18 +16,18 @@ use super::{
 use crate::{
     COPIES, LogClient, LogError,
     body::Body,
-    client::ask_for_body,
-    ledger::{FrameRef, Listing},
-    messages::{Duties, Found, ListUnfinal, Lookup, Report},
+    client::{Safety, ask_for_body},
+    ledger::{FrameRef, Listing, StoreId},
+    messages::{Duties, Found, HasBodies, ListUnfinal, Lookup, Report},
 };
 use flotilla_net::Node;
-use flotilla_protocol::{Slot, cluster::Role};
+use flotilla_protocol::{FrameHash, Slot, cluster::Role};
 use futures::{
     StreamExt, TryStreamExt,
-    future::{OptionFuture, try_join, try_join5},
+    future::{OptionFuture, join_all, try_join, try_join5},
     stream,
 };
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::sleep};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -35,12 +35,14 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
 /// How many final slots one pass checks, so that it never goes by an old list of nodes for long.
 const AUDIT_SLOTS: u64 = 64;
+const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 const PARALLEL_REPAIRS: usize = 8;
 
 pub(super) struct Keeper {
     node: Node,
     log: LogClient,
     shelves: Arc<Shelves>,
+    safety: Safety,
     duties: watch::Sender<Option<Arc<Duties>>>,
     /// A voter's.
     trust: Option<Arc<Trust>>,
@@ -61,6 +63,7 @@ enum Refill {
 impl Keeper {
     pub fn new(node: Node, shelves: Arc<Shelves>, trust: Option<Arc<Trust>>) -> Self {
         Self {
+            safety: Safety::of(&node.cluster),
             node,
             log: shelves.log.clone(),
             shelves,
@@ -158,8 +161,9 @@ impl Keeper {
             if let Ok(unfinal) = self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await
                 && let Ok(status) = self.log.status().await
             {
-                self.refill.send_replace(Refill::Unfinal { frames: self.missing(&unfinal, &duties).count() });
-                if self.restore(&unfinal, &duties).await? {
+                let missing = self.missing(&unfinal, &duties).await;
+                self.refill.send_replace(Refill::Unfinal { frames: missing.len() });
+                if self.repair_all(missing).await? {
                     return Ok(status.finalized);
                 }
             }
@@ -220,13 +224,40 @@ impl Keeper {
 
     /// Whether this node now has all that it should of these frames.
     async fn restore(&self, frames: &[FrameRef], duties: &Duties) -> Result<bool, Error> {
-        let repairs: Vec<_> = self.missing(frames, duties).map(|frame| self.repair(frame)).collect();
+        self.repair_all(self.missing(frames, duties).await).await
+    }
+
+    async fn repair_all(&self, missing: Vec<&FrameRef>) -> Result<bool, Error> {
+        let repairs: Vec<_> = missing.into_iter().map(|frame| self.repair(frame)).collect();
         let repaired: Vec<_> = stream::iter(repairs).buffer_unordered(PARALLEL_REPAIRS).try_collect().await?;
         Ok(!repaired.contains(&false))
     }
 
-    fn missing<'a>(&self, frames: &'a [FrameRef], duties: &Duties) -> impl Iterator<Item = &'a FrameRef> {
-        frames.iter().filter(|frame| !self.shelves.store.has_body(&frame.hash) && is_duty(frame, duties))
+    /// Those of the frames that this node should have, and lacks.
+    async fn missing<'a>(&self, frames: &'a [FrameRef], duties: &Duties) -> Vec<&'a FrameRef> {
+        let mut lacked =
+            Vec::from_iter(frames.iter().filter(|frame| !self.shelves.store.has_body(&frame.hash)));
+        let others =
+            Vec::from_iter(lacked.iter().copied().filter(|frame| !frame.holders.contains(&duties.you)));
+        let copies = self.copies(&others, duties).await;
+        lacked.retain(|frame| is_duty(frame, duties, &self.safety, |id| copies.contains(&(id, frame.hash))));
+        lacked
+    }
+
+    /// Asks the live holders. One is named before it has synced, and its disk may then have hung or filled.
+    async fn copies(&self, frames: &[&FrameRef], duties: &Duties) -> HashSet<(StoreId, FrameHash)> {
+        let stores = self.log.0.stores.all();
+        let live = stores.iter().zip(&duties.stores).filter(|(_, info)| info.alive);
+        let asking = live.map(|(store, _)| async move {
+            let named = frames.iter().filter(|frame| frame.holders.contains(&store.id));
+            let request = HasBodies(named.map(|frame| frame.hash).collect());
+            let has = match request.0.is_empty() {
+                true => Vec::new(),
+                false => store.peer.call(&request, ASK_TIMEOUT).await.unwrap_or_default(),
+            };
+            request.0.into_iter().zip(has).filter(|(_, has)| *has).map(|(hash, _)| (store.id, hash))
+        });
+        join_all(asking).await.into_iter().flatten().collect()
     }
 
     /// From a log node or, failing that, from a builder's memory.
@@ -296,14 +327,60 @@ impl Keeper {
     }
 }
 
-/// A body belongs on its live holders, and then on the next live nodes with room from a point its hash picks.
-fn is_duty(frame: &FrameRef, duties: &Duties) -> bool {
-    let count = duties.stores.len();
+/// A body belongs on its holders, and on the [`COPIES`] nodes that are furthest apart. For those, the holders that
+/// have it come first, and then the live nodes with room from a point that its hash picks.
+fn is_duty(frame: &FrameRef, duties: &Duties, safety: &Safety, has_it: impl Fn(StoreId) -> bool) -> bool {
+    let (count, store) = (duties.stores.len(), |id: StoreId| &duties.stores[usize::from(id)]);
     let start = usize::from(u16::from_le_bytes([frame.hash[1], frame.hash[2]]));
-    let holders = frame.holders.iter().map(|&id| usize::from(id));
-    let stand_ins = (start..start + count).map(|id| id % count);
+    let holders = frame.holders.iter().copied().filter(|&id| has_it(id));
+    let stand_ins = (start..start + count).map(|id| (id % count) as StoreId);
     let stand_ins =
-        stand_ins.filter(|&id| duties.stores[id].has_room && !frame.holders.contains(&(id as u16)));
-    let live = holders.chain(stand_ins).filter(|&id| duties.stores.get(id).is_some_and(|store| store.alive));
-    live.take(COPIES).any(|id| id == usize::from(duties.you))
+        stand_ins.filter(|id| store(*id).alive && store(*id).has_room && !frame.holders.contains(id));
+    let (mut candidates, mut chosen) = (Vec::from_iter(holders.chain(stand_ins)), Vec::new());
+    while chosen.len() < COPIES {
+        let crowding = |&at: &usize| safety.crowding(&store(candidates[at]).address, &chosen);
+        let Some(best) = (0..candidates.len()).min_by_key(crowding) else { break };
+        match candidates.remove(best) {
+            id if id == duties.you => return true,
+            id => chosen.push(&store(id).address),
+        }
+    }
+    frame.holders.contains(&duties.you)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::messages::StoreInfo;
+    use flotilla_net::testing::{cluster, specs};
+    use flotilla_protocol::{ChainSet, Params};
+
+    /// The nodes that should have a body whose first three hold it, given each node's machine and zone.
+    fn keepers(hosts: [u8; 5], zones: Option<[u8; 5]>) -> Vec<StoreId> {
+        let mut nodes = specs(Role::Log, 5);
+        for (at, node) in nodes.iter_mut().enumerate() {
+            (node.host, node.zone) = (hosts[at].to_string(), zones.map(|zones| zones[at].to_string()));
+        }
+        let stores = nodes.iter().map(|node| StoreInfo { address: node.into(), alive: true, has_room: true });
+        let (stores, safety) = (Vec::from_iter(stores), Safety::of(&cluster(Params::default(), nodes)));
+        let (hash, chains) = (FrameHash::ZERO, ChainSet::first(1));
+        let frame = FrameRef { hash, slot: 1, holders: vec![0, 1, 2], chains, transactions: 1, bytes: 1 };
+        let duties = |you| Duties {
+            you,
+            stores: stores.clone(),
+            finalized: 0,
+            archived: 0,
+            keep_from: 0,
+            to_archive: vec![],
+        };
+        (0..5).filter(|&you| is_duty(&frame, &duties(you), &safety, |_| true)).collect()
+    }
+
+    #[test]
+    fn copies_that_share_a_machine_or_a_zone_are_spread() {
+        assert_eq!(keepers([1, 2, 3, 4, 5], None), [0, 1, 2]);
+        assert_eq!(keepers([1; 5], None), [0, 1, 2]);
+        assert_eq!(keepers([1, 1, 1, 2, 3], None), [0, 1, 2, 3, 4]);
+        assert_eq!(keepers([1, 2, 3, 4, 5], Some([1, 1, 2, 1, 3])), [0, 1, 2, 4]);
+    }
 }

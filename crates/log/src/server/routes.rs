@@ -86,6 +86,9 @@ pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
             node.pacer.note_frames(new.bodies.iter().map(Bytes::len).sum());
             new
         })
+        .add(Some(Role::Log), |node, _, HasBodies(frames)| async move {
+            frames.iter().map(|frame| node.store.has_body(frame)).collect()
+        })
         .add(None, |node, _, GetBody(hash)| async move { node.store.body(hash).await })
         .add(None, |node, _, GetParts { frames, chains }| async move {
             let _turn = node.pacer.turn().await?;

@@ -74,3 +74,23 @@ fn an_emptied_node_is_not_ready_until_it_has_its_share_so_all_can_be_replaced_in
     });
     assert!(runs.iter().any(Option::is_some));
 }
+
+#[test]
+fn the_copies_of_a_live_holder_with_a_hung_disk_are_made_up() {
+    let runs = for_seeds(seeds(0..12), async |dice| {
+        let (mut world, hung) = (calm_world(dice, 1).await?, Name::from("log-3"));
+        world.start(&hung);
+        world.wait_for("a fourth holder", |_| world.stored_on(&hung).len() > 5).await;
+        world.disks[&hung].lock().sync_ms = 1 << 40;
+        sleep(Duration::from_secs(5)).await;
+        let made = world.oracle.lock().transactions_made;
+        sleep(Duration::from_secs(5)).await;
+        let stored = Vec::from_iter(world.disks.keys().map(|name| world.stored_on(name)));
+        for transaction in (1..=made).map(|number| number.to_string()) {
+            let copies = stored.iter().filter(|stored| stored.contains(&transaction)).count();
+            assert!(copies >= 3, "transaction {transaction} has {copies} copies");
+        }
+        Some(())
+    });
+    assert!(runs.iter().any(Option::is_some));
+}
