@@ -62,7 +62,8 @@ pub enum Error {
     BodyLost { slot: Slot, frame: FrameHash },
     #[error(
         "the log's last final slot is {finalized}, but {holder} has slot {slot}: the voters' disks are empty or old. \
-         Put their newest disks back, or stop every node and run `flotilla restore`"
+         Stop every node. Then run `flotilla restore`, or put the newest disks back and move the other voters' \
+         directories aside"
     )]
     Behind { finalized: Slot, holder: String, slot: Slot },
     #[error(
@@ -172,7 +173,7 @@ where
     let mut router = routes::of_store(Router::new(), shelves.clone());
     let mut tasks = JoinSet::new();
     let mut trust = None;
-    if let Some((voter, running)) = Voter::open(node, &host, store, Halt(halt)).await? {
+    if let Some((voter, running)) = Voter::open(node, &host, store, shelves.log.clone(), Halt(halt)).await? {
         trust = Some(voter.trust.clone());
         router = routes::of_voter(raft::routes(router, &voter), voter, shelves.clone());
         tasks.spawn(running);

@@ -10,7 +10,7 @@ use super::{
     store::Store,
     trust::Trust,
 };
-use crate::{ledger::Ledger, messages::NotLeader};
+use crate::{LogClient, ledger::Ledger, messages::NotLeader};
 use flotilla_net::{Node, Peer};
 use flotilla_protocol::cluster::Role;
 use openraft::{Instant as _, ReadPolicy, async_runtime::WatchReceiver};
@@ -54,6 +54,7 @@ impl Voter {
         node: &Node,
         host: &Host,
         store: Arc<Store>,
+        log: LogClient,
         halt: Halt,
     ) -> Result<Option<(Arc<Self>, impl Future<Output = Result<(), Error>> + use<>)>, Error> {
         let voters: Vec<_> = crate::voters(&node.cluster).collect();
@@ -83,12 +84,20 @@ impl Voter {
                 .collect(),
             expected: attendance::expected(&node.cluster),
         });
-        Ok(Some((voter.clone(), voter.run(wal, machine, host.clone(), node.clone()))))
+        Ok(Some((voter.clone(), voter.run(wal, machine, host.clone(), node.clone(), log))))
     }
 
-    async fn run(self: Arc<Self>, wal: Wal, machine: Machine, host: Host, node: Node) -> Result<(), Error> {
+    async fn run(
+        self: Arc<Self>,
+        wal: Wal,
+        machine: Machine,
+        host: Host,
+        node: Node,
+        log: LogClient,
+    ) -> Result<(), Error> {
         self.rejoin.prepare().await?;
-        let raft = StopOnDrop(raft::start(self.id, self.peers.clone(), wal, machine, &host.tuning).await?);
+        let raft =
+            StopOnDrop(raft::start(self.id, self.peers.clone(), log, wal, machine, &host.tuning).await?);
         let raft = self.raft.get_or_init(|| raft.0.clone());
         let catch_up = async {
             self.rejoin.catch_up(raft).await;

@@ -162,6 +162,18 @@ async fn a_node_joins_a_running_log_and_stands_in_for_a_dead_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_voter_with_a_new_address_is_ready_before_the_leader_restarts() {
+    let (mut log, mut builder) = with_slots(3, 2).await;
+    futures::future::join_all(LOGS.map(|node| log.ready(node))).await;
+    let moved = usize::from(log.leader().await == LOGS[0]);
+    wipe(&mut log, LOGS[moved]).await;
+    Arc::make_mut(&mut log.nodes.cluster).nodes[moved].host = "127.0.0.2".into();
+    log.start_node(LOGS[moved]);
+    tokio::time::timeout(Duration::from_secs(60), log.ready(LOGS[moved])).await.expect("it is ready");
+    builder.slot(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_builder_restores_bodies_that_every_log_node_lost() {
     let (mut log, builder) = with_slots(3, 2).await;
     let (node, router) = (log.nodes.node("builder-0"), builder.log.serve_bodies(Router::new()));

@@ -14,7 +14,10 @@ pub(super) use rejoin::Rejoin;
 pub(super) use wal::Wal;
 
 use super::{Error, Tuning};
-use crate::ledger::{Outcome, Proposal};
+use crate::{
+    LogClient,
+    ledger::{Outcome, Proposal},
+};
 use flotilla_net::Peer;
 use openraft::{Config, EmptyNode, SnapshotPolicy, type_config::alias};
 use std::{sync::Arc, time::Duration};
@@ -42,6 +45,7 @@ pub(super) const LEAD_EXPIRY: Duration = Duration::from_millis(ELECTION_TIMEOUT_
 pub(super) async fn start(
     id: u64,
     voters: Vec<Peer>,
+    log: LogClient,
     wal: Wal,
     machine: Machine,
     tuning: &Tuning,
@@ -66,5 +70,5 @@ pub(super) async fn start(
         ..Config::default()
     };
     let config = Arc::new(config.validate().map_err(Error::raft)?);
-    Raft::new(id, config, network::Voters::new(voters), wal, machine).await.map_err(Error::raft)
+    Raft::new(id, config, network::Voters::new(voters, log), wal, machine).await.map_err(Error::raft)
 }

@@ -5,7 +5,7 @@ use super::{
     ballot::Ballots,
     rejoin::{Boot, GetStanding},
 };
-use crate::server::Voter;
+use crate::{LogClient, server::Voter};
 use bytes::Bytes;
 use flotilla_net::{Caller, Peer, Router};
 use flotilla_protocol::{request, rpc::Request};
@@ -95,12 +95,13 @@ where
 
 pub(super) struct Voters {
     peers: Vec<Peer>,
+    log: LogClient,
     ballots: Arc<Ballots>,
 }
 
 impl Voters {
-    pub fn new(peers: Vec<Peer>) -> Self {
-        Self { ballots: Ballots::new(peers.clone()).into(), peers }
+    pub fn new(peers: Vec<Peer>, log: LogClient) -> Self {
+        Self { ballots: Ballots::new(peers.clone()).into(), peers, log }
     }
 }
 
@@ -108,22 +109,31 @@ impl RaftNetworkFactory<Types> for Voters {
     type Network = Link;
 
     async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Link {
-        Link { target, peer: self.peers[target as usize].clone(), ballots: self.ballots.clone() }
+        let peer = self.peers[target as usize].clone();
+        Link { target, peer, has_moved: false, log: self.log.clone(), ballots: self.ballots.clone() }
     }
 }
 
 pub(super) struct Link {
     target: u64,
+    /// By the config that this node started with.
     peer: Peer,
+    /// Whether to call the address that the voter last reported instead. Each failure tries the other.
+    has_moved: bool,
+    log: LogClient,
     ballots: Arc<Ballots>,
 }
 
 impl Link {
-    async fn call<T, R>(&self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
+    async fn call<T, R>(&mut self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
     where
         R: Request<Response = Option<T>>,
     {
-        let answer = self.peer.call(&request, timeout).await.map_err(|error| Unreachable::new(&error))?;
+        let stores = self.log.0.stores.all();
+        let reported = stores.get(self.target as usize).filter(|_| self.has_moved);
+        let answer = reported.map_or(&self.peer, |store| &store.peer).call(&request, timeout).await;
+        self.has_moved ^= answer.is_err();
+        let answer = answer.map_err(|error| Unreachable::new(&error))?;
         answer.ok_or_else(|| Unreachable::from_string("the voter is not taking part"))
     }
 }
