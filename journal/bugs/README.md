@@ -85,4 +85,6 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N44: a short transaction made the tracer take gigabytes](N44-learner-memory.md)
 - [N45: six transactions hung the tracers](N45-learner-hang.md)
 - [N98: a program forwarded a call to an account that delegates to a proxy](N98-delegated-proxy.md)
+- [N108 and N107: a restored log forgot that shards had been split or moved](N108-restore-forgets-splits.md)
 - [N109: `--alloc` could take an account's first listing](N109-first-listing-won.md)
+- [N114: `restore` replaced a running voter's log](N114-restore-over-a-running-voter.md)

@@ -419,3 +419,46 @@ fn a_snapshot_stands_in_for_records_only_if_all_of_it_is_whole() {
         files.iter().for_each(|file| damage(file));
     }
 }
+
+#[test]
+fn a_running_nodes_data_is_left_alone_by_a_restore_from_another_directory() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    let spare = tempfile::tempdir().unwrap();
+    copy(&network.path("config.toml"), spare.path());
+    std::os::unix::fs::symlink(network.path("archive"), spare.path().join("archive")).unwrap();
+    for node in ["log-0", "chain-0"] {
+        let data = network.path("data").join(node);
+        let mut restore = flotilla(&["restore", "--force", "--name", node, "--data-dir"]);
+        assert!(exits(1, restore.arg(&data).arg("--dir").arg(spare.path())).contains("if it is running"));
+        assert!(!data.join("log.before-restore-1").exists() && !data.join("store.before-restore-1").exists());
+    }
+    network.go_on();
+}
+
+#[test]
+fn a_restored_log_knows_of_earlier_splits_and_moves() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    let before = slot_of(&network.told[0].0).to_string();
+    assert!(network.cluster.stop());
+    let (old, data) = (network.path("old"), network.path("data/chain-0"));
+    copy(&data, &old);
+    network.cluster.resume(&[]);
+    exits(0, &mut network.cluster.command(&["shards", "split", &SWAP_ON.to_string(), "2"]));
+    exits(0, &mut network.cluster.command(&["shards", "drain", "chain-0"]));
+    network.go_on();
+    network.stop_once_archived();
+
+    // This disk still has the shards that the config now gives to others.
+    network.lose(&["chain-0"]);
+    copy(&old, &data);
+    network.lose_voters();
+    network.restore(0, &[]);
+    network.cluster.resume(&[]);
+    network.go_on();
+    assert!(network.cluster.node("chain-0").is_running());
+    let out = network.path("export");
+    exits(0, network.cluster.command(&["export", "--slot", &before]).arg("--out").arg(&out));
+    exits(0, flotilla(&["verify"]).arg(&out));
+}

@@ -1,7 +1,7 @@
 //! The ledger of a log that `flotilla restore` has rebuilt.
 
 use super::{Applied, Effects, Ledger, Listing, Outcome, Sealed};
-use flotilla_protocol::{Branch, Lease, Slot, SlotEnv, Tip, codec};
+use flotilla_protocol::{Branch, Lease, Placement, Slot, SlotEnv, Tip, codec};
 
 /// A restore cannot know how far the lost log's epochs and indexes had come. So it starts each from its newest slot
 /// times this, which is past all that an earlier start can have reached. It also leaves each log this many Raft terms.
@@ -10,7 +10,13 @@ pub(crate) const RESTORE_STRIDE: u64 = 1 << 24;
 impl Ledger {
     /// This genesis ledger, moved on to where `newest` is final, `unfinal` are sealed on top of it, and nobody holds
     /// the lease. It depends on the arguments alone, so machines that restore apart agree.
-    pub(crate) fn restored(self, archived: Slot, newest: Listing, unfinal: Vec<Listing>) -> Self {
+    pub(crate) fn restored(
+        self,
+        archived: Slot,
+        newest: Listing,
+        unfinal: Vec<Listing>,
+        placement: Placement,
+    ) -> Self {
         let finalized = newest.info.header.slot();
         let last = &unfinal.last().unwrap_or(&newest).info.header;
         let fresh = last.slot() * RESTORE_STRIDE;
@@ -28,6 +34,7 @@ impl Ledger {
             archived,
             index: fresh,
             changed: fresh,
+            placement: Some(placement.into()),
             ..self
         }
     }

@@ -348,7 +348,7 @@ async fn an_archived_block_may_be_larger_than_a_message() {
 pub async fn restore_voter(log: &TestLog, voter: &str, newest: SlotInfo) {
     let (slot, newest) = (newest.header.slot(), Listing { info: newest, frames: [].into() });
     let voter = NewVoter::create(&log.nodes.node(voter).data_dir).await.unwrap();
-    voter.finish(&log.nodes.cluster, slot, newest, Vec::new()).await.unwrap();
+    voter.finish(&log.nodes.cluster, slot, newest, Vec::new(), Vec::new()).await.unwrap();
 }
 
 /// The end of the archive's records, which must be whole and follow each other from genesis.

@@ -9,6 +9,7 @@ use flotilla_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use std::{
+    fmt::Display,
     fs::{self, File},
     path::{Path, PathBuf},
 };
@@ -46,20 +47,33 @@ fn folder(node: &NodeSpec, data_dir: &Path) -> Option<PathBuf> {
 }
 
 impl<'a> Disk<'a> {
-    pub async fn read(cluster: &Cluster, node: &'a NodeSpec, data_dir: PathBuf) -> Self {
-        let read = async {
-            anyhow::Ok(match node.role {
-                _ if folder(node, &data_dir).is_none() => Contents::Nothing,
-                Role::Log => Contents::Log(LogDisk::open(cluster, &data_dir, node.voter).await?.into()),
-                _ => ChainDisk::open(&Settings::new(node, data_dir.clone()))?
-                    .map_or(Contents::Nothing, Contents::Chain),
-            })
-        };
-        let contents = read.await.unwrap_or_else(|error| {
-            println!("{}: cannot tell what its data holds: {error}", node.name);
+    /// Only damage makes data unreadable. Any other failure, such as a running node's lock, says nothing of what it holds.
+    pub async fn read(cluster: &Cluster, node: &'a NodeSpec, data_dir: PathBuf) -> Result<Self> {
+        let unreadable = |damage: &dyn Display| {
+            println!("{}: cannot tell what its data holds: {damage}", node.name);
             Contents::Unreadable
-        });
-        Self { node, data_dir, contents }
+        };
+        let read = match node.role {
+            _ if folder(node, &data_dir).is_none() => Ok(Contents::Nothing),
+            Role::Log => match LogDisk::open(cluster, &data_dir, node.voter).await {
+                Err(damage @ flotilla_log::Error::Corrupt { .. }) => Ok(unreadable(&damage)),
+                log => log.map(|log| Contents::Log(log.into())).map_err(anyhow::Error::from),
+            },
+            _ => match ChainDisk::open(&Settings::new(node, data_dir.clone())) {
+                Err(damage @ flotilla_chain::Error::Corrupt(_)) => Ok(unreadable(&damage)),
+                store => {
+                    store.map(|store| store.map_or(Contents::Nothing, Contents::Chain)).map_err(Into::into)
+                }
+            },
+        };
+        let contents = read.with_context(|| {
+            format!(
+                "nothing was changed: cannot read {}. Stop {} if it is running, or move that aside if it is of no use",
+                data_dir.display(),
+                node.name
+            )
+        })?;
+        Ok(Self { node, data_dir, contents })
     }
 
     pub fn log(&self) -> Option<&LogDisk> {

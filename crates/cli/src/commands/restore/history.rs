@@ -7,7 +7,7 @@ use flotilla_log::{
     SlotInfo,
     server::{Archive, ArchiveError},
 };
-use flotilla_protocol::{Shard, Slot, cluster::Cluster};
+use flotilla_protocol::{ChainRoots, Shard, Slot, Split, cluster::Cluster};
 use indicatif::ProgressBar;
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
@@ -78,6 +78,41 @@ impl History {
     pub async fn has(&self, archive: &Archive, claim: &Claim) -> Result<bool> {
         Ok((self.first..=self.last()).contains(&claim.slot)
             && archive.hash_of(claim.slot).await? == Some(claim.record))
+    }
+
+    /// When chains were split into the config's shards, oldest first. Each record's roots tell how many there were.
+    pub async fn splits(&self, cluster: &Cluster, pool: &Pool<'_>) -> Result<Vec<Split>> {
+        let chains = cluster.params.all_chains();
+        let now = Vec::from_iter(chains.iter().map(|chain| cluster.shard_bits(chain)));
+        // A slot that cannot be read counts as one of the oldest, since every recent one has been checked.
+        let bits_in = async |slot| {
+            let roots = pool.header(slot).await?.and_then(|info| info.roots);
+            let bits = |roots: &ChainRoots| roots.shards.len().max(1).ilog2() as u8;
+            anyhow::Ok(roots.map(|roots| Vec::from_iter(roots.iter().map(bits))))
+        };
+        let (mut splits, mut slot) = (Vec::new(), self.first);
+        while slot <= self.last() {
+            let Some(before) = bits_in(slot).await? else {
+                slot += 1;
+                continue;
+            };
+            let mut changed = self.last() + 1;
+            while slot + 1 < changed {
+                let middle = slot.midpoint(changed);
+                *if bits_in(middle).await?.is_none_or(|bits| bits == before) {
+                    &mut slot
+                } else {
+                    &mut changed
+                } = middle;
+            }
+            let after =
+                bits_in(changed).await?.filter(|_| changed <= self.last()).unwrap_or_else(|| now.clone());
+            for ((chain, bits), (after, now)) in chains.iter().zip(before).zip(after.into_iter().zip(&now)) {
+                splits.extend((bits < after.min(*now)).then_some(Split { chain, bits, through: slot }));
+            }
+            slot = changed;
+        }
+        Ok(splits)
     }
 
     /// What was final and cannot be brought back, given this machine's disks that do not fit.
@@ -152,6 +187,11 @@ impl Bases {
             if soundness == Soundness::Whole {
                 bases.oldest_needed = bases.oldest_needed.min(from);
                 continue;
+            }
+            if soundness == Soundness::StateOnly {
+                println!(
+                    "some of the index of {shard} is lost; chain nodes will make it again from the records"
+                );
             }
             let has_state = soundness == Soundness::StateOnly || shard.is_covered_by(&stored);
             if *run.start() > 1 && !has_state {

@@ -19,7 +19,7 @@ use flotilla_log::{
     },
 };
 use flotilla_protocol::{
-    Slot,
+    Slot, Split,
     cluster::{Cluster, NodeSpec},
 };
 use gather::Pool;
@@ -59,8 +59,9 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
     let has_every_disk = name.is_none() && has_one_machine(&cluster);
     let mut disks = Vec::new();
     for node in nodes {
-        disks
-            .push(Disk::read(&cluster, node, data_dir.clone().unwrap_or_else(|| dir.data(&node.name))).await);
+        disks.push(
+            Disk::read(&cluster, node, data_dir.clone().unwrap_or_else(|| dir.data(&node.name))).await?,
+        );
     }
 
     let archive = open_archive(&dir, &cluster)?;
@@ -82,6 +83,7 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
         if cluster.archive.is_none() { ", taking DIR/restore from one to the next" } else { "" }
     );
     let unfinal = pool.sealed_after(&history.newest).await?;
+    let splits = history.splits(&cluster, &pool).await?;
     losses.iter().for_each(|loss| println!("LOST: {loss}"));
 
     for &slot in pool.archived.range(history.last() + 1..) {
@@ -97,7 +99,9 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
             );
         }
     }
-    write_logs(&cluster, &archive, &history, &unfinal, voters).await.context("cannot write a voter's log")?;
+    write_logs(&cluster, &archive, &history, &unfinal, &splits, voters)
+        .await
+        .context("cannot write a voter's log")?;
     report(&history, history.last() + unfinal.len() as Slot, has_every_disk);
     Ok(())
 }
@@ -149,6 +153,7 @@ async fn write_logs(
     archive: &Archive,
     history: &History,
     unfinal: &[Framed],
+    splits: &[Split],
     voters: Vec<NewVoter>,
 ) -> Result<()> {
     let archived = if cluster.archive.is_some() { history.last() } else { history.first - 1 };
@@ -168,7 +173,7 @@ async fn write_logs(
     }
     for voter in voters {
         let unfinal = unfinal.iter().map(|framed| framed.listing.clone()).collect();
-        voter.finish(cluster, archived, newest.clone(), unfinal).await?;
+        voter.finish(cluster, archived, newest.clone(), unfinal, splits.to_vec()).await?;
     }
     Ok(())
 }

@@ -18,7 +18,7 @@ use crate::{
     ledger::{Ledger, Listing},
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{RecordHash, Slot, cluster::Cluster, codec};
+use flotilla_protocol::{Placement, RecordHash, Slot, Split, cluster::Cluster, codec};
 use futures::future::try_join_all;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -148,15 +148,18 @@ impl NewVoter {
     }
 
     /// Ends the log at the final slot `newest` and the `unfinal` ones that follow it, in one synced write. Every
-    /// slot after `archived` must have been added.
+    /// slot after `archived` must have been added. Shards are placed as the config says, after these `splits`.
     pub async fn finish(
         self,
         cluster: &Cluster,
         archived: Slot,
         newest: Listing,
         unfinal: Vec<Listing>,
+        splits: Vec<Split>,
     ) -> Result<(), Error> {
-        open_wal(cluster, self.disk, &crate::genesis(cluster).restored(archived, newest, unfinal))
+        // Under the config's own version, chain nodes would not give up shards that have moved since their disks' time.
+        let placement = Placement { version: 1, splits, ..Placement::of(cluster) };
+        open_wal(cluster, self.disk, &crate::genesis(cluster).restored(archived, newest, unfinal, placement))
             .await
             .map(drop)
     }
