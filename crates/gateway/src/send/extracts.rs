@@ -83,3 +83,29 @@ impl Inbox {
         receipts.unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::crossing;
+    use flotilla_protocol::{Batch, Params, RecordHeader, Tip, rpc::extracts::PackedReceipts};
+
+    #[tokio::test]
+    #[should_panic(expected = "K7:")]
+    async fn known_k7_a_receipt_that_differs_from_its_frame_is_withheld() {
+        let batch = |success| Batch { transactions: vec![crossing(0, success)], ..Batch::default() };
+        let position = Tip::open(RecordHeader::genesis(&Params::default()).child(0, 1), 2).position();
+        let parts = batch(false).into_parts(position.index).iter().map(|part| part.encode().0).collect();
+        let header = Arc::new(FrameHeader { epoch: 1, position, redo_cursor: 0, parts });
+        let (told, inbox) = (batch(true), Arc::new(Inbox::default()));
+        let receipts = PackedReceipts::pack(&[&Receipt::all_of(&told).next().unwrap()]);
+        inbox.add(Extract { header: header.clone(), receipts: Some(receipts) });
+        assert_eq!(inbox.clone().claim(header.hash()).await, *header);
+
+        let given = inbox.take(&header.hash());
+        assert!(
+            given.iter().all(|it| !it.context.success),
+            "K7: a transaction that failed has a receipt of success"
+        );
+    }
+}
