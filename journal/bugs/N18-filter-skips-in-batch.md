@@ -11,6 +11,10 @@ as a notification, did the same.
 reply with changes carries a `Delivery`, which is confirmed when its last piece goes to the transport. Dropping it ends the filter. Until then other
 polls of that filter get `[]`, so none passes the lost changes.
 
+The first version missed a client that times out, closes its connection and retries: the write succeeds all the same. Now, if the client has closed
+its side, the gateway waits 1 s for the reset that tells it from one that has only half closed (`rpc/tcp.rs`, and the test "a filter ends if its
+client gave up…"). That puts an uncontended lock around each read and write of a client's connection.
+
 **Rejected.** Moving the cursor back: a later poll may have moved it again. Sharing out the batch's room among polls: a sending gateway passes them on
 singly.
 

@@ -2,8 +2,6 @@
 
 A file for each: who found it, how it showed, its cause, the fix with the attempts that failed, its test and its cost. The list is in order of id.
 
-- [K1 and K4: `restore` gave up final slots that disks still held](K1-restore-drops-final-slots.md)
-- [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
 - [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
 - [N2: a copied directory wrote into its original's archive](N2-copied-directory.md)
 - [N3: a redo ran an authorization before its signer's transaction](N3-authorization-overtakes.md)
@@ -42,7 +40,10 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N38: `--alloc` took a wrong storage root](N38-alloc-root.md)
 - [N39: a link installed in a constructor allowed the wrong chains](N39-link-in-constructor.md)
 - [N40: a send that timed out never showed its refusal](N40-timed-out-send-hides-refusal.md)
+- [N42: cheap transactions stalled the sequencer](N42-sequencer-stall.md)
 - [N43: one request took a gateway past 4 GiB](N43-one-request-exhausts-memory.md)
+- [N44: a short transaction made the tracer take gigabytes](N44-learner-memory.md)
+- [N45: six transactions hung the tracers](N45-learner-hang.md)
 - [N46: the manual spread every key to every machine](N46-keys-on-every-machine.md)
 - [N47: no gateway reached a builder that `plan --add` had added](N47-added-builder-unreachable.md)
 - [N48: a stall of finality of some hours could never end](N48-endless-seals.md)
@@ -79,12 +80,12 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N92: `eth_call` failed for good on a long linked list](N92-long-list-call-fails.md)
 - [N93: `flotilla_getProof` read a key without `0x` as decimal](N93-proof-key-decimal.md)
 - [N96: `eth_estimateGas` said that a valid `run` reverts](N96-estimate-run-home-leg.md)
-- [K2: old disks served a fork](K2-old-disks-fork.md)
-- [K3: a receipt rested on two copies](K3-two-copies.md)
-- [N42: cheap transactions stalled the sequencer](N42-sequencer-stall.md)
-- [N44: a short transaction made the tracer take gigabytes](N44-learner-memory.md)
-- [N45: six transactions hung the tracers](N45-learner-hang.md)
 - [N98: a program forwarded a call to an account that delegates to a proxy](N98-delegated-proxy.md)
 - [N108 and N107: a restored log forgot that shards had been split or moved](N108-restore-forgets-splits.md)
 - [N109: `--alloc` could take an account's first listing](N109-first-listing-won.md)
 - [N114: `restore` replaced a running voter's log](N114-restore-over-a-running-voter.md)
+- [K1 and K4: `restore` gave up final slots that disks still held](K1-restore-drops-final-slots.md)
+- [K2: old disks served a fork](K2-old-disks-fork.md)
+- [K3: a receipt rested on two copies](K3-two-copies.md)
+- [K7: a sending gateway passes on the builder's receipts unchecked (open)](K7-unchecked-receipts.md)
+- [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)

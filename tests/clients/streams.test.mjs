@@ -4,6 +4,8 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { Agent, request } from "node:http";
+import { createConnection } from "node:net";
+import { text as readAll } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import WebSocket from "ws";
@@ -94,6 +96,27 @@ test("a filter ends if its connection closes before the reply is written", { ski
     const { message } = await eventually(async () => (await ask(urlAt(gateway, 1), "eth_getFilterChanges", filters[gateway])).error);
     assert.equal(message, "filter not found");
   }
+});
+
+test("a filter ends if its client gave up on a poll, and goes on if it only half closed", { skip }, async () => {
+  const { emit, filter } = await newLogger();
+  const [abandoned, halfClosed] = [await filter(0), await filter(0)];
+  await emit(1);
+  /** @param {string} id */
+  const poll = async (id) => {
+    const [body, socket] = [JSON.stringify(call("eth_getFilterChanges", [id])), createConnection(Number(new URL(urlAt(0, 1)).port), "127.0.0.1")];
+    await once(socket.end(`POST /chain/1 HTTP/1.1\r\nhost: x\r\ncontent-length: ${body.length}\r\n\r\n${body}`), "finish");
+    return socket;
+  };
+  const waiting = await paused("gateway-0", async () => {
+    await once((await poll(abandoned)).destroy(), "close");
+    return poll(halfClosed);
+  });
+  assert.match(await readAll(waiting), /logIndex/);
+  const later = await emit(1);
+  /** @param {string} id */
+  const news = (id) => eventually(() => ask(urlAt(0, 1), "eth_getFilterChanges", id).then(({ result, error }) => error?.message ?? (result.length && result.map(place))));
+  assert.deepEqual([await news(abandoned), await news(halfClosed)], ["filter not found", later]);
 });
 
 test("a filter whose reply is cut off between the gateways does not go on without it", { skip }, async (t) => {

@@ -1,5 +1,6 @@
 //! Accepts connections, serves HTTP on those that have a place, and refuses the rest before reading their requests.
 
+use super::tcp::Tcp;
 use crate::{
     clients::{Clients, Connection},
     error::RpcError,
@@ -34,7 +35,7 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Handlers get each request's [`Connection`] and [`Links`] as extensions.
+/// Handlers get each request's [`Connection`], [`Links`] and [`Tcp`] as extensions.
 pub async fn serve(mut listener: TcpListener, clients: Arc<Clients>, router: Router) -> Infallible {
     let refusals = Arc::new(Semaphore::new(limits::REFUSED_CONNECTIONS));
     loop {
@@ -59,8 +60,9 @@ async fn converse(stream: TcpStream, connection: &Connection, router: Router) ->
     SockRef::from(&stream).set_tcp_user_timeout(Some(limits::WRITE_STALL))?;
     timeout(limits::FIRST_BYTE_WAIT, stream.readable()).await??;
     let _buffers = connection.charge(limits::CONNECTION_BYTES);
-    let service =
-        TowerToHyperService::new((Extension(connection.clone()), Extension(Links::default())).layer(router));
+    let stream = Tcp::new(stream);
+    let extensions = (Extension(connection.clone()), Extension(Links::default()), Extension(stream.clone()));
+    let service = TowerToHyperService::new(extensions.layer(router));
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(limits::HTTP_IDLE)

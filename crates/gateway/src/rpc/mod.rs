@@ -13,6 +13,7 @@ mod listener;
 #[cfg(test)]
 mod listener_tests;
 mod socket;
+mod tcp;
 mod wire;
 
 use crate::{
@@ -83,6 +84,7 @@ async fn over_http(
     State(api): Shared,
     Extension(connection): Extension<Connection>,
     Extension(links): Extension<Links>,
+    Extension(tcp): Extension<tcp::Tcp>,
     path: ChainPath,
     body: Body,
 ) -> Response {
@@ -100,6 +102,9 @@ async fn over_http(
     let client = Client::new(api, connection, Origin::Client(links), chain, None);
     let mut text =
         answer(&client, &body, Polling::Steady).await.map(|answer| answer.text).unwrap_or_default();
+    if !text.deliveries.is_empty() {
+        text.deliveries = vec![tcp.unless_abandoned(std::mem::take(&mut text.deliveries))];
+    }
     let length = [(CONTENT_LENGTH, text.len())];
     let pieces =
         std::iter::from_fn(move || (!text.is_empty()).then(|| io::Result::Ok(text.take(usize::MAX))));

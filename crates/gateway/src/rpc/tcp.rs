@@ -1,0 +1,99 @@
+//! A client's TCP stream, which a request can also ask whether the client is still there.
+//!
+//! A client that gives up on a request closes its connection, and writing the reply succeeds all the same. One that has
+//! only half closed looks the same until then, but does not answer the reply with a reset.
+
+use crate::clients::Delivery;
+use parking_lot::Mutex;
+use socket2::SockRef;
+use std::{
+    io::{self, ErrorKind, IoSlice},
+    mem::MaybeUninit,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
+
+/// Longer than a round trip.
+const RESET_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Tcp(Arc<Mutex<State>>);
+
+struct State {
+    stream: TcpStream,
+    /// The kernel reports an error only once.
+    has_failed: bool,
+}
+
+impl Tcp {
+    pub fn new(stream: TcpStream) -> Self {
+        Self(Arc::new(Mutex::new(State { stream, has_failed: false })))
+    }
+
+    /// Confirms `deliveries` once the result is confirmed, unless the client has left by then.
+    pub fn unless_abandoned(self, deliveries: Vec<Delivery>) -> Delivery {
+        let confirm = move || deliveries.into_iter().for_each(Delivery::confirm);
+        Delivery::new(move |is_written| match is_written.then(|| self.is_open()) {
+            None => {}
+            Some(true) => confirm(),
+            Some(false) => drop(tokio::spawn(async move {
+                tokio::time::sleep(RESET_WAIT).await;
+                let state = self.0.lock();
+                (!state.has_failed && matches!(state.stream.take_error(), Ok(None))).then(confirm);
+            })),
+        })
+    }
+
+    fn is_open(&self) -> bool {
+        let peeked = self.with(|stream| match SockRef::from(&*stream).peek(&mut [MaybeUninit::uninit()]) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Poll::Pending,
+            peeked => Poll::Ready(peeked),
+        });
+        matches!(peeked, Poll::Pending | Poll::Ready(Ok(1)))
+    }
+
+    fn with<T>(&self, io: impl FnOnce(Pin<&mut TcpStream>) -> Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        let mut state = self.0.lock();
+        let result = io(Pin::new(&mut state.stream));
+        state.has_failed |= matches!(result, Poll::Ready(Err(_)));
+        result
+    }
+}
+
+impl AsyncRead for Tcp {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.with(|stream| stream.poll_read(cx, buffer))
+    }
+}
+
+impl AsyncWrite for Tcp {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.with(|stream| stream.poll_write(cx, bytes))
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        pieces: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.with(|stream| stream.poll_write_vectored(cx, pieces))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.with(|stream| stream.poll_flush(cx))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.with(|stream| stream.poll_shutdown(cx))
+    }
+}
