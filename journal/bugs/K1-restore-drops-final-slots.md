@@ -27,7 +27,7 @@ that differ refuse to join.
 archive, chain nodes keep only `blocks_mib` of blocks, so older records are gone with the log's disks, though the state is not.
 
 **Tests,** in `crates/cli/tests/cluster/restore.rs`: `chain_nodes_make_up_for_what_the_archive_lacks`,
-`a_voters_disk_makes_up_for_what_the_archive_lacks`, `machines_put_together_what_none_has_whole`,
+`voters_disks_make_up_for_what_the_archive_lacks`, `machines_put_together_what_none_has_whole`,
 `with_no_archive_the_chain_nodes_give_the_log_its_whole_history` and `state_that_is_final_outlives_records_that_are_nowhere`.
 
 **Cost.** A chain node writes one more file of 9 to 20 KB for each slot, with two syncs, in up to half of `blocks_mib` again. On many machines

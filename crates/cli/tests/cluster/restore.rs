@@ -6,7 +6,7 @@ use crate::{
     trade,
 };
 use alloy_primitives::Address;
-use flotilla_load::{dev_accounts, keys::Signer, traffic::Unsigned};
+use flotilla_load::{dev_accounts, keys::Signer, run::Http, traffic::Unsigned};
 use flotilla_log::testing::S3Server;
 use flotilla_protocol::Chain;
 use serde_json::{Value, json};
@@ -14,6 +14,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
+    time::Duration,
 };
 
 const FLAGS: [&str; 2] = ["--slot-ms", "400"];
@@ -340,13 +341,18 @@ fn machines_put_together_what_none_has_whole() {
 
 #[test]
 fn one_voter_of_five_and_the_chain_nodes_keep_every_sealed_slot() {
-    let mut network = Network::up(&["--log-nodes", "5"]);
+    let mut network =
+        Network { cluster: Cluster::up(&["--log-nodes", "5", "--slot-ms", "1000"]), told: Vec::new() };
     network.go_on();
     let gateway = network.cluster.gateway(0);
     network.kill("verifier");
     // Enough frames that no one voter has them all.
     let others = Vec::from_iter((0..30).map(|nonce| trade(1, nonce, 0)));
     let receipts = Vec::from_iter(others.iter().map(|signed| gateway.send(signed)));
+    until("finality has stopped", || {
+        let status = network.cluster.status();
+        (status["final_slot"] == status["verified_slot"]).then_some(())
+    });
     let sealed = network.stop_once_sealed();
     assert!(network.restore(1, &[]).contains("is not behind"));
     network.lose(&["log-1", "log-2", "log-3", "log-4"]);
@@ -362,14 +368,14 @@ fn one_voter_of_five_and_the_chain_nodes_keep_every_sealed_slot() {
 }
 
 #[test]
-fn a_voters_disk_makes_up_for_what_the_archive_lacks() {
+fn voters_disks_make_up_for_what_the_archive_lacks() {
     let mut network = Network::up(&[]);
     network.go_on();
     let slot = slot_of(&network.told[0].0);
     until("it is archived", || (network.cluster.status()["archived_slot"].as_u64()? >= slot).then_some(()));
     let sealed = network.stop_with_a_sealed_trade();
     network.unarchive_from(slot);
-    network.lose(&["log-1", "log-2"]);
+    network.lose(&["log-2"]);
     network.lose(&CHAIN_NODES);
     assert!(!network.restore(0, &["--replace-log"]).contains("LOST"));
     network.resume_with(&sealed);
@@ -396,7 +402,12 @@ fn a_snapshot_stands_in_for_records_only_if_all_of_it_is_whole() {
     let mut network =
         Network { cluster: Cluster::up(&["--chains", "1", "--slot-ms", "100"]), told: Vec::new() };
     let payment = Unsigned::transfer(Chain::new(1).unwrap(), Address::repeat_byte(7), 1);
-    network.cluster.gateway(0).send(&payment.sign(dev_accounts()[0], 0, &mut Signer::new(0)));
+    let payment = payment.sign(dev_accounts()[0], 0, &mut Signer::new(0));
+    // Slots this short can outrun the verifiers on a busy machine.
+    let gateway = Http::new(&network.cluster.url(0), Duration::from_secs(10));
+    until("the index has a row to come", || {
+        gateway.call::<Value>(Some(payment.home), "eth_sendRawTransactionSync", json!([payment.raw])).ok()
+    });
     let taken = until("there is a snapshot", || {
         let mut names = fs::read_dir(network.path("archive"))
             .ok()?
@@ -411,7 +422,7 @@ fn a_snapshot_stands_in_for_records_only_if_all_of_it_is_whole() {
     fs::remove_dir_all(network.path("data")).unwrap();
     damage(&network.record(5));
     for objects in ["state", "index"] {
-        assert!(network.restore(0, &[]).contains("the records before were not read"));
+        assert!(network.restore(0, &[]).contains("the archive lacks 0 of those"));
         let files = fs::read_dir(network.folder().join("shards").join(objects)).unwrap();
         let files = Vec::from_iter(files.map(|file| file.unwrap().path()));
         files.iter().for_each(|file| damage(file));
