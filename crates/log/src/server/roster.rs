@@ -1,13 +1,15 @@
 //! Whom the leader has heard from. None of this is replicated, and a new leader gives everyone a fresh start.
 
 use super::attendance::Attendance;
-use flotilla_protocol::Epoch;
+use flotilla_protocol::{Epoch, cluster::Role};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 const VERIFIER_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Long enough that a quick restart does not set off a round of repairs.
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Every running node that follows the log or verifies calls the leader well within this.
+const ROLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A live builder was already waiting for the election to end, so it needs less time than usual to be heard.
 const SILENCE_AT_ELECTION: Duration = Duration::from_millis(200);
@@ -20,6 +22,7 @@ pub(super) struct Roster {
     builder: (Epoch, Instant),
     verifiers: BTreeMap<Arc<str>, (Instant, u16)>,
     stores: BTreeMap<Arc<str>, (Instant, bool)>,
+    roles: BTreeMap<Role, Instant>,
 }
 
 impl Roster {
@@ -33,7 +36,24 @@ impl Roster {
         let now = Instant::now();
         let verifiers = verifiers.iter().map(|(name, cores)| (name.clone(), (now, *cores))).collect();
         let heard = now.checked_sub(SILENCE_AT_ELECTION).filter(|_| just_elected).unwrap_or(now);
-        Self { term, attendance, since: now, builder: (epoch, heard), verifiers, stores: BTreeMap::new() }
+        Self {
+            term,
+            attendance,
+            since: now,
+            builder: (epoch, heard),
+            verifiers,
+            stores: BTreeMap::new(),
+            roles: BTreeMap::new(),
+        }
+    }
+
+    pub fn hear_role(&mut self, role: Option<Role>) {
+        self.roles.extend(role.map(|role| (role, Instant::now())));
+    }
+
+    /// Whether no node of this role has reached the leader lately.
+    pub fn misses(&self, role: Role) -> bool {
+        self.roles.get(&role).unwrap_or(&self.since).elapsed() > ROLE_TIMEOUT
     }
 
     pub fn hear_builder(&mut self, epoch: Epoch) {

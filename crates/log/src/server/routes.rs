@@ -161,7 +161,11 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
         .add(None, |voter, caller, AwaitLead(seen)| async move {
             seen.into_iter().for_each(|seen| voter.trust.hear(&caller.name, seen));
             _ = timeout(IDLE_POLL, voter.leading.subscribe().wait_for(|leading| *leading)).await;
-            voter.lead(|_, _| ())
+            let answer = voter.lead(|roster, _| roster.hear_role(caller.role));
+            if let (Err(NotLeader), Some(role)) = (answer, caller.role) {
+                voter.offer_to_lead(role);
+            }
+            answer
         })
         .add(None, |voter, caller, Propose(command)| async move {
             if !may_propose(&voter, &caller, &command) {
@@ -277,7 +281,7 @@ async fn write(voter: &Voter, author: &str, command: Command) -> Result<Outcome,
 }
 
 async fn poll(voter: &Voter, pacer: &Pacer, caller: Caller, request: Poll) -> Result<Polled, NotLeader> {
-    voter.lead(|_, _| ())?;
+    voter.lead(|roster, _| roster.hear_role(caller.role))?;
     let Poll { with_frames, after } = request;
     // A new leader may not have applied all that the follower has seen.
     let is_ahead = |ledger: &Ledger| after.index > ledger.index();
@@ -305,7 +309,10 @@ async fn work(
     caller: Caller,
     GetWork { seen_version, cores }: GetWork,
 ) -> Result<Work, NotLeader> {
-    voter.lead(|roster, _| roster.hear_verifier(caller.name, cores))?;
+    voter.lead(|roster, _| {
+        roster.hear_role(caller.role);
+        roster.hear_verifier(caller.name, cores);
+    })?;
     voter.feed.wait_for_work(seen_version, IDLE_POLL).await;
     let verifiers = voter.lead(|roster, _| roster.live_verifiers())?;
     Ok(voter.feed.read(|ledger| Work {

@@ -161,6 +161,16 @@ impl Voter {
         Ok(act(roster.get_or_insert_with(start), acked))
     }
 
+    /// A node of this role has looked for the leader here for a while, so it may be unable to reach it.
+    pub fn offer_to_lead(&self, role: Role) {
+        let leader = self.raft.get().and_then(|raft| raft.metrics().borrow_watched().current_leader);
+        let leader =
+            leader.filter(|leader| *leader != self.id).and_then(|leader| self.peers.get(leader as usize));
+        if let Some(leader) = leader.filter(|_| role != Role::Log && self.trust.get().is_sure()) {
+            raft::offer(leader.clone(), self.id, role);
+        }
+    }
+
     pub fn leading_raft(&self) -> Result<&Raft, NotLeader> {
         self.lead(|_, _| self.raft.get())?.ok_or(NotLeader)
     }

@@ -132,3 +132,46 @@ fn slow_disks_cause_no_election_and_no_takeover() {
         assert!(after.sealed > before.sealed);
     });
 }
+
+fn cut(world: &World, these: impl Fn(&Name) -> bool, those: impl Fn(&Name) -> bool) {
+    for one in world.names().into_iter().filter(these) {
+        let others = world.names().into_iter().filter(&those);
+        let both_ways = |other: Name| [(one.clone(), other.clone()), (other, one.clone())];
+        world.net.weather.lock().cuts.extend(others.flat_map(both_ways));
+    }
+}
+
+#[test]
+fn a_leader_that_a_whole_role_cannot_reach_hands_over_once() {
+    for_seeds(seeds(0..24), async |dice| {
+        let mut world = World::new(dice.clone(), dice.pick(&[3, 5]), 0);
+        world.oracle.lock().careful = true;
+        let old = world.wait_for("a final slot", |status| status.finalized > 0).await.leader;
+        let role = dice.pick(&["builder", "verifier", "chain", "gateway"]);
+        cut(&world, |name| **name == old, |name| name.starts_with(role));
+        sleep(Duration::from_secs(4)).await;
+        let new = world.wait_for("the leader", |_| true).await;
+        assert_ne!(new.leader, old);
+        let later = world.wait_for("finality", |status| {
+            assert_eq!(status.leader, new.leader);
+            status.finalized > new.sealed + 10
+        });
+        later.await;
+        world.settle().await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "N99:")]
+fn known_n99_a_builder_that_reaches_only_the_leader_is_replaced_in_two_seconds() {
+    simulate(0, async |dice| {
+        let world = World::new(dice, 3, 0);
+        world.oracle.lock().careful = true;
+        let status = world.wait_for("a final slot", |status| status.finalized > 0).await;
+        let builder = status.lease.holder.unwrap();
+        cut(&world, |name| **name == builder, |name| name.starts_with("log") && **name != status.leader);
+        sleep(Duration::from_secs(2)).await;
+        let resumed = world.oracle.lock().first_frames.contains_key(&(status.lease.epoch + 1));
+        assert!(resumed, "N99: no frame from a standby within 2 s");
+    });
+}

@@ -9,7 +9,7 @@ mod rejoin_tests;
 mod wal;
 
 pub(super) use machine::Machine;
-pub(super) use network::routes;
+pub(super) use network::{offer, routes};
 pub(super) use rejoin::Rejoin;
 pub(super) use wal::Wal;
 

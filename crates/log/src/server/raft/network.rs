@@ -8,7 +8,7 @@ use super::{
 use crate::{LogClient, server::Voter};
 use bytes::Bytes;
 use flotilla_net::{Caller, Peer, Router};
-use flotilla_protocol::{request, rpc::Request};
+use flotilla_protocol::{cluster::Role, request, rpc::Request};
 use futures::{
     Stream, StreamExt,
     future::BoxFuture,
@@ -19,7 +19,8 @@ use openraft::{
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::{RPCOption, stream_append_sequential},
     raft::{
-        AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, VoteRequest, VoteResponse,
+        AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
+        TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,19 @@ request!(Canvass, "raft.vote", Option<(VoteResponse<Types>, Boot)>);
 struct Install(Vote, SnapshotMeta, Bytes);
 request!(Install, "raft.snapshot", Option<SnapshotResponse<Types>>);
 
+/// A voter hears a node of this role. A leader that hears none hands over to it.
+#[derive(Serialize, Deserialize)]
+struct Offer(u64, Role);
+request!(Offer, "raft.offer", Option<()>);
+
+#[derive(Serialize, Deserialize)]
+struct Transfer(TransferLeaderRequest<Types>);
+request!(Transfer, "raft.transfer", Option<TransferLeaderResponse<Types>>);
+
+pub(in crate::server) fn offer(leader: Peer, own_id: u64, role: Role) {
+    tokio::spawn(async move { leader.call(&Offer(own_id, role), TIMEOUT).await });
+}
+
 /// Answers other voters, and nobody else.
 pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     let router = route(router, voter, |voter, raft, Append(request)| async move {
@@ -68,6 +82,14 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     let router = route(router, voter, |voter, raft, Install(vote, meta, snapshot)| async move {
         let install = raft.install_full_snapshot(vote, Snapshot { meta, snapshot });
         voter.rejoin.admit(vote, install).await.ok()?.ok()
+    });
+    let router = route(router, voter, |voter, raft, Offer(heir, role)| async move {
+        voter.lead(|roster, _| roster.misses(role)).ok().filter(|misses| *misses)?;
+        tracing::warn!(%role, heir, "no node of this role reaches this leader, which hands over");
+        raft.trigger().transfer_leader(heir).await.ok()
+    });
+    let router = route(router, voter, |voter, raft, Transfer(request)| async move {
+        voter.rejoin.admit(*request.from_leader(), raft.handle_transfer_leader(request)).await.ok()?.ok()
     });
     let voter = voter.clone();
     router.route_if(is_peer(&voter), move |_, request: GetStanding| {
@@ -196,6 +218,14 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         Ok(self.call(Canvass { request, binding: false }, TIMEOUT).await?.0)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Transfer(request), TIMEOUT).await?)
     }
 
     async fn full_snapshot(
