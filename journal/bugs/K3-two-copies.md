@@ -10,4 +10,3 @@ transactions while the nodes with room cannot meet it. The frame's header had a 
 **Tests.** `a_committed_frame_outlasts_the_builder_and_any_two_of_five_voters`, and `copies_are_enough_once_they_outlast_any_minority_and_any_zone_that_may_be_lost`.
 
 **Cost.** With five voters a frame waits for the slowest of three syncs, not the second, and 25 ms more when a holder has just failed. Nothing changes for three voters with no zones.
-Copies that are made up for a dead node still ignore zones.

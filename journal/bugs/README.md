@@ -89,3 +89,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K3: a receipt rested on two copies](K3-two-copies.md)
 - [K7: a sending gateway passes on the builder's receipts unchecked (open)](K7-unchecked-receipts.md)
 - [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
+- [N101: a holder with a hung or full disk counted as a copy](N101-hung-holder.md)
+- [N103 and N104: every copy in one zone, or on one machine](N103-copies-together.md)
+- [N111: an old log asked only its old placement's chain nodes](N111-old-placement.md)
+- [N110: a voter with a new host was never ready](N110-moved-voter.md)
+- [N87 and N100: a leader that one role could not reach](N87-leader-cut-from-a-role.md)
