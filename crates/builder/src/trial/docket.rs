@@ -1,8 +1,9 @@
 //! Which transactions are suspect, and the copies of them that wait for a trial. No I/O.
 
-use crate::pending::Pending;
+use crate::pending::{Pending, declared_keys};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{Epoch, Transaction};
+use flotilla_view::ChainKey;
 use foldhash::{HashMap, HashSet};
 use std::{
     collections::{VecDeque, hash_map::Entry},
@@ -12,6 +13,8 @@ use std::{
 
 /// The most convicted transactions that are remembered.
 const MAX_CONVICTED: usize = 4096;
+/// The most keys that are remembered from unfinished trials.
+const MAX_LEADS: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Docket {
@@ -24,6 +27,9 @@ pub struct Docket {
     held: HashMap<TxHash, Pending>,
     /// Those of them that no child has been given yet, oldest first.
     untried: VecDeque<TxHash>,
+    /// The keys that a suspect's last trial had asked for, if that did not end. Those that were tried together share them.
+    leads: HashMap<TxHash, usize>,
+    lead_keys: Vec<HashSet<ChainKey>>,
 }
 
 impl Docket {
@@ -62,6 +68,22 @@ impl Docket {
         hashes.filter_map(|hash| Some(self.held.get(&hash)?.transaction.clone())).collect()
     }
 
+    /// The keys that these will probably need, so that a resend's trial goes on from where the last one stopped.
+    pub fn hints(&self, suspects: &[Arc<Transaction>]) -> HashSet<ChainKey> {
+        let leads = HashSet::from_iter(suspects.iter().filter_map(|it| self.leads.get(&it.hash)));
+        let found = leads.into_iter().flat_map(|lead| &self.lead_keys[*lead]).copied();
+        suspects.iter().flat_map(|suspect| declared_keys(suspect)).chain(found).collect()
+    }
+
+    /// Notes the keys that a trial had asked for when it gave up on these.
+    pub fn adjourn(&mut self, suspects: &[Arc<Transaction>], keys: HashSet<ChainKey>) {
+        if self.lead_keys.iter().map(HashSet::len).sum::<usize>() > MAX_LEADS {
+            (self.leads, self.lead_keys) = Default::default();
+        }
+        self.leads.extend(suspects.iter().map(|it| (it.hash, self.lead_keys.len())));
+        self.lead_keys.push(keys);
+    }
+
     /// Gives back those of `ruled` that are still held.
     pub fn release(&mut self, ruled: &[Arc<Transaction>], are_innocent: bool) -> Vec<Pending> {
         if are_innocent {
@@ -95,6 +117,14 @@ mod tests {
     use super::*;
     use crate::testing::pending;
     use std::time::Duration;
+
+    #[test]
+    fn a_trial_starts_with_the_keys_that_the_last_one_found() {
+        let [walker, other] = [1, 2].map(|user| [pending(user, 0, 0, Instant::now()).transaction]);
+        let (mut docket, found) = (Docket::default(), (walker[0].home, flotilla_protocol::Key::Code(TxHash::ZERO)));
+        docket.adjourn(&walker, HashSet::from_iter([found]));
+        assert!(docket.hints(&walker).contains(&found) && !docket.hints(&other).contains(&found));
+    }
 
     #[test]
     fn copies_share_one_trial_and_one_refusal_and_a_refusal_clears_nobody() {

@@ -18,7 +18,7 @@ pub use sitting::{Hearing, Ruling, Sitting};
 use crate::{
     alarm::Alarm,
     faults::Faults,
-    pending::{Pending, declared_keys},
+    pending::Pending,
     sequencer::Input,
 };
 use alloy_primitives::TxHash;
@@ -108,13 +108,16 @@ impl Court {
 
     async fn judge(&self, sitting: &mut Sitting, suspects: Vec<Arc<Transaction>>) {
         metrics::counter!("flotilla_builder_suspects_total").increment(suspects.len() as u64);
-        let hints = suspects.iter().flat_map(|suspect| declared_keys(suspect)).collect();
+        let hints = self.docket.lock().hints(&suspects);
         let mut hearing = Hearing::new(suspects, hints);
         while let Some((ruled, ruling)) = sitting.rule(&mut hearing).await {
             let refusal = match ruling {
                 Ruling::Innocent => None,
                 Ruling::Guilty => Some(Refusal::Poisonous),
-                Ruling::Untried(reason) => Some(reason.retry_in(IDLE)),
+                Ruling::Untried(reason) => {
+self.docket.lock().adjourn(&ruled, hearing.asked.clone());
+Some(reason.retry_in(IDLE))
+}
             };
             self.discharge(|docket| docket.release(&ruled, ruling == Ruling::Innocent), refusal).await;
         }

@@ -54,8 +54,10 @@ pub struct Hearing {
     groups: Vec<(Suspects, u8)>,
     /// Asked for in each round, until the view has them.
     wanted: HashSet<ChainKey>,
+    /// Every key that has been wanted.
+    pub asked: HashSet<ChainKey>,
     deadline: Instant,
-    /// Rounds in a row that had all their keys, and only found more missing.
+    /// Rounds in a row that waited for the shards, had all their keys, and only found more missing.
     fetch_rounds: u8,
     /// Its part of the sitting's delay out of order, since a child last died.
     delay: Duration,
@@ -66,6 +68,7 @@ impl Hearing {
     pub fn new(suspects: Suspects, hints: HashSet<ChainKey>) -> Self {
         Self {
             groups: vec![(suspects, 0)],
+            asked: hints.clone(),
             wanted: hints,
             deadline: Instant::now() + GIVE_UP,
             fetch_rounds: 0,
@@ -101,7 +104,7 @@ impl Sitting {
             }
             let raw = |suspect: &Arc<Transaction>| (suspect.raw.clone(), suspect.signer);
             let transactions = group.iter().map(raw).collect();
-            let Some(evidence) = self.gather(&mut hearing.wanted).await else {
+            let Some((evidence, was_cold)) = self.gather(&mut hearing.wanted).await else {
                 return Some((group, Ruling::Untried(Overload::Execution)));
             };
             let is_served = hearing.wanted.is_empty() || !evidence.values.is_empty();
@@ -112,10 +115,11 @@ impl Sitting {
                     }
                     if hearing.wanted.is_empty() {
                         let is_stuck = unfinished.len() == group.len();
-                        let rounds = hearing.fetch_rounds.saturating_add((!missing.is_empty()).into());
+                        let rounds = hearing.fetch_rounds.saturating_add((was_cold && !missing.is_empty()).into());
                         hearing.fetch_rounds = if is_stuck { rounds } else { 0 };
                     }
                     self.values.extend(writes);
+                    hearing.asked.extend(&missing);
                     hearing.wanted.extend(missing);
                     let mut places = 0..;
                     let is_unfinished = |_: &mut _| {
@@ -156,8 +160,8 @@ impl Sitting {
         }
     }
 
-    /// Leaves in `wanted` the keys that are slow to come.
-    async fn gather(&self, wanted: &mut HashSet<ChainKey>) -> Option<Evidence> {
+    /// Leaves in `wanted` the keys that are slow to come. Also says whether the builder lacked any.
+    async fn gather(&self, wanted: &mut HashSet<ChainKey>) -> Option<(Evidence, bool)> {
         wanted.retain(|key| !self.values.contains_key(key));
         let (mut values, mut waits) = (Vec::new(), 0);
         loop {
@@ -165,7 +169,7 @@ impl Sitting {
             evidence.values.iter().for_each(|(key, _)| _ = wanted.remove(key));
             values.extend(evidence.values);
             if wanted.is_empty() || waits == KEY_WAITS {
-                return Some(Evidence { values, ..evidence });
+                return Some((Evidence { values, ..evidence }, waits > 0));
             }
             waits += 1;
             sleep(KEY_WAIT).await;

@@ -9,7 +9,7 @@ mod heavy;
 use crate::harness::{Cluster, Gateway, Node, exits, flotilla, slot_of};
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
-use alloy_primitives::{Address, Bytes, U256};
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use asm::*;
 use flotilla_load::{
     dev_accounts,
@@ -20,7 +20,8 @@ use flotilla_protocol::{Chain, ChainSet, TX_GAS_CAP};
 use heavy::{KINDS, Kind};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde_json::{Map, Value, json};
-use std::{collections::BTreeSet, fs};
+use std::{collections::BTreeSet, fs, time::Duration};
+use rustix::process::{Pid, Signal, kill_process};
 
 const HOME: Chain = Chain::new(1).unwrap();
 const FAR: Chain = Chain::new(2).unwrap();
@@ -45,10 +46,14 @@ fn at_the_cap(account: usize, nonce: u64, shape: impl FnOnce(TxEip1559) -> TxEip
 }
 
 fn cluster_with(contracts: Vec<(Address, Vec<u8>)>) -> Cluster {
-    let alloc = tempfile::NamedTempFile::new().unwrap();
     let account =
         |(address, code): (Address, Vec<u8>)| (address.to_string(), json!({"code": Bytes::from(code)}));
-    fs::write(&alloc, Value::Object(Map::from_iter(contracts.into_iter().map(account))).to_string()).unwrap();
+    cluster_of(Value::Object(Map::from_iter(contracts.into_iter().map(account))))
+}
+
+fn cluster_of(accounts: Value) -> Cluster {
+    let alloc = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&alloc, accounts.to_string()).unwrap();
     Cluster::up(&["--chains", "2", "--alloc", alloc.path().to_str().unwrap()])
 }
 
@@ -140,4 +145,33 @@ fn a_redo_drops_only_what_has_become_too_costly_to_end_in_time() {
     for (signed, state) in sent.iter().zip(["final", "dropped", "final", "final"]) {
         assert_eq!(gateway.reaches(state, signed)["revisions"], 1);
     }
+}
+
+#[test]
+fn a_walk_down_a_long_list_gets_through_the_trial_after_a_takeover() {
+    const NODES: u64 = 200;
+    let list = Address::repeat_byte(0xf4);
+    // Each slot holds the next one's key, and they are too far apart to guess.
+    let key = |node: u64| if node.is_multiple_of(NODES) { B256::ZERO } else { keccak256(node.to_be_bytes()) };
+    let storage = Map::from_iter((0..NODES).map(|node| (key(node).to_string(), json!(key(node + 1)))));
+    let walk = asm().ops(&[PUSH0, JUMPDEST, SLOAD, DUP1]).push(1).ops(&[JUMPI, STOP]).0;
+    let cluster = cluster_of(json!({list.to_string(): {"code": Bytes::from(walk), "storage": storage}}));
+    let (gateway, walk) = (cluster.gateway(0), at_the_cap(0, 0, |tx| TxEip1559 { to: list.into(), ..tx }));
+    gateway.send(&Unsigned::transfer(HOME, Address::repeat_byte(9), 1).sign(dev_accounts()[1], 0, &mut Signer::new(1)));
+
+    // The builder is given it, and never answers.
+    let builder = cluster.node(cluster.status()["active_builder"].as_str().unwrap());
+    let client = Http::new(&cluster.url(0), Duration::from_secs(30));
+    let send = || client.call::<Value>(Some(HOME), "eth_sendRawTransactionSync", json!([walk.raw]));
+    kill_process(Pid::from_raw(builder.pid).unwrap(), Signal::STOP).unwrap();
+    let mut outcome = send();
+    builder.kill();
+    // Its keys are cold, so it may be refused a few times. Each resend comes after the child has been ended.
+    for _ in 0..12 {
+        outcome = outcome.or_else(|_| {
+            std::thread::sleep(Duration::from_millis(2_500));
+            send()
+        });
+    }
+    assert_eq!(outcome.unwrap()["status"], "0x1");
 }
