@@ -136,7 +136,7 @@ async fn tell_time(log: &LogClient, sequencer: &mpsc::Sender<Input>) {
     _ = sequencer.send(Input::Time(Clock { time, read_at: Instant::now() })).await;
 }
 
-async fn take_over(log: LogClient, current: Epoch, mut standing: watch::Receiver<Standing>) {
+pub async fn take_over(log: LogClient, current: Epoch, mut standing: watch::Receiver<Standing>) {
     let attempt = async {
         let committed = log.committed().await?;
         if timeout(CATCH_UP, standing.wait_for(|standing| standing.index >= committed)).await.is_err() {

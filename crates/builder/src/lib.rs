@@ -54,7 +54,7 @@ use crate::{
     driver::Driver,
     executor::Executor,
     extracts::Shelf,
-    failover::Failover,
+    failover::{Failover, Relief},
     faults::Faults,
     fetch::Fetcher,
     follow::Following,
@@ -164,8 +164,10 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         standing: standing.clone(),
     };
     let followed = log.clone();
+    let relief = Relief { node: node.clone(), log: log.clone(), standing: standing.clone() };
     let shelf = Arc::<Shelf>::default();
-    let router = shelf.serve(log.serve_bodies(router(&intake, &faults, cluster.fault_injection)));
+    let router =
+        shelf.serve(log.serve_bodies(relief.serve(router(&intake, &faults, cluster.fault_injection))));
     // The next frame is executing meanwhile, and waits for any helper that loses its core.
     let encoders = spec.threads.div_ceil(3).max(1);
     let stopped = spawn_execution_thread(Driver {
@@ -196,6 +198,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         served = node.serve(router) => Ok(served?),
         unknown = following.run() => Err(unknown.into()),
         other = followed.other_history() => Err(other.into()),
+        never = relief.watch(stored.clone()) => match never {},
         () = report_progress(shards, stored) => unreachable!("it never ends"),
         _ = tokio::spawn(prefetching) => Err(Error::Panicked),
         () = alarm.raised() => Err(Error::Panicked),

@@ -65,6 +65,8 @@ pub enum Input {
     FetchFailed(Vec<ChainKey>),
     /// Every shard can serve this final slot.
     Stored(Slot),
+    /// The epoch in which this builder has lost every gateway, and cannot ask a standby to take over.
+    Stranded(Option<Epoch>),
     /// From the current run's tasks only.
     Run(RunNews),
 }
@@ -84,6 +86,8 @@ pub struct Standing {
     /// `None` until it has caught up with the log.
     pub lease: Option<Lease>,
     pub building: bool,
+    /// See [`Input::Stranded`].
+    pub is_stranded: bool,
     /// The newest event that it has applied.
     pub index: LogIndex,
     /// When the sequencer last ran.
@@ -99,6 +103,7 @@ pub struct Sequencer {
     executor: Executor,
     lease: Option<Lease>,
     term: Option<Term>,
+    stranded_in: Option<Epoch>,
     /// The view takes these in while the pool takes their transactions, or else before the next step.
     prefetched: VecDeque<Fetched>,
     effects: Vec<Effect>,
@@ -116,6 +121,7 @@ impl Sequencer {
             executor,
             lease: None,
             term: None,
+            stranded_in: None,
             prefetched: VecDeque::new(),
             effects: Vec::new(),
         }
@@ -135,6 +141,7 @@ impl Sequencer {
         Standing {
             lease: self.lease.clone(),
             building: self.term.is_some(),
+            is_stranded: self.term.as_ref().is_some_and(|term| Some(term.epoch) == self.stranded_in),
             index: self.head.index,
             stepped: now,
             waiting_since: self.term.as_ref().and_then(Term::waiting_since),
@@ -241,6 +248,7 @@ impl Sequencer {
             Input::Fetched(fetched) => self.install(fetched, now),
             Input::FetchFailed(keys) => self.retry(keys, now),
             Input::Stored(slot) => head.view.release(slot),
+            Input::Stranded(epoch) => self.stranded_in = epoch,
             Input::Run(news) => match (&mut self.term, news) {
                 (None, _) => {}
                 (Some(term), RunNews::SlotOpened(env)) => term.slot_opened(env),

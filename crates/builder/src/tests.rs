@@ -1,5 +1,6 @@
 //! Whole builders, on a real log and real sockets. Nothing is verified, so genesis stays the final slot.
 
+mod relief;
 mod time;
 
 use crate::testing;

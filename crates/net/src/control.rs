@@ -1,7 +1,8 @@
 //! What every node answers, whatever its role.
 
 use crate::{Node, Router};
-use flotilla_protocol::request;
+use flotilla_protocol::{cluster::Role, request};
+use futures::{FutureExt, future::OptionFuture};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use std::{future::ready, time::Duration};
@@ -38,6 +39,13 @@ request!(Isolate, "node.isolate", bool);
 pub struct ReadClock;
 request!(ReadClock, "node.read_clock", Duration);
 
+/// Whether the node can call the builder that asks, within this time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallBack {
+    pub within: Duration,
+}
+request!(CallBack, "node.call_back", bool);
+
 /// Sets the node's wall clock wrong by this much. The answer is false in a cluster without `fault_injection`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SkewClock {
@@ -50,9 +58,17 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     let allowed = node.cluster.fault_injection;
     let (clock, skewed) = (node.net.clock.clone(), node.net.clock.clone());
     let explained = node.ready.clone();
+    let (cluster, net) = (node.cluster.clone(), node.net.clone());
     router
         .route_operator(move |GetReason| ready(explained.reason()))
         .route_if(|_| true, move |_, ReadClock| ready(clock.now()))
+        .route_role(Role::Builder, move |caller, CallBack { within }| {
+            let builder = cluster.node(&caller.name).map(|spec| net.peer(spec));
+            OptionFuture::from(
+                builder.map(|builder| async move { builder.call(&ReadClock, within).await.is_ok() }),
+            )
+            .map(|reached| reached == Some(true))
+        })
         .route_operator(move |SkewClock { seconds }| {
             if allowed {
                 tracing::warn!(seconds, "the operator has skewed the clock");

@@ -1,11 +1,14 @@
-//! When a builder shows that it is alive, and when a standby takes over. No I/O.
+//! When a builder shows that it is alive, and when a standby takes over. Only `relief` does I/O.
 
 use crate::sequencer::Standing;
 use flotilla_protocol::{Epoch, Lease};
 use std::time::{Duration, Instant};
 
+mod relief;
 #[cfg(test)]
 mod tests;
+
+pub use relief::Relief;
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(60);
 /// How long the log must have heard nothing from the builder.
@@ -21,7 +24,9 @@ const UNCONFIRMED: Duration = Duration::from_secs(10);
 
 /// Heartbeats come from another thread, so that a long frame costs no lease. This keeps them honest.
 pub fn is_healthy(standing: &Standing, now: Instant) -> bool {
-    now < standing.stepped + WEDGED && standing.waiting_since.is_none_or(|since| now < since + UNCONFIRMED)
+    !standing.is_stranded
+        && now < standing.stepped + WEDGED
+        && standing.waiting_since.is_none_or(|since| now < since + UNCONFIRMED)
 }
 
 pub struct Failover {

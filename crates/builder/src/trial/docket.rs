@@ -121,7 +121,8 @@ mod tests {
     #[test]
     fn a_trial_starts_with_the_keys_that_the_last_one_found() {
         let [walker, other] = [1, 2].map(|user| [pending(user, 0, 0, Instant::now()).transaction]);
-        let (mut docket, found) = (Docket::default(), (walker[0].home, flotilla_protocol::Key::Code(TxHash::ZERO)));
+        let (mut docket, found) =
+            (Docket::default(), (walker[0].home, flotilla_protocol::Key::Code(TxHash::ZERO)));
         docket.adjourn(&walker, HashSet::from_iter([found]));
         assert!(docket.hints(&walker).contains(&found) && !docket.hints(&other).contains(&found));
     }

@@ -15,12 +15,7 @@ pub use child::serve_trials;
 pub use docket::Docket;
 pub use sitting::{Hearing, Ruling, Sitting};
 
-use crate::{
-    alarm::Alarm,
-    faults::Faults,
-    pending::Pending,
-    sequencer::Input,
-};
+use crate::{alarm::Alarm, faults::Faults, pending::Pending, sequencer::Input};
 use alloy_primitives::TxHash;
 use flotilla_engine::Order;
 use flotilla_protocol::{Overload, Params, Refusal, SlotEnv, Transaction, Value};
@@ -115,9 +110,9 @@ impl Court {
                 Ruling::Innocent => None,
                 Ruling::Guilty => Some(Refusal::Poisonous),
                 Ruling::Untried(reason) => {
-self.docket.lock().adjourn(&ruled, hearing.asked.clone());
-Some(reason.retry_in(IDLE))
-}
+                    self.docket.lock().adjourn(&ruled, hearing.asked.clone());
+                    Some(reason.retry_in(IDLE))
+                }
             };
             self.discharge(|docket| docket.release(&ruled, ruling == Ruling::Innocent), refusal).await;
         }

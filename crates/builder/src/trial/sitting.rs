@@ -115,7 +115,8 @@ impl Sitting {
                     }
                     if hearing.wanted.is_empty() {
                         let is_stuck = unfinished.len() == group.len();
-                        let rounds = hearing.fetch_rounds.saturating_add((was_cold && !missing.is_empty()).into());
+                        let rounds =
+                            hearing.fetch_rounds.saturating_add((was_cold && !missing.is_empty()).into());
                         hearing.fetch_rounds = if is_stuck { rounds } else { 0 };
                     }
                     self.values.extend(writes);

@@ -14,14 +14,15 @@ use asm::*;
 use flotilla_load::{
     dev_accounts,
     keys::Signer,
+    run::Http,
     traffic::{Signed, Unsigned},
 };
 use flotilla_protocol::{Chain, ChainSet, TX_GAS_CAP};
 use heavy::{KINDS, Kind};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Map, Value, json};
 use std::{collections::BTreeSet, fs, time::Duration};
-use rustix::process::{Pid, Signal, kill_process};
 
 const HOME: Chain = Chain::new(1).unwrap();
 const FAR: Chain = Chain::new(2).unwrap();
@@ -157,7 +158,11 @@ fn a_walk_down_a_long_list_gets_through_the_trial_after_a_takeover() {
     let walk = asm().ops(&[PUSH0, JUMPDEST, SLOAD, DUP1]).push(1).ops(&[JUMPI, STOP]).0;
     let cluster = cluster_of(json!({list.to_string(): {"code": Bytes::from(walk), "storage": storage}}));
     let (gateway, walk) = (cluster.gateway(0), at_the_cap(0, 0, |tx| TxEip1559 { to: list.into(), ..tx }));
-    gateway.send(&Unsigned::transfer(HOME, Address::repeat_byte(9), 1).sign(dev_accounts()[1], 0, &mut Signer::new(1)));
+    gateway.send(&Unsigned::transfer(HOME, Address::repeat_byte(9), 1).sign(
+        dev_accounts()[1],
+        0,
+        &mut Signer::new(1),
+    ));
 
     // The builder is given it, and never answers.
     let builder = cluster.node(cluster.status()["active_builder"].as_str().unwrap());

@@ -1,0 +1,116 @@
+//! A builder that reaches the log, and not some others.
+
+use super::*;
+use flotilla_net::Node;
+use flotilla_protocol::cluster::Cluster;
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+};
+
+/// Two builders, a gateway and a chain node, joined by links that can be cut. The last two only answer probes.
+struct Links {
+    log: TestLog,
+    /// The callers and the called whose links pass no bytes.
+    cut: watch::Sender<Vec<(&'static str, &'static str)>>,
+}
+
+const NODES: [&str; 4] = ["builder-0", "builder-1", "gateway-0", "chain-0"];
+
+impl Links {
+    async fn start() -> Self {
+        let params = Params { chains: 2, slot_ms: 3_600_000, ..Params::default() };
+        let mut nodes = [specs(Role::Chain, 1), specs(Role::Builder, 2), specs(Role::Gateway, 1)].concat();
+        nodes[0].shards = params.all_chains().iter().flat_map(|chain| Shard::all(chain, 0)).collect();
+        let links = Self { log: TestLog::start(params, nodes).await, cut: watch::Sender::default() };
+        for name in NODES {
+            let node = links.behind_proxies(name).await;
+            match node.spec.role {
+                Role::Builder => drop(tokio::spawn(crate::run(node))),
+                _ => drop(tokio::spawn(async move { node.serve(Router::new()).await })),
+            }
+        }
+        links
+    }
+
+    async fn behind_proxies(&self, caller: &'static str) -> Node {
+        let mut cluster = Cluster::clone(&self.log.nodes.cluster);
+        for called in NODES.into_iter().filter(|name| *name != caller) {
+            let spec = cluster.nodes.iter_mut().find(|spec| spec.name == called).unwrap();
+            let (proxy, cut) = (TcpListener::bind((&*spec.host, 0)).await.unwrap(), self.cut.subscribe());
+            let address =
+                (spec.host.clone(), std::mem::replace(&mut spec.port, proxy.local_addr().unwrap().port()));
+            tokio::spawn(async move {
+                while let Ok((mut near, _)) = proxy.accept().await {
+                    let (address, mut cut) = (address.clone(), cut.clone());
+                    tokio::spawn(async move {
+                        let carry = async {
+                            copy_bidirectional(&mut near, &mut TcpStream::connect(address).await?).await
+                        };
+                        tokio::select! {
+                            biased;
+                            _ = cut.wait_for(|cut| cut.contains(&(caller, called))) => {}
+                            _ = carry => return,
+                        }
+                        std::future::pending().await
+                    });
+                }
+            });
+        }
+        Node { cluster: cluster.into(), ..self.log.nodes.node(caller) }
+    }
+
+    async fn lease(&self) -> Lease {
+        self.log.operator().status().await.unwrap().lease
+    }
+
+    async fn lease_when(&self, is_done: impl Fn(&Lease) -> bool) -> Lease {
+        let poll = async {
+            loop {
+                match self.lease().await {
+                    lease if is_done(&lease) => return lease,
+                    _ => tokio::time::sleep(Duration::from_millis(20)).await,
+                }
+            }
+        };
+        timeout(PATIENCE, poll).await.expect("the epoch did not move")
+    }
+
+    /// The builder's and the standby's names, once the builder has had time to reach everyone.
+    async fn roles(&self) -> [&'static str; 2] {
+        self.lease_when(|lease| lease.holder.is_some()).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let is_first = self.lease().await.holder.as_deref() == Some(NODES[0]);
+        if is_first { [NODES[0], NODES[1]] } else { [NODES[1], NODES[0]] }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_builder_that_has_lost_a_role_gives_way() {
+    let cuts: [fn(&'static str, &'static str) -> Vec<_>; 3] = [
+        |builder, _| vec![("gateway-0", builder)],
+        |builder, _| vec![(builder, "chain-0")],
+        |builder, standby| vec![("gateway-0", builder), (builder, standby), (standby, builder)],
+    ];
+    for cut in cuts {
+        let links = Links::start().await;
+        let [builder, standby] = links.roles().await;
+        links.cut.send_replace(cut(builder, standby));
+        links.lease_when(|lease| lease.holder.as_deref() == Some(standby)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn but_the_epoch_does_not_go_round_when_the_standby_has_lost_it_too() {
+    let links = Links::start().await;
+    let [a, b] = links.roles().await;
+    let before = links.lease().await.epoch;
+    for cut in
+        [vec![(a, "chain-0"), (b, "chain-0")], vec![("gateway-0", a), ("gateway-0", b), (a, b), (b, a)]]
+    {
+        links.cut.send_replace(cut);
+        tokio::time::sleep(Duration::from_secs(6)).await;
+    }
+    // The builder that could ask nobody gave way, once. One more takeover is allowed for a busy machine.
+    assert!(links.lease().await.epoch <= before + 2);
+}
