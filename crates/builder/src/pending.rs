@@ -1,8 +1,10 @@
 //! A transaction that a gateway has handed over, from then until its outcome is committed.
 
 use alloy_consensus::Transaction as _;
-use alloy_primitives::Address;
-use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, TX_GAS_CAP, Transaction, rpc::builder::Lane};
+use alloy_primitives::{Address, U256};
+use flotilla_protocol::{
+    Chain, Key, SYSTEM_ADDRESS, StateReader, TX_GAS_CAP, Transaction, rpc::builder::Lane,
+};
 use flotilla_view::ChainKey;
 use smallvec::SmallVec;
 use std::{sync::Arc, time::Instant};
@@ -69,6 +71,14 @@ impl Pending {
 
     pub fn bytes(&self) -> usize {
         OVERHEAD_BYTES + 2 * self.size as usize
+    }
+
+    /// False if its sender's account is in memory, and holds less than it may spend.
+    pub fn may_be_funded(&self, state: &impl StateReader) -> bool {
+        let (envelope, (home, signer)) = (&self.transaction.envelope, self.sender);
+        let fees = U256::from(envelope.max_fee_per_gas()) * U256::from(envelope.gas_limit());
+        let sender = state.get(home, &Key::Account(signer));
+        sender.is_none_or(|sender| sender.as_account().balance >= fees.saturating_add(envelope.value()))
     }
 
     /// Lets `copy` share this transaction's outcome, or gives it back if it is another transaction.

@@ -11,17 +11,21 @@ pub const EARLY_BYTES: usize = 64 << 20;
 #[derive(Default)]
 pub(super) struct Early {
     by_bytes: BTreeSet<(usize, Sender)>,
+    /// Those whose balance has not been looked at.
+    unchecked: BTreeSet<Sender>,
     bytes: usize,
 }
 
 impl Early {
     pub fn add(&mut self, sender: Sender, bytes: usize) {
         self.by_bytes.insert((bytes, sender));
+        self.unchecked.insert(sender);
         self.bytes += bytes;
     }
 
     pub fn remove(&mut self, sender: Sender, bytes: usize) {
         self.by_bytes.remove(&(bytes, sender));
+        self.unchecked.remove(&sender);
         self.bytes -= bytes;
     }
 
@@ -33,9 +37,18 @@ impl Early {
 }
 
 impl Pool {
-    /// Removes the early nonces that do not fit: each time the highest, of the sender that takes the most room.
-    pub fn evict_early_excess(&mut self) -> Vec<Pending> {
+    /// Removes the early nonces that do not fit. Keys cost nothing, so senders that cannot pay for their first go
+    /// before any other. After that it is each time the highest, of the sender that takes the most room.
+    pub fn evict_early_excess(&mut self, can_pay: impl Fn(&Pending) -> bool) -> Vec<Pending> {
         let mut evicted = Vec::new();
+        while self.early.bytes > EARLY_BYTES
+            && let Some(sender) = self.early.unchecked.pop_first()
+        {
+            let queue = &self.queues[&sender];
+            if !can_pay(&queue.transactions[0]) {
+                evicted.extend(self.evict(Ticket { number: queue.ticket, sender }));
+            }
+        }
         while self.early.bytes > EARLY_BYTES
             && let Some(&(held, sender)) = self.early.by_bytes.last()
         {

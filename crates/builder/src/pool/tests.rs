@@ -2,7 +2,7 @@ use super::*;
 use crate::{admission::Admission, testing::pending};
 use alloy_primitives::Address;
 use flotilla_engine::LeftOut;
-use flotilla_protocol::{Chain, Key, Refusal, Transaction, rpc::builder::Lane};
+use flotilla_protocol::{Account, Chain, Key, Refusal, Transaction, Value, rpc::builder::Lane};
 use std::sync::Arc;
 
 const MS: Duration = Duration::from_millis(1);
@@ -239,6 +239,27 @@ fn a_long_queue_and_a_long_line_both_move() {
 }
 
 #[test]
+fn early_nonces_that_cannot_pay_displace_none_that_can() {
+    let (now, mut state) = (Instant::now(), flotilla_machine::MemoryState::default());
+    let mut pool = fill((1..=4096).map(|nonce| (1, nonce)), now);
+    let funded = pending(1, 1, 0, now).sender();
+    let rich = Account { balance: alloy_primitives::U256::from(u64::MAX), ..Account::default() };
+    state.set(funded.0, Key::Account(funded.1), Value::account(rich));
+    // Each takes less room than the funded sender.
+    for user in 2..100 {
+        let mut large = pending(user, 1, 0, now);
+        large.size = 1 << 20;
+        pool.insert(large).unwrap();
+    }
+    while pool.has_work() {
+        turn(&mut pool, now, gap);
+    }
+    let evicted = pool.evict_early_excess(|pending| pending.may_be_funded(&state));
+    assert!(pool.bytes() <= early::EARLY_BYTES);
+    assert!(!evicted.is_empty() && evicted.iter().all(|pending| pending.sender() != funded));
+}
+
+#[test]
 fn early_nonces_have_a_bounded_room_and_the_greediest_sender_gives_way() {
     let now = Instant::now();
     let mut pool = fill((1..=4096).map(|nonce| (1, nonce)).chain([(2, 1)]), now);
@@ -248,13 +269,13 @@ fn early_nonces_have_a_bounded_room_and_the_greediest_sender_gives_way() {
         large.size = 100_000;
         pool.insert(large).unwrap();
     }
-    let evicted = pool.evict_early_excess();
+    let evicted = pool.evict_early_excess(|_| true);
     assert!((early::EARLY_BYTES - 300_000..=early::EARLY_BYTES).contains(&pool.bytes()));
     assert!(evicted.iter().all(|pending| pending.size == 100_000));
     assert!(evicted.iter().map(|pending| pending.nonce).eq((1000 - evicted.len() as u64..1000).rev()));
 
     [1, 2].into_iter().for_each(|user| pool.insert(pending(user, 0, 0, now)).unwrap());
-    assert!(pool.evict_early_excess().is_empty());
+    assert!(pool.evict_early_excess(|_| true).is_empty());
     while !turn(&mut pool, now, |_| None).included.is_empty() {}
     assert_eq!((pool.len(), pool.bytes()), (0, 0));
 }

@@ -126,7 +126,7 @@ impl Term {
             }
             self.outbox.review_held();
         }
-        let evicted = self.pool.evict_early_excess();
+        let evicted = self.pool.evict_early_excess(|pending| pending.may_be_funded(&head.view));
         self.shed(evicted, Overload::EarlyNonces);
     }
 
