@@ -64,17 +64,14 @@ impl Driver {
             let now = Instant::now();
             let due = self.sequencer.due(now).map_or(now + TICK, |due| due.min(now + TICK));
             if due > now
-                && let Ok(input) = timeout_at(due.into(), self.next_input()).await
+                && let Ok(input) = timeout_at(due.into(), self.next_input(true)).await
             {
                 self.handle(input);
             }
             let awake = Instant::now();
-            let deadline = awake + INPUT_TIME;
-            while let Some(input) = self.next_input().now_or_never() {
-                self.handle(input);
-                if Instant::now() >= deadline {
-                    break;
-                }
+            // A redo can keep the shards' answers coming without end, and they go before events and submissions.
+            if !self.take_inputs(true) {
+                self.take_inputs(false);
             }
 
             let fed = Instant::now();
@@ -91,8 +88,20 @@ impl Driver {
         }
     }
 
+    /// Says whether it took all that were waiting before its time was up.
+    fn take_inputs(&mut self, wants_answers: bool) -> bool {
+        let deadline = Instant::now() + INPUT_TIME;
+        while let Some(input) = self.next_input(wants_answers).now_or_never() {
+            self.handle(input);
+            if Instant::now() >= deadline {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Cancel-safe. A run's news comes first, since the log's events about that run follow from it.
-    async fn next_input(&mut self) -> Input {
+    async fn next_input(&mut self, wants_answers: bool) -> Input {
         let (wants_redo, wants_transactions) =
             (self.sequencer.wants_redo(), self.sequencer.wants_transactions());
         let (news, redo) = self.run.as_mut().map(|run| (&mut run.news, &mut run.redo)).unzip();
@@ -101,7 +110,7 @@ impl Driver {
         tokio::select! {
             biased;
             Some(news) = news => Input::Run(news),
-            Some(answer) = self.answers.recv() => answer,
+            Some(answer) = self.answers.recv(), if wants_answers => answer,
             Some(event) = self.events.recv() => event,
             Some(chunk) = redo, if wants_redo => Input::Run(RunNews::Redo(chunk)),
             Some(batch) = self.submissions.recv(), if wants_transactions => batch,
