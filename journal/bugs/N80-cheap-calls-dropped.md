@@ -19,6 +19,9 @@ after a second (K6). Five seconds of long calls were enough to run an allowance'
 
 My first version gave a known chaser a new solo each time its proof lapsed, which paused new work for nothing. It now gets none until the redo is overdue.
 
+A run with 1,000 chasers then showed a bystander waiting 10 s, and 3.5 s on the old code. The execution thread took the shards' answers before submissions, and they never ran out.
+It now gives the others a turn, and the longest wait was 0.8 s. No test in the repository covers that. On four crowded cores that redo took 68 s against 8 s, and a payment behind the chasers 5.5 s against 1.6 s.
+
 **Tests.** `transactions_that_move_each_others_keys_are_not_dropped_however_long_they_take`, `a_slow_redo_of_what_costs_the_same_keeps_its_order`, `one_that_needs_far_more_gas_is_redone_if_it_ends_in_time`.
 
 **Cost.** A slow redo of honest work holds the revoked transactions behind it, and their signers, for up to 15 s plus 10 ms a frame. A chaser is dropped then, not after 1 s. Transactions that

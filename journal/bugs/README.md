@@ -94,3 +94,6 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N111: an old log asked only its old placement's chain nodes](N111-old-placement.md)
 - [N110: a voter with a new host was never ready](N110-moved-voter.md)
 - [N87 and N100: a leader that one role could not reach](N87-leader-cut-from-a-role.md)
+- [N49: a builder cut off from one role kept its epoch](N49-builder-cut-off-in-part.md)
+- [N94: a valid suspect was refused for the rest of the epoch](N94-suspect-refused-for-ever.md)
+- [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
