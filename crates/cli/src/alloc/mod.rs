@@ -9,7 +9,7 @@ use flotilla_protocol::{
     genesis::{Alloc, Genesis, GenesisAccount},
 };
 use serde::{Deserialize, de::IgnoredAny};
-use serde_json::Value;
+use serde_json::{Value, value::RawValue};
 use std::{collections::BTreeMap, path::Path};
 
 /// A misspelt key is refused, since the account would silently lose that field.
@@ -73,6 +73,18 @@ impl TryFrom<String> for HexWord {
     }
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(try_from = "String")]
+struct Holder(Address);
+
+impl TryFrom<String> for Holder {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse().map(Self).map_err(|_| format!("{text:?} is not an address"))
+    }
+}
+
 impl Listed {
     fn into_account(self) -> Result<GenesisAccount> {
         let Self { balance, nonce, code, storage, code_hash, root, .. } = self;
@@ -103,23 +115,29 @@ pub fn add(genesis: &mut Genesis, argument: &str, chains: u8) -> Result<()> {
         }
         _ => (&mut genesis.alloc, argument),
     };
-    accounts.extend(parse(&files::read_json(Path::new(path))?).with_context(|| path.to_owned())?);
+    accounts.extend(
+        parse(&files::read_json::<Box<RawValue>>(Path::new(path))?).with_context(|| path.to_owned())?,
+    );
     genesis.validate().with_context(|| path.to_owned())
 }
 
-fn parse(file: &Value) -> Result<Alloc> {
-    ensure!(file.get("next").is_none_or(Value::is_null), "this dump is one page of several: it has a `next`");
-    let accounts = file.get("alloc").or(file.get("accounts")).unwrap_or(file).as_object();
-    let accounts = accounts
-        .context("expected a JSON object of accounts by address, alone or under `alloc` or `accounts`")?;
-    let account = |(key, fields): (&String, &Value)| {
-        let address: Address = key.parse().ok().with_context(|| format!("{key:?} is not an address"))?;
+/// Keys are parsed as they are read, so that the last listing wins however it is spelt.
+fn parse(file: &RawValue) -> Result<Alloc> {
+    const SHAPE: &str = "expected a JSON object of accounts by address, alone or under `alloc` or `accounts`";
+    let top: BTreeMap<String, &RawValue> = serde_json::from_str(file.get()).context(SHAPE)?;
+    ensure!(
+        top.get("next").is_none_or(|next| next.get() == "null"),
+        "this dump is one page of several: it has a `next`"
+    );
+    let accounts = top.get("alloc").or(top.get("accounts")).unwrap_or(&file).get();
+    ensure!(accounts.starts_with('{'), SHAPE);
+    let account = |(Holder(address), fields): (Holder, &RawValue)| {
         ensure!(address != SYSTEM_ADDRESS, "{SYSTEM_ADDRESS} is the system contract's address");
         let listed: Listed =
-            serde_path_to_error::deserialize(fields).map_err(|error| anyhow!("{key}.{error}"))?;
-        Ok((address, listed.into_account().map_err(|error| anyhow!("{key}: {error}"))?))
+            serde_path_to_error::deserialize(fields).map_err(|error| anyhow!("{address}.{error}"))?;
+        Ok((address, listed.into_account().map_err(|error| anyhow!("{address}: {error}"))?))
     };
-    accounts.iter().map(account).collect()
+    serde_json::from_str::<BTreeMap<_, _>>(accounts)?.into_iter().map(account).collect()
 }
 
 #[cfg(test)]

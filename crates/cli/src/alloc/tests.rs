@@ -7,6 +7,10 @@ const HOLDER: Address = Address::repeat_byte(0x11);
 /// Ethereum's root of storage that has only 0x2a in slot 1.
 const ROOT: B256 = b256!("0xfcbdb9e7191a6bc6efbe2e1903a50bd3c79312366db1e46acf7e94788c2b4c3e");
 
+fn parse(file: &Value) -> Result<Alloc> {
+    super::parse(&serde_json::value::to_raw_value(file)?)
+}
+
 fn account(fields: serde_json::Value) -> Result<GenesisAccount> {
     Ok(parse(&json!({HOLDER.to_string(): fields}))?[&HOLDER].clone())
 }
@@ -87,4 +91,18 @@ fn a_dump_that_is_not_whole_is_refused() {
         let error = parse(&file).unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
     }
+}
+
+#[test]
+fn the_last_listing_wins_however_it_is_spelt() {
+    let (holder, folder) = (Address::repeat_byte(0xab), tempfile::tempdir().unwrap());
+    let last = r#"{"nonce": 3, "storage": {"0x1": "1", "0x01": "2", "0x1": "3"}}"#;
+    let path = folder.path().join("alloc.json");
+    let text =
+        format!(r#"{{"{holder}": {{"nonce": 1}}, "{holder:#x}": {{"nonce": 2}}, "{holder}": {last}}}"#);
+    std::fs::write(&path, text).unwrap();
+    let mut genesis = Genesis::default();
+    add(&mut genesis, path.to_str().unwrap(), 1).unwrap();
+    let GenesisAccount { nonce, storage, .. } = &genesis.alloc[&holder];
+    assert_eq!((nonce.to(), storage[&U256::ONE].to()), (3u8, 3u8));
 }
