@@ -97,3 +97,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N49: a builder cut off from one role kept its epoch](N49-builder-cut-off-in-part.md)
 - [N94: a valid suspect was refused for the rest of the epoch](N94-suspect-refused-for-ever.md)
 - [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
+- [N41: the build called itself 0.1.0](N41-version.md)

@@ -153,3 +153,9 @@ fn restore(release: &Release) {
     });
     exits(0, &mut cluster.command(&["check", "--records-only"]));
 }
+
+#[test]
+fn the_version_is_the_changelogs_newest() {
+    let newest = include_str!("../../../../CHANGELOG.md").lines().find_map(|line| line.strip_prefix("## "));
+    assert_eq!(exits(0, &mut flotilla(&["--version"])).trim(), format!("flotilla {}", newest.unwrap()));
+}
