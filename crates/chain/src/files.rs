@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! store/history/     the newest final slot, recent writes and the recent transaction index
+//! store/prunings     a count that the history must have reached
 //! store/tables/      one table for each tablet
 //! store/index/       some chunks of the archived index
 //! store/blocks/      one file for each recent slot
@@ -68,6 +69,21 @@ impl StoreDir {
 
     pub fn history(&self) -> PathBuf {
         self.0.join("history")
+    }
+
+    pub fn prunings(&self) -> Result<u64> {
+        let path = self.0.join("prunings");
+        match File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
+            file => read_footer(&file.at(&path)?, &path),
+        }
+    }
+
+    pub fn set_prunings(&self, count: u64) -> Result<()> {
+        let draft = self.0.join("prunings.draft");
+        let write = |mut file: File| write_footer(&mut file, 0, &count).and_then(|()| file.sync_all());
+        File::create(&draft).and_then(write).at(&draft)?;
+        replace(&draft, &draft.with_extension(""))
     }
 
     pub fn blocks(&self) -> PathBuf {

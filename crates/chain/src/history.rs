@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `head` | `head` | the store's version, then [`Head`] |
 //! | `head` | `index`, shard | the [`Manifest`] of its archived index |
+//! | `head` | `prunings` | how often rows of the index have been removed |
 //! | `writes` | tablet, slot | [`SlotWrites`], until a table holds them |
 //! | `index` | chain, the first 16 bytes of a transaction's hash, and 0 for its entry or n for its nth listing as dropped | [`Location`], until a manifest has it |
 
@@ -35,6 +36,7 @@ const STORE_VERSION: u8 = 5;
 const UNPLACED_VERSION: u8 = 4;
 const HEAD_KEY: &str = "head";
 const MANIFEST_KEY: &[u8] = b"index";
+const PRUNINGS_KEY: &str = "prunings";
 const REMOVALS_AT_ONCE: usize = 16 << 10;
 /// The least that the database allows. A restart replays this much.
 const JOURNAL_BYTES: u64 = 64 << 20;
@@ -121,12 +123,17 @@ fn decode<T: DeserializeOwned>(row: &[u8]) -> Result<T> {
     codec::decode(row).map_err(|_| corrupt())
 }
 
+fn prunings_in(head: &Keyspace) -> Result<u64> {
+    head.get(PRUNINGS_KEY)?.map_or(Ok(0), |count| decode(&count))
+}
+
 #[derive(Clone)]
 pub struct History {
     database: Database,
     head: Keyspace,
     writes: Keyspace,
     index: Keyspace,
+    dir: StoreDir,
     manifests: Arc<Mutex<BTreeMap<Shard, Arc<Manifest>>>>,
 }
 
@@ -159,7 +166,11 @@ impl History {
             let (shard, manifest) = decode(&row.value()?)?;
             manifests.insert(shard, manifest);
         }
+        if prunings_in(&head)? < dir.prunings()? {
+            return Err(Error::corrupt(&dir.history()));
+        }
         Ok(Self {
+            dir: dir.clone(),
             head,
             manifests: Mutex::new(manifests).into(),
             writes: database.keyspace("writes", || rows().with_kv_separation(Some(apart)))?,
@@ -301,7 +312,17 @@ impl History {
 
     /// Removes the rows that a shard's manifest has. Those that a crash leaves go the next time.
     pub fn prune(&self, shard: Shard) -> Result<()> {
+        self.count_pruning()?;
         self.forget_index(shard, self.manifest(shard).through)
+    }
+
+    /// The database silently cuts its journal at a damaged block. That could undo what made rows needless, and leave
+    /// their removal. So a file beside it says how far the journal must reach.
+    fn count_pruning(&self) -> Result<()> {
+        let (count, mut batch) = (prunings_in(&self.head)? + 1, self.batch());
+        batch.rows.insert(&self.head, PRUNINGS_KEY, codec::encode(&count));
+        batch.commit()?;
+        self.dir.set_prunings(count)
     }
 
     fn forget_index(&self, shard: Shard, through: Slot) -> Result<()> {
@@ -332,6 +353,7 @@ impl History {
             batch.rows.remove(&self.head, [MANIFEST_KEY, &shard_key(shard)].concat());
         }
         batch.commit()?;
+        self.count_pruning()?;
         let mut ranges =
             Vec::from_iter(ChainSet::first(MAX_CHAINS).iter().flat_map(|chain| Shard::all(chain, 0)));
         while let Some(range) = ranges.pop() {

@@ -364,8 +364,15 @@ request!(ReadArchive, "log.archive_page", Result<Vec<Bytes>, StoreError>);
 
 /// Answered once the node has read all of this record from the archive.
 #[derive(Serialize, Deserialize)]
-pub struct CheckArchived(pub Slot, pub RecordHash);
+pub struct CheckArchived(pub Slot, pub RecordHash, pub Token);
 request!(CheckArchived, "log.check_archived", Result<(), StoreError>);
+
+/// Names a file that a writer has left in the archive's directory. A reader that is given one fails unless it sees that.
+pub type Token = Option<u128>;
+
+#[derive(Serialize, Deserialize)]
+pub struct LeaveToken;
+request!(LeaveToken, "log.leave_token", Result<Token, StoreError>);
 
 /// Adds a chain node's object to the archive, unless one has that name.
 #[derive(Serialize, Deserialize)]
@@ -379,6 +386,7 @@ request!(PutObject, "log.put_object", Result<(), StoreError>);
 pub struct GetObject {
     pub name: String,
     pub range: Option<Range<u64>>,
+    pub token: Token,
 }
 request!(GetObject, "log.object", Result<Option<Bytes>, StoreError>);
 

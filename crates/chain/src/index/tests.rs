@@ -10,7 +10,7 @@ use alloy_primitives::B256;
 use flotilla_log::{server::Archive, testing::TestLog};
 use flotilla_net::testing::{TestCluster, specs};
 use flotilla_protocol::{
-    Chain, Params, Shard,
+    Chain, Params, RecordHeader, Shard,
     cluster::Role,
     rpc::shard::{Location, Sighting, Sought},
 };
@@ -23,6 +23,8 @@ async fn every_lookup_matches_the_model_whatever_the_disk_caches() {
     let mut cluster = TestLog::stopped(nodes, Default::default());
     cluster.archive = Archive::open(&format!("file://{}", archive.path().display()), None, &params).ok();
     cluster.start_all().await;
+    // The first record would make it.
+    fs::create_dir(archive.path().join(format!("{:x}", RecordHeader::genesis(&params).hash()))).unwrap();
     let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
     let (history, chain) = (History::open(&dir, Budget::new(1, 1)).unwrap(), Chain::new(1).unwrap());
     let archiver = Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300 };
@@ -68,4 +70,21 @@ async fn every_lookup_matches_the_model_whatever_the_disk_caches() {
         let search = finder.begin(&history, &dir, Sought::new(chain, hash, 20)).unwrap();
         assert_eq!(finder.finish(search).await, Ok(expected), "{hash}");
     }
+}
+
+#[test]
+fn a_journal_that_is_cut_before_a_pruning_is_corrupt() {
+    let data = tempfile::tempdir().unwrap();
+    let (dir, shard) =
+        (StoreDir::incoming(data.path()).unwrap(), Shard::of_block(Chain::new(1).unwrap(), 0, 0));
+    let open = || History::open(&dir, Budget::new(1, 1));
+    let history = open().unwrap();
+    history.set_manifest(shard, super::Manifest { through: 5, ..Default::default() }).unwrap();
+    history.prune(shard).unwrap();
+    drop(history);
+    assert_eq!(open().unwrap().manifest(shard).through, 5);
+
+    let journal = fs::File::options().write(true).open(dir.history().join("0.jnl")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&journal, &[0; 32], 0).unwrap();
+    assert!(matches!(open(), Err(crate::Error::Corrupt(_))));
 }

@@ -3,7 +3,7 @@
 //! An object is never replaced. If its name holds damaged bytes, it goes under a spare name, where readers look next.
 
 use super::{LogClient, LogError, stores::Store};
-use crate::messages::{GetObject, ListObjects, PutObject, StoreError};
+use crate::messages::{GetObject, LeaveToken, ListObjects, PutObject, StoreError};
 use bytes::Bytes;
 use flotilla_protocol::rpc::Request;
 use std::{iter, ops::Range, sync::Arc, time::Duration};
@@ -26,11 +26,12 @@ impl LogClient {
 
     /// Writes the object unless there is one, and gives what another machine then reads.
     async fn create_object(&self, name: &str, bytes: &Bytes) -> Result<Bytes, LogError> {
-        let (stores, get) = (self.in_turn(name), |range| GetObject { name: name.into(), range });
+        let (stores, get) =
+            (self.in_turn(name), |range, token| GetObject { name: name.into(), range, token });
         let mut failure = LogError::Unavailable;
         for writer in &stores {
             let attempt = async {
-                let exists = match ask(writer, &get(Some(0..1))).await {
+                let exists = match ask(writer, &get(Some(0..1), None)).await {
                     Err(LogError::Unavailable) => return Err(LogError::Unavailable),
                     // An object that is cut short may have no first byte.
                     found => found.is_ok_and(|found| found.is_some()),
@@ -38,7 +39,8 @@ impl LogClient {
                 if !exists {
                     ask(writer, &PutObject { name: name.into(), bytes: bytes.clone() }).await?;
                 }
-                let stored = find(&apart_from(writer, &stores), &get(None), Option::is_some).await?;
+                let token = ask(writer, &LeaveToken).await?;
+                let stored = find(&apart_from(writer, &stores), &get(None, token), Option::is_some).await?;
                 stored.ok_or_else(|| LogError::Archive(format!("{} does not share it", writer.peer.name())))
             };
             match attempt.await {
@@ -58,7 +60,8 @@ impl LogClient {
     ) -> Result<Bytes, LogError> {
         let mut failure = LogError::ObjectLost(name.into());
         for name in names(name) {
-            let (stores, request) = (self.in_turn(&name), GetObject { name, range: range.clone() });
+            let (stores, request) =
+                (self.in_turn(&name), GetObject { name, range: range.clone(), token: None });
             match find(&stores, &request, Option::is_some).await {
                 Ok(Some(bytes)) if is_whole(&bytes) => return Ok(bytes),
                 Ok(_) => {}

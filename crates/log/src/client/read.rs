@@ -28,6 +28,8 @@ const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(30);
 const SLOW_ARCHIVE_RATE: u64 = 64 << 10;
 /// How long to wait for a node before also asking another.
 const LISTING_PATIENCE: Duration = Duration::from_millis(100);
+/// The same for the leader, which may have to read the archive.
+const LOOKUP_PATIENCE: Duration = Duration::from_millis(250);
 /// Long enough to wait for a turn while a node paces the reads that follow a seal.
 const BULK_PATIENCE: Duration = Duration::from_secs(1);
 /// About how much one request asks for. A frame may have to wait behind the answer.
@@ -91,9 +93,27 @@ impl LogClient {
     }
 
     pub(crate) async fn lookup(&self, request: Lookup) -> Result<Found, LogError> {
-        match self.0.leader.call(&request, Duration::ZERO).await? {
-            Found::Missing => {}
-            found => return Ok(found),
+        // Any voter can give a final slot, and the leader's way to the archive may be the only one that hangs.
+        let elsewhere = async {
+            tokio::time::sleep(LOOKUP_PATIENCE).await;
+            let calls = self.0.leader.voters.iter().map(|voter| voter.call(&request, READ_TIMEOUT));
+            let mut answers: stream::FuturesUnordered<_> = calls.collect();
+            while let Some(answer) = answers.next().await {
+                if let Ok(Ok(found)) = answer
+                    && matches!(&found, Found::OnLog(listing) | Found::InArchive(listing) if listing.info.is_final)
+                {
+                    return Some(found);
+                }
+            }
+            None
+        };
+        let found = tokio::select! {
+            biased;
+            found = self.0.leader.call(&request, Duration::ZERO) => found?,
+            Some(found) = elsewhere => found,
+        };
+        if !matches!(found, Found::Missing) {
+            return Ok(found);
         }
         for voter in &self.0.leader.voters {
             if let Ok(Ok(found @ (Found::OnLog(_) | Found::InArchive(_)))) =

@@ -1,7 +1,7 @@
 //! Takes one final record to the archive.
 //!
 //! The writer's word is not enough: its archive may be a local folder where a mount should be. So the log lets go of
-//! a record only once another machine has read all of it back.
+//! a record only once another machine has read all of it back from the same place.
 
 use super::{Archive, ArchiveError, archive::BULK_TIMEOUT};
 use crate::{
@@ -40,6 +40,9 @@ impl Archiver<'_> {
         let info = self.log.header(slot).await?.ok_or(LogError::NotFound)?;
         let header = info.header.clone();
         let record = self.log.read_record(slot, header.hash(), self.node.cluster.params.all_chains()).await?;
+        if duties.archived > 0 {
+            self.archive.check_mounted().await?;
+        }
         self.archive.write(info, record).await?;
         self.confirm(&header, duties).await?;
         self.log.propose(Command::Archived(slot)).await?;
@@ -52,9 +55,10 @@ impl Archiver<'_> {
         let waited = duties.finalized.saturating_sub(header.slot()) * self.node.cluster.params.slot_ms;
         let waited = Duration::from_millis(waited).min(BULK_TIMEOUT);
         let timeout = CHECK_TIMEOUT + Duration::from_secs(bytes / CHECK_RATE) + waited;
-        let (request, stores) = (CheckArchived(header.slot(), header.hash()), self.log.0.stores.all());
+        let stores = self.log.0.stores.all();
         let mut refusals = Vec::new();
         for store in readers(duties).filter_map(|id| stores.get(id)) {
+            let request = CheckArchived(header.slot(), header.hash(), self.archive.leave_token().await?);
             let cause = match store.peer.call(&request, timeout).await {
                 Ok(Ok(())) => return Ok(()),
                 Ok(Err(error)) => error.to_string(),

@@ -89,6 +89,7 @@ impl Mender {
     }
 
     async fn mend(&self, slot: Slot) -> Result<(), Failure> {
+        self.archive.check_mounted().await?;
         if self.archive.hash_of(slot).await?.is_some() {
             return Ok(());
         }
@@ -98,7 +99,7 @@ impl Mender {
         };
         // A node whose mount is missing must not copy the history to its own disk.
         for store in self.log.0.stores.all().iter().filter(|store| store.peer.name() != self.node.spec.name) {
-            if let Ok(Ok(())) = store.peer.call(&CheckArchived(slot, hash), CALL_TIMEOUT).await {
+            if let Ok(Ok(())) = store.peer.call(&CheckArchived(slot, hash, None), CALL_TIMEOUT).await {
                 return Err(Failure::Unshared(store.peer.name().into()));
             }
         }

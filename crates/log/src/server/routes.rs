@@ -102,15 +102,18 @@ pub(super) fn of_store(router: Router, shelves: Arc<Shelves>) -> Router {
             node.pacer.pace(pieces.iter().map(Bytes::len).sum()).await;
             Ok(pieces)
         })
-        .add(Some(Role::Log), |node, _, CheckArchived(slot, hash)| async move {
-            Ok(node.archive()?.check(slot, hash).await?)
+        .add(Some(Role::Log), |node, _, CheckArchived(slot, hash, token)| async move {
+            let archive = node.archive()?;
+            Ok(archive.read_back(token, archive.check(slot, hash)).await?)
         })
+        .add(Some(Role::Chain), |node, _, LeaveToken| async move { Ok(node.archive()?.leave_token().await?) })
         .add(Some(Role::Chain), |node, _, PutObject { name, bytes }| async move {
             node.pacer.pace(bytes.len()).await;
             Ok(node.archive()?.put_object(&name, bytes).await?)
         })
-        .add(Some(Role::Chain), |node, _, GetObject { name, range }| async move {
-            let found = node.archive()?.get_object(&name, range).await?;
+        .add(Some(Role::Chain), |node, _, GetObject { name, range, token }| async move {
+            let archive = node.archive()?;
+            let found = archive.read_back(token, archive.get_object(&name, range)).await?;
             node.pacer.pace(found.as_ref().map_or(0, Bytes::len)).await;
             Ok(found)
         })

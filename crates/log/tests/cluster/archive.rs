@@ -224,11 +224,6 @@ async fn a_record_in_one_nodes_local_folder_does_not_count_as_archived() {
         chain.put_object(name, "contents".into()).await.unwrap();
         assert_eq!(archive.list_objects(folder).await.unwrap(), ["0"]);
     }
-    std::fs::rename(
-        local.path().join(format!("{:x}", builder.records[0].env.parent)),
-        local.path().join("old"),
-    )
-    .unwrap();
     for (folder, name) in [("a", "a/0"), ("b", "b/0"), ("c", "c/0")] {
         assert_eq!(chain.list_objects(folder).await.unwrap(), ["0"]);
         assert_eq!(chain.get_object(name, None, |_| true).await.unwrap(), "contents");
@@ -449,4 +444,39 @@ async fn two_restores_at_one_slot_open_different_blocks() {
         seeds.push(open.seed());
     }
     assert_ne!(seeds[0], seeds[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_each_have_a_copy_under_a_bare_mount_point_do_not_confirm_one_another() {
+    let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let mut log = stopped_with_archive(dirs[0].path(), config(3));
+    for (voter, dir) in VOTERS.iter().zip(&dirs) {
+        log.archive = Some(in_folder(dir.path(), &log.nodes.cluster));
+        log.start_node(voter);
+    }
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    let first = format!("{:x}/000000000001.record", RecordHeader::genesis(&log.nodes.cluster.params).hash());
+    while !dirs.iter().all(|dir| dir.path().join(&first).exists()) {
+        builder.verified_slots(&log, 1).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert_eq!(builder.log.status().await.unwrap().archived, 0);
+    }
+    assert!(chain_node(&log).put_object("a/0", "contents".into()).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mount_that_hangs_leaves_threads_for_the_nodes_own_disk() {
+    let (hung, config) = (tempfile::tempdir().unwrap(), config(3));
+    // Opening a pipe waits for its other end.
+    let folder = hung.path().join(format!("{:x}", RecordHeader::genesis(&config.params).hash()));
+    let pipe = folder.join("000000000001.record");
+    std::fs::create_dir(&folder).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let archive = in_folder(hung.path(), &config);
+    for _ in 0..600 {
+        _ = tokio::time::timeout(Duration::from_millis(1), archive.hash_of(1)).await;
+    }
+    let own_disk = tokio::time::timeout(Duration::from_secs(30), tokio::task::spawn_blocking(|| ())).await;
+    std::mem::forget(std::fs::File::options().read(true).write(true).open(pipe).unwrap());
+    assert!(own_disk.is_ok(), "the archive has taken every thread");
 }

@@ -4,6 +4,7 @@
 //! little-endian), the encoded [`Index`], and then each chain's encoded list of parts. So one chain can be read
 //! alone. Readers check the parts against the record's hash. An object is created once and never replaced.
 
+mod mount;
 mod objects;
 mod open;
 mod salvage;
@@ -44,6 +45,8 @@ pub enum ArchiveError {
     Store(#[from] object_store::Error),
     #[error("the archive does not answer")]
     Silent,
+    #[error("this node does not see what the writer wrote, so one of them lacks the archive's mount")]
+    Unshared,
     #[error("the archived record of slot {slot} is damaged: {cause}")]
     Damaged { slot: Slot, cause: DecodeError },
     #[error(
@@ -91,6 +94,8 @@ pub struct Archive {
     prefix: Path,
     /// That of a `file://` archive. It may be a mount, so it is never created.
     directory: Option<PathBuf>,
+    /// For calls to that directory.
+    turns: Arc<tokio::sync::Semaphore>,
     /// Whether long work leaves the async threads. Encoding and signing a record takes tens of milliseconds.
     own_thread: bool,
 }
@@ -102,15 +107,6 @@ impl Archive {
 
     fn store_for(&self, bytes: u64) -> &dyn ObjectStore {
         if bytes > BULK_BYTES { &*self.bulk } else { &*self.store }
-    }
-
-    async fn check_directory(&self) -> Result<(), ArchiveError> {
-        match &self.directory {
-            Some(directory) if !tokio::fs::metadata(directory).await.is_ok_and(|found| found.is_dir()) => {
-                Err(ArchiveError::NoDirectory(directory.clone()))
-            }
-            _ => Ok(()),
-        }
     }
 
     async fn run(
@@ -193,7 +189,8 @@ impl Archive {
         }
         let (path, length) = (self.path(slot), range.end - range.start);
         let is_short = async || self.store.head(&path).await.is_ok_and(|object| object.size < range.end);
-        match self.store_for(length).get_range(&path, range.clone()).await {
+        let (archive, object, wanted) = (self.clone(), path.clone(), range.clone());
+        match self.in_turn(async move { archive.store_for(length).get_range(&object, wanted).await }).await? {
             Ok(bytes) if bytes.len() as u64 == length => Ok(bytes),
             Err(error @ object_store::Error::NotFound { .. }) => Err(error.into()),
             Err(error) if !is_short().await => Err(error.into()),

@@ -13,7 +13,7 @@ impl Archive {
 
     /// An object that exists stays as it is.
     pub(in crate::server) async fn put_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
-        self.check_directory().await?;
+        self.check_mounted().await?;
         let (archive, path) = (self.clone(), self.object(name));
         self.run(async move { archive.create(&path, bytes.into()).await.map(drop) }).await
     }
@@ -24,9 +24,10 @@ impl Archive {
         range: Option<Range<u64>>,
     ) -> Result<Option<Bytes>, ArchiveError> {
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        match self.store.get_opts(&self.object(name), options).await {
+        let (store, path) = (self.store.clone(), self.object(name));
+        match self.in_turn(async move { store.get_opts(&path, options).await?.bytes().await }).await? {
             Err(object_store::Error::NotFound { .. }) => self.check_directory().await.map(|()| None),
-            found => Ok(Some(found?.bytes().await?)),
+            found => Ok(Some(found?)),
         }
     }
 

@@ -81,6 +81,7 @@ impl Archive {
     /// Uses no thread of its own, which suits a simulation.
     pub fn new(store: Arc<dyn ObjectStore>, root: Path, params: &Params) -> Self {
         let prefix = root.clone().join(format!("{:x}", RecordHeader::genesis(params).hash()));
-        Self { bulk: store.clone(), store, root, prefix, directory: None, own_thread: false }
+        let turns = tokio::sync::Semaphore::new(super::mount::CALLS_AT_ONCE).into();
+        Self { turns, bulk: store.clone(), store, root, prefix, directory: None, own_thread: false }
     }
 }

@@ -1,0 +1,79 @@
+//! A directory may be a mount, which can be missing or hang.
+//!
+//! Two machines that lack it can each have their own copy of an object. So a writer also leaves a token, a file with a
+//! random name, and a reader's word counts only if it sees that. S3 needs none, since its URL names one place.
+
+use super::{Archive, ArchiveError};
+use crate::messages::Token;
+use object_store::{ObjectStoreExt, PutPayload, path::Path};
+use std::{path::PathBuf, time::Duration};
+use tokio::time::timeout;
+
+/// Each takes one of the threads that the node's own disk needs too.
+pub(super) const CALLS_AT_ONCE: usize = 64;
+const TURN_WAIT: Duration = Duration::from_secs(5);
+
+impl Archive {
+    /// Makes a call that may never return. It keeps its turn for as long as its thread, though the caller gives up.
+    pub(super) async fn in_turn<T: Send + 'static>(
+        &self,
+        call: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, ArchiveError> {
+        if self.directory.is_none() {
+            return Ok(call.await);
+        }
+        let turn =
+            timeout(TURN_WAIT, self.turns.clone().acquire_owned()).await.or(Err(ArchiveError::Silent))?;
+        Ok(tokio::spawn(async move { (call.await, turn).0 }).await.map_err(object_store::Error::from)?)
+    }
+
+    async fn has(&self, folder: PathBuf) -> Result<(), ArchiveError> {
+        let found = self.in_turn(tokio::fs::metadata(folder.clone())).await?;
+        found.is_ok_and(|found| found.is_dir()).then_some(()).ok_or(ArchiveError::NoDirectory(folder))
+    }
+
+    pub(super) async fn check_directory(&self) -> Result<(), ArchiveError> {
+        let Some(directory) = &self.directory else { return Ok(()) };
+        self.has(directory.clone()).await
+    }
+
+    /// Only a network's first records make its folder. After those, a directory without it is a bare mount point.
+    pub(in crate::server) async fn check_mounted(&self) -> Result<(), ArchiveError> {
+        let Some((directory, folder)) = self.directory.as_ref().zip(self.prefix.filename()) else {
+            return Ok(());
+        };
+        self.has(directory.join(folder)).await
+    }
+
+    fn token(&self, token: u128) -> Path {
+        self.prefix.clone().join(format!("{token:032x}.token"))
+    }
+
+    /// For a node that has written something, to give to the one that reads it back.
+    pub(in crate::server) async fn leave_token(&self) -> Result<Token, ArchiveError> {
+        let Some(token) = self.directory.as_ref().map(|_| rand::random()) else { return Ok(None) };
+        self.check_mounted().await?;
+        let (store, path) = (self.store.clone(), self.token(token));
+        self.in_turn(async move { store.put(&path, PutPayload::new()).await }).await??;
+        Ok(Some(token))
+    }
+
+    /// Fails unless all of `read` happens where the token was left. A token serves once.
+    pub(in crate::server) async fn read_back<T>(
+        &self,
+        token: Token,
+        read: impl Future<Output = Result<T, ArchiveError>>,
+    ) -> Result<T, ArchiveError> {
+        let Some(token) = token else { return read.await };
+        let (store, path) = (self.store.clone(), self.token(token));
+        let unshared = |error| match error {
+            object_store::Error::NotFound { .. } => ArchiveError::Unshared,
+            error => error.into(),
+        };
+        let (same, sought) = (store.clone(), path.clone());
+        self.in_turn(async move { same.head(&sought).await }).await?.map_err(unshared)?;
+        let outcome = read.await;
+        self.in_turn(async move { store.delete(&path).await }).await?.map_err(unshared)?;
+        outcome
+    }
+}
