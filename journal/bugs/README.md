@@ -2,6 +2,12 @@
 
 A file for each: who found it, how it showed, its cause, the fix with the attempts that failed, its test and its cost. The list is in order of id.
 
+- [K1 and K4: `restore` gave up final slots that disks still held](K1-restore-drops-final-slots.md)
+- [K2: old disks served a fork](K2-old-disks-fork.md)
+- [K3: a receipt rested on two copies](K3-two-copies.md)
+- [K7: a sending gateway passes on the builder's receipts unchecked (open)](K7-unchecked-receipts.md)
+- [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
+- [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
 - [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
 - [N2: a copied directory wrote into its original's archive](N2-copied-directory.md)
 - [N3: a redo ran an authorization before its signer's transaction](N3-authorization-overtakes.md)
@@ -40,6 +46,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N38: `--alloc` took a wrong storage root](N38-alloc-root.md)
 - [N39: a link installed in a constructor allowed the wrong chains](N39-link-in-constructor.md)
 - [N40: a send that timed out never showed its refusal](N40-timed-out-send-hides-refusal.md)
+- [N41: the build called itself 0.1.0](N41-version.md)
 - [N42: cheap transactions stalled the sequencer](N42-sequencer-stall.md)
 - [N43: one request took a gateway past 4 GiB](N43-one-request-exhausts-memory.md)
 - [N44: a short transaction made the tracer take gigabytes](N44-learner-memory.md)
@@ -47,6 +54,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N46: the manual spread every key to every machine](N46-keys-on-every-machine.md)
 - [N47: no gateway reached a builder that `plan --add` had added](N47-added-builder-unreachable.md)
 - [N48: a stall of finality of some hours could never end](N48-endless-seals.md)
+- [N49: a builder cut off from one role kept its epoch](N49-builder-cut-off-in-part.md)
 - [N50: pings that were not read grew a gateway without bound](N50-unread-pongs.md)
 - [N51: a WebSocket header cost 2 MiB that was not counted](N51-uncounted-frame-header.md)
 - [N52: one send of 128 KB made a gateway copy 128 MB](N52-run-label-copies.md)
@@ -74,27 +82,23 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N84: a cut-off gateway's subscriptions stayed open and silent](N84-cut-off-subscription-silent.md)
 - [N85: a filter stuck at a block with two million logs](N85-filter-stuck-on-large-block.md)
 - [N86: a redo cut an early nonce's wait short](N86-early-nonce-in-a-redo.md)
+- [N87 and N100: a leader that one role could not reach](N87-leader-cut-from-a-role.md)
 - [N88: a chain node could not catch up while the archive was away](N88-catching-up-in-an-archive-outage.md)
 - [N90: subscriptions were silent on a connection that had served an HTTP read](N90-subscription-silent-after-keepalive.md)
 - [N91: a sending gateway stayed with a full one that reached no chain node](N91-sender-keeps-broken-full-gateway.md)
 - [N92: `eth_call` failed for good on a long linked list](N92-long-list-call-fails.md)
 - [N93: `flotilla_getProof` read a key without `0x` as decimal](N93-proof-key-decimal.md)
+- [N94: a valid suspect was refused for the rest of the epoch](N94-suspect-refused-for-ever.md)
 - [N96: `eth_estimateGas` said that a valid `run` reverts](N96-estimate-run-home-leg.md)
 - [N98: a program forwarded a call to an account that delegates to a proxy](N98-delegated-proxy.md)
+- [N101: a holder with a hung or full disk counted as a copy](N101-hung-holder.md)
+- [N102: machines without the mount confirmed each other's records](N102-bare-mount-points.md)
+- [N103 and N104: every copy in one zone, or on one machine](N103-copies-together.md)
+- [N105: a bad block in a chain node's journal silently lost its index](N105-cut-journal.md)
+- [N106: a hung mount and one reader stopped the network](N106-hung-mount.md)
 - [N108 and N107: a restored log forgot that shards had been split or moved](N108-restore-forgets-splits.md)
 - [N109: `--alloc` could take an account's first listing](N109-first-listing-won.md)
-- [N114: `restore` replaced a running voter's log](N114-restore-over-a-running-voter.md)
-- [K1 and K4: `restore` gave up final slots that disks still held](K1-restore-drops-final-slots.md)
-- [K2: old disks served a fork](K2-old-disks-fork.md)
-- [K3: a receipt rested on two copies](K3-two-copies.md)
-- [K7: a sending gateway passes on the builder's receipts unchecked (open)](K7-unchecked-receipts.md)
-- [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
-- [N101: a holder with a hung or full disk counted as a copy](N101-hung-holder.md)
-- [N103 and N104: every copy in one zone, or on one machine](N103-copies-together.md)
-- [N111: an old log asked only its old placement's chain nodes](N111-old-placement.md)
 - [N110: a voter with a new host was never ready](N110-moved-voter.md)
-- [N87 and N100: a leader that one role could not reach](N87-leader-cut-from-a-role.md)
-- [N49: a builder cut off from one role kept its epoch](N49-builder-cut-off-in-part.md)
-- [N94: a valid suspect was refused for the rest of the epoch](N94-suspect-refused-for-ever.md)
-- [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
-- [N41: the build called itself 0.1.0](N41-version.md)
+- [N111: an old log asked only its old placement's chain nodes](N111-old-placement.md)
+- [N113: a leader that could not reach the archive hid all history](N113-leader-without-archive.md)
+- [N114: `restore` replaced a running voter's log](N114-restore-over-a-running-voter.md)

@@ -1,0 +1,11 @@
+# N102: machines without the mount confirmed each other's records
+
+**Found by** a model tester of the operator's tools. Records that counted as archived were only under two mount points.
+
+**Cause.** Any reader that had the record proved a shared archive, also one that had written its own copy at an earlier turn. The fix for N68 had opened the same way for chain nodes' objects.
+
+**Fix.** The writer leaves a file with a random name, which the reader must see before and after it reads, and removes. Nodes on one machine share even a bare mount point, so nothing is written without the network's folder once a record is archived.
+
+**Left.** A log on one machine whose mount is missing before its first record is archived, or whose mount point has that folder from an earlier release.
+
+**Tests.** `nodes_that_each_have_a_copy_under_a_bare_mount_point_do_not_confirm_one_another`. Each write to a directory makes and removes one empty file.
