@@ -43,6 +43,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N33: removed logs came oldest first within a block](N33-removed-logs-order.md)
 - [N34: events came before their subscription's id](N34-notification-before-id.md)
 - [N35: a move dropped the state that `state_slots` promises](N35-state-slots-after-move.md)
+- [N36: `verify` called a record of newer rules invalid](N36-newer-rules-called-invalid.md)
+- [N37: the manual's proof checker rejected true proofs](N37-proof-checker.md)
 - [N38: `--alloc` took a wrong storage root](N38-alloc-root.md)
 - [N39: a link installed in a constructor allowed the wrong chains](N39-link-in-constructor.md)
 - [N40: a send that timed out never showed its refusal](N40-timed-out-send-hides-refusal.md)
@@ -65,6 +67,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N57: 64 waiting proofs shut out all other reads](N57-waiting-proofs-block-reads.md)
 - [N58: `shards replace` waited for finality, which waited for it](N58-replace-two-dead.md)
 - [N59: a holder with a disk from before a split waited for finality](N59-old-disk-after-split.md)
+- [N62: `up` did not resume once a node was revoked](N62-up-after-revoke.md)
 - [N63: `plan --add` renumbered running nodes' ports](N63-renumbered-ports.md)
 - [N64: `plan --add` reused a removed node's name](N64-reused-names.md)
 - [N65: sending gateways never used an added full gateway](N65-added-full-gateway-unused.md)

@@ -58,7 +58,9 @@ export function openProof({ address, storage, proof }) {
   /** @param {Key[]} keys @param {number} depth @returns {Uint8Array} */
   const root = (keys, depth) =>
     depth < bits ? join(split(keys, depth).map((side) => root(side, depth + 1))) : shardRoot(hexToBytes(witnesses.shift() ?? "0x"), keys, bits);
-  const stateRoot = toHex(root([key(EMPTY, 0), ...words], 0));
+  // A witness counts keys in the order of their paths.
+  const keys = [key(EMPTY, 0), ...words].sort((one, other) => Buffer.compare(one.path, other.path));
+  const stateRoot = toHex(root(keys, 0));
   // A word follows a format version, a kind and its length.
   return { stateRoot, values: words.map(({ value }) => toHex(value ? bytesToBigInt(value.subarray(3)) : 0)) };
 }

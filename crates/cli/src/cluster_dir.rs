@@ -107,6 +107,11 @@ impl ClusterDir {
         self.keys().read_dir().is_ok_and(|mut files| files.next().is_some())
     }
 
+    /// Whether `revoke` has shut out the key that this directory holds for a node.
+    pub fn is_revoked(&self, node: &str) -> Result<bool> {
+        Ok(Identity::load(&self.keys(), node)?.is_among(&read_revocations(&self.revocations_file())?))
+    }
+
     /// A node's key stays here when the node is removed from the config.
     pub fn holds_key_of(&self, node: &str) -> bool {
         self.keys().join(format!("{node}.pem")).exists()

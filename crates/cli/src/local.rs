@@ -98,7 +98,7 @@ impl LocalCluster {
     /// Waits until every node is ready. A node that stops before then is an error.
     pub async fn ready(&mut self) -> Result<()> {
         let startup = Startup::new(Operator::open(&self.dir)?)?;
-        while !startup.all_ready().await {
+        while !startup.all_ready(&self.cluster.nodes).await {
             if let Some(report) = self.next_stopped()? {
                 bail!(report);
             }

@@ -26,9 +26,10 @@ impl Startup {
         })
     }
 
-    /// Asks every node, and redraws the bar.
-    pub async fn all_ready(&self) -> bool {
-        let states = self.operator.node_states().await;
+    /// Asks the nodes that were started, and redraws the bar.
+    pub async fn all_ready(&self, started: &[NodeSpec]) -> bool {
+        let mut states = self.operator.node_states().await;
+        states.retain(|(node, _)| started.iter().any(|it| it.name == node.name));
         let mut waiting = states.iter().filter(|(_, state)| !state.is_ready());
         let ready = states.len() - waiting.clone().count();
         let Some(&(node, state)) = waiting.next() else { return true };

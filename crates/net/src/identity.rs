@@ -210,6 +210,7 @@ fn certificates(pem: &str) -> Result<[CertificateDer<'static>; 2], KeyError> {
 #[derive(Clone)]
 pub struct Identity {
     pub(crate) holder: Caller,
+    generation: Generation,
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
 }
@@ -218,6 +219,10 @@ impl Identity {
     /// Loads what [`write_keys`] wrote for a node's name or for [`OPERATOR`].
     pub fn load(dir: &Path, name: &str) -> Result<Self, KeyError> {
         Self::from_pem(&read(dir, name)?)
+    }
+
+    pub fn is_among(&self, revocations: &Revocations) -> bool {
+        self.generation < revocations.least(&self.holder.name)
     }
 
     /// Makes it connect only with those that have the same parameters. They are offered as TLS's application protocol.
@@ -231,7 +236,7 @@ impl Identity {
     pub fn from_pem(pem: &str) -> Result<Self, KeyError> {
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(invalid)?;
         let [own, root] = certificates(pem)?;
-        let (holder, _) =
+        let (holder, generation) =
             Caller::of_certificate(&own).ok_or_else(|| invalid("it does not name a Flotilla node"))?;
 
         let mut roots = RootCertStore::empty();
@@ -260,6 +265,6 @@ impl Identity {
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![own], key)
             .map_err(invalid)?;
-        Ok(Self { holder, client: client.into(), server: server.into() })
+        Ok(Self { holder, generation, client: client.into(), server: server.into() })
     }
 }

@@ -82,7 +82,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-/// Creates the cluster unless the directory has one, and starts its nodes.
+/// Creates the cluster unless the directory has one, and starts the nodes that are not revoked.
 pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cluster)> {
     let resumes = dir.holds_cluster();
     if !resumes {
@@ -106,6 +106,15 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
     check_stands_alone(&dir, &cluster)?;
     local::check_stopped(&dir, &cluster)?;
     dir.update_config(&cluster)?;
+    for name in Vec::from_iter(cluster.nodes.iter().map(|node| node.name.clone())) {
+        if dir.is_revoked(&name)? {
+            eprintln!(
+                "{name} stays down, since its key is revoked; `flotilla revoke {name} --reissue` makes a new one"
+            );
+            cluster.nodes.retain(|node| node.name != name);
+        }
+    }
+    ensure!(!cluster.gateway_urls().is_empty(), "every gateway's key is revoked");
     let local = LocalCluster::start(dir, cluster.clone(), size.gateway_cores.map(usize::from))?;
     if resumes {
         eprintln!("resuming: the genesis and nodes are those that the cluster was made with");

@@ -3,7 +3,7 @@
 use crate::{export_dir, export_rpc};
 use anyhow::{Context, Result, ensure};
 use flotilla_protocol::{Chain, Slot};
-use flotilla_verifier::Export;
+use flotilla_verifier::{Export, ExportError};
 use std::{
     io,
     path::{Path, PathBuf},
@@ -48,7 +48,10 @@ pub fn run(Args { export, gateway, slot, rebuild, chain }: Args) -> Result<()> {
             "not checked: the network has no chain {chain}"
         );
     }
-    chain.map_or_else(|| export.verify(), |chain| export.verify_chain(chain)).context("invalid")?;
+    chain.map_or_else(|| export.verify(), |chain| export.verify_chain(chain)).map_err(|error| {
+        let is_too_new = matches!(error, ExportError::Rules(_) | ExportError::Version(_));
+        anyhow::Error::new(error).context(if is_too_new { "not checked" } else { "invalid" })
+    })?;
     let header = &export.record.header;
     let (scope, transactions) = match chain {
         Some(chain) => (format!("chain {chain}"), header.blocks[chain.index()].totals.listed),

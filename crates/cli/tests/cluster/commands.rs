@@ -6,10 +6,10 @@ use crate::{
     trade,
 };
 use alloy_primitives::{U256, address};
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, Record, Rules, codec};
 use rustix::process::Signal;
 use serde_json::json;
-use std::{collections::BTreeSet, fs, net::TcpListener};
+use std::{collections::BTreeSet, fs, net::TcpListener, sync::Arc};
 
 #[test]
 fn the_demo_runs_the_main_job() {
@@ -57,6 +57,17 @@ fn an_export_verifies_offline_until_it_is_changed() {
     roots["roots"]["12"]["after"] = roots["roots"]["12"]["before"].clone();
     fs::write(export.join("roots.json"), roots.to_string()).unwrap();
     assert!(verify(1, &["--chain", "12"]).contains("chain 12: the record does not lead to the root"));
+
+    let mut record: Record = codec::decode(&fs::read(export.join("record.bin")).unwrap()).unwrap();
+    Arc::make_mut(&mut record.header).env.rules = Rules::NEWEST.next();
+    fs::write(export.join("record.bin"), codec::encode(&record)).unwrap();
+    roots["record_hash"] = record.header.hash().to_string().into();
+    for (version, too_new) in [(2, "execution rules"), (3, "version 3 of their format")] {
+        roots["version"] = version.into();
+        fs::write(export.join("roots.json"), roots.to_string()).unwrap();
+        let printed = verify(1, &["--chain", "12"]);
+        assert!(printed.starts_with("error: not checked: ") && printed.contains(too_new), "{printed}");
+    }
 }
 
 #[test]
@@ -163,4 +174,16 @@ fn plan_writes_a_cluster_and_mistakes_name_the_file_and_key() {
     fs::write(dir.join("config.toml"), config.replace("slot_ms = 2500", "slot_ms = 0")).unwrap();
     let error = exits(1, flotilla(&["node", "--name", "log-0", "--dir"]).arg(&dir));
     assert!(error.contains("config.toml: `params.slot_ms` must be from 100"), "{error}");
+}
+
+#[test]
+fn up_resumes_without_a_revoked_node_and_with_it_once_it_has_a_new_key() {
+    let mut cluster = Cluster::up(&["--chains", "2"]);
+    for (flags, gateways) in [(&[][..], 1), (&["--reissue"], 2)] {
+        exits(0, cluster.command(&["revoke", "gateway-1"]).args(flags));
+        assert!(cluster.stop());
+        cluster.resume(&[]);
+        assert_eq!(cluster.nodes().iter().filter(|node| node.role == "gateway").count(), gateways);
+    }
+    assert!(cluster.gateway(1).answers());
 }
