@@ -72,3 +72,11 @@ fn overlapping_stages_are_kept_busy_too() {
     assert!(settled.iter().all(|(_, lag)| *lag <= 3), "{slots:?}");
     assert!(settled.iter().map(|(served, _)| served).sum::<u64>() >= 30 * CAPACITY * 9 / 10, "{slots:?}");
 }
+
+#[test]
+#[should_panic(expected = "K50:")]
+fn known_k50_a_surge_puts_verifiers_at_most_two_slots_behind() {
+    let slots = run(1, |slot| if slot < 5 { CAPACITY / 2 } else { 3 * CAPACITY }, |_| true);
+    assert!(slots[..5].iter().all(|(_, lag)| *lag <= 2), "{slots:?}");
+    assert!(slots.iter().all(|(_, lag)| *lag <= 2), "K50: {slots:?}");
+}

@@ -5,7 +5,11 @@ use flotilla_net::{
     testing::{TestCluster, cluster, specs},
     write_keys,
 };
-use flotilla_protocol::{Params, cluster::Role, request};
+use flotilla_protocol::{
+    Params,
+    cluster::{NodeSpec, Role},
+    request,
+};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tokio::{
@@ -226,4 +230,33 @@ async fn a_revoked_key_loses_its_open_calls_and_tunnels_at_either_end_and_opens_
         assert!(async { peer.tunnel(&1u8).await?.read_u8().await }.await.is_err());
         server_of(&test, &test.operator()).call(&Probe, LONG).await.unwrap();
     }
+}
+
+/// Lookups run on the blocking pool, so keeping its one thread busy makes each take 4 to 8 s.
+#[test]
+#[should_panic(expected = "N66:")]
+fn known_n66_slow_lookups_of_a_host_cost_only_time() {
+    let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build();
+    runtime.unwrap().block_on(async {
+        let test = two_nodes();
+        let _server = start(&test).await;
+        let named = NodeSpec { host: "localhost".into(), ..test.cluster.nodes[0].clone() };
+        test.operator().peer(&named).call(&Probe, LONG).await.unwrap();
+
+        let delay = || tokio::task::spawn_blocking(|| std::thread::sleep(Duration::from_secs(4)));
+        let mut running = delay();
+        tokio::spawn(async move {
+            loop {
+                _ = std::mem::replace(&mut running, delay()).await;
+            }
+        });
+        let peer = test.operator().peer(&named);
+        for _ in 0..3 {
+            if peer.call(&Probe, LONG).await.is_ok() {
+                return;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        panic!("N66: no connection opens");
+    });
 }

@@ -146,3 +146,19 @@ async fn each_slot_opens_with_a_salt_of_its_own() {
     let salts = std::collections::BTreeSet::from_iter(rig.opened.iter().map(|slot| slot.salt));
     assert_eq!(salts.len(), rig.opened.len());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "K12:")]
+async fn known_k12_time_is_right_again_once_two_wrong_clocks_are() {
+    let mut rig = Rig::start(slots_of(200), 1).await;
+    for voter in &VOTERS[..2] {
+        rig.skew(voter, YEAR).await;
+    }
+    rig.follow_until(|rig| rig.opened.last().is_some_and(|slot| slot.timestamp > now() + 60)).await;
+    for voter in &VOTERS[..2] {
+        rig.skew(voter, 0).await;
+    }
+    let later = rig.opened.len() + 30;
+    rig.follow_until(|rig| rig.opened.len() >= later).await;
+    assert!(rig.opened.last().unwrap().timestamp <= now(), "K12: time stays a year ahead");
+}

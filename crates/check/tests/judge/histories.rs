@@ -413,3 +413,29 @@ fn time_that_runs_backwards_is_counted_apart() {
     };
     assert_finds(&then(seen_and_then_unseen), &[StaleRead]);
 }
+
+#[test]
+#[should_panic(expected = "K60:")]
+fn known_k60_one_planted_half_call_excuses_only_one_torn_probe() {
+    let findings = then(|run| {
+        run.seal(1);
+        let fork = run.network.clone();
+        run.fault("half_call", "builder");
+        // Both were whole before the fault.
+        [0, 3].into_iter().for_each(|id| run.probe(id, ChainSet::first(1), 0));
+        run.reorg(fork);
+    });
+    assert!(findings.found.contains_key(&HalfApplied), "K60: {findings}");
+}
+
+#[test]
+#[should_panic(expected = "K62:")]
+fn known_k62_a_read_on_an_abandoned_branch_is_judged() {
+    let findings = then(|run| {
+        run.seal(1);
+        let fork = run.network.clone();
+        run.read(Level::Latest, 999);
+        run.reorg(fork);
+    });
+    assert!(findings.found.contains_key(&WrongRead), "K62: a value that no branch held passes");
+}

@@ -285,3 +285,33 @@ fn a_schedule_throttles_the_contract_that_took_the_time_and_not_a_bystander_afte
     }
     assert_eq!(throttled, HashSet::from([GRINDER]));
 }
+
+#[test]
+#[should_panic(expected = "K24:")]
+fn known_k24_a_transaction_that_takes_longer_than_a_slot_executes() {
+    let duel = &mut duel();
+    let offer = [send(duel, 0, GRINDER, TX_GAS_CAP)];
+    let end = (0..5_000).find_map(|_| {
+        duel.next_slot();
+        match frame(duel, &offer, FREE).pop() {
+            Some((_, why)) if why.will_return() => None,
+            end => Some(end),
+        }
+    });
+    assert_eq!(end.expect("it has an outcome"), None, "K24: each seal threw its result away");
+}
+
+#[test]
+#[should_panic(expected = "K42:")]
+fn known_k42_an_idle_engine_refuses_none_of_sixteen_long_calls() {
+    let duel = &mut duel();
+    duel.install(HOME, OTHER, &chaser().0, 0);
+    let mut offer = Vec::from_iter((0..16).map(|sender| send(duel, sender, OTHER, TX_GAS_CAP)));
+    while !offer.is_empty() {
+        let left_out = frame(duel, &offer, FREE);
+        let is_shed = |(_, why): &(_, _)| matches!(why, LeftOut::Refused(Refusal::Overloaded { .. }));
+        assert!(!left_out.iter().any(is_shed), "K42: {left_out:?}");
+        assert!(left_out.iter().all(|(_, why)| why.will_return()), "{left_out:?}");
+        offer = left_out.iter().map(|(index, _)| offer[*index].clone()).collect();
+    }
+}

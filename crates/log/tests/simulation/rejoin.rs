@@ -141,3 +141,21 @@ fn with_most_disks_empty_and_no_builder_to_ask_the_log_waits_for_the_operator() 
     });
     assert!(runs.iter().any(Option::is_some));
 }
+
+#[test]
+#[should_panic(expected = "K22:")]
+fn known_k22_two_voters_of_three_serve_after_one_of_them_restarts() {
+    crate::simulate(0, async |dice| {
+        let mut world = World::new(dice, 3, 0);
+        world.oracle.lock().careful = true;
+        let leader = world.wait_for("a final slot", |status| status.finalized > 0).await.leader;
+        let followers = Vec::from_iter(world.disks.keys().filter(|name| ***name != leader).cloned());
+        world.cut_power(&followers[0]);
+        sleep(Duration::from_secs(5)).await;
+        world.wait_for("two voters", |_| true).await;
+        world.cut_power(&followers[1]);
+        world.start(&followers[1]);
+        sleep(Duration::from_secs(30)).await;
+        assert!(world.operator.status().await.is_ok(), "K22: the log waits for the third voter");
+    });
+}

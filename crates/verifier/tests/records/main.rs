@@ -5,7 +5,7 @@ mod mutation;
 
 use fixture::Fixture;
 use flotilla_load::Workload;
-use flotilla_protocol::{Chain, Record, Shard, codec};
+use flotilla_protocol::{Chain, Key, MAX_SLOT_KEYS, Part, Record, Shard, codec};
 use flotilla_verifier::{
     Block, Export, ExportError, Fault, Invalid, Segment, Signers, Witnessed, check_claims, replay_chain,
     segments,
@@ -91,18 +91,22 @@ fn every_lie_of_a_builder_is_rejected_both_ways() {
     }
 }
 
+fn witnessed(export: &Export, block: Block) -> Witnessed {
+    let witnesses = &export.witnesses[&block.chain];
+    let open = |(shard, witness): (_, &bytes::Bytes)| {
+        flotilla_trie::verify(shard, witness, &block.accesses).unwrap()
+    };
+    let shards = Shard::all(block.chain, witnesses.len().ilog2() as u8).zip(witnesses).map(open).collect();
+    Witnessed::new(block, shards)
+}
+
 /// A segment is another machine's word, so it must say yes to no more than the block's owner would.
 #[test]
 fn segments_all_replay_just_when_their_block_does() {
     let (signers, mut outcomes) = (Signers::new(1 << 20), [0; 2]);
     let mut compare = |export: &Export, chain| {
         let Ok(block) = Block::decode(&export.record, chain) else { return };
-        let witnesses = &export.witnesses[&chain];
-        let open = |(shard, witness): (_, &bytes::Bytes)| {
-            flotilla_trie::verify(shard, witness, &block.accesses).unwrap()
-        };
-        let shards = Shard::all(chain, witnesses.len().ilog2() as u8).zip(witnesses).map(open).collect();
-        let witnessed = Witnessed::new(block, shards);
+        let witnessed = witnessed(export, block);
         let whole = replay_chain(&FIXTURE.params, &export.record.header, &witnessed).is_ok();
         for work in [Duration::ZERO, Duration::from_millis(1)] {
             let runs = segments(&witnessed.block.parts, work);
@@ -211,4 +215,33 @@ proptest! {
             prop_assert_eq!(chain_by_chain(&export).is_ok(), export.verify().is_ok());
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "N95:")]
+fn known_n95_segments_replay_though_a_builder_lists_each_read_once_a_slot() {
+    let (mut parts, mut listed) = (FIXTURE.parts.clone(), std::collections::HashSet::new());
+    for Part { chain, changes, .. } in &mut parts {
+        changes.reads.retain(|key| listed.insert((*chain, *key)));
+    }
+    let (export, signers) = (FIXTURE.publish(&parts), Signers::new(1 << 20));
+    export.verify().unwrap();
+    for chain in FIXTURE.params.all_chains().iter() {
+        let witnessed = witnessed(&export, Block::decode(&export.record, chain).unwrap());
+        for places in segments(&witnessed.block.parts, Duration::ZERO) {
+            let segment = Segment::cut(&export.record, &witnessed, places).unwrap();
+            assert!(segment.replays(&FIXTURE.params, &signers), "N95: a true segment is refused");
+        }
+    }
+}
+
+/// By extrapolation. `tests/memory.rs` holds the footprint to what is used.
+#[test]
+#[should_panic(expected = "K18:")]
+fn known_k18_the_largest_slot_fits_a_verifier_of_8_gib() {
+    let mut part = Part::new(Chain::new(1).unwrap(), 0);
+    part.changes.reads.push(Key::Account(Default::default()));
+    let block = Block::decode(&FIXTURE.publish(&[part]).record, Chain::new(1).unwrap()).unwrap();
+    let most = flotilla_verifier::footprint(&block) as u64 * MAX_SLOT_KEYS;
+    assert!(most <= 8 << 30, "K18: it may take {} GiB", most >> 30);
 }

@@ -1,5 +1,7 @@
 //! A redo whose transactions have turned costly, with a real sequencer and engine.
 
+mod known;
+
 use super::*;
 use crate::{
     clock::Clock,

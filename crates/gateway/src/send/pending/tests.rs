@@ -317,3 +317,13 @@ fn a_refusal_names_the_slowest_stage() {
         assert_eq!(pending.admit(transaction(1), &Marks::of(&transaction(1)), now).err(), Some(reason));
     }
 }
+
+#[test]
+#[should_panic(expected = "N78:")]
+fn known_n78_a_send_that_has_its_hash_is_refused_at_the_last_deadline() {
+    let ((mut pending, _), sent) = (forwarded(1), Instant::now());
+    pending.acknowledge(&hash(0), sent);
+    let due = sent + flotilla_lanes::Tuning::default().longest_wait;
+    pending.refused(1, hash(0), Overload::ShardUnavailable.retry_in(Duration::ZERO), due);
+    assert!(pending.refusal(&hash(0)).is_some(), "N78: its wait starts again");
+}

@@ -1,0 +1,146 @@
+//! Expected failures, for the README's known issues. Time is the bench's own, and a round of cold reads takes 10 ms.
+
+use super::*;
+
+fn idle() -> Bench {
+    let mut bench = Bench { commits: true, state, ..Bench::new() };
+    bench.take_over();
+    bench
+}
+
+impl Bench {
+    /// Sends it, and gives the seconds until its outcome.
+    fn seconds_to_answer(&mut self, send: &Arc<Transaction>) -> f64 {
+        let sent = self.now;
+        self.submit([send]);
+        while !self.executed.contains(&send.hash) && !self.refused.contains(&send.hash) {
+            assert!(self.now < sent + Duration::from_secs(120), "an outcome never came");
+            self.submit([]);
+        }
+        (self.now - sent).as_secs_f64()
+    }
+}
+
+/// Three from each of 240 users.
+fn many_draws() -> Vec<(Arc<Transaction>, u64)> {
+    (0..3).flat_map(|nonce| (10..250).map(move |user| (call(user, nonce, LOTTERY), 50_000))).collect()
+}
+
+#[test]
+#[should_panic(expected = "K6:")]
+fn known_k6_a_redo_drops_nothing_that_is_valid() {
+    let owed = [(call(10, 0, CHASER), 22_000), (sign(10, 1, address(2), 1), 21_000)];
+    assert_eq!(redo(&owed).finish(&owed), [0, 1], "K6: a costly call and its sender's payment were dropped");
+}
+
+/// Spends all but 700,000 of its gas, and then reads 40 slots as [`CHASER`] does.
+fn with_spender(key: &Key) -> Value {
+    let code = Bytes::from(
+        [bytes!("5b5a620aae60105f5733").to_vec(), bytes!("8054015f5260205f20").repeat(40)].concat(),
+    );
+    match *key {
+        Key::Account(READER) => {
+            Value::account(Account { code_hash: Some(keccak256(code)), ..Account::default() })
+        }
+        Key::Code(hash) if hash == keccak256(&code) => Value::Code(code),
+        _ => state(key),
+    }
+}
+
+#[test]
+#[should_panic(expected = "K6:")]
+fn known_k6_an_overdue_redo_drops_nothing_for_its_gas() {
+    let owed = [many_draws(), vec![(sign_with_gas(0, 0, READER, 0, 1_000_000), 22_000)]].concat();
+    let held = Key::Account(READER);
+    let mut bench = redo_on(Bench { unreadable: Some(held), ..Bench::new() }, &owed);
+    bench.run_for(60.0);
+    assert_eq!(bench.executed.len(), 720);
+    (bench.state, bench.unreadable) = (with_spender, None);
+    bench.handle(Input::FetchFailed(vec![(home(0), held)]));
+    assert!(bench.finish(&owed).contains(&720), "K6: it was dropped");
+}
+
+#[test]
+#[should_panic(expected = "K11:")]
+fn known_k11_a_redo_keeps_its_order() {
+    let owed = [(sign_with_gas(10, 0, CHASER, 0, 1_000_000), 22_000), (sign(0, 0, address(2), 1), 21_000)];
+    let order = redo(&owed).finish(&owed);
+    assert_eq!(order.len(), 2);
+    assert_eq!(order, [0, 1], "K11: a payment passed a call that came before it");
+}
+
+#[test]
+#[should_panic(expected = "K27:")]
+fn known_k27_one_costly_call_does_not_shut_out_authorizations() {
+    let (mut bench, sponsored) = (redo(&[(call(10, 0, CHASER), 22_000)]), sign_sponsored(2, 0, 6));
+    bench.seconds_to_answer(&sponsored);
+    assert_eq!(bench.executed, [sponsored.hash], "K27: a stranger's transaction was refused");
+}
+
+#[test]
+#[should_panic(expected = "K33:")]
+fn known_k33_a_redo_of_720_calls_that_steer_each_others_keys_ends_in_ten_seconds() {
+    let owed = many_draws();
+    let mut bench = redo(&owed);
+    let start = bench.now;
+    assert_eq!(bench.finish(&owed).len(), owed.len());
+    assert!(bench.now - start <= Duration::from_secs(10), "K33: it took {:?}", bench.now - start);
+}
+
+#[test]
+#[should_panic(expected = "K36:")]
+fn known_k36_a_refusal_in_a_redo_comes_in_two_seconds() {
+    // Only the redo could pay for it.
+    let (mut bench, send) = (redo(&many_draws()), sign(PAYEE, 0, address(2), 1));
+    let seconds = bench.seconds_to_answer(&send);
+    assert!(matches!(bench.refusals[..], [Refusal::Overloaded { .. }]), "{:?}", bench.refusals);
+    assert!(seconds <= 2.1, "K36: it came after {seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "K37:")]
+fn known_k37_a_resend_of_a_revoked_transaction_has_its_outcome_in_ten_seconds() {
+    let owed = many_draws();
+    let seconds = redo(&owed).seconds_to_answer(&owed[719].0);
+    assert!(seconds <= 10.0, "K37: it came after {seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "K41:")]
+fn known_k41_k47_one_contended_contract_serves_a_hundred_calls_a_second() {
+    let mut bench = idle();
+    bench.stream = draws(200).into_iter().map(|(send, _)| send).collect();
+    bench.run_for(12.0);
+    assert_eq!(bench.executed.len() + bench.refused.len(), 200);
+    assert!(bench.refused.is_empty(), "K41: {} of 200 were refused", bench.refused.len());
+}
+
+#[test]
+#[should_panic(expected = "K45:")]
+fn known_k45_with_a_silent_shard_a_refusal_comes_in_two_seconds() {
+    let mut bench = Bench { unreadable: Some(Key::Account(address(0))), ..idle() };
+    let seconds = bench.seconds_to_answer(&sign(0, 0, address(2), 1));
+    assert!(matches!(bench.refusals[..], [Refusal::Overloaded { .. }]), "{:?}", bench.refusals);
+    assert!(seconds <= 2.1, "K45: it came after {seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "N76:")]
+fn known_n76_a_nonce_that_an_authorization_has_made_next_runs_in_a_second() {
+    let (mut bench, next, sponsored) = (idle(), sign(0, 1, address(2), 1), sign_sponsored(2, 0, 0));
+    bench.submit([&next]);
+    bench.submit([&sponsored]);
+    assert_eq!(bench.executed[0], sponsored.hash);
+    let seconds = bench.seconds_to_answer(&next);
+    assert!(seconds <= 1.0, "N76: its outcome came after {seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "N78:")]
+fn known_n78_a_refusal_for_cold_reads_ends_the_wait_of_the_next_nonce() {
+    let mut bench = idle();
+    bench.seconds_to_answer(&call(10, 0, CHASER));
+    assert!(matches!(bench.refusals[0], Refusal::Overloaded { reason: Overload::ColdReads, .. }));
+    let seconds = bench.seconds_to_answer(&sign(10, 1, address(2), 1));
+    assert!(seconds <= 1.0, "N78: its outcome came after {seconds} s");
+}

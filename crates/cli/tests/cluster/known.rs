@@ -1,0 +1,129 @@
+//! Expected failures, for the README's known issues.
+
+use crate::{
+    gateways::payment,
+    harness::{Cluster, Restarted, exits, until},
+};
+use flotilla_load::{dev_accounts, run::Http, traffic::Signed};
+use flotilla_protocol::rpc::builder::Misbehave;
+use serde_json::{Value, json};
+use std::{
+    fs,
+    os::unix::process::ExitStatusExt,
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+const SMALL: [&str; 6] = ["--chains", "7", "--slot-ms", "500", "--fault-injection", "--chain-nodes=2"];
+
+fn small(flags: &[&str]) -> Cluster {
+    Cluster::up(&[&SMALL, flags].concat())
+}
+
+/// Whether it comes true within so many seconds.
+fn within(seconds: u64, mut is_true: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + Duration::from_secs(seconds);
+    until(
+        "the time is up",
+        || if is_true() { Some(true) } else { (Instant::now() > deadline).then_some(false) },
+    )
+}
+
+/// Whether it had a receipt within a second.
+fn offer(cluster: &Cluster, gateway: u16, signed: &Signed) -> bool {
+    let gateway = Http::new(&cluster.url(gateway), Duration::from_secs(30));
+    gateway.call::<Value>(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw, 1_000])).is_ok()
+}
+
+#[tokio::main]
+async fn arm(cluster: &Cluster, fault: Misbehave) {
+    assert!(cluster.peer("operator", "builder-0").call(&fault, Duration::from_secs(30)).await.unwrap());
+}
+
+fn log_of(cluster: &Cluster, node: &str) -> String {
+    fs::read_to_string(cluster.dir.path().join(format!("logs/{node}.log"))).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "K15:")]
+fn known_k15_a_transaction_that_killed_a_builder_spares_the_next_though_its_gateway_is_gone() {
+    let cluster = small(&["--builders", "1"]);
+    let (builder, poison) = (cluster.node("builder-0"), payment(0, 0, 9, 1));
+    arm(&cluster, Misbehave::CrashOn(dev_accounts()[9].address));
+    until("the builder has crashed", || {
+        (!offer(&cluster, 1, &poison) && !builder.is_running()).then_some(())
+    });
+    cluster.node("gateway-1").kill();
+
+    let mut successor = Restarted::once_stopped(&builder);
+    until("the successor serves", || offer(&cluster, 0, &payment(1, 0, 2, 1)).then_some(()));
+    arm(&cluster, Misbehave::CrashOn(dev_accounts()[9].address));
+    let dies = within(60, || !offer(&cluster, 0, &poison) && successor.0.try_wait().unwrap().is_some());
+    assert!(!dies, "K15: the successor ran it untried");
+}
+
+#[test]
+#[should_panic(expected = "K21:")]
+fn known_k21_a_chain_node_whose_tables_cannot_be_read_stops_with_an_error() {
+    let cluster = small(&[]);
+    let node = cluster.node("chain-0");
+    node.kill();
+    let mut process = Restarted::once_stopped(&node);
+    let is_ready = |node: &Value| node["state"] == "ready";
+    until("all are ready", || cluster.status()["nodes"].as_array()?.iter().all(is_ready).then_some(()));
+    // The other holder would answer in its place.
+    cluster.node("chain-1").kill();
+    for table in fs::read_dir(cluster.dir.path().join("data/chain-0/store/tables")).unwrap() {
+        fs::File::create(table.unwrap().path()).unwrap();
+    }
+    let status = until("it has stopped", || {
+        offer(&cluster, 0, &payment(0, 0, 1, 1));
+        process.0.try_wait().unwrap()
+    });
+    assert_eq!(status.signal(), None, "K21: a signal ended it, so it named no file");
+}
+
+#[test]
+#[should_panic(expected = "K23:")]
+fn known_k23_a_wrong_record_is_dropped_while_one_verifier_of_two_is_down() {
+    let cluster = small(&["--builders", "1", "--verifiers", "2"]);
+    cluster.node("verifier-1").kill();
+    arm(&cluster, Misbehave::WrongWrite);
+    until("it has a receipt", || offer(&cluster, 0, &payment(0, 0, 1, 1)).then_some(()));
+    until("it is rejected", || log_of(&cluster, "verifier-0").contains("invalid record").then_some(()));
+    assert!(within(10, || cluster.status()["branch"] != 0), "K23: finality waits for the other verifier");
+}
+
+#[test]
+#[should_panic(expected = "N60:")]
+fn known_n60_a_revoked_voter_gets_a_new_key_after_another_has_restarted() {
+    let cluster = small(&[]);
+    let revoke = |flags: &[&str]| cluster.command(&["revoke", "log-0"]).args(flags).output().unwrap();
+    until("it is revoked", || revoke(&[]).status.success().then_some(()));
+    until("it has stopped", || (!cluster.node("log-0").is_running()).then_some(()));
+    let other = cluster.node("log-1");
+    other.kill();
+    let _other = Restarted::once_stopped(&other);
+    sleep(Duration::from_secs(3));
+    assert!(revoke(&["--reissue"]).status.success(), "N60: that needs the log, which waits for this voter");
+}
+
+#[test]
+#[should_panic(expected = "N61:")]
+fn known_n61_a_new_authoritys_keys_are_not_revoked() {
+    let mut cluster = small(&[]);
+    let dir = cluster.dir.path().to_owned();
+    exits(0, &mut cluster.command(&["revoke", "gateway-1", "--reissue"]));
+    assert!(cluster.stop());
+    // As if that was done from another copy of the directory.
+    fs::remove_file(dir.join("revoked.json")).unwrap();
+    fs::remove_dir_all(dir.join("keys")).unwrap();
+    exits(0, &mut cluster.command(&["plan", "--add"]));
+
+    let (renewed, others): (Vec<_>, _) = cluster.nodes().into_iter().partition(|it| it.name == "gateway-1");
+    let _others = Vec::from_iter(others.iter().map(Restarted::once_stopped));
+    until("the rest serve", || offer(&cluster, 0, &payment(0, 0, 1, 1)).then_some(()));
+    let _renewed = Restarted::once_stopped(&renewed[0]);
+    let serves = within(15, || offer(&cluster, 1, &payment(1, 0, 2, 1)));
+    assert!(serves, "N61: the old authority's revocation shuts the new key out");
+}
