@@ -6,4 +6,4 @@
 
 **Fix.** It sorts them.
 
-**Test.** "a proof gives the values and the root of its own slot", with 63 absent keys on either side of a present one. **Cost.** None.
+**Test.** "a proof gives the values and the root of its own slot", with 40 proofs of one present key among 63 absent ones. **Cost.** None.

@@ -87,8 +87,8 @@ test("a proof gives the values and the root of its own slot", async () => {
     assert.equal(proof.stateRoot, (await rpc(2, "eth_getBlockByNumber", slot, false)).stateRoot);
   }
   // Among so many, some absent keys end at the leaf of one that is present.
-  const absent = Array.from({ length: 63 }, (_, slot) => toHex(slot + 1));
-  for (const keys of [["0x0", ...absent], [...absent, "0x0"]]) {
+  for (let round = 0; round < 40; round++) {
+    const keys = Array.from({ length: 64 }, (_, place) => toHex(place === round ? 0 : 64 * round + place + 1));
     const proof = await rpc(2, "flotilla_getProof", far, keys, first);
     assert.deepEqual(openProof(proof), { stateRoot: proof.stateRoot, values: keys.map((key) => (key === "0x0" ? "0x2" : "0x0")) });
   }

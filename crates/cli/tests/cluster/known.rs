@@ -2,10 +2,11 @@
 
 use crate::{
     gateways::payment,
-    harness::{Cluster, Restarted, exits, until},
+    harness::{Cluster, Restarted, exits, slot_of, until},
 };
 use flotilla_load::{dev_accounts, run::Http, traffic::Signed};
 use flotilla_protocol::rpc::builder::Misbehave;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::{
     fs,
@@ -42,6 +43,31 @@ async fn arm(cluster: &Cluster, fault: Misbehave) {
 
 fn log_of(cluster: &Cluster, node: &str) -> String {
     fs::read_to_string(cluster.dir.path().join(format!("logs/{node}.log"))).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "K1:")]
+fn known_k1_a_restore_keeps_the_open_slots_receipts_that_a_disk_still_has() {
+    let mut cluster = Cluster::up(&["--chains", "7", "--slot-ms", "1000", "--builders", "1"]);
+    until("a slot is final", || (cluster.status()["final_slot"].as_u64()? > 1).then_some(()));
+    // With the builder paused, the slot stays open unless it was sealed just before.
+    let (builder, mut nonce) = (Pid::from_raw(cluster.node("builder-0").pid).unwrap(), 0);
+    let signed = until("a receipt is in the open slot", || {
+        let signed = payment(0, nonce, 1, 1);
+        kill_process(builder, Signal::CONT).unwrap();
+        offer(&cluster, 0, &signed).then_some(())?;
+        let slot = slot_of(&cluster.gateway(0).receipt(signed.home, &signed));
+        kill_process(builder, Signal::STOP).unwrap();
+        nonce += 1;
+        sleep(Duration::from_secs(2));
+        (cluster.status()["sealed_slot"].as_u64()? < slot).then_some(signed)
+    });
+    assert!(cluster.stop());
+    // Two of the three disks had it, so one that is left does.
+    fs::remove_dir_all(cluster.dir.path().join("data/log-0")).unwrap();
+    exits(0, &mut cluster.command(&["restore", "--replace-log"]));
+    cluster.resume(&[]);
+    assert!(!cluster.gateway(0).receipt(signed.home, &signed).is_null(), "K1: its receipt is void");
 }
 
 #[test]

@@ -131,7 +131,10 @@ impl Network {
 
     fn recover(&mut self) {
         let refusal = self.refuses_to_start();
-        assert!(!refusal.contains("has run before"), "only the marker of a first start stopped it: {refusal}");
+        assert!(
+            !refusal.contains("has run before"),
+            "only the marker of a first start stopped it: {refusal}"
+        );
         let printed = self.restore(0, &[]);
         assert!(!printed.contains("LOST"), "{printed}");
         self.cluster.resume(&[]);
