@@ -22,9 +22,17 @@ My first version gave a known chaser a new solo each time its proof lapsed, whic
 A run with 1,000 chasers then showed a bystander waiting 10 s, and 3.5 s on the old code. The execution thread took the shards' answers before submissions, and they never ran out.
 It now gives the others a turn, and the longest wait was 0.8 s. No test in the repository covers that. On four crowded cores that redo took 68 s against 8 s, and a payment behind the chasers 5.5 s against 1.6 s.
 
-**Tests.** `transactions_that_move_each_others_keys_are_not_dropped_however_long_they_take`, `a_slow_redo_of_what_costs_the_same_keeps_its_order`, `one_that_needs_far_more_gas_is_redone_if_it_ends_in_time`.
+A model reviewer then found that a solo could last 12.8 s, and that the change had loosened tests. On the bench, an unrelated send waited all 12.8 s: the builder refuses it after 8 s, but a gateway that has
+given out its hash offers it again. The longest solo is now 6.4 s. The same work showed that a solo stood idle once its slot was too old for the sends that waited, since it also put off the seal.
+Those sends no longer count during a solo, and a slot in which nothing may run is always sealed. The tests have their workload and bounds back.
+
+**Tests.** `transactions_that_move_each_others_keys_are_not_dropped_however_long_they_take`, `a_slow_redo_of_what_costs_the_same_keeps_its_order`, `one_that_needs_far_more_gas_is_redone_if_it_ends_in_time`,
+`gas_alone_drops_a_call_only_if_it_has_grown_and_the_redo_is_overdue`, and those in `redo/tests/passes/solos.rs`.
 
 **Cost.** A slow redo of honest work holds the revoked transactions behind it, and their signers, for up to 15 s plus 10 ms a frame. A chaser is dropped then, not after 1 s. Transactions that
 stay under both limits and move each other's keys are never dropped, so their redo takes one round after another for as long as that needs.
+
+A solo makes every new send wait, for up to 6.4 s where the longest pause was 0.4 s, and makes its slot that much longer. Only a transaction that four shorter solos did not settle gets the longest. A successor
+starts again at 0.4 s. One that needs more than 6.4 s of still state stays owed, and keeps getting solos, for as long as others move its keys or the shards stay slow.
 
 **Left.** An overdue redo still reorders, and drops a costly transaction that is valid. New work still passes after 0.5 s, which promise 10 needs, and then timestamps over 13 s old move.

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 /// The longest that a transaction's first solo lasts. Each further one may last twice as long, so that slow shards
 /// cannot keep a redo from ending.
 const FIRST: Duration = Duration::from_millis(400);
-const MOST_DOUBLINGS: u32 = 5;
+/// That makes 6.4 s. A send waits through a solo, and must be served before its last deadline of 8 s.
+const MOST_DOUBLINGS: u32 = 4;
 
 #[derive(Default)]
 pub struct Solo {

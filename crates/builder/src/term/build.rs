@@ -142,10 +142,11 @@ impl Term {
     fn seal_due(&self, head: &Head, now: Instant) -> Option<Instant> {
         let env =
             self.run.env.as_ref().filter(|env| env.slot == head.tip.env().slot && !is_window_full(head))?;
-        let due = if self.is_spent(head, env, now) { now } else { self.run.seal_at };
-        Some(
-            self.run.redo.as_ref().and_then(|redo| redo.still_until(now)).map_or(due, |still| still.max(due)),
-        )
+        if self.is_spent(head, env, now) {
+            return Some(now);
+        }
+        let still = self.run.redo.as_ref().and_then(|redo| redo.still_until(now));
+        Some(still.map_or(self.run.seal_at, |still| still.max(self.run.seal_at)))
     }
 
     fn can_build(

@@ -16,10 +16,11 @@ impl Term {
         self.run.redo.as_ref().map(|redo| redo.times.next())
     }
 
-    fn has_new_work(&self) -> bool {
+    /// What waits for a solo does not count, or the solo would stand idle in a slot that is too old for it.
+    fn has_new_work(&self, now: Instant) -> bool {
         let redo = self.run.redo.as_ref();
         redo.is_some_and(|redo| redo.is_leading())
-            || (self.pool.has_work() && redo.is_none_or(|redo| redo.may_be_passed()))
+            || (self.pool.has_work() && redo.is_none_or(|redo| redo.lets_others_pass(now)))
     }
 
     pub(super) fn suits_new_work(&self, head: &Head, env: &SlotEnv, now: Instant) -> bool {
@@ -29,7 +30,7 @@ impl Term {
     pub(super) fn suits_redo(&self, head: &Head, env: &SlotEnv, now: Instant) -> bool {
         match self.old_time() {
             Some(time) if env.timestamp < time => false,
-            Some(_) if !self.has_new_work() => true,
+            Some(_) if !self.has_new_work(now) => true,
             _ => self.suits_new_work(head, env, now),
         }
     }
@@ -47,6 +48,6 @@ impl Term {
         let present = head.clock.timestamp(now);
         // It suits new work for at least a second.
         let oldest = present.saturating_sub((MAX_AGE + REDO_GRACE).as_secs() - 1);
-        self.old_time().map_or(present, |time| if self.has_new_work() { time.max(oldest) } else { time })
+        self.old_time().map_or(present, |time| if self.has_new_work(now) { time.max(oldest) } else { time })
     }
 }

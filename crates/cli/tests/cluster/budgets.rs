@@ -6,7 +6,7 @@ pub mod asm;
 #[path = "../../../engine/tests/engine/heavy.rs"]
 mod heavy;
 
-use crate::harness::{Cluster, Gateway, Node, exits, flotilla, slot_of};
+use crate::harness::{Cluster, Gateway, Node, exits, flotilla, slot_of, until};
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
@@ -22,7 +22,11 @@ use heavy::{KINDS, Kind};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Map, Value, json};
-use std::{collections::BTreeSet, fs, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fs,
+    time::{Duration, Instant},
+};
 
 const HOME: Chain = Chain::new(1).unwrap();
 const FAR: Chain = Chain::new(2).unwrap();
@@ -114,8 +118,20 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
 
 #[test]
 fn a_redo_drops_only_what_has_become_too_costly_to_end_in_time() {
-    /// Each needs hundreds of times its old gas, and together they take well under a second.
-    const SPINS: u64 = 4;
+    // Together they take well under a second.
+    assert_eq!(spins_dropped_of(5), 0);
+}
+
+/// How many of these end in time depends on the machine. The rules for the rest do not.
+#[test]
+fn hundreds_of_calls_that_have_become_far_costlier_are_dropped_only_once_the_redo_is_overdue() {
+    println!("{} were dropped", spins_dropped_of(401));
+}
+
+/// Redoes one sender's calls that now need hundreds of times their old gas, and then three others' transactions.
+fn spins_dropped_of(count: u64) -> usize {
+    /// No redo is overdue sooner.
+    const GRACE: Duration = Duration::from_secs(15);
     let [flag, chaser, spinner, steady] = [0xf0, 0xf1, 0xf2, 0xf3].map(Address::repeat_byte);
     let repeat = |start: Asm, body: Asm| {
         let again = asm().push(20_000).ops(&[GAS, GT]).push(start.0.len() as u64).ops(&[JUMPI, STOP]);
@@ -133,19 +149,35 @@ fn a_redo_drops_only_what_has_become_too_costly_to_end_in_time() {
     let call =
         |account, nonce, to: Address| at_the_cap(account, nonce, |tx| TxEip1559 { to: to.into(), ..tx });
     let payment = Unsigned::transfer(HOME, Address::repeat_byte(9), 1).sign(dev_accounts()[3], 0, signer);
-    for nonce in 0..SPINS {
-        gateway.call(HOME, "eth_sendRawTransaction", json!([call(1, nonce, spinner).raw]));
+    let spins = Vec::from_iter((0..count).map(|nonce| call(1, nonce, spinner)));
+    for spin in &spins[..spins.len() - 1] {
+        gateway.call(HOME, "eth_sendRawTransaction", json!([spin.raw]));
     }
-    let sent = [call(1, SPINS, spinner), call(0, 0, chaser), call(2, 0, steady), payment];
+    let sent = [call(1, count - 1, spinner), call(0, 0, chaser), call(2, 0, steady), payment];
     let slots = sent.each_ref().map(|signed| slot_of(&gateway.send(signed)));
 
     let first = Unsigned::transfer(HOME, flag, 1).sign(dev_accounts()[4], 0, signer).raw.to_string();
     let depth = cluster.status()["sealed_slot"].as_u64().unwrap() + 1 - slots[0];
+    let before_reorg = Instant::now();
     exits(0, &mut cluster.command(&["reorg", "--depth", &(depth + 1).min(3).to_string(), "--first", &first]));
 
-    for (signed, state) in sent.iter().zip(["final", "dropped", "final", "final"]) {
+    let status = |signed: &Signed| gateway.call(HOME, "flotilla_getTransactionStatus", json!([signed.hash]));
+    let is_dropped = |signed: &Signed| status(signed)["state"] == "dropped";
+    until("one is dropped", || sent[..2].iter().any(is_dropped).then_some(()));
+    assert!(before_reorg.elapsed() >= GRACE, "one was dropped after {:?}", before_reorg.elapsed());
+    for (signed, state) in sent[1..].iter().zip(["dropped", "final", "final"]) {
         assert_eq!(gateway.reaches(state, signed)["revisions"], 1);
     }
+
+    // The chaser was dropped only when nothing before it was owed. A dropped call takes all later nonces with it.
+    let (redone, dropped) = spins.split_at(spins.iter().position(is_dropped).unwrap_or(spins.len()));
+    for (spins, state) in [(redone, "final"), (dropped, "dropped")] {
+        spins.iter().for_each(|spin| _ = gateway.reaches(state, spin));
+    }
+    assert_eq!(status(&sent[0])["revisions"], 1);
+    let nonce = gateway.call(HOME, "eth_getTransactionCount", json!([sent[0].signer, "finalized"]));
+    assert_eq!(nonce, format!("{:#x}", redone.len()));
+    dropped.len()
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A redo whose transactions have turned costly, with a real sequencer and engine.
 
 mod known;
+mod solos;
 
 use super::*;
 use crate::{
@@ -8,7 +9,8 @@ use crate::{
     redo::effort::{Effort, Moment},
     testing::sign_with_gas,
 };
-use alloy_primitives::{Address, bytes, keccak256};
+use alloy_primitives::{Address, bytes, hex, keccak256};
+use std::sync::LazyLock;
 
 /// Reads slots until its gas runs out. Each one's value is part of the next one's key.
 const CHASER: Address = Address::repeat_byte(0xc0);
@@ -19,6 +21,11 @@ const READ: Bytes = bytes!("338054015f5260205f208054015f5260205f208054015f526020
 /// Draws a ticket, and unless it is paid then reads eight slots whose keys follow from it and from each other.
 const LOTTERY: Address = Address::repeat_byte(0xc2);
 const DRAW: Bytes = bytes!("5f54600101805f55" "3415600e57005b" "5f5260205f20805401" "5f5260205f20805401" "5f5260205f20805401" "5f5260205f20805401" "5f5260205f20805401" "5f5260205f20805401" "5f5260205f20805401" "5f5260205f20805401");
+/// Burns its gas down to 700,000, and then reads 40 slots as [`CHASER`] does. That is too few rounds to be costly.
+const BURNER: Address = Address::repeat_byte(0xc3);
+static BURN: LazyLock<Bytes> = LazyLock::new(|| {
+    [&hex!("5b5a620aae60105f5733")[..], &hex!("8054015f5260205f20").repeat(40)].concat().into()
+});
 /// The user with no coin.
 const PAYEE: u8 = 4;
 
@@ -28,12 +35,13 @@ fn state(key: &Key) -> Value {
         Key::Account(CHASER) => Value::account(contract(&CHASE)),
         Key::Account(READER) => Value::account(contract(&READ)),
         Key::Account(LOTTERY) => Value::account(contract(&DRAW)),
+        Key::Account(BURNER) => Value::account(contract(&BURN)),
         Key::Account(who) if who == address(PAYEE) => Value::Absent,
         Key::Account(_) => rich(),
-        Key::Code(hash) => {
-            Value::Code([CHASE, READ, DRAW].into_iter().find(|it| keccak256(it) == hash).unwrap())
-        }
-        Key::Storage(CHASER | READER | LOTTERY, slot) => Value::Word(slot | U256::ONE),
+        Key::Code(hash) => Value::Code(
+            [CHASE, READ, DRAW, BURN.clone()].into_iter().find(|it| keccak256(it) == hash).unwrap(),
+        ),
+        Key::Storage(CHASER | READER | LOTTERY | BURNER, slot) => Value::Word(slot | U256::ONE),
         Key::Storage(..) => Value::Absent,
     }
 }
@@ -84,9 +92,9 @@ fn chasers_hold_others_up_for_a_second_and_are_dropped_together() {
     let chasers = (10..18).flat_map(|user| [0, 1].map(|nonce| (call(user, nonce, CHASER), 22_000)));
     let payment = sign(0, 0, address(2), 1);
     let mut bench = redo(&Vec::from_iter(chasers.chain([(payment.clone(), 21_000)])));
-    bench.run_for(0.8);
+    bench.run_for(1.5);
     assert!(bench.executed.is_empty());
-    bench.run_for(1.0);
+    bench.run_for(0.3);
     assert_eq!(bench.executed, [payment.hash]);
 
     let (next, abroad) = (sign(0, 1, address(2), 1), sign_abroad(10, 0));
@@ -95,6 +103,7 @@ fn chasers_hold_others_up_for_a_second_and_are_dropped_together() {
     bench.run_for(14.0);
     assert!(bench.is_redone());
     assert_eq!(bench.refused, [abroad.hash]);
+    assert_eq!(bench.refusals, [Overload::RedoStalled.retry_in(Duration::from_secs(1))]);
     // This log opens no further slot, so the first must stay recent.
     bench.handle(Input::Time(Clock { time: Duration::ZERO, read_at: bench.now }));
     bench.submit([&abroad]);
@@ -110,7 +119,10 @@ fn one_that_steps_out_keeps_its_signers_order_and_its_payee_is_not_dropped() {
         (sign_abroad(0, 0), 21_000),
         (sign(PAYEE, 0, address(2), 1), 21_000),
     ];
-    assert_eq!(redo(&owed).finish(&owed), [1, 2, 3, 4]);
+    let mut bench = redo(&owed);
+    bench.run_for(16.0);
+    assert!(bench.is_redone());
+    assert!(bench.executed.iter().eq(owed[1..].iter().map(|(it, _)| &it.hash)));
 }
 
 #[test]
@@ -178,6 +190,23 @@ fn nor_is_one_whose_keys_are_moved_by_new_work_which_is_served_meanwhile() {
 fn one_that_needs_far_more_gas_is_redone_if_it_ends_in_time() {
     let owed = [(sign_with_gas(10, 0, CHASER, 0, 600_000), 22_000), (sign(10, 1, address(2), 1), 21_000)];
     assert_eq!(redo(&owed).finish(&owed), [0, 1]);
+}
+
+#[test]
+fn gas_alone_drops_a_call_only_if_it_has_grown_and_the_redo_is_overdue() {
+    let redone = |gas_before, grace| {
+        // It now needs about 390,000.
+        let burner = (sign_with_gas(10, 0, BURNER, 0, 1_000_000), gas_before);
+        let owed = [burner, (sign(10, 1, address(2), 1), 21_000), (sign(0, 0, address(2), 1), 21_000)];
+        let mut bench = Bench::new();
+        bench.sequencer.set_redo_grace(grace);
+        let mut places = redo_on(bench, &owed).finish(&owed);
+        places.sort();
+        places
+    };
+    assert_eq!(redone(22_000, Duration::ZERO), [2]);
+    assert_eq!(redone(100_000, Duration::ZERO), [0, 1, 2]);
+    assert_eq!(redone(22_000, crate::redo::GRACE), [0, 1, 2]);
 }
 
 #[test]

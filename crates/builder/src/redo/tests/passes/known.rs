@@ -33,29 +33,15 @@ fn known_k6_a_redo_drops_nothing_that_is_valid() {
     assert_eq!(redo(&owed).finish(&owed), [0, 1], "K6: a costly call and its sender's payment were dropped");
 }
 
-/// Spends all but 700,000 of its gas, and then reads 40 slots as [`CHASER`] does.
-fn with_spender(key: &Key) -> Value {
-    let code = Bytes::from(
-        [bytes!("5b5a620aae60105f5733").to_vec(), bytes!("8054015f5260205f20").repeat(40)].concat(),
-    );
-    match *key {
-        Key::Account(READER) => {
-            Value::account(Account { code_hash: Some(keccak256(code)), ..Account::default() })
-        }
-        Key::Code(hash) if hash == keccak256(&code) => Value::Code(code),
-        _ => state(key),
-    }
-}
-
 #[test]
 #[should_panic(expected = "K6:")]
 fn known_k6_an_overdue_redo_drops_nothing_for_its_gas() {
-    let owed = [many_draws(), vec![(sign_with_gas(0, 0, READER, 0, 1_000_000), 22_000)]].concat();
-    let held = Key::Account(READER);
+    let owed = [many_draws(), vec![(sign_with_gas(0, 0, BURNER, 0, 1_000_000), 22_000)]].concat();
+    let held = Key::Account(BURNER);
     let mut bench = redo_on(Bench { unreadable: Some(held), ..Bench::new() }, &owed);
     bench.run_for(60.0);
     assert_eq!(bench.executed.len(), 720);
-    (bench.state, bench.unreadable) = (with_spender, None);
+    bench.unreadable = None;
     bench.handle(Input::FetchFailed(vec![(home(0), held)]));
     assert!(bench.finish(&owed).contains(&720), "K6: it was dropped");
 }
