@@ -27,7 +27,7 @@ given out its hash offers it again. The longest solo is now 6.4 s. The same work
 Those sends no longer count during a solo, and a slot in which nothing may run is always sealed. The tests have their workload and bounds back.
 
 **Tests.** `transactions_that_move_each_others_keys_are_not_dropped_however_long_they_take`, `a_slow_redo_of_what_costs_the_same_keeps_its_order`, `one_that_needs_far_more_gas_is_redone_if_it_ends_in_time`,
-`gas_alone_drops_a_call_only_if_it_has_grown_and_the_redo_is_overdue`, and those in `redo/tests/passes/solos.rs`.
+`gas_alone_drops_a_call_only_if_it_has_grown_and_the_redo_is_overdue`, `those_that_wait_until_the_redo_is_overdue_are_dropped_for_their_gas`, and those in `redo/tests/passes/solos.rs`.
 
 **Cost.** A slow redo of honest work holds the revoked transactions behind it, and their signers, for up to 15 s plus 10 ms a frame. A chaser is dropped then, not after 1 s. Transactions that
 stay under both limits and move each other's keys are never dropped, so their redo takes one round after another for as long as that needs.

@@ -43,11 +43,12 @@ fn at_the_cap(account: usize, nonce: u64, shape: impl FnOnce(TxEip1559) -> TxEip
         max_fee_per_gas,
         ..Default::default()
     });
+    let home = if tx.chain_id == FAR.id() { FAR } else { HOME };
     let signature = Signer::new(tx.signature_hash()).sign(wallet.secret, tx.signature_hash());
     let envelope = TxEnvelope::from(tx.into_signed(signature));
     let (raw, hash) = (envelope.encoded_2718().into(), *envelope.tx_hash());
     let (gas_limit, declared) = (TX_GAS_CAP, ChainSet::first(2));
-    Signed { raw, hash, signer: wallet.address, home: HOME, nonce, gas_limit, declared }
+    Signed { raw, hash, signer: wallet.address, home, nonce, gas_limit, declared }
 }
 
 fn cluster_with(contracts: Vec<(Address, Vec<u8>)>) -> Cluster {
@@ -119,17 +120,23 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
 #[test]
 fn a_redo_drops_only_what_has_become_too_costly_to_end_in_time() {
     // Together they take well under a second.
-    assert_eq!(spins_dropped_of(5), 0);
+    assert_eq!(spins_dropped_of(5, false), 0);
 }
 
 /// How many of these end in time depends on the machine. The rules for the rest do not.
 #[test]
 fn hundreds_of_calls_that_have_become_far_costlier_are_dropped_only_once_the_redo_is_overdue() {
-    println!("{} were dropped", spins_dropped_of(401));
+    println!("{} were dropped", spins_dropped_of(401, false));
+}
+
+#[test]
+fn those_that_wait_until_the_redo_is_overdue_are_dropped_for_their_gas() {
+    assert_ne!(spins_dropped_of(41, true), 0);
 }
 
 /// Redoes one sender's calls that now need hundreds of times their old gas, and then three others' transactions.
-fn spins_dropped_of(count: u64) -> usize {
+/// If `is_held`, that sender first chases keys on another chain, so that the calls wait until that is dropped.
+fn spins_dropped_of(count: u64, is_held: bool) -> usize {
     /// No redo is overdue sooner.
     const GRACE: Duration = Duration::from_secs(15);
     let [flag, chaser, spinner, steady] = [0xf0, 0xf1, 0xf2, 0xf3].map(Address::repeat_byte);
@@ -149,6 +156,8 @@ fn spins_dropped_of(count: u64) -> usize {
     let call =
         |account, nonce, to: Address| at_the_cap(account, nonce, |tx| TxEip1559 { to: to.into(), ..tx });
     let payment = Unsigned::transfer(HOME, Address::repeat_byte(9), 1).sign(dev_accounts()[3], 0, signer);
+    let holder = at_the_cap(1, 0, |tx| TxEip1559 { chain_id: FAR.id(), to: chaser.into(), ..tx });
+    let held_from = is_held.then(|| slot_of(&gateway.send(&holder)));
     let spins = Vec::from_iter((0..count).map(|nonce| call(1, nonce, spinner)));
     for spin in &spins[..spins.len() - 1] {
         gateway.call(HOME, "eth_sendRawTransaction", json!([spin.raw]));
@@ -156,10 +165,14 @@ fn spins_dropped_of(count: u64) -> usize {
     let sent = [call(1, count - 1, spinner), call(0, 0, chaser), call(2, 0, steady), payment];
     let slots = sent.each_ref().map(|signed| slot_of(&gateway.send(signed)));
 
-    let first = Unsigned::transfer(HOME, flag, 1).sign(dev_accounts()[4], 0, signer).raw.to_string();
-    let depth = cluster.status()["sealed_slot"].as_u64().unwrap() + 1 - slots[0];
+    let depth = cluster.status()["sealed_slot"].as_u64().unwrap() + 1 - held_from.unwrap_or(slots[0]);
+    let mut reorg = cluster.command(&["reorg", "--depth", &(depth + 1).min(3).to_string()]);
+    for chain in [HOME, FAR] {
+        let first = Unsigned::transfer(chain, flag, 1).sign(dev_accounts()[4], 0, signer);
+        reorg.args(["--first", &first.raw.to_string()]);
+    }
     let before_reorg = Instant::now();
-    exits(0, &mut cluster.command(&["reorg", "--depth", &(depth + 1).min(3).to_string(), "--first", &first]));
+    exits(0, &mut reorg);
 
     let status = |signed: &Signed| gateway.call(HOME, "flotilla_getTransactionStatus", json!([signed.hash]));
     let is_dropped = |signed: &Signed| status(signed)["state"] == "dropped";
