@@ -41,6 +41,11 @@ async fn arm(cluster: &Cluster, fault: Misbehave) {
     assert!(cluster.peer("operator", "builder-0").call(&fault, Duration::from_secs(30)).await.unwrap());
 }
 
+fn await_ready(cluster: &Cluster) {
+    let is_ready = |node: &Value| node["state"] == "ready";
+    until("all are ready", || cluster.status()["nodes"].as_array()?.iter().all(is_ready).then_some(()));
+}
+
 fn log_of(cluster: &Cluster, node: &str) -> String {
     fs::read_to_string(cluster.dir.path().join(format!("logs/{node}.log"))).unwrap()
 }
@@ -95,8 +100,7 @@ fn known_k21_a_chain_node_whose_tables_cannot_be_read_stops_with_an_error() {
     let node = cluster.node("chain-0");
     node.kill();
     let mut process = Restarted::once_stopped(&node);
-    let is_ready = |node: &Value| node["state"] == "ready";
-    until("all are ready", || cluster.status()["nodes"].as_array()?.iter().all(is_ready).then_some(()));
+    await_ready(&cluster);
     // The other holder would answer in its place.
     cluster.node("chain-1").kill();
     for table in fs::read_dir(cluster.dir.path().join("data/chain-0/store/tables")).unwrap() {
@@ -152,4 +156,25 @@ fn known_n61_a_new_authoritys_keys_are_not_revoked() {
     let _renewed = Restarted::once_stopped(&renewed[0]);
     let serves = within(15, || offer(&cluster, 1, &payment(1, 0, 2, 1)));
     assert!(serves, "N61: the old authority's revocation shuts the new key out");
+}
+
+#[test]
+#[should_panic(expected = "N120:")]
+fn known_n120_a_replaced_chain_node_is_ready_only_with_its_old_state() {
+    let cluster = small(&[]);
+    let (gateway, node) = (Http::new(&cluster.url(0), Duration::from_secs(30)), cluster.node("chain-0"));
+    // A gateway holds the last 16 final slots itself.
+    until("slots are old", || (cluster.status()["final_slot"].as_u64()? > 20).then_some(()));
+    let reads = |account: usize| {
+        let params = json!([dev_accounts()[account].address, "0x2"]);
+        gateway.call::<Value>(Some(crate::SWAP_ON), "eth_getBalance", params).is_ok()
+    };
+    until("old state is served", || reads(0).then_some(()));
+    node.kill();
+    until("it has stopped", || (!node.is_running()).then_some(()));
+    fs::remove_dir_all(cluster.dir.path().join("data/chain-0")).unwrap();
+    let _replaced = Restarted::once_stopped(&node);
+    await_ready(&cluster);
+    cluster.node("chain-1").kill();
+    assert!(within(5, || reads(1)), "N120: state within `state_slots` is gone");
 }

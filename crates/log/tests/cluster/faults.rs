@@ -282,8 +282,10 @@ impl Disk for SmallDisk {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_nearly_full_disk_refuses_only_frames_and_a_full_one_stops_the_node() {
+type Running = tokio::task::JoinHandle<Result<(), Error>>;
+
+/// One log node with a byte free, and the means to change that.
+async fn on_a_small_disk() -> (TestCluster, tokio::sync::watch::Sender<u64>, Running, Builder) {
     let nodes = TestCluster::of(config(1));
     let (node, free) = (nodes.node("log-0"), tokio::sync::watch::Sender::new(1));
     let disk =
@@ -291,9 +293,14 @@ async fn a_nearly_full_disk_refuses_only_frames_and_a_full_one_stops_the_node() 
     let host =
         Host { disk, archive: None, has_chain_nodes: false, has_started: false, tuning: Default::default() };
     let running = tokio::spawn(async move { run_on(&node, host, |router| node.serve(router)).await });
-    let mut builder =
+    let builder =
         Builder::take_over(LogClient::new(&nodes.node("builder-0").net, nodes.cluster.clone())).await;
+    (nodes, free, running, builder)
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_nearly_full_disk_refuses_only_frames_and_a_full_one_stops_the_node() {
+    let (nodes, free, running, mut builder) = on_a_small_disk().await;
     eventually("a warning", async || (!builder.appender.has_room()).then_some(())).await;
     let operator = LogClient::new(&nodes.operator(), nodes.cluster.clone());
     assert_eq!(operator.full_nodes().await.unwrap(), ["log-0"]);
@@ -309,4 +316,16 @@ async fn a_nearly_full_disk_refuses_only_frames_and_a_full_one_stops_the_node() 
     assert!(
         matches!(running.await.unwrap(), Err(Error::Disk(error)) if error.kind() == io::ErrorKind::StorageFull)
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N67:")]
+async fn known_n67_a_frame_that_full_disks_refuse_holds_up_no_seal() {
+    let (_nodes, _free, _running, mut builder) = on_a_small_disk().await;
+    builder.slot(0).await;
+    let frame = builder.make_frame();
+    builder.appender.frame(frame).await.unwrap();
+    builder.appender.seal(builder.tip.position(), 1).await.unwrap();
+    let ends = tokio::time::timeout(Duration::from_secs(5), builder.appender.flush()).await.is_ok();
+    assert!(ends, "N67: the frame is neither stored nor given up");
 }
