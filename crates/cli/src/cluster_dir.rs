@@ -202,7 +202,8 @@ impl ClusterDir {
             return Ok(true);
         }
         let Some(place) = self.last_place()? else { return Ok(false) };
-        Ok(place.own_archive_url()? == url)
+        // Parsing takes out any `..`.
+        Ok(Url::parse(&place.own_archive_url()?) == Url::parse(url))
     }
 
     pub fn cluster(&self) -> Result<Cluster> {

@@ -181,13 +181,19 @@ fn check_ports(node: &NodeSpec) -> Result<()> {
     Ok(())
 }
 
-/// The first port of a free range. Each process looks in its own order, so that two choose apart.
+/// The first port of a range that is wholly free. This process holds its last one, which no node uses, until it ends, so
+/// that no other chooses the same.
 pub fn free_ports() -> Result<u16> {
-    let mut ranges: Vec<_> = SPARE_PORTS.step_by(PORT_RANGE.into()).collect();
-    let turn = std::process::id() as usize % ranges.len();
-    ranges.rotate_left(turn);
-    let free = ranges.into_iter().find(|port| TcpListener::bind((LOOPBACK, *port)).is_ok());
-    free.context("no range of ports is free; give --port")
+    let bind = |port| TcpListener::bind((LOOPBACK, port));
+    let claim = |first| {
+        let last = first + PORT_RANGE - 1;
+        let held = bind(last).ok()?;
+        (first..last).all(|port| bind(port).is_ok()).then(|| std::mem::forget(held))
+    };
+    SPARE_PORTS
+        .step_by(PORT_RANGE.into())
+        .find(|first| claim(*first).is_some())
+        .context("no range of ports is free; give --port")
 }
 
 /// Resolves at SIGINT or SIGTERM. The handlers are in place once this function returns.
@@ -200,4 +206,18 @@ pub fn interrupted() -> Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_is_chosen_once_and_only_if_all_of_it_is_free() {
+        let first = free_ports().unwrap();
+        let later = SPARE_PORTS.step_by(PORT_RANGE.into()).filter(|range| *range > first).take(3);
+        let busy = Vec::from_iter(later.map(|range| (range, TcpListener::bind((LOOPBACK, range + 101)))));
+        let second = free_ports().unwrap();
+        assert!(second != first && busy.iter().all(|(range, _)| *range != second), "{first}, then {second}");
+    }
 }

@@ -99,6 +99,11 @@ fn a_copied_or_moved_directory_stands_alone_even_if_it_named_its_archive_in_full
         assert_eq!(files_under(&archive), archived);
     }
 
+    // As if `up` had last been given the directory by another spelling.
+    let (manifest, place) =
+        (original.dir.path().join("cluster.json"), original.dir.path().display().to_string());
+    let respelt = fs::read_to_string(&manifest).unwrap().replace(&place, &format!("{place}/logs/.."));
+    fs::write(manifest, respelt).unwrap();
     let mut moved = copy_of(&original);
     drop(original);
     moved.resume(&[]);
