@@ -28,10 +28,10 @@ pub fn signed(frame: &Frame) -> Vec<SignedPart> {
     decode_each(frame, EncodedPart::decode_signed)
 }
 
-/// The sender and nonce of each transaction and authorization.
-pub fn senders(frame: &Frame) -> Vec<(Sender, Option<u64>)> {
+/// The sender and nonce of each transaction and authorization, and whether it is an authorization.
+pub fn senders(frame: &Frame) -> Vec<(Sender, Option<u64>, bool)> {
     let on = |(chain, senders): (Chain, Vec<_>)| {
-        senders.into_iter().map(move |(signer, nonce)| ((chain, signer), nonce))
+        senders.into_iter().map(move |(signer, nonce, delegates)| ((chain, signer), nonce, delegates))
     };
     decode_each(frame, EncodedPart::decode_senders).into_iter().flat_map(on).collect()
 }

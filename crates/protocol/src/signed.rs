@@ -31,8 +31,8 @@ pub struct SignedEntry {
     pub revisions: u16,
 }
 
-/// A signer, and the nonce that it used.
-pub type SenderEntry = (Address, Option<u64>);
+/// A signer, the nonce that it used, and whether that was for an authorization.
+pub type SenderEntry = (Address, Option<u64>, bool);
 
 impl EncodedPart {
     pub fn decode_signed(&self) -> Result<SignedPart, DecodeError> {
@@ -60,7 +60,7 @@ pub fn authorities(raw: &[u8]) -> Vec<SenderEntry> {
     let has_some = raw.first() == Some(&(TxType::Eip7702 as u8));
     let Some(Ok(envelope)) = has_some.then(|| TxEnvelope::decode_2718_exact(raw)) else { return Vec::new() };
     let authority = |signed: &SignedAuthorization| {
-        Some((recover_signer(&signed.signature().ok()?, signed.signature_hash())?, Some(signed.nonce)))
+        Some((recover_signer(&signed.signature().ok()?, signed.signature_hash())?, Some(signed.nonce), true))
     };
     envelope.authorization_list().into_iter().flatten().filter_map(authority).collect()
 }

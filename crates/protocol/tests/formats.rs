@@ -121,7 +121,7 @@ fn senders_are_found_beside_a_field_that_equals_a_derived_slot() {
     entry.logs[0].topics[2] = holder;
     part.changes.writes[0].0 = Key::Storage(entry.logs[0].address, slot.into());
     let signer = entry.context.signer;
-    assert_eq!(part.encode().1.decode_senders(), Ok((HOME, vec![(signer, Some(0x0102))])));
+    assert_eq!(part.encode().1.decode_senders(), Ok((HOME, vec![(signer, Some(0x0102), false)])));
 }
 
 #[test]
@@ -295,7 +295,7 @@ proptest! {
         if let (Ok(outline), Ok(part)) = (encoded.outline(), encoded.decode()) {
             let signers = signed(part.clone()).transactions.iter().map(|entry| entry.signer).collect();
             let (chain, senders) = encoded.decode_senders().unwrap();
-            prop_assert_eq!((chain, Vec::from_iter(senders.iter().map(|(signer, _)| *signer))), (part.chain, signers));
+            prop_assert_eq!((chain, Vec::from_iter(senders.iter().map(|(signer, ..)| *signer))), (part.chain, signers));
             prop_assert_eq!((outline.chain, outline.frame), (part.chain, part.frame));
             prop_assert_eq!((&outline.changes.writes, &outline.dropped), (&part.changes.writes, &part.dropped));
             prop_assert_eq!(outline.entries.len(), part.entries.len());

@@ -44,16 +44,17 @@ impl Source {
     pub fn claims(&self) -> Vec<(Sender, Claim)> {
         let (senders, count) = match &self.content {
             Content::Competing(raw) => {
-                let sender = |it: Transaction| ((it.home, it.signer), Some(it.nonce()));
+                let sender = |it: Transaction| ((it.home, it.signer), Some(it.nonce()), false);
                 (Vec::from_iter(Transaction::recover(raw.clone()).map(sender)), 1)
             }
             Content::Abandoned(frame, places) => (digest::senders(frame), places.end - places.start),
         };
-        let claim = |nonce: Option<u64>| Claim {
+        let claim = |nonce: Option<u64>, delegates| Claim {
+            delegates,
             until: self.start + count,
             highest_nonce: nonce.unwrap_or(u64::MAX),
         };
-        senders.into_iter().map(|(sender, nonce)| (sender, claim(nonce))).collect()
+        senders.into_iter().map(|(sender, nonce, delegates)| (sender, claim(nonce, delegates))).collect()
     }
 }
 
@@ -95,7 +96,7 @@ impl Item {
     }
 
     fn new(place: u64, raw: &[u8], transaction: Option<Transaction>) -> Self {
-        let authorities = authorities(raw).into_iter().map(|(signer, _)| signer).collect();
+        let authorities = authorities(raw).into_iter().map(|(signer, ..)| signer).collect();
         Self { place, transaction: transaction.map(Arc::new), authorities, ..Self::default() }
     }
 }

@@ -15,6 +15,8 @@ pub struct Claim {
     /// A cursor by which all are dealt with.
     pub until: u64,
     pub highest_nonce: u64,
+    /// One is an authorization.
+    pub delegates: bool,
 }
 
 #[derive(Default)]
@@ -28,7 +30,7 @@ impl Claims {
     /// Each sender's first transaction is in the redo, and is dealt with by that cursor.
     #[cfg(test)]
     pub fn of_first_nonces(senders: impl Iterator<Item = (Sender, u64)>) -> Self {
-        senders.map(|(sender, until)| (sender, Claim { until, highest_nonce: 0 })).collect()
+        senders.map(|(sender, until)| (sender, Claim { until, highest_nonce: 0, delegates: false })).collect()
     }
 
     pub fn reserve(&mut self, signers: usize) {
@@ -43,6 +45,7 @@ impl Claims {
                 Some((_, known)) => {
                     known.until = known.until.max(claim.until);
                     known.highest_nonce = known.highest_nonce.max(claim.highest_nonce);
+                    known.delegates |= claim.delegates;
                 }
                 None => homes.push((home, claim)),
             }
@@ -64,10 +67,11 @@ impl Claims {
             .any(|(home, claim)| *home == pending.sender().0 && pending.nonce <= claim.highest_nonce)
     }
 
-    /// The nonce after the highest that the redo has for this sender, if it has any.
+    /// The nonce after the highest that the redo has for this sender, if it has any. Code that the redo delegates
+    /// the account to may use any number more.
     pub fn next_nonce(&self, pending: &Pending) -> Option<u64> {
         let (_, claim) = self.of(pending).find(|(home, _)| *home == pending.sender().0)?;
-        Some(claim.highest_nonce.saturating_add(1))
+        Some(if claim.delegates { u64::MAX } else { claim.highest_nonce.saturating_add(1) })
     }
 
     fn of(&self, pending: &Pending) -> impl Iterator<Item = &(Chain, Claim)> {

@@ -154,6 +154,11 @@ impl Bench {
         self.handle(Input::Submitted { epoch: 1, transactions });
     }
 
+    /// Fetches a user's account, as the prefetcher does before it passes a send on.
+    fn warm(&mut self, user: u8) {
+        self.perform(Effect::Fetch { window: 0..=0, keys: vec![(home(user), Key::Account(address(user)))] });
+    }
+
     fn survey(&mut self, owed: &Transaction) {
         self.handle(Input::Run(RunNews::Surveyed(source(owed).claims().into_iter().collect())));
     }
@@ -275,7 +280,7 @@ fn a_survey_finds_the_signers_of_revoked_authorizations() {
     };
     let part =
         Part { chain, frame: 0, changes: Default::default(), entries: vec![entry], dropped: Vec::new() };
-    let signers = vec![(signer, Some(5)), (address(authority), Some(0))];
+    let signers = vec![(signer, Some(5), false), (address(authority), Some(0), true)];
     assert_eq!(part.encode().1.decode_senders(), Ok((chain, signers)));
 }
 

@@ -116,11 +116,11 @@ impl Term {
     /// Refuses what has waited too long for the redo, given sender by sender. A nonce that would be early even after
     /// the redo waits for the gap instead, as at any other time.
     pub(super) fn shed_for_redo(&mut self, head: &Head, evicted: Vec<Pending>, now: Instant) {
-        let is_surveyed = self.run.redo.as_ref().is_some_and(|redo| redo.is_surveyed);
+        let is_foreseen = self.run.redo.as_ref().is_some_and(Redoing::may_be_passed);
         let mut evicted = evicted.into_iter().peekable();
         while let Some(first) = evicted.peek() {
             let sender = first.sender();
-            let known = nonce_after_redo(head, self.pool.claims(), first).filter(|_| is_surveyed);
+            let known = nonce_after_redo(head, self.pool.claims(), first).filter(|_| is_foreseen);
             let (mut expected, mut early) = (known.unwrap_or(u64::MAX), VecDeque::new());
             while let Some(pending) = evicted.next_if(|next| next.sender() == sender) {
                 if pending.nonce > expected {
@@ -146,6 +146,7 @@ impl Term {
         let is_for_load = |refusal: &Refusal| matches!(refusal, Refusal::Overloaded { .. });
         let stays_early = |pending: &Pending, refusal: &Refusal| {
             matches!(refusal, Refusal::NonceTooHigh { .. })
+                && redo.may_be_passed()
                 && nonce_after_redo(head, claims, pending).is_some_and(|next| pending.nonce > next)
         };
         let may_wait =
@@ -217,11 +218,12 @@ impl Term {
     }
 }
 
-/// The highest that a sender's next nonce can be when the redo ends. `None` if its account is not in memory.
+/// The highest that a sender's next nonce can be when the redo ends. `None` if its account is not in memory, or
+/// delegates to code, whose creations take nonces too.
 fn nonce_after_redo(head: &Head, claims: &Claims, pending: &Pending) -> Option<u64> {
     let (home, signer) = pending.sender();
-    let present = head.view.get(home, &Key::Account(signer)).map(|sender| sender.as_account().nonce);
-    present.max(claims.next_nonce(pending))
+    let account = head.view.get(home, &Key::Account(signer))?.as_account();
+    account.code_hash.is_none().then(|| account.nonce.max(claims.next_nonce(pending).unwrap_or(0)))
 }
 
 /// Whether each transaction would now spend more than so much gas.

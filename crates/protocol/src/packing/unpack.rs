@@ -114,7 +114,7 @@ impl Reader<'_, '_> {
             let (entry, _) = self.skim(|reader| reader.entry_up_to_calls(&mut raw, TxHash::ZERO))?;
             self.skim(Self::calls)?;
             if let EntryKind::Home { .. } = entry.kind {
-                senders.push((entry.context.signer, nonce_of(&raw)));
+                senders.push((entry.context.signer, nonce_of(&raw), false));
                 senders.extend(authorities(&raw));
             }
         }

@@ -1,6 +1,7 @@
 //! Whatever a transaction waits for, it has its outcome in time.
 
 use super::*;
+use crate::redo::claims::Claim;
 
 const REDO: u64 = 16;
 
@@ -92,6 +93,7 @@ fn but_an_early_nonce_waits_for_its_gap_as_at_any_other_time() {
         let mut bench = builder();
         bench.reorg(1_000);
         survey(&mut bench, &owed, 999);
+        bench.warm(payer);
         bench.submit([&next, &early, &unclaimed]);
         for _ in 0..130 {
             if is_stalled { bench.submit([]) } else { advance(&mut bench) }
@@ -104,6 +106,48 @@ fn but_an_early_nonce_waits_for_its_gap_as_at_any_other_time() {
         assert!(matches!(refusal(&early), Refusal::NonceTooHigh { got: 3, .. }), "{:?}", bench.refusals);
         assert!(matches!(refusal(&unclaimed), Refusal::NonceTooHigh { got: 1, .. }), "{:?}", bench.refusals);
     }
+}
+
+#[test]
+fn no_nonce_is_called_too_high_while_the_redo_may_run_its_accounts_code() {
+    let [payer, bystander, payee] = USERS;
+    let owed = sign(payer, 0, address(payee), 1);
+    let sends = [payer, bystander].map(|user| sign(user, 2, address(payee), 1));
+    for (is_stalled, is_unreadable) in [(false, false), (true, false), (true, true)] {
+        let mut bench = builder();
+        bench.state = |key| match key {
+            Key::Account(_) => Value::account(Account { code_hash: Some(B256::ZERO), ..rich().as_account() }),
+            _ => Value::Code([&[0xef, 1, 0][..], &[7; 20]].concat().into()),
+        };
+        bench.unreadable = is_unreadable.then(|| Key::Account(address(payer)));
+        bench.reorg(1_000);
+        survey(&mut bench, &owed, 999);
+        bench.warm(payer);
+        bench.submit(sends.each_ref());
+        for _ in 0..130 {
+            if is_stalled { bench.submit([]) } else { advance(&mut bench) }
+        }
+        let refusals = &bench.refusals;
+        assert!(
+            matches!(refusals[..], [Refusal::Overloaded { .. }, Refusal::Overloaded { .. }]),
+            "{refusals:?}"
+        );
+    }
+}
+
+#[test]
+fn nor_while_the_redo_may_give_its_account_code() {
+    let [payer, _, payee] = USERS;
+    let send = sign(payer, 3, address(payee), 1);
+    let mut bench = builder();
+    bench.reorg(REDO * 100);
+    let claim = Claim { until: REDO * 100, highest_nonce: 0, delegates: true };
+    let claims = [((home(payer), address(payer)), claim)].into_iter().collect();
+    bench.handle(Input::Run(RunNews::Surveyed(claims)));
+    bench.warm(payer);
+    bench.submit([&send]);
+    (0..130).for_each(|_| bench.submit([]));
+    assert!(matches!(bench.refusals[..], [Refusal::Overloaded { .. }]), "{:?}", bench.refusals);
 }
 
 #[test]
