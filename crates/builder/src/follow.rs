@@ -8,7 +8,8 @@ use crate::{
     sequencer::{Input, Standing},
 };
 use flotilla_log::{Follower, LogClient, LogError, Select};
-use flotilla_protocol::{Epoch, Event, Lease, LogIndex, UnknownRules};
+use flotilla_net::Directory;
+use flotilla_protocol::{Epoch, Event, Lease, LogIndex, UnknownRules, cluster::Role};
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, OptionFuture},
@@ -35,7 +36,7 @@ const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Following {
     pub log: LogClient,
     pub failover: Failover,
-
+    pub directory: Directory,
     pub sequencer: mpsc::Sender<Input>,
     pub standing: watch::Receiver<Standing>,
     pub rehearsed: Instant,
@@ -81,6 +82,8 @@ impl Following {
                     event.check_rules()?;
                     match (&event, &lease) {
                         (Event::Epoch(Lease { epoch, holder: None }), Some(previous)) => {
+                            let builders = self.directory.with_role(Role::Builder).into_iter();
+                            self.failover.set_builders(builders.map(|builder| builder.name).collect());
                             self.failover.fenced(previous, *epoch);
                             return Ok(());
                         }

@@ -67,7 +67,7 @@ use crate::{
 };
 use flotilla_lanes::Tuning;
 use flotilla_log::LogClient;
-use flotilla_net::{Node, Router, ServeError};
+use flotilla_net::{Directory, Node, Router, ServeError};
 use flotilla_protocol::{
     cluster::Role,
     rpc::builder::{AwaitPressure, Greet, Misbehave, Refusals, Submit},
@@ -156,7 +156,9 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let loader = Loader { log: log.clone(), census: sequencer.census(), court };
     let intake = Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), gateways, trials));
     let builders = cluster.with_role(Role::Builder).map(|builder| builder.name.clone()).collect();
+    let directory = Directory::new(&node);
     let following = Following {
+        directory: directory.clone(),
         log: log.clone(),
         failover: Failover::new(spec.name.clone(), builders),
         rehearsed: Instant::now(),
@@ -164,10 +166,10 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         standing: standing.clone(),
     };
     let followed = log.clone();
-    let relief = Relief { node: node.clone(), log: log.clone(), standing: standing.clone() };
+    let router = directory.add_routes(router(&intake, &faults, cluster.fault_injection), &node);
+    let relief = Relief { node: node.clone(), directory, log: log.clone(), standing: standing.clone() };
     let shelf = Arc::<Shelf>::default();
-    let router =
-        shelf.serve(log.serve_bodies(relief.serve(router(&intake, &faults, cluster.fault_injection))));
+    let router = shelf.serve(log.serve_bodies(relief.serve(router)));
     // The next frame is executing meanwhile, and waits for any helper that loses its core.
     let encoders = spec.threads.div_ceil(3).max(1);
     let stopped = spawn_execution_thread(Driver {

@@ -1,8 +1,7 @@
 //! What every node answers, whatever its role.
 
-use crate::{Node, Router};
+use crate::{Introduce, Node, Router};
 use flotilla_protocol::{cluster::Role, request};
-use futures::{FutureExt, future::OptionFuture};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use std::{future::ready, time::Duration};
@@ -43,6 +42,8 @@ request!(ReadClock, "node.read_clock", Duration);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CallBack {
     pub within: Duration,
+    /// For a node whose config is older than the builder, and which may only just have started.
+    pub at: Introduce,
 }
 request!(CallBack, "node.call_back", bool);
 
@@ -58,16 +59,14 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     let allowed = node.cluster.fault_injection;
     let (clock, skewed) = (node.net.clock.clone(), node.net.clock.clone());
     let explained = node.ready.clone();
-    let (cluster, net) = (node.cluster.clone(), node.net.clone());
+    let (cluster, net, own) = (node.cluster.clone(), node.net.clone(), node.spec.clone());
     router
         .route_operator(move |GetReason| ready(explained.reason()))
         .route_if(|_| true, move |_, ReadClock| ready(clock.now()))
-        .route_role(Role::Builder, move |caller, CallBack { within }| {
-            let builder = cluster.node(&caller.name).map(|spec| net.peer(spec));
-            OptionFuture::from(
-                builder.map(|builder| async move { builder.call(&ReadClock, within).await.is_ok() }),
-            )
-            .map(|reached| reached == Some(true))
+        .route_role(Role::Builder, move |caller, CallBack { within, at }| {
+            let added = at.into_spec(&caller.name, Role::Builder, &own);
+            let builder = net.peer(cluster.node(&caller.name).unwrap_or(&added));
+            async move { builder.call(&ReadClock, within).await.is_ok() }
         })
         .route_operator(move |SkewClock { seconds }| {
             if allowed {

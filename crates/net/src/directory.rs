@@ -1,7 +1,7 @@
-//! How gateways learn of the builders and full gateways that were added after their config was written.
+//! How gateways and builders learn of the nodes that were added after their config was written.
 //!
-//! Of any two nodes, the later one's config lists the other. So each of those keeps introducing itself to the gateways
-//! that it knows, which also reaches one that has restarted with its old config.
+//! Of any two nodes, the later one's config lists the other. So each keeps introducing itself to those that need to
+//! know it, which also reaches one that has restarted with its old config.
 
 use crate::{Caller, Node, Router};
 use flotilla_protocol::{
@@ -21,14 +21,32 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Where the caller listens. Its key gives its name and role.
-#[derive(Serialize, Deserialize)]
-struct Introduce {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Introduce {
     host: String,
     port: u16,
 }
-request!(Introduce, "gateway.introduce", ());
+request!(Introduce, "node.introduce", ());
 
-/// A gateway's list of nodes: those in its config, and then those that have introduced themselves. Clones share it.
+impl Introduce {
+    pub fn of(spec: &NodeSpec) -> Self {
+        Self { host: spec.host.clone(), port: spec.port }
+    }
+
+    /// Only the name, role, host and port are the caller's.
+    pub(crate) fn into_spec(self, name: &str, role: Role, own: &NodeSpec) -> NodeSpec {
+        NodeSpec {
+            name: name.into(),
+            role,
+            host: self.host,
+            port: self.port,
+            sends_only: false,
+            ..own.clone()
+        }
+    }
+}
+
+/// A gateway's or a builder's list of nodes: those in its config, and then those that have introduced themselves. Clones share it.
 #[derive(Clone)]
 pub struct Directory(watch::Sender<Vec<NodeSpec>>);
 
@@ -39,16 +57,21 @@ impl Directory {
 
     pub fn add_routes(&self, router: Router, node: &Node) -> Router {
         let (nodes, own, config) = (self.0.clone(), node.spec.clone(), node.cluster.clone());
-        let may_introduce = |caller: &Caller| matches!(caller.role, Some(Role::Builder | Role::Gateway));
-        router.route_if(may_introduce, move |Caller { name, role }, Introduce { host, port }| {
+        let may_introduce =
+            |caller: &Caller| matches!(caller.role, Some(Role::Builder | Role::Gateway | Role::Chain));
+        router.route_if(may_introduce, move |Caller { name, role }, address: Introduce| {
             // The config decides for the nodes that it lists, since a machine may have its own way to reach them.
             if let (None, Some(role)) = (config.node(&name), role) {
-                let spec =
-                    NodeSpec { name: name.to_string(), role, host, port, sends_only: false, ..own.clone() };
+                let spec = address.into_spec(&name, role, &own);
                 nodes.send_if_modified(|nodes| {
                     let is_news = !nodes.contains(&spec);
                     if is_news {
-                        tracing::info!(node = spec.name, spec.host, port, "an added node introduced itself");
+                        tracing::info!(
+                            node = spec.name,
+                            spec.host,
+                            spec.port,
+                            "an added node introduced itself"
+                        );
                         nodes.retain(|known| known.name != spec.name);
                         nodes.push(spec);
                     }
@@ -70,30 +93,30 @@ impl Directory {
         }
     }
 
+    pub fn with_role(&self, role: Role) -> Vec<NodeSpec> {
+        self.0.borrow().iter().filter(|node| node.role == role).cloned().collect()
+    }
+
+    /// Only a gateway can tell, since those that only send do not introduce themselves to it.
     pub fn full_gateways(&self) -> Vec<NodeSpec> {
-        self.0
-            .borrow()
-            .iter()
-            .filter(|node| node.role == Role::Gateway && !node.sends_only)
-            .cloned()
-            .collect()
+        self.with_role(Role::Gateway).into_iter().filter(|node| !node.sends_only).collect()
     }
 }
 
 pub(crate) async fn keep_introducing(node: &Node) -> Infallible {
-    let needs_it = |gateway: &&NodeSpec| match node.spec.role {
-        Role::Builder => true,
-        Role::Gateway => gateway.sends_only && !node.spec.sends_only,
+    let needs_it = |other: &&NodeSpec| match (node.spec.role, other.role) {
+        (Role::Builder, Role::Gateway) => true,
+        (Role::Builder | Role::Gateway | Role::Chain, Role::Builder) => other.name != node.spec.name,
+        (Role::Gateway, Role::Gateway) => other.sends_only && !node.spec.sends_only,
         _ => false,
     };
-    let introduce = async |gateway| {
-        let (peer, NodeSpec { host, port, .. }) = (node.net.peer(gateway), node.spec.clone());
-        let request = Introduce { host, port };
+    let introduce = async |other| {
+        let (peer, request) = (node.net.peer(other), Introduce::of(&node.spec));
         loop {
             _ = peer.call(&request, CALL_TIMEOUT).await;
             sleep(INTERVAL).await;
         }
     };
-    let _: Vec<()> = join_all(node.cluster.with_role(Role::Gateway).filter(needs_it).map(introduce)).await;
+    let _: Vec<()> = join_all(node.cluster.nodes.iter().filter(needs_it).map(introduce)).await;
     pending().await
 }

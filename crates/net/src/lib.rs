@@ -23,7 +23,7 @@ mod tunnel;
 mod wire;
 
 pub use clock::WallClock;
-pub use directory::Directory;
+pub use directory::{Directory, Introduce};
 pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys, write_keys_after};
 pub use network::{CallError, Channel, Network, Peer, Transport};
 pub use node::{Node, Ready};

@@ -42,6 +42,11 @@ impl Failover {
         Self { name, builders, disgraced_in: None }
     }
 
+    /// Takes in builders that were added since the config was written.
+    pub fn set_builders(&mut self, builders: Vec<String>) {
+        self.builders = builders;
+    }
+
     /// Notes that the log ended `previous` by a fence, which began `epoch`.
     pub fn fenced(&mut self, previous: &Lease, epoch: Epoch) {
         let was_this = previous.holder.as_ref() == Some(&self.name) && self.builders.len() > 1;

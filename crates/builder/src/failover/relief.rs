@@ -10,7 +10,7 @@ use crate::{
 };
 use flotilla_log::LogClient;
 use flotilla_net::{
-    Node, Peer, Router,
+    Directory, Introduce, Node, Peer, Router,
     control::{CallBack, ReadClock},
 };
 use flotilla_protocol::{Epoch, cluster::Role, request};
@@ -43,6 +43,7 @@ request!(Relieve, "builder.relieve", ());
 #[derive(Clone)]
 pub struct Relief {
     pub node: Node,
+    pub directory: Directory,
     pub log: LogClient,
     pub standing: watch::Receiver<Standing>,
 }
@@ -112,16 +113,15 @@ impl Relief {
     }
 
     fn peers(&self, role: Role, most: usize) -> Vec<Peer> {
-        let Node { cluster, net, spec, .. } = &self.node;
-        let others = cluster.with_role(role).filter(|other| other.name != spec.name);
-        others.take(most).map(|other| net.peer(other)).collect()
+        let Node { net, spec, .. } = &self.node;
+        let others = self.directory.with_role(role).into_iter().filter(|other| other.name != spec.name);
+        others.take(most).map(|other| net.peer(&other)).collect()
     }
 
     /// Asks up to `most` nodes of each role. Gateways connect to builders, and builders to chain nodes.
     async fn reach(&self, most: usize) -> Reach {
-        let calls_back = async |gateway: Peer| {
-            gateway.call(&CallBack { within: PROBE_TIMEOUT }, PROBE_TIMEOUT).await.unwrap_or(false)
-        };
+        let call_back = CallBack { within: PROBE_TIMEOUT, at: Introduce::of(&self.node.spec) };
+        let calls_back = async |gateway: Peer| gateway.call(&call_back, PROBE_TIMEOUT).await.unwrap_or(false);
         let answers = async |node: Peer| node.call(&ReadClock, PROBE_TIMEOUT).await.is_ok();
         let gateways =
             FuturesUnordered::from_iter(self.peers(Role::Gateway, most).into_iter().map(calls_back));

@@ -1,7 +1,7 @@
 //! A builder that reaches the log, and not some others.
 
 use super::*;
-use flotilla_net::Node;
+use flotilla_net::{Introduce, Node, control::CallBack};
 use flotilla_protocol::cluster::Cluster;
 use tokio::{
     io::copy_bidirectional,
@@ -19,12 +19,20 @@ const NODES: [&str; 4] = ["builder-0", "builder-1", "gateway-0", "chain-0"];
 
 impl Links {
     async fn start() -> Self {
+        Self::with_added(None).await
+    }
+
+    /// The others' configs lack the `added` node.
+    async fn with_added(added: Option<&str>) -> Self {
         let params = Params { chains: 2, slot_ms: 3_600_000, ..Params::default() };
         let mut nodes = [specs(Role::Chain, 1), specs(Role::Builder, 2), specs(Role::Gateway, 1)].concat();
         nodes[0].shards = params.all_chains().iter().flat_map(|chain| Shard::all(chain, 0)).collect();
         let links = Self { log: TestLog::start(params, nodes).await, cut: watch::Sender::default() };
         for name in NODES {
-            let node = links.behind_proxies(name).await;
+            let mut node = links.behind_proxies(name).await;
+            if added != Some(name) {
+                Arc::make_mut(&mut node.cluster).nodes.retain(|spec| Some(&*spec.name) != added);
+            }
             match node.spec.role {
                 Role::Builder => drop(tokio::spawn(crate::run(node))),
                 _ => drop(tokio::spawn(async move { node.serve(Router::new()).await })),
@@ -113,4 +121,21 @@ async fn but_the_epoch_does_not_go_round_when_the_standby_has_lost_it_too() {
     }
     // The builder that could ask nobody gave way, once. One more takeover is allowed for a busy machine.
     assert!(links.lease().await.epoch <= before + 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_builder_that_was_added_later_relieves_another_and_keeps_its_epoch() {
+    let [old, added, ..] = NODES;
+    let links = Links::with_added(Some(added)).await;
+    if links.roles().await[0] == added {
+        links.cut.send_replace(vec![(added, "chain-0")]);
+        links.lease_when(|lease| lease.holder.as_deref() == Some(old)).await;
+    }
+    links.cut.send_replace(vec![(old, "chain-0")]);
+    links.lease_when(|lease| lease.holder.as_deref() == Some(added)).await;
+
+    // It would give way if the gateway could not call it back.
+    let (builder, gateway) = (links.log.nodes.node(added), links.log.nodes.node("gateway-0").spec);
+    let call_back = CallBack { within: PATIENCE, at: Introduce::of(&builder.spec) };
+    assert!(builder.net.peer(&gateway).call(&call_back, PATIENCE).await.unwrap());
 }
