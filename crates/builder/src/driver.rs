@@ -69,10 +69,7 @@ impl Driver {
                 self.handle(input);
             }
             let awake = Instant::now();
-            // A redo can keep the shards' answers coming without end, and they go before events and submissions.
-            if !self.take_inputs(true) {
-                self.take_inputs(false);
-            }
+            self.feed();
 
             let fed = Instant::now();
             self.sequencer.step(fed);
@@ -85,6 +82,13 @@ impl Driver {
                 self.sequencer.report();
                 reported = now;
             }
+        }
+    }
+
+    /// A redo can keep the shards' answers coming without end, and they go before events and submissions.
+    fn feed(&mut self) {
+        if !self.take_inputs(true) {
+            self.take_inputs(false);
         }
     }
 
@@ -165,5 +169,67 @@ async fn note_progress(pulse: Pulse, standing: watch::Sender<Standing>) {
         if pulse.count() > before {
             standing.send_modify(|standing| standing.stepped = Instant::now());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{alarm::Alarm, executor::Executor, prefetch::Predictor, redo::Loader};
+    use flotilla_log::testing::TestLog;
+    use flotilla_net::testing::specs;
+    use flotilla_protocol::{Params, cluster::Role};
+    use flotilla_view::Shards;
+    use tokio::{runtime::Handle, task::unconstrained};
+
+    /// Far more than a turn can take.
+    const ANSWERS: usize = 200_000;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn events_and_submissions_are_taken_while_answers_keep_coming() {
+        let params = Params { chains: 2, ..Params::default() };
+        let nodes = TestLog::start(params.clone(), specs(Role::Builder, 1)).await;
+        let (node, log, alarm) = (nodes.nodes.node("builder-0"), nodes.client("builder-0"), Alarm::default());
+        let executor = Executor::serial(&params);
+        let scout = executor.scout();
+        let sequencer = Sequencer::new(node.spec.name, params, 1, executor, Instant::now());
+        let [(follower, events), (gateway, submissions), (shards, answers)] = [ANSWERS; 3].map(mpsc::channel);
+        let standing = watch::Sender::new(sequencer.standing(Instant::now()));
+        let mut driver = Driver {
+            fetcher: Fetcher::new(
+                Shards::following(&node.net, log.placements()),
+                shards.clone(),
+                alarm.clone(),
+            ),
+            runner: Runner {
+                runtime: Handle::current(),
+                alarm,
+                loader: Loader { log: log.clone(), census: sequencer.census(), court: None },
+                log,
+                faults: Arc::default(),
+                shelf: Arc::default(),
+                encoders: 1,
+                standing: standing.subscribe(),
+            },
+            run: None,
+            intake: Intake::new(Predictor::new(scout, sequencer.census()), mpsc::channel(1).0, None).into(),
+            ready: node.ready,
+            standing,
+            window: watch::Sender::new(sequencer.window()),
+            sequencer,
+            events,
+            submissions,
+            answers,
+            garbage: Vec::new(),
+        };
+        let submitted = Input::Submitted { epoch: 1, transactions: Vec::new() };
+        assert!(follower.try_send(Input::Stored(0)).is_ok() && gateway.try_send(submitted).is_ok());
+        // Each turn takes at least one of the two.
+        for _ in 0..2 {
+            while shards.try_send(Input::Stored(0)).is_ok() {}
+            unconstrained(async { driver.feed() }).await;
+            assert!(!driver.answers.is_empty());
+        }
+        assert!(driver.events.is_empty() && driver.submissions.is_empty());
     }
 }
