@@ -10,27 +10,65 @@ use crate::{
     limits,
     message::Params,
     render::Json,
-    send::Recent,
     upstream::{self, Links},
 };
 use alloy_primitives::U128;
 use flotilla_protocol::Chain;
-use foldhash::HashSet;
+use foldhash::{HashSet, quality::RandomState};
 use parking_lot::Mutex;
+use std::{hash::BuildHasher, time::Instant};
 
+const ENDED_BITS: usize = 1 << 25;
+/// How many ended filters are remembered at least, however old they are.
+const ENDED_AT_LEAST: usize = limits::FILTERS_BYTES / limits::WATCH_BYTES;
+
+#[derive(Default)]
 pub struct Polls(Mutex<State>);
 
+#[derive(Default)]
 struct State {
     /// The filters with a poll whose reply has not been written.
     open: HashSet<U128>,
     /// Those that have lost a reply. A full gateway that holds one may not have heard of that.
-    ended: Recent<U128, ()>,
+    ended: Ended,
 }
 
-impl Default for Polls {
+/// A Bloom filter that keeps each id at least until its filter has expired. Anyone can lose polls of made-up ids, and
+/// millions of those may end another filter too, but cannot revive one.
+struct Ended {
+    /// The newer is first.
+    generations: [Vec<u8>; 2],
+    /// How many the newer has, and since when.
+    count: usize,
+    since: Instant,
+    hasher: RandomState,
+}
+
+impl Default for Ended {
     fn default() -> Self {
-        let ended = Recent::new(limits::FILTERS_BYTES / limits::WATCH_BYTES);
-        Self(Mutex::new(State { open: HashSet::default(), ended }))
+        let generations = [(); 2].map(|()| vec![0; ENDED_BITS / 8]);
+        Self { generations, count: 0, since: Instant::now(), hasher: RandomState::default() }
+    }
+}
+
+impl Ended {
+    fn bits(&self, filter: U128) -> [usize; 4] {
+        std::array::from_fn(|nth| self.hasher.hash_one((filter, nth)) as usize % ENDED_BITS)
+    }
+
+    fn insert(&mut self, filter: U128, now: Instant) {
+        if self.count >= ENDED_AT_LEAST && now >= self.since + limits::FILTER_IDLE {
+            self.generations.swap(0, 1);
+            self.generations[0].fill(0);
+            (self.count, self.since) = (0, now);
+        }
+        self.count += 1;
+        self.bits(filter).into_iter().for_each(|bit| self.generations[0][bit / 8] |= 1 << (bit % 8));
+    }
+
+    fn contains(&self, filter: U128) -> bool {
+        let bits = self.bits(filter);
+        self.generations.iter().any(|set| bits.iter().all(|bit| set[bit / 8] & 1 << (bit % 8) != 0))
     }
 }
 
@@ -38,7 +76,9 @@ impl Polls {
     /// False if another is open.
     fn open(&self, filter: U128) -> Result<bool, RpcError> {
         let mut state = self.0.lock();
-        state.ended.get(&filter).map_or(Ok(()), |()| Err(RpcError::UnknownFilter))?;
+        if state.ended.contains(filter) {
+            return Err(RpcError::UnknownFilter);
+        }
         Ok(state.open.insert(filter))
     }
 
@@ -46,7 +86,7 @@ impl Polls {
         let mut state = self.0.lock();
         state.open.remove(&filter);
         if !is_delivered {
-            state.ended.insert(filter, ());
+            state.ended.insert(filter, Instant::now());
         }
     }
 }
@@ -96,5 +136,18 @@ impl Client {
                 })),
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lost_polls_of_made_up_ids_do_not_revive_a_filter() {
+        let polls = Polls::default();
+        (0..20_000).for_each(|id| polls.close(U128::from(id), false));
+        assert!(matches!(polls.open(U128::ZERO), Err(RpcError::UnknownFilter)));
+        assert!(matches!(polls.open(U128::MAX), Ok(true)));
     }
 }
