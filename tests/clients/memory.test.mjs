@@ -56,6 +56,31 @@ test("a message counts from its header on", { skip }, async (t) => {
   await Promise.race([eventually(() => sockets.filter(({ socket }) => socket.readyState === WebSocket.OPEN).length <= 204), sleep(30_000, null, { ref: false }).then(() => assert.fail("all are still open"))]);
 });
 
+test("a pending transaction is not copied for each call that waits to read it", { skip }, async () => {
+  const user = await newUser(1);
+  const raw = await user.sign(5, { to: FAUCET.address, gas: 6_000_000n, data: `0x${"ab".repeat(120_000)}` });
+  assert.equal((await ask(urlAt(1, 1), "eth_sendRawTransaction", raw)).result, keccak256(raw));
+  await within(500, async () => {
+    for (const method of ["eth_getTransactionByHash", "eth_getRawTransactionByHash"]) {
+      const replies = await postAlone(1, calls(6_000, method, [keccak256(raw)]));
+      assert.ok(replies.some((/** @type {any} */ { result }) => result === raw || result?.hash === keccak256(raw)));
+    }
+  }, 1);
+});
+
+test("resends of a transaction with large logs do not pile up in the full gateways", { skip }, async () => {
+  // Logs 1,500,000 bytes.
+  const { contractAddress: to } = await connect(1, FAUCET).sendTransactionSync({ data: "0x666216e3605fa0005f5260076019f3" });
+  const raw = await (await newUser(1)).sign(0, { to, gas: 16_700_000n });
+  const resend = (/** @type {string} */ method, /** @type {number} */ gateway) => Promise.all([0, 1].map(() => postAlone(gateway, calls(500, method, [raw]))));
+  assert.equal((await ask(urlAt(2, 1), "eth_sendRawTransactionSync", raw)).result.logs[0].data.length, 3_000_002);
+  const resendAll = async () => {
+    for (const gateway of [2, 0]) for (const { error } of (await resend("eth_sendRawTransaction", gateway)).flat()) assert.match(error.message, /already known/);
+    assert.ok((await resend("eth_sendRawTransactionSync", 2)).flat().some(({ result }) => result?.transactionHash === keccak256(raw)));
+  };
+  await within(400, () => within(400, resendAll, 1), 0);
+});
+
 test("a large receipt that is asked for hundreds of times at once stays within the clients' memory", { skip }, async (t) => {
   const { contractAddress: to } = await connect(1, FAUCET).sendTransactionSync({ data: "0x6c5b5f5fa05a611388105f5700005f52600d6013f3" });
   const raw = await (await newUser(1)).sign(0, { to, gas: 16_000_000n });

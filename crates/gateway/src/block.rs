@@ -217,10 +217,11 @@ impl Placed {
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        let Entry { logs, calls, .. } = self.entry();
+        let Entry { kind, logs, calls, .. } = self.entry();
+        let signed = if let EntryKind::Home { raw, .. } = kind { raw.len() } else { 0 };
         let log = |log: &Log| size_of::<Log>() + size_of_val(&log.topics[..]) + log.data.len();
         let call = |call: &Call| size_of::<Call>() + call.request.input.len() + call.response.output.len();
-        size_of::<Entry>() + logs.iter().map(log).chain(calls.iter().map(call)).sum::<usize>()
+        size_of::<Entry>() + signed + logs.iter().map(log).chain(calls.iter().map(call)).sum::<usize>()
     }
 
     pub fn hash(&self) -> TxHash {

@@ -6,14 +6,16 @@ use crate::{
     render::{self, Json},
 };
 use alloy_eips::BlockId;
-use alloy_primitives::{TxHash, U64};
+use alloy_primitives::{Address, Bytes, TxHash, U64};
 use flotilla_protocol::{Chain, Refusal, Transaction};
 use serde_json::{Value, json};
 
 pub(super) enum Amendment {
     /// The nonces of one sender's acknowledged transactions, in order. They count as far as they run unbroken.
     Nonces(Vec<u64>),
-    IfNull(Json),
+    /// A pending transaction's shared bytes and its signer. It is rendered last, since its calls may wait in thousands.
+    Transaction(Bytes, Address),
+    Raw(Bytes),
     Pending(Chain),
     Refused(Chain, Refusal),
 }
@@ -36,13 +38,9 @@ impl Api {
                 Some(Amendment::Nonces(self.sender.acknowledged_nonces(chain?, params.required(0).ok()?)))
             }
             "eth_getTransactionByHash" => {
-                let (raw, nonce) = pending()?;
-                let pending = Transaction::with_signer(raw, nonce.signer).ok()?;
-                Some(Amendment::IfNull(render::signed_transaction(pending.envelope, pending.signer)))
+                pending().map(|(raw, nonce)| Amendment::Transaction(raw, nonce.signer))
             }
-            "eth_getRawTransactionByHash" | "debug_getRawTransaction" => {
-                Some(Amendment::IfNull(Json::of(&pending()?.0)))
-            }
+            "eth_getRawTransactionByHash" | "debug_getRawTransaction" => Some(Amendment::Raw(pending()?.0)),
             "flotilla_getTransactionStatus" => {
                 let hash = hash()?;
                 let refused =
@@ -70,14 +68,21 @@ impl Api {
 }
 
 impl Amendment {
+    /// What it holds that no other call shares.
+    pub fn bytes(&self) -> usize {
+        if let Self::Nonces(nonces) = self { nonces.capacity() * size_of::<u64>() } else { 0 }
+    }
+
     pub fn apply(self, result: Json) -> Json {
         match self {
             Self::Nonces(nonces) => serde_json::from_value(value(&result)).map_or(result, |used: U64| {
                 let next = |next: u64, nonce| next.saturating_add((nonce == next).into());
                 Json::quantity(nonces.into_iter().fold(used.to(), next))
             }),
-            Self::IfNull(pending) if result.is_null() => pending,
-            Self::IfNull(_) => result,
+            Self::Transaction(..) | Self::Raw(_) if !result.is_null() => result,
+            Self::Transaction(raw, signer) => Transaction::with_signer(raw, signer)
+                .map_or(result, |pending| render::signed_transaction(pending.envelope, signer)),
+            Self::Raw(raw) => Json::of(&raw),
             Self::Pending(home) => {
                 restate(result, &["unknown", "dropped"], json!({ "state": "pending", "chains": [home.id()] }))
             }

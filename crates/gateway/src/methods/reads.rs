@@ -1,6 +1,6 @@
 //! Every method that only reads: which does what, and the bounds that they share.
 
-use super::{Api, Client, Origin, Polling, Reply, accounts::Lookup, watch::Watch};
+use super::{Api, Client, Origin, Polling, Reply, accounts::Lookup, pending::Amendment, watch::Watch};
 use crate::{
     clients::{Delivery, hold},
     error::RpcError,
@@ -88,6 +88,13 @@ impl Client {
     ) -> Reply {
         let is_relayed = matches!(self.origin, Origin::Gateway);
         let amendment = if is_relayed { None } else { self.api.amendment(url, method, params) };
+        let _held = match amendment.as_ref().map_or(0, Amendment::bytes) {
+            0 => None,
+            bytes => {
+                let mut charge = self.connection.charge(0);
+                charge.try_grow(bytes).map(|()| Some(charge))?
+            }
+        };
         let result = match &self.api.sender.upstream {
             Some(upstream) if !needs_no_frames(method) => {
                 let result = Box::pin(self.relay(upstream, url, method, params)).await?;
@@ -103,7 +110,12 @@ impl Client {
             }
         };
         Ok(match amendment {
-            Some(amendment) => amendment.apply(result),
+            Some(amendment) => {
+                if result.is_null() {
+                    self.connection.room_for_replies().await;
+                }
+                amendment.apply(result)
+            }
             None => result,
         })
     }

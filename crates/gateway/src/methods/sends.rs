@@ -131,10 +131,12 @@ impl Api {
         let transaction = self.decode(url, params.required(0)?)?;
         let hash = transaction.hash;
         let fail = |failure| self.fail(Method::Plain, hash, failure);
-        if self.sender.has_likely_executed(&hash)
-            && self.find(connection, &transaction).await.map_err(fail)?.is_some()
-        {
-            return Err(RpcError::AlreadyKnown);
+        if self.sender.has_likely_executed(&hash) {
+            let (sender, home) = (self.sender.clone(), transaction.home);
+            let search = look_up(connection, async move { sender.has_executed(home, hash).await }, |_| 0);
+            if search.await.map_err(not_found_out).map_err(fail)? {
+                return Err(RpcError::AlreadyKnown);
+            }
         }
         let mut sent = self.sender.send(transaction, false).map_err(Failure::Refused).map_err(fail)?;
         let outcome = tokio::select! {
@@ -178,6 +180,7 @@ impl Api {
         if !next.await.is_ok_and(|next| next < nonce) {
             std::future::pending().await
         }
+        self.sender.note_early(&hash);
     }
 
     fn decode(&self, url: Option<Chain>, raw: Bytes) -> Result<Transaction, RpcError> {

@@ -22,6 +22,8 @@ const UNPACKED: usize = 5;
 const SMALL_PART_BYTES: usize = 16 << 10;
 /// An entry with more logs is decoded like a part, and shared.
 const SMALL_ENTRY_LOGS: u64 = 256;
+/// So is one with logs that has spent more gas, which buys 256 KiB of their data.
+const SMALL_ENTRY_GAS: u64 = 8 << 18;
 const DECODED_AT_ONCE: usize = 2;
 
 pub struct Parts {
@@ -65,7 +67,10 @@ impl Parts {
             Some(cached) => cached,
             None => apart(load).await?,
         };
-        let is_large = |it: &EntryOutline| it.totals.logs > SMALL_ENTRY_LOGS && it.context.hash == *hash;
+        let is_large = |EntryOutline { totals, context, .. }: &EntryOutline| {
+            (totals.logs > SMALL_ENTRY_LOGS || totals.logs > 0 && totals.gas_used > SMALL_ENTRY_GAS)
+                && context.hash == *hash
+        };
         if !part.outline.entries.iter().any(is_large) {
             return Ok(part.find(hash)?);
         }

@@ -1,11 +1,7 @@
 //! What the send path needs to know of the past. A full gateway has it, and one that only sends asks a full one.
 
 use super::Sender;
-use crate::{
-    block::Placed,
-    error::RpcError,
-    upstream::{Find, GetNonce},
-};
+use crate::{block::Placed, error::RpcError, upstream::GetNonce};
 use alloy_primitives::{Address, TxHash};
 use flotilla_protocol::Chain;
 
@@ -21,7 +17,7 @@ impl Sender {
     /// A transaction's entry at home, as far as this gateway has followed the log at least.
     pub(super) async fn find(&self, home: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
         match &self.upstream {
-            Some(upstream) => upstream.look_up(Find(home, hash)).await,
+            Some(upstream) => upstream.find(home, hash).await,
             None => self.mirror.transaction(home, hash).await,
         }
     }
@@ -32,6 +28,14 @@ impl Sender {
             self.mirror.catch_up().await?;
         }
         Ok(self.find(home, hash).await?.inspect(|_| self.note_shown(&hash)))
+    }
+
+    /// The same, without fetching a large entry.
+    pub async fn has_executed(&self, home: Chain, hash: TxHash) -> Result<bool, RpcError> {
+        match &self.upstream {
+            Some(upstream) => Ok(upstream.has(home, hash).await?.then(|| self.note_shown(&hash)).is_some()),
+            None => Ok(self.find_current(home, hash).await?.is_some()),
+        }
     }
 
     /// Whether the gateway is known to be at most a moment behind the log.

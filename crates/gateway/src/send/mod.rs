@@ -21,7 +21,6 @@ mod recover;
 pub use extracts::Inbox;
 pub use outcome::Outcome;
 pub use pending::Nonce;
-pub use recent::Recent;
 
 use crate::{
     block::{FrameStart, Placed, PlacedPart},
@@ -267,6 +266,11 @@ impl Sender {
     /// Notes that the sender was told the hash, and so counts on the nonce being taken.
     pub fn acknowledge(&self, hash: &TxHash) {
         self.pending().acknowledge(hash, Instant::now());
+    }
+
+    /// Notes that its nonce is ahead of its sender's.
+    pub fn note_early(&self, hash: &TxHash) {
+        self.pending().note_early(hash);
     }
 
     /// Whether this gateway lately gave or showed a receipt for the transaction, or gave up waiting for one.

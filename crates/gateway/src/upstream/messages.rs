@@ -26,8 +26,20 @@ pub(super) enum Health {
 
 /// A transaction's entry at home, as of the log's committed position. It fails for one that is still to be redone.
 #[derive(Serialize, Deserialize)]
-pub struct Find(pub Chain, pub TxHash);
-request!(Find, "gateway.find", Result<Option<Placed>, String>);
+pub(super) struct Find {
+    pub home: Chain,
+    pub hash: TxHash,
+    /// The largest entry that the asker has made room for.
+    pub room: usize,
+}
+request!(Find, "gateway.find", Result<Option<Found>, String>);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Found {
+    Entry(Placed),
+    /// It takes this many bytes.
+    TooLarge(usize),
+}
 
 /// An account's nonce, as far as the gateway has followed the log.
 #[derive(Serialize, Deserialize)]
@@ -47,9 +59,13 @@ pub fn answer_senders(router: Router, mirror: &Arc<Mirror>) -> Router {
                 }
             }
         })
-        .route_role(Role::Gateway, move |_, Find(home, hash)| {
+        .route_role(Role::Gateway, move |_, Find { home, hash, room }| {
             let mirror = searched.clone();
-            async move { find(&mirror, home, hash).await.map_err(cause) }
+            let fit = move |entry: Placed| match entry.bytes() {
+                bytes if bytes > room => Found::TooLarge(bytes),
+                _ => Found::Entry(entry),
+            };
+            async move { Ok(find(&mirror, home, hash).await.map_err(cause)?.map(fit)) }
         })
         .route_role(Role::Gateway, move |_, GetNonce(home, signer)| {
             let mirror = read.clone();

@@ -8,13 +8,14 @@ mod link;
 mod messages;
 
 pub use link::{Call, Links};
-pub use messages::{Find, GetNonce, Opening, answer_senders};
+pub use messages::{GetNonce, Opening, answer_senders};
 
-use crate::{error::RpcError, limits};
+use crate::{block::Placed, error::RpcError, limits};
+use alloy_primitives::TxHash;
 use flotilla_net::{Directory, Network, Node, Peer};
-use flotilla_protocol::{cluster::Role, rpc::Request};
+use flotilla_protocol::{Chain, cluster::Role, rpc::Request};
 use futures::future::{OptionFuture, join_all};
-use messages::{Health, Probe};
+use messages::{Find, Found, Health, Probe};
 use std::{convert::Infallible, time::Duration};
 use tokio::{
     sync::{Semaphore, watch},
@@ -27,6 +28,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Half of what one connection between nodes carries.
 const LOOKUPS_AT_ONCE: usize = 2_048;
+/// A full gateway holds each reply until it is written. So larger entries are asked for only within a budget.
+const SMALL_ENTRY_BYTES: usize = 32 << 10;
+const LARGE_ENTRIES_BYTES: usize = 32 << 20;
 
 pub struct Upstream {
     net: Network,
@@ -36,6 +40,7 @@ pub struct Upstream {
     /// `None` once none has answered for a while.
     chosen: watch::Sender<Option<Peer>>,
     lookups: Semaphore,
+    large_entries: Semaphore,
 }
 
 impl Upstream {
@@ -43,7 +48,8 @@ impl Upstream {
         let senders = node.cluster.with_role(Role::Gateway).filter(|spec| spec.sends_only);
         let place = senders.take_while(|spec| spec.name != node.spec.name).count();
         let (chosen, lookups) = (watch::Sender::new(None), Semaphore::new(LOOKUPS_AT_ONCE));
-        let upstream = Self { net: node.net.clone(), directory, place, chosen, lookups };
+        let large_entries = Semaphore::new(LARGE_ENTRIES_BYTES);
+        let upstream = Self { net: node.net.clone(), directory, place, chosen, lookups, large_entries };
         upstream.chosen.send_replace(upstream.peers().into_iter().next());
         upstream
     }
@@ -109,6 +115,26 @@ impl Upstream {
             result = work(peer) => result,
             _ = chosen.changed() => None,
         }
+    }
+
+    /// A transaction's entry at home, as of the log's committed position.
+    pub async fn find(&self, home: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
+        let (mut room, mut turn) = (SMALL_ENTRY_BYTES, None);
+        loop {
+            room = match self.look_up(Find { home, hash, room }).await? {
+                None => return Ok(None),
+                Some(Found::Entry(entry)) => return Ok(Some(entry)),
+                Some(Found::TooLarge(bytes)) => bytes,
+            };
+            // A redo may have made it larger meanwhile.
+            drop(turn.take());
+            turn = self.large_entries.acquire_many(room.min(LARGE_ENTRIES_BYTES) as u32).await.ok();
+        }
+    }
+
+    /// Whether there is such an entry.
+    pub async fn has(&self, home: Chain, hash: TxHash) -> Result<bool, RpcError> {
+        Ok(self.look_up(Find { home, hash, room: 0 }).await?.is_some())
     }
 
     pub async fn look_up<R, T>(&self, request: R) -> Result<T, RpcError>

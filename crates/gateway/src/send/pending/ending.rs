@@ -24,13 +24,19 @@ impl Pending {
     /// then search the history, and call [`Self::settle`].
     pub fn refused(&mut self, epoch: Epoch, hash: TxHash, refusal: Refusal, now: Instant) -> Option<Nonce> {
         let waiting = self.at_stage(epoch, &hash, Stage::Forwarded)?;
+        waiting.is_early |= matches!(refusal, Refusal::NonceTooHigh { .. });
+        let awaits_gap = waiting.is_early
+            && waiting.acknowledged.is_some_and(|since| now < since + ACKNOWLEDGED_NONCE_WAIT);
         match refusal {
-            Refusal::NonceTooHigh { .. }
-                if waiting.acknowledged.is_some_and(|since| now < since + ACKNOWLEDGED_NONCE_WAIT) =>
-            {
+            Refusal::NonceTooHigh { .. } if awaits_gap => {
                 (waiting.stage, waiting.deferrals, waiting.offered) = (Stage::Queued, 0, now);
                 let (lane, gas_limit) = (waiting.lane, waiting.gas_limit);
                 self.outbox.push(lane, gas_limit, hash);
+            }
+            // These say that nothing can run for now, so offering it again adds to no overload.
+            Refusal::Overloaded { reason: Overload::LogFull | Overload::RedoStalled, .. } if awaits_gap => {
+                (waiting.stage, waiting.offered) = (Stage::Deferred, now);
+                self.deferred.push(hash);
             }
             Refusal::Overloaded { reason, .. }
                 if waiting.acknowledged.is_some()
@@ -128,4 +134,40 @@ impl Pending {
 
 fn prefix(hash: &TxHash) -> B64 {
     B64::from_slice(&hash[..8])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        fixtures::{SIGNER, transaction},
+        send::Marks,
+    };
+
+    #[test]
+    fn an_early_nonce_waits_out_its_time_through_a_halt_or_a_stalled_redo() {
+        for reason in [Overload::LogFull, Overload::RedoStalled] {
+            let (mut pending, start, sent) = (Pending::default(), Instant::now(), transaction(1));
+            let (hash, marks) = (sent.hash, Marks::of(&sent));
+            pending.admit(sent, &marks, start).unwrap();
+            pending.take_unrecovered(1, start);
+            pending.recovered(hash, Some(SIGNER));
+            pending.reroute(1);
+            pending.acknowledge(&hash, start);
+            let refused_at = (0..100).find(|second| {
+                let now = start + Duration::from_secs(*second);
+                assert_eq!(pending.take_batch(1, 1, now).len(), 1);
+                let early = Refusal::NonceTooHigh { expected: 0, got: 1 };
+                pending.refused(
+                    1,
+                    hash,
+                    if *second == 0 { early } else { reason.retry_in(Duration::ZERO) },
+                    now,
+                );
+                pending.sweep(now);
+                pending.refusal(&hash).is_some()
+            });
+            assert_eq!(refused_at, Some(ACKNOWLEDGED_NONCE_WAIT.as_secs() + u64::from(limits::DEFERRALS)));
+        }
+    }
 }

@@ -92,6 +92,8 @@ struct Waiting {
     deferrals: u8,
     /// When its sender was first told the hash.
     acknowledged: Option<Instant>,
+    /// Its nonce has been found ahead of its sender's.
+    is_early: bool,
     waiters: Waiters,
 }
 
@@ -168,6 +170,7 @@ impl Pending {
             may_be_in_history: false,
             deferrals: 0,
             acknowledged: None,
+            is_early: false,
             waiters,
         };
         self.bytes += waiting.raw.len();
@@ -311,6 +314,10 @@ impl Pending {
                 self.acknowledged.insert((waiting.nonce, *hash));
             }
         }
+    }
+
+    pub fn note_early(&mut self, hash: &TxHash) {
+        self.waiting.get_mut(hash).into_iter().for_each(|waiting| waiting.is_early = true);
     }
 
     /// The nonces of one sender's acknowledged transactions, in order.
