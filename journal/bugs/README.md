@@ -107,3 +107,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N114: `restore` replaced a running voter's log](N114-restore-over-a-running-voter.md)
 - [N119: a moved directory of 0.2.0 did not start if it had run under another spelling](N119-respelt-directory.md)
 - [N89: two fault tests depended on the machine](N89-fragile-fault-tests.md)
+- [N121: reads of one pending transaction took a gateway past 3 GiB](N121-pending-reads-exhaust-memory.md)
+- [N122: resends through a sending gateway took the full one past 3.5 GiB](N122-resends-exhaust-memory.md)
+- [N123: a slow redo called a nonce with no gap too high](N123-false-nonce-gap.md)
+- [N124: a halt cut an early nonce's wait short](N124-early-nonce-in-a-halt.md)
+- [N125: the shards' answers starved submissions](N125-answers-starve-submissions.md)
