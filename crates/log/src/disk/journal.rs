@@ -171,11 +171,12 @@ impl Journal {
         let files = Files { disk, name };
         let (mut segments, mut records) = (files.segments().await?, Vec::new());
         let last = segments.pop();
+        let mut previous = None;
         for (segment, length) in segments {
-            files.scan_closed(segment, length, &mut records).await?;
+            previous = files.scan_closed(segment, length, &mut records).await?;
         }
         let tail = match last {
-            Some((segment, length)) => files.recover(segment, length, &mut records).await?,
+            Some((segment, length)) => files.recover(segment, length, previous, &mut records).await?,
             None => Tail::empty(0),
         };
         let (queue, queued) = mpsc::channel(4 * MAX_BATCH);
@@ -279,9 +280,9 @@ impl Files {
         segment: u64,
         length: u64,
         records: &mut Vec<(Label, Place)>,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<Format>, Error> {
         let Some(format) = self.format(segment, length).await? else {
-            return if length == 0 { Ok(()) } else { Err(self.corrupt(segment, 0)) };
+            return if length == 0 { Ok(None) } else { Err(self.corrupt(segment, 0)) };
         };
         let mut offset = format.start();
         while offset < length {
@@ -292,7 +293,7 @@ impl Files {
             records.push((label, place));
             offset = place.end();
         }
-        Ok(())
+        Ok(Some(format))
     }
 
     /// Checks the newest segment, and drops a torn tail.
@@ -300,14 +301,22 @@ impl Files {
         &self,
         segment: u64,
         length: u64,
+        previous: Option<Format>,
         records: &mut Vec<(Label, Place)>,
     ) -> Result<Tail, Error> {
         self.disk.drop_cached(self.file(segment)).await?;
-        let Some(format) = self.format(segment, length).await? else {
+        let bytes = self.read(segment, 0..length).await?;
+        let is_salted = || bytes.windows(4).any(|start| start.split_last() == Some((&VERSION, MAGIC)));
+        let unsalted = previous.filter(|previous| previous.version == UNSALTED);
+        let format = match self.format(segment, length).await {
+            // With no head before it, a segment's first prefix can be torn like any other.
+            Err(Error::Corrupt { .. }) if unsalted.is_some() && !is_salted() => unsalted,
+            format => format?,
+        };
+        let Some(format) = format else {
             self.disk.truncate(self.file(segment), 0).await?;
             return Ok(Tail::empty(segment));
         };
-        let bytes = self.read(segment, 0..length).await?;
         let prefix_at = |offset: u64| Prefix::decode(bytes.get(offset as usize..)?, format, segment, offset);
         let is_whole = |Prefix { place, .. }: &Prefix| {
             bytes.get(place.offset as usize..place.end() as usize).map(crc32fast::hash)

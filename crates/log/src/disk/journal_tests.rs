@@ -112,6 +112,25 @@ fn a_segment_of_version_2_is_recovered_and_writing_goes_on_in_another() {
     assert_eq!(fs::read(dir.path().join(FIRST_SEGMENT)).unwrap(), whole);
 }
 
+#[test]
+fn after_a_segment_of_version_2_a_lost_first_prefix_is_torn_unless_more_was_synced() {
+    let record = |batch, data: &[u8]| [&unsalted_prefix(b'2', batch, data), data].concat();
+    let open = |second: Option<Vec<u8>>| {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("test-0000000001");
+        fs::write(dir.path().join(FIRST_SEGMENT), record(0, &[7])).unwrap();
+        reopen(dir.path(), u64::MAX, &[vec![8]]).unwrap();
+        let mut bytes = second.unwrap_or_else(|| fs::read(&path).unwrap());
+        bytes[..64].fill(0);
+        fs::write(path, bytes).unwrap();
+        reopen(dir.path(), u64::MAX, &[vec![9]]).and_then(|_| reopen(dir.path(), u64::MAX, &[]))
+    };
+    assert_eq!(open(Some([record(0, &[8]), record(0, &[8])].concat())).unwrap(), [[7], [9]]);
+    let two_batches = [record(0, &[8]), record(65, &[8])].concat();
+    assert!(matches!(open(Some(two_batches)), Err(Error::Corrupt { .. })));
+    assert!(matches!(open(None), Err(Error::Corrupt { .. })), "the head of version 3 was synced");
+}
+
 /// Reads come from `cache` until that is dropped. All else goes to `disk`.
 struct Cached {
     cache: Mutex<Option<FileDisk>>,
