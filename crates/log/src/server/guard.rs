@@ -2,10 +2,11 @@
 //!
 //! Rejoining protects a voter whose disk is empty or old, but not a log in which a quorum's are. So a
 //! [doubt](super::trust) is cleared only once the archive and every chain node that has shards have said what is final,
-//! running followers have had time to say what they saw, and Raft's leader then has all of it. The voter stops if
+//! running followers have had time to say what they saw, and the voters' newest log has all of it. The voter stops if
 //! the log is behind, however late it learns that.
 
-use super::{Archive, ArchiveError, Error, store::Store, trust::Doubts, voter::Voter};
+pub(super) use super::reach::of_leader as reach;
+use super::{Archive, ArchiveError, Error, raft::LogId, reach::GetHeld, trust::Doubts, voter::Voter};
 use crate::{
     ledger::Ledger,
     messages::{Cursor, GetFinalSlot, GetReach, NotLeader, Reach},
@@ -16,6 +17,7 @@ use futures::{
     FutureExt,
     future::{join_all, select_ok, try_join3},
 };
+use parking_lot::Mutex;
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 use tokio::{
     sync::watch,
@@ -26,6 +28,7 @@ use tokio::{
 const HEARING: Duration = Duration::from_secs(1);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const SLOW_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -44,6 +47,8 @@ pub(super) struct Guard<'a> {
     pub archive: Option<&'a Archive>,
     pub has_chain_nodes: bool,
     pub has_started: bool,
+    /// By name, the voters' newest entries, as heard since the last doubt was raised.
+    lasts: Mutex<BTreeMap<&'a str, Option<LogId>>>,
 }
 
 impl<'a> Guard<'a> {
@@ -54,6 +59,7 @@ impl<'a> Guard<'a> {
             archive: host.archive.as_ref(),
             has_chain_nodes: host.has_chain_nodes,
             has_started: host.has_started,
+            lasts: Mutex::default(),
         }
     }
 
@@ -69,7 +75,7 @@ impl<'a> Guard<'a> {
             }
         };
         self.voter.trust.lose(error.to_string());
-        // The other voters need a leader to reach the same conclusion, and say so too.
+        // The other voters need this one's answers to reach the same conclusion, and say so too.
         sleep(SLOW_RETRY_PAUSE).await;
         Err(error)
     }
@@ -77,6 +83,7 @@ impl<'a> Guard<'a> {
     /// Returns once everyone has answered and `doubts` are cleared.
     async fn compare(&self, doubts: &Doubts) -> Result<(), Error> {
         let (heard, started) = (watch::Sender::new(Heard::default()), Instant::now());
+        self.lasts.lock().clear();
         let holders = self.holders().await;
         let asking = join_all(holders.iter().map(|holder| self.ask_chain_node(holder, &heard)));
         let judging = self.judge(doubts, started, &holders, heard.subscribe());
@@ -112,17 +119,50 @@ impl<'a> Guard<'a> {
         }
     }
 
-    /// The leader's answer, which is newer than anything heard before this call.
+    /// An answer that is newer than anything heard before this call.
     async fn reach(&self, request: &GetReach) -> Reach {
         loop {
-            let ask = |peer: &'a flotilla_net::Peer| {
-                async { peer.call(request, ASK_TIMEOUT).await.map_err(|_| NotLeader)? }.boxed()
+            let reach = match self.is_in_doubt() {
+                true => self.ask_voters(request).await,
+                false => self.ask_leader(request).await,
             };
-            match select_ok(self.voter.peers.iter().map(ask)).await {
-                Ok((reach, _)) => return reach,
-                Err(NotLeader) => sleep(RETRY_PAUSE).await,
+            match reach {
+                Some(reach) => return reach,
+                None => sleep(RETRY_PAUSE).await,
             }
         }
+    }
+
+    async fn ask_leader(&self, request: &GetReach) -> Option<Reach> {
+        let ask = |peer: &'a flotilla_net::Peer| {
+            async { peer.call(request, ASK_TIMEOUT).await.map_err(|_| NotLeader)? }.boxed()
+        };
+        select_ok(self.voter.peers.iter().map(ask)).await.ok().map(|(reach, _)| reach)
+    }
+
+    /// The newest log of a quorum, unless a silent voter may have a newer one and the operator has not vouched.
+    async fn ask_voters(&self, GetReach { slots, followers }: &GetReach) -> Option<Reach> {
+        let request = GetHeld(GetReach { slots: slots.clone(), followers: followers.clone() });
+        let peers = &self.voter.peers;
+        let answers = join_all(peers.iter().map(|peer| peer.call(&request, REPLAY_TIMEOUT))).await;
+        let (mut lasts, mut logs, mut silent) = (self.lasts.lock(), Vec::new(), Vec::new());
+        for (peer, answer) in peers.iter().zip(answers) {
+            match answer {
+                Ok(Some(log)) => {
+                    lasts.insert(peer.name(), log.0);
+                    logs.push(log);
+                }
+                _ => silent.push(peer.name()),
+            }
+        }
+        let is_quorum = logs.len() > silent.len();
+        let (newest, reach) = logs.into_iter().max_by_key(|(last, reach)| (*last, reach.is_trusted))?;
+        let is_covered = |name: &&str| lasts.get(name).is_some_and(|last| *last <= newest);
+        if is_quorum && (self.voter.trust.get().vouched || silent.iter().all(is_covered)) {
+            return Some(reach);
+        }
+        self.voter.trust.wait_for(&silent.join(", "));
+        None
     }
 
     async fn judge(
@@ -241,7 +281,7 @@ impl<'a> Guard<'a> {
     }
 }
 
-/// An archived slot that was not final when the leader answered.
+/// An archived slot that was not final when the log answered.
 async fn probe(archive: &Archive, reach: &Reach) -> Result<Option<Slot>, ArchiveError> {
     let later = archive.later_than(reach.finalized).await?;
     if reach.is_new && !reach.is_trusted && later.is_none() {
@@ -275,31 +315,4 @@ pub(super) fn loss(ledger: &Ledger, follower: &str, seen: Cursor) -> String {
         ledger.index(),
         ledger.sealed_slot() + 1,
     )
-}
-
-/// Answers [`GetReach`].
-pub(super) async fn reach(voter: &Voter, store: &Store, request: GetReach) -> Result<Reach, NotLeader> {
-    let is_trusted = voter.trust.get().is_sure();
-    let (status, placement) =
-        voter.read_untrusted(|ledger| (ledger.status(String::new()), ledger.placement().cloned())).await?;
-    let mut records = BTreeMap::new();
-    let slots = request.slots.into_iter().chain([status.archived + 1, status.finalized]);
-    for slot in slots.filter(|slot| (1..=status.finalized).contains(slot)) {
-        let listing = match voter.feed.read(|ledger| ledger.listing(slot).cloned()) {
-            None => store.listing(slot).await.ok().flatten(),
-            held => held,
-        };
-        records.extend(listing.map(|listing| (slot, listing.info.header.hash())));
-    }
-    let astray = request.followers.into_iter().filter(|(_, seen)| voter.feed.contradicts(*seen));
-    let furthest = astray.max_by_key(|(_, seen)| seen.index);
-    Ok(Reach {
-        finalized: status.finalized,
-        records,
-        loss: furthest.map(|(name, seen)| voter.feed.read(|ledger| loss(ledger, &name, seen))),
-        is_new: status.lease.epoch == 0,
-        has_builder: status.lease.holder.is_some(),
-        is_trusted,
-        placement,
-    })
 }

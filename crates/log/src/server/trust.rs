@@ -2,7 +2,10 @@
 //!
 //! A voter that has kept running has forgotten nothing, and one that starts learns from enough of those. If too few
 //! are left, a whole quorum may have forgotten an entry. The starting voter then raises a *doubt* with every voter,
-//! and none acts as leader until some voter's [`Guard`](super::guard::Guard) has cleared it.
+//! and none takes part in Raft until some voter's [`Guard`](super::guard::Guard) has cleared it.
+//!
+//! So a doubt leaves every log as it was. No new term outranks a disk that is put back, and empty disks stay empty,
+//! which raises the same doubt at the next start.
 
 use crate::messages::Cursor;
 use parking_lot::Mutex;

@@ -13,6 +13,7 @@ use super::{
 use crate::{LogClient, ledger::Ledger, messages::NotLeader};
 use flotilla_net::{Node, Peer};
 use flotilla_protocol::cluster::Role;
+use futures::{FutureExt, future::try_join4};
 use openraft::{Instant as _, ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use std::{
@@ -34,6 +35,7 @@ pub(super) struct Voter {
     /// All voters, this one included.
     pub peers: Vec<Peer>,
     pub feed: Arc<Feed>,
+    pub wal: Wal,
     pub rejoin: Rejoin,
     /// Set once it is safe to take part.
     pub raft: OnceLock<Raft>,
@@ -71,6 +73,7 @@ impl Voter {
             id,
             feed: machine.feed.clone(),
             rejoin: Rejoin::new(id, &peers, wal.clone(), trust.clone()),
+            wal: wal.clone(),
             peers,
             raft: OnceLock::new(),
             roster: Mutex::default(),
@@ -84,29 +87,29 @@ impl Voter {
                 .collect(),
             expected: attendance::expected(&node.cluster),
         });
-        Ok(Some((voter.clone(), voter.run(wal, machine, host.clone(), node.clone(), log))))
+        Ok(Some((voter.clone(), voter.run(machine, host.clone(), node.clone(), log))))
     }
 
     async fn run(
         self: Arc<Self>,
-        wal: Wal,
         machine: Machine,
         host: Host,
         node: Node,
         log: LogClient,
     ) -> Result<(), Error> {
         self.rejoin.prepare().await?;
-        let raft =
-            StopOnDrop(raft::start(self.id, self.peers.clone(), log, wal, machine, &host.tuning).await?);
+        let raft = StopOnDrop(
+            raft::start(self.id, self.peers.clone(), log, self.wal.clone(), machine, &host.tuning).await?,
+        );
         let raft = self.raft.get_or_init(|| raft.0.clone());
         let catch_up = async {
             self.rejoin.catch_up(raft).await;
             tracing::info!("caught up with the other voters");
-            self.rejoin.share_clearings().await;
             Ok(())
         };
         let guard = Guard::new(&node, &self, &host).run();
-        futures::future::try_join3(catch_up, guard, self.watch_lead(raft)).await.map(drop)
+        let share = self.rejoin.share_clearings().map(Ok);
+        try_join4(catch_up, share, guard, self.watch_lead(raft)).await.map(drop)
     }
 
     async fn watch_lead(&self, raft: &Raft) -> Result<(), Error> {

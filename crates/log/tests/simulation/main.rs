@@ -9,6 +9,7 @@ mod actors;
 mod bodies;
 mod dice;
 mod disk;
+mod doubt;
 mod network;
 mod oracle;
 mod rejoin;

@@ -11,7 +11,7 @@ mod wal;
 pub(super) use machine::Machine;
 pub(super) use network::{offer, routes};
 pub(super) use rejoin::Rejoin;
-pub(super) use wal::Wal;
+pub(super) use wal::{Replay, Wal};
 
 use super::{Error, Tuning};
 use crate::{
@@ -26,7 +26,7 @@ openraft::declare_raft_types!(pub(crate) Types: D = Proposal, R = Outcome, Node 
 
 pub(super) type Raft = openraft::Raft<Types, Machine>;
 type Entry = alias::EntryOf<Types>;
-type LogId = alias::LogIdOf<Types>;
+pub(super) type LogId = alias::LogIdOf<Types>;
 type Vote = alias::VoteOf<Types>;
 type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 /// Its data is the encoded ledger.

@@ -31,7 +31,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 /// How much later than the leader another voter may hear of a commit.
 const COMMIT_DELAY: Duration = Duration::from_millis(15);
 
-// An answer of `None` means that the voter is not taking part yet, or has barred the sender.
+// An answer of `None` means that the voter is not taking part yet, is in doubt, or has barred the sender.
 
 #[derive(Serialize, Deserialize)]
 struct Append(AppendEntriesRequest<Types>);
@@ -110,7 +110,8 @@ where
 {
     let voter = voter.clone();
     router.route_if(is_peer(&voter), move |_, request| {
-        let handling = voter.raft.get().map(|raft| handler(voter.clone(), raft.clone(), request));
+        let raft = voter.raft.get().filter(|_| voter.trust.get().open.is_empty());
+        let handling = raft.map(|raft| handler(voter.clone(), raft.clone(), request));
         async { handling?.await }
     })
 }

@@ -9,11 +9,11 @@ use crate::{
         Disk,
         journal::{Journal, Label, Place, Write},
     },
-    ledger::{Effects, Ledger},
-    server::{Error, Halt},
+    ledger::{Ledger, Listing},
+    server::{Error, Halt, feed::Feed},
 };
 use bytes::Bytes;
-use flotilla_protocol::codec;
+use flotilla_protocol::{Slot, codec};
 use openraft::{
     EntryPayload, LogState, Membership, RaftLogReader, StoredMembership,
     storage::{IOFlushed, RaftLogStorage},
@@ -79,10 +79,20 @@ impl State {
     }
 }
 
+/// What follows from every entry held, committed or not.
+pub(in crate::server) struct Replay {
+    pub last: Option<LogId>,
+    pub feed: Feed,
+    /// The slots that became final after the snapshot.
+    pub finals: BTreeMap<Slot, Listing>,
+}
+
 #[derive(Clone)]
 pub(in crate::server) struct Wal {
     journal: Journal,
     state: Arc<Mutex<State>>,
+    /// Kept until the next checkpoint.
+    replay: Arc<Mutex<Option<Arc<Replay>>>>,
 }
 
 impl Wal {
@@ -93,23 +103,28 @@ impl Wal {
         for (_, place) in &records {
             state.apply(codec::decode(&journal.read(*place).await?)?);
         }
-        let wal = Self { journal, state: Arc::new(state.into()) };
+        let wal = Self { journal, state: Arc::new(state.into()), replay: Arc::default() };
         if records.is_empty() {
             wal.checkpoint(wal.snapshot()).await?;
         }
         Ok(wal)
     }
 
-    /// The ledger after every entry held, committed or not.
-    pub fn replay(&self) -> Result<Ledger, Error> {
-        let State { snapshot: (_, snapshot), entries, .. } = self.state.lock().compacted();
-        let mut ledger = Ledger::decode(&snapshot)?;
-        for entry in entries.into_values() {
+    pub fn replay(&self) -> Result<Arc<Replay>, Error> {
+        let mut kept = self.replay.lock();
+        if let Some(replay) = kept.as_ref().filter(|replay| replay.last == self.standing().1) {
+            return Ok(replay.clone());
+        }
+        let state = self.state.lock().compacted();
+        let (last, feed) = (state.last(), Feed::new(Ledger::decode(&state.snapshot.1)?));
+        let mut finals = BTreeMap::new();
+        for entry in state.entries.into_values() {
             if let EntryPayload::Normal(proposal) = entry.payload {
-                _ = ledger.apply(proposal, &mut Effects::default());
+                let (_, listings) = feed.apply(proposal);
+                finals.extend(listings.into_iter().map(|listing| (listing.info.header.slot(), listing)));
             }
         }
-        Ok(ledger)
+        Ok(kept.insert(Replay { last, feed, finals }.into()).clone())
     }
 
     /// The vote, and the newest entry held as such or in the snapshot.
@@ -125,6 +140,7 @@ impl Wal {
 
     /// Makes the snapshot durable, unless there is a newer one.
     pub(super) async fn checkpoint(&self, Snapshot { meta, snapshot }: Snapshot) -> io::Result<()> {
+        *self.replay.lock() = None;
         let turn = self.journal.reserve().await?;
         let durable = {
             let mut state = self.state.lock();

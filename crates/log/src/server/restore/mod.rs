@@ -55,7 +55,7 @@ impl LogDisk {
         let mut ledger = None;
         if is_voter {
             let replayed = open_wal(cluster, disk.clone(), &crate::genesis(cluster)).await?.replay()?;
-            if *ledger.insert(replayed).params() != cluster.params {
+            if *ledger.insert(replayed.feed.read(Ledger::clone)).params() != cluster.params {
                 return Err(Error::OtherCluster);
             }
         }

@@ -1,0 +1,67 @@
+//! After a power cut, a quorum of the voters start without their disks, and the others are behind.
+
+use crate::{dice::Dice, disk::Files, for_seeds, network::Name, seeds, world::World};
+use flotilla_log::LogError;
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// Gives the voters that are behind, and the disks that the others lack. The log is left waiting.
+async fn start_without_the_newest_disks(dice: Dice) -> (World, Vec<Name>, Vec<(Name, Files)>) {
+    let voters = dice.pick(&[3, 5]);
+    let mut world = World::new(dice, voters, 0);
+    world.oracle.lock().careful = true;
+    world.wait_for("a final slot", |status| status.finalized > 0).await;
+    let mut behind = Vec::from_iter(world.disks.keys().cloned());
+    behind.rotate_left(world.dice.index(voters));
+    let ahead = behind.split_off(voters / 2);
+    behind.iter().for_each(|name| world.cut_power(name));
+    let receipts = world.oracle.lock().receipts.len();
+    world.wait_for("new receipts", |_| world.oracle.lock().receipts.len() > receipts + 10).await;
+
+    world.names().iter().for_each(|name| world.cut_power(name));
+    let take = |name: Name| (name.clone(), std::mem::take(&mut world.disks[&name].lock().files));
+    let newest = ahead.into_iter().map(take).collect();
+    // A later slot in it would stop the voters.
+    let archive = world.archive.take();
+    world.names().iter().for_each(|name| world.start(name));
+    assert_waits(&world).await;
+    world.archive = archive;
+    (world, behind, newest)
+}
+
+async fn assert_waits(world: &World) {
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(world.operator.status().await, Err(LogError::Unavailable));
+    for voter in world.disks.keys() {
+        let reason = world.ready[voter].reason().unwrap();
+        assert!(reason.contains("disks were emptied"), "{reason}");
+    }
+}
+
+#[test]
+fn the_newest_disks_lose_nothing_when_they_are_put_back() {
+    for_seeds(seeds(0..12), async |dice| {
+        let (mut world, _, newest) = start_without_the_newest_disks(dice).await;
+        if world.archive.is_some() || world.dice.chance(0.5) {
+            world.names().iter().for_each(|name| world.cut_power(name));
+        }
+        for (name, files) in newest {
+            world.cut_power(&name);
+            world.disks[&name].lock().files = files;
+        }
+        world.settle().await;
+    });
+}
+
+#[test]
+fn the_wait_for_emptied_disks_outlasts_restarts() {
+    for_seeds(seeds(0..6), async |dice| {
+        let (mut world, behind, _) = start_without_the_newest_disks(dice).await;
+        world.archive = None;
+        for voters in [behind, world.disks.keys().cloned().collect()] {
+            voters.iter().for_each(|name| world.cut_power(name));
+            voters.iter().for_each(|name| world.start(name));
+            assert_waits(&world).await;
+        }
+    });
+}
