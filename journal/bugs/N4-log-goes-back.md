@@ -17,4 +17,4 @@ it has bodies, but not the verdicts, epochs and reorgs between them.
 `two_emptied_voters_of_five_wait_for_the_third_that_has_their_entries`.
 
 **Cost.** The receipts are named as lost, not recovered. Two of five voters that restart together while a third is down wait for it.
-Voters that wait have already elected a leader, so a newer disk that is put back beside them is overwritten. The advice is to move theirs aside.
+At first, voters that waited still elected a leader, which was [N116](N116-election-in-doubt.md).

@@ -5,7 +5,6 @@
 //! running followers have had time to say what they saw, and the voters' newest log has all of it. The voter stops if
 //! the log is behind, however late it learns that.
 
-pub(super) use super::reach::of_leader as reach;
 use super::{Archive, ArchiveError, Error, raft::LogId, reach::GetHeld, trust::Doubts, voter::Voter};
 use crate::{
     ledger::Ledger,

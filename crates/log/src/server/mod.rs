@@ -176,7 +176,6 @@ where
     let mut trust = None;
     if let Some((voter, running)) = Voter::open(node, &host, store, shelves.log.clone(), Halt(halt)).await? {
         trust = Some(voter.trust.clone());
-        router = reach::routes(router, voter.clone(), shelves.store.clone());
         router = routes::of_voter(raft::routes(router, &voter), voter, shelves.clone());
         tasks.spawn(running);
         if let Some(archive) = host.archive.clone() {

@@ -14,25 +14,22 @@ use crate::{
     ledger::Listing,
     messages::{GetReach, NotLeader, Reach},
 };
-use flotilla_net::{Caller, Router};
-use flotilla_protocol::{Slot, cluster::Role, request};
+use flotilla_protocol::{Slot, request};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 /// Any voter answers with its newest entry, and how far the log goes with that. `None` if it cannot read its log.
 #[derive(Serialize, Deserialize)]
 pub(super) struct GetHeld(pub GetReach);
 request!(GetHeld, "log.held", Option<(Option<LogId>, Reach)>);
 
-pub(super) fn routes(router: Router, voter: Arc<Voter>, store: Arc<Store>) -> Router {
-    let is_log_node = |caller: &Caller| caller.role == Some(Role::Log);
-    router.route_if(is_log_node, move |_, GetHeld(request)| {
-        let (voter, store) = (voter.clone(), store.clone());
-        async move {
-            let Replay { last, feed, finals } = &*voter.wal.replay().ok()?;
-            Some((*last, of_feed(&voter, feed, finals, &store, request).await))
-        }
-    })
+pub(super) async fn of_held(
+    voter: &Voter,
+    store: &Store,
+    request: GetHeld,
+) -> Option<(Option<LogId>, Reach)> {
+    let Replay { last, feed, finals } = &*voter.wal.replay().ok()?;
+    Some((*last, of_feed(voter, feed, finals, store, request.0).await))
 }
 
 /// Answers [`GetReach`].

@@ -7,7 +7,7 @@ use super::{
     guard,
     pacer::Pacer,
     pieces::Pieces,
-    seals,
+    reach, seals,
     store::Store,
 };
 use crate::{
@@ -230,7 +230,10 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
     Routes(router, Arc::new((voter, shelves)))
         .add(None, |node, caller, request| async move { poll(&node.0, &node.1.pacer, caller, request).await })
         .add(Some(Role::Log), |node, _, request| async move {
-            guard::reach(&node.0, &node.1.store, request).await
+            reach::of_leader(&node.0, &node.1.store, request).await
+        })
+        .add(Some(Role::Log), |node, _, request| async move {
+            reach::of_held(&node.0, &node.1.store, request).await
         })
         .add(None, |node, _, request| async move { lookup(&node.0, &node.1, request).await })
         .0
