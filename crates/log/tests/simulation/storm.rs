@@ -1,7 +1,9 @@
 //! Random faults, several at a time.
 
 use crate::{disk::Files, network::Name, world::World};
-use std::collections::BTreeMap;
+use flotilla_log::Vouch;
+use flotilla_net::Caller;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::sleep;
 
 const FAULTS: usize = 14;
@@ -70,6 +72,35 @@ pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) {
         if dice.chance(0.4) {
             world.calm();
             names.iter().filter(|_| dice.chance(0.9)).for_each(|name| world.start(name));
+        }
+    }
+    vouch_for_empty_disks(world).await;
+}
+
+/// Voters that have been away since genesis look emptied too. If they and the unlucky one are a quorum, the log
+/// rightly waits for the operator.
+async fn vouch_for_empty_disks(world: &mut World) {
+    let cluster = world.cluster.clone();
+    let voters = Vec::from_iter(cluster.nodes.iter().filter(|node| node.voter));
+    let knows_a_builder = |name: &str| {
+        let names_one = |bytes: &[u8]| String::from_utf8_lossy(bytes).contains("builder-");
+        world.disks[name]
+            .lock()
+            .files
+            .iter()
+            .any(|(file, bytes)| file.starts_with("raft") && names_one(bytes))
+    };
+    if voters.iter().filter(|voter| knows_a_builder(&voter.name)).count() > voters.len() / 2 {
+        return;
+    }
+    world.calm();
+    world.names().iter().for_each(|name| world.start(name));
+    sleep(Duration::from_secs(10)).await;
+    for voter in voters {
+        if world.ready[voter.name.as_str()].reason().is_some_and(|why| why.contains("disks were emptied")) {
+            let peer = world.net.connect(Caller::operator()).peer(voter);
+            peer.call(&Vouch, Duration::from_secs(1)).await.unwrap();
+            world.oracle.lock().mark("the operator vouched");
         }
     }
 }

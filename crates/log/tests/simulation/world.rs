@@ -161,7 +161,11 @@ impl World {
             self.assert_running();
             match self.operator.status().await {
                 Ok(status) if holds(&status) => return status,
-                status => assert!(Instant::now() < deadline, "never saw {what}: {status:?}"),
+                status => {
+                    let reason = |name| Some((name, self.ready.get(name)?.reason()?));
+                    let reasons = || Vec::from_iter(self.disks.keys().filter_map(reason));
+                    assert!(Instant::now() < deadline, "never saw {what}: {status:?}, {:?}", reasons());
+                }
             }
             sleep(Duration::from_millis(50)).await;
         }
