@@ -17,3 +17,4 @@ that the floors let win. Nothing is written, so every start finds the same doubt
 `after_a_segment_of_version_2_a_lost_first_prefix_is_torn_unless_more_was_synced`.
 
 **Cost.** A cold start elects after its 1 s of listening and not during it. If the voter with the newest log dies in that time, the others wait for it or for `vouch`.
+A voter that has been away since genesis counts as emptied, so with one more lost disk of three the log waits for `vouch`. One storm in 700 met that, and the storms now vouch then.

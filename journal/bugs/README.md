@@ -105,6 +105,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N111: an old log asked only its old placement's chain nodes](N111-old-placement.md)
 - [N113: a leader that could not reach the archive hid all history](N113-leader-without-archive.md)
 - [N114: `restore` replaced a running voter's log](N114-restore-over-a-running-voter.md)
+- [N116 and N117: voters in doubt elected a leader](N116-election-in-doubt.md)
 - [N119: a moved directory of 0.2.0 did not start if it had run under another spelling](N119-respelt-directory.md)
 - [N89: two fault tests depended on the machine](N89-fragile-fault-tests.md)
 - [N121: reads of one pending transaction took a gateway past 3 GiB](N121-pending-reads-exhaust-memory.md)
