@@ -102,10 +102,8 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let settings = Settings { index_slots, ..Settings::new(&node.spec, node.data_dir.clone()) };
     // The log starts only once it knows that this node is not ahead of it, so the answer waits for nothing else.
     let on_disk = settings.clone();
-    let started_at = in_thread(move || ChainDisk::open(&on_disk))
-        .await?
-        .map(|disk| (disk.slot, disk.record))
-        .unwrap_or_default();
+    let disk = in_thread(move || ChainDisk::open(&on_disk)).await?;
+    let started_at = disk.as_ref().map(|disk| (disk.slot, disk.record)).unwrap_or_default();
     let tell_final = move |GetFinalSlot| {
         std::future::ready(newest.borrow().as_ref().map_or(started_at, |stored| (stored.slot, stored.record)))
     };
@@ -113,7 +111,7 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
         Keeper { node: node.clone(), log: log.clone(), settings, genesis, placements, published, suspect };
     let stopped = tokio::select! {
         served = node.serve(router.route(tell_final.clone())) => served.map_err(Error::from),
-        worked = work(keeper, publisher) => worked,
+        worked = work(keeper, disk, publisher) => worked,
         other = log.other_history() => Err(other.into()),
         Some(failure) = failed.recv() => Err(failure),
     };
@@ -125,7 +123,11 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     stopped
 }
 
-async fn work(keeper: Keeper, publisher: follow::Publisher) -> Result<()> {
+async fn work(keeper: Keeper, disk: Option<ChainDisk>, publisher: follow::Publisher) -> Result<()> {
+    // Opening the store drops its slots that are not final. If the log is lost, `restore` needs them.
+    if let Some(disk) = disk.filter(|disk| !disk.shards.is_empty()) {
+        keeper.log.confirm_final(disk.slot, disk.record).await?;
+    }
     let settings = keeper.settings.clone();
     let ledger = in_thread(move || {
         if !StoreDir::of(&settings.data_dir).exists()? {
@@ -136,9 +138,6 @@ async fn work(keeper: Keeper, publisher: follow::Publisher) -> Result<()> {
         Ledger::open(settings)
     })
     .await?;
-    if let Some(record) = ledger.record_at(ledger.final_slot()).filter(|_| !ledger.shards().is_empty()) {
-        keeper.log.confirm_final(ledger.final_slot(), record).await?;
-    }
     keeper.learn_placement().await;
     let (caught_up, progress) = watch::channel(false);
     tokio::select! {
