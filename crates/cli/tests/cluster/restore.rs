@@ -477,3 +477,56 @@ fn a_restored_log_knows_of_earlier_splits_and_moves() {
     exits(0, network.cluster.command(&["export", "--slot", &before]).arg("--out").arg(&out));
     exits(0, flotilla(&["verify"]).arg(&out));
 }
+
+#[test]
+fn chain_nodes_that_start_before_a_restore_keep_their_sealed_slots() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    let sealed = network.stop_with_a_sealed_trade();
+    network.lose_voters();
+    network.refuses_to_start();
+    network.restore(0, &[]);
+    for node in CHAIN_NODES {
+        let blocks = network.path(&format!("data/{node}/store/blocks/{}", slot_of(&sealed)));
+        assert!(blocks.exists(), "{node} has dropped the slot");
+    }
+    network.resume_with(&sealed);
+}
+
+/// Flips a bit in the first record of one of a log node's journals.
+fn damage_journal(network: &Network, node: &str, journal: &str) {
+    let files = fs::read_dir(network.path(&format!("data/{node}/log"))).unwrap().flatten();
+    let files = files.filter(|file| file.file_name().to_string_lossy().starts_with(journal));
+    let path = files.map(|file| file.path()).min().unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[70] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_disk_that_hides_what_was_final_is_given_up_only_by_force() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.stop_once_archived();
+    network.lose(&["log-1", "log-2"]);
+    damage_journal(&network, "log-0", "raft");
+    assert!(network.restore(1, &["--replace-log"]).contains("the data of log-0 is damaged"));
+    assert!(!network.path("data/log-0/log.before-restore-1").exists());
+    assert!(network.restore(0, &["--force"]).contains("LOST: the data of log-0"));
+    network.cluster.resume(&[]);
+    network.go_on();
+}
+
+#[test]
+fn an_intact_voter_on_another_machine_stops_a_restore_and_undoes_an_early_one() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    let sealed = network.stop_with_a_sealed_trade();
+    network.lose(&["log-2"]);
+    network.restore(0, &["--name", "log-2"]);
+    for voter in ["log-0", "log-1", "log-2", "log-2"] {
+        assert!(network.restore(1, &["--name", voter]).contains("is not behind"));
+    }
+    assert!(!network.path("data/log-2/log").exists());
+    network.resume_with(&sealed);
+}

@@ -80,6 +80,11 @@ impl<'a> Disk<'a> {
         if let Contents::Log(log) = &self.contents { Some(log) } else { None }
     }
 
+    /// Whether damage hides which slots it has as final.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self.contents, Contents::Unreadable)
+    }
+
     /// `None` if it has nothing after genesis.
     pub fn claim(&self) -> Option<Claim> {
         let ((slot, record), shards) = match &self.contents {

@@ -7,9 +7,10 @@
 mod disk;
 mod gather;
 mod history;
+mod need;
 
 use crate::{cluster_dir::ClusterDir, local, node_lock};
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use disk::Disk;
 use flotilla_log::{
     ledger::Listing,
@@ -66,15 +67,26 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
 
     let archive = open_archive(&dir, &cluster)?;
     let mut pool = Pool::open(&cluster, &archive, &disks, force).await.context("nothing was changed")?;
+    let notice = need::Notice::read(&archive).await?;
     if !force && !replace_log {
-        check_needed(&pool, &disks, has_every_disk).await?;
+        if let Some(intact) = notice.intact_elsewhere(&pool, &disks) {
+            return intact.defer(disks);
+        }
+        need::check(&pool, &disks, &notice, has_every_disk).await?;
     }
     let history = History::find(&cluster, &mut pool).await.context("no node's data was changed")?;
     let mut misfits = Vec::new();
     for claim in disks.iter().filter_map(Disk::claim) {
         misfits.extend((!history.has(&archive, &claim).await?).then_some(claim));
     }
-    let losses = history.losses(&pool, &misfits);
+    let mut losses = history.losses(&pool, &misfits);
+    losses.extend(disks.iter().filter(|disk| disk.is_unreadable()).map(|disk| {
+        format!(
+            "the data of {} is damaged, and may have final slots after {}",
+            disk.node.name,
+            history.last()
+        )
+    }));
     ensure!(
         force || losses.is_empty(),
         "no node's data was changed: {}. Run `flotilla restore` on every machine that has a disk left{}, put back any \
@@ -86,6 +98,7 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
     let splits = history.splits(&cluster, &pool).await?;
     losses.iter().for_each(|loss| println!("LOST: {loss}"));
 
+    notice.replace(&archive, None).await?;
     for &slot in pool.archived.range(history.last() + 1..) {
         archive.set_aside(slot).await?;
     }
@@ -121,30 +134,6 @@ fn open_archive(dir: &ClusterDir, cluster: &Cluster) -> Result<Archive> {
     fs::create_dir_all(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
     let url = Url::from_file_path(&folder).map_err(|()| anyhow!("{} is not absolute", folder.display()))?;
     Ok(Archive::open(url.as_str(), None, &cluster.params)?)
-}
-
-/// Refuses to replace a log that can go on as it is, with its open slot and its redo.
-async fn check_needed(pool: &Pool<'_>, disks: &[Disk<'_>], has_every_disk: bool) -> Result<()> {
-    let (logs, known) = (Vec::from_iter(disks.iter().filter_map(Disk::log)), pool.newest_final());
-    for disk in disks {
-        let Some(log) = disk.log().filter(|log| log.has_served()) else { continue };
-        if log.newest_final().is_none_or(|(slot, _)| slot < known) {
-            continue;
-        }
-        let refusal = format!(
-            "nothing was changed: {} is not behind, and has slot {known} as final. Start the nodes as usual",
-            disk.node.name
-        );
-        match log.lacking(&logs).await {
-            0 => bail!("{refusal}, and the others copy from it"),
-            lacking if !has_every_disk => bail!(
-                "{refusal}, unless several log nodes have lost their disks. Its log needs {lacking} frames that \
-                 are not here. If they may be nowhere, add --replace-log"
-            ),
-            lacking => println!("{}: its log needs {lacking} frames that no log node has", disk.node.name),
-        }
-    }
-    Ok(())
 }
 
 /// With no archive, every voter gets every record.
