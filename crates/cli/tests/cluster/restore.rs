@@ -530,3 +530,35 @@ fn an_intact_voter_on_another_machine_stops_a_restore_and_undoes_an_early_one() 
     assert!(!network.path("data/log-2/log").exists());
     network.resume_with(&sealed);
 }
+
+#[test]
+fn force_never_goes_back_to_a_history_that_was_given_up() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.stop_once_archived();
+    let [data, archive, kept] = ["data", "archive", "kept"].map(|name| network.path(name));
+    let [old_data, old_archive] = ["old-data", "old-archive"].map(|name| network.path(name));
+    copy(&data, &old_data);
+    copy(&archive, &old_archive);
+    network.lose_voters();
+    network.recover();
+    let last = slot_of(&network.told[1].0);
+    let last = (last..).take_while(|&slot| network.record(slot).exists()).last().unwrap();
+
+    // The first history gets further, and only its chain nodes' disks are left of it.
+    fs::rename(&archive, &kept).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(old_data, &data).unwrap();
+    fs::rename(old_archive, &archive).unwrap();
+    network.cluster.resume(&[]);
+    until("it is the longer", || (network.cluster.status()["final_slot"].as_u64()? > last + 5).then_some(()));
+    network.stop_once_archived();
+    network.lose_voters();
+    fs::remove_dir_all(&archive).unwrap();
+    fs::rename(kept, &archive).unwrap();
+
+    let printed = network.restore(0, &["--force"]);
+    assert!(printed.contains(&format!("restored to slot {last},")), "{printed}");
+    network.cluster.resume(&[]);
+    network.go_on();
+}

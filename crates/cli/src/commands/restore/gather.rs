@@ -85,6 +85,12 @@ impl<'a> Pool<'a> {
         if let Some(child) = &child {
             remains.headers.retain(|info| info.header.hash() == child.header.env.parent);
         }
+        // Branches only rise within a history, so a lower one than an earlier record's was given up.
+        if let Some(&earlier) = self.archived.range(..slot).next_back()
+            && let Some(earlier) = self.header(earlier).await?
+        {
+            remains.headers.retain(|info| info.header.env.branch >= earlier.header.env.branch);
+        }
         // With neither neighbour it could be of any history, and is of use only if some state starts there.
         let is_placed = parent.is_some() || child.is_some() || self.force && slot <= self.newest_state();
         if let Some(info) = remains.header(parent).filter(|info| info.is_final && is_placed)
