@@ -11,6 +11,7 @@ use serde_json::json;
 use std::{
     collections::BTreeSet,
     fs,
+    mem::replace,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -61,9 +62,9 @@ fn files_under(folder: &Path) -> BTreeSet<String> {
     listing.lines().map(Into::into).collect()
 }
 
-fn copy_of(original: &Cluster) -> Cluster {
-    let copy = Cluster::stopped();
-    exits(0, Command::new("cp").arg("-aT").args([original.dir.path(), copy.dir.path()]));
+fn copy_of(original: &TempDir) -> TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    exits(0, Command::new("cp").arg("-aT").args([original.path(), copy.path()]));
     copy
 }
 
@@ -82,46 +83,47 @@ fn trade_and_archive(cluster: &Cluster, nonce: u64) {
 
 #[test]
 fn a_copied_or_moved_directory_stands_alone_even_if_it_named_its_archive_in_full() {
-    let mut original = Cluster::up(&SMALL);
-    trade_and_archive(&original, 0);
-    assert!(original.stop());
-    let archive = original.dir.path().join("archive");
+    let mut cluster = Cluster::up(&SMALL);
+    trade_and_archive(&cluster, 0);
+    assert!(cluster.stop());
+    let archive = cluster.dir.path().join("archive");
     let archived = files_under(&archive);
 
-    let mut copies = vec![copy_of(&original)];
+    let copy = copy_of(&cluster.dir);
     // As releases before 0.3.0 wrote it.
-    set_archive(&original, &archive);
-    copies.push(copy_of(&original));
-    for mut copy in copies {
-        copy.resume(&[]);
+    set_archive(&cluster, &archive);
+    let original = replace(&mut cluster.dir, copy);
+    for _ in ["this release's form", "the earlier one"] {
+        cluster.resume(&[]);
         assert_eq!(files_under(&archive), archived);
-        trade_and_archive(&copy, 1);
+        trade_and_archive(&cluster, 1);
         assert_eq!(files_under(&archive), archived);
+        assert!(cluster.stop());
+        cluster.dir = copy_of(&original);
     }
 
-    // As if `up` had last been given the directory by another spelling.
-    let (manifest, place) =
-        (original.dir.path().join("cluster.json"), original.dir.path().display().to_string());
+    // It has moved, and `up` was last given its old place by another spelling.
+    let (manifest, place) = (cluster.dir.path().join("cluster.json"), original.path().display().to_string());
     let respelt = fs::read_to_string(&manifest).unwrap().replace(&place, &format!("{place}/logs/.."));
     fs::write(manifest, respelt).unwrap();
-    let mut moved = copy_of(&original);
     drop(original);
-    moved.resume(&[]);
-    assert_eq!(fees_paid(&moved.gateway(0), "latest"), 1);
-    assert_eq!(moved.gateway(0).receipt(SWAP_ON, &trade(0, 0, 1))["status"], "0x1");
-    trade_and_archive(&moved, 1);
+    cluster.resume(&[]);
+    assert_eq!(fees_paid(&cluster.gateway(0), "latest"), 1);
+    assert_eq!(cluster.gateway(0).receipt(SWAP_ON, &trade(0, 0, 1))["status"], "0x1");
+    trade_and_archive(&cluster, 1);
 }
 
 #[test]
 fn a_copy_is_refused_while_it_would_share_an_archive_outside_it() {
     let archive = tempfile::tempdir().unwrap();
     let url = format!("file://{}", archive.path().display());
-    let mut original = Cluster::up(&[&SMALL[..], &["--archive", &url]].concat());
-    assert!(original.stop());
-    let mut copy = copy_of(&original);
-    assert!(exits(1, &mut copy.command(&["up"])).contains("would write into its archive"));
+    let mut cluster = Cluster::up(&[&SMALL[..], &["--archive", &url]].concat());
+    assert!(cluster.stop());
+    let copy = copy_of(&cluster.dir);
+    let original = replace(&mut cluster.dir, copy);
+    assert!(exits(1, &mut cluster.command(&["up"])).contains("would write into its archive"));
     drop(original);
-    copy.resume(&[]);
+    cluster.resume(&[]);
 }
 
 #[test]

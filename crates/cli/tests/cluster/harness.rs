@@ -18,6 +18,7 @@ use tempfile::TempDir;
 
 /// Only a hang takes this long, even on a small and busy machine.
 const PATIENCE: Duration = Duration::from_secs(120);
+const QUEUE: Duration = Duration::from_secs(30 * 60);
 
 pub fn flotilla(arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_flotilla"));
@@ -38,8 +39,12 @@ pub fn exits(code: i32, command: &mut Command) -> String {
     printed
 }
 
-pub fn until<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+pub fn until<T>(what: &str, found: impl FnMut() -> Option<T>) -> T {
+    within(PATIENCE, what, found)
+}
+
+fn within<T>(time: Duration, what: &str, mut found: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + time;
     loop {
         if let Some(found) = found() {
             return found;
@@ -49,7 +54,7 @@ pub fn until<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
     }
 }
 
-/// A range of a thousand ports. Holding its last one keeps other tests out of it.
+/// A range of a thousand ports. Holding its last one keeps other tests out of it. A test must not wait for a second.
 pub struct Ports {
     pub first: u16,
     _claim: TcpListener,
@@ -61,7 +66,8 @@ pub fn ports() -> Ports {
     // Not at round thousands: `fetch` refuses to connect to port 6000.
     let chosen = std::env::var("FLOTILLA_TEST_PORT").map(|port| port.parse().unwrap());
     let starts = chosen.map_or(2_100..=7_100, |first| first..=first);
-    until("a range of ports is free", || starts.clone().step_by(1_000).find_map(claim))
+    // The ranges limit how many clusters run at once, so the last test waits for nearly all the others.
+    within(QUEUE, "a range of ports is free", || starts.clone().step_by(1_000).find_map(claim))
 }
 
 pub struct Cluster {

@@ -172,6 +172,13 @@ fn a_cluster_gains_an_archive_and_is_restored_from_its_snapshots_without_its_fir
     until("every chain has a snapshot", || (snapshots() == 4).then_some(()));
     let taken = slot(&cluster, "final_slot");
     until("their slots are archived", || (slot(&cluster, "archived_slot") > taken + 10).then_some(()));
+    // Records are archived side by side, so stopping meanwhile can leave a gap, which `restore` rightly refuses.
+    cluster.nodes().iter().filter(|node| node.role == "builder").for_each(|node| node.kill());
+    until("all that can be final is archived", || {
+        let status = cluster.status();
+        (status["verified_slot"] == status["sealed_slot"] && status["archived_slot"] == status["final_slot"])
+            .then_some(())
+    });
 
     drop(restarted);
     assert!(cluster.stop());

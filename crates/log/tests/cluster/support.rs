@@ -145,5 +145,9 @@ pub fn offset_of(frame: &Frame, file: &[u8]) -> Option<usize> {
 
 pub async fn wipe(log: &mut TestLog, node: &str) {
     log.stop_node(node).await;
-    std::fs::remove_dir_all(log.nodes.node(node).data_dir).unwrap();
+    let data_dir = log.nodes.node(node).data_dir;
+    // The node's last writes outlive it, and hold this lock.
+    let folder = std::fs::File::open(data_dir.join("log")).unwrap();
+    tokio::task::spawn_blocking(move || folder.lock()).await.unwrap().unwrap();
+    std::fs::remove_dir_all(data_dir).unwrap();
 }
