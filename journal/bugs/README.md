@@ -113,3 +113,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N123: a slow redo called a nonce with no gap too high](N123-false-nonce-gap.md)
 - [N124: a halt cut an early nonce's wait short](N124-early-nonce-in-a-halt.md)
 - [N125: the shards' answers starved submissions](N125-answers-starve-submissions.md)
+- [N126: a chain node that started before `restore` deleted what it would bring back](N126-start-before-restore.md)
+- [N127: one bad byte made `restore` ignore a whole disk](N127-one-bad-byte.md)
+- [N128: `restore` replaced a lagging voter while intact ones refused](N128-mixed-restore.md)
+- [N132: `restore --force` preferred a history that had been given up](N132-force-goes-back.md)

@@ -1,0 +1,12 @@
+# N127: one bad byte made `restore` ignore a whole disk
+
+**Found by** a model tester of `restore`, who flipped one byte on each voter's disk. 166 of 191 final transactions were gone, with no `--force` and no `LOST:`.
+
+**Cause.** `restore` opened the frames' journal as a node does, which fails at the first corrupt record. The disk then counted as holding nothing.
+
+**Fix.** A corrupt journal of frames is read past its damage, and the voter's Raft log still says what was final. Such a disk does not count as one that can go on.
+Damage that hides what was final, in a Raft log or a chain store's head, counts as a loss: it needs `--force`, and prints `LOST:`.
+
+**Tests.** `one_damaged_frame_does_not_cost_the_rest_of_a_disk` and `a_disk_that_hides_what_was_final_is_given_up_only_by_force` in `crates/cli/tests/cluster/restore.rs`.
+
+**Left.** The frames beside a corrupt Raft log, the blocks beside a corrupt head, and a segment whose own head is corrupt are not used.
