@@ -562,3 +562,21 @@ fn force_never_goes_back_to_a_history_that_was_given_up() {
     network.cluster.resume(&[]);
     network.go_on();
 }
+
+#[test]
+fn one_damaged_frame_does_not_cost_the_rest_of_a_disk() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.go_on();
+    let slot = slot_of(&network.told[1].0);
+    network.stop_once_archived();
+    network.unarchive_from(slot);
+    network.lose(&CHAIN_NODES);
+    for voter in ["log-0", "log-1", "log-2"] {
+        damage_journal(&network, voter, "bodies");
+    }
+    let printed = network.restore(0, &[]);
+    assert!(!printed.contains("LOST"), "{printed}");
+    network.cluster.resume(&[]);
+    network.go_on();
+}

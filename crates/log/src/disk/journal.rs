@@ -11,6 +11,8 @@
 //! A batch is synced before the next is written. So damage in the last batch is taken for a write that power
 //! loss cut short, and is dropped. Damage anywhere before it is corruption, and an error.
 
+mod salvage;
+
 use super::Disk;
 use crate::server::{Error, Halt};
 use alloy_primitives::B256;

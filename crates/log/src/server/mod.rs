@@ -76,8 +76,8 @@ pub enum Error {
     #[error("an empty log does not start a history without checking its archive: {0}")]
     Unchecked(ArchiveError),
     #[error(
-        "the voters are not all from one `flotilla restore`; stop every node and run it for each voter, or move \
-         aside the directory of the one that missed it"
+        "the voters are not all from one `flotilla restore`; stop every node and run it twice on each machine, \
+         which keeps any log that is not behind. Move a voter's directory aside only if it cannot be run there"
     )]
     MixedRestores,
     #[error(transparent)]

@@ -76,8 +76,12 @@ impl<'a> Disk<'a> {
         Ok(Self { node, data_dir, contents })
     }
 
+    /// Its log, if a node can start from that.
     pub fn log(&self) -> Option<&LogDisk> {
-        if let Contents::Log(log) = &self.contents { Some(log) } else { None }
+        match &self.contents {
+            Contents::Log(log) if !log.is_damaged() => Some(log),
+            _ => None,
+        }
     }
 
     /// Whether damage hides which slots it has as final.
@@ -112,12 +116,13 @@ impl<'a> Disk<'a> {
         }
     }
 
-    /// Renames a voter's log, and any data that is unreadable or of a history that is given up. Frames alone fit
+    /// Renames a voter's log, and any data that is damaged or of a history that is given up. Frames alone fit
     /// any history.
     pub fn make_way(self, misfits: &[Claim]) -> Result<()> {
+        let is_damaged =
+            self.is_unreadable() || matches!(&self.contents, Contents::Log(log) if log.is_damaged());
         let Self { node, data_dir, contents } = self;
-        let fits =
-            !matches!(contents, Contents::Unreadable) && misfits.iter().all(|claim| claim.node != node.name);
+        let fits = !is_damaged && misfits.iter().all(|claim| claim.node != node.name);
         drop(contents);
         if let Some(folder) = folder(node, &data_dir).filter(|_| node.voter || !fits) {
             let kept = set_aside(&folder).with_context(|| format!("cannot rename {}", folder.display()))?;

@@ -46,6 +46,7 @@ pub struct LogDisk {
     /// A voter's, counting entries that may not have been committed.
     ledger: Option<Ledger>,
     journal: Journal,
+    is_damaged: bool,
     places: BTreeMap<Slot, HashMap<B256, Place>>,
 }
 
@@ -59,12 +60,19 @@ impl LogDisk {
                 return Err(Error::OtherCluster);
             }
         }
-        let (journal, records) = Journal::open(disk, "bodies", u64::MAX, no_halt()).await?;
+        let opened = Journal::open(disk.clone(), "bodies", u64::MAX, no_halt()).await;
+        let is_damaged = matches!(opened, Err(Error::Corrupt { .. }));
+        let (journal, records) = if is_damaged { Journal::salvage(disk, "bodies").await } else { opened }?;
         let mut places = BTreeMap::<_, HashMap<_, _>>::new();
         for (Label { slot, key }, place) in records {
             places.entry(slot).or_default().insert(key, place);
         }
-        Ok(Self { ledger, journal, places })
+        Ok(Self { ledger, journal, is_damaged, places })
+    }
+
+    /// Whether some frames are corrupt, so that a node cannot start from it. The others can still be read.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
     }
 
     /// A voter's newest final record.
