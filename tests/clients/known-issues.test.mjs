@@ -82,6 +82,21 @@ if (!skip) {
     assert.equal(await rpc(1, "eth_getBalance", proxy, "latest"), "0x0", "K30: they stay at the proxy");
   });
 
+  known("N140", "a `run` that leaves its signer one and a half fees has an estimate", async () => {
+    const abi = parseAbi(["function run((uint256, address, uint256, bytes)[])"]);
+    const [{ address: from, sign }, payee] = [await newUser(1), (await newUser(1)).address];
+    const price = BigInt(await rpc(1, "eth_gasPrice"));
+    /** @param {bigint} left */
+    const sweep = (left) => encodeFunctionData({ abi, args: [[[BigInt(chainId(1)), payee, 10n ** 18n - left, "0x"]]] });
+    /** @param {string} data */
+    const estimate = (data) => ask(urlAt(0, 1), "eth_estimateGas", { from, to: SYSTEM, data, maxFeePerGas: `0x${(2n * price).toString(16)}` });
+    const gas = BigInt((await estimate(sweep(10n ** 7n * price))).result) + 1_000n;
+    const data = sweep((gas * price * 3n) / 2n);
+    const { error } = await estimate(data);
+    assert.equal((await rpc(1, "eth_sendRawTransactionSync", await sign(0, { to: SYSTEM, data, gas, maxFeePerGas: 2n * price }))).status, "0x1");
+    assert.equal(error, undefined, "N140: the estimate says that it reverts");
+  });
+
   known("K28", "the authority's key can be revoked", async () => {
     assert.equal(await complaint("status", "--dir", dir), "");
     assert.equal(await complaint("revoke", "authority", "--dir", dir), "", "K28: it is refused");
