@@ -7,6 +7,8 @@
 **Fix.** A run that finds an intact voter leaves a notice in the archive's `salvage/`. Runs elsewhere refuse while no later slot is known to be final.
 One that came too early has written a log, which the second round sets aside. A run that does restore withdraws the notice.
 
+**A failed attempt** took a voter for local if the run looked for its data. With no `--name` it looks for every node's, so the tester's case still failed.
+
 **Test.** `an_intact_voter_on_another_machine_stops_a_restore_and_undoes_an_early_one` in `crates/cli/tests/cluster/restore.rs`.
 
 **Cost.** If that voter's disk is lost after its notice, the others need `--replace-log`. A voter that was restored too early starts empty, and not from its earlier data.

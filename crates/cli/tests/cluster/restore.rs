@@ -528,6 +528,13 @@ fn an_intact_voter_on_another_machine_stops_a_restore_and_undoes_an_early_one() 
         assert!(network.restore(1, &["--name", voter]).contains("is not behind"));
     }
     assert!(!network.path("data/log-2/log").exists());
+
+    // With no `--name`, a machine looks for every node's data.
+    let machine = tempfile::tempdir().unwrap();
+    let config = fs::read_to_string(network.path("config.toml")).unwrap();
+    fs::write(machine.path().join("config.toml"), config.replacen("127.0.0.1", "localhost", 1)).unwrap();
+    std::os::unix::fs::symlink(network.path("archive"), machine.path().join("archive")).unwrap();
+    assert!(exits(1, flotilla(&["restore", "--dir"]).arg(machine.path())).contains("is not behind"));
     network.resume_with(&sealed);
 }
 

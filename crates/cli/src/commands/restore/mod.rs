@@ -69,7 +69,7 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
     let mut pool = Pool::open(&cluster, &archive, &disks, force).await.context("nothing was changed")?;
     let notice = need::Notice::read(&archive).await?;
     if !force && !replace_log {
-        if let Some(intact) = notice.intact_elsewhere(&pool, &disks) {
+        if let Some(intact) = notice.intact_elsewhere(&pool, &disks).filter(|_| !has_every_disk) {
             return intact.defer(disks);
         }
         need::check(&pool, &disks, &notice, has_every_disk).await?;

@@ -4,7 +4,7 @@
 
 use super::{disk::Disk, gather::Pool};
 use anyhow::{Result, bail};
-use flotilla_log::server::Archive;
+use flotilla_log::server::{Archive, restore::LogDisk};
 use flotilla_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
@@ -40,8 +40,11 @@ impl Notice {
 
     /// The voter that it names, if that is on another machine and still not behind.
     pub fn intact_elsewhere(&self, pool: &Pool, disks: &[Disk]) -> Option<&Intact> {
-        let is_elsewhere = |intact: &&Intact| disks.iter().all(|disk| disk.node.name != intact.node);
-        self.intact.as_ref().filter(is_elsewhere).filter(|intact| intact.slot >= pool.newest_final())
+        let intact = self.intact.as_ref().filter(|intact| intact.slot >= pool.newest_final())?;
+        // `disks` may have other machines' nodes too, with no data or with a log that an earlier run wrote.
+        let is_here =
+            |disk: &Disk| disk.node.name == intact.node && disk.log().is_some_and(LogDisk::has_served);
+        (!disks.iter().any(is_here)).then_some(intact)
     }
 }
 
