@@ -24,7 +24,7 @@ It now gives the others a turn, and the longest wait was 0.8 s. No test in the r
 
 A model reviewer then found that a solo could last 12.8 s, and that the change had loosened tests. On the bench, an unrelated send waited all 12.8 s: the builder refuses it after 8 s, but a gateway that has
 given out its hash offers it again. The longest solo is now 6.4 s. The same work showed that a solo stood idle once its slot was too old for the sends that waited, since it also put off the seal.
-Those sends no longer count during a solo, and a slot in which nothing may run is always sealed. The tests have their workload and bounds back.
+Those sends no longer count during a solo, and a slot in which nothing may run is always sealed. The tests have their workload back, and their bounds but one: a payment behind a chaser now waits up to 1.8 s, not 1.2 s.
 
 **Tests.** `transactions_that_move_each_others_keys_are_not_dropped_however_long_they_take`, `a_slow_redo_of_what_costs_the_same_keeps_its_order`, `one_that_needs_far_more_gas_is_redone_if_it_ends_in_time`,
 `gas_alone_drops_a_call_only_if_it_has_grown_and_the_redo_is_overdue`, `those_that_wait_until_the_redo_is_overdue_are_dropped_for_their_gas`, and those in `redo/tests/passes/solos.rs`.

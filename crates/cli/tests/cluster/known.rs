@@ -161,7 +161,7 @@ fn known_n61_a_new_authoritys_keys_are_not_revoked() {
 #[test]
 #[should_panic(expected = "N120:")]
 fn known_n120_a_replaced_chain_node_is_ready_only_with_its_old_state() {
-    let cluster = small(&[]);
+    let cluster = small(&["--state-slots", "4096"]);
     let (gateway, node) = (Http::new(&cluster.url(0), Duration::from_secs(30)), cluster.node("chain-0"));
     // A gateway holds the last 16 final slots itself.
     until("slots are old", || (cluster.status()["final_slot"].as_u64()? > 20).then_some(()));

@@ -172,18 +172,15 @@ fn a_cluster_gains_an_archive_and_is_restored_from_its_snapshots_without_its_fir
     until("every chain has a snapshot", || (snapshots() == 4).then_some(()));
     let taken = slot(&cluster, "final_slot");
     until("their slots are archived", || (slot(&cluster, "archived_slot") > taken + 10).then_some(()));
-    // Records are archived side by side, so stopping meanwhile can leave a gap, which `restore` rightly refuses.
-    cluster.nodes().iter().filter(|node| node.role == "builder").for_each(|node| node.kill());
-    until("all that can be final is archived", || {
-        let status = cluster.status();
-        (status["verified_slot"] == status["sealed_slot"] && status["archived_slot"] == status["final_slot"])
-            .then_some(())
-    });
 
     drop(restarted);
     assert!(cluster.stop());
     fs::remove_dir_all(cluster.dir.path().join("data")).unwrap();
-    (1..=10).for_each(|slot| fs::remove_file(folder.join(format!("{slot:012}.record"))).unwrap());
+    // Records are archived side by side, so the stop may have left a gap, which `restore` rightly refuses.
+    let record = |slot: u64| folder.join(format!("{slot:012}.record"));
+    let gap = (taken..).find(|slot| !record(*slot).exists()).unwrap();
+    (gap..gap + 1_000).for_each(|slot| _ = fs::remove_file(record(slot)));
+    (1..=10).for_each(|slot| fs::remove_file(record(slot)).unwrap());
     assert!(exits(0, &mut cluster.command(&["restore"])).contains("the archive lacks 10 of those"));
     cluster.resume(&[]);
     let (new, gateway) = (payment(1, 20), cluster.gateway(1));

@@ -203,6 +203,9 @@ async fn a_record_in_one_nodes_local_folder_does_not_count_as_archived() {
     let [shared, local] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let mut log = stopped_with_archive(shared.path(), config(3));
     let archive = log.archive.replace(in_folder(local.path(), &log.nodes.cluster)).unwrap();
+    let own_folder =
+        local.path().join(format!("{:x}", RecordHeader::genesis(&log.nodes.cluster.params).hash()));
+    std::fs::create_dir(&own_folder).unwrap();
     log.start_node("log-0");
     log.archive = Some(archive.clone());
     log.start_node("log-1");
@@ -224,6 +227,7 @@ async fn a_record_in_one_nodes_local_folder_does_not_count_as_archived() {
         chain.put_object(name, "contents".into()).await.unwrap();
         assert_eq!(archive.list_objects(folder).await.unwrap(), ["0"]);
     }
+    std::fs::rename(own_folder, local.path().join("old")).unwrap();
     for (folder, name) in [("a", "a/0"), ("b", "b/0"), ("c", "c/0")] {
         assert_eq!(chain.list_objects(folder).await.unwrap(), ["0"]);
         assert_eq!(chain.get_object(name, None, |_| true).await.unwrap(), "contents");

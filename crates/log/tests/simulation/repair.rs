@@ -94,3 +94,25 @@ fn the_copies_of_a_live_holder_with_a_hung_disk_are_made_up() {
     });
     assert!(runs.iter().any(Option::is_some));
 }
+
+#[test]
+#[should_panic(expected = "N142:")]
+fn known_n142_a_dead_nodes_copies_are_made_up_though_a_stand_ins_disk_hangs() {
+    let runs = for_seeds(0..6, async |dice| {
+        let mut world = calm_world(dice, 2).await?;
+        let [dead, hung, spare] = ["log-2", "log-3", "log-4"].map(Name::from);
+        let made = world.oracle.lock().transactions_made;
+        [&hung, &spare].into_iter().for_each(|name| world.start(name));
+        world
+            .wait_for("new holders", |_| [&hung, &spare].iter().all(|name| world.stored_on(name).len() > 5))
+            .await;
+        world.disks[&hung].lock().sync_ms = 1 << 40;
+        world.cut_power(&dead);
+        sleep(Duration::from_secs(30)).await;
+        let stored = ["log-0", "log-1", "log-3", "log-4"].map(|name| world.stored_on(name));
+        (1..=made)
+            .map(|number| stored.iter().filter(|stored| stored.contains(&number.to_string())).count())
+            .min()
+    });
+    assert!(runs.into_iter().flatten().min().unwrap() >= 3, "N142: some frames stay at two copies");
+}

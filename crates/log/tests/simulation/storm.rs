@@ -12,7 +12,7 @@ const FAULTS: usize = 14;
 pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) {
     let (dice, names) = (world.dice.clone(), world.names());
     let logs: Vec<_> = world.disks.keys().cloned().collect();
-    let unlucky = dice.pick(&logs);
+    let (unlucky, mut has_lost_a_disk) = (dice.pick(&logs), false);
     for _ in 0..FAULTS {
         let leader = tokio::time::timeout(dice.millis(30), world.operator.status()).await;
         let leader =
@@ -37,6 +37,7 @@ pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) {
             }
             4 => drop(backups.insert(unlucky.clone(), world.disks[&unlucky].lock().files.clone())),
             5 | 6 => {
+                has_lost_a_disk = true;
                 world.cut_power(&unlucky);
                 let old = backups.get(&unlucky).filter(|_| dice.chance(0.7));
                 world.oracle.lock().mark(if old.is_some() { "an old disk" } else { "a wiped disk" });
@@ -74,7 +75,9 @@ pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) {
             names.iter().filter(|_| dice.chance(0.9)).for_each(|name| world.start(name));
         }
     }
-    vouch_for_empty_disks(world).await;
+    if has_lost_a_disk {
+        vouch_for_empty_disks(world).await;
+    }
 }
 
 /// Voters that have been away since genesis look emptied too. If they and the unlucky one are a quorum, the log
