@@ -87,12 +87,15 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N86: a redo cut an early nonce's wait short](N86-early-nonce-in-a-redo.md)
 - [N87 and N100: a leader that one role could not reach](N87-leader-cut-from-a-role.md)
 - [N88: a chain node could not catch up while the archive was away](N88-catching-up-in-an-archive-outage.md)
+- [N89: two fault tests depended on the machine](N89-fragile-fault-tests.md)
 - [N90: subscriptions were silent on a connection that had served an HTTP read](N90-subscription-silent-after-keepalive.md)
 - [N91: a sending gateway stayed with a full one that reached no chain node](N91-sender-keeps-broken-full-gateway.md)
 - [N92: `eth_call` failed for good on a long linked list](N92-long-list-call-fails.md)
 - [N93: `flotilla_getProof` read a key without `0x` as decimal](N93-proof-key-decimal.md)
 - [N94: a valid suspect was refused for the rest of the epoch](N94-suspect-refused-for-ever.md)
+- [N95: helpers refuse true segments (open)](N95-segments-refused.md)
 - [N96: `eth_estimateGas` said that a valid `run` reverts](N96-estimate-run-home-leg.md)
+- [N97: the Foundry stand-in lets a constructor call `run` (open)](N97-stand-in-constructor.md)
 - [N98: a program forwarded a call to an account that delegates to a proxy](N98-delegated-proxy.md)
 - [N101: a holder with a hung or full disk counted as a copy](N101-hung-holder.md)
 - [N102: machines without the mount confirmed each other's records](N102-bare-mount-points.md)
@@ -106,8 +109,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N113: a leader that could not reach the archive hid all history](N113-leader-without-archive.md)
 - [N114: `restore` replaced a running voter's log](N114-restore-over-a-running-voter.md)
 - [N116 and N117: voters in doubt elected a leader](N116-election-in-doubt.md)
+- [N118: `shards replace` waits for ever after a split (open)](N118-replace-after-split.md)
 - [N119: a moved directory of 0.2.0 did not start if it had run under another spelling](N119-respelt-directory.md)
-- [N89: two fault tests depended on the machine](N89-fragile-fault-tests.md)
+- [N120: a replaced chain node is ready without old state (open)](N120-replaced-node-lacks-old-state.md)
 - [N121: reads of one pending transaction took a gateway past 3 GiB](N121-pending-reads-exhaust-memory.md)
 - [N122: resends through a sending gateway took the full one past 3.5 GiB](N122-resends-exhaust-memory.md)
 - [N123: a slow redo called a nonce with no gap too high](N123-false-nonce-gap.md)
@@ -115,5 +119,21 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N125: the shards' answers starved submissions](N125-answers-starve-submissions.md)
 - [N126: a chain node that started before `restore` deleted what it would bring back](N126-start-before-restore.md)
 - [N127: one bad byte made `restore` ignore a whole disk](N127-one-bad-byte.md)
-- [N128: `restore` replaced a lagging voter while intact ones refused](N128-mixed-restore.md)
-- [N132: `restore --force` preferred a history that had been given up](N132-force-goes-back.md)
+- [N128: `restore` replaced a lagging voter while intact ones on other machines refused](N128-mixed-restore.md)
+- [N130: a builder that loses one shard's holders keeps its epoch (open)](N130-builder-loses-one-shard.md)
+- [N131: a log leader that loses one shard's holders stays (open)](N131-leader-loses-one-shard.md)
+- [N132: `restore --force` preferred a longer history that had been given up](N132-force-goes-back.md)
+- [N133: one failure slows the archive's mending (open)](N133-mending-stalls.md)
+- [N134: `restore` cannot use slots that chain nodes stored under 0.2.0 (open)](N134-old-chain-disks.md)
+- [N135: `restore` cannot use a snapshot from before a split (open)](N135-snapshot-before-split.md)
+- [N136: a lost tunnel leaves subscriptions silent (open)](N136-lost-tunnel.md)
+- [N137: reads by block and index delay sends (open)](N137-reads-by-index.md)
+- [N138: queued proofs shut out reads (open)](N138-queued-proofs.md)
+- [N139: WebSocket fragments are undercounted (open)](N139-fragments-undercounted.md)
+- [N140: an estimate calls a valid `run` reverted (open)](N140-estimate-of-a-run.md)
+- [N141: a call over a long list times out at an older block (open)](N141-long-list-times-out.md)
+- [N142: a stand-in with a hung disk counts as a copy (open)](N142-hung-stand-in.md)
+- [N144: with no archive, `restore --force` can bring back a given-up history (open)](N144-given-up-history-first.md)
+- [N145: an empty archive is never written (open)](N145-empty-archive-not-written.md)
+- [N146: the log waits if the old leader dies during a cold start (open)](N146-leader-dies-in-doubt.md)
+- [N147: `up` waits for a revoked chain node (open)](N147-up-waits-for-revoked.md)

@@ -484,3 +484,20 @@ async fn a_mount_that_hangs_leaves_threads_for_the_nodes_own_disk() {
     std::mem::forget(std::fs::File::options().read(true).write(true).open(pipe).unwrap());
     assert!(own_disk.is_ok(), "the archive has taken every thread");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N145:")]
+async fn known_n145_an_archive_whose_disk_is_replaced_is_written_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = stopped_with_archive(dir.path(), config(3));
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    archive_slots(&log, &mut builder, 6).await;
+    let folder = dir.path().join(format!("{:x}", RecordHeader::genesis(&log.nodes.cluster.params).hash()));
+    let old_disk = tempfile::tempdir().unwrap();
+    std::fs::rename(&folder, old_disk.path().join("records")).unwrap();
+    builder.verified_slots(&log, 4).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let newest = builder.log.status().await.unwrap().finalized;
+    assert!(folder.join(format!("{newest:012}.record")).exists(), "N145: it is taken for a bare mount point");
+}

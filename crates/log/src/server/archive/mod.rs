@@ -39,7 +39,7 @@ pub enum ArchiveError {
         "an s3:// archive needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the log nodes' environment"
     )]
     Credentials,
-    #[error("the archive's directory {} does not exist; mount it, or create it for a new cluster", .0.display())]
+    #[error("the archive's directory {} does not exist; mount it, or create it if the archive is new or has been replaced", .0.display())]
     NoDirectory(PathBuf),
     #[error("the archive failed: {0}")]
     Store(#[from] object_store::Error),
