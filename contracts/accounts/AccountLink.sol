@@ -23,6 +23,8 @@ abstract contract AccountLink {
     error OtherOwnersOn(uint256 chainId);
     error NotAllowed(uint256 fromChain);
     error OwnersChanged();
+    /// The owners are those of `allow`, but may have been others since.
+    error Lapsed();
     error LegFailed(uint256 index, bytes reason);
 
     /// Copies trust each other by address. Only the factory's addresses commit to the code, on every chain.
@@ -31,7 +33,7 @@ abstract contract AccountLink {
     }
 
     /// Replaces the chains from which the caller takes orders. It reads each, so the transaction must declare them.
-    function allow(uint256[] memory chainIds) public {
+    function allow(uint256[] memory chainIds) public virtual {
         // The caller may be in its constructor, with no code yet.
         bytes32 owners = chainIds.length == 0 ? bytes32(0) : keccak256(_owners(msg.sender));
         for (uint256 i; i < chainIds.length; i++) {
@@ -46,26 +48,21 @@ abstract contract AccountLink {
     /// Makes each call as the caller's own address on the leg's chain, spending its balance there.
     function run(IChains.Leg[] calldata legs) external returns (bytes[] memory results) {
         results = new bytes[](legs.length);
-        bytes32 owners = keccak256(_owners(msg.sender));
         for (uint256 i; i < legs.length; i++) {
             (bool success, bytes memory output) =
-                legs[i].chainId == block.chainid ? _execute(msg.sender, legs[i]) : _cross(owners, legs[i]);
+                legs[i].chainId == block.chainid ? _execute(msg.sender, legs[i]) : _cross(legs[i]);
             if (!success) revert LegFailed(i, output);
             results[i] = output;
         }
     }
 
-    /// One leg of a `run` that `account` called on `fromChain`, where it had `owners`. Only the copy there may call it.
-    function arrive(uint256 fromChain, address account, bytes32 owners, IChains.Leg calldata leg)
-        external returns (bool, bytes memory)
-    {
+    /// One leg of a `run` that `account` called on `fromChain`. Only the copy there may call it.
+    function arrive(uint256 fromChain, address account, IChains.Leg calldata leg) external returns (bool, bytes memory) {
         Chains.requireSender(fromChain, address(this));
-        Link storage link = links[account];
-        if (!_contains(link.chainIds, fromChain)) revert NotAllowed(fromChain);
+        if (!_contains(links[account].chainIds, fromChain)) revert NotAllowed(fromChain);
         // An owner who was removed here must not come back in through a chain that still has them.
-        if (ownersOf(account) != link.owners) revert OwnersChanged();
-        // A change here that was undone leaves no trace, and the account there may have passed to others meanwhile.
-        if (owners != link.owners) revert OtherOwnersOn(fromChain);
+        if (!_hasSameOwners(account)) revert OwnersChanged();
+        if (_hasLapsed(account)) revert Lapsed();
         return _execute(account, leg);
     }
 
@@ -78,13 +75,21 @@ abstract contract AccountLink {
         return account.code.length == 0 ? bytes32(0) : keccak256(_owners(account));
     }
 
+    function _hasSameOwners(address account) internal view returns (bool) {
+        return ownersOf(account) == links[account].owners;
+    }
+
+    function _hasLapsed(address) internal view virtual returns (bool) {
+        return false;
+    }
+
     function _owners(address account) internal view virtual returns (bytes memory);
 
     /// Has `account` make the leg's call, and gives its return or revert data.
     function _execute(address account, IChains.Leg calldata leg) internal virtual returns (bool, bytes memory);
 
-    function _cross(bytes32 owners, IChains.Leg calldata leg) private returns (bool, bytes memory) {
-        bytes memory data = abi.encodeCall(this.arrive, (block.chainid, msg.sender, owners, leg));
+    function _cross(IChains.Leg calldata leg) private returns (bool, bytes memory) {
+        bytes memory data = abi.encodeCall(this.arrive, (block.chainid, msg.sender, leg));
         try Chains.SYSTEM.callOn(leg.chainId, address(this), data) returns (bytes memory answer) {
             // A call to an address with no code succeeds, which would skip the leg.
             if (answer.length == 0) return (false, abi.encodeWithSelector(NoModuleOn.selector, leg.chainId));

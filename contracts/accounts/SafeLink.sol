@@ -5,24 +5,96 @@ import {IChains} from "../IChains.sol";
 import {AccountLink} from "./AccountLink.sol";
 
 interface ISafe {
+    function nonce() external view returns (uint256);
     function getOwners() external view returns (address[] memory);
     function getThreshold() external view returns (uint256);
+    function isModuleEnabled(address module) external view returns (bool);
+    function getModulesPaginated(address start, uint256 pageSize) external view returns (address[] memory modules, address next);
+    function getStorageAt(uint256 offset, uint256 length) external view returns (bytes memory);
     function execTransactionFromModuleReturnData(address to, uint256 value, bytes calldata data, uint8 operation)
         external returns (bool success, bytes memory output);
 }
 
-/// The link as a Safe module. Enable it with `enableModule`, and never as the fallback handler: a Safe passes
-/// anyone's calldata to its handler, as its own call.
+/// The link as a Safe module and guard. Never make it the fallback handler: a Safe passes anyone's calldata to its
+/// handler, as its own call.
+///
+/// A change of owners that is undone leaves no trace in a Safe. So the link lapses once the Safe has done anything
+/// that it did not see, and it sees a transaction by being its guard. As a guard it refuses nothing.
 contract SafeLink is AccountLink {
+    /// `nonce` is the Safe's, as last seen. `isLive` ends for good when the link sees that it has lapsed.
+    struct Watch { bool isLive; uint248 nonce; }
+
     uint8 private constant CALL = 0;
+    address private constant FIRST_MODULE = address(1);
+    uint256 private constant MODULE_GUARD_SLOT = uint256(keccak256("module_manager.module_guard.address"));
+
+    mapping(address account => Watch) private watches;
+
+    /// The Safe has not enabled this module, or has others and this is not its module guard.
+    error ModulesUnwatched();
+
+    function allow(uint256[] memory chainIds) public override {
+        super.allow(chainIds);
+        if (chainIds.length == 0) {
+            delete watches[msg.sender];
+        } else {
+            if (!_seesModules(msg.sender)) revert ModulesUnwatched();
+            watches[msg.sender] = Watch(true, uint248(ISafe(msg.sender).nonce()));
+        }
+    }
+
+    /// A Safe has raised its nonce before it calls this.
+    function checkTransaction(address, uint256, bytes memory, uint8, uint256, uint256, uint256, address, address, bytes memory, address)
+        external
+    {
+        if (watches[msg.sender].isLive) watches[msg.sender].nonce++;
+        _look(msg.sender);
+    }
+
+    function checkAfterExecution(bytes32, bool) external {
+        _look(msg.sender);
+    }
+
+    function checkModuleTransaction(address, uint256, bytes calldata, uint8, address) external returns (bytes32) {
+        _look(msg.sender);
+        return 0;
+    }
+
+    function checkAfterModuleExecution(bytes32, bool) external {
+        _look(msg.sender);
+    }
+
+    function supportsInterface(bytes4 id) external pure returns (bool) {
+        return id == (this.checkTransaction.selector ^ this.checkAfterExecution.selector)
+            || id == (this.checkModuleTransaction.selector ^ this.checkAfterModuleExecution.selector)
+            || id == this.supportsInterface.selector;
+    }
 
     function _execute(address account, IChains.Leg calldata leg) internal override returns (bool, bytes memory) {
         try ISafe(account).execTransactionFromModuleReturnData(leg.to, leg.value, leg.data, CALL)
         returns (bool success, bytes memory output) {
+            _look(account);
             return (success, output);
         } catch (bytes memory reason) {
             return (false, reason);
         }
+    }
+
+    function _hasLapsed(address account) internal view override returns (bool) {
+        Watch memory watch = watches[account];
+        return !watch.isLive || watch.nonce != ISafe(account).nonce() || !_seesModules(account);
+    }
+
+    /// Ends the link if the Safe has changed, so that undoing the change does not bring it back.
+    function _look(address account) private {
+        if (watches[account].isLive && (_hasLapsed(account) || !_hasSameOwners(account))) delete watches[account];
+    }
+
+    /// Modules act without raising the nonce.
+    function _seesModules(address account) private view returns (bool) {
+        if (!ISafe(account).isModuleEnabled(address(this))) return false;
+        (address[] memory modules,) = ISafe(account).getModulesPaginated(FIRST_MODULE, 2);
+        return modules.length == 1 || abi.decode(ISafe(account).getStorageAt(MODULE_GUARD_SLOT, 1), (address)) == address(this);
     }
 
     /// Sorted, because a Safe lists its owners in an order that depends on how they were added.

@@ -161,7 +161,10 @@ contract MockChains {
 
     /// The test itself, or an account that it pranks as a signer, stands for a transaction.
     function _isDirect() private view returns (bool) {
-        bool signs = msg.sender.code.length == 0 || msg.sender == tx.origin || uint160(msg.sender) == World.get(World.Field.TestContract);
+        // A contract in its constructor has no code either.
+        (Cheats.CallerMode mode, address pranked,) = VM.readCallers();
+        bool isPranked = mode != Cheats.CallerMode.None && msg.sender == pranked && msg.sender.code.length == 0;
+        bool signs = isPranked || msg.sender == tx.origin || uint160(msg.sender) == World.get(World.Field.TestContract);
         return signs && World.get(World.Field.Depth) == 0;
     }
 

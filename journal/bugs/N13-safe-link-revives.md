@@ -2,20 +2,20 @@
 
 **Found by** a model tester of smart accounts. Chain 2 raised its threshold, which by the manual cut the link. Strangers took the Safe on chain 1. Chain 2 lowered its threshold again, and they emptied it.
 
-**Cause.** The module compares a digest of the present owners with the one at `allow`.
+**Cause.** The module compared a digest of the present owners with the one at `allow`. A Safe keeps no history of its owners, and calls no module when they change. After a change and its
+undoing, its storage differs only in `nonce`. A refused leg cannot leave a mark either, since the refusal reverts.
 
-**An attempt that failed.** `run` sends the digest of the account's owners on the ordering chain, and the far side refuses any but the one that it allowed.
+**An attempt that failed.** `run` sent the digest of the owners on the ordering chain, and the far side refused any but the one that it had allowed. A model tester of that change emptied the Safe
+with one MultiSend that swapped the old owners in, ordered the leg and swapped them out. No check of the far Safe can work, since the strangers control what it says. It is removed.
 
-**What a module cannot do.** A Safe keeps no history of its owners, and calls no module when they change. After a change and its undoing, its storage differs only in `nonce`, as
-after any two transactions. A refused leg cannot leave a mark either, since the refusal reverts. So a module can stop after any two local transactions, which makes it useless, or not at all.
-A guard would see each transaction, but a Safe has only one, and 1.5's module guard would be needed too.
+**Fix.** The link obeys only while it has seen everything that the Safe did since `allow`. It keeps the Safe's nonce, and follows it by being the Safe's guard. Before and after each
+transaction it compares the owners, and a difference ends the link for good. Modules do not raise the nonce, so the link must be the only one, or the module guard too. That also ends a link
+that is disabled and enabled again (part of K30).
 
-So whoever has the Safe on the ordering chain can still leave a module there, put the old owners back, and give orders once the far change is undone. That is the expected failure
-`known issue N13`. `allow([])` cuts a link for good.
+A tolerance of one unseen transaction was considered, since a change and its undoing take two. It fails if the change comes after `allow` in one batch.
 
-A model tester of this change then did it with no module, in one MultiSend that swaps the old owners in, orders the leg and swaps them out. No check of the far Safe can work, since the
-strangers control what it says. The check stays, because it catches mistakes, but the bug is open.
+**Not seen.** A change that is made and undone inside one transaction, during which the link refuses legs. With no guard, a module that is enabled after `allow` in the same batch, and later removes itself.
 
-**Still to try.** Make the link a transaction guard and a module guard too, so that it sees every change and can cut itself. That takes the Safe's only guard, and Safe 1.5.
+**Tests.** "a change of owners that is undone … does not bring a link back", in five ways, in `tests/clients/accounts.test.mjs`. All failed on the old module.
 
-**Test.** "a change of owners that is undone does not let in those who have the Safe on another chain". **Cost.** A `run` reads the Safe's owners once more, and the module's address changes.
+**Cost.** A linked Safe gives the link its one guard, or calls `allow` after each local transaction. With other modules it needs Safe 1.5. The module's address changes.

@@ -1,7 +1,9 @@
-# N97: the Foundry stand-in lets a constructor call `run` (open)
+# N97: the Foundry stand-in let a constructor call `run`
 
-**Found by** a model tester of the clients. `forge test` passes, and the same bytecode fails to deploy.
+**Found by** a model tester of the clients. `forge test` passed, and the same bytecode failed to deploy.
 
-**Cause.** `_isDirect` takes a caller with no code for a signer.
+**Cause.** `_isDirect` took any caller with no code for a signer.
 
-No fix has been tried.
+**Fix.** It must also be the account that the test pranks.
+
+**Test.** `tests/clients/forge/Signers.t.sol`, which failed without the fix. **Cost.** None.

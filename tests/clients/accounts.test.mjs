@@ -3,12 +3,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { parseAbi, parseEventLogs } from "viem";
+import { parseAbi, parseEventLogs, zeroAddress } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { EXECUTOR, setUpModular } from "./accounts/modular.mjs";
 import { SafeLink, setUpSafes, signed } from "./accounts/safe.mjs";
 import { balances, call, chainIds, declaring, leg, read, revertData, reverted, send, system, twin } from "./contracts.mjs";
-import { known } from "./known.mjs";
 import { Counter, FAUCET, calldata, compileFile, connect, failure, newCounter } from "./support.mjs";
 
 /** @import { Hex } from "viem" */
@@ -65,7 +64,7 @@ test("one leg of a Safe's payment cannot be sent alone, and none twice", async (
     assert.equal(await reverted(1, { ...payment, data: /** @type {Hex} */ (shortened) }), message("GS026"));
   }
   assert.equal(await reverted(2, payment), message("GS026"));
-  const arrival = call(link, "arrive", ONE, safe.address, await read(2, link, "ownersOf", safe.address), legs[1]);
+  const arrival = call(link, "arrive", ONE, safe.address, legs[1]);
   const wrongSender = revertData(link, "WrongSender", FAUCET.address);
   assert.equal(await reverted(2, arrival), wrongSender);
   assert.equal(await reverted(1, call(system, "run", [leg(2, arrival)])), wrongSender);
@@ -104,7 +103,7 @@ test("a Safe obeys only the chains that it allowed, while the module is enabled"
   await send(2, await allow(2, safe, 3));
   assert.equal(await refusal(1, 2), legFailed(0, revertData(link, "NotAllowed", ONE)));
   await send(2, await signed(2, safe, call(safe, "disableModule", `0x${"1".padStart(40, "0")}`, link.address)));
-  assert.equal(await refusal(3, 2), legFailed(0, message("GS104")));
+  assert.equal(await refusal(3, 2), legFailed(0, revertData(link, "Lapsed")));
 });
 
 test("a Safe cannot allow a chain where its address has other owners, or none yet", async () => {
@@ -131,29 +130,82 @@ test("an owner removed on one chain cannot return through another", async () => 
   assert.deepEqual(await balances([2], payee), [1n]);
 });
 
-/** A linked Safe that has changed its threshold on chain 2 and changed it back, while on chain 1 an owner was replaced. */
-async function revivedSafe() {
-  const { safe, payee } = await linkedSafe();
-  const [[kept, removed], added] = [safe.owners, stranger()];
-  await send(2, await signed(2, safe, call(safe, "changeThreshold", 1n)));
-  await send(1, await signed(1, safe, call(safe, "swapOwner", kept.address, removed.address, added.address)));
-  await send(2, await signed(2, { ...safe, owners: [kept] }, call(safe, "changeThreshold", 2n)));
-  return { safe, taken: { ...safe, owners: [kept, added] }, payee };
+/** Has the Safe on chain 2 call itself. @param {Safe} safe @param {string} name @param {unknown[]} args */
+const configure = async (safe, name, ...args) => send(2, await signed(2, safe, call(safe, name, ...args)));
+
+/** The same by a module's call. @param {Safe} safe @param {string} name @param {unknown[]} args */
+const asModule = (safe, name, ...args) => send(2, call(safe, "execTransactionFromModule", safe.address, 0n, call(safe, name, ...args).data, 0));
+
+/** A linked Safe whose guards on chain 2 are the link, and which has a second module there. */
+async function guardedSafe() {
+  const safe = await newSafe([1, 2]);
+  await configure(safe, "setGuard", link.address);
+  await configure(safe, "setModuleGuard", link.address);
+  await configure(safe, "enableModule", FAUCET.address);
+  await send(2, await allow(2, safe, 1));
+  return { safe, payee: stranger().address };
 }
 
-test("a change of owners that is undone does not let in those who have the Safe on another chain", async () => {
-  const { taken, payee } = await revivedSafe();
-  assert.equal(await reverted(1, await run(1, taken, [pay(2, payee, 1n)])), legFailed(0, revertData(link, "OtherOwnersOn", ONE)));
+test("a Safe's link lasts through the transactions that it guards", async () => {
+  const { safe, payee } = await guardedSafe();
+  for (let round = 0; round < 3; round++) {
+    await send(2, await signed(2, safe, { to: payee, value: 1n }));
+    await asModule(safe, "changeThreshold", 2n);
+    await send(1, await run(1, safe, [pay(2, payee, 10n)]));
+  }
+  assert.deepEqual(await balances([2], payee), [33n]);
 });
 
-known("N13", "nor if they leave a module there and put the old owners back", async () => {
-  const { safe, taken, payee } = await revivedSafe();
-  const [kept, added] = taken.owners.map((owner) => owner.address);
-  await send(1, await signed(1, taken, call(safe, "enableModule", FAUCET.address)));
-  await send(1, await signed(1, taken, call(safe, "swapOwner", kept, added, safe.owners[1].address)));
-  const order = call(safe, "execTransactionFromModule", link.address, 0n, call(link, "run", [pay(2, payee, 1n)]).data, 0);
-  await connect(1, FAUCET).sendTransactionSync({ ...order, accessList, gas: 1_000_000n });
-  assert.deepEqual(await balances([2], payee), [0n], "N13: the link obeys with no `allow`");
+/** @param {Safe} safe */
+async function lowerAndRaise(safe) {
+  await configure(safe, "changeThreshold", 1n);
+  await configure({ ...safe, owners: safe.owners.slice(1) }, "changeThreshold", 2n);
+}
+
+/** @type {[string, typeof linkedSafe, (safe: Safe) => Promise<unknown>][]} */
+const UNDONE = [
+  ["with no guard", linkedSafe, lowerAndRaise],
+  ["under the guard", guardedSafe, lowerAndRaise],
+  ["while the guard was off", guardedSafe, async (safe) => {
+    await configure(safe, "setGuard", zeroAddress);
+    await lowerAndRaise(safe);
+    await configure(safe, "setGuard", link.address);
+    await configure(safe, "changeThreshold", 2n);
+  }],
+  ["by a module", guardedSafe, async (safe) => {
+    await asModule(safe, "changeThreshold", 1n);
+    await asModule(safe, "changeThreshold", 2n);
+  }],
+  ["by a module that took its guard off", guardedSafe, async (safe) => {
+    await asModule(safe, "setModuleGuard", zeroAddress);
+    await asModule(safe, "changeThreshold", 1n);
+    await asModule(safe, "changeThreshold", 2n);
+    await asModule(safe, "setModuleGuard", link.address);
+  }],
+];
+for (const [how, linked, changeAndUndo] of UNDONE) {
+  test(`a change of owners that is undone ${how} does not bring a link back`, async () => {
+    const { safe, payee } = await linked();
+    await changeAndUndo(safe);
+    assert.equal(await reverted(1, await run(1, safe, [pay(2, payee, 1n)])), legFailed(0, revertData(link, "Lapsed")));
+
+    await send(2, await allow(2, safe, 1));
+    await send(1, await run(1, safe, [pay(2, payee, 1n)]));
+    assert.deepEqual(await balances([2], payee), [1n]);
+  });
+}
+
+test("a link that was disabled stays cut when it is enabled again", async () => {
+  const { safe, payee } = await guardedSafe();
+  await configure(safe, "disableModule", FAUCET.address, link.address);
+  await configure(safe, "enableModule", link.address);
+  assert.equal(await reverted(1, await run(1, safe, [pay(2, payee, 1n)])), legFailed(0, revertData(link, "Lapsed")));
+});
+
+test("a Safe cannot allow a chain while the link cannot see its other modules", async () => {
+  const safe = await newSafe([1, 2]);
+  await configure(safe, "enableModule", FAUCET.address);
+  assert.equal(await reverted(2, await allow(2, safe, 1)), revertData(link, "ModulesUnwatched"));
 });
 
 test("an account's constructor can allow only chains where the account is", async () => {

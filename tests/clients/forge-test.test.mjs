@@ -188,5 +188,5 @@ test("forge test crosses chains, with a cluster's results on the examples and on
   ];
   writeFileSync(join(project, "foundry.toml"), settings.join("\n"));
   const { stdout } = await promisify(execFile)(binary("forge"), ["test"], { cwd: project }).catch((error) => assert.fail(error.stdout + error.stderr));
-  assert.match(stdout, /4 tests passed, 0 failed/);
+  assert.match(stdout, /6 tests passed, 0 failed/);
 });

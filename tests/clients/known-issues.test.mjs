@@ -3,12 +3,9 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
-import { cpSync, mkdirSync, mkdtempSync, readFileSync, rmSync, truncateSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { readFileSync, truncateSync } from "node:fs";
 import { promisify } from "node:util";
 import { encodeFunctionData, keccak256, parseAbi } from "viem";
-import { binary as foundry } from "./foundry.mjs";
 import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
@@ -20,23 +17,6 @@ const { FLOTILLA_BINARY: binary = "", FLOTILLA_DIR: dir = "" } = process.env;
 
 /** The command's error, if it fails. @param {string[]} args @returns {Promise<string>} */
 const complaint = (...args) => promisify(execFile)(binary, args).then(() => "", (error) => error.stderr);
-
-known("N97", "`forge test` refuses `declare` from a constructor, as a cluster does", async (t) => {
-  const project = mkdtempSync(join(tmpdir(), "flotilla-forge-"));
-  t.after(() => rmSync(project, { recursive: true }));
-  cpSync(join(import.meta.dirname, "../../contracts"), join(project, "contracts"), { recursive: true });
-  writeFileSync(join(project, "foundry.toml"), `[profile.default]\nsolc = ${JSON.stringify(join(import.meta.dirname, "solc.mjs"))}\noffline = true\nsrc = "test"`);
-  const source = `pragma solidity ^0.8.24;
-    import {Chains} from "../contracts/Chains.sol";
-    import {TestChains} from "../contracts/testing/TestChains.sol";
-    contract Early { constructor() { Chains.SYSTEM.declare(new uint256[](0)); } }
-    contract Declares { function testDeploys() external { TestChains.install(); new Early(); } }`;
-  mkdirSync(join(project, "test"));
-  writeFileSync(join(project, "test/Early.t.sol"), source);
-  const { stdout, stderr } = await promisify(execFile)(foundry("forge"), ["test"], { cwd: project }).catch((error) => error);
-  assert.match(stdout, /testDeploys/, stdout + stderr);
-  assert.match(stdout, /must be the transaction's target/, "N97: the contract is deployed");
-});
 
 if (!skip) {
   known("K13", "a send that had its hash is still known after its gateway restarts", async (t) => {
