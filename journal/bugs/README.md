@@ -95,7 +95,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N94: a valid suspect was refused for the rest of the epoch](N94-suspect-refused-for-ever.md)
 - [N95: helpers refuse true segments (open)](N95-segments-refused.md)
 - [N96: `eth_estimateGas` said that a valid `run` reverts](N96-estimate-run-home-leg.md)
-- [N97: the Foundry stand-in lets a constructor call `run` (open)](N97-stand-in-constructor.md)
+- [N97: the Foundry stand-in let a constructor call `run`](N97-stand-in-constructor.md)
 - [N98: a program forwarded a call to an account that delegates to a proxy](N98-delegated-proxy.md)
 - [N101: a holder with a hung or full disk counted as a copy](N101-hung-holder.md)
 - [N102: machines without the mount confirmed each other's records](N102-bare-mount-points.md)
