@@ -150,7 +150,15 @@ impl ClusterDir {
     /// Writes the config, and keys for the nodes that have none.
     pub fn save(&self, cluster: &Cluster) -> Result<()> {
         cluster.validate()?;
-        flotilla_net::write_keys_after(&self.keys(), cluster, &read_revocations(&self.revocations_file())?)?;
+        if self.holds_cluster() {
+            flotilla_net::write_keys_after(
+                &self.keys(),
+                cluster,
+                &read_revocations(&self.revocations_file())?,
+            )?;
+        } else {
+            flotilla_net::write_keys(&self.keys(), cluster)?;
+        }
         self.save_config(cluster)
     }
 

@@ -2,10 +2,14 @@
 //!
 //! One authority signs a certificate for each node and one for the operator. Its first subject name is
 //! `<name>.<role>.flotilla`, so a node learns a caller's role even if its own config does not list the caller.
-//! A key that replaces a revoked one also has the name `<number>.generation.flotilla`.
+//! A key that replaces a revoked one also has the name `<number>.generation.flotilla`, and a key from an
+//! authority that replaces another has `<tag>.authority.flotilla`.
 //! An identity file is PEM: the private key, its certificate, and then the authority's certificate.
 
-use crate::{Generation, Revocations};
+use crate::{
+    Generation, Revocations,
+    revocation::{Serial, listed_as},
+};
 use flotilla_protocol::{
     Params, RecordHeader,
     cluster::{Cluster, NodeSpec, Role},
@@ -29,6 +33,9 @@ use std::{
 pub const OPERATOR: &str = "operator";
 const AUTHORITY: &str = "authority";
 const GENERATION_SUFFIX: &str = ".generation.flotilla";
+const TAG_SUFFIX: &str = ".authority.flotilla";
+/// Begins the first line of an authority's file, if it has a tag.
+const TAG_LINE: &str = "Tag: ";
 const ROLES: [Role; 5] = [Role::Log, Role::Chain, Role::Builder, Role::Verifier, Role::Gateway];
 
 #[derive(Debug, thiserror::Error)]
@@ -81,27 +88,45 @@ impl Caller {
         self.subject().try_into().map_err(|_| KeyError::Name(self.name.to_string()))
     }
 
-    pub(crate) fn of_certificate(certificate: &CertificateDer) -> Option<(Self, Generation)> {
+    pub(crate) fn of_certificate(certificate: &CertificateDer) -> Option<(Self, Serial)> {
         let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-        let mut names = certificate.valid_dns_names();
-        let subject = names.next()?;
-        let generation =
-            names.next().map_or(Some(0), |name| name.strip_suffix(GENERATION_SUFFIX)?.parse().ok())?;
+        let subject = certificate.valid_dns_names().next()?;
+        let extra = |suffix| certificate.valid_dns_names().skip(1).find_map(|name| name.strip_suffix(suffix));
+        let generation = extra(GENERATION_SUFFIX).map_or(Ok(0), str::parse).ok()?;
         let (name, role) = subject.strip_suffix(".flotilla")?.rsplit_once('.')?;
         let role = match role {
             OPERATOR => None,
             _ => Some(ROLES.into_iter().find(|known| known.to_string() == role)?),
         };
-        Some((Self { name: name.into(), role }, generation))
+        Some((
+            Self { name: name.into(), role },
+            Serial { listed_as: listed_as(name, extra(TAG_SUFFIX)), generation },
+        ))
     }
 }
 
 /// Signs a cluster's identities. No running node needs it.
-pub struct Authority(KeyPair);
+pub struct Authority {
+    key: KeyPair,
+    /// A cluster's first has none.
+    tag: Option<String>,
+}
 
 impl Authority {
     pub fn generate() -> Result<Self, KeyError> {
-        KeyPair::generate_for(&PKCS_ED25519).map(Self).map_err(invalid)
+        Ok(Self { key: KeyPair::generate_for(&PKCS_ED25519).map_err(invalid)?, tag: None })
+    }
+
+    /// One whose keys no revocation under an earlier authority reaches.
+    fn replacement() -> Result<Self, KeyError> {
+        let Self { key, .. } = Self::generate()?;
+        let tag = key.public_key_raw()[..8].iter().map(|byte| format!("{byte:02x}")).collect();
+        Ok(Self { key, tag: Some(tag) })
+    }
+
+    fn to_pem(&self) -> String {
+        let tag = self.tag.as_ref().map(|tag| format!("{TAG_LINE}{tag}\n"));
+        tag.unwrap_or_default() + &self.key.serialize_pem()
     }
 
     /// Loads the one in `dir`, which must have signed the keys there of `holders`. `needed_by` is for the error.
@@ -114,7 +139,9 @@ impl Authority {
         if !path.exists() {
             return Err(KeyError::NoAuthority(path, needed_by.into()));
         }
-        let authority = Self(KeyPair::from_pem(&read(dir, AUTHORITY)?).map_err(invalid)?);
+        let pem = read(dir, AUTHORITY)?;
+        let tag = pem.lines().find_map(|line| line.strip_prefix(TAG_LINE)).map(Into::into);
+        let authority = Self { key: KeyPair::from_pem(&pem).map_err(invalid)?, tag };
         for name in holders.into_iter().filter(|name| path_of(dir, name).exists()) {
             if !authority.signed(&read(dir, name)?)? {
                 return Err(KeyError::OtherAuthority(path, name.into()));
@@ -124,9 +151,17 @@ impl Authority {
     }
 
     fn signed(&self, identity: &str) -> Result<bool, KeyError> {
-        let [_, root] = certificates(identity)?;
+        let [own, root] = certificates(identity)?;
         let root = webpki::anchor_from_trusted_cert(&root).map_err(invalid)?;
-        Ok(root.subject_public_key_info.ends_with(self.0.public_key_raw()))
+        // A copy that has lost its tag would make keys that revocations miss.
+        let has_tag = |(holder, serial): (Caller, Serial)| serial.listed_as == self.listed_as(&holder.name);
+        Ok(root.subject_public_key_info.ends_with(self.key.public_key_raw())
+            && Caller::of_certificate(&own).is_some_and(has_tag))
+    }
+
+    /// What revocations call the keys that this makes for `name`.
+    fn listed_as(&self, name: &str) -> String {
+        listed_as(name, self.tag.as_deref())
     }
 
     /// A new identity, as the contents of its file.
@@ -146,14 +181,15 @@ impl Authority {
         let mut own = CertificateParams::default();
         own.distinguished_name.push(DnType::CommonName, "Flotilla cluster authority");
         own.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        let root = own.self_signed(&self.0).map_err(invalid)?;
+        let root = own.self_signed(&self.key).map_err(invalid)?;
 
         let key = KeyPair::generate_for(&PKCS_ED25519).map_err(invalid)?;
         let mut names = vec![holder.subject()];
         names.extend((generation > 0).then(|| format!("{generation}{GENERATION_SUFFIX}")));
+        names.extend(self.tag.iter().map(|tag| format!("{tag}{TAG_SUFFIX}")));
         let mut params = CertificateParams::new(names).map_err(invalid)?;
         params.distinguished_name.push(DnType::CommonName, name);
-        let certificate = params.signed_by(&key, &Issuer::from_params(&own, &self.0)).map_err(invalid)?;
+        let certificate = params.signed_by(&key, &Issuer::from_params(&own, &self.key)).map_err(invalid)?;
         Ok([key.serialize_pem(), certificate.pem(), root.pem()].concat())
     }
 }
@@ -161,22 +197,32 @@ impl Authority {
 /// Makes sure that `dir` holds `operator.pem`, and `<name>.pem` for each node, readable only by their owner.
 /// Keys that exist are kept, and new ones are signed by the same `authority.pem`. That is made only if there are none.
 pub fn write_keys(dir: &Path, cluster: &Cluster) -> Result<(), KeyError> {
-    write_keys_after(dir, cluster, &Revocations::default())
+    write_missing(dir, cluster, &Revocations::default(), Authority::generate)
 }
 
-/// The same, with new keys that `revoked` does not touch.
+/// The same for a cluster that has had keys, with new ones that `revoked` does not touch.
 pub fn write_keys_after(dir: &Path, cluster: &Cluster, revoked: &Revocations) -> Result<(), KeyError> {
+    write_missing(dir, cluster, revoked, Authority::replacement)
+}
+
+fn write_missing(
+    dir: &Path,
+    cluster: &Cluster,
+    revoked: &Revocations,
+    new_authority: fn() -> Result<Authority, KeyError>,
+) -> Result<(), KeyError> {
     let holders = cluster.nodes.iter().map(Caller::node).chain([Caller::operator()]);
     let (kept, missing): (Vec<_>, Vec<_>) = holders.partition(|holder| path_of(dir, &holder.name).exists());
     let Some(newcomer) = missing.first() else { return Ok(()) };
     let authority_path = path_of(dir, AUTHORITY);
     if !authority_path.exists() && kept.is_empty() {
         fs::create_dir_all(dir).map_err(file_error(dir))?;
-        create(&authority_path, &Authority::generate()?.0.serialize_pem())?;
+        create(&authority_path, &new_authority()?.to_pem())?;
     }
     let authority = Authority::load(dir, kept.iter().map(|holder| &*holder.name), &newcomer.name)?;
     for holder in &missing {
-        create(&path_of(dir, &holder.name), &authority.reissue(holder, revoked.least(&holder.name))?)?;
+        let generation = revoked.least(&authority.listed_as(&holder.name));
+        create(&path_of(dir, &holder.name), &authority.reissue(holder, generation)?)?;
     }
     fs::File::open(dir).and_then(|dir| dir.sync_all()).map_err(file_error(dir))
 }
@@ -210,7 +256,7 @@ fn certificates(pem: &str) -> Result<[CertificateDer<'static>; 2], KeyError> {
 #[derive(Clone)]
 pub struct Identity {
     pub(crate) holder: Caller,
-    generation: Generation,
+    serial: Serial,
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
 }
@@ -222,7 +268,12 @@ impl Identity {
     }
 
     pub fn is_among(&self, revocations: &Revocations) -> bool {
-        self.generation < revocations.least(&self.holder.name)
+        self.serial.is_among(revocations)
+    }
+
+    /// What revocations call the keys that this one's authority makes for `name`.
+    pub fn listed_as(&self, name: &str) -> String {
+        listed_as(name, self.serial.listed_as.split_once('@').map(|(_, tag)| tag))
     }
 
     /// Makes it connect only with those that have the same parameters. They are offered as TLS's application protocol.
@@ -236,7 +287,7 @@ impl Identity {
     pub fn from_pem(pem: &str) -> Result<Self, KeyError> {
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(invalid)?;
         let [own, root] = certificates(pem)?;
-        let (holder, generation) =
+        let (holder, serial) =
             Caller::of_certificate(&own).ok_or_else(|| invalid("it does not name a Flotilla node"))?;
 
         let mut roots = RootCertStore::empty();
@@ -265,6 +316,6 @@ impl Identity {
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![own], key)
             .map_err(invalid)?;
-        Ok(Self { holder, generation, client: client.into(), server: server.into() })
+        Ok(Self { holder, serial, client: client.into(), server: server.into() })
     }
 }

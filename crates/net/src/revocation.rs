@@ -2,6 +2,7 @@
 //!
 //! Each key of a name has a generation, which starts at 0. Revoking raises the least generation that the name's keys
 //! must have, so it needs no copy of the key. That number never falls, so two lists merge in any order.
+//! An authority that replaces another counts its keys' generations apart, under `<name>@<its tag>`.
 
 use crate::Caller;
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,23 @@ use std::collections::BTreeMap;
 use tokio::sync::watch;
 
 pub type Generation = u64;
+
+/// What a revocation knows a key by.
+#[derive(Clone)]
+pub(crate) struct Serial {
+    pub listed_as: String,
+    pub generation: Generation,
+}
+
+impl Serial {
+    pub fn is_among(&self, revocations: &Revocations) -> bool {
+        self.generation < revocations.least(&self.listed_as)
+    }
+}
+
+pub(crate) fn listed_as(name: &str, tag: Option<&str>) -> String {
+    tag.map_or(name.into(), |tag| format!("{name}@{tag}"))
+}
 
 /// The least generation that counts, by the name of a node or of the operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,25 +79,21 @@ impl Revoked {
 #[derive(Clone)]
 pub(crate) struct PeerKey {
     pub holder: Caller,
-    generation: Generation,
+    serial: Serial,
     revoked: Revoked,
 }
 
 impl PeerKey {
     pub fn of(connection: &rustls::CommonState, revoked: &Revoked) -> std::io::Result<Self> {
         let certificate = connection.peer_certificates().and_then(<[_]>::first);
-        let (holder, generation) = certificate
+        let (holder, serial) = certificate
             .and_then(Caller::of_certificate)
             .ok_or_else(|| std::io::Error::other("the certificate names no node"))?;
-        Ok(Self { holder, generation, revoked: revoked.clone() })
-    }
-
-    fn is_among(&self, revocations: &Revocations) -> bool {
-        self.generation < revocations.least(&self.holder.name)
+        Ok(Self { holder, serial, revoked: revoked.clone() })
     }
 
     pub fn is_revoked(&self) -> bool {
-        self.is_among(&self.revoked.0.borrow())
+        self.serial.is_among(&self.revoked.0.borrow())
     }
 
     pub fn check(&self) -> std::io::Result<()> {
@@ -88,7 +102,7 @@ impl PeerKey {
 
     /// Waits until it is revoked.
     pub async fn revocation(self) -> std::io::Error {
-        _ = self.revoked.0.subscribe().wait_for(|revocations| self.is_among(revocations)).await;
+        _ = self.revoked.0.subscribe().wait_for(|revocations| self.serial.is_among(revocations)).await;
         refusal()
     }
 }

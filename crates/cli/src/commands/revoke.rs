@@ -22,28 +22,34 @@ pub async fn run(Args { name, dir, reissue }: Args) -> Result<()> {
         holder.with_context(|| format!("{name:?} is neither a node of the config nor {OPERATOR:?}"))?;
     let holders = cluster.nodes.iter().map(|node| &*node.name).chain([OPERATOR]);
     let authority = reissue.then(|| Authority::load(&dir.keys(), holders, &name)).transpose()?;
-    let net = match &authority {
+    let identity = match &authority {
         // This key is never stored, and no revocation reaches it. So a thief cannot shut the real operator out.
-        Some(authority) => {
-            dir.connect(Identity::from_pem(&authority.reissue(&Caller::operator(), Generation::MAX)?)?)?
-        }
-        None => dir.network(OPERATOR)?,
+        Some(authority) => Identity::from_pem(&authority.reissue(&Caller::operator(), Generation::MAX)?)?,
+        None => Identity::load(&dir.keys(), OPERATOR)?,
     };
-    let operator = Operator { cluster: cluster.into(), net };
+    let listed = identity.listed_as(&name);
+    let operator = Operator { cluster: cluster.into(), net: dir.connect(identity)? };
     let log = operator.log();
     let mut revocations = operator.net.revoked.get();
-    revocations.merge(&log.revocations().await.context("nothing was revoked")?);
-    check_quorum_without(&operator, &name).await?;
-
-    // The key is made last, so that none is ever newer than the next revocation reaches.
-    let generation = revocations.least(&name) + 1;
-    revocations.0.insert(name.clone(), generation);
-    log.revoke(revocations.clone()).await.context("it may not be revoked, so run this again")?;
-    println!("revoked every key of {name}");
-    files::write_json(&dir.revocations_file(), &revocations)?;
+    match log.revocations().await {
+        Ok(known) => {
+            revocations.merge(&known);
+            check_quorum_without(&operator, &name).await?;
+            // The key is made last, so that none is ever newer than the next revocation reaches.
+            revocations.0.insert(listed.clone(), revocations.least(&listed) + 1);
+            log.revoke(revocations.clone()).await.context("it may not be revoked, so run this again")?;
+            println!("revoked every key of {name}");
+            files::write_json(&dir.revocations_file(), &revocations)?;
+        }
+        // The log may be waiting for this very node.
+        Err(error) if reissue && dir.is_revoked(&name).is_ok_and(|is_revoked| is_revoked) => {
+            println!("the key of {name} was revoked before, and nothing more is now: {error}");
+        }
+        Err(error) => return Err(error).context("nothing was revoked"),
+    }
     if let Some(authority) = authority {
         let path = dir.keys().join(format!("{name}.pem"));
-        files::write(&path, authority.reissue(&holder, generation)?)?;
+        files::write(&path, authority.reissue(&holder, revocations.least(&listed))?)?;
         println!("its new key is {}", path.display());
     }
     Ok(())

@@ -125,40 +125,6 @@ fn known_k23_a_wrong_record_is_dropped_while_one_verifier_of_two_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "N60:")]
-fn known_n60_a_revoked_voter_gets_a_new_key_after_another_has_restarted() {
-    let cluster = small(&[]);
-    let revoke = |flags: &[&str]| cluster.command(&["revoke", "log-0"]).args(flags).output().unwrap();
-    until("it is revoked", || revoke(&[]).status.success().then_some(()));
-    until("it has stopped", || (!cluster.node("log-0").is_running()).then_some(()));
-    let other = cluster.node("log-1");
-    other.kill();
-    let _other = Restarted::once_stopped(&other);
-    sleep(Duration::from_secs(3));
-    assert!(revoke(&["--reissue"]).status.success(), "N60: that needs the log, which waits for this voter");
-}
-
-#[test]
-#[should_panic(expected = "N61:")]
-fn known_n61_a_new_authoritys_keys_are_not_revoked() {
-    let mut cluster = small(&[]);
-    let dir = cluster.dir.path().to_owned();
-    exits(0, &mut cluster.command(&["revoke", "gateway-1", "--reissue"]));
-    assert!(cluster.stop());
-    // As if that was done from another copy of the directory.
-    fs::remove_file(dir.join("revoked.json")).unwrap();
-    fs::remove_dir_all(dir.join("keys")).unwrap();
-    exits(0, &mut cluster.command(&["plan", "--add"]));
-
-    let (renewed, others): (Vec<_>, _) = cluster.nodes().into_iter().partition(|it| it.name == "gateway-1");
-    let _others = Vec::from_iter(others.iter().map(Restarted::once_stopped));
-    until("the rest serve", || offer(&cluster, 0, &payment(0, 0, 1, 1)).then_some(()));
-    let _renewed = Restarted::once_stopped(&renewed[0]);
-    let serves = within(15, || offer(&cluster, 1, &payment(1, 0, 2, 1)));
-    assert!(serves, "N61: the old authority's revocation shuts the new key out");
-}
-
-#[test]
 #[should_panic(expected = "N120:")]
 fn known_n120_a_replaced_chain_node_is_ready_only_with_its_old_state() {
     let cluster = small(&["--state-slots", "4096"]);

@@ -6,6 +6,7 @@ mod directory;
 mod examples;
 mod gateways;
 mod harness;
+mod keys;
 mod known;
 mod load;
 mod operations;

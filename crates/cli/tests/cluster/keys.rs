@@ -1,0 +1,64 @@
+//! The ways back when keys are lost or stolen.
+
+use crate::{
+    gateways::payment,
+    harness::{Cluster, Restarted, exits, until},
+};
+use flotilla_load::run::Http;
+use serde_json::{Value, json};
+use std::{fs, time::Duration};
+
+const SMALL: [&str; 5] = ["--chains", "7", "--slot-ms", "500", "--chain-nodes=2"];
+
+fn await_service(cluster: &Cluster, gateway: u16) {
+    let signed = payment(gateway.into(), 0, 2, 1);
+    let gateway = Http::new(&cluster.url(gateway), Duration::from_secs(30));
+    until("it has a receipt", || {
+        gateway
+            .call::<Value>(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw, 1_000]))
+            .ok()
+    });
+}
+
+#[test]
+fn a_revoked_voter_gets_a_new_key_while_the_log_waits_for_it() {
+    let cluster = Cluster::up(&SMALL);
+    let revoke = |words: &[&str]| cluster.command(&["revoke"]).args(words).output().unwrap().status.success();
+    until("it is revoked", || revoke(&["log-0"]).then_some(()));
+    let [revoked, other] = ["log-0", "log-1"].map(|name| cluster.node(name));
+    other.kill();
+    assert!(!revoke(&["log-2", "--reissue"]), "its key is good, and cannot be revoked now");
+    assert!(revoke(&["log-0", "--reissue"]));
+
+    let _voters = [revoked, other].each_ref().map(Restarted::once_stopped);
+    await_service(&cluster, 0);
+}
+
+#[test]
+fn a_new_authoritys_keys_are_revoked_only_under_it() {
+    let mut cluster = Cluster::up(&SMALL);
+    let dir = cluster.dir.path().to_owned();
+    exits(0, &mut cluster.command(&["revoke", "gateway-1", "--reissue"]));
+    assert!(cluster.stop());
+    // As if that was done from another copy of the directory.
+    fs::remove_file(dir.join("revoked.json")).unwrap();
+    fs::remove_dir_all(dir.join("keys")).unwrap();
+    exits(0, &mut cluster.command(&["plan", "--add"]));
+
+    let (renewed, others): (Vec<_>, _) = cluster.nodes().into_iter().partition(|it| it.name == "gateway-1");
+    let _others = Vec::from_iter(others.iter().map(Restarted::once_stopped));
+    await_service(&cluster, 0);
+    let mut gateway = Restarted::once_stopped(&renewed[0]);
+    await_service(&cluster, 1);
+
+    exits(0, &mut cluster.command(&["revoke", "gateway-1"]));
+    until("it has stopped", || gateway.0.try_wait().unwrap());
+    exits(0, &mut cluster.command(&["revoke", "gateway-1", "--reissue"]));
+    let _gateway = Restarted(renewed[0].restart());
+    await_service(&cluster, 1);
+
+    let authority = dir.join("keys/authority.pem");
+    let pem = fs::read_to_string(&authority).unwrap();
+    fs::write(authority, pem.split_once('\n').unwrap().1).unwrap();
+    assert!(exits(1, &mut cluster.command(&["revoke", "gateway-1", "--reissue"])).contains("did not sign"));
+}
