@@ -67,6 +67,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N57: 64 waiting proofs shut out all other reads](N57-waiting-proofs-block-reads.md)
 - [N58: `shards replace` waited for finality, which waited for it](N58-replace-two-dead.md)
 - [N59: a holder with a disk from before a split waited for finality](N59-old-disk-after-split.md)
+- [N60: a revoked voter's new key needed the log](N60-revoked-voter-locks-log.md)
+- [N61: a new authority's keys could be born revoked](N61-born-revoked.md)
 - [N62: `up` did not resume once a node was revoked](N62-up-after-revoke.md)
 - [N63: `plan --add` renumbered running nodes' ports](N63-renumbered-ports.md)
 - [N64: `plan --add` reused a removed node's name](N64-reused-names.md)
@@ -108,6 +110,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N111: an old log asked only its old placement's chain nodes](N111-old-placement.md)
 - [N113: a leader that could not reach the archive hid all history](N113-leader-without-archive.md)
 - [N114: `restore` replaced a running voter's log](N114-restore-over-a-running-voter.md)
+- [N115: a voter's key can revoke any node (open)](N115-voter-revokes.md)
 - [N116 and N117: voters in doubt elected a leader](N116-election-in-doubt.md)
 - [N118: `shards replace` waits for ever after a split (open)](N118-replace-after-split.md)
 - [N119: a moved directory of 0.2.0 did not start if it had run under another spelling](N119-respelt-directory.md)
