@@ -20,33 +20,45 @@ use tempfile::TempDir;
 const SMALL: [&str; 8] = ["--slot-ms", "200", "--chain-nodes", "2", "--gateways", "1", "--builders", "1"];
 
 /// A folder with a list of machines, and the cluster that is planned from it.
-struct Plan(TempDir);
+pub struct Plan(TempDir);
 
 impl Plan {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self(tempfile::tempdir().unwrap())
     }
 
-    fn path(&self, path: &str) -> PathBuf {
+    pub fn path(&self, path: &str) -> PathBuf {
         self.0.path().join(path)
     }
 
     /// Each host is in 127.0.0.0/8, and has these roles.
-    fn command(&self, hosts: &[u8], roles: &str, flags: &[&str]) -> Command {
+    pub fn list(&self, file: &str, hosts: &[u8], roles: &str) {
         let machine = |host| {
             format!("[[machine]]\nhost = '127.0.0.{host}'\ncores = 2\nmemory_gib = 4\nroles = [{roles}]\n")
         };
-        fs::write(self.path("machines.toml"), hosts.iter().map(machine).collect::<String>()).unwrap();
+        fs::write(self.path(file), hosts.iter().map(machine).collect::<String>()).unwrap();
+    }
+
+    /// Runs shell commands here. Each machine that they reach by `ssh` is a folder, and its disks are under it.
+    pub fn follow(&self, steps: &str) {
+        let ssh = r#"ssh() { mkdir -p "$1/var/lib"; eval "$(echo "${*:2}" | sed "s,sudo ,,g; s,/var/lib,$1&,g; s,chown,: ,")"; }"#;
+        let steps = format!("{ssh}\nflotilla() {{ \"$0\" \"$@\"; }}\n{steps}");
+        let shell = ["-eo", "pipefail", "-c", &steps, env!("CARGO_BIN_EXE_flotilla")];
+        exits(0, Command::new("bash").args(shell).current_dir(self.0.path()));
+    }
+
+    fn command(&self, hosts: &[u8], roles: &str, flags: &[&str]) -> Command {
+        self.list("machines.toml", hosts, roles);
         let mut plan = flotilla(&["plan", "machines.toml", "--dir", "net"]);
         plan.current_dir(self.0.path()).args(flags);
         plan
     }
 
-    fn first(&self, flags: &[&str]) -> Command {
+    pub fn first(&self, flags: &[&str]) -> Command {
         self.command(&[11, 12, 13], "'log', 'verifier', 'chain', 'builder', 'gateway'", flags)
     }
 
-    fn config(&self) -> Config {
+    pub fn config(&self) -> Config {
         toml::from_str(&fs::read_to_string(self.path("net/config.toml")).unwrap()).unwrap()
     }
 
@@ -186,7 +198,7 @@ fn an_unusable_archive_is_refused_and_can_be_corrected() {
 }
 
 /// The manual's one block of shell commands that has `text`.
-fn printed(text: &str) -> &'static str {
+pub fn printed(text: &str) -> &'static str {
     let blocks = include_str!("../../../../docs/running-a-cluster.md").split("```sh\n").skip(1);
     let mut blocks = blocks.filter_map(|rest| rest.split("```").next()).filter(|block| block.contains(text));
     let block = blocks.next().unwrap_or_else(|| panic!("the manual has no `{text}`"));
@@ -199,10 +211,7 @@ fn the_manuals_steps_give_a_machine_only_its_own_keys() {
     let plan = Plan::new();
     let hosts = plan.first(&["--chains", "2"]).output().unwrap().stdout;
     fs::write(plan.path("hosts.txt"), hosts).unwrap();
-    // Each machine is a folder, and its disks are under it.
-    let ssh = r#"ssh() { mkdir -p "$1/var/lib"; eval "$(echo "${*:2}" | sed "s,sudo ,,g; s,/var/lib,$1&,g; s,chown,: ,")"; }"#;
-    let steps = format!("{ssh}\n{}", printed("ssh"));
-    exits(0, Command::new("bash").args(["-eo", "pipefail", "-c", &steps]).current_dir(plan.0.path()));
+    plan.follow(printed("ssh"));
 
     let config = plan.config();
     for host in config.nodes.iter().map(|node| &node.host) {

@@ -144,7 +144,7 @@ impl Cluster {
     }
 
     pub fn gateway(&self, number: u16) -> Gateway {
-        Gateway(Http::new(&self.url(number), PATIENCE))
+        Gateway::at(&self.url(number))
     }
 }
 
@@ -212,6 +212,15 @@ pub fn slot_of(receipt: &Value) -> u64 {
 pub struct Gateway(Http);
 
 impl Gateway {
+    pub fn at(url: &str) -> Self {
+        Self(Http::new(url, PATIENCE))
+    }
+
+    /// Its receipt, if that comes within a second.
+    pub fn offer(&self, signed: &Signed) -> Option<Value> {
+        self.0.call(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw, 1_000])).ok()
+    }
+
     pub fn answers(&self) -> bool {
         self.0.call::<Value>(None, "flotilla_getStatus", json!([])).is_ok()
     }

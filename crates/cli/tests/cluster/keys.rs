@@ -4,20 +4,13 @@ use crate::{
     gateways::payment,
     harness::{Cluster, Restarted, exits, until},
 };
-use flotilla_load::run::Http;
-use serde_json::{Value, json};
-use std::{fs, time::Duration};
+use std::fs;
 
 const SMALL: [&str; 5] = ["--chains", "7", "--slot-ms", "500", "--chain-nodes=2"];
 
 fn await_service(cluster: &Cluster, gateway: u16) {
     let signed = payment(gateway.into(), 0, 2, 1);
-    let gateway = Http::new(&cluster.url(gateway), Duration::from_secs(30));
-    until("it has a receipt", || {
-        gateway
-            .call::<Value>(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw, 1_000]))
-            .ok()
-    });
+    until("it has a receipt", || cluster.gateway(gateway).offer(&signed));
 }
 
 #[test]

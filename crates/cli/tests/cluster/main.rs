@@ -10,6 +10,7 @@ mod keys;
 mod known;
 mod load;
 mod operations;
+mod procedures;
 mod recovery;
 mod restore;
 mod segments;

@@ -1,0 +1,185 @@
+//! The manual's procedures as printed, one after another, on a planned cluster whose machines are folders.
+
+use crate::{
+    SWAP_ON,
+    directory::{Plan, printed},
+    gateways::payment,
+    harness::{Gateway, Ports, Restarted, exits, flotilla, ports, until},
+};
+use flotilla_load::dev_accounts;
+use flotilla_protocol::cluster::{NodeSpec, Role};
+use serde_json::{Value, json};
+use std::{collections::BTreeMap, fs, path::PathBuf, process::Stdio};
+
+struct Site {
+    running: BTreeMap<String, Restarted>,
+    plan: Plan,
+    ports: Ports,
+    /// Of the payments that are final.
+    receipts: Vec<Value>,
+}
+
+impl Site {
+    fn planned() -> Self {
+        let (plan, ports) = (Plan::new(), ports());
+        let port = ports.first.to_string();
+        let flags = ["--chains", "7", "--slot-ms", "200", "--copies", "2", "--dev-accounts", "--port", &port];
+        let hosts = plan.first(&flags).output().unwrap().stdout;
+        fs::write(plan.path("hosts.txt"), hosts).unwrap();
+        plan.follow(printed("ssh"));
+        let mut site = Self { running: BTreeMap::new(), plan, ports, receipts: Vec::new() };
+        site.start_the_rest();
+        site
+    }
+
+    fn dir_on(&self, host: &str) -> PathBuf {
+        self.plan.path(host).join("var/lib/flotilla")
+    }
+
+    fn nodes(&self) -> Vec<NodeSpec> {
+        self.plan.config().nodes
+    }
+
+    fn hosts_of(&self, role: Role) -> Vec<String> {
+        self.nodes().into_iter().filter(|node| node.role == role).map(|node| node.host).collect()
+    }
+
+    /// Starts each node that is not running, and waits until all are ready.
+    fn start_the_rest(&mut self) {
+        for node in self.nodes() {
+            let mut start = flotilla(&["node", "--name", &node.name, "--dir"]);
+            start.arg(self.dir_on(&node.host)).stderr(Stdio::null());
+            self.running.entry(node.name).or_insert_with(|| Restarted(start.spawn().unwrap()));
+        }
+        until("all are ready", || {
+            let status = self.status()?;
+            status["nodes"].as_array()?.iter().all(|node| node["state"] == "ready").then_some(())
+        });
+    }
+
+    fn status(&self) -> Option<Value> {
+        let status = flotilla(&["status", "--json", "--dir"]).arg(self.plan.path("net")).output().unwrap();
+        serde_json::from_slice(&status.stdout).ok()
+    }
+
+    fn copy(&self, file: &str, host: &str) {
+        fs::copy(self.plan.path("net").join(file), self.dir_on(host).join(file)).unwrap();
+    }
+
+    fn gateways(&self) -> Vec<Gateway> {
+        let at = |host| Gateway::at(&format!("http://{host}:{}", self.ports.first));
+        self.hosts_of(Role::Gateway).iter().map(at).collect()
+    }
+
+    /// Makes one more payment final, and sees that every gateway has all of them unchanged.
+    fn pay_and_audit(&mut self) {
+        let gateways = self.gateways();
+        let signed = payment(0, self.receipts.len() as u64, 1, 1);
+        self.receipts.push(until("it has a receipt", || gateways[0].offer(&signed)));
+        for gateway in &gateways {
+            gateway.reaches("final", &signed);
+            for receipt in &self.receipts {
+                let params = json!([receipt["transactionHash"]]);
+                assert_eq!(gateway.call(SWAP_ON, "eth_getTransactionReceipt", params), *receipt);
+            }
+        }
+    }
+
+    fn replace_machine(&mut self, host: &str) {
+        let names = Vec::from_iter(self.nodes().into_iter().filter(|it| it.host == host).map(|it| it.name));
+        self.running.retain(|name, _| !names.contains(name));
+        fs::remove_dir_all(self.plan.path(host)).unwrap();
+        fs::write(self.plan.path("hosts.txt"), format!("{host} {}\n", names.join(" "))).unwrap();
+        self.plan.follow(printed("ssh"));
+        self.start_the_rest();
+    }
+
+    fn restart(&mut self, name: &str) {
+        self.running.remove(name);
+        self.start_the_rest();
+    }
+
+    /// Runs `restore` on each machine in two rounds. With no archive, its folder goes from each to the next.
+    fn restore_without_the_voters_disks(&mut self, last_flags: &[&str]) {
+        self.running.clear();
+        for voter in self.nodes().iter().filter(|node| node.voter) {
+            fs::remove_dir_all(self.dir_on(&voter.host).join("data").join(&voter.name)).unwrap();
+        }
+        let hosts = self.hosts_of(Role::Chain);
+        hosts.iter().for_each(|host| self.copy("config.toml", host));
+        let mut folder: Option<PathBuf> = None;
+        let mut lines = Vec::new();
+        for is_second_round in [false, true] {
+            for dir in hosts.iter().map(|host| self.dir_on(host)) {
+                if let Some(last) = folder.replace(dir.join("restore")).filter(|last| last.exists()) {
+                    exits(0, std::process::Command::new("cp").arg("-a").args([&last, &dir]));
+                }
+                let mut restore = flotilla(&["restore", "--dir"]);
+                restore.arg(&dir);
+                if is_second_round {
+                    let said = exits(0, restore.args(last_flags));
+                    assert!(!said.contains("LOST:") || !last_flags.is_empty(), "{said}");
+                    lines.push(
+                        said.lines().find(|line| line.contains("restored to")).expect(&said).to_owned(),
+                    );
+                } else {
+                    restore.output().unwrap();
+                }
+            }
+        }
+        assert!(lines.iter().all(|line| *line == lines[0]), "{lines:#?}");
+        self.start_the_rest();
+    }
+}
+
+#[test]
+fn with_no_archive_a_cluster_is_restored_and_every_machine_is_replaced() {
+    let mut site = Site::planned();
+    site.pay_and_audit();
+    site.restore_without_the_voters_disks(&[]);
+    site.pay_and_audit();
+    for host in site.hosts_of(Role::Log) {
+        site.replace_machine(&host);
+        site.pay_and_audit();
+    }
+
+    // The new chain nodes copied the state, and not the first records.
+    site.restore_without_the_voters_disks(&["--force"]);
+    let (gateway, paid) = (&site.gateways()[0], site.receipts.len() as u64);
+    let params = json!([dev_accounts()[0].address, "finalized"]);
+    assert_eq!(gateway.call(SWAP_ON, "eth_getTransactionCount", params), format!("{paid:#x}"));
+    let signed = payment(0, paid, 1, 1);
+    until("it has a receipt", || gateway.offer(&signed));
+    gateway.reaches("final", &signed);
+}
+
+#[test]
+fn a_cluster_gains_an_archive_machines_and_a_new_key_and_is_then_restored() {
+    let mut site = Site::planned();
+    site.pay_and_audit();
+
+    let archive = site.plan.path("archive");
+    fs::create_dir(&archive).unwrap();
+    site.plan.follow(&format!("flotilla plan --dir net --add --archive file://{}", archive.display()));
+    for voter in site.nodes().iter().filter(|node| node.voter) {
+        site.copy("config.toml", &voter.host);
+        site.restart(&voter.name);
+    }
+    until("records are archived", || (site.status()?["archived_slot"].as_u64()? > 0).then_some(()));
+    site.pay_and_audit();
+
+    site.plan.list("more-machines.toml", &[14], "'chain', 'builder', 'gateway'");
+    site.plan.follow(printed("more-machines.toml"));
+    site.plan.follow(printed("ssh"));
+    site.start_the_rest();
+    site.plan.follow("flotilla shards --dir net split 7 2; flotilla shards --dir net add chain-3");
+    site.pay_and_audit();
+
+    site.plan.follow(printed("flotilla revoke"));
+    site.copy("keys/gateway-1.pem", &site.hosts_of(Role::Gateway)[1]);
+    site.restart("gateway-1");
+    site.pay_and_audit();
+
+    site.restore_without_the_voters_disks(&[]);
+    site.pay_and_audit();
+}
