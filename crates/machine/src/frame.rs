@@ -9,7 +9,7 @@ use crate::{
     trace::Tracer,
 };
 use alloy_primitives::{Address, Bytes, U256};
-use flotilla_protocol::{SYSTEM_ADDRESS, genesis::SYSTEM_CODE};
+use flotilla_protocol::{Rules, SYSTEM_ADDRESS, genesis::SYSTEM_CODE};
 use revm::{
     bytecode::Bytecode,
     handler::precompile_output_to_interpreter_result,
@@ -347,6 +347,9 @@ impl Run<'_> {
                 None => {}
                 Some(InterpreterAction::Return(result)) => {
                     if result.result == InstructionResult::SelfDestruct {
+                        if self.overflowed_heir_of(message.to) {
+                            break Exit::halt(InstructionResult::OverflowPayment);
+                        }
                         self.trace_selfdestruct(message);
                     }
                     break result.into();
@@ -362,6 +365,14 @@ impl Run<'_> {
         interpreter.stack.clear();
         self.spare_stacks.push(interpreter.stack);
         exit
+    }
+
+    /// Whether the SELFDESTRUCT that `address` has just run must fail. Before version 3 the balance wrapped.
+    #[cold]
+    fn overflowed_heir_of(&mut self, address: Address) -> bool {
+        let (heir, amount) = self.world.last_selfdestruct;
+        let account = self.world.account(heir);
+        self.world.env.rules >= Rules::V3 && heir != address && self.world.state.balance(account) < amount
     }
 
     /// Runs a call or a create and hands its result to `parent`. An error ends the parent too.

@@ -1,15 +1,16 @@
-//! One chain's revm, over the judge's state. It is stock, but for noting storage accesses in the journal.
+//! One chain's revm, over the judge's state. It is stock, but for noting storage accesses in the journal,
+//! and for a `SELFDESTRUCT` that would overflow.
 
 use super::journal::Journal;
 use crate::state::ChainState;
 use alloy_primitives::{Address, B256, KECCAK256_EMPTY, U256, map::HashMap};
-use flotilla_protocol::{Account, Key, SlotEnv, Value};
+use flotilla_protocol::{Account, Key, Rules, SlotEnv, Value};
 use revm::{
     Context, Database, MainBuilder, MainContext, MainnetEvm,
     bytecode::{Bytecode, opcode},
     context::{BlockEnv, CfgEnv, JournalTr, LocalContext, TxEnv},
     interpreter::{
-        Instruction, InstructionContext, InstructionExecResult, instructions::host,
+        Instruction, InstructionContext, InstructionExecResult, InstructionResult, instructions::host,
         interpreter::EthInterpreter,
     },
     primitives::hardfork::SpecId,
@@ -41,6 +42,7 @@ pub struct Common {
 pub fn new_evm(state: ChainState, slot: SlotEnv, block: BlockEnv, common: Common) -> ChainEvm {
     let Common { journal, memory, analysed } = common;
     let cfg = CfgEnv::new_with_spec(SpecId::OSAKA).with_chain_id(state.chain().id());
+    let rules = slot.rules;
     let store = Store { state, slot, analysed };
     let mut evm = Context::mainnet()
         .with_cfg(cfg)
@@ -53,6 +55,9 @@ pub fn new_evm(state: ChainState, slot: SlotEnv, block: BlockEnv, common: Common
     let instructions = evm.instruction.instruction_table_mut();
     instructions[opcode::SLOAD as usize] = Instruction::new(sload);
     instructions[opcode::SSTORE as usize] = Instruction::new(sstore);
+    if rules >= Rules::V3 {
+        instructions[opcode::SELFDESTRUCT as usize] = Instruction::new(selfdestruct);
+    }
     evm
 }
 
@@ -70,6 +75,19 @@ fn sstore(Step { interpreter, host }: Step<'_>) -> InstructionExecResult {
     host::sstore(Step { interpreter, host })?;
     host.chain.borrow_mut().write((interpreter.input.target_address, slot), value);
     Ok(())
+}
+
+fn selfdestruct(Step { interpreter, host }: Step<'_>) -> InstructionExecResult {
+    let (own, heir) =
+        (interpreter.input.target_address, Address::from_word(interpreter.stack.peek(0)?.into()));
+    let balance = |host: &ChainContext, of| host.journaled_state.state[&of].info.balance;
+    let amount = balance(host, own);
+    match host::selfdestruct(Step { interpreter, host }) {
+        Err(InstructionResult::SelfDestruct) if heir != own && balance(host, heir) < amount => {
+            Err(InstructionResult::OverflowPayment)
+        }
+        ended => ended,
+    }
 }
 
 /// What a transaction did to one chain's native coin.

@@ -10,7 +10,7 @@ use alloy_primitives::{Bytes, TxKind, U256};
 use alloy_sol_types::{Revert, SolCall, SolError};
 use flotilla_machine::{Env, declared_chains};
 use flotilla_protocol::{
-    CallOutcome, ChainSet, Executed, Params, RecordHeader, Rules, SYSTEM_ADDRESS, Transaction,
+    CallOutcome, ChainSet, Executed, Key, Params, RecordHeader, Rules, SYSTEM_ADDRESS, Transaction,
     genesis::{Genesis, GenesisAccount},
 };
 use rand::{SeedableRng, rngs::StdRng};
@@ -97,8 +97,34 @@ fn a_home_leg_that_cannot_pay_for_its_output_undoes_its_crossings_before_the_ear
     crate::assert_finds(&network.check(None), &[]);
 }
 
+/// Releases before 0.3.0 took a genesis that makes this possible.
+#[test]
+fn a_selfdestruct_that_would_overflow_its_heir_fails_from_version_3_of_the_rules() {
+    let (heir, rich) = (contract(1), U256::MAX - U256::from(8));
+    for (rules, value, success, left) in [
+        (Rules::V2, 100, true, U256::from(91)),
+        (Rules::V3, 100, false, rich),
+        (Rules::V3, 8, true, U256::MAX),
+    ] {
+        let mut code = Code::default();
+        code.push(heir.as_slice()).ops(&[SELFDESTRUCT]);
+        let mut genesis = funded();
+        genesis.alloc.insert(contract(0), GenesisAccount::contract(code.0.clone().into()));
+        genesis.alloc.insert(heir, GenesisAccount { balance: rich, ..GenesisAccount::default() });
+        for (to, input) in [(TxKind::Call(contract(0)), Bytes::new()), (TxKind::Create, code.0.into())] {
+            let mut network = Network::under(rules, genesis.clone());
+            let fields =
+                TxEip1559 { to, input, value: U256::from(value), ..network.blank(Signer(0), chain(1)) };
+            assert_eq!(network.frame(vec![Signer(0).sign(fields)])[0].context.success, success);
+            assert_eq!(network.value(chain(1), Key::Account(heir)).as_account().balance, left);
+            network.seal();
+            crate::assert_finds(&network.check(None), &[]);
+        }
+    }
+}
+
 fn compare_one_network(seed: u64) -> impl Iterator<Item = String> {
-    [Rules::V1, Rules::V2].into_iter().flat_map(move |rules| compare_under(rules, seed))
+    [Rules::V1, Rules::V2, Rules::V3].into_iter().flat_map(move |rules| compare_under(rules, seed))
 }
 
 fn compare_under(rules: Rules, seed: u64) -> BTreeSet<String> {
