@@ -140,3 +140,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N145: an empty archive is never written (open)](N145-empty-archive-not-written.md)
 - [N146: the log waits if the old leader dies during a cold start (open)](N146-leader-dies-in-doubt.md)
 - [N147: `up` waits for a revoked chain node (open)](N147-up-waits-for-revoked.md)
+- [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)
