@@ -7,6 +7,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K3: a receipt rested on two copies](K3-two-copies.md)
 - [K7: a sending gateway passes on the builder's receipts unchecked (open)](K7-unchecked-receipts.md)
 - [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
+- [K24: a call that takes longer than a slot was always refused (fixed in part)](K24-longer-than-a-slot.md)
 - [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
 - [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
 - [N2: a copied directory wrote into its original's archive](N2-copied-directory.md)
@@ -79,6 +80,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N72: `plan` took an unusable archive](N72-unusable-archive.md)
 - [N73: a builder's task could die unseen](N73-builder-tasks.md)
 - [N74: resends in a long redo could stop all intake](N74-held-refusals.md)
+- [N77 and N241: work that gas did not bound](N77-recompiling-stalls.md)
 - [N79: a redo dropped a transfer whose funds had only stepped out](N79-funded-payment-dropped.md)
 - [N80, K6, K11: a redo dropped and reordered what had done nothing wrong](N80-cheap-calls-dropped.md)
 - [N81: `restore` trusted a snapshot by its name](N81-restore-trusts-snapshot-names.md)
@@ -141,3 +143,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N146: the log waits if the old leader dies during a cold start (open)](N146-leader-dies-in-doubt.md)
 - [N147: `up` waits for a revoked chain node (open)](N147-up-waits-for-revoked.md)
 - [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)
+- [N240: a scheduled frame ran a new contract as if it had no code](N240-account-before-its-code.md)

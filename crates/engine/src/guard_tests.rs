@@ -182,3 +182,21 @@ fn the_tracer_gives_up_before_it_keeps_much() {
     };
     assert_eq!([32, 32 << 10].map(trace_with), [Ok(()), Err(trace::Unsupported::TooLong)]);
 }
+
+#[test]
+fn the_tracer_gives_up_before_precompiles_take_long() {
+    use asm::*;
+    use duel::{CHAINS, Duel, call, user};
+
+    let trace_with = |recoveries| {
+        let (mut duel, ecrecover) = (Duel::new(), alloy_primitives::Address::with_last_byte(1));
+        let code = (0..recoveries).fold(asm(), |code, _| code.call(ecrecover, &[]).ops(&[POP]));
+        duel.install(CHAINS[0], user(20), &code.0, 0);
+        let transaction = duel.sign(user(0), call(CHAINS[0], user(20), Vec::new()));
+        let params = flotilla_protocol::Params { base_fee: 7, ..Default::default() };
+        let env = flotilla_machine::Env::new(&params, &duel.slot);
+        let facts = crate::facts::Facts::new(&flotilla_machine::Machine::new(), &env, &transaction).unwrap();
+        crate::trace::trace_calls(&facts, &duel.state, &mut Default::default(), true).map(drop)
+    };
+    assert_eq!([20, 250].map(trace_with), [Ok(()), Err(crate::trace::Unsupported::TooLong)]);
+}

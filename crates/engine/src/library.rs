@@ -18,6 +18,8 @@ const CAPACITY_BYTES: usize = 256 << 20;
 const MAX_DEPTH: u8 = 8;
 /// The most programs under one entry. Paths that go on multiplying are left to the programs for single calls.
 const MAX_FAMILY: u32 = 64;
+/// How many operations one call compiles again, unless one program has more. That takes about a millisecond.
+const COVERED_OPS: usize = 12_000;
 const MAX_GAPS: usize = 1 << 16;
 
 pub type PathId = u32;
@@ -150,8 +152,7 @@ impl Library {
         }
         let id = self.paths.len() as PathId;
         let (root, depth) = self.lineage(fork).unwrap_or((id, 0));
-        // Scouts keep a copy of the program.
-        self.bytes += 2 * program.bytes() + slice.bytes();
+        self.bytes += bytes(&program, &slice);
         let opening = opening.map(|opening| numbered(&mut self.recipes, opening));
         self.paths.push(Path {
             weight: program.effects.weight(),
@@ -180,10 +181,26 @@ impl Library {
         }
     }
 
-    /// Extends a path's slice to a value that has turned out to be contended.
-    pub fn cover(&mut self, id: PathId, observed: Reg) {
-        let path = &mut self.paths[id as usize];
-        path.slice = Slice::new(&path.program, Some(&path.slice), Some(observed));
+    /// Extends paths' slices to values that have turned out to be contended, the smallest first and only as far as one
+    /// call can afford. Later calls find the others again. Gives the size of those programs, in operations.
+    pub fn cover(&mut self, contended: impl IntoIterator<Item = (PathId, Reg)>) -> usize {
+        let sized = |(id, observed)| (self.path(id).program.ops.len(), id, observed);
+        let mut contended = Vec::from_iter(contended.into_iter().map(sized));
+        contended.sort_unstable();
+        let mut done = 0;
+        for same in contended.chunk_by(|a, b| a.1 == b.1) {
+            let (ops, id, _) = same[0];
+            if done > 0 && done + ops > COVERED_OPS {
+                break;
+            }
+            done += ops;
+            let observed = Vec::from_iter(same.iter().map(|(.., observed)| *observed));
+            let path = &mut self.paths[id as usize];
+            let slice = Slice::new(&path.program, Some(&path.slice), &observed);
+            self.bytes += slice.bytes().saturating_sub(path.slice.bytes());
+            path.slice = slice;
+        }
+        done
     }
 
     #[cfg(test)]
@@ -192,7 +209,7 @@ impl Library {
             change(&mut path.program);
             path.program.compile();
             path.opening = Opening::new(&path.program).map(|opening| numbered(&mut self.recipes, opening));
-            path.slice = Slice::new(&path.program, Some(&path.slice), None);
+            path.slice = Slice::new(&path.program, Some(&path.slice), &[]);
         }
     }
 
@@ -210,6 +227,11 @@ impl Library {
         let Fork::Exit(parent, _) = fork else { return None };
         Some((self.path(parent).root, self.path(parent).depth + 1))
     }
+}
+
+/// What a path takes. Scouts keep a copy of the program.
+pub fn bytes(program: &Program, slice: &Slice) -> usize {
+    2 * program.bytes() + slice.bytes()
 }
 
 fn numbered(recipes: &mut HashMap<Recipe, u32>, opening: Opening) -> (u32, Opening) {

@@ -61,6 +61,10 @@ pub struct Stats {
     /// How long the committer has been at its own work, by the wall clock.
     pub committing: Duration,
     pub programs: u64,
+    /// The memory that those took when they were learned.
+    pub program_bytes: u64,
+    /// The size of the programs whose slices the calling thread has compiled again, in operations.
+    pub recompiled: u64,
     /// Pieces of programs for single calls.
     pub fragments: u64,
     /// The memory that those have taken. The library starts again from empty when it is full.

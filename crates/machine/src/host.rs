@@ -45,6 +45,12 @@ pub(crate) struct World<'a> {
 }
 
 impl World<'_> {
+    /// The environment, for whatever in it differs from one slot to the next.
+    fn read_slot(&self) -> &Env {
+        self.state.has_read_slot.set(true);
+        self.env
+    }
+
     pub fn account(&mut self, address: Address) -> AccountIndex {
         self.state.account(&mut self.source, self.chain, address)
     }
@@ -123,15 +129,15 @@ impl Host for World<'_> {
     }
 
     fn prevrandao(&self) -> Option<U256> {
-        Some(self.env.prevrandao.into())
+        Some(self.read_slot().prevrandao.into())
     }
 
     fn block_number(&self) -> U256 {
-        U256::from(self.env.slot)
+        U256::from(self.read_slot().slot)
     }
 
     fn timestamp(&self) -> U256 {
-        U256::from(self.env.timestamp)
+        U256::from(self.read_slot().timestamp)
     }
 
     fn beneficiary(&self) -> Address {
@@ -139,7 +145,7 @@ impl Host for World<'_> {
     }
 
     fn slot_num(&self) -> U256 {
-        U256::from(self.env.slot)
+        U256::from(self.read_slot().slot)
     }
 
     fn chain_id(&self) -> U256 {
@@ -179,7 +185,7 @@ impl Host for World<'_> {
     }
 
     fn block_hash(&mut self, number: u64) -> Option<B256> {
-        Some((self.env.ancestor_hash)(self.chain, number))
+        Some((self.read_slot().ancestor_hash)(self.chain, number))
     }
 
     /// As in EIP-6780: only a contract that this transaction created is removed.

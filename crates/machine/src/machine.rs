@@ -111,6 +111,12 @@ impl Machine {
         self.execute_tx(env, state, &Tx::signed(env, transaction))
     }
 
+    /// Whether the last transaction read its slot's number, time or randomness, or a block's hash. If not, it has the
+    /// same result in any slot that has the same rules.
+    pub fn has_read_slot(&self) -> bool {
+        self.state.has_read_slot.get()
+    }
+
     pub(crate) fn execute_tx(
         &mut self,
         env: &Env,

@@ -5,7 +5,7 @@
 
 use super::{Calls, Effect, Entry, Fragment, FragmentId, Params, Route};
 use crate::{
-    program::{Code, EndingShape, Exit, Op, Reg, Template},
+    program::{Code, EndingShape, Exit, OP_NANOS, Op, Reg, Template},
     routine::{Known, Routine},
 };
 use alloy_primitives::{B256, U256};
@@ -217,7 +217,10 @@ impl Trace {
         }
         let bytes =
             hashed.iter().chain([&ending.output]).map(Template::len).chain(effects.iter().map(Effect::bytes));
-        let cost = ops.len() + bytes.sum::<usize>() / BYTES_PER_OP;
+        let bytes = bytes.sum::<usize>();
+        let time = |op: &Op| if let Code::Pure(pure) = op.code { pure.nanos() / OP_NANOS } else { 1 };
+        let cost = ops.iter().map(time).sum::<usize>() + bytes / BYTES_PER_OP;
+        let size = ops.len() + bytes / BYTES_PER_OP;
         let routine = Routine::new(ops, &known, self.entry.len.into());
         let mut read = BTreeSet::from_iter(routine.interpreted().flat_map(Op::operands).copied());
         let note = &mut |reg: &mut Reg| _ = read.insert(*reg);
@@ -234,6 +237,7 @@ impl Trace {
             known,
             registers: next.into(),
             cost,
+            size,
             branch_bytes: 0,
             routine,
             hashed,

@@ -96,6 +96,8 @@ pub struct Fragment {
     ending: EndingShape,
     /// Roughly its time, in operations.
     cost: usize,
+    /// The same if all took equally long.
+    size: usize,
     /// The memory that the learner keeps for it.
     branch_bytes: usize,
 }
@@ -103,7 +105,7 @@ pub struct Fragment {
 impl Fragment {
     /// Roughly how much memory it takes, with what the learner keeps.
     pub fn bytes(&self) -> usize {
-        self.routine.bytes() + self.branch_bytes + 16 * self.cost
+        self.routine.bytes() + self.branch_bytes + 16 * self.size
     }
 }
 

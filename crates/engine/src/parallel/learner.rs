@@ -5,7 +5,7 @@ use crate::{
     cells::Cells,
     draft::Drafts,
     facts::Facts,
-    library::Fork,
+    library::{self, Fork},
     program::{Arena, Opening, Program, Registers, Slice},
     scout::Sketch,
     trace::{Unsupported, trace_calls, trace_whole},
@@ -17,6 +17,12 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
 };
+
+/// What an ordinary lesson adds to the library at most, for each unit of its gas and in all. A full library starts again
+/// from empty, so larger ones share an allowance that cannot fill it.
+const BYTES_PER_GAS: u64 = 8;
+const ORDINARY_BYTES: u64 = 2 << 20;
+const OUTSIZE_ALLOWANCE: u64 = 16 << 20;
 
 /// A transaction that found no program, and what it read.
 pub struct Lesson {
@@ -62,6 +68,8 @@ pub struct Learner {
     forest: (u64, Forest),
     /// What the current lesson has added to the forest.
     grown: Vec<Arc<Fragment>>,
+    /// How much of the allowance that edition has used.
+    outsize_bytes: u64,
 }
 
 /// The state as the transaction saw it.
@@ -76,7 +84,7 @@ impl StateReader for Lesson {
 impl Learner {
     pub fn learn(&mut self, lesson: Lesson) -> Learned {
         if self.forest.0 != lesson.edition {
-            self.forest = (lesson.edition, Forest::default());
+            (self.forest, self.outsize_bytes) = ((lesson.edition, Forest::default()), 0);
         }
         let result =
             catch_unwind(AssertUnwindSafe(|| self.programs(&lesson))).unwrap_or(Err(Failure::Rejected));
@@ -85,6 +93,15 @@ impl Learner {
         }
         self.forest.1.prune(self.grown.drain(..).count());
         Learned { edition: lesson.edition, fork: lesson.fork, result }
+    }
+
+    fn afford(&mut self, bytes: usize, outcome: &Outcome) -> Result<(), Unsupported> {
+        let bytes = bytes as u64;
+        if bytes > ORDINARY_BYTES.min(BYTES_PER_GAS * outcome.executed.gas_used) {
+            let all = Some(self.outsize_bytes + bytes).filter(|all| *all <= OUTSIZE_ALLOWANCE);
+            self.outsize_bytes = all.ok_or(Unsupported::TooLong)?;
+        }
+        Ok(())
     }
 
     fn programs(&mut self, lesson: &Lesson) -> Result<Programs, Failure> {
@@ -96,7 +113,8 @@ impl Learner {
             return self.fragments(&facts, lesson, expected).map(Programs::Calls);
         }
         let program = trace_whole(&facts, lesson, lesson.merge_branches)?;
-        let slice = Slice::new(&program, None, None);
+        let slice = Slice::new(&program, None, &[]);
+        self.afford(library::bytes(&program, &slice), &expected)?;
         if !self.reproduces((&program, &slice), &facts, lesson, &expected) {
             return Err(Failure::Rejected);
         }
@@ -113,12 +131,14 @@ impl Learner {
         lesson: &Lesson,
         mut expected: Outcome,
     ) -> Result<Vec<Arc<Fragment>>, Failure> {
-        let forest = &mut self.forest.1;
-        for trace in trace_calls(facts, lesson, &mut forest.split, lesson.merge_branches)? {
-            self.grown.extend(forest.grow(trace).or(Err(Failure::Rejected))?);
+        for trace in trace_calls(facts, lesson, &mut self.forest.1.split, lesson.merge_branches)? {
+            self.grown.extend(self.forest.1.grow(trace).or(Err(Failure::Rejected))?);
         }
+        self.afford(self.grown.iter().map(|fragment| fragment.bytes()).sum(), &expected)?;
         // It may pass a limit that only running it applies.
-        let mut ours = forest
+        let mut ours = self
+            .forest
+            .1
             .calls
             .run(facts, lesson, &mut self.regs, &mut self.buffers)
             .or(Err(Unsupported::TooLong))?;

@@ -20,7 +20,7 @@ mod shares;
 use crate::{
     LeftOut, Limits, Options, Order, Outcome, Scheduling, Stats,
     cells::Cells,
-    library::{Fork, Library},
+    library::{self, Fork, Library},
     plain::Plain,
     roll::Roll,
     scout::Guide,
@@ -117,6 +117,7 @@ impl Parallel {
                 Ok(Programs::Whole(whole)) if edition == self.library.edition => {
                     let (program, slice, opening, mut sketch) = *whole;
                     self.stats.programs += 1;
+                    self.stats.program_bytes += library::bytes(&program, &slice) as u64;
                     if let Some(id) = self.library.add(fork, program, slice, opening) {
                         sketch.opening.clone_from(&self.library.path(id).opening);
                         self.guide.announce(fork, id, sketch);
@@ -204,7 +205,7 @@ impl Parallel {
         }
         self.futile.next_call(notes.futile);
         self.long.next_call(notes.long);
-        notes.contended.into_iter().for_each(|(path, observed)| self.library.cover(path, observed));
+        self.stats.recompiled += self.library.cover(notes.contended) as u64;
         let included = &outcome.batch.transactions;
         let awaits_programs = |(lacking, ..): &&(Lacking, _, _)| {
             lacking[0].is_some_and(|fork| !self.library.has_given_up(fork))

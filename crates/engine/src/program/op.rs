@@ -153,12 +153,25 @@ pub enum Pure {
     StoreRefund,
 }
 
+/// About how long a cheap operation takes. Budgets count in these.
+pub const OP_NANOS: usize = 3;
+
 impl Pure {
     pub fn arity(self) -> usize {
         match self {
             Self::IsZero | Self::Not | Self::Clz => 1,
             Self::AddMod | Self::MulMod | Self::Select | Self::StoreCost | Self::StoreRefund => 3,
             _ => 2,
+        }
+    }
+
+    /// About how long it takes.
+    pub fn nanos(self) -> usize {
+        match self {
+            Self::Exp => 3000,
+            Self::Div | Self::SDiv | Self::Mod | Self::SMod | Self::AddMod | Self::MulMod => 50,
+            Self::Mul => 10,
+            _ => OP_NANOS,
         }
     }
 

@@ -3,7 +3,7 @@
 //! A worker runs the whole program on the state at the start of the call. If only values that the slice covers
 //! have changed since, the committer redoes just the slice.
 
-use super::{Code, Field, Input, Op, Program, Pure, Reg, Registers, Write};
+use super::{Code, Field, Input, OP_NANOS, Op, Program, Reg, Registers, Write};
 use crate::{facts::Facts, mark::Mark, routine::Routine};
 use alloy_primitives::U256;
 use std::{collections::BTreeSet, sync::atomic::AtomicBool};
@@ -41,8 +41,8 @@ pub struct Observed {
 }
 
 impl Slice {
-    /// Covers what the program writes, what `earlier` covers, and the observation in `also`.
-    pub fn new(program: &Program, earlier: Option<&Self>, also: Option<Reg>) -> Self {
+    /// Covers what the program writes, what `earlier` covers, and the observations in `also`.
+    pub fn new(program: &Program, earlier: Option<&Self>, also: &[Reg]) -> Self {
         let covered = |reg| {
             earlier.is_some_and(|slice| slice.watched.iter().any(|seen| seen.contended && seen.reg == reg))
         };
@@ -53,7 +53,7 @@ impl Slice {
         let (mut observed, mut ops) = (Vec::new(), Vec::new());
         for op in &program.ops {
             dirty[usize::from(op.out)] = if let Code::Observe(field) = op.code {
-                let contended = written(op.imm, field) || covered(op.out) || also == Some(op.out);
+                let contended = written(op.imm, field) || covered(op.out) || also.contains(&op.out);
                 observed.push(Observed { access: op.imm, field, reg: op.out, contended });
                 contended
             } else {
@@ -137,12 +137,10 @@ impl Slice {
 
 /// About how long an operation takes.
 fn nanos(program: &Program, op: &Op) -> usize {
-    use Pure::*;
     match op.code {
         Code::Keccak => 300 + 2 * program.hashed[usize::from(op.imm)].len(),
-        Code::Pure(Exp) => 1000,
-        Code::Pure(Div | SDiv | Mod | SMod | AddMod | MulMod) | Code::Open | Code::Listed => 50,
-        Code::Pure(Mul) => 10,
-        _ => 3,
+        Code::Pure(pure) => pure.nanos(),
+        Code::Open | Code::Listed => 50,
+        _ => OP_NANOS,
     }
 }

@@ -8,6 +8,8 @@ const MAX_WORK: usize = 32 << 20;
 /// The weight of one program's templates, which the committer's thread walks whenever it extends a slice.
 const MAX_KEPT: usize = 2 << 20;
 pub const STEP: usize = 8;
+/// For each unit of a precompile's gas. That allows for a few fresh starts of the most that a program may pay them.
+pub const PRECOMPILE_GAS: usize = 64;
 const PATCH: usize = 128;
 
 #[derive(Clone, Copy, Default)]

@@ -6,7 +6,7 @@
 
 use super::budget::{Budget, STEP};
 use crate::{
-    program::{Byte, Code, Field, Input, Op, Pure, Reg, Template, runs},
+    program::{Byte, Code, Field, Input, OP_NANOS, Op, Pure, Reg, Template, runs},
     routine::Known,
 };
 use alloy_primitives::{
@@ -181,6 +181,7 @@ impl Graph {
     }
 
     pub fn apply(&mut self, pure: Pure, args: [Reg; 3]) -> Reg {
+        self.budget.spend(pure.nanos() / OP_NANOS);
         let mut args = args.map(|arg| self.known(arg).map_or(arg, |value| self.constant(value)));
         if args.iter().all(|arg| self.node(*arg).op.is_none()) {
             return self.constant(self.compute(pure, args));

@@ -3,7 +3,7 @@
 
 use super::{
     Tracer, Unsupported,
-    budget::Budget,
+    budget::{Budget, PRECOMPILE_GAS},
     call::{Callee, Ending, Message},
     graph::{Graph, ONE},
     meter::Meter,
@@ -376,6 +376,7 @@ impl World for Single<'_, '_> {
     ) -> Result<Ending, Unsupported> {
         let (input, gas) = (tracer.concrete(&message.input)?, tracer.graph.value(message.gas).to());
         let (spent, output) = calls::precompile(&address, &input, gas).ok_or(Unsupported::Native)?;
+        tracer.graph.budget.spend(spent as usize * PRECOMPILE_GAS);
         let returned = (CallOutcome::Success, output.into(), [U256::from(spent), U256::ZERO]);
         Ok(tracer.invoke(calls::Callee::Precompile(address), message, returned))
     }

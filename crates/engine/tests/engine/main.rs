@@ -16,6 +16,7 @@ mod history;
 mod isolation;
 mod learning;
 mod leaving_out;
+mod new_code;
 mod programs;
 mod uniswap;
 mod workloads;

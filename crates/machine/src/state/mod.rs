@@ -13,6 +13,7 @@ use crate::{Touch, code::CodeCache};
 use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
 use flotilla_protocol::{Account, Chain, Key, Log, Value};
 use revm::{bytecode::Bytecode, state::AccountInfo};
+use std::cell::Cell;
 use table::Table;
 
 /// An account's place in [`State::accounts`].
@@ -28,6 +29,8 @@ pub(crate) struct State {
     pub listed: Table<(Chain, Key), ()>,
     pub logs: Vec<(Chain, Log)>,
     pub journal: Journal,
+    /// Whether it has asked for anything that differs from one slot to the next.
+    pub has_read_slot: Cell<bool>,
     codes_read: Table<(Chain, B256), Value>,
     undo: Vec<Undo>,
 }
@@ -92,7 +95,9 @@ impl AccountCell {
 
 impl State {
     pub fn clear(&mut self) {
-        let Self { accounts, slots, transient, listed, logs, journal, codes_read, undo } = self;
+        let Self { accounts, slots, transient, listed, logs, journal, has_read_slot, codes_read, undo } =
+            self;
+        has_read_slot.set(false);
         accounts.clear();
         slots.clear();
         transient.clear();

@@ -13,7 +13,7 @@ use super::{
 use crate::{LeftOut, Limits, Order, plain::Plain};
 use alloy_primitives::{B256, TxHash};
 use flotilla_machine::{Env, Outcome};
-use flotilla_protocol::{Chain, Key, Overload, Rules, StateReader, Transaction};
+use flotilla_protocol::{Chain, Key, Overload, StateReader, Transaction};
 use foldhash::{HashMap, HashSet};
 use reservation::Reservation;
 use std::{io, sync::Arc, time::Duration};
@@ -162,11 +162,13 @@ impl Aside {
             && matches!(entry.stage, Stage::Finished(_))
             && let Stage::Finished(finished) = std::mem::replace(&mut entry.stage, Stage::Running)
         {
-            let Finished { env, copies, result, took, .. } = *finished;
+            let Finished { env, has_read_slot, copies, result, took, .. } = *finished;
+            let suits_slot =
+                env.rules == plain.env.rules && (!has_read_slot || slot_of(&env) == slot_of(plain.env));
             let mut keys = Vec::from_iter(copies.keys().copied());
             let result = match result {
                 Ok(outcome) => match changed(&copies, &outcome, state) {
-                    None if slot_of(&env) == slot_of(plain.env) => return Progress::Done(Box::new(outcome)),
+                    None if suits_slot => return Progress::Done(Box::new(outcome)),
                     changed => Ok(changed),
                 },
                 Err(why) => Err(why),
@@ -231,8 +233,8 @@ impl Aside {
     }
 }
 
-fn slot_of(env: &Env) -> (B256, u64, Rules) {
-    (env.prevrandao, env.timestamp, env.rules)
+fn slot_of(env: &Env) -> (B256, u64) {
+    (env.prevrandao, env.timestamp)
 }
 
 /// A key that a run read and that now has another value: one in storage, if there is one. The run wrote any key of

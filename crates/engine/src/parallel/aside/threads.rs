@@ -34,6 +34,8 @@ pub struct Finished {
     pub hash: TxHash,
     pub contract: Contract,
     pub env: Env,
+    /// Whether its result holds only in that slot.
+    pub has_read_slot: bool,
     /// Every value that the run read, and perhaps more.
     pub copies: Copies,
     pub result: Result<Outcome, LeftOut>,
@@ -199,7 +201,9 @@ fn work((queue, wake): &(Mutex<Queue>, Condvar), reporter: &Sender<Report>, most
         let result =
             Plain { env: &env, clock: &clock, pulse: &pulse }.execute(&mut machine, &state, &transaction);
         let (copies, took) = (state.copies.take(), clock.worked() - started);
-        _ = reporter.send(Report::Finished(Box::new(Finished { hash, contract, env, copies, result, took })));
+        let has_read_slot = machine.has_read_slot();
+        let finished = Finished { hash, contract, env, has_read_slot, copies, result, took };
+        _ = reporter.send(Report::Finished(Box::new(finished)));
 
         held = queue.lock();
         count_down(&mut held.running, &contract);

@@ -24,8 +24,8 @@ use crate::{
     roll::Roll,
 };
 use drafts::Setback;
-use flotilla_machine::{Access, Outcome, Tip};
-use flotilla_protocol::{Chain, Key, StateReader, Transaction, weight};
+use flotilla_machine::{Access, Outcome, Tip, Touch};
+use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value, weight};
 use foldhash::{HashMap, HashSet};
 use std::{sync::Arc, time::Duration};
 
@@ -305,11 +305,15 @@ impl<'a, S: StateReader> Committer<'_, 'a, S> {
     }
 
     fn stale_places(&self, outcome: &Outcome) -> impl Iterator<Item = (Chain, Key)> {
-        // A hash names its code for good, so only other keys go stale.
-        outcome.access.touches.iter().filter(|touch| !matches!(touch.key, Key::Code(_))).filter_map(|touch| {
-            let cell = self.cells.find(Mark::new(touch.chain, &touch.key));
-            (self.cells.written(cell)? != touch.before).then_some((touch.chain, touch.key))
-        })
+        let is_stale = |touch: &&Touch| match touch.key {
+            // A hash names its code for good, but a true state has the code of each of its accounts.
+            Key::Code(_) => touch.before == Value::Absent && touch.after.is_none(),
+            _ => {
+                let cell = self.cells.find(Mark::new(touch.chain, &touch.key));
+                self.cells.written(cell).is_some_and(|now| now != touch.before)
+            }
+        };
+        outcome.access.touches.iter().filter(is_stale).map(|touch| (touch.chain, touch.key))
     }
 
     fn nonce_is_next(&self, transaction: &Transaction) -> bool {

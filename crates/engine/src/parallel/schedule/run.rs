@@ -146,7 +146,11 @@ impl<'a> Ran<'a> {
         let supplied = scratch.trail.guessed();
         let Guess::Plain(outcome, _) = &guess else { return Self::without_result(transaction, guess) };
         let (mut uses, mut versions, gas_spent) = (Vec::new(), Vec::new(), outcome.gas_spent);
-        for touch in &outcome.access.touches {
+        // Versions are published in this order, and whoever sees a new account must find its code.
+        let touches = |are_code| {
+            outcome.access.touches.iter().filter(move |touch| matches!(touch.key, Key::Code(_)) == are_code)
+        };
+        for touch in touches(true).chain(touches(false)) {
             let (mark, is_storage) =
                 (Mark::new(touch.chain, &touch.key), matches!(touch.key, Key::Storage(..)));
             uses.push(Use { hash: mark.hash(), is_storage, writes: touch.after.is_some() });
