@@ -1,7 +1,11 @@
-# N137: reads by block and index delay sends (open)
+# N137: reads by block and index delayed sends
 
-**Found by** a model tester of the gateway's fixes. Four WebSockets delay others' sends by up to 8.6 s.
+**Found by** a model tester of the gateway's fixes. Four WebSockets delayed others' sends by up to 8.6 s.
 
-**Cause.** `methods/blocks.rs` decodes on the network's thread.
+**Cause.** `eth_getTransactionByBlock…AndIndex` decoded a part, and an entry with all its logs, on the threads that serve connections.
 
-No fix has been tried.
+**Fix.** It runs on the workers, in its connection's turn, and counts as a block. `flotilla_getJournal` rendered on those threads too, and has moved.
+
+**Test.** `memory.test.mjs`: "reads by block and index…". It compares the threads' CPU time, so it needs no quiet machine.
+
+**Cost.** A hand-over to a worker for each such read.

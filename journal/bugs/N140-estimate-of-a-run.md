@@ -1,7 +1,13 @@
-# N140: an estimate calls a valid `run` reverted (open)
+# N140: an estimate called a valid `run` reverted
 
-**Found by** a model tester of the gateway's fixes. It shows when the run leaves 1.5 fees, or spends what an earlier leg earned.
+**Found by** a model tester of the gateway's fixes. It showed when the run left 1.5 fees, or spent what an earlier leg earned.
 
-**Cause.** Not traced. It is what N96's fix left.
+**Cause.** Gas is paid for first, so too high a limit fails as surely as too low a one. N96's fix guessed the limit from the legs' values and the fee cap.
+But gas is paid for at its price, not its cap, and a leg can bring coins in.
 
-No fix has been tried.
+**Fix.** The guess is gone. If a priced call fails with all the gas that its sender can afford, it runs for free. If that succeeds, it runs at its price
+with the least gas that the free run needs. That covers an EIP-7702 account that spends its own coins too, and `eth_createAccessList`.
+
+**Test.** `a_run_that_needs_most_of_what_its_gas_could_cost_has_an_estimate`.
+
+**Cost.** One more execution for a priced call that reverts, and up to about 25 for one that the free run saves.

@@ -7,6 +7,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K3: a receipt rested on two copies](K3-two-copies.md)
 - [K7: a sending gateway passes on the builder's receipts unchecked (open)](K7-unchecked-receipts.md)
 - [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
+- [K14: a block's `stateRoot` changes under its hash (open)](K14-state-root.md)
 - [K24: a call that takes longer than a slot was always refused (fixed in part)](K24-longer-than-a-slot.md)
 - [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
 - [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
@@ -77,6 +78,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N68: one log machine without its mount stopped the index and snapshots](N68-one-missing-mount.md)
 - [N69: with one disk left of five voters, the manual's steps left the cluster down](N69-one-voter-of-five.md)
 - [N70: a chain node could not start after a batch torn out of order](N70-torn-batch.md)
+- [N71: `verify --gateway` failed with a large genesis](N71-large-genesis.md)
 - [N72: `plan` took an unusable archive](N72-unusable-archive.md)
 - [N73: a builder's task could die unseen](N73-builder-tasks.md)
 - [N74: resends in a long redo could stop all intake](N74-held-refusals.md)
@@ -131,16 +133,17 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N133: one failure slows the archive's mending (open)](N133-mending-stalls.md)
 - [N134: `restore` cannot use slots that chain nodes stored under 0.2.0 (open)](N134-old-chain-disks.md)
 - [N135: `restore` cannot use a snapshot from before a split (open)](N135-snapshot-before-split.md)
-- [N136: a lost tunnel leaves subscriptions silent (open)](N136-lost-tunnel.md)
-- [N137: reads by block and index delay sends (open)](N137-reads-by-index.md)
-- [N138: queued proofs shut out reads (open)](N138-queued-proofs.md)
-- [N139: WebSocket fragments are undercounted (open)](N139-fragments-undercounted.md)
-- [N140: an estimate calls a valid `run` reverted (open)](N140-estimate-of-a-run.md)
-- [N141: a call over a long list times out at an older block (open)](N141-long-list-times-out.md)
+- [N136: a lost tunnel left subscriptions silent](N136-lost-tunnel.md)
+- [N137: reads by block and index delayed sends](N137-reads-by-index.md)
+- [N138: queued proofs shut out reads](N138-queued-proofs.md)
+- [N139: WebSocket fragments were undercounted](N139-fragments-undercounted.md)
+- [N140: an estimate called a valid `run` reverted](N140-estimate-of-a-run.md)
+- [N141: a call over a long list timed out at an older block](N141-long-list-times-out.md)
 - [N142: a stand-in with a hung disk counts as a copy (open)](N142-hung-stand-in.md)
 - [N144: with no archive, `restore --force` can bring back a given-up history (open)](N144-given-up-history-first.md)
 - [N145: an empty archive is never written (open)](N145-empty-archive-not-written.md)
 - [N146: the log waits if the old leader dies during a cold start (open)](N146-leader-dies-in-doubt.md)
 - [N147: `up` waits for a revoked chain node (open)](N147-up-waits-for-revoked.md)
+- [N230: some methods ignored surplus arguments](N230-surplus-arguments.md)
 - [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)
 - [N240: a scheduled frame ran a new contract as if it had no code](N240-account-before-its-code.md)

@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
-import { readFileSync, truncateSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { promisify } from "node:util";
 import { encodeFunctionData, keccak256, parseAbi } from "viem";
 import { known } from "./known.mjs";
@@ -39,6 +39,16 @@ if (!skip) {
     assert.notEqual(await eventually(state), "unknown", "K13: it is forgotten");
   });
 
+  known("N18", "a filter does not skip a reply that reached its client's machine but was never read", async () => {
+    const { client, address } = await newUser(1);
+    const filter = await rpc(1, "eth_newBlockFilter");
+    const { blockNumber, blockHash } = await client.sendTransactionSync({ to: address });
+    await reached("latest", blockNumber);
+    await ask(urlAt(0, 1), "eth_getFilterChanges", filter);
+    const { result } = await ask(urlAt(0, 1), "eth_getFilterChanges", filter);
+    assert.ok(result?.includes(blockHash) ?? true, "N18: it goes on without it");
+  });
+
   known("K14", "a block does not change under its hash", async () => {
     const { sign } = await newUser(1);
     const before = await paused("verifier", async () => {
@@ -62,21 +72,6 @@ if (!skip) {
     assert.equal(await rpc(1, "eth_getBalance", proxy, "latest"), "0x0", "K30: they stay at the proxy");
   });
 
-  known("N140", "a `run` that leaves its signer one and a half fees has an estimate", async () => {
-    const abi = parseAbi(["function run((uint256, address, uint256, bytes)[])"]);
-    const [{ address: from, sign }, payee] = [await newUser(1), (await newUser(1)).address];
-    const price = BigInt(await rpc(1, "eth_gasPrice"));
-    /** @param {bigint} left */
-    const sweep = (left) => encodeFunctionData({ abi, args: [[[BigInt(chainId(1)), payee, 10n ** 18n - left, "0x"]]] });
-    /** @param {string} data */
-    const estimate = (data) => ask(urlAt(0, 1), "eth_estimateGas", { from, to: SYSTEM, data, maxFeePerGas: `0x${(2n * price).toString(16)}` });
-    const gas = BigInt((await estimate(sweep(10n ** 7n * price))).result) + 1_000n;
-    const data = sweep((gas * price * 3n) / 2n);
-    const { error } = await estimate(data);
-    assert.equal((await rpc(1, "eth_sendRawTransactionSync", await sign(0, { to: SYSTEM, data, gas, maxFeePerGas: 2n * price }))).status, "0x1");
-    assert.equal(error, undefined, "N140: the estimate says that it reverts");
-  });
-
   known("K28", "the authority's key can be revoked", async () => {
     assert.equal(await complaint("status", "--dir", dir), "");
     assert.equal(await complaint("revoke", "authority", "--dir", dir), "", "K28: it is refused");
@@ -86,15 +81,5 @@ if (!skip) {
     assert.notEqual(otherNetwork, GATEWAY);
     const { result: other } = await ask(`${otherNetwork}/chain/1`, "eth_chainId");
     assert.notEqual(await rpc(1, "eth_chainId"), other, "N75: a signature for one is good on the other");
-  });
-
-  known("N71", "`verify --gateway` checks a recent slot, however large genesis is", async (t) => {
-    const verify = async () => complaint("verify", "--gateway", GATEWAY, "--slot", `${Number((await rpc(1, "flotilla_getSlot", "latest")).slot)}`);
-    assert.equal(await verify(), "");
-    // A gateway goes by the file's length, so a hole stands in for 2.4 million accounts.
-    const [path, { length }] = [`${dir}/genesis.json`, readFileSync(`${dir}/genesis.json`)];
-    truncateSync(path, 300 << 20);
-    t.after(() => truncateSync(path, length));
-    assert.equal(await verify(), "", "N71: it needs the whole genesis");
   });
 }

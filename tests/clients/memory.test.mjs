@@ -2,19 +2,22 @@
 // @ts-check
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { once } from "node:events";
+import { readFileSync, readdirSync, truncateSync } from "node:fs";
 import { Agent, request } from "node:http";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 import { concat, keccak256, toFunctionSelector, toHex } from "viem";
 import WebSocket from "ws";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 // A gateway reuses what earlier tests made it take, so those that allow it least come first.
 await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "500");
-const { FAUCET, SYSTEM, ask, chainId, connect, eventually, newUser, reached, rpc } = await import("./support.mjs");
-const { paused, skip, urlAt, within } = await import("./tools/operator.mjs");
+const { FAUCET, GATEWAY, SYSTEM, ask, chainId, connect, eventually, newUser, reached, rpc } = await import("./support.mjs");
+const { paused, pidsOf, skip, urlAt, within } = await import("./tools/operator.mjs");
 
 /** @param {number} count @param {string} method @param {unknown[]} params */
 const calls = (count, method, params) => Array.from({ length: count }, (_, id) => ({ jsonrpc: "2.0", id, method, params }));
@@ -113,4 +116,50 @@ test("proofs that wait for finality take no turns from other reads", { skip }, a
   });
   const keys = (await Promise.all(proofs)).flatMap(({ result }) => (result ? [Number(result.storage[0].key)] : []));
   assert.deepEqual(new Set(keys), new Set([16]), "a storage key is hex");
+});
+
+test("unfinished messages in fragments stay within the clients' memory", { skip }, async (t) => {
+  const fragment = Buffer.concat([Buffer.from([0x01, 0x80 | 127, 0, 0, 0, 0, 0, 0x50, 0, 0, 0, 0, 0, 0]), Buffer.alloc(5 << 20, " ")]);
+  await within(1_024, async () => {
+    for (let nth = 0; nth < 250; nth++) {
+      const { tcp } = await open(t, 1);
+      await new Promise((resolve) => tcp.write(fragment, resolve));
+    }
+  }, 1);
+});
+
+test("reads by block and index are not decoded on the threads that serve sends", { skip }, async () => {
+  const { contractAddress: to } = await connect(1, FAUCET).sendTransactionSync({ data: "0x6c5b5f5fa05a611388105f5700005f52600d6013f3" });
+  const raw = await (await newUser(1)).sign(0, { to, gas: 16_000_000n });
+  const { blockNumber, transactionIndex } = await rpc(1, "eth_sendRawTransactionSync", raw);
+  await reached("latest", blockNumber);
+  const tasks = `/proc/${pidsOf("gateway-0")[0]}/task`;
+  /** The clock ticks that the threads for reads have used, and those of all. */
+  const ticks = () => {
+    const used = (/** @type {string} */ stat) => Number(stat.split(") ")[1].split(" ")[11]);
+    const threads = readdirSync(tasks).flatMap((task) => {
+      try {
+        return [readFileSync(`${tasks}/${task}/stat`, "utf8")];
+      } catch {
+        return []; // It has just ended.
+      }
+    });
+    return [threads.filter((stat) => stat.includes("(reads)")).reduce((sum, stat) => sum + used(stat), 0), used(readFileSync(`${tasks}/../stat`, "utf8"))];
+  };
+  const before = ticks();
+  const replies = await postAlone(0, calls(2_000, "eth_getTransactionByBlockNumberAndIndex", [blockNumber, transactionIndex]));
+  assert.deepEqual(new Set(replies.map((/** @type {any} */ { result }) => result?.hash)), new Set([keccak256(raw)]));
+  const [reads, all] = ticks().map((after, nth) => after - before[nth]);
+  assert.ok(reads > all / 2, `${reads} of ${all} ticks`);
+});
+
+test("`verify --gateway` checks a recent slot, however large genesis is", { skip }, async (t) => {
+  // A gateway goes by the file's length, so a hole stands in for 2.4 million accounts.
+  const path = `${process.env.FLOTILLA_DIR}/genesis.json`;
+  const { length } = readFileSync(path);
+  truncateSync(path, 300 << 20);
+  t.after(() => truncateSync(path, length));
+  const slot = `${Number(await rpc(1, "eth_blockNumber"))}`;
+  const { stdout } = await promisify(execFile)(`${process.env.FLOTILLA_BINARY}`, ["verify", "--gateway", GATEWAY, "--slot", slot]);
+  assert.match(stdout, /^valid/);
 });

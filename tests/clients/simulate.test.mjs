@@ -2,9 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { toHex } from "viem";
+import { encodeFunctionData, parseAbi, toHex } from "viem";
 import { call, system } from "./contracts.mjs";
-import { Counter, calldata, chainId, failure, newCounter, newUser, rpc } from "./support.mjs";
+import { Counter, SYSTEM, ask, calldata, chainId, failure, httpUrl, newCounter, newUser, reached, rpc } from "./support.mjs";
 
 const [near, far, { client, address: from }] = [await newCounter(1), await newCounter(2), await newUser(1)];
 const addBoth = { from, to: near, data: calldata("addBoth", BigInt(chainId(2)), far, 1n, 10n) };
@@ -90,4 +90,29 @@ test("a call may find each of thousands of cold keys only from the one before", 
   // For i from 1,500 down, reads the slot at the hash of i, and fails if that is not empty.
   const stateOverrides = { [SCRATCH]: { code: "0x6105dc5b805f5260205f20545f576001900380600357" } };
   assert.equal(await rpc(1, "eth_call", { to: SCRATCH }, "latest", stateOverrides), "0x");
+});
+
+test("a costly call that walks a long list gets its answer at an older block", async () => {
+  // Slot i holds i - 1, from 600 down.
+  const { contractAddress: to, blockNumber } = await client.sendTransactionSync({ data: "0x6102585b6001810380915580600357" });
+  await reached("finalized", blockNumber + 8n);
+  // It makes 140,000 hashes, and reads 1,000 slots as above. Then it follows the list, and returns its length.
+  const code = "0x620222e05b805f5260205f205060019003806004576103e85b805f5260205f20545f5760019003806018576102585b90600101905480602e57505f5260205ff3";
+  assert.equal(Number(await rpc(1, "eth_call", { to }, toHex(blockNumber), { [String(to)]: { code } })), 600);
+  assert.ok(Number(await rpc(1, "eth_estimateGas", { to }, toHex(blockNumber), { [String(to)]: { code } })) > 12_000_000);
+});
+
+test("a `run` that leaves its signer one and a half fees has an estimate", async () => {
+  const abi = parseAbi(["function run((uint256, address, uint256, bytes)[])"]);
+  const [{ address: from, sign }, payee] = [await newUser(1), (await newUser(1)).address];
+  const price = BigInt(await rpc(1, "eth_gasPrice"));
+  /** @param {bigint} left */
+  const sweep = (left) => encodeFunctionData({ abi, args: [[[BigInt(chainId(1)), payee, 10n ** 18n - left, "0x"]]] });
+  /** @param {string} data */
+  const estimate = (data) => ask(httpUrl(1), "eth_estimateGas", { from, to: SYSTEM, data, maxFeePerGas: `0x${(2n * price).toString(16)}` });
+  const gas = BigInt((await estimate(sweep(10n ** 7n * price))).result) + 1_000n;
+  const data = sweep((gas * price * 3n) / 2n);
+  const { error } = await estimate(data);
+  assert.equal((await rpc(1, "eth_sendRawTransactionSync", await sign(0, { to: SYSTEM, data, gas, maxFeePerGas: 2n * price }))).status, "0x1");
+  assert.equal(error, undefined);
 });

@@ -119,6 +119,42 @@ test("a filter ends if its client gave up on a poll, and goes on if it only half
   assert.deepEqual([await news(abandoned), await news(halfClosed)], ["filter not found", later]);
 });
 
+test("a full gateway lets no poll pass a reply that a sending one has yet to deliver", { skip }, async () => {
+  const { emit, filter } = await newLogger();
+  const id = await filter(1);
+  await emit(...Array(6).fill(10_000));
+  const poll = request(urlAt(1, 1), { method: "POST", agent: new Agent() }).on("error", () => {});
+  await once(poll.end(JSON.stringify(call("eth_getFilterChanges", [id]))), "response");
+  await emit(1);
+  assert.deepEqual((await ask(urlAt(0, 1), "eth_getFilterChanges", id)).result, []);
+  poll.destroy();
+  assert.equal((await eventually(async () => (await ask(urlAt(0, 1), "eth_getFilterChanges", id)).error)).message, "filter not found");
+});
+
+test("a filter goes on from one connection and gateway to the next", { skip }, async (t) => {
+  const { emit, filter } = await newLogger();
+  const id = await filter(1);
+  const poll = JSON.stringify(call("eth_getFilterChanges", [id]));
+  for (const gateway of [1, 0]) {
+    let emitted = await emit(2);
+    const [response] = await once(request(urlAt(gateway, 1), { method: "POST", agent: false }).end(poll), "response");
+    assert.deepEqual(JSON.parse(await readAll(response)).result.map(place), emitted);
+    emitted = await emit(3);
+    const { socket, messages } = await listen(t, gateway);
+    socket.send(poll);
+    assert.deepEqual((await eventually(() => messages[0])).result.map(place), emitted);
+  }
+});
+
+test("a subscription with no events stays open on a sending gateway", { skip }, async (t) => {
+  const [{ address, emit }, { socket, messages }] = [await newLogger(), await listen(t, 1)];
+  socket.send(JSON.stringify(call("eth_subscribe", ["logs", { address }])));
+  // Longer than a tunnel may be silent.
+  await sleep(12_000);
+  await emit(1);
+  await eventually(() => messages.length === 2);
+});
+
 test("a filter whose reply is cut off between the gateways does not go on without it", { skip }, async (t) => {
   const { emit, filter } = await newLogger();
   const [filters, { socket, messages }] = [[await filter(1), await filter(1)], await listen(t, 1)];

@@ -57,6 +57,17 @@ test("it rebuilds witnesses that the network no longer has", { skip }, async (t)
   assert.match(stdout, /^valid/);
 });
 
+test("it needs no reply that holds the whole genesis, and works with a gateway that gives no other", { skip }, async (t) => {
+  for (const refused of ["flotilla_getGenesis", "flotilla_getGenesisBytes"]) {
+    const gateway = await tampering(t, (method, reply) => (method === refused ? { error: { code: -32005, message: "no" } } : reply));
+    for (const flags of [[], ["--rebuild"]]) assert.match((await verify(gateway, ...flags)).stdout, /^valid/);
+  }
+  const piece = async (/** @type {number[]} */ ...range) => (await rpc(1, "flotilla_getGenesisBytes", ...range.map((at) => toHex(at)))).bytes;
+  assert.equal((await piece(0, 5)) + (await piece(5, 7)).slice(2), await piece(0, 12));
+  assert.equal(await piece(2 ** 32, 5), "0x");
+  assert.equal((await failure(1, "flotilla_getGenesisBytes", "0x0", "0x400001")).code, -32602);
+});
+
 test("it rejects a false root, and a false genesis proves nothing", { skip }, async (t) => {
   const falseRoot = await tampering(t, (method, reply) => {
     if (method === "flotilla_getSlot") reply.result.blocks[1].stateRoot = reply.result.blocks[1].parentStateRoot;

@@ -2,6 +2,8 @@
 // @ts-check
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { toHex } from "viem";
 import { FAUCET, calldata, eventually, failure, httpUrl, newCounter, newUser, post, reached, rpc } from "./support.mjs";
@@ -104,4 +106,12 @@ test("an argument that a method does not take is refused", async () => {
   await refused("eth_getBalance", FAUCET.address, "latest", {});
   await refused("eth_blockNumber", "finalized");
   await refused("eth_createAccessList", { to: FAUCET.address }, "latest", {}, { number: "0x1" });
+});
+
+test("every method in the manual refuses a surplus argument", async () => {
+  const manual = readFileSync(join(import.meta.dirname, "../../docs/json-rpc.md"), "utf8");
+  const named = new Set(manual.match(/\b((eth|net|web3|debug)_|flotilla_get)\w+(?=[`(])/g));
+  for (const name of ["eth_getProof", "eth_subscribe"]) named.delete(name);
+  assert.ok(named.size > 45);
+  for (const method of named) assert.match((await failure(1, method, ...Array(9).fill(null), 1)).message, /too many arguments/, method);
 });

@@ -7,6 +7,7 @@ use flotilla_load::Population;
 use flotilla_protocol::{
     Chain, ChainSet, MAX_CHAINS, Params, Record, RecordHash, Shard, Slot, codec,
     genesis::{Genesis, GenesisState},
+    rpc::shard::PIECE_BYTES,
 };
 use flotilla_trie::{Accesses, MemoryState};
 use flotilla_verifier::{Block, Export, RootPair, Trusted};
@@ -34,6 +35,13 @@ struct Network {
 }
 
 #[derive(Deserialize)]
+struct GenesisBytes {
+    params: Params,
+    population: Option<Population>,
+    bytes: Bytes,
+}
+
+#[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Header {
     hash: RecordHash,
@@ -53,8 +61,7 @@ struct Gateway(Gateways);
 /// Fetches a slot, with the witness of `only` that chain, or else of all.
 pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Result<Export> {
     let gateway = Gateway(Gateways::new(&[url], None));
-    let network: Network = gateway.0.call("flotilla_getGenesis", json!([]))?;
-    let params = network.params.clone();
+    let params = gateway.params()?;
     ensure!((1..=MAX_CHAINS).contains(&params.chains), "no network has {} chains", params.chains);
     let (header, roots) = gateway.verified(slot)?;
     let record = gateway.record(slot, &header, params.all_chains())?;
@@ -67,12 +74,36 @@ pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Res
         (!rebuild).then(|| gateway.witnesses(slot, chains).inspect_err(|error| eprintln!("{error:#}")));
     let witnesses = match kept {
         Some(Ok(witnesses)) => witnesses,
-        _ => gateway.rebuild(network, &record, chains)?,
+        _ => gateway.rebuild(&record, chains)?,
     };
     Ok(Export { trusted, record, witnesses })
 }
 
 impl Gateway {
+    fn genesis_bytes(&self, offset: usize, length: usize) -> Result<GenesisBytes> {
+        Ok(self.0.call("flotilla_getGenesisBytes", json!([U64::from(offset), U64::from(length)]))?)
+    }
+
+    fn params(&self) -> Result<Params> {
+        // Gateways before 0.3.0 give only the whole genesis.
+        self.genesis_bytes(0, 0).map(|piece| piece.params).or_else(|_| Ok(self.network()?.params))
+    }
+
+    /// Fetches the genesis whole, or in pieces if it is too large for that.
+    fn network(&self) -> Result<Network> {
+        self.0.call("flotilla_getGenesis", json!([])).or_else(|whole| {
+            let mut text = Vec::new();
+            loop {
+                let piece = self.genesis_bytes(text.len(), PIECE_BYTES).with_context(|| whole.to_string());
+                let GenesisBytes { params, population, bytes } = piece?;
+                text.extend_from_slice(&bytes);
+                if bytes.len() < PIECE_BYTES {
+                    return Ok(Network { params, population, genesis: serde_json::from_slice(&text)? });
+                }
+            }
+        })
+    }
+
     fn header(&self, slot: Slot) -> Result<Header> {
         Ok(self.0.call("flotilla_getSlot", json!([U64::from(slot)]))?)
     }
@@ -114,9 +145,10 @@ impl Gateway {
 
     /// Applies the earlier records' writes to genesis, in memory. None of that needs trust, since a witness must
     /// prove the slot's own root.
-    fn rebuild(&self, network: Network, record: &Record, chains: ChainSet) -> Result<Witnesses> {
+    fn rebuild(&self, record: &Record, chains: ChainSet) -> Result<Witnesses> {
         let slot = record.header.slot();
         eprintln!("rebuilding the witnesses from genesis and {} records", slot - 1);
+        let network = self.network()?;
         let genesis: Box<dyn GenesisState> = match network.population {
             Some(population) => {
                 population.validate()?;

@@ -15,6 +15,8 @@ pub const HTTP_IDLE: Duration = Duration::from_secs(120);
 pub const BODY_WAIT: Duration = Duration::from_secs(30);
 /// A WebSocket that was silent for a whole interval is pinged, and closed if it stays so for another.
 pub const PING_INTERVAL: Duration = Duration::from_secs(30);
+/// A full gateway writes to each tunnel at least this often. The other end gives up one that is silent for [`FEED_STALL`].
+pub const TUNNEL_BEAT: Duration = Duration::from_secs(2);
 pub const HEADER_BYTES: usize = 64 << 10;
 /// Connections past the limit which are being told so, and for how long. Any more are closed without a word.
 pub const REFUSED_CONNECTIONS: usize = 1_024;
@@ -88,4 +90,6 @@ pub const WATCH_BYTES: usize = 8 << 10;
 pub const FILTERS_BYTES: usize = 64 << 20;
 /// A poll that has searched for this long gives what it has found.
 pub const POLL_TIME: Duration = Duration::from_secs(5);
+/// How long polls wait to learn whether the client got the reply to an earlier one.
+pub const POLL_OVERLAP: Duration = Duration::from_secs(1);
 pub const FILTER_IDLE: Duration = Duration::from_secs(300);

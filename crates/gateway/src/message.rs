@@ -7,6 +7,8 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use std::borrow::Cow;
 
+/// No method takes more.
+const MOST_ARGUMENTS: usize = 4;
 const REPLY_START: &str = r#"{"jsonrpc":"2.0","id":"#;
 
 /// The body of an HTTP request, or one WebSocket message.
@@ -163,8 +165,14 @@ pub fn only_bytes(params: Option<&str>) -> Option<Bytes> {
 
 impl<'a> Params<'a> {
     pub fn parse(params: Option<&'a str>) -> Result<Self, RpcError> {
-        let parsed = params.map_or(Ok(Vec::new()), serde_json::from_str);
-        parsed.map(Self).map_err(|_| RpcError::invalid_params("non-array args"))
+        let parsed = params.map_or(Ok(Vec::new()), serde_json::from_str::<Vec<&RawValue>>);
+        let mut list = parsed.map_err(|_| RpcError::invalid_params("non-array args"))?;
+        // The list can take several times the memory of its text, and one surplus argument tells as much as all.
+        if list.len() > MOST_ARGUMENTS {
+            let (read, surplus) = list.split_at(MOST_ARGUMENTS);
+            list = read.iter().chain(surplus.iter().find(|json| json.get() != "null")).copied().collect();
+        }
+        Ok(Self(list))
     }
 
     /// Refuses arguments past the first `count`, which would be ignored. `null` counts as absent.

@@ -1,6 +1,6 @@
 //! Unsigned calls: `eth_call`, `eth_estimateGas` and `eth_createAccessList`.
 
-use crate::{Env, Error, IChains, Machine, Outcome, Status, Touch, abi::Function, tx::Tx};
+use crate::{Env, Error, IChains, Machine, Outcome, Status, Touch, tx::Tx};
 use alloy_eips::{
     eip2930::{AccessList, AccessListItem},
     eip7702::SignedAuthorization,
@@ -83,25 +83,13 @@ impl Unsigned {
         Tx { also_declared, ..self.as_tx(env) }
     }
 
-    /// What a `run`'s legs pay on the home chain.
-    fn paid_by_legs(&self, env: &Env) -> U256 {
-        match (self.to == TxKind::Call(SYSTEM_ADDRESS)).then(|| Function::decode(env.rules, &self.input)) {
-            Some(Some(Function::Run(legs))) => {
-                let at_home = legs.iter().filter(|(leg, _)| env.chain(leg.chain_id) == Some(self.chain));
-                at_home.fold(U256::ZERO, |sum, (_, value)| sum.saturating_add(*value))
-            }
-            _ => U256::ZERO,
-        }
-    }
-
-    /// With no more gas than the sender can pay for, and have `kept` left beside the value.
-    fn as_affordable_tx(&self, env: &Env, state: &dyn StateReader, kept: U256) -> Tx<'_> {
+    /// With no more gas than the sender can pay for.
+    fn as_affordable_tx(&self, env: &Env, state: &dyn StateReader) -> Tx<'_> {
         let tx = self.as_tx(env);
         // If the sender is missing, or cannot even pay the value, running the call will say so.
         let balance = state.get(self.chain, &Key::Account(self.from)).map(|value| value.as_account().balance);
-        let affordable = balance.and_then(|balance| {
-            balance.checked_sub(self.value.saturating_add(kept))?.checked_div(U256::from(tx.max_fee))
-        });
+        let affordable =
+            balance.and_then(|balance| balance.checked_sub(self.value)?.checked_div(U256::from(tx.max_fee)));
         Tx { gas_limit: affordable.map_or(tx.gas_limit, |gas| tx.gas_limit.min(gas.saturating_to())), ..tx }
     }
 }
@@ -121,24 +109,36 @@ impl Machine {
         state: &impl StateReader,
         call: &Unsigned,
     ) -> Result<Estimate, Error> {
-        let mut tx = self.with_most_gas(env, state, call)?;
-        let allowance = tx.gas_limit;
-        let Outcome { executed, status, gas_spent, .. } = match self.execute_tx(env, state, &tx) {
+        let mut tx = call.as_affordable_tx(env, state);
+        let outcome = match self.execute_sparing(env, state, &mut tx) {
             // The sender's balance is what cut the gas, so let the full amount name the real problem.
             Err(Error::Refused(Refusal::IntrinsicGas { .. })) => {
                 self.execute_tx(env, state, &call.as_tx(env))?
             }
             result => result?,
         };
-        if status != Status::Success {
-            return Ok(Estimate::Fails { status, output: executed.output, allowance });
-        }
+        Ok(match outcome.status {
+            Status::Success => {
+                Estimate::Gas(self.least_gas(env, state, tx, &outcome, ESTIMATE_SLACK_DIVISOR)?)
+            }
+            status => Estimate::Fails { status, output: outcome.executed.output, allowance: tx.gas_limit },
+        })
+    }
 
-        let needed = gas_spent.max(executed.gas_used);
-        let (mut too_little, mut enough) = (needed - 1, allowance);
+    /// The least gas that `tx` succeeds with, to one part in `precision`, given that it does with its own.
+    fn least_gas(
+        &mut self,
+        env: &Env,
+        state: &impl StateReader,
+        mut tx: Tx,
+        success: &Outcome,
+        precision: u64,
+    ) -> Result<u64, Error> {
+        let needed = success.gas_spent.max(success.executed.gas_used);
+        let (mut too_little, mut enough) = (needed - 1, tx.gas_limit);
         // Usually what was spent is enough, or else that with a stipend and one held-back 64th.
         let mut guesses = [needed, (needed + 2_300) * 64 / 63].into_iter();
-        while enough - too_little > 1.max(enough / ESTIMATE_SLACK_DIVISOR) {
+        while enough - too_little > 1.max(enough / precision) {
             let halfway = too_little.midpoint(enough).min(too_little + too_little / 4);
             tx.gas_limit = guesses.find(|gas| (too_little + 1..enough).contains(gas)).unwrap_or(halfway);
             match self.execute_tx(env, state, &tx)?.status {
@@ -146,7 +146,7 @@ impl Machine {
                 _ => too_little = tx.gas_limit,
             }
         }
-        Ok(Estimate::Gas(enough))
+        Ok(enough)
     }
 
     /// `eth_createAccessList`: the declaration that the call needs, then what it touches at home, as in geth.
@@ -157,23 +157,20 @@ impl Machine {
         state: &impl StateReader,
         call: &Unsigned,
     ) -> Result<(AccessList, Outcome), Error> {
-        let affordable = self.with_most_gas(env, state, call)?;
+        let affordable = call.as_affordable_tx(env, state);
         let implied = Tx { access_list: &[], ..affordable }.declared(env);
         let mut list = call.access_list.clone().unwrap_or_default();
         let mut rounds_left = ACCESS_LIST_ROUNDS;
         loop {
-            let outcome = self.execute_tx(
-                env,
-                state,
-                &Tx { access_list: &list, also_declared: env.chains, ..affordable },
-            )?;
+            let mut tx = Tx { access_list: &list, also_declared: env.chains, ..affordable };
+            let outcome = self.execute_sparing(env, state, &mut tx)?;
             rounds_left = rounds_left.saturating_sub(1);
             let chains = outcome.executed.touched().difference(implied);
             let touches = if rounds_left > 0 { &outcome.access.touches[..] } else { &[] };
             let mut wider = self.widen(env, call, &list, chains, touches);
             if wider == list {
                 // A crossing must be declared even if it has too little gas to begin, and so is in no journal.
-                let real = self.execute_tx(env, state, &Tx { access_list: &list, ..affordable })?;
+                let real = self.execute_tx(env, state, &Tx { also_declared: ChainSet::EMPTY, ..tx })?;
                 let missed = IChains::UndeclaredChain::abi_decode(&real.executed.output).ok();
                 let missed = missed.filter(|_| real.status == Status::Undeclared);
                 let missed = missed.and_then(|error| Chain::from_word(error.chainId));
@@ -186,24 +183,30 @@ impl Machine {
         }
     }
 
-    /// Gas is paid for first, so the most that the sender can afford may leave too little for its legs. Those may also
-    /// be paid out of what earlier ones earn.
-    fn with_most_gas<'a>(
+    /// Executes `tx`, and lowers its gas if that makes it succeed. Gas is paid for first, so a high limit may leave the
+    /// sender too little for what its legs or its code spend. A free run shows how much gas they need.
+    fn execute_sparing(
         &mut self,
         env: &Env,
         state: &impl StateReader,
-        call: &'a Unsigned,
-    ) -> Result<Tx<'a>, Error> {
-        let [most, sparing] =
-            [U256::ZERO, call.paid_by_legs(env)].map(|kept| call.as_affordable_tx(env, state, kept));
-        if sparing.gas_limit >= most.gas_limit {
-            return Ok(most);
+        tx: &mut Tx,
+    ) -> Result<Outcome, Error> {
+        let outcome = self.execute_tx(env, state, tx)?;
+        if outcome.status == Status::Success || tx.max_fee == 0 {
+            return Ok(outcome);
         }
-        match self.execute_tx(env, state, &Tx { also_declared: env.chains, ..sparing }) {
-            Ok(Outcome { status: Status::Success, .. }) => Ok(sparing),
-            Ok(_) | Err(Error::Refused(_)) => Ok(most),
-            Err(missing) => Err(missing),
+        let free = Tx { base_fee: 0, max_fee: 0, max_priority_fee: 0, also_declared: env.chains, ..*tx };
+        let unpaid = self.execute_tx(env, state, &free)?;
+        if unpaid.status != Status::Success {
+            return Ok(outcome);
         }
+        let sparing = Tx { gas_limit: self.least_gas(env, state, free, &unpaid, u64::MAX)?, ..*tx };
+        let spared = self.execute_tx(env, state, &sparing)?;
+        if !matches!(spared.status, Status::Success | Status::Undeclared) {
+            return Ok(outcome);
+        }
+        *tx = sparing;
+        Ok(spared)
     }
 
     /// Adds `chains` and `touches` to `list`, apart from accounts that are warm anyway.

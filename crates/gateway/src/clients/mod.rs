@@ -6,12 +6,14 @@
 mod delivery;
 mod memory;
 mod push_out;
+mod tcp;
 #[cfg(test)]
 mod tests;
 
 pub use delivery::Delivery;
 pub use memory::{Charge, Outgoing, Push, Unsent, hold};
 pub use push_out::{ClientId, heaviest};
+pub use tcp::Tcp;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;

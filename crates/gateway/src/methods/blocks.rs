@@ -85,13 +85,16 @@ impl Api {
     pub(super) async fn transaction_at(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let index: u64 = params.required::<U64>(1)?.to();
         let block = self.mirror.block_by_id(chain, params.required(0)?).await?;
-        let part = block.as_ref().and_then(|block| {
-            let stored = block.parts.iter().rfind(|stored| stored.before.listed <= index)?;
-            Some(PlacedPart::decode(block.header.block(chain), stored))
-        });
-        let is_it = |entry: &EntryOutline, before: Totals| entry.totals.listed > 0 && before.listed == index;
-        let found = part.transpose()?.and_then(|part| part.select(is_it).next()).transpose()?;
-        Ok(Json::of(&found.as_ref().map(render::placed_transaction)))
+        let Some(block) = block else { return Ok(Json::null()) };
+        let find = move || {
+            let stored = block.parts.iter().rfind(|stored| stored.before.listed <= index);
+            let part = stored.map(|stored| PlacedPart::decode(block.header.block(chain), stored));
+            let is_it =
+                |entry: &EntryOutline, before: Totals| entry.totals.listed > 0 && before.listed == index;
+            let found = part.transpose()?.and_then(|part| part.select(is_it).next()).transpose()?;
+            Ok(Json::of(&found.as_ref().map(render::placed_transaction)))
+        };
+        self.workers.run(find).await
     }
 
     async fn executed(&self, chain: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
@@ -101,7 +104,8 @@ impl Api {
 
     /// Waiting for the redo takes no turn among the reads. `None` leaves the answer to [`Self::receipt`].
     pub(super) async fn revised_entry(&self, url: Option<Chain>, params: Option<&str>) -> Option<Placed> {
-        let entry = self.mirror.revised_entry(Params::parse(params).ok()?.required(0).ok()?).await?;
+        let hash = Params::parse(params).and_then(|params| params.at_most(1).and(params.required(0)));
+        let entry = self.mirror.revised_entry(hash.ok()?).await?;
         url.is_none_or(|chain| chain == entry.block().chain).then_some(entry)
     }
 

@@ -1,16 +1,20 @@
 //! `eth_call`, `eth_estimateGas` and `eth_createAccessList`, which follow calls across chains on one snapshot.
 
 pub(super) mod overrides;
+mod suspend;
 
 use super::{Api, Reply};
-use crate::{error::RpcError, limits, message::Params, mirror::State, render::Json};
+use crate::{clients::Connection, error::RpcError, limits, message::Params, mirror::State, render::Json};
 use alloy_primitives::{Bytes, TxKind, U64};
 use alloy_rpc_types_eth::TransactionRequest;
 use flotilla_machine::{Env, Error, Estimate, Machine, Status, Unsigned};
 use flotilla_protocol::{Chain, Slot, TX_GAS_CAP};
 use overrides::Overrides;
 use serde_json::json;
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
+
+/// Most calls have all their keys after fewer rounds.
+const ROUNDS_BEFORE_SUSPENDING: usize = 16;
 
 impl Api {
     pub(super) async fn call(&self, chain: Chain, params: &Params<'_>) -> Reply {
@@ -80,19 +84,36 @@ impl Api {
     }
 
     /// Runs `attempt` on a worker, fetching the keys that it misses, until it misses none.
+    ///
+    /// A round finds all the keys that do not depend on each other. But a walk along a list needs one for each entry,
+    /// which is quadratic. So once running again takes longer than fetching those keys singly would, it is suspended
+    /// at each miss instead.
     pub(super) async fn run_until_complete<T: Send + 'static>(
         &self,
         state: State,
         attempt: impl FnMut(&mut Machine, &mut State) -> Result<T, Error> + Send + 'static,
     ) -> Result<(T, State), RpcError> {
         let mut job = (state, attempt);
-        for _ in 0..limits::FETCH_ROUNDS {
-            let result;
-            (result, job) = self.workers.execute(move |machine| (job.1(machine, &mut job.0), job)).await?;
-            match result {
+        for round in 0..limits::FETCH_ROUNDS {
+            let run = move |machine: &mut Machine| {
+                let started = Instant::now();
+                (job.1(machine, &mut job.0), started.elapsed(), job)
+            };
+            let (result, running);
+            (result, running, job) = self.workers.execute(run).await?;
+            let keys = match result {
                 Ok(value) => return Ok((value, job.0)),
-                Err(Error::Missing(keys)) => job.0.load(keys).await?,
+                Err(Error::Missing(keys)) => keys,
                 Err(Error::Refused(refusal)) => return Err(RpcError::Execution(refusal.to_string())),
+            };
+            let (count, started) = (keys.len() as u32, Instant::now());
+            job.0.load(keys).await?;
+            if round >= ROUNDS_BEFORE_SUSPENDING && running > started.elapsed() * count {
+                let mut charge = Connection::current().charge(0);
+                if charge.try_grow(suspend::BYTES).is_ok() {
+                    let (result, state) = suspend::run(&self.workers, charge, job.0, job.1).await?;
+                    return Ok((result.map_err(|error| RpcError::Execution(error.to_string()))?, state));
+                }
             }
         }
         Err(RpcError::Limit(format!(

@@ -12,7 +12,13 @@ use flotilla_view::FetchError;
 use futures::future::try_join_all;
 use serde::Serialize;
 use serde_json::{json, value::RawValue};
-use std::{collections::HashMap, fs, io, path::PathBuf, time::Duration};
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io::{self, Read, Seek, SeekFrom},
+    path::PathBuf,
+    time::Duration,
+};
 
 const FINALITY_POLL: Duration = Duration::from_millis(50);
 
@@ -28,6 +34,21 @@ struct GenesisReply {
     params: flotilla_protocol::Params,
     genesis: Box<RawValue>,
     population: Box<RawValue>,
+}
+
+#[derive(Serialize)]
+struct GenesisBytes {
+    params: flotilla_protocol::Params,
+    population: Box<RawValue>,
+    bytes: Bytes,
+}
+
+fn unreadable(error: io::Error) -> RpcError {
+    RpcError::unavailable(format!("this gateway cannot read the genesis: {error}"))
+}
+
+fn read_json(path: PathBuf) -> Result<Box<RawValue>, RpcError> {
+    fs::read_to_string(path).and_then(|text| Ok(RawValue::from_string(text)?)).map_err(unreadable)
 }
 
 impl Api {
@@ -49,19 +70,39 @@ impl Api {
         self.workers.run(move || Ok(Json::long_data(&codec::encode(&witnesses)))).await
     }
 
+    fn genesis_files(&self) -> Result<GenesisFiles, RpcError> {
+        self.genesis.clone().ok_or_else(|| unreadable(io::ErrorKind::NotFound.into()))
+    }
+
+    /// A genesis can be too large for one reply.
+    pub(super) async fn genesis_bytes(&self, params: &Params<'_>) -> Reply {
+        let (offset, length) = (params.required::<U64>(0)?.to(), params.required::<U64>(1)?.to::<usize>());
+        if length > PIECE_BYTES {
+            return Err(RpcError::InvalidParams(format!("at most {PIECE_BYTES} bytes are given at a time")));
+        }
+        // The bytes, their hex, and the reply.
+        hold(5 * length)?;
+        let (files, params) = (self.genesis_files()?, self.mirror.params.clone());
+        let reply = move || {
+            let (mut file, mut bytes) =
+                (File::open(files.genesis).map_err(unreadable)?, Vec::with_capacity(length));
+            file.seek(SeekFrom::Start(offset)).map_err(RpcError::invalid_params)?;
+            file.take(length as u64).read_to_end(&mut bytes).map_err(unreadable)?;
+            Ok(Json::of(&GenesisBytes {
+                params,
+                population: read_json(files.population)?,
+                bytes: bytes.into(),
+            }))
+        };
+        self.workers.run(reply).await
+    }
+
     pub(super) async fn genesis(&self) -> Reply {
-        let unreadable = |error: io::Error| {
-            RpcError::unavailable(format!("this gateway cannot read the genesis: {error}"))
-        };
-        let files = self.genesis.clone().ok_or_else(|| unreadable(io::ErrorKind::NotFound.into()))?;
+        let files = self.genesis_files()?;
         hold(2 * fs::metadata(&files.genesis).map_err(unreadable)?.len() as usize)?;
-        let read = move |path| {
-            let json = fs::read_to_string(path).and_then(|text| Ok(RawValue::from_string(text)?));
-            json.map_err(unreadable)
-        };
         let params = self.mirror.params.clone();
         let reply = move || {
-            let (genesis, population) = (read(files.genesis)?, read(files.population)?);
+            let (genesis, population) = (read_json(files.genesis)?, read_json(files.population)?);
             Ok(Json::of(&GenesisReply { params, genesis, population }))
         };
         self.workers.run(reply).await

@@ -26,9 +26,8 @@ pub use evidence::GenesisFiles;
 pub use subscriptions::Subscriptions;
 
 use crate::{
-    clients::{Connection, Delivery},
+    clients::{Connection, Delivery, Tcp},
     error::RpcError,
-    limits,
     message::{Call, Params},
     mirror::Mirror,
     render::Json,
@@ -43,7 +42,6 @@ use std::sync::{
     Arc, LazyLock,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
-use tokio::sync::Semaphore;
 
 const RENDERED_BYTES: u64 = 64 << 20;
 const LOGGED_BYTES: u64 = 128 << 20;
@@ -60,7 +58,7 @@ pub struct Api {
     sender: Arc<Sender>,
     workers: Workers,
     genesis: Option<GenesisFiles>,
-    reads: Arc<Semaphore>,
+    reads: Arc<turns::Shared>,
     reads_total: metrics::Counter,
     overloaded_total: metrics::Counter,
     filters: filters::Filters,
@@ -82,6 +80,7 @@ pub struct Client {
     /// Only a WebSocket has these.
     subscriptions: Option<Subscriptions>,
     reads: turns::Turns,
+    relayed_polls: polls::Relayed,
     /// Its replies pile up unwritten, so it is given no more receipts to wait for.
     is_backlogged: AtomicBool,
 }
@@ -103,7 +102,7 @@ impl Polling {
 
 pub enum Origin {
     /// With its way to a full gateway, which only a gateway that only sends uses.
-    Client(Links),
+    Client(Links, Tcp),
     /// A gateway that only sends, for one of its clients. Each call names its chain.
     Gateway,
 }
@@ -118,11 +117,12 @@ impl Client {
     ) -> Self {
         Self {
             api,
+            reads: turns::Turns::new(connection.id().address, subscriptions.is_some()),
             connection,
             origin,
             chain,
-            reads: turns::Turns::new(subscriptions.is_some()),
             subscriptions,
+            relayed_polls: polls::Relayed::default(),
             is_backlogged: AtomicBool::new(false),
         }
     }
@@ -141,7 +141,7 @@ impl Client {
         let params = || Params::parse(raw_params);
         let (api, method) = (&self.api, &*call.method);
         let chain = match self.origin {
-            Origin::Client(_) => self.chain,
+            Origin::Client(..) => self.chain,
             Origin::Gateway => call.chain.filter(|chain| api.has_chain(*chain)),
         };
         // The commonest calls are polled in place. The rest are boxed, to keep this future small.
@@ -172,6 +172,7 @@ impl Client {
             (subscriptions::START, Some(open)) if matches!(self.origin, Origin::Gateway) => {
                 open.start(&params()?)
             }
+            (polls::SETTLE, _) if matches!(self.origin, Origin::Gateway) => self.settle_poll(&params()?),
             ("eth_subscribe" | "eth_unsubscribe", None) => {
                 Err(RpcError::InvalidRequest("notifications not supported: use a WebSocket".into()))
             }
@@ -205,7 +206,7 @@ impl Api {
             sender,
             workers,
             genesis,
-            reads: Arc::new(Semaphore::new(limits::CONCURRENT_READS)),
+            reads: Arc::default(),
             reads_total: metrics::counter!("flotilla_gateway_reads_total"),
             overloaded_total: errors_total(&RpcError::OVERLOADED),
             filters: filters::Filters::default(),

@@ -111,14 +111,18 @@ impl Api {
             return Ok(Json::null());
         }
         hold(JOURNAL_BYTES * entries.iter().map(Placed::bytes).sum::<usize>())?;
-        // Both ends hold each call, but only the far end has its reads and writes.
-        let received = entries.iter().flat_map(|transaction| {
-            transaction.entry().calls.iter().filter(|call| call.to_chain == transaction.block().chain)
-        });
-        let mut calls: Vec<_> = received.collect();
-        calls.sort_by_key(|call| call.entered);
-        Ok(Json::of(&calls.into_iter().map(journal_item).collect::<Vec<_>>()))
+        self.workers.run(move || Ok(journal_of(&entries))).await
     }
+}
+
+fn journal_of(entries: &[Placed]) -> Json {
+    // Both ends hold each call, but only the far end has its reads and writes.
+    let received = entries.iter().flat_map(|transaction| {
+        transaction.entry().calls.iter().filter(|call| call.to_chain == transaction.block().chain)
+    });
+    let mut calls: Vec<_> = received.collect();
+    calls.sort_by_key(|call| call.entered);
+    Json::of(&calls.into_iter().map(journal_item).collect::<Vec<_>>())
 }
 
 fn journal_item(call: &Call) -> Value {

@@ -1,9 +1,10 @@
 //! `eth_getFilterChanges`, on the gateway that the client is connected to.
 //!
 //! A poll moves its filter on. So if the reply is then lost the filter ends, and until that is known no other poll
-//! may pass it.
+//! may pass it. A reply counts as delivered once the client's machine has acknowledged it. A gateway that only sends
+//! passes that word on to the full one.
 
-use super::{Client, Polling, Reply};
+use super::{Client, Origin, Polling, Reply};
 use crate::{
     clients::Delivery,
     error::RpcError,
@@ -14,10 +15,14 @@ use crate::{
 };
 use alloy_primitives::U128;
 use flotilla_protocol::Chain;
-use foldhash::{HashSet, quality::RandomState};
+use foldhash::{HashMap, quality::RandomState};
 use parking_lot::Mutex;
-use std::{hash::BuildHasher, time::Instant};
+use std::{collections::hash_map::Entry, hash::BuildHasher};
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
 
+/// By this call a gateway that only sends says whether its client got the changes that a poll gave.
+pub const SETTLE: &str = "flotilla_settlePoll";
 const ENDED_BITS: usize = 1 << 25;
 /// How many ended filters are remembered at least, however old they are.
 const ENDED_AT_LEAST: usize = limits::FILTERS_BYTES / limits::WATCH_BYTES;
@@ -25,10 +30,20 @@ const ENDED_AT_LEAST: usize = limits::FILTERS_BYTES / limits::WATCH_BYTES;
 #[derive(Default)]
 pub struct Polls(Mutex<State>);
 
+/// The polls that wait for [`SETTLE`], by filter. If their tunnel closes first, they are lost.
+pub type Relayed = Mutex<HashMap<U128, Delivery>>;
+
+#[derive(Default)]
+struct Open {
+    closed: CancellationToken,
+    /// Until when other polls wait for that.
+    deadline: Option<Instant>,
+}
+
 #[derive(Default)]
 struct State {
-    /// The filters with a poll whose reply has not been written.
-    open: HashSet<U128>,
+    /// The filters with a poll whose reply has not been delivered.
+    open: HashMap<U128, Open>,
     /// Those that have lost a reply. A full gateway that holds one may not have heard of that.
     ended: Ended,
 }
@@ -73,18 +88,32 @@ impl Ended {
 }
 
 impl Polls {
-    /// False if another is open.
-    fn open(&self, filter: U128) -> Result<bool, RpcError> {
-        let mut state = self.0.lock();
-        if state.ended.contains(filter) {
-            return Err(RpcError::UnknownFilter);
+    /// False if another stays open. It waits a while, since a client's next poll can overtake its acknowledgement.
+    async fn open(&self, filter: U128) -> Result<bool, RpcError> {
+        loop {
+            let (closed, deadline) = {
+                let mut state = self.0.lock();
+                if state.ended.contains(filter) {
+                    return Err(RpcError::UnknownFilter);
+                }
+                let Open { closed, deadline } = match state.open.entry(filter) {
+                    Entry::Occupied(open) => open.into_mut(),
+                    Entry::Vacant(place) => {
+                        place.insert(Open::default());
+                        return Ok(true);
+                    }
+                };
+                (closed.clone(), *deadline.get_or_insert(Instant::now() + limits::POLL_OVERLAP))
+            };
+            if timeout_at(deadline, closed.cancelled()).await.is_err() {
+                return Ok(false);
+            }
         }
-        Ok(state.open.insert(filter))
     }
 
     fn close(&self, filter: U128, is_delivered: bool) {
         let mut state = self.0.lock();
-        state.open.remove(&filter);
+        state.open.remove(&filter).inspect(|open| open.closed.cancel());
         if !is_delivered {
             state.ended.insert(filter, Instant::now());
         }
@@ -99,42 +128,61 @@ impl Client {
         polling: Polling,
         delivery: &mut Option<Delivery>,
     ) -> Reply {
-        let filter = Params::parse(params)?.required(0)?;
-        if !self.api.polls.open(filter)? {
+        let asked = Params::parse(params)?;
+        let filter = asked.at_most(1).and(asked.required(0))?;
+        if !self.api.polls.open(filter).await? {
             return Ok(Json::array([]));
         }
         let moved = self.end_unless_delivered(filter);
         let reply = self.read(chain, "eth_getFilterChanges", params, polling).await;
         match &reply {
-            Ok(changes) if changes.len() > "[]".len() => *delivery = Some(moved),
+            Ok(changes) if changes.len() > "[]".len() => match &self.origin {
+                Origin::Gateway => _ = self.relayed_polls.lock().insert(filter, moved),
+                Origin::Client(links, tcp) => {
+                    *delivery = Some(tcp.clone().once_acknowledged(self.also_upstream(links, filter, moved)));
+                }
+            },
             Err(RpcError::UnknownFilter) if self.api.sender.upstream.is_some() => drop(moved),
             _ => moved.confirm(),
         }
         reply
     }
 
+    pub(super) fn settle_poll(&self, params: &Params) -> Reply {
+        let moved = self.relayed_polls.lock().remove(&params.required::<U128>(0)?);
+        if let (Some(moved), true) = (moved, params.required(1)?) {
+            moved.confirm();
+        }
+        Ok(Json::null())
+    }
+
     fn end_unless_delivered(&self, filter: U128) -> Delivery {
-        let (api, connection) = (self.api.clone(), self.connection.clone());
-        let runtime = tokio::runtime::Handle::current();
+        let api = self.api.clone();
         Delivery::new(move |is_delivered| {
             api.polls.close(filter, is_delivered);
-            match api.sender.upstream.clone() {
-                _ if is_delivered => {}
-                None => _ = api.filters.lock().remove(filter),
-                // Other gateways may be asked for it too.
-                Some(upstream) => drop(runtime.spawn(async move {
-                    let params = Json::of(&[filter]).to_string();
-                    let (connection, method) = (&connection, "eth_uninstallFilter");
-                    let call = upstream::Call {
-                        connection,
-                        pushes: None,
-                        chain: None,
-                        method,
-                        params: Some(&params),
-                    };
-                    _ = Links::default().ask(&upstream, call).await;
-                })),
+            if !is_delivered {
+                api.filters.lock().remove(filter);
             }
+        })
+    }
+
+    /// Also tells the full gateway, if the filter is there. Other gateways may be asked for it too.
+    fn also_upstream(&self, links: &Links, filter: U128, moved: Delivery) -> Delivery {
+        let Some(upstream) = self.api.sender.upstream.clone() else { return moved };
+        let (links, connection) = (links.clone(), self.connection.clone());
+        let pushes = self.subscriptions.as_ref().map(|open| open.socket.clone());
+        let runtime = tokio::runtime::Handle::current();
+        Delivery::new(move |is_delivered| {
+            if is_delivered {
+                moved.confirm();
+            }
+            // Waiting for the answer keeps the tunnel open, though the client may have left.
+            runtime.spawn(async move {
+                let params = Json::of(&(filter, is_delivered)).to_string();
+                let (connection, pushes, params) = (&connection, pushes.as_ref(), Some(&*params));
+                let call = upstream::Call { connection, pushes, chain: None, method: SETTLE, params };
+                _ = links.ask(&upstream, call).await;
+            });
         })
     }
 }
@@ -143,11 +191,11 @@ impl Client {
 mod tests {
     use super::*;
 
-    #[test]
-    fn lost_polls_of_made_up_ids_do_not_revive_a_filter() {
+    #[tokio::test]
+    async fn lost_polls_of_made_up_ids_do_not_revive_a_filter() {
         let polls = Polls::default();
         (0..20_000).for_each(|id| polls.close(U128::from(id), false));
-        assert!(matches!(polls.open(U128::ZERO), Err(RpcError::UnknownFilter)));
-        assert!(matches!(polls.open(U128::MAX), Ok(true)));
+        assert!(matches!(polls.open(U128::ZERO).await, Err(RpcError::UnknownFilter)));
+        assert!(matches!(polls.open(U128::MAX).await, Ok(true)));
     }
 }

@@ -28,20 +28,24 @@ fn weight(method: &str) -> u32 {
         "flotilla_getWitness" | "flotilla_getGenesis" | "flotilla_getProof" => 256,
         "debug_traceBlockByNumber" | "debug_traceBlockByHash" => 256,
         "eth_simulateV1" | "eth_getBlockReceipts" | "debug_traceCall" | "flotilla_getBusiestContracts" => 64,
+        "flotilla_getGenesisBytes" => 64,
         "eth_getLogs" | "eth_getFilterLogs" | "eth_getFilterChanges" => 32,
         "eth_getBlockByNumber" | "eth_getBlockByHash" => 8,
+        "eth_getTransactionByBlockNumberAndIndex" | "eth_getTransactionByBlockHashAndIndex" => 8,
         "eth_call" => 2,
         _ => 1,
     }
 }
 
-/// How many arguments a method takes, where another could be mistaken for an option.
+/// How many arguments a read takes. `None` for one that is not served.
 pub(super) fn arity(method: &str) -> Option<usize> {
     Some(match method {
         "eth_call" | "eth_estimateGas" => 4,
         "eth_createAccessList" | "eth_getStorageAt" | "eth_feeHistory" | "debug_traceCall" => 3,
         "flotilla_getProof" => 3,
-        "flotilla_getWitness" | "eth_simulateV1" => 2,
+        "flotilla_getWitness" | "flotilla_getGenesisBytes" | "eth_simulateV1" => 2,
+        "eth_getUncleByBlockNumberAndIndex" | "eth_getUncleByBlockHashAndIndex" => 2,
+        "eth_getUncleCountByBlockNumber" | "eth_getUncleCountByBlockHash" => 1,
         "eth_getBalance" | "eth_getTransactionCount" | "eth_getCode" | "flotilla_getRecord" => 2,
         "eth_getBlockByNumber" | "eth_getBlockByHash" | "debug_traceTransaction" => 2,
         "debug_traceBlockByNumber" | "debug_traceBlockByHash" => 2,
@@ -53,6 +57,9 @@ pub(super) fn arity(method: &str) -> Option<usize> {
         "eth_getFilterChanges" | "eth_getFilterLogs" | "eth_uninstallFilter" => 1,
         "flotilla_getSlot" | "flotilla_getTransactionStatus" | "flotilla_getJournal" => 1,
         "eth_blockNumber" | "eth_gasPrice" | "eth_newBlockFilter" | "flotilla_getGenesis" => 0,
+        "web3_clientVersion" | "net_version" | "net_listening" | "net_peerCount" | "eth_chainId" => 0,
+        "eth_syncing" | "eth_mining" | "eth_coinbase" | "eth_accounts" | "eth_blobBaseFee" => 0,
+        "eth_maxPriorityFeePerGas" | "flotilla_getStatus" | "flotilla_getBusiestContracts" => 0,
         _ => return None,
     })
 }
@@ -127,7 +134,7 @@ impl Client {
         method: &str,
         params: Option<&str>,
     ) -> Reply {
-        let Origin::Client(links) = &self.origin else {
+        let Origin::Client(links, _) = &self.origin else {
             return Err(RpcError::unavailable("this gateway only sends"));
         };
         metrics::counter!("flotilla_gateway_relayed_total").increment(1);
@@ -139,7 +146,7 @@ impl Client {
 
     /// The full gateway holds a subscription's events back until the client has its id.
     pub(super) fn start_relayed_once_delivered(&self, id: &Json) -> Option<Delivery> {
-        let Origin::Client(links) = &self.origin else { return None };
+        let Origin::Client(links, _) = &self.origin else { return None };
         let (links, connection, params) = (links.clone(), self.connection.clone(), format!("[{id}]"));
         Some(Delivery::new(move |is_delivered| {
             let method = if is_delivered { super::subscriptions::START } else { "eth_unsubscribe" };
@@ -210,7 +217,7 @@ impl Client {
         polling: Polling,
     ) -> Reply {
         self.connection.room_for_replies().await;
-        let [_own_turn, turn] = self.reads.take(&self.api.reads, weight(method)).await?;
+        let (_own_turn, turn) = self.reads.take(&self.api.reads, weight(method)).await?;
         let (api, method, params) = (self.api.clone(), method.to_owned(), params.map(String::from));
         let read = async move {
             // The copy, and what is parsed from it.
@@ -307,6 +314,7 @@ impl Api {
             "flotilla_getRecord" => self.record(params).await,
             "flotilla_getWitness" => self.witness(params).await,
             "flotilla_getGenesis" => self.genesis().await,
+            "flotilla_getGenesisBytes" => self.genesis_bytes(params).await,
             "flotilla_getProof" => self.proof(chain?, params).await,
             "flotilla_getTransactionStatus" => self.transaction_status(url, params).await,
             "flotilla_getJournal" => self.journal(url, params).await,

@@ -52,7 +52,8 @@ impl Api {
         let (raw, wait) = match only_bytes(params) {
             Some(raw) => (raw, limits::DEFAULT_SYNC_TIMEOUT),
             None => {
-                Params::parse(params).and_then(|params| Ok((params.required(0)?, sync_timeout(&params))))?
+                let params = Params::parse(params)?;
+                (params.at_most(2).and(params.required(0))?, sync_timeout(&params))
             }
         };
         let transaction = self.decode(url, raw)?;
@@ -128,6 +129,7 @@ impl Api {
         url: Option<Chain>,
         params: &Params<'_>,
     ) -> Reply {
+        params.at_most(1)?;
         let transaction = self.decode(url, params.required(0)?)?;
         let hash = transaction.hash;
         let fail = |failure| self.fail(Method::Plain, hash, failure);

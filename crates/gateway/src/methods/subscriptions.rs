@@ -185,7 +185,7 @@ impl Subscriptions {
         let mut task = Task { handle: AbortOnDropHandle::new(tokio::spawn(run)), start: None };
         match client.origin {
             Origin::Gateway => task.start = Some(start),
-            Origin::Client(_) => {
+            Origin::Client(..) => {
                 *delivery = Some(Delivery::new(move |is_delivered| _ = is_delivered.then(|| start.send(()))));
             }
         }
@@ -202,6 +202,7 @@ impl Subscriptions {
     }
 
     pub(super) fn unsubscribe(&self, params: &Params) -> Reply {
+        params.at_most(1)?;
         let task = self.tasks.lock().remove(&params.required::<U128>(0)?);
         Ok(Json::of(&task.is_some()))
     }

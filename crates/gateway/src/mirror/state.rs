@@ -21,6 +21,8 @@ pub struct State {
     held: Option<Snapshot>,
     /// What the chain nodes said of such a slot.
     fetched: HashMap<ChainKey, Value>,
+    /// If there is one, no read misses.
+    pub cold: Option<Box<dyn Fn(ChainKey) -> Value + Send + Sync>>,
     overrides: HashMap<ChainKey, Value>,
     /// The keys among those that are in each account's storage.
     stored: HashMap<(Chain, Address), Vec<Key>>,
@@ -74,6 +76,7 @@ impl Mirror {
             view: self.view.clone(),
             held: point.map(|point| self.view.snapshot(point)),
             fetched: HashMap::new(),
+            cold: None,
             overrides: HashMap::new(),
             stored: HashMap::new(),
             cleared: HashSet::new(),
@@ -82,6 +85,13 @@ impl Mirror {
 }
 
 impl State {
+    /// The same point, without this reader's changes.
+    pub fn base(&self) -> Self {
+        let (slot, is_open, view, held) = (self.slot, self.is_open, self.view.clone(), self.held.clone());
+        let (fetched, cold, overrides, stored, cleared) = Default::default();
+        Self { slot, is_open, view, held, fetched, cold, overrides, stored, cleared }
+    }
+
     /// Fetches keys that a read found missing.
     pub async fn load(&mut self, keys: Vec<ChainKey>) -> Result<(), RpcError> {
         metrics::counter!("flotilla_gateway_cold_keys_total").increment(keys.len() as u64);
@@ -151,9 +161,10 @@ impl StateReader for State {
         if matches!(key, Key::Storage(address, _) if self.cleared.contains(&(chain, *address))) {
             return Some(Value::Absent);
         }
-        match &self.held {
+        let known = match &self.held {
             Some(held) => held.get(chain, key),
             None => self.fetched.get(&(chain, *key)).cloned(),
-        }
+        };
+        known.or_else(|| self.cold.as_ref().map(|read| read((chain, *key))))
     }
 }

@@ -1,9 +1,14 @@
 //! Follows the frames that a client sends, to know how long each message will be before it has come. No I/O.
 //!
-//! The WebSocket library takes room for a whole frame when it reads the header, and keeps that room.
+//! The WebSocket library takes room for a whole frame when it reads the header, and keeps that room. It copies the
+//! fragments of a message into a second buffer. Both grow by doubling.
 
+use crate::limits;
 use std::io::Cursor;
-use tokio_tungstenite::tungstenite::protocol::frame::{FrameHeader, coding::OpCode};
+use tokio_tungstenite::tungstenite::protocol::frame::{
+    FrameHeader,
+    coding::{Data, OpCode},
+};
 
 const LONGEST_HEADER: usize = 14;
 
@@ -15,17 +20,18 @@ pub struct Inflow {
     payload: u64,
     /// The lengths so far of a message in fragments.
     message: u64,
-    longest: u64,
+    longest_frame: u64,
+    longest_in_fragments: u64,
 }
 
 impl Inflow {
-    /// Takes the next bytes, and gives the length of the longest message that has been announced.
-    pub fn read(&mut self, mut bytes: &[u8]) -> u64 {
+    /// Takes the next bytes, and gives the most that the library can take for what has been announced.
+    pub fn read(&mut self, mut bytes: &[u8]) -> usize {
         loop {
             let skipped = self.payload.min(bytes.len() as u64);
             (self.payload, bytes) = (self.payload - skipped, &bytes[skipped as usize..]);
             if bytes.is_empty() {
-                return self.longest;
+                return self.room();
             }
             let (known, taken) = (self.header.len(), bytes.len().min(LONGEST_HEADER));
             self.header.extend(&bytes[..taken]);
@@ -37,24 +43,32 @@ impl Inflow {
                     self.announce(&header, length);
                 }
                 // A header that is invalid ends the socket.
-                Ok(None) | Err(_) => return self.longest,
+                Ok(None) | Err(_) => return self.room(),
             }
         }
     }
 
     fn announce(&mut self, header: &FrameHeader, length: u64) {
-        let total = self.message.saturating_add(length);
-        (self.payload, self.longest) = (length, self.longest.max(total));
+        (self.payload, self.longest_frame) = (length, self.longest_frame.max(length));
         if matches!(header.opcode, OpCode::Data(_)) {
+            let total = self.message.saturating_add(length);
+            if !header.is_final || header.opcode == OpCode::Data(Data::Continue) {
+                self.longest_in_fragments = self.longest_in_fragments.max(total);
+            }
             self.message = if header.is_final { 0 } else { total };
         }
+    }
+
+    fn room(&self) -> usize {
+        let buffer = |length: u64| 2 * length.min(limits::REQUEST_BYTES as u64) as usize;
+        buffer(self.longest_frame) + buffer(self.longest_in_fragments)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tokio_tungstenite::tungstenite::protocol::frame::coding::{Control, Data};
+    use tokio_tungstenite::tungstenite::protocol::frame::coding::Control;
 
     #[test]
     fn a_message_counts_from_its_headers_however_the_bytes_are_cut() {
@@ -73,7 +87,11 @@ mod tests {
         }
         for piece in 1..=bytes.len() {
             let mut inflow = Inflow::default();
-            assert_eq!(bytes.chunks(piece).map(|piece| inflow.read(piece)).last(), Some(70_200), "{piece}");
+            assert_eq!(
+                bytes.chunks(piece).map(|piece| inflow.read(piece)).last(),
+                Some(2 * (70_000 + 70_200)),
+                "{piece}"
+            );
         }
     }
 }

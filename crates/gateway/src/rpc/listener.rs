@@ -1,8 +1,7 @@
 //! Accepts connections, serves HTTP on those that have a place, and refuses the rest before reading their requests.
 
-use super::tcp::Tcp;
 use crate::{
-    clients::{Clients, Connection},
+    clients::{Clients, Connection, Tcp},
     error::RpcError,
     limits,
     message::rejection,

@@ -7,7 +7,7 @@ use crate::{
     limits,
 };
 use axum::{Router, routing::get};
-use futures::StreamExt;
+use futures::{SinkExt, StreamExt};
 use std::{
     future::poll_fn,
     net::{Ipv4Addr, SocketAddr},
@@ -107,4 +107,13 @@ async fn an_idle_socket_lasts_for_as_long_as_it_answers_pings() {
     let deaf_since = Instant::now();
     assert!(served.await.unwrap().is_err());
     assert!(deaf_since.elapsed() <= 3 * limits::PING_INTERVAL);
+}
+
+#[tokio::test]
+async fn a_request_keeps_none_of_the_buffer_that_it_was_read_into() {
+    let (ours, theirs) = tokio::io::duplex(1 << 10);
+    let mut wire = Wire::open(ours, &two_places().admit(Ipv4Addr::LOCALHOST.into()).unwrap()).await;
+    let mut client = WebSocketStream::from_raw_socket(theirs, Role::Client, None).await;
+    client.send("{}".into()).await.unwrap();
+    assert!(poll_fn(|cx| wire.poll_request(cx)).await.is_ok_and(|request| request.is_unique()));
 }

@@ -13,11 +13,10 @@ mod listener;
 #[cfg(test)]
 mod listener_tests;
 mod socket;
-mod tcp;
-mod wire;
+pub(crate) mod wire;
 
 use crate::{
-    clients::{Capacity, Clients, Connection, Unsent},
+    clients::{Capacity, Clients, Connection, Tcp, Unsent},
     error::RpcError,
     limits,
     message::{Message, rejection, reply},
@@ -84,7 +83,7 @@ async fn over_http(
     State(api): Shared,
     Extension(connection): Extension<Connection>,
     Extension(links): Extension<Links>,
-    Extension(tcp): Extension<tcp::Tcp>,
+    Extension(tcp): Extension<Tcp>,
     path: ChainPath,
     body: Body,
 ) -> Response {
@@ -99,12 +98,9 @@ async fn over_http(
     };
     connection.begin_request();
     let _request = connection.charge(body.capacity());
-    let client = Client::new(api, connection, Origin::Client(links), chain, None);
+    let client = Client::new(api, connection, Origin::Client(links, tcp), chain, None);
     let mut text =
         answer(&client, &body, Polling::Steady).await.map(|answer| answer.text).unwrap_or_default();
-    if !text.deliveries.is_empty() {
-        text.deliveries = vec![tcp.unless_abandoned(std::mem::take(&mut text.deliveries))];
-    }
     let length = [(CONTENT_LENGTH, text.len())];
     let pieces =
         std::iter::from_fn(move || (!text.is_empty()).then(|| io::Result::Ok(text.take(usize::MAX))));
@@ -127,13 +123,14 @@ async fn receive(body: Body, connection: &Connection) -> Result<Vec<u8>, StatusC
 async fn over_socket(
     State(api): Shared,
     Extension(connection): Extension<Connection>,
+    Extension(tcp): Extension<Tcp>,
     path: ChainPath,
     request: Request,
 ) -> Response {
     // A link that earlier HTTP requests made on this connection has nowhere to send notifications.
     let links = Links::default();
     match chain_in(&api, &path) {
-        Ok(chain) => socket::accept(request, api, connection, Origin::Client(links), chain),
+        Ok(chain) => socket::accept(request, api, connection, Origin::Client(links, tcp), chain),
         Err(number) => no_such_chain(number),
     }
 }

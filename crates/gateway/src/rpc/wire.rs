@@ -10,7 +10,10 @@ use crate::{
 };
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
-use std::task::{Context, Poll, ready};
+use std::{
+    task::{Context, Poll, ready},
+    time::Duration,
+};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     time::{Instant, Interval, MissedTickBehavior, interval_at},
@@ -61,6 +64,7 @@ pub struct Wire {
     pings: Interval,
     /// Intervals in a row in which nothing was read or written.
     quiet: u8,
+    beats: Option<Interval>,
 }
 
 pub enum Out {
@@ -78,8 +82,7 @@ impl Wire {
     pub async fn open(stream: impl Stream + 'static, connection: &Connection) -> Self {
         let (mut inflow, mut buffers) = (Inflow::default(), connection.charge(limits::CONNECTION_BYTES));
         let stream = InspectReader::new(stream, move |bytes: &[u8]| {
-            let longest = inflow.read(bytes).min(limits::REQUEST_BYTES as u64);
-            buffers.resize(limits::CONNECTION_BYTES + longest as usize);
+            buffers.resize(limits::CONNECTION_BYTES + inflow.read(bytes));
         });
         let config = WebSocketConfig::default()
             .max_message_size(Some(limits::REQUEST_BYTES))
@@ -87,10 +90,13 @@ impl Wire {
             .read_buffer_size(READ_BUFFER_BYTES);
         let socket =
             WebSocketStream::from_raw_socket(Box::new(stream) as _, Role::Server, Some(config)).await;
-        let mut pings = interval_at(Instant::now() + limits::PING_INTERVAL, limits::PING_INTERVAL);
-        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let writer = Writer { socket, rest: Unsent::default() };
-        Self { writer, backlog: Backlog::new(), pushed: 0, pongs: 0, pings, quiet: 0 }
+        let (writer, pings) = (Writer { socket, rest: Unsent::default() }, every(limits::PING_INTERVAL));
+        Self { writer, backlog: Backlog::new(), pushed: 0, pongs: 0, pings, quiet: 0, beats: None }
+    }
+
+    /// Has it write pongs unasked, which show the other end that it is there even while it reads no requests.
+    pub fn with_beats(self) -> Self {
+        Self { beats: Some(every(limits::TUNNEL_BEAT)), ..self }
     }
 
     /// A client's silence counts only while this is being polled.
@@ -103,8 +109,10 @@ impl Wire {
             let Poll::Ready(message) = self.writer.socket.poll_next_unpin(cx) else { break };
             self.quiet = 0;
             match message.ok_or(Ended)?? {
-                Message::Text(text) => return Poll::Ready(Ok(text.into())),
-                Message::Binary(bytes) => return Poll::Ready(Ok(bytes)),
+                // The library's bytes are a slice of its buffer, so a short call that waits would keep all of that.
+                request @ (Message::Text(_) | Message::Binary(_)) => {
+                    return Poll::Ready(Ok(Bytes::copy_from_slice(&request.into_data())));
+                }
                 control => self.pongs += usize::from(control.is_ping()),
             }
         }
@@ -138,6 +146,11 @@ impl Wire {
 
     /// Writes as much as the socket takes without waiting, and says how many messages that was.
     pub fn write(&mut self, cx: &mut Context) -> Result<usize, Ended> {
+        while self.beats.as_mut().is_some_and(|beats| beats.poll_tick(cx).is_ready()) {
+            if self.backlog.is_empty() {
+                self.backlog.push((Out::Control(Message::Pong(Bytes::new())), false), 0, Kind::Error);
+            }
+        }
         let (mut written, mut room) = (0, self.writer.poll_ready(cx));
         if matches!(room, Poll::Ready(Ok(()))) && !self.backlog.is_empty() {
             self.backlog.serve(std::time::Instant::now(), |(out, is_pushed)| {
@@ -159,6 +172,12 @@ impl Wire {
         }
         Ok(written)
     }
+}
+
+fn every(period: Duration) -> Interval {
+    let mut ticks = interval_at(Instant::now() + period, period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
 }
 
 impl Writer {

@@ -148,3 +148,26 @@ fn a_run_whose_home_leg_spends_most_of_the_balance_has_an_estimate() {
     assert!(matches!(machine.estimate_gas(&env, &state, &call), Ok(Estimate::Gas(_))));
     assert_eq!(machine.create_access_list(&env, &state, &call).unwrap().1.status, Status::Success);
 }
+
+#[test]
+fn a_run_that_needs_most_of_what_its_gas_could_cost_has_an_estimate() {
+    let (mut network, balance) = (Network::new(), 1 << 40);
+    network.fund(A, USER, balance);
+    network.deploy(A, X, asm().call_as(revm::bytecode::opcode::CALL, USER, balance, &[]));
+    network.fund(A, X, balance);
+    let Network { env, state, mut machine } = network;
+    let mut estimate = |legs: &[_]| {
+        let unsigned = Unsigned::new(A, SYSTEM_ADDRESS.into(), run(legs).into());
+        let call = Unsigned { from: USER, max_fee_per_gas: 2 * u128::from(env.base_fee), ..unsigned };
+        let Ok(Estimate::Gas(gas)) = machine.estimate_gas(&env, &state, &call) else { return None };
+        assert_eq!(machine.create_access_list(&env, &state, &call).unwrap().1.status, Status::Success);
+        assert_eq!(machine.call(&env, &state, &Unsigned { gas, ..call }).unwrap().status, Status::Success);
+        Some(gas)
+    };
+    let leaving = |gas| balance - gas * env.base_fee;
+    let gas = estimate(&[(A, Z, leaving(1_000_000), &[])]).unwrap();
+    assert!(estimate(&[(A, Z, leaving(gas * 3 / 2), &[])]).is_some());
+    assert!(estimate(&[(A, Z, leaving(gas / 2), &[])]).is_none());
+    let spends_what_it_earned = [(A, X, 0, &[][..]), (A, Z, balance + leaving(200_000), &[])];
+    assert!(estimate(&spends_what_it_earned).is_some());
+}
