@@ -1,5 +1,7 @@
 # Gateways that only send
 
+The receipts from the builder that this page describes were later removed, as [nothing checked them](bugs/K7-unchecked-receipts.md).
+
 ## The problem
 
 Every gateway followed every frame: about 6 µs and 400 bytes for each of the network's transactions, and more on slow machines. So a gateway

@@ -5,8 +5,10 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K1 and K4: `restore` gave up final slots that disks still held](K1-restore-drops-final-slots.md)
 - [K2: old disks served a fork](K2-old-disks-fork.md)
 - [K3: a receipt rested on two copies](K3-two-copies.md)
-- [K7: a sending gateway passes on the builder's receipts unchecked (open)](K7-unchecked-receipts.md)
+- [K7: a sending gateway passed on the builder's receipts unchecked](K7-unchecked-receipts.md)
+- [K9: a gateway gave a receipt that a reorg had already revoked](K9-receipt-already-revoked.md)
 - [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
+- [K13: a restarted gateway forgets its pending and refused sends (open)](K13-forgotten-sends.md)
 - [K14: a block's `stateRoot` changes under its hash (open)](K14-state-root.md)
 - [K24: a call that takes longer than a slot was always refused (fixed in part)](K24-longer-than-a-slot.md)
 - [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
@@ -81,8 +83,10 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N71: `verify --gateway` failed with a large genesis](N71-large-genesis.md)
 - [N72: `plan` took an unusable archive](N72-unusable-archive.md)
 - [N73: a builder's task could die unseen](N73-builder-tasks.md)
+- [N73: a gateway's or a verifier's task could die unseen](N73-gateway-tasks.md)
 - [N74: resends in a long redo could stop all intake](N74-held-refusals.md)
 - [N77 and N241: work that gas did not bound](N77-recompiling-stalls.md)
+- [N78: a send that had its hash got three deadlines](N78-three-deadlines.md)
 - [N79: a redo dropped a transfer whose funds had only stepped out](N79-funded-payment-dropped.md)
 - [N80, K6, K11: a redo dropped and reordered what had done nothing wrong](N80-cheap-calls-dropped.md)
 - [N81: `restore` trusted a snapshot by its name](N81-restore-trusts-snapshot-names.md)
@@ -144,6 +148,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N145: an empty archive is never written (open)](N145-empty-archive-not-written.md)
 - [N146: the log waits if the old leader dies during a cold start (open)](N146-leader-dies-in-doubt.md)
 - [N147: `up` waits for a revoked chain node (open)](N147-up-waits-for-revoked.md)
+- [N220: a restarted gateway did not announce the resend of a dropped transaction](N220-resend-not-announced.md)
 - [N230: some methods ignored surplus arguments](N230-surplus-arguments.md)
 - [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)
 - [N240: a scheduled frame ran a new contract as if it had no code](N240-account-before-its-code.md)

@@ -1,5 +1,5 @@
-// An exchange on chain 2 keeps a book from each feed of each gateway, through reorgs, twins, drops, resends and pauses.
-// Every book must end with exactly the final deposits. FLOTILLA_SEED chooses the story.
+// An exchange on chain 2 keeps a book from each feed of each gateway, through reorgs, twins, drops, resends, pauses,
+// large batches and a restart. Every book must end with exactly the final deposits. FLOTILLA_SEED chooses the story.
 // @ts-check
 
 import assert from "node:assert/strict";
@@ -11,11 +11,12 @@ import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "1000");
 const { FAUCET, SYSTEM, ask, calldata, chainId, connect, eventually, newCounter, newUser, post, reached, rpc } = await import("./support.mjs");
-const { paused, reorg, skip, urlAt } = await import("./tools/operator.mjs");
+const { paused, reorg, restart, skip, urlAt } = await import("./tools/operator.mjs");
 
 const { FLOTILLA_SEED: seed = "1" } = process.env;
 const FATES = /** @type {const} */ (["redone", "twin", "outbid", "resent"]);
 const ROUNDS = 4;
+const BATCH = 200;
 
 let draws = 0;
 /** @param {number} count */
@@ -100,14 +101,46 @@ test(`an exchange ends with exactly the final deposits, from every feed (seed ${
     await sleep(draw(1_500));
   }
 
+  // A rival has a whole batch dropped, and it is sent again once gateway 1 has forgotten that.
+  const { sign, address: payer } = await newUser(2);
+  await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
+  const [opening, rival] = [await sign(0), await sign(0, { value: parseEther("0.6") })];
+  const batch = await Promise.all(Array.from({ length: BATCH }, (_, nth) => sign(1 + nth, { ...deposits[2], gas: 500_000n, maxFeePerGas: 10n ** 12n })));
+  const sendBatch = async () => {
+    const calls = batch.map((raw, id) => ({ jsonrpc: "2.0", id, method: "eth_sendRawTransactionSync", params: [raw] }));
+    const given = /** @type {any[]} */ ([]);
+    for (const { id, result } of await (await post(urlAt(draw(3), 2), calls)).json()) given[id] = result;
+    for (const [id, raw] of batch.entries()) given[id] ??= await send(2, raw);
+    return given;
+  };
+  await send(2, opening);
+  receipts.push(...(await sendBatch()));
+  await reorg(await unfinal(), rival);
+  await eventually(async () => (await state(batch[BATCH - 1])) !== "revoked");
+  await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
+
+  t.after(await restart("gateway-1"));
+  await eventually(async () => (await ask(urlAt(1, 2), "eth_blockNumber").catch(() => undefined))?.result);
+  const late = await openSocket(urlAt(1, 2).replace("http", "ws"));
+  t.after(late.close);
+  const lateRevisions = await late.subscribe("flotilla_revisions", {});
+  const lateReceipts = await Promise.all(receipts.map(async ({ transactionHash }) => {
+    const { state } = await eventually(async () => (await late.ask("flotilla_getTransactionStatus", transactionHash)).result);
+    if (state === "dropped") return { transactionHash, dropped: true };
+    return eventually(async () => (await late.ask("eth_getTransactionReceipt", transactionHash)).result);
+  }));
+  await connect(2, FAUCET).sendTransactionSync({ to: payer, value: parseEther("0.6") });
+  await sendBatch();
+
   for (const { transactionHash } of receipts) {
     await eventually(async () => ["final", "dropped"].includes((await rpc(2, "flotilla_getTransactionStatus", transactionHash)).state));
   }
   const final = bookOfLogs(await rpc(2, "eth_getLogs", { ...criteria, fromBlock: "0x0", toBlock: "finalized" }));
-  assert.ok(final.length >= 2 * ROUNDS && final.length < receipts.length, `${final.length} deposits stand`);
+  assert.ok(final.length >= 2 * ROUNDS + BATCH && final.length < receipts.length, `${final.length} deposits stand`);
   for (const { feeds, revisions, poll } of desks) {
     await poll();
     for (const feed of feeds) assert.deepEqual(bookOfLogs(feed), final);
     assert.deepEqual(bookOfReceipts(receipts, revisions.flat()), final);
   }
+  assert.deepEqual(bookOfReceipts(lateReceipts, lateRevisions.flat()), final, "the restarted gateway's book");
 });

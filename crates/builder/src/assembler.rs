@@ -91,12 +91,6 @@ impl Draft {
     }
 }
 
-impl Work {
-    pub fn batch(&self) -> &Batch {
-        self.grouped.batch()
-    }
-}
-
 impl Share {
     /// Takes parts until none is left. Whichever share is dropped last frees the batch.
     pub fn encode(&self) -> Body {

@@ -175,8 +175,9 @@ async fn note_progress(pulse: Pulse, standing: watch::Sender<Standing>) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{alarm::Alarm, executor::Executor, prefetch::Predictor, redo::Loader};
+    use crate::{executor::Executor, prefetch::Predictor, redo::Loader};
     use flotilla_log::testing::TestLog;
+    use flotilla_net::Alarm;
     use flotilla_net::testing::specs;
     use flotilla_protocol::{Params, cluster::Role};
     use flotilla_view::Shards;
@@ -207,7 +208,6 @@ mod tests {
                 loader: Loader { log: log.clone(), census: sequencer.census(), court: None },
                 log,
                 faults: Arc::default(),
-                shelf: Arc::default(),
                 encoders: 1,
                 standing: standing.subscribe(),
             },

@@ -1,6 +1,6 @@
 //! What the sequencer asks of the world.
 
-use crate::{extracts::Submitters, outbox::StepId, pending::Pending, redo::RedoStart};
+use crate::{outbox::StepId, pending::Pending, redo::RedoStart};
 use flotilla_protocol::{Batch, Epoch, LogIndex, Places, Refusal, Slot, Tip, rpc::builder::Pressure};
 use flotilla_view::ChainKey;
 use std::ops::RangeInclusive;
@@ -34,6 +34,6 @@ pub struct RunStart {
 }
 
 pub enum Job {
-    Frame { id: StepId, batch: Batch, submitters: Submitters, redo_cursor: u64, redo_ahead: Places },
+    Frame { id: StepId, batch: Batch, redo_cursor: u64, redo_ahead: Places },
     Seal { id: StepId, next_timestamp: u64 },
 }

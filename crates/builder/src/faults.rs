@@ -13,6 +13,7 @@ pub struct Faults(Mutex<Armed>);
 struct Armed {
     wrong_write: bool,
     half_call: bool,
+    wrong_receipt: bool,
     crash_on: Option<Address>,
 }
 
@@ -23,6 +24,7 @@ impl Faults {
         match fault {
             Misbehave::WrongWrite => armed.wrong_write = true,
             Misbehave::HalfCall => armed.half_call = true,
+            Misbehave::WrongReceipt => armed.wrong_receipt = true,
             Misbehave::CrashOn(address) => armed.crash_on = Some(address),
         }
     }
@@ -33,7 +35,7 @@ impl Faults {
 
     pub fn would_corrupt(&self) -> bool {
         let armed = self.0.lock();
-        armed.wrong_write || armed.half_call
+        armed.wrong_write || armed.half_call || armed.wrong_receipt
     }
 
     /// Plants each armed fault in the first frame that has a place for it.
@@ -41,6 +43,7 @@ impl Faults {
         let mut armed = self.0.lock();
         armed.wrong_write = armed.wrong_write && mint_one_wei(parts).is_none();
         armed.half_call = armed.half_call && drop_callee(parts).is_none();
+        armed.wrong_receipt = armed.wrong_receipt && overstate_gas(parts).is_none();
     }
 }
 
@@ -55,6 +58,15 @@ fn mint_one_wei(parts: &mut [Part]) -> Option<()> {
     parts.iter_mut().flat_map(|part| &mut part.changes.writes).find_map(|(_, value)| {
         let Value::Account(account) = value else { return None };
         account.balance += U256::ONE;
+        Some(())
+    })
+}
+
+/// The frame's writes stay true, so only the receipt differs from them.
+fn overstate_gas(parts: &mut [Part]) -> Option<()> {
+    parts.iter_mut().flat_map(|part| &mut part.entries).find_map(|entry| {
+        let EntryKind::Home { gas_used, .. } = &mut entry.kind else { return None };
+        *gas_used += 1;
         Some(())
     })
 }

@@ -1,6 +1,7 @@
 //! Reads cold keys from the shards, and hands the answers to the sequencer.
 
-use crate::{alarm::Alarm, cold::MAX_KEYS, sequencer::Input, stage::Stage};
+use crate::{cold::MAX_KEYS, sequencer::Input, stage::Stage};
+use flotilla_net::Alarm;
 use flotilla_protocol::Slot;
 use flotilla_view::{ChainKey, Fetched, Shards, Unfetched};
 use foldhash::HashSet;

@@ -11,7 +11,6 @@
 //! runs it on its own thread. Decoding, encoding and waiting all happen elsewhere.
 
 mod admission;
-mod alarm;
 mod assembler;
 mod budget;
 mod checked;
@@ -21,7 +20,6 @@ mod digest;
 mod driver;
 mod effect;
 mod executor;
-mod extracts;
 mod failover;
 mod faults;
 mod fetch;
@@ -50,10 +48,8 @@ mod trial;
 pub use trial::{TrialCommand, serve_trials};
 
 use crate::{
-    alarm::Alarm,
     driver::Driver,
     executor::Executor,
-    extracts::Shelf,
     failover::{Failover, Relief},
     faults::Faults,
     fetch::Fetcher,
@@ -132,7 +128,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let [(follower, events), (stored, answers)] = [QUEUE; 2].map(mpsc::channel);
     let (gateways, arrivals) = mpsc::channel(QUEUE);
     let (submitter, submissions) = mpsc::channel(prefetch::ROUNDS);
-    let alarm = Alarm::default();
+    let alarm = node.net.alarm.clone();
     let fetcher = Fetcher::new(shards.clone(), stored.clone(), alarm.clone());
     let prefetching = Prefetcher { fetcher: fetcher.clone(), window }.run(arrivals, submitter.clone());
     let mut tasks = JoinSet::new();
@@ -168,22 +164,12 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let followed = log.clone();
     let router = directory.add_routes(router(&intake, &faults, cluster.fault_injection), &node);
     let relief = Relief { node: node.clone(), directory, log: log.clone(), standing: standing.clone() };
-    let shelf = Arc::<Shelf>::default();
-    let router = shelf.serve(log.serve_bodies(relief.serve(router)));
+    let router = log.serve_bodies(relief.serve(router));
     // The next frame is executing meanwhile, and waits for any helper that loses its core.
     let encoders = spec.threads.div_ceil(3).max(1);
     let stopped = spawn_execution_thread(Driver {
         sequencer,
-        runner: Runner {
-            runtime: Handle::current(),
-            alarm: alarm.clone(),
-            log,
-            loader,
-            faults,
-            shelf,
-            encoders,
-            standing,
-        },
+        runner: Runner { runtime: Handle::current(), alarm, log, loader, faults, encoders, standing },
         run: None,
         fetcher,
         intake,
@@ -203,7 +189,6 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         never = relief.watch(stored.clone()) => match never {},
         () = report_progress(shards, stored) => unreachable!("it never ends"),
         _ = tokio::spawn(prefetching) => Err(Error::Panicked),
-        () = alarm.raised() => Err(Error::Panicked),
         _ = stopped => Err(Error::Panicked),
     }
 }

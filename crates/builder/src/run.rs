@@ -1,10 +1,8 @@
 //! The tasks behind one run of frames: publishing, heartbeats, and loading a redo.
 
 use crate::{
-    alarm::Alarm,
     assembler::{Body, Linker, Lister, Share},
     effect::{Job, RunStart},
-    extracts::{Receipts, Shelf, Submitters},
     failover::{self, HEARTBEAT_INTERVAL},
     faults::Faults,
     redo::{Chunk, Loader},
@@ -12,9 +10,10 @@ use crate::{
     stage::Stage,
 };
 use flotilla_log::{AppendError, Appender, LogClient};
+use flotilla_net::Alarm;
 use flotilla_protocol::Places;
 use futures::{
-    FutureExt, StreamExt, TryFutureExt,
+    FutureExt, StreamExt,
     future::{join_all, ready},
     stream,
 };
@@ -22,7 +21,7 @@ use std::{sync::Arc, time::Instant};
 use tokio::{
     runtime::Handle,
     sync::{mpsc, oneshot, watch},
-    task::{JoinHandle, JoinSet, spawn_blocking},
+    task::{JoinSet, spawn_blocking},
     time::sleep,
 };
 
@@ -39,7 +38,6 @@ pub struct Runner {
     pub log: LogClient,
     pub loader: Loader,
     pub faults: Arc<Faults>,
-    pub shelf: Arc<Shelf>,
     /// The most threads that encode one frame.
     pub encoders: usize,
     pub standing: watch::Receiver<Standing>,
@@ -56,7 +54,7 @@ pub struct Run {
 
 /// A [`Job`] whose encoding is done.
 enum Step {
-    Frame { body: Body, receipts: Option<JoinHandle<Receipts>>, redo_cursor: u64, redo_ahead: Places },
+    Frame { body: Body, redo_cursor: u64, redo_ahead: Places },
     Seal { next_timestamp: u64 },
 }
 
@@ -101,11 +99,10 @@ impl Runner {
         let mut lister = Lister::new(&linker.tip);
         let agreed_rules = self.log.agreed_rules(linker.tip.env().rules);
         let prepare = |job| match job {
-            Job::Frame { id, batch, submitters, redo_cursor, redo_ahead } => {
+            Job::Frame { id, batch, redo_cursor, redo_ahead } => {
                 let shares = lister.draft(batch).share_out(&self.faults, self.encoders);
-                let receipts = self.make_receipts(&shares, submitters);
                 encode(shares)
-                    .map(move |body| (id, Step::Frame { body, receipts, redo_cursor, redo_ahead }))
+                    .map(move |body| (id, Step::Frame { body, redo_cursor, redo_ahead }))
                     .left_future()
             }
             Job::Seal { id, next_timestamp } => {
@@ -116,13 +113,9 @@ impl Runner {
         let mut encoded = stream::poll_fn(|context| jobs.poll_recv(context)).map(prepare).buffered(ENCODING);
         while let Some((id, step)) = encoded.next().await {
             match step {
-                Step::Frame { body, receipts, redo_cursor, redo_ahead } => {
+                Step::Frame { body, redo_cursor, redo_ahead } => {
                     let frame = linker.frame(body, redo_cursor);
                     _ = id.set(frame.header.hash());
-                    if let Some(receipts) = receipts {
-                        let (shelf, header) = (self.shelf.clone(), frame.header.clone());
-                        tokio::spawn(receipts.map_ok(move |receipts| shelf.add(header, receipts)));
-                    }
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
                     metrics::counter!("flotilla_builder_frame_bytes_total")
                         .increment(frame.header.body_bytes());
@@ -142,13 +135,6 @@ impl Runner {
             }
         }
         Ok(())
-    }
-
-    /// Starts on the receipts for gateways that only send. The frame does not wait for them.
-    fn make_receipts(&self, shares: &[Share], submitters: Submitters) -> Option<JoinHandle<Receipts>> {
-        let Share::Of(work) = shares.first().filter(|_| self.shelf.is_in_use())? else { return None };
-        let (work, shelf) = (work.clone(), self.shelf.clone());
-        Some(spawn_blocking(move || shelf.receipts(work.batch(), &submitters)))
     }
 
     async fn beat(&self, appender: &Appender, reporter: &mpsc::Sender<RunNews>) -> std::convert::Infallible {

@@ -2,12 +2,10 @@
 
 use alloy_consensus::TxEnvelope;
 use alloy_eips::Decodable2718;
-use alloy_primitives::{B256, Bytes, TxHash};
+use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::{
     Branch, Call, Chain, ChainRoots, Entry, EntryKind, EntryOutline, Log, Outline, RecordHash, RecordHeader,
-    Slot, SlotEnv, Totals,
-    codec::DecodeError,
-    rpc::{extracts::Receipt, shard::StoredPart},
+    Slot, SlotEnv, Totals, codec::DecodeError, rpc::shard::StoredPart,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -169,13 +167,6 @@ pub struct Placed {
     entry: Arc<Entry>,
 }
 
-/// Where the open slot's next frame begins.
-pub struct FrameStart {
-    pub frame: u32,
-    /// By chain index, each block with its totals so far.
-    pub blocks: Vec<(BlockRef, Totals)>,
-}
-
 /// Where a transaction is.
 #[derive(Clone, Copy, Debug)]
 pub struct TxPlace {
@@ -193,13 +184,6 @@ pub struct LogPlace {
 }
 
 impl Placed {
-    /// Places a receipt from the builder, given its transaction's signed bytes.
-    pub fn from_receipt(start: &FrameStart, receipt: Receipt, raw: Bytes) -> Option<Self> {
-        let &(block, mut before) = start.blocks.get(receipt.context.home.index())?;
-        before += receipt.before;
-        Some(Self { block, frame: start.frame, before, entry: receipt.into_entry(raw).into() })
-    }
-
     pub fn place(&self) -> TxPlace {
         TxPlace { block: *self.block(), hash: self.hash(), index: self.before.listed }
     }

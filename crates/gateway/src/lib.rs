@@ -6,8 +6,7 @@
 //! - `rpc` is the transport, `methods` the API, and `message` and `render` the JSON.
 //! - `clients` and `workers` share the gateway's memory and threads among connections.
 //!
-//! A gateway that only sends follows the frames' headers, and gets its own receipts from the builder. Its mirror holds
-//! slots but no transactions or state, and `upstream` passes its reads on to a full gateway.
+//! A gateway that only sends follows the same frames, but keeps no state. `upstream` passes its reads on to a full one.
 //!
 //! A gateway stores nothing. Receipts come only from frames that the log has committed.
 
@@ -79,12 +78,8 @@ pub async fn run_on(node: Node, events: Events) -> Result<(), Error> {
     serve(node, Some(events), None, Tuning::default()).await
 }
 
-fn follow_log(node: &Node, log: &LogClient, inbox: &Arc<send::Inbox>) -> Events {
-    let inbox = inbox.clone();
-    let follower = match node.spec.sends_only {
-        true => log.follow_headers(Box::new(move |hash| Box::pin(inbox.clone().claim(hash)))),
-        false => log.follow(Select::Frames),
-    };
+fn follow_log(log: &LogClient) -> Events {
+    let follower = log.follow(Select::Frames);
     stream::unfold(follower, async |mut follower| Some((follower.next().await, follower))).boxed()
 }
 
@@ -106,7 +101,7 @@ async fn serve(
     let sender = Arc::new(send::Sender::new(node.clone(), mirror.clone(), tuning));
     let api = Arc::new(methods::Api::new(mirror.clone(), sender.clone(), workers, genesis));
     let followed = LogClient::new(&node.net, node.cluster.clone());
-    let events = events.unwrap_or_else(|| follow_log(&node, &followed, &sender.inbox));
+    let events = events.unwrap_or_else(|| follow_log(&followed));
     let (clients, mut router) = (rpc::clients(), sender.directory.add_routes(Router::new(), &node));
     if !node.spec.sends_only {
         router = rpc::serve_tunnels(upstream::answer_senders(router, &mirror), clients.clone(), api.clone());

@@ -8,6 +8,7 @@
 pub mod control;
 pub mod testing;
 
+mod alarm;
 mod client;
 mod clock;
 mod connection;
@@ -22,6 +23,7 @@ mod server;
 mod tunnel;
 mod wire;
 
+pub use alarm::Alarm;
 pub use clock::WallClock;
 pub use directory::{Directory, Introduce};
 pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys, write_keys_after};

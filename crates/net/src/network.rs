@@ -1,7 +1,7 @@
 //! Typed calls to other nodes.
 
 use crate::{
-    Caller, Identity, MAX_MESSAGE_BYTES, Refusal, Revoked, Tunnel, WallClock,
+    Alarm, Caller, Identity, MAX_MESSAGE_BYTES, Refusal, Revoked, Tunnel, WallClock,
     client::{Mismatched, TlsTransport},
     isolation::Isolation,
 };
@@ -69,6 +69,8 @@ pub struct Network {
     pub(crate) mismatched: Mismatched,
     pub revoked: Revoked,
     pub clock: WallClock,
+    /// For every task that the node cannot do without, and that nothing awaits.
+    pub alarm: Alarm,
 }
 
 impl Network {
@@ -85,6 +87,7 @@ impl Network {
             mismatched,
             revoked,
             clock: WallClock::default(),
+            alarm: Alarm::default(),
         }
     }
 
@@ -98,6 +101,7 @@ impl Network {
             mismatched: Mismatched::default(),
             revoked: Revoked::default(),
             clock: WallClock::default(),
+            alarm: Alarm::default(),
         }
     }
 

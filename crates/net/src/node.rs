@@ -16,11 +16,13 @@ pub struct Node {
 
 impl Node {
     /// Answers `router`'s requests and the [`control`] ones. Every role calls this once, as early as it can.
-    /// It returns only if it cannot listen. Dropping it closes its connections and stops their handlers.
+    /// It returns only if it cannot listen, or its [`Alarm`](crate::Alarm) is raised.
+    /// Dropping it closes its connections and stops their handlers.
     pub async fn serve(&self, router: Router) -> Result<(), ServeError> {
         tokio::select! {
             biased;
             result = server::serve(&self.spec, &self.net, control::add_routes(router, self)) => result,
+            () = self.net.alarm.raised() => Err(ServeError::Panicked),
             never = directory::keep_introducing(self) => match never {},
         }
     }

@@ -43,6 +43,8 @@ pub enum ServeError {
     Listen { address: SocketAddr, cause: io::Error },
     #[error("this node's key is for {0}")]
     WrongIdentity(String),
+    #[error("one of this node's tasks panicked")]
+    Panicked,
 }
 
 /// Loopback if `host` is, and otherwise every interface.

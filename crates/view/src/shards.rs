@@ -10,7 +10,7 @@ use crate::{
     pieces::{join_pages, join_pieces},
     replicas::{NodeId, Replicas},
 };
-use flotilla_net::Network;
+use flotilla_net::{Alarm, Network};
 use flotilla_protocol::{
     Chain, Placement, Shard, Slot, Value,
     cluster::Cluster,
@@ -121,6 +121,10 @@ impl Shards {
             were_all_reached: true.into(),
         };
         Self { replicas, shared: shared.into() }
+    }
+
+    pub(crate) fn alarm(&self) -> &Alarm {
+        &self.shared.network.alarm
     }
 
     /// Waits for the placement of this version, or a later one.

@@ -36,7 +36,7 @@ impl SharedView {
     /// Also spawns the task that unpins written keys as the shards catch up.
     pub fn new(shards: Shards, cache_mib: u64) -> Self {
         let view = Arc::new(RwLock::new(View::new(cache_mib)));
-        tokio::spawn(release_stored_slots(Arc::downgrade(&view), shards.clone()));
+        tokio::spawn(shards.alarm().guard(release_stored_slots(Arc::downgrade(&view), shards.clone())));
         Self { view, shards }
     }
 

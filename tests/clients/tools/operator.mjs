@@ -2,8 +2,9 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { readFileSync } from "node:fs";
+import { execFile, spawn } from "node:child_process";
+import { existsSync, readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 const { FLOTILLA_BINARY: binary = "", FLOTILLA_DIR: dir = "", FLOTILLA_GATEWAY: first = "" } = process.env;
@@ -28,6 +29,15 @@ export const pidsOf = (prefix) =>
 export async function paused(prefix, run) {
   pidsOf(prefix).forEach((pid) => process.kill(pid, "SIGSTOP"));
   return run().finally(() => pidsOf(prefix).forEach((pid) => process.kill(pid, "SIGCONT")));
+}
+
+/** Kills a node and starts it again. Gives a function that ends the new process. @param {string} name */
+export async function restart(name) {
+  const [pid] = pidsOf(name);
+  process.kill(pid, "SIGKILL");
+  while (existsSync(`/proc/${pid}`)) await sleep(50);
+  const node = spawn(binary, ["node", "--dir", dir, "--name", name], { stdio: "ignore" });
+  return () => void node.kill("SIGKILL");
 }
 
 /** Fails if a gateway's resident memory grows by more than `mib` while `run` runs. @param {number} mib @param {() => Promise<void>} run */

@@ -4,7 +4,6 @@ use super::{Term, is_window_full, redo::Redoing};
 use crate::{
     effect::{Effect, Job},
     executor::Executor,
-    extracts::submitters,
     head::Head,
     pending::Pending,
     pool::FRAME_TRANSACTIONS,
@@ -270,10 +269,9 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         self.run.budget.spend(&batch, load, &head.view);
-        let submitters = submitters(&included);
         let id = self.outbox.issue(included, now);
         let (redo_cursor, redo_ahead) = (self.run.redo_cursor, std::mem::take(&mut self.run.redo_ahead));
-        effects.push(Effect::Publish(Job::Frame { id, batch, submitters, redo_cursor, redo_ahead }));
+        effects.push(Effect::Publish(Job::Frame { id, batch, redo_cursor, redo_ahead }));
     }
 }
 

@@ -15,9 +15,10 @@ pub use child::serve_trials;
 pub use docket::Docket;
 pub use sitting::{Hearing, Ruling, Sitting};
 
-use crate::{alarm::Alarm, faults::Faults, pending::Pending, sequencer::Input};
+use crate::{faults::Faults, pending::Pending, sequencer::Input};
 use alloy_primitives::TxHash;
 use flotilla_engine::Order;
+use flotilla_net::Alarm;
 use flotilla_protocol::{Overload, Params, Refusal, SlotEnv, Transaction, Value};
 use flotilla_view::ChainKey;
 use parking_lot::Mutex;

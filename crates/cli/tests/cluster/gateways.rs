@@ -12,6 +12,7 @@ use flotilla_load::{
     traffic::{Signed, Unsigned},
 };
 use flotilla_protocol::Chain;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -225,4 +226,30 @@ fn a_refusal_is_definite_after_a_takeover_except_for_a_resend_that_found_the_tra
     });
     assert_eq!(codes, [-32005, 4]);
     assert_eq!(code(), -32005);
+}
+
+#[test]
+fn a_gateway_that_was_paused_through_a_reorg_gives_no_revoked_receipt() {
+    let cluster = Cluster::up(&["--gateways", "3", "--chains", "7", "--slot-ms", "60000"]);
+    let other = cluster.gateway(0);
+    for (user, paused) in [(0, 1), (1, 2)] {
+        let [first, second] = [0, 1].map(|nonce| payment(user, nonce, 2, 1));
+        let pid = Pid::from_raw(cluster.node(&format!("gateway-{paused}")).pid).unwrap();
+        let signal = |signal| kill_process(pid, signal).unwrap();
+        let http = Http::new(&cluster.url(paused), Duration::from_secs(60));
+        let send =
+            || http.call::<Value>(Some(SWAP_ON), "eth_sendRawTransactionSync", json!([second.raw])).ok();
+        let (revoked, answer) = std::thread::scope(|threads| {
+            let waiting = threads.spawn(|| until("the waiting send has a receipt", send));
+            cluster.gateway(paused).reaches("pending", &second);
+            signal(Signal::STOP);
+            other.send(&first);
+            let revoked = other.send(&second);
+            exits(0, &mut cluster.command(&["reorg", "--depth", "0"]));
+            signal(Signal::CONT);
+            (revoked, waiting.join().unwrap())
+        });
+        assert_ne!(answer["blockHash"], revoked["blockHash"], "gateway {paused}");
+        assert_eq!(answer, other.receipt(SWAP_ON, &second));
+    }
 }

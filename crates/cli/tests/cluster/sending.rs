@@ -10,7 +10,10 @@ use flotilla_load::{
     dev_accounts,
     run::{Http, RpcFailure},
 };
-use flotilla_protocol::cluster::{self, Role};
+use flotilla_protocol::{
+    cluster::{self, Role},
+    rpc::builder::Misbehave,
+};
 use serde_json::{Value, json};
 use std::{fs, process::Stdio, time::Duration};
 
@@ -42,6 +45,26 @@ fn its_answers_are_those_of_a_full_gateway() {
             CHAINS.map(|chain| full.receipt(chain, signed))
         );
     }
+}
+
+#[tokio::main]
+async fn arm(cluster: &Cluster, fault: Misbehave) {
+    let builder = cluster.peer("operator", cluster.status()["active_builder"].as_str().unwrap());
+    assert!(builder.call(&fault, Duration::from_secs(30)).await.unwrap());
+}
+
+#[test]
+fn a_false_receipt_from_the_builder_is_revoked() {
+    let cluster = cluster(&["--fault-injection", "--slot-ms", "2000"]);
+    let (sending, signed) = (cluster.gateway(2), payment(0, 1, 1, 1));
+    sending.send(&payment(0, 0, 1, 1));
+    arm(&cluster, Misbehave::WrongReceipt);
+    let given = sending.send(&signed);
+
+    let status = sending.reaches("final", &signed);
+    assert_eq!(sending.receipt(SWAP_ON, &signed)["gasUsed"], "0x5208");
+    assert!(given["gasUsed"] == "0x5208" || status["revisions"] != 0, "it stands: {given}");
+    assert_ne!(status["revisions"], 0, "the builder has not lied");
 }
 
 #[test]

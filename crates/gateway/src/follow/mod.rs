@@ -72,17 +72,13 @@ async fn apply_all(
     while let Some((index, event, parts, arrived)) = events.next().await {
         if let (Event::Frame(frame), Some(parts)) = (&event, parts) {
             let slot = frame.header.position.slot;
-            let start = frame.body.is_empty().then(|| mirror.next_frame_start());
             let parts = mirror.extend(frame, parts?).map_err(|cause| Error::Frame { slot, cause })?;
-            match start {
-                Some(start) => sender.executed_as_told(&start, &frame.header),
-                None => sender.executed(&parts),
-            }
+            sender.executed(&parts);
             frame_seconds.record(arrived.elapsed());
             state.write(index, if is_full { parts } else { Vec::new() })?;
         } else {
             event.check_rules()?;
-            if is_full && let Event::CaughtUp { redo: Some(redo), redo_cursor, .. } = &event {
+            if let Event::CaughtUp { redo: Some(redo), redo_cursor, .. } = &event {
                 mirror.inherit(
                     revoked_by(redo, *redo_cursor, mirror.log(), outliners).await?,
                     redo.clone(),

@@ -26,7 +26,7 @@ impl Outliners {
             let frame = frame.clone();
             self.0.spawn_blocking(move || outline_run(&frame, run))
         };
-        let is_small = frame.body.is_empty() || frame.header.body_bytes() < SMALL_FRAME_BYTES;
+        let is_small = frame.header.body_bytes() < SMALL_FRAME_BYTES;
         let started = (!is_small).then(|| try_join_all(runs(&frame.header.parts).map(start)));
         async move {
             let Some(started) = started else { return Ok(outline_run(&frame, 0..frame.body.len())) };

@@ -1,8 +1,8 @@
 //! Walks the ledger a frame at a time, backwards out of a branch that a reorg abandoned.
 
 use super::{HeldSlot, Ledger, Revising};
-use crate::block::{BlockRef, FrameStart};
-use flotilla_protocol::{Branch, Chain, ChainSet, Slot, SlotEnv, rpc::shard::StoredPart};
+use crate::block::BlockRef;
+use flotilla_protocol::{Branch, ChainSet, Slot, SlotEnv, rpc::shard::StoredPart};
 use std::sync::Arc;
 
 /// A place between two frames.
@@ -40,12 +40,6 @@ impl FrameCursor {
 }
 
 impl Ledger {
-    pub fn next_frame_start(&self) -> FrameStart {
-        let (record, chains) = (self.tip.record(), self.tip.record().blocks.len() as u8);
-        let block = |chain: Chain| (self.open.block(chain), record.blocks[chain.index()].totals);
-        FrameStart { frame: record.frames, blocks: ChainSet::first(chains).iter().map(block).collect() }
-    }
-
     pub fn frames_end(&self) -> FrameCursor {
         FrameCursor::new(self.open_env(), self.open.frames.len())
     }

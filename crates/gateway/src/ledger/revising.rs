@@ -82,10 +82,24 @@ impl Ledger {
                 losses.push(Loss { hash, chains: past.chains, dropped_from: Some(home) });
             }
         }
+        self.forget_oldest();
+        losses
+    }
+
+    /// Learns of a drop that it never saw or has forgotten, so as to report a resend. Says whether that is news.
+    pub fn note_dropped(&mut self, hash: TxHash, home: Chain) -> bool {
+        let is_news = !self.unusual.contains_key(&hash);
+        if is_news {
+            self.unusual.insert(hash, Past { chains: ChainSet::only(home), executed_in: None });
+            self.forget_oldest();
+        }
+        is_news
+    }
+
+    fn forget_oldest(&mut self) {
         if self.unusual.len() > 2 * REMEMBERED {
             self.unusual.drain(..self.unusual.len() - REMEMBERED);
         }
-        losses
     }
 
     /// Where each abandoned execution of a transaction had receipts, newest first.

@@ -268,6 +268,14 @@ fn a_drop_is_told_to_every_chain_that_had_a_receipt_until_the_transaction_return
 }
 
 #[test]
+fn a_drop_that_the_ledger_was_only_told_of_has_its_return_reported() {
+    let mut story = Story::new(0);
+    assert_eq!([(); 2].map(|()| story.ledger.note_dropped(transaction(0).hash, HOME)), [true, false]);
+    story.execute(vec![crossing(0, true)]);
+    assert_eq!(last_word(&story), (true, None));
+}
+
+#[test]
 fn a_chain_is_told_when_a_redone_transaction_no_longer_reaches_it() {
     let mut story = Story::new(0);
     story.execute(vec![crossing(0, true)]);

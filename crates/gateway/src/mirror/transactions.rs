@@ -2,7 +2,7 @@
 
 use super::Mirror;
 use crate::{
-    block::{BlockRef, FrameStart, Placed},
+    block::{BlockRef, Placed},
     error::RpcError,
     ledger::Place,
     limits,
@@ -41,10 +41,6 @@ enum Search {
 }
 
 impl Mirror {
-    pub fn next_frame_start(&self) -> FrameStart {
-        self.head.read().ledger.next_frame_start()
-    }
-
     /// Whether a held slot executed the transaction, or this gateway lately showed it as final. This alone is cheap
     /// enough to ask of every send.
     pub fn is_known_executed(&self, hash: &TxHash) -> bool {
@@ -65,15 +61,15 @@ impl Mirror {
         caught_up.ok().and(entry.ok())?.ok().filter(|entry| self.still_holds(entry))
     }
 
-    /// Replaces an entry at home by the transaction's newest, if it has one.
-    pub async fn bring_up_to_date(&self, entry: Placed) -> Result<Option<Placed>, RpcError> {
-        self.catch_up().await?;
-        if self.still_holds(&entry) {
-            return Ok(Some(entry));
-        }
-        match self.revised_entry(entry.hash()).await {
-            None => self.transaction(entry.block().chain, entry.hash()).await,
-            revised => Ok(revised),
+    /// This entry at home if it still stands in a held slot, or else the one that a redo soon gives in its place.
+    pub async fn standing_entry(&self, mut entry: Placed) -> Result<Option<Placed>, RpcError> {
+        loop {
+            self.catch_up().await?;
+            if self.still_holds(&entry) {
+                return Ok(Some(entry));
+            }
+            let Some(revised) = self.revised_entry(entry.hash()).await else { return Ok(None) };
+            entry = revised;
         }
     }
 
@@ -133,8 +129,18 @@ impl Mirror {
         }
     }
 
-    /// As of one position of the log, so that a receipt is counted once however fast its count moves on.
+    /// Whoever learns here of a drop can count on `flotilla_revisions` to report a resend.
     pub async fn fate(&self, likely: Option<Chain>, hash: TxHash) -> Result<Option<Fate>, RpcError> {
+        match self.find_fate(likely, hash).await? {
+            // It may have executed before the ledger knew to look out for it.
+            Some(Fate::Dropped { home, .. }) if self.head.write().ledger.note_dropped(hash, home) => {}
+            fate => return Ok(fate),
+        }
+        self.find_fate(likely, hash).await
+    }
+
+    /// As of one position of the log, so that a receipt is counted once however fast its count moves on.
+    async fn find_fate(&self, likely: Option<Chain>, hash: TxHash) -> Result<Option<Fate>, RpcError> {
         let (held, losses, finalized, through, drops_through) = {
             let ledger = self.ledger()?;
             let held = ledger.executed(&hash).map(|(place, held)| Found {

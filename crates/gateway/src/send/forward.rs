@@ -47,12 +47,7 @@ impl Sender {
     async fn converse(&self, lease: Lease) -> Infallible {
         let Some(holder) = &lease.holder else { return pending().await };
         let builder = self.directory.find(holder).await;
-        let (peer, epoch, session) = (self.node.net.peer(&builder), lease.epoch, rand::random());
-        tokio::select! {
-            biased;
-            never = self.inbox.collect(&peer, session), if self.upstream.is_some() => never,
-            never = self.submit_to(&peer, epoch, session) => never,
-        }
+        self.submit_to(&self.node.net.peer(&builder), lease.epoch, rand::random()).await
     }
 
     async fn submit_to(&self, peer: &Peer, epoch: Epoch, session: u64) -> Infallible {
@@ -166,7 +161,7 @@ impl Sender {
     /// `None` if the transaction has not executed.
     async fn look_up(&self, home: Chain, hash: TxHash) -> Option<Outcome> {
         match self.find(home, hash).await {
-            Ok(found) => found.map(|transaction| Outcome::Executed(transaction.into())),
+            Ok(found) => found.map(|transaction| Outcome::ExecutedEarlier(transaction.into())),
             Err(error) => Some(Outcome::Unknown(format!("the history is {error}"))),
         }
     }

@@ -8,10 +8,7 @@ use flotilla_protocol::Chain;
 impl Sender {
     /// Whether a send is worth looking up first. It is cheap enough to ask of every one.
     pub fn has_likely_executed(&self, hash: &TxHash) -> bool {
-        match self.upstream {
-            Some(_) => self.may_have_executed(hash),
-            None => self.mirror.is_known_executed(hash),
-        }
+        self.mirror.is_known_executed(hash) || (self.upstream.is_some() && self.may_have_executed(hash))
     }
 
     /// A transaction's entry at home, as far as this gateway has followed the log at least.
@@ -45,9 +42,10 @@ impl Sender {
 
     /// Replaces an entry at home by the transaction's newest, if it has one.
     pub async fn bring_up_to_date(&self, entry: Placed) -> Result<Option<Placed>, RpcError> {
-        match self.upstream {
-            Some(_) => self.find(entry.block().chain, entry.hash()).await,
-            None => self.mirror.bring_up_to_date(entry).await,
+        let (home, hash) = (entry.block().chain, entry.hash());
+        match self.mirror.standing_entry(entry).await? {
+            None => self.find(home, hash).await,
+            standing => Ok(standing),
         }
     }
 

@@ -77,15 +77,6 @@ impl Lag {
 mod tests {
     use super::*;
 
-    /// While it is short, a receipt goes out without asking the log whether it still stands.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "K9:")]
-    async fn known_k9_a_gateway_that_has_heard_nothing_for_half_a_second_confirms_its_receipts() {
-        let lag = Lag::default();
-        sleep(Duration::from_millis(500)).await;
-        assert!(!lag.is_short(), "K9: it would give a receipt that a reorg has revoked meanwhile");
-    }
-
     #[tokio::test(start_paused = true)]
     async fn a_lag_counts_as_short_until_it_nears_the_limit() {
         for (millis, is_short) in [(10, true), (850, true), (1_100, false)] {

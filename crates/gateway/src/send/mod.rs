@@ -1,12 +1,13 @@
 //! The way of a transaction from a client to its outcome.
 //!
 //! [`Sender::send`] admits it to the [`pending`] set, `recover` finds its signer, `forward` hands it to
-//! the builder, and the log's follower resolves it when a committed frame holds it.
+//! the builder, and the log's follower resolves it when a committed frame holds it. Its receipt is read from that
+//! frame, and goes out once `confirm` has asked the log whether it stands.
 //!
 //! Load is refused only on admission, which costs a few microseconds. Each transaction gets a [`label`], by which it
 //! waits in [fair queues](flotilla_lanes) here and at the builder, and takes a place in a window.
 
-mod extracts;
+mod confirm;
 mod forward;
 mod history;
 mod label;
@@ -18,23 +19,15 @@ mod pending;
 mod recent;
 mod recover;
 
-pub use extracts::Inbox;
 pub use outcome::Outcome;
 pub use pending::Nonce;
 
-use crate::{
-    block::{FrameStart, Placed, PlacedPart},
-    error::RpcError,
-    limits,
-    mirror::Mirror,
-    upstream::Upstream,
-};
+use crate::{block::PlacedPart, error::RpcError, limits, mirror::Mirror, upstream::Upstream};
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
+use confirm::Unconfirmed;
 use flotilla_lanes::Tuning;
 use flotilla_net::{Directory, Node};
-use flotilla_protocol::{
-    Chain, Event, FrameHeader, Lease, Overload, Refusal, Transaction, rpc::extracts::Receipt,
-};
+use flotilla_protocol::{Chain, Event, Lease, Overload, Refusal, Transaction};
 use label::Marks;
 use lag::Lag;
 use parking_lot::Mutex;
@@ -59,9 +52,9 @@ pub struct Sender {
     node: Node,
     pub directory: Directory,
     mirror: Arc<Mirror>,
-    /// Only a gateway that only sends has this, and uses the inbox.
+    /// Only a gateway that only sends has this.
     pub upstream: Option<Arc<Upstream>>,
-    pub inbox: Arc<Inbox>,
+    unconfirmed: Unconfirmed,
     /// Not `parking_lot`'s, whose waiters yield their core, and on a full machine get it back milliseconds later.
     pending: std::sync::Mutex<Pending>,
     /// There are transactions to forward.
@@ -95,7 +88,7 @@ impl Sender {
             recovery: recover::Threads::new(node.spec.threads.max(1)),
             upstream: node.spec.sends_only.then(|| Upstream::new(&node, directory.clone()).into()),
             directory,
-            inbox: Arc::default(),
+            unconfirmed: Unconfirmed::default(),
             node,
             mirror,
             pending: Pending::new(tuning).into(),
@@ -114,6 +107,7 @@ impl Sender {
         let mut tasks = JoinSet::new();
         tasks.spawn(self.clone().forward());
         tasks.spawn(self.clone().watch_lag());
+        tasks.spawn(self.clone().confirm());
         if let Some(upstream) = self.upstream.clone() {
             tasks.spawn(async move { upstream.run().await });
         }
@@ -156,31 +150,12 @@ impl Sender {
                 parts.iter().flat_map(|part| &part.outline.entries).filter(|entry| entry.totals.home > 0);
             at_home.map(|entry| entry.context.hash).filter(|hash| pending.home_of(hash).is_some()).collect()
         };
-        self.give(PlacedPart::receipts(parts, |hash| awaited.contains(hash)));
-    }
-
-    /// The same for one of which only the header has come, with the builder's receipts.
-    pub fn executed_as_told(&self, start: &FrameStart, header: &FrameHeader) {
-        let (receipts, pending) = (self.inbox.take(&header.hash()), self.pending());
-        let place = |receipt: Receipt| {
-            let raw = pending.raw(&receipt.context.hash)?;
-            Placed::from_receipt(start, receipt, raw)
-        };
-        let receipts = receipts.into_iter().filter_map(place).collect();
-        drop(pending);
-        self.give(receipts);
-    }
-
-    fn give(&self, receipts: Vec<Placed>) {
+        let receipts = PlacedPart::receipts(parts, |hash| awaited.contains(hash));
         self.silent_sweeps.store(0, Relaxed);
         let (mut pending, now) = (self.pending(), Instant::now());
         let waiters: Vec<_> = receipts.iter().map(|receipt| pending.executed(&receipt.hash(), now)).collect();
         drop(pending);
-        let outcome = if self.lag.is_short() { Outcome::Executed } else { Outcome::ExecutedEarlier };
-        // Waking all waiters at once lets each connection send its receipts in one write.
-        for (waiters, receipt) in waiters.into_iter().zip(receipts) {
-            waiters.tell(outcome(receipt.into()));
-        }
+        self.unconfirmed.add(waiters.into_iter().zip(receipts).collect());
     }
 
     /// Follows any event but a frame. All earlier frames have been through [`Self::executed`].
@@ -221,6 +196,10 @@ impl Sender {
     async fn watch_lag(self: Arc<Self>) -> Infallible {
         let mirror = &self.mirror;
         self.lag.watch(|| async { Some(mirror.reach(mirror.log().committed().await.ok()?)) }).await
+    }
+
+    async fn confirm(self: Arc<Self>) -> Infallible {
+        self.unconfirmed.release(|| async { Some(self.mirror.log().status().await.ok()?.branch) }).await
     }
 
     async fn sweep(self: Arc<Self>) -> Infallible {

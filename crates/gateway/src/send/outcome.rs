@@ -6,9 +6,9 @@ use tokio::sync::oneshot;
 
 #[derive(Clone, Debug)]
 pub enum Outcome {
-    /// It is in a committed frame. Its calls may be left out.
+    /// It is in a committed frame, on the branch that the log has just named. Its calls may be left out.
     Executed(Box<Placed>),
-    /// The same, but the gateway was behind the log, so a reorg may have revoked this long ago.
+    /// It is in a committed frame, which a reorg may have revoked.
     ExecutedEarlier(Box<Placed>),
     /// It will not execute unless it is sent again.
     Refused(Refusal),

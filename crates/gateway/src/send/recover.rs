@@ -65,7 +65,8 @@ impl Recoverer {
     }
 
     pub fn start(self) {
-        tokio::spawn(async move {
+        let alarm = self.0.node.net.alarm.clone();
+        tokio::spawn(alarm.guard(async move {
             while let Some(chunk) = self.take() {
                 let recovered = self.0.recovery.handle.spawn_blocking(|| recover(chunk)).await;
                 let waiting =
@@ -74,7 +75,7 @@ impl Recoverer {
                     tokio::time::sleep(LINGER).await;
                 }
             }
-        });
+        }));
     }
 
     /// If nothing waits, this task is no longer counted.

@@ -77,7 +77,7 @@ impl Operator {
                 {
                     "a cluster that `flotilla up` started on this machine"
                 }
-                (Some(operator), Partition | WrongWrite | HalfCall | Poison)
+                (Some(operator), Partition | WrongWrite | WrongReceipt | HalfCall | Poison)
                     if !operator.cluster.fault_injection =>
                 {
                     "a cluster that was made with --fault-injection"
@@ -185,8 +185,12 @@ impl<'a> Injector<'a> {
                 operator.call(node, &Isolate { duration }).await?;
                 hold(&mut note).await;
             }
-            WrongWrite | HalfCall => {
-                let lie = if fault.kind == HalfCall { Misbehave::HalfCall } else { Misbehave::WrongWrite };
+            WrongWrite | WrongReceipt | HalfCall => {
+                let lie = match fault.kind {
+                    HalfCall => Misbehave::HalfCall,
+                    WrongReceipt => Misbehave::WrongReceipt,
+                    _ => Misbehave::WrongWrite,
+                };
                 operator.call(node, &lie).await?;
                 note.applied = self.shared.now();
             }
@@ -233,7 +237,10 @@ impl<'a> Injector<'a> {
             applied: start,
             undone: None,
             reorgs: fault.depth.is_some()
-                || matches!(fault.kind, FaultKind::WrongWrite | FaultKind::HalfCall),
+                || matches!(
+                    fault.kind,
+                    FaultKind::WrongWrite | FaultKind::WrongReceipt | FaultKind::HalfCall
+                ),
         };
         match fault.depth {
             Some(depth) => self.announce(format_args!("reorg, {depth} slots deep")),

@@ -30,6 +30,8 @@ pub enum FaultKind {
     Reorg,
     /// The builder publishes a value that execution did not write.
     WrongWrite,
+    /// The builder gives a receipt with more gas than its transaction used.
+    WrongReceipt,
     /// The builder publishes one half of a cross-chain call.
     HalfCall,
     /// Sends a transaction that aborts any builder that executes it.
@@ -75,6 +77,7 @@ impl FaultKind {
             Self::OldDisk => "old_disk",
             Self::Reorg => "reorg",
             Self::WrongWrite => "wrong_write",
+            Self::WrongReceipt => "wrong_receipt",
             Self::HalfCall => "half_call",
             Self::Poison => "poison",
             Self::Random => "random",

@@ -10,8 +10,8 @@ use crate::{
     ledger::{FrameRef, Notice, RESTORE_STRIDE},
     messages::{Cursor, Poll, Polled, Subscribe},
 };
-use flotilla_protocol::{Epoch, Event, Frame, FrameHash, FrameHeader, LogIndex, RecordHeader, Slot, SlotEnv};
-use futures::{StreamExt, future::BoxFuture, stream};
+use flotilla_protocol::{Epoch, Event, Frame, LogIndex, RecordHeader, Slot, SlotEnv};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
@@ -25,11 +25,6 @@ const PARALLEL_FETCHES: usize = 32;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How long past its due time the leader's last answer still shows that there is a leader.
 const LEADER_GRACE: Duration = Duration::from_millis(200);
-/// A [`HeaderSource`] usually has a header before it is committed. One that it still lacks after this is read from the log.
-const HEADER_PATIENCE: Duration = Duration::from_millis(100);
-
-/// Waits for the header that has this hash.
-type HeaderSource = Box<dyn Fn(FrameHash) -> BoxFuture<'static, FrameHeader> + Send + Sync>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Select {
@@ -54,38 +49,26 @@ struct Pulse {
     silence: Duration,
 }
 
-impl LogClient {
-    /// Follows as [`Select::Frames`] does, but a frame whose header `source` gives in time comes with no body. From a
-    /// `Start` to its `CaughtUp`, the frames of sealed slots are left out.
-    pub fn follow_headers(&self, source: HeaderSource) -> Follower {
-        Follower::start_with(self.clone(), Select::Frames, Some(source))
-    }
-}
-
 impl Follower {
     pub(super) fn start(log: LogClient, select: Select) -> Self {
-        Self::start_with(log, select, None)
-    }
-
-    fn start_with(log: LogClient, select: Select, headers: Option<HeaderSource>) -> Self {
         let (sender, events) = mpsc::channel(READY_EVENTS);
         let pulse = Arc::<Mutex<_>>::default();
+        let alarm = log.0.alarm.clone();
         let feed = Feed {
             log,
             with_frames: select == Select::Frames,
             events: sender,
             pulse: pulse.clone(),
             early: Arc::default(),
-            headers,
         };
-        tokio::spawn(async move {
+        tokio::spawn(alarm.guard(async move {
             tokio::select! {
                 biased;
                 () = feed.events.closed() => {}
                 other = feed.run(select) => drop(feed.log.0.other_history.set(other)),
-                () = feed.early.clone().run(feed.log.clone()), if feed.with_frames && feed.headers.is_none() => {}
+                () = feed.early.clone().run(feed.log.clone()), if feed.with_frames => {}
             }
-        });
+        }));
         Self { events, pulse, epoch: 0 }
     }
 
@@ -117,7 +100,6 @@ struct Feed {
     events: mpsc::Sender<(LogIndex, Event)>,
     pulse: Arc<Mutex<Option<Pulse>>>,
     early: Arc<Early>,
-    headers: Option<HeaderSource>,
 }
 
 /// A notice, and when it was heard of unless it is a replay of the past.
@@ -227,11 +209,8 @@ impl Feed {
         let (request, leader) = (Subscribe { with_frames: self.with_frames }, &self.log.0.leader);
         let (replay, reached) = persist(|| leader.call(&request, Duration::ZERO)).await;
         self.compare(given, &replay).await?;
-        let last_seal =
-            replay.iter().rposition(|notice| matches!(notice, Notice::Other(Event::Sealed { .. })));
-        for (place, notice) in replay.into_iter().enumerate() {
+        for notice in replay {
             match notice {
-                Notice::Frame(_) if self.headers.is_some() && Some(place) < last_seal => {}
                 Notice::Other(Event::Start { base: newest, open }) => match base {
                     Some(base) if base != newest.slot() => {
                         self.history(base, &newest, open, out, index).await?
@@ -304,18 +283,6 @@ impl Feed {
     }
 
     async fn frame(&self, frame: &FrameRef, heard: Option<Instant>) -> Option<Arc<Frame>> {
-        if let Some(source) = &self.headers {
-            let fetch = async {
-                sleep(heard.map_or(Duration::ZERO, |_| HEADER_PATIENCE)).await;
-                metrics::counter!("flotilla_log_late_headers_total").increment(heard.is_some().into());
-                self.fetch(frame).await
-            };
-            return tokio::select! {
-                biased;
-                header = source(frame.hash) => Some(Frame { header, body: Vec::new() }.into()),
-                fetched = fetch => fetched,
-            };
-        }
         if let Some(own) = self.log.0.unfinal.lock().get(&frame.hash) {
             return Some(own.frame);
         }

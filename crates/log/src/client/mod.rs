@@ -27,7 +27,7 @@ use crate::{
     messages::{GetBody, GetStatus, GetWork, IDLE_POLL, ListStores, Propose, Work},
 };
 use alloy_primitives::Bytes;
-use flotilla_net::{Network, Refusal, Router};
+use flotilla_net::{Alarm, Network, Refusal, Router};
 use flotilla_protocol::{
     Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
     cluster::{Cluster, Role},
@@ -77,6 +77,7 @@ pub(crate) struct Inner {
     /// Turns for such reads.
     reading: Semaphore,
     other_history: SetOnce<OtherHistory>,
+    alarm: Alarm,
 }
 
 type SharedRead = Shared<BoxFuture<'static, Result<LogIndex, LogError>>>;
@@ -96,6 +97,7 @@ impl LogClient {
             next_read: None.into(),
             reading: Semaphore::new(READS_AT_ONCE),
             other_history: SetOnce::new(),
+            alarm: network.alarm.clone(),
             cluster,
         }))
     }

@@ -21,7 +21,7 @@ impl LogClient {
     /// Starts with the config's placement, and follows the log's for as long as anyone listens.
     pub fn placements(&self) -> watch::Receiver<Arc<Placement>> {
         let (log, (newest, placements)) = (self.clone(), watch::channel(Arc::new(self.addressed(None))));
-        tokio::spawn(async move {
+        tokio::spawn(self.0.alarm.guard(async move {
             let follow = async {
                 loop {
                     let request = GetPlacement { after: Some(newest.borrow().version) };
@@ -37,7 +37,7 @@ impl LogClient {
                 () = newest.closed() => {}
                 () = follow => {}
             }
-        });
+        }));
         placements
     }
 

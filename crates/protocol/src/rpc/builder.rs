@@ -145,5 +145,7 @@ pub enum Misbehave {
     HalfCall,
     /// From now on, abort the process on executing any transaction to this address.
     CrashOn(Address),
+    /// Give a receipt with more gas than its transaction used.
+    WrongReceipt,
 }
 request!(Misbehave, "builder.misbehave", bool);

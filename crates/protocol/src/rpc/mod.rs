@@ -1,7 +1,6 @@
 //! Messages between roles. The log's own are private to it, behind its client.
 
 pub mod builder;
-pub mod extracts;
 pub mod shard;
 
 use serde::{Serialize, de::DeserializeOwned};

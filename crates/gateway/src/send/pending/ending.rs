@@ -4,8 +4,9 @@
 //! history first, so it knows that none of them executed the transaction.
 
 use super::{Nonce, Outcome, Pending, Stage, Waiters, Waiting};
-use crate::limits;
+use crate::{limits, send::SWEEP_INTERVAL};
 use alloy_primitives::{B64, TxHash};
+use flotilla_lanes::Tuning;
 use flotilla_protocol::{Chain, Epoch, Overload, Refusal};
 use std::time::{Duration, Instant};
 
@@ -23,10 +24,14 @@ impl Pending {
     /// Takes a builder's refusal. Returns the nonce if this very transaction may have used it: the caller must
     /// then search the history, and call [`Self::settle`].
     pub fn refused(&mut self, epoch: Epoch, hash: TxHash, refusal: Refusal, now: Instant) -> Option<Nonce> {
+        let Tuning { longest_wait, calm, .. } = self.flow.tuning;
         let waiting = self.at_stage(epoch, &hash, Stage::Forwarded)?;
         waiting.is_early |= matches!(refusal, Refusal::NonceTooHigh { .. });
         let awaits_gap = waiting.is_early
             && waiting.acknowledged.is_some_and(|since| now < since + ACKNOWLEDGED_NONCE_WAIT);
+        // Only the wait for an earlier nonce starts the clock again.
+        let offered = if waiting.is_early { now } else { waiting.offered };
+        let has_time = now + SWEEP_INTERVAL + calm.deadline <= offered + longest_wait;
         match refusal {
             Refusal::NonceTooHigh { .. } if awaits_gap => {
                 (waiting.stage, waiting.deferrals, waiting.offered) = (Stage::Queued, 0, now);
@@ -41,10 +46,11 @@ impl Pending {
             Refusal::Overloaded { reason, .. }
                 if waiting.acknowledged.is_some()
                     && reason != Overload::EarlyNonces
-                    && waiting.deferrals < limits::DEFERRALS =>
+                    && waiting.deferrals < limits::DEFERRALS
+                    && has_time =>
             {
                 waiting.deferrals += 1;
-                (waiting.stage, waiting.offered) = (Stage::Deferred, now);
+                (waiting.stage, waiting.offered) = (Stage::Deferred, offered);
                 self.deferred.push(hash);
             }
             _ if waiting.may_be_in_history

@@ -83,7 +83,7 @@ struct Waiting {
     stage: Stage,
     since: Instant,
     deadline: Instant,
-    /// What the builder's deadlines count from: `since`, or when the gateway offered it again after a refusal.
+    /// What the builder's deadlines count from: `since`, or when the gateway offered its early nonce again.
     offered: Instant,
     /// The last epoch in which it was forwarded.
     forwarded_in: Option<Epoch>,
@@ -294,10 +294,6 @@ impl Pending {
 
     pub fn home_of(&self, hash: &TxHash) -> Option<Chain> {
         Some(self.waiting.get(hash)?.nonce.home)
-    }
-
-    pub fn raw(&self, hash: &TxHash) -> Option<Bytes> {
-        Some(self.waiting.get(hash)?.raw.clone())
     }
 
     /// A transaction's bytes and nonce, once its signer is known.

@@ -81,13 +81,14 @@ fn what_a_fenced_builder_had_is_refused_in_time_if_no_other_takes_it() {
 
 #[test]
 fn overload_is_retried_a_few_times_once_the_hash_was_given() {
-    let ((mut pending, _), later) = (forwarded(2), Instant::now() + Duration::from_secs(1));
+    let (mut pending, _) = forwarded(2);
+    let later = pending.waiting[&hash(0)].since + Duration::from_secs(1);
     pending.acknowledge(&hash(0), later);
     for _ in 0..limits::DEFERRALS {
         pending.refused(2, hash(0), OVERLOADED, later);
         assert!(pending.take_batch(2, 1, later).is_empty());
         pending.sweep(later);
-        assert_eq!(pending.take_batch(2, 1, later)[0].waited_ms, 0);
+        assert_eq!(pending.take_batch(2, 1, later)[0].waited_ms, 1_000, "its clock runs on");
     }
     pending.refused(2, hash(0), OVERLOADED, later);
     assert_eq!(pending.refusal(&hash(0)), Some((HOME, OVERLOADED)));
@@ -319,11 +320,10 @@ fn a_refusal_names_the_slowest_stage() {
 }
 
 #[test]
-#[should_panic(expected = "N78:")]
-fn known_n78_a_send_that_has_its_hash_is_refused_at_the_last_deadline() {
+fn a_send_that_has_its_hash_is_refused_at_the_last_deadline() {
     let ((mut pending, _), sent) = (forwarded(1), Instant::now());
     pending.acknowledge(&hash(0), sent);
     let due = sent + flotilla_lanes::Tuning::default().longest_wait;
     pending.refused(1, hash(0), Overload::ShardUnavailable.retry_in(Duration::ZERO), due);
-    assert!(pending.refusal(&hash(0)).is_some(), "N78: its wait starts again");
+    assert!(pending.refusal(&hash(0)).is_some(), "its wait starts again");
 }

@@ -1,4 +1,4 @@
-//! Ends the builder when one of its tasks panics. Otherwise heartbeats could go on without that task's work.
+//! Ends a node when a task that it needs panics. Otherwise it could stay ready without that task's work.
 
 use futures::FutureExt;
 use std::{panic::AssertUnwindSafe, sync::Arc};
@@ -14,7 +14,7 @@ impl Alarm {
         AssertUnwindSafe(task).catch_unwind().map(move |ended| ended.unwrap_or_else(|_| alarm.notify_one()))
     }
 
-    pub async fn raised(&self) {
+    pub(crate) async fn raised(&self) {
         self.0.notified().await;
     }
 }
@@ -22,7 +22,11 @@ impl Alarm {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::offload::offload;
+    use crate::{
+        Router, ServeError,
+        testing::{TestCluster, specs},
+    };
+    use flotilla_protocol::{Params, cluster::Role};
     use std::future::pending;
 
     #[tokio::test]
@@ -33,7 +37,15 @@ mod tests {
         cancelled.abort();
         assert!(cancelled.await.is_err() && alarm.raised().now_or_never().is_none());
 
-        alarm.guard(offload(|| panic!("as planned"))).await;
+        let task = alarm.guard(async { panic!("as planned") });
+        std::thread::spawn(|| task.now_or_never()).join().unwrap();
         assert!(alarm.raised().now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn it_ends_its_node() {
+        let node = TestCluster::new(Params::default(), specs(Role::Verifier, 1)).node("verifier-0");
+        tokio::spawn(node.net.clone().alarm.guard(async { panic!("as planned") }));
+        assert!(matches!(node.serve(Router::new()).await, Err(ServeError::Panicked)));
     }
 }

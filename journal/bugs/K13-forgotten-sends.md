@@ -1,0 +1,13 @@
+# K13: a restarted gateway forgets its pending and refused sends (open)
+
+**Found by.** A model's review of the manual. A model tester showed it with an early nonce and a restart.
+
+**How it showed.** The status went from `pending` to `unknown`, and the transaction never ran.
+
+**Cause.** Those states are only in the memory of the gateway that took the send.
+
+**Fix.** None was made. `unknown` is a true answer: it is what every other gateway says meanwhile, it promises neither outcome, and a resend is safe. A restarted gateway
+cannot rebuild these states, because a transaction that has not run may be on no other node. Its own disk would not do either, as a gateway may return with none. Each send would have to
+be written to the log before its hash is given, so anyone with no funds could fill the log.
+
+**Test.** `known-issues.test.mjs`: K13, which is expected to fail.
