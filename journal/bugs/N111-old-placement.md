@@ -6,4 +6,4 @@
 
 **Fix.** It asks every chain node of either, and waits for those that have shards in either. If one of those turns out to be empty, it waits for all.
 
-**Test.** `an_old_log_also_asks_the_chain_nodes_that_its_placement_lacks`. **Cost.** A cold start waits for a drained node while a voter's config still gives it shards.
+**Test.** `an_old_log_also_asks_the_chain_nodes_that_its_placement_lacks`. **Cost.** A cold start waits for a drained node while a voter's config still gives it shards, which was [N151](N151-drained-node-stops-log.md).

@@ -11,6 +11,10 @@ says how far it has come. If the log lacks that, then or at any later poll, the 
 **Not chosen.** Exiting: a service manager restarts voters and followers alike, and the evidence is only in their memory. Rebuilding the lost entries from a builder:
 it has bodies, but not the verdicts, epochs and reorgs between them.
 
+**Block hashes after `vouch`.** The surviving log filled its open slot again under the same hash. Now a vouch for emptied or silent voters opens that slot again with a reorg, on a branch from the clock.
+The voters pass that branch on with the clearing, and the leader commits it before it shows the tip. They keep it only in memory, so it is missed if all of them stop in between.
+A vouch for a chain node or the archive alone gives up no entry, and changes nothing. The test is `a_vouch_for_a_silent_voter_begins_a_new_branch_and_keeps_every_receipt`.
+
 **What cannot be done.** Old disks that lack only unfinal entries look just like a power cut, once every follower has restarted too.
 
 **Tests.** `a_log_that_lacks_what_a_running_follower_saw_says_so_and_does_not_serve`, `with_most_disks_empty_and_no_builder_to_ask_the_log_waits_for_the_operator` and

@@ -19,7 +19,7 @@ pub use body::MAX_FRAME_BYTES;
 pub use client::{AppendError, Appender, Follower, LogClient, LogError, OtherHistory, RecordReader, Select};
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use members::{Dismissal, attend};
-pub use messages::{GetFinalHeader, GetFinalSlot, Release, Releases, Vouch, Work};
+pub use messages::{AnswerFor, GetFinalHeader, GetFinalSlot, Release, Releases, Vouch, Work};
 pub use server::{Error, run};
 
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};

@@ -221,6 +221,7 @@ request!(GetReach, "log.reach", Result<Reach, NotLeader>);
 /// How far the log's history goes.
 #[derive(Serialize, Deserialize)]
 pub struct Reach {
+    pub branch: flotilla_protocol::Branch,
     pub finalized: Slot,
     /// Of those asked for, the newest final slot and the oldest that is not archived, the ones that the leader has.
     pub records: BTreeMap<Slot, RecordHash>,
@@ -251,6 +252,11 @@ request!(GetFinalHeader, "chain.final_header", Option<SlotInfo>);
 #[derive(Serialize, Deserialize)]
 pub struct Vouch;
 request!(Vouch, "log.vouch", ());
+
+/// The operator answers [`GetFinalSlot`] from the disk of a chain node that cannot run. It counts for one start.
+#[derive(Serialize, Deserialize)]
+pub struct AnswerFor(pub String, pub (Slot, RecordHash));
+request!(AnswerFor, "log.answer_for", ());
 
 /// Only the leader says that a slot is not sealed.
 #[derive(Serialize, Deserialize)]

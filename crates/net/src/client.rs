@@ -4,6 +4,8 @@
 //! spread over several others. So heartbeats do not queue behind bulk data, and bulk data is not held to the speed
 //! of one TCP connection.
 
+mod lookup;
+
 use crate::{
     CallError, Caller, Channel, Identity, Revoked, Transport, Tunnel, connection::Connection,
     isolation::Isolation, revocation::PeerKey, wire,
@@ -16,6 +18,7 @@ use rustls::{AlertDescription::NoApplicationProtocol, Error::AlertReceived};
 use std::{
     collections::{BTreeSet, HashMap},
     io,
+    net::SocketAddr,
     sync::Arc,
     time::Duration,
 };
@@ -61,6 +64,7 @@ impl Transport for TlsTransport {
         let new = || Pool {
             dialer: Dialer {
                 to: to.clone(),
+                lookup: Default::default(),
                 mismatched: self.mismatched.clone(),
                 revoked: self.revoked.clone(),
                 connector: self.connector.clone(),
@@ -138,6 +142,7 @@ impl Pool {
 
 struct Dialer {
     to: NodeSpec,
+    lookup: lookup::Lookup,
     mismatched: Mismatched,
     revoked: Revoked,
     connector: TlsConnector,
@@ -161,13 +166,14 @@ impl Dialer {
     }
 
     async fn connect(&self) -> io::Result<(TlsStream<wire::Socket>, PeerKey)> {
-        timeout(CONNECT_TIMEOUT, self.shake_hands()).await?
+        let addresses = self.lookup.addresses(&self.to.host, self.to.port).await?;
+        timeout(CONNECT_TIMEOUT, self.shake_hands(&addresses)).await?
     }
 
-    async fn shake_hands(&self) -> io::Result<(TlsStream<wire::Socket>, PeerKey)> {
+    async fn shake_hands(&self, addresses: &[SocketAddr]) -> io::Result<(TlsStream<wire::Socket>, PeerKey)> {
         self.isolation.wait_out().await;
         let name = Caller::node(&self.to).server_name().map_err(io::Error::other)?;
-        let socket = TcpStream::connect((self.to.host.as_str(), self.to.port)).await?;
+        let socket = TcpStream::connect(addresses).await?;
         let stream = self.connector.connect(name, wire::socket(socket)?).await;
         let cause = stream.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
         if let Some(AlertReceived(NoApplicationProtocol)) = cause {

@@ -234,8 +234,7 @@ async fn a_revoked_key_loses_its_open_calls_and_tunnels_at_either_end_and_opens_
 
 /// Lookups run on the blocking pool, so keeping its one thread busy makes each take 4 to 8 s.
 #[test]
-#[should_panic(expected = "N66:")]
-fn known_n66_slow_lookups_of_a_host_cost_only_time() {
+fn slow_lookups_of_a_host_cost_only_time() {
     let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build();
     runtime.unwrap().block_on(async {
         let test = two_nodes();
@@ -257,6 +256,6 @@ fn known_n66_slow_lookups_of_a_host_cost_only_time() {
             }
             sleep(Duration::from_millis(100)).await;
         }
-        panic!("N66: no connection opens");
+        panic!("no connection opens");
     });
 }

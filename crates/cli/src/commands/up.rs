@@ -5,15 +5,21 @@ use crate::{
     layout::{self, Machine, Sharding},
     local::{self, LOOPBACK, LocalCluster},
     memory,
+    operator::Operator,
     origin::Origin,
 };
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use flotilla_chain::{ChainDisk, Settings};
+use flotilla_log::AnswerFor;
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
-use std::path::Path;
+use futures::future::join_all;
+use std::{path::Path, time::Duration};
+use tokio::time::{sleep, timeout};
 use url::Url;
 
 const DEFAULT_PORT: u16 = 8545;
+const ANSWER_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Indexers trace from about 30 blocks back when they start. Under load, the writes of so many slots take gigabytes.
 const DEVELOPMENT_STATE_SLOTS: u64 = 128;
@@ -106,12 +112,16 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
     check_stands_alone(&dir, &cluster)?;
     local::check_stopped(&dir, &cluster)?;
     dir.update_config(&cluster)?;
-    for name in Vec::from_iter(cluster.nodes.iter().map(|node| node.name.clone())) {
+    for node in cluster.nodes.clone() {
+        let name = node.name.clone();
         if dir.is_revoked(&name)? {
             eprintln!(
                 "{name} stays down, since its key is revoked; `flotilla revoke {name} --reissue` makes a new one"
             );
             cluster.nodes.retain(|node| node.name != name);
+            if node.role == Role::Chain {
+                answer_for(&dir, &node)?;
+            }
         }
     }
     ensure!(!cluster.gateway_urls().is_empty(), "every gateway's key is revoked");
@@ -120,6 +130,27 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
         eprintln!("resuming: the genesis and nodes are those that the cluster was made with");
     }
     Ok((local, cluster))
+}
+
+/// Tells the voters what is final on a revoked chain node's disk, since they wait for that and cannot ask it.
+fn answer_for(dir: &ClusterDir, node: &NodeSpec) -> Result<()> {
+    let newest = match ChainDisk::open(&Settings::new(node, dir.data(&node.name))) {
+        Ok(disk) => disk.map(|disk| (disk.slot, disk.record)).unwrap_or_default(),
+        Err(error) => {
+            eprintln!("the log will wait for {}, whose data cannot be read: {error}", node.name);
+            return Ok(());
+        }
+    };
+    let (operator, answer) = (Operator::open(dir)?, AnswerFor(node.name.clone(), newest));
+    tokio::spawn(async move {
+        let (log, voters) = (operator.log(), operator.cluster.nodes.iter().filter(|node| node.voter));
+        let voters = Vec::from_iter(voters.map(|voter| operator.net.peer(voter)));
+        while !matches!(timeout(ANSWER_INTERVAL, log.status()).await, Ok(Ok(_))) {
+            join_all(voters.iter().map(|voter| voter.call(&answer, 4 * ANSWER_INTERVAL))).await;
+            sleep(ANSWER_INTERVAL).await;
+        }
+    });
+    Ok(())
 }
 
 /// Creates `DIR/archive`, and gives its URL.

@@ -29,6 +29,17 @@ fn after_a_full_stop_the_log_waits_for_every_chain_node_or_the_operators_word() 
 }
 
 #[test]
+fn up_answers_for_a_revoked_chain_node_from_its_disk() {
+    let mut cluster = Cluster::up(&["--slot-ms", "400"]);
+    cluster.gateway(0).send(&trade(0, 0, 1));
+    exits(0, &mut cluster.command(&["revoke", "chain-1"]));
+    assert!(cluster.stop());
+    cluster.resume(&[]);
+    cluster.gateway(0).send(&trade(0, 1, 20));
+    assert_eq!(fees_paid(&cluster.gateway(0), "latest"), 21);
+}
+
+#[test]
 fn a_network_that_has_run_does_not_start_again_from_genesis() {
     let mut cluster = Cluster::up(&["--slot-ms", "60000"]);
     let dir = cluster.dir.path().to_owned();

@@ -264,9 +264,8 @@ impl Pipeline {
     /// Heartbeats overlap, so that the leader keeps hearing them while its disk is slow.
     async fn beat(&self) -> Result<(), AppendError> {
         let beat = |()| async {
-            let stalled = self.stalled_since.lock().is_some_and(|since| since.elapsed() > STALL);
             let needless = self.last_proposal.lock().is_some_and(|sent| sent.elapsed() < JUST_HEARD);
-            if !needless && (!stalled || !self.signals.disks_have_room.load(Relaxed)) {
+            if !needless && (!self.is_stalled() || !self.signals.disks_have_room.load(Relaxed)) {
                 self.propose(Vec::new()).await?;
             }
             Ok(())
@@ -275,12 +274,22 @@ impl Pipeline {
         wanted.map(Ok).try_for_each_concurrent(WINDOW, beat).await
     }
 
+    fn is_stalled(&self) -> bool {
+        self.stalled_since.lock().is_some_and(|since| since.elapsed() > STALL)
+    }
+
+    /// Fails if a frame is stuck at full disks. No seal can pass it, so only a new epoch lets finality go on.
     async fn watch_stores(&self) -> Result<(), AppendError> {
         loop {
             if self.log.refresh_stores().await.is_ok() {
                 let has_room = |store: &Store| store.alive.load(Relaxed) && store.has_room.load(Relaxed);
                 let enough = self.safety.is_met(&self.log.0.stores.all(), has_room);
                 self.signals.disks_have_room.store(enough, Relaxed);
+                let are_alive =
+                    self.safety.is_met(&self.log.0.stores.all(), |store| store.alive.load(Relaxed));
+                if !enough && are_alive && self.is_stalled() {
+                    return Err(AppendError::Invalid("too few of its nodes have room for a frame".into()));
+                }
             }
             sleep(REFRESH_STORES).await;
         }

@@ -182,8 +182,14 @@ impl Journal {
             None => Tail::empty(0),
         };
         let (queue, queued) = mpsc::channel(4 * MAX_BATCH);
-        let writer = files.clone().write_batches(queued, tail, segment_bytes);
-        tokio::spawn(async move { writer.await.unwrap_or_else(|error| halt.with(error.into())) });
+        let writer = tokio::spawn(files.clone().write_batches(queued, tail, segment_bytes));
+        tokio::spawn(async move {
+            match writer.await {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => halt.with(error.into()),
+                Err(panic) => halt.with(panic.into()),
+            }
+        });
         Ok((Self { files, queue }, records))
     }
 

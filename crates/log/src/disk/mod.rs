@@ -4,8 +4,10 @@ mod files;
 pub(crate) mod journal;
 #[cfg(test)]
 mod journal_tests;
+mod watched;
 
 pub use files::FileDisk;
+pub(crate) use watched::{Hangs, Watched};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;

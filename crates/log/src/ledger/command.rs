@@ -62,6 +62,8 @@ pub enum Command {
         least: Branch,
         offset: u32,
     },
+    /// Opens the open slot again on this branch, with a reorg, unless the log has reached that branch.
+    Reopen(Branch),
 }
 
 impl Command {

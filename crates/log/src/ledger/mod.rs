@@ -190,6 +190,7 @@ impl Ledger {
             Command::Place(placement) => self.place_shards(placement),
             Command::Revoke(revocations) => self.revoke(&revocations),
             Command::Branch { least, offset } => self.begin_branch(least, offset, out),
+            Command::Reopen(branch) => self.reopen(branch, out),
         };
         self.advance_verified(out);
         self.advance_final(out);
@@ -280,6 +281,10 @@ impl Ledger {
 
     pub fn sealed_slot(&self) -> Slot {
         self.tip.env().slot - 1
+    }
+
+    pub fn branch(&self) -> flotilla_protocol::Branch {
+        self.tip.env().branch
     }
 
     /// The open slot's.

@@ -53,8 +53,13 @@ impl Recovery {
 }
 
 pub(super) enum Cause {
-    Operator { first: Vec<Bytes>, nonce: u64 },
+    Operator {
+        first: Vec<Bytes>,
+        nonce: u64,
+    },
     InvalidRecord,
+    /// Entries may have been given up, and with them any branch before this one.
+    Vouch(Branch),
 }
 
 impl Ledger {
@@ -80,16 +85,24 @@ impl Ledger {
         }
     }
 
+    pub(super) fn reopen(&mut self, branch: Branch, out: &mut Effects) -> Outcome {
+        if self.branch() < branch {
+            self.fork(self.sealed_slot(), Cause::Vouch(branch), out);
+        }
+        Ok(Applied::Done)
+    }
+
     /// Abandons everything after `fork`, which must not be before the newest final slot.
     pub(super) fn fork(&mut self, fork: Slot, cause: Cause, out: &mut Effects) -> Arc<Reorg> {
-        let (first, nonce) = match cause {
-            Cause::Operator { first, nonce } => (first, Some(nonce)),
-            Cause::InvalidRecord => (Vec::new(), None),
+        let (first, nonce, branch) = match cause {
+            Cause::Operator { first, nonce } => (first, Some(nonce), self.branch() + 1),
+            Cause::InvalidRecord => (Vec::new(), None, self.branch() + 1),
+            Cause::Vouch(branch) => (Vec::new(), Some(branch), branch),
         };
         let place = self.place(fork);
         let dropped = self.sealed.split_off(place + 1);
         // The rules do not go back, even if the slot that changed them is abandoned. Under version 1 nor did the time.
-        let SlotEnv { branch, timestamp: latest, rules, salt, .. } = *self.tip.env();
+        let SlotEnv { timestamp: latest, rules, salt, .. } = *self.tip.env();
         let time_of =
             |sealed: &Sealed| if rules >= Rules::V2 { sealed.header().env.timestamp } else { latest };
         let timestamp = dropped.front().map_or(latest, time_of);
@@ -121,7 +134,7 @@ impl Ledger {
             Arc::new(Redo { sources, after_invalid_record: nonce.is_none() || earlier.after_invalid_record });
 
         let fork_header = self.sealed[place].header().clone();
-        let open = fork_header.child(branch + 1, timestamp).upgraded(rules).salted(salt);
+        let open = fork_header.child(branch, timestamp).upgraded(rules).salted(salt);
         self.tip = Tip::open(open.clone(), self.params.chains);
         self.verified = self.verified.min(fork);
         self.work_version += 1;

@@ -5,7 +5,14 @@
 //! running followers have had time to say what they saw, and the voters' newest log has all of it. The voter stops if
 //! the log is behind, however late it learns that.
 
-use super::{Archive, ArchiveError, Error, raft::LogId, reach::GetHeld, trust::Doubts, voter::Voter};
+use super::{
+    Archive, ArchiveError, Error,
+    config_age::ConfigAge,
+    raft::LogId,
+    reach::GetHeld,
+    trust::{Doubts, unused_branch},
+    voter::Voter,
+};
 use crate::{
     ledger::Ledger,
     messages::{Cursor, GetFinalSlot, GetReach, NotLeader, Reach},
@@ -14,10 +21,18 @@ use flotilla_net::Node;
 use flotilla_protocol::{Holder, Placement, RecordHash, Slot, cluster::Role};
 use futures::{
     FutureExt,
-    future::{join_all, select_ok, try_join3},
+    future::{join_all, select_ok, try_join4},
 };
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -46,8 +61,11 @@ pub(super) struct Guard<'a> {
     pub archive: Option<&'a Archive>,
     pub has_chain_nodes: bool,
     pub has_started: bool,
+    config_age: ConfigAge,
     /// By name, the voters' newest entries, as heard since the last doubt was raised.
     lasts: Mutex<BTreeMap<&'a str, Option<LogId>>>,
+    /// On the operator's word, the last comparison left out a voter that may have newer entries.
+    has_passed_over: AtomicBool,
 }
 
 impl<'a> Guard<'a> {
@@ -58,7 +76,9 @@ impl<'a> Guard<'a> {
             archive: host.archive.as_ref(),
             has_chain_nodes: host.has_chain_nodes,
             has_started: host.has_started,
+            config_age: ConfigAge::new(host.disk.clone(), &node.cluster),
             lasts: Mutex::default(),
+            has_passed_over: false.into(),
         }
     }
 
@@ -83,35 +103,55 @@ impl<'a> Guard<'a> {
     async fn compare(&self, doubts: &Doubts) -> Result<(), Error> {
         let (heard, started) = (watch::Sender::new(Heard::default()), Instant::now());
         self.lasts.lock().clear();
-        let holders = self.holders().await;
+        let holders = self.holders().await?;
         let asking = join_all(holders.iter().map(|holder| self.ask_chain_node(holder, &heard)));
         let judging = self.judge(doubts, started, &holders, heard.subscribe());
-        try_join3(asking.map(Ok), self.check_archive(&heard), judging).await.map(drop)
+        try_join4(asking.map(Ok), self.check_archive(&heard), judging, self.date_config()).await.map(drop)
+    }
+
+    async fn date_config(&self) -> Result<(), Error> {
+        while self.has_chain_nodes && self.config_age.get().await?.is_none() {
+            _ = self.voter.trust.watch().wait_for(|belief| belief.is_sure()).await;
+            match self.ask_leader(&GetReach::default()).await.filter(|reach| reach.is_trusted) {
+                Some(reach) => {
+                    self.config_age.set(reach.placement.map_or(0, |placed| placed.version)).await?
+                }
+                None => sleep(RETRY_PAUSE).await,
+            }
+        }
+        Ok(())
     }
 
     fn is_in_doubt(&self) -> bool {
         !self.voter.trust.get().open.is_empty()
     }
 
-    /// Every chain node, with shards if the log or the config gives it any. Either of the two may be the older.
-    async fn holders(&self) -> Vec<Holder> {
+    /// Every chain node, with the shards that the log gives it, and those in the config unless that is the older.
+    async fn holders(&self) -> Result<Vec<Holder>, Error> {
         let cluster = &self.node.cluster;
         let placed = self.reach(&GetReach::default()).await.placement.map(Arc::unwrap_or_clone);
+        if !self.has_chain_nodes {
+            return Ok(Vec::new());
+        }
+        let age = self.config_age.get().await?;
+        let is_replaced = placed.as_ref().zip(age).is_some_and(|(placed, age)| placed.version >= age);
         let mut holders = placed.map_or_else(Vec::new, |placed| placed.addressed_by(cluster).holders);
-        for listed in Placement::of(cluster).holders {
+        for mut listed in Placement::of(cluster).holders {
+            listed.shards.retain(|_| !is_replaced);
             match holders.iter_mut().find(|holder| holder.name == listed.name) {
                 Some(holder) => holder.shards.extend(listed.shards),
                 None => holders.push(listed),
             }
         }
-        holders.retain(|_| self.has_chain_nodes);
-        holders
+        Ok(holders)
     }
 
     async fn ask_chain_node(&self, node: &Holder, heard: &watch::Sender<Heard>) {
         let peer = self.node.net.peer(&node.spec());
         loop {
-            if let Ok(newest) = peer.call(&GetFinalSlot, ASK_TIMEOUT).await {
+            let answer = peer.call(&GetFinalSlot, ASK_TIMEOUT).await.ok();
+            if let Some(newest) = answer.or_else(|| self.voter.trust.get().heard_for.get(&node.name).copied())
+            {
                 return heard.send_modify(|heard| _ = heard.finals.insert(node.name.clone(), newest));
             }
             sleep(if self.is_in_doubt() { RETRY_PAUSE } else { SLOW_RETRY_PAUSE }).await;
@@ -157,7 +197,9 @@ impl<'a> Guard<'a> {
         let is_quorum = logs.len() > silent.len();
         let (newest, reach) = logs.into_iter().max_by_key(|(last, reach)| (*last, reach.is_trusted))?;
         let is_covered = |name: &&str| lasts.get(name).is_some_and(|last| *last <= newest);
-        if is_quorum && (self.voter.trust.get().vouched || silent.iter().all(is_covered)) {
+        let is_whole = silent.iter().all(is_covered);
+        if is_quorum && (is_whole || self.voter.trust.get().vouched) {
+            self.has_passed_over.store(!is_whole, Relaxed);
             return Some(reach);
         }
         self.voter.trust.wait_for(&silent.join(", "));
@@ -180,6 +222,7 @@ impl<'a> Guard<'a> {
                 followers: if is_in_doubt { trust.followers() } else { BTreeMap::new() },
             };
             let reach = self.reach(&request).await;
+            let has_passed_over = self.has_passed_over.load(Relaxed);
             if let Some((name, (slot, _))) = heard.finals.iter().max_by_key(|(_, (slot, _))| *slot) {
                 reach.check_covers(*slot, name)?;
             }
@@ -187,7 +230,8 @@ impl<'a> Guard<'a> {
                 trust.lose(loss.clone());
             } else if is_in_doubt {
                 let mut missing = self.missing(holders, &heard, &reach).await;
-                if reach.has_builder && doubts.iter().any(|doubt| doubt.emptied) {
+                let is_emptied = doubts.iter().any(|doubt| doubt.emptied);
+                if reach.has_builder && is_emptied {
                     // Only a builder that has kept running knows of every frame that it made.
                     let builders = self.node.cluster.with_role(Role::Builder);
                     let unheard = builders.filter(|node| !request.followers.contains_key(&node.name));
@@ -199,6 +243,10 @@ impl<'a> Guard<'a> {
                 if has_listened && (missing.is_empty() || is_vouched) {
                     if reach.is_new && self.has_started {
                         return Err(Error::SecondGenesis);
+                    }
+                    if !reach.is_new && (has_passed_over || is_emptied && is_vouched) {
+                        let (least, offset) = unused_branch();
+                        trust.require_branch(least.max(reach.branch) + 1 + u64::from(offset));
                     }
                     trust.clear(doubts);
                 } else if has_listened && !missing.is_empty() {

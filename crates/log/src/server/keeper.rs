@@ -3,13 +3,15 @@
 //! Nobody assigns copies. From the holders that do have a frame and the list of live nodes, each node works out for itself
 //! whether it should have the body, and fetches it if not. It checks all unfinal frames regularly, and the
 //! final ones that are not yet archived at its start and whenever a node dies, returns, fills or gains room.
-//! So the same audit completes third copies, refills a wiped or old disk, and makes up for a dead node.
+//! So the same audit completes third copies, refills a wiped or old disk, and makes up for a dead node. A copy that is
+//! another node's to make is checked again until that [confirms](super::debts) it.
 //!
 //! A node is ready once those audits have covered all that was committed before it started. Then another may go.
 
 use super::{
     ArchiveError, Error,
     archiver::{Archiver, Failure},
+    debts::{Debt, Debts},
     routes::Shelves,
     trust::Trust,
 };
@@ -17,6 +19,7 @@ use crate::{
     COPIES, LogClient, LogError,
     body::Body,
     client::{Safety, ask_for_body},
+    disk::Hangs,
     ledger::{FrameRef, Listing, StoreId},
     messages::{Duties, Found, HasBodies, ListUnfinal, Lookup, Report},
 };
@@ -27,7 +30,11 @@ use futures::{
     future::{OptionFuture, join_all, try_join, try_join5},
     stream,
 };
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{sync::watch, time::sleep};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -46,6 +53,7 @@ pub(super) struct Keeper {
     duties: watch::Sender<Option<Arc<Duties>>>,
     /// A voter's.
     trust: Option<Arc<Trust>>,
+    hangs: Hangs,
     /// The node has its share of the final slots up to this one.
     audited: watch::Sender<Slot>,
     refill: watch::Sender<Refill>,
@@ -61,7 +69,7 @@ enum Refill {
 }
 
 impl Keeper {
-    pub fn new(node: Node, shelves: Arc<Shelves>, trust: Option<Arc<Trust>>) -> Self {
+    pub fn new(node: Node, shelves: Arc<Shelves>, trust: Option<Arc<Trust>>, hangs: Hangs) -> Self {
         Self {
             safety: Safety::of(&node.cluster),
             node,
@@ -69,6 +77,7 @@ impl Keeper {
             shelves,
             duties: watch::Sender::new(None),
             trust,
+            hangs,
             audited: watch::Sender::new(0),
             refill: watch::Sender::new(Refill::Unknown),
         }
@@ -83,11 +92,13 @@ impl Keeper {
     async fn tell_readiness(&self) -> Result<(), Error> {
         let (mut refill, mut audited) = (self.refill.subscribe(), self.audited.subscribe());
         let (mut belief, ready) = (self.trust.as_deref().map(Trust::watch), &self.node.ready);
+        let mut hangs = self.hangs.watch();
         loop {
             let (stage, reached) = (*refill.borrow_and_update(), *audited.borrow_and_update());
             let room = if self.shelves.store.has_room() { "" } else { ", and its disk is nearly full" };
             let hindrance = belief.as_mut().and_then(|belief| belief.borrow_and_update().hindrance());
             match stage {
+                _ if self.hangs.any() => ready.lacks("its disk hangs"),
                 _ if hindrance.is_some() => ready.lacks(hindrance.unwrap_or_default()),
                 Refill::Unknown => ready.lacks("it has not heard from the log's leader"),
                 Refill::Unfinal { frames } => ready.lacks(format!("it lacks {frames} recent frames{room}")),
@@ -105,6 +116,7 @@ impl Keeper {
                 Some(_) = OptionFuture::from(belief.as_mut().map(watch::Receiver::changed)) => {}
                 _ = refill.changed() => {}
                 _ = audited.changed() => {}
+                _ = hangs.changed() => {}
             }
         }
     }
@@ -132,6 +144,8 @@ impl Keeper {
     async fn report(&self) -> Result<(), Error> {
         let (spec, store) = (&self.node.spec, &self.shelves.store);
         loop {
+            // To the others, a node whose disk hangs is dead.
+            _ = self.hangs.watch().wait_for(|hangs| *hangs == 0).await;
             let report = Report { host: spec.host.clone(), port: spec.port, has_room: store.has_room() };
             match self.log.0.leader.call(&report, Duration::ZERO).await {
                 Ok(duties) => {
@@ -161,7 +175,7 @@ impl Keeper {
             if let Ok(unfinal) = self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await
                 && let Ok(status) = self.log.status().await
             {
-                let missing = self.missing(&unfinal, &duties).await;
+                let (missing, _) = self.missing(&unfinal, &duties, &Debts::default()).await;
                 self.refill.send_replace(Refill::Unfinal { frames: missing.len() });
                 if self.repair_all(missing).await? {
                     return Ok(status.finalized);
@@ -174,19 +188,23 @@ impl Keeper {
     /// Runs apart from the audit of history, which can wait seconds for a node that is cut off.
     async fn audit_unfinal(&self) -> Result<(), Error> {
         self.refill.send_replace(Refill::Final { through: self.refill_unfinal().await? });
+        let mut debts = Debts::default();
         loop {
             let unfinal =
                 self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await.unwrap_or_default();
             sleep(AUDIT_INTERVAL).await;
-            self.restore(&unfinal, &*self.fresh_duties().await).await?;
+            let (missing, owed) = self.missing(&unfinal, &*self.fresh_duties().await, &debts).await;
+            debts.note(&owed);
+            self.repair_all(missing).await?;
         }
     }
 
     async fn audit_history(&self) -> Result<(), Error> {
         let (mut audited, mut last_roster) = (0, Vec::new());
+        let (mut unconfirmed, mut debts) = (BTreeSet::new(), Debts::default());
         loop {
             let duties = self.last_duties().await;
-            // All that `is_duty` asks of the nodes. With none to spare, a death gives no other a new duty.
+            // All that `keepers` asks of the nodes. With none to spare, a death gives no other a new duty.
             let has_spares = duties.stores.len() > COPIES;
             let roster =
                 Vec::from_iter(duties.stores.iter().map(|store| (store.alive && has_spares, store.has_room)));
@@ -196,11 +214,15 @@ impl Keeper {
             audited = audited.max(duties.archived);
             let whole_pass = audited + AUDIT_SLOTS;
             self.audited.send_replace(audited);
-            while audited < duties.finalized.min(whole_pass) && self.audit_final(audited + 1, &duties).await?
+            while audited < duties.finalized.min(whole_pass)
+                && let Some(owed) = self.audit_final(audited + 1, &duties, &debts).await?
             {
                 audited += 1;
                 self.audited.send_replace(audited);
+                unconfirmed.extend((!owed.is_empty()).then_some(audited));
             }
+            unconfirmed = unconfirmed.split_off(&(duties.archived + 1));
+            self.confirm(&mut unconfirmed, &duties, &mut debts).await?;
             if audited < whole_pass {
                 if self.node.ready.get() {
                     sleep(AUDIT_INTERVAL).await;
@@ -210,21 +232,40 @@ impl Keeper {
         }
     }
 
-    /// Whether this node now has all that it should of the slot.
-    async fn audit_final(&self, slot: Slot, duties: &Duties) -> Result<bool, Error> {
+    /// Audits again the oldest of the slots of which other nodes owed copies, up to one of which they still do.
+    async fn confirm(
+        &self,
+        slots: &mut BTreeSet<Slot>,
+        duties: &Duties,
+        debts: &mut Debts,
+    ) -> Result<(), Error> {
+        for slot in Vec::from_iter(slots.iter().copied().take(AUDIT_SLOTS as usize)) {
+            let Some(owed) = self.audit_final(slot, duties, debts).await? else { break };
+            debts.note(&owed);
+            if !owed.is_empty() {
+                break;
+            }
+            slots.remove(&slot);
+        }
+        Ok(())
+    }
+
+    /// If this node now has all that it should of the slot, gives what others owe.
+    async fn audit_final(
+        &self,
+        slot: Slot,
+        duties: &Duties,
+        debts: &Debts,
+    ) -> Result<Option<Vec<Debt>>, Error> {
         let listing = match self.log.lookup(Lookup { slot, with_frames: true }).await {
             Ok(Found::OnLog(listing)) if listing.info.is_final => listing,
-            found => return Ok(matches!(found, Ok(Found::InArchive(_)))),
+            found => return Ok(matches!(found, Ok(Found::InArchive(_))).then(Vec::new)),
         };
         if self.node.spec.voter && !self.shelves.store.has_listing(slot) {
             self.shelves.store.put_listing(&listing).await?.await?;
         }
-        self.restore(&listing.frames, duties).await
-    }
-
-    /// Whether this node now has all that it should of these frames.
-    async fn restore(&self, frames: &[FrameRef], duties: &Duties) -> Result<bool, Error> {
-        self.repair_all(self.missing(frames, duties).await).await
+        let (missing, owed) = self.missing(&listing.frames, duties, debts).await;
+        Ok(self.repair_all(missing).await?.then_some(owed))
     }
 
     async fn repair_all(&self, missing: Vec<&FrameRef>) -> Result<bool, Error> {
@@ -233,23 +274,48 @@ impl Keeper {
         Ok(!repaired.contains(&false))
     }
 
-    /// Those of the frames that this node should have, and lacks.
-    async fn missing<'a>(&self, frames: &'a [FrameRef], duties: &Duties) -> Vec<&'a FrameRef> {
-        let mut lacked =
-            Vec::from_iter(frames.iter().filter(|frame| !self.shelves.store.has_body(&frame.hash)));
-        let others =
-            Vec::from_iter(lacked.iter().copied().filter(|frame| !frame.holders.contains(&duties.you)));
-        let copies = self.copies(&others, duties).await;
-        lacked.retain(|frame| is_duty(frame, duties, &self.safety, |id| copies.contains(&(id, frame.hash))));
-        lacked
+    /// Those of the frames that this node should have and lacks, and the copies of the rest that others have yet to make.
+    async fn missing<'a>(
+        &self,
+        frames: &'a [FrameRef],
+        duties: &Duties,
+        debts: &Debts,
+    ) -> (Vec<&'a FrameRef>, Vec<Debt>) {
+        let lacked = frames.iter().filter(|frame| !self.shelves.store.has_body(&frame.hash));
+        let (mut missing, mut others): (Vec<_>, Vec<_>) =
+            lacked.partition(|frame| frame.holders.contains(&duties.you));
+        let debtors = |frame: &FrameRef, copies: &HashSet<_>| {
+            let has_it = |id| copies.contains(&(id, frame.hash));
+            Vec::from_iter(
+                keepers(frame, duties, &self.safety, debts, has_it).into_iter().filter(|&id| !has_it(id)),
+            )
+        };
+        // A holder is named before it has synced, and its disk may then have hung or filled.
+        let mut copies = self.copies(&others, duties, |frame, id| frame.holders.contains(&id)).await;
+        others.retain(|frame| !debtors(frame, &copies).is_empty());
+        let is_stand_in = |frame: &FrameRef, id| id != duties.you && !frame.holders.contains(&id);
+        copies.extend(self.copies(&others, duties, is_stand_in).await);
+        let mut owed = Vec::new();
+        for frame in others {
+            match debtors(frame, &copies) {
+                debtors if debtors.contains(&duties.you) => missing.push(frame),
+                debtors => owed.extend(debtors.into_iter().map(|id| (id, frame.hash))),
+            }
+        }
+        (missing, owed)
     }
 
-    /// Asks the live holders. One is named before it has synced, and its disk may then have hung or filled.
-    async fn copies(&self, frames: &[&FrameRef], duties: &Duties) -> HashSet<(StoreId, FrameHash)> {
+    /// Asks each live node which it has of the frames that it `may_have`.
+    async fn copies(
+        &self,
+        frames: &[&FrameRef],
+        duties: &Duties,
+        may_have: impl Fn(&FrameRef, StoreId) -> bool + Copy,
+    ) -> HashSet<(StoreId, FrameHash)> {
         let stores = self.log.0.stores.all();
         let live = stores.iter().zip(&duties.stores).filter(|(_, info)| info.alive);
         let asking = live.map(|(store, _)| async move {
-            let named = frames.iter().filter(|frame| frame.holders.contains(&store.id));
+            let named = frames.iter().filter(|frame| may_have(frame, store.id));
             let request = HasBodies(named.map(|frame| frame.hash).collect());
             let has = match request.0.is_empty() {
                 true => Vec::new(),
@@ -327,25 +393,30 @@ impl Keeper {
     }
 }
 
-/// A body belongs on its holders, and on the [`COPIES`] nodes that are furthest apart. For those, the holders that
-/// have it come first, and then the live nodes with room from a point that its hash picks.
-fn is_duty(frame: &FrameRef, duties: &Duties, safety: &Safety, has_it: impl Fn(StoreId) -> bool) -> bool {
+/// The [`COPIES`] nodes that are furthest apart, on which a body belongs as well as on its holders. Those that have it
+/// come first, and then the live nodes that have room and are not late, from a point that its hash picks.
+fn keepers(
+    frame: &FrameRef,
+    duties: &Duties,
+    safety: &Safety,
+    debts: &Debts,
+    has_it: impl Fn(StoreId) -> bool,
+) -> Vec<StoreId> {
     let (count, store) = (duties.stores.len(), |id: StoreId| &duties.stores[usize::from(id)]);
     let start = usize::from(u16::from_le_bytes([frame.hash[1], frame.hash[2]]));
-    let holders = frame.holders.iter().copied().filter(|&id| has_it(id));
-    let stand_ins = (start..start + count).map(|id| (id % count) as StoreId);
+    let others =
+        (start..start + count).map(|id| (id % count) as StoreId).filter(|id| !frame.holders.contains(id));
+    let confirmed = frame.holders.iter().copied().chain(others.clone()).filter(|&id| has_it(id));
     let stand_ins =
-        stand_ins.filter(|id| store(*id).alive && store(*id).has_room && !frame.holders.contains(id));
-    let (mut candidates, mut chosen) = (Vec::from_iter(holders.chain(stand_ins)), Vec::new());
+        others.filter(|&id| !has_it(id) && store(id).alive && store(id).has_room && !debts.is_late(id));
+    let (mut candidates, mut chosen) = (Vec::from_iter(confirmed.chain(stand_ins)), Vec::new());
     while chosen.len() < COPIES {
-        let crowding = |&at: &usize| safety.crowding(&store(candidates[at]).address, &chosen);
+        let taken = Vec::from_iter(chosen.iter().map(|&id| &store(id).address));
+        let crowding = |&at: &usize| safety.crowding(&store(candidates[at]).address, &taken);
         let Some(best) = (0..candidates.len()).min_by_key(crowding) else { break };
-        match candidates.remove(best) {
-            id if id == duties.you => return true,
-            id => chosen.push(&store(id).address),
-        }
+        chosen.push(candidates.remove(best));
     }
-    frame.holders.contains(&duties.you)
+    chosen
 }
 
 #[cfg(test)]
@@ -373,7 +444,8 @@ mod tests {
             keep_from: 0,
             to_archive: vec![],
         };
-        (0..5).filter(|&you| is_duty(&frame, &duties(you), &safety, |_| true)).collect()
+        let chosen = |you| super::keepers(&frame, &duties(you), &safety, &Debts::default(), |id| id < 3);
+        (0..5).filter(|&you| frame.holders.contains(&you) || chosen(you).contains(&you)).collect()
     }
 
     #[test]

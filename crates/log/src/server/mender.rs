@@ -41,6 +41,27 @@ struct Searched {
     missing: BTreeSet<Slot>,
 }
 
+/// Goes from the newest to the oldest, since a record vouches for its parent. One whose child is missing too may have a
+/// header on the log, but seldom does. So those take turns, below `turn`, and only one of them fails in a round.
+async fn mend_round<F: Future<Output = bool>>(
+    missing: &mut BTreeSet<Slot>,
+    turn: &mut Slot,
+    mend: impl Fn(Slot) -> F,
+) {
+    let mut below = std::mem::replace(turn, Slot::MAX);
+    for slot in Vec::from_iter(missing.iter().rev().copied()) {
+        let lacks_child = missing.contains(&(slot + 1));
+        if lacks_child && slot >= below {
+            continue;
+        }
+        if mend(slot).await {
+            missing.remove(&slot);
+        } else if lacks_child {
+            (*turn, below) = (slot, 0);
+        }
+    }
+}
+
 pub(super) struct Mender {
     pub node: Node,
     pub log: LogClient,
@@ -49,7 +70,7 @@ pub(super) struct Mender {
 
 impl Mender {
     pub async fn run(self) -> Result<(), Error> {
-        let (mut searched, mut failed) = (None, Slot::MAX);
+        let (mut searched, mut turn) = (None, Slot::MAX);
         loop {
             sleep(ROUND).await;
             let Ok(status) = self.log.status().await else { continue };
@@ -60,17 +81,16 @@ impl Mender {
                 tracing::debug!(%error, "cannot look for archived records");
                 continue;
             }
-            // Newest first, since a record vouches for its parent. After a failure the older ones get a turn.
-            let below = std::mem::replace(&mut failed, Slot::MAX);
-            for slot in Vec::from_iter(searched.missing.range(..below).rev().copied()) {
-                if let Err(error) = self.mend(slot).await {
-                    metrics::counter!("flotilla_log_archive_failures_total").increment(1);
-                    tracing::error!(slot, missing = searched.missing.len(), %error, "the archive lacks a record");
-                    failed = slot;
-                    sleep(FAILURE_PAUSE).await;
-                    break;
-                }
-                searched.missing.remove(&slot);
+            let (mender, missing) = (&self, searched.missing.len());
+            let mend = |slot| async move {
+                let Err(error) = mender.mend(slot).await else { return true };
+                metrics::counter!("flotilla_log_archive_failures_total").increment(1);
+                tracing::error!(slot, missing, %error, "the archive lacks a record");
+                false
+            };
+            mend_round(&mut searched.missing, &mut turn, mend).await;
+            if !searched.missing.is_empty() {
+                sleep(FAILURE_PAUSE).await;
             }
         }
     }
@@ -165,4 +185,26 @@ async fn block(peer: Peer, chain: Chain, slot: Slot, summary: &BlockSummary) -> 
         next = page.next.filter(|next| *next > from);
     }
     summary.commits_to(&parts).then_some(parts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{cell::RefCell, future::ready};
+
+    #[tokio::test]
+    async fn a_record_that_failed_is_tried_in_the_next_round_and_one_that_is_lost_holds_up_no_other() {
+        let (mut missing, mut turn) = (BTreeSet::from_iter(1..=1000), Slot::MAX);
+        // Slot 1000 is lost, and the log has the header of 997.
+        let headers = RefCell::new(BTreeSet::from([997]));
+        for round in 0..5 {
+            let mend = |slot: Slot| {
+                let is_mended = headers.borrow().contains(&slot) && (slot != 500 || round > 3);
+                headers.borrow_mut().extend(is_mended.then_some(slot - 1));
+                ready(is_mended)
+            };
+            mend_round(&mut missing, &mut turn, mend).await;
+        }
+        assert_eq!(missing, [998, 999, 1000].into());
+    }
 }

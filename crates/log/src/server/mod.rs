@@ -6,6 +6,8 @@ mod archive;
 mod archiver;
 mod arrivals;
 mod attendance;
+mod config_age;
+mod debts;
 mod feed;
 mod guard;
 mod keeper;
@@ -25,7 +27,7 @@ pub use archive::{Archive, ArchiveError, S3Keys};
 
 use crate::{
     LogClient,
-    disk::{Disk, FileDisk},
+    disk::{Disk, FileDisk, Hangs, Watched},
 };
 use flotilla_net::{Node, Router, ServeError};
 use flotilla_protocol::{FINALITY_DEPTH, FrameHash, Slot, codec::DecodeError};
@@ -159,6 +161,8 @@ where
     if node.cluster.params.max_unfinal_slots <= FINALITY_DEPTH {
         return Err(Error::Window);
     }
+    let hangs = Hangs::default();
+    let host = Host { disk: Arc::new(Watched { disk: host.disk, hangs: hangs.clone() }), ..host };
     let (halt, mut halted) = mpsc::channel(1);
     let cache_bytes = (node.spec.cache_mib as usize) << 20;
     let store =
@@ -174,7 +178,9 @@ where
     let mut router = routes::of_store(Router::new(), shelves.clone());
     let mut tasks = JoinSet::new();
     let mut trust = None;
-    if let Some((voter, running)) = Voter::open(node, &host, store, shelves.log.clone(), Halt(halt)).await? {
+    if let Some((voter, running)) =
+        Voter::open(node, &host, store, shelves.log.clone(), hangs.clone(), Halt(halt)).await?
+    {
         trust = Some(voter.trust.clone());
         router = routes::of_voter(raft::routes(router, &voter), voter, shelves.clone());
         tasks.spawn(running);
@@ -182,7 +188,7 @@ where
             tasks.spawn(mender::Mender { node: node.clone(), log: shelves.log.clone(), archive }.run());
         }
     }
-    tasks.spawn(Keeper::new(node.clone(), shelves, trust).run());
+    tasks.spawn(Keeper::new(node.clone(), shelves, trust, hangs).run());
     let ended = tokio::select! {
         biased;
         Some(error) = halted.recv() => Err(error),

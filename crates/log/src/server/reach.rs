@@ -60,6 +60,7 @@ async fn of_feed(
     let astray = request.followers.into_iter().filter(|(_, seen)| feed.contradicts(*seen));
     let furthest = astray.max_by_key(|(_, seen)| seen.index);
     Reach {
+        branch: status.branch,
         finalized: status.finalized,
         records,
         loss: furthest.map(|(name, seen)| feed.read(|ledger| loss(ledger, &name, seen))),

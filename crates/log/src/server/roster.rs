@@ -1,7 +1,8 @@
 //! Whom the leader has heard from. None of this is replicated, and a new leader gives everyone a fresh start.
 
 use super::attendance::Attendance;
-use flotilla_protocol::{Epoch, cluster::Role};
+use flotilla_net::Caller;
+use flotilla_protocol::{Epoch, Placement, cluster::Role};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -23,6 +24,7 @@ pub(super) struct Roster {
     verifiers: BTreeMap<Arc<str>, (Instant, u16)>,
     stores: BTreeMap<Arc<str>, (Instant, bool)>,
     roles: BTreeMap<Role, Instant>,
+    chain_nodes: BTreeMap<Arc<str>, Instant>,
 }
 
 impl Roster {
@@ -44,16 +46,27 @@ impl Roster {
             verifiers,
             stores: BTreeMap::new(),
             roles: BTreeMap::new(),
+            chain_nodes: BTreeMap::new(),
         }
     }
 
-    pub fn hear_role(&mut self, role: Option<Role>) {
-        self.roles.extend(role.map(|role| (role, Instant::now())));
+    pub fn hear(&mut self, caller: &Caller) {
+        self.roles.extend(caller.role.map(|role| (role, Instant::now())));
+        if caller.role == Some(Role::Chain) {
+            self.chain_nodes.insert(caller.name.clone(), Instant::now());
+        }
     }
 
-    /// Whether no node of this role has reached the leader lately.
-    pub fn misses(&self, role: Role) -> bool {
-        self.roles.get(&role).unwrap_or(&self.since).elapsed() > ROLE_TIMEOUT
+    /// Whether no node that can do this one's work has reached the leader lately: none of its role, or no holder of
+    /// one of its shards.
+    pub fn misses(&self, name: &str, role: Role, placement: &Placement) -> bool {
+        let is_silent = |heard: Option<&Instant>| heard.unwrap_or(&self.since).elapsed() > ROLE_TIMEOUT;
+        let is_missed = |shard| {
+            let mut holders = placement.holders.iter().filter(|holder| holder.shards.contains(shard));
+            holders.all(|holder| is_silent(self.chain_nodes.get(&*holder.name)))
+        };
+        let own = placement.holders.iter().filter(|holder| holder.name == name);
+        is_silent(self.roles.get(&role)) || own.flat_map(|holder| &holder.shards).any(is_missed)
     }
 
     pub fn hear_builder(&mut self, epoch: Epoch) {

@@ -9,6 +9,7 @@ use super::{
     pieces::Pieces,
     reach, seals,
     store::Store,
+    trust::unused_branch,
 };
 use crate::{
     LogClient,
@@ -19,10 +20,7 @@ use crate::{
 use bytes::Bytes;
 use flotilla_net::{Caller, Revocations, Router};
 use flotilla_protocol::{EncodedPart, Event, Placement, RecordHeader, Rules, cluster::Role, rpc::Request};
-use std::{
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 /// How many records verifiers are shown.
@@ -33,8 +31,6 @@ const ARCHIVE_TURN: u64 = 8;
 const SEAL_DELAY: Duration = Duration::from_millis(40);
 /// About the size of a notice of a seal or of roots.
 const RECORD_NOTICE_BYTES: usize = 20 << 10;
-/// About a second's worth.
-const BRANCH_SPREAD: u32 = 1 << 20;
 
 /// Builds a router whose handlers share one piece of state.
 struct Routes<S>(Router, Arc<S>);
@@ -164,9 +160,9 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
         .add(None, |voter, caller, AwaitLead(seen)| async move {
             seen.into_iter().for_each(|seen| voter.trust.hear(&caller.name, seen));
             _ = timeout(IDLE_POLL, voter.leading.subscribe().wait_for(|leading| *leading)).await;
-            let answer = voter.lead(|roster, _| roster.hear_role(caller.role));
+            let answer = voter.lead(|roster, _| roster.hear(&caller));
             if let (Err(NotLeader), Some(role)) = (answer, caller.role) {
-                voter.offer_to_lead(role);
+                voter.offer_to_lead(&caller.name, role);
             }
             answer
         })
@@ -227,6 +223,11 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
         trust.vouch();
         std::future::ready(())
     });
+    let trust = voter.trust.clone();
+    let router = router.route_operator(move |AnswerFor(name, newest)| {
+        trust.hear_for(name, newest);
+        std::future::ready(())
+    });
     Routes(router, Arc::new((voter, shelves)))
         .add(None, |node, caller, request| async move { poll(&node.0, &node.1.pacer, caller, request).await })
         .add(Some(Role::Log), |node, _, request| async move {
@@ -248,7 +249,7 @@ fn may_propose(voter: &Voter, caller: &Caller, command: &Command) -> bool {
             caller.is_operator() || voter.peers.iter().any(|peer| peer.name() == &*caller.name)
         }
         Command::Archived(_) => caller.role == Some(Role::Log),
-        Command::Join(_) | Command::Branch { .. } => false,
+        Command::Join(_) | Command::Branch { .. } | Command::Reopen(_) => false,
     }
 }
 
@@ -270,13 +271,15 @@ async fn propose(voter: &Voter, caller: &Caller, command: Command) -> Result<Out
     write(voter, &caller.name, command).await
 }
 
-/// A block's hash depends on its slot, parent and branch alone. So a restored log takes a branch that no lost log
-/// can have had: the time in microseconds, and a random part in case the clock has been set back.
+/// A log that was restored or vouched for leaves its branch before anyone sees its open slot.
 async fn begin_branch(voter: &Voter) -> Result<(), NotLeader> {
     if voter.feed.read(Ledger::awaits_branch) {
-        let least = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let offset = rand::random_range(0..BRANCH_SPREAD);
+        let (least, offset) = unused_branch();
         _ = write(voter, voter.name(), Command::Branch { least, offset }).await?;
+    }
+    let least = voter.trust.get().least_branch;
+    if voter.feed.read(Ledger::branch) < least {
+        _ = write(voter, voter.name(), Command::Reopen(least)).await?;
     }
     Ok(())
 }
@@ -287,7 +290,7 @@ async fn write(voter: &Voter, author: &str, command: Command) -> Result<Outcome,
 }
 
 async fn poll(voter: &Voter, pacer: &Pacer, caller: Caller, request: Poll) -> Result<Polled, NotLeader> {
-    voter.lead(|roster, _| roster.hear_role(caller.role))?;
+    voter.lead(|roster, _| roster.hear(&caller))?;
     let Poll { with_frames, after } = request;
     // A new leader may not have applied all that the follower has seen.
     let is_ahead = |ledger: &Ledger| after.index > ledger.index();
@@ -316,7 +319,7 @@ async fn work(
     GetWork { seen_version, cores }: GetWork,
 ) -> Result<Work, NotLeader> {
     voter.lead(|roster, _| {
-        roster.hear_role(caller.role);
+        roster.hear(&caller);
         roster.hear_verifier(caller.name, cores);
     })?;
     voter.feed.wait_for_work(seen_version, IDLE_POLL).await;

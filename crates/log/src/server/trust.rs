@@ -4,13 +4,17 @@
 //! are left, a whole quorum may have forgotten an entry. The starting voter then raises a *doubt* with every voter,
 //! and none takes part in Raft until some voter's [`Guard`](super::guard::Guard) has cleared it.
 //!
-//! So a doubt leaves every log as it was. No new term outranks a disk that is put back, and empty disks stay empty,
+//! So a doubt drops no entry and makes none. No new term outranks a disk that is put back, and empty disks stay empty,
 //! which raises the same doubt at the next start.
 
 use crate::messages::Cursor;
+use flotilla_protocol::{Branch, RecordHash, Slot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::UNIX_EPOCH,
+};
 use tokio::sync::watch;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +27,15 @@ pub(super) struct Doubt {
 
 pub(super) type Doubts = BTreeSet<Doubt>;
 
+/// About a second's worth.
+const BRANCH_SPREAD: u32 = 1 << 20;
+
+/// A block's hash does not depend on its transactions. So a log that may have lost some takes a branch that no lost log
+/// can have had: past the time in microseconds, by a random part in case the clock has been set back.
+pub(super) fn unused_branch() -> (Branch, u32) {
+    (UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64, rand::random_range(0..BRANCH_SPREAD))
+}
+
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Belief {
     /// Its log has all that its peers had when it started.
@@ -31,6 +44,10 @@ pub(super) struct Belief {
     pub cleared: Doubts,
     /// The operator has said not to wait for whoever is away.
     pub vouched: bool,
+    /// By name, the newest final records that the operator has read from the disks of chain nodes that cannot run.
+    pub heard_for: BTreeMap<String, (Slot, RecordHash)>,
+    /// The log must reach this branch before it serves, since a vouch may have given up entries.
+    pub least_branch: Branch,
     waits_for: Option<String>,
     /// What the log is known to have lost. It stays until the voter stops.
     loss: Option<String>,
@@ -70,6 +87,7 @@ impl Trust {
             change(belief);
             if belief.is_sure() {
                 (belief.vouched, belief.waits_for) = (false, None);
+                belief.heard_for.clear();
                 self.followers.lock().clear();
             }
             *belief != old
@@ -88,6 +106,15 @@ impl Trust {
         self.change(|belief| {
             belief.cleared.extend(belief.open.extract_if(.., |doubt| doubts.contains(doubt)));
         });
+    }
+
+    /// Comes before the clearing that calls for it.
+    pub fn require_branch(&self, least: Branch) {
+        self.change(|belief| belief.least_branch = belief.least_branch.max(least));
+    }
+
+    pub fn hear_for(&self, name: String, newest: (Slot, RecordHash)) {
+        self.change(|belief| _ = belief.heard_for.insert(name, newest));
     }
 
     pub fn vouch(&self) {

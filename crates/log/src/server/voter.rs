@@ -10,9 +10,9 @@ use super::{
     store::Store,
     trust::Trust,
 };
-use crate::{LogClient, ledger::Ledger, messages::NotLeader};
+use crate::{LogClient, disk::Hangs, ledger::Ledger, messages::NotLeader};
 use flotilla_net::{Node, Peer};
-use flotilla_protocol::cluster::Role;
+use flotilla_protocol::{Placement, cluster::Role};
 use futures::{FutureExt, future::try_join4};
 use openraft::{Instant as _, ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
@@ -48,6 +48,9 @@ pub(super) struct Voter {
     /// Those of the config, with their cores.
     verifiers: Vec<(Arc<str>, u16)>,
     expected: Arc<[String]>,
+    hangs: Hangs,
+    /// That of the config.
+    placement: Arc<Placement>,
 }
 
 impl Voter {
@@ -57,6 +60,7 @@ impl Voter {
         host: &Host,
         store: Arc<Store>,
         log: LogClient,
+        hangs: Hangs,
         halt: Halt,
     ) -> Result<Option<(Arc<Self>, impl Future<Output = Result<(), Error>> + use<>)>, Error> {
         let voters: Vec<_> = crate::voters(&node.cluster).collect();
@@ -86,6 +90,8 @@ impl Voter {
                 .map(|node| (node.name.as_str().into(), node.threads as u16))
                 .collect(),
             expected: attendance::expected(&node.cluster),
+            hangs,
+            placement: Placement::of(&node.cluster).into(),
         });
         Ok(Some((voter.clone(), voter.run(machine, host.clone(), node.clone(), log))))
     }
@@ -98,9 +104,8 @@ impl Voter {
         log: LogClient,
     ) -> Result<(), Error> {
         self.rejoin.prepare().await?;
-        let raft = StopOnDrop(
-            raft::start(self.id, self.peers.clone(), log, self.wal.clone(), machine, &host.tuning).await?,
-        );
+        let voters = raft::Voters::new(self.peers.clone(), log, self.hangs.clone());
+        let raft = StopOnDrop(raft::start(self.id, voters, self.wal.clone(), machine, &host.tuning).await?);
         let raft = self.raft.get_or_init(|| raft.0.clone());
         let catch_up = async {
             self.rejoin.catch_up(raft).await;
@@ -164,13 +169,18 @@ impl Voter {
         Ok(act(roster.get_or_insert_with(start), acked))
     }
 
-    /// A node of this role has looked for the leader here for a while, so it may be unable to reach it.
-    pub fn offer_to_lead(&self, role: Role) {
+    pub fn placement(&self) -> Arc<Placement> {
+        self.feed.read(|ledger| ledger.placement().unwrap_or(&self.placement).clone())
+    }
+
+    /// This node has looked for the leader here for a while, so it may be unable to reach it.
+    pub fn offer_to_lead(&self, name: &str, role: Role) {
         let leader = self.raft.get().and_then(|raft| raft.metrics().borrow_watched().current_leader);
         let leader =
             leader.filter(|leader| *leader != self.id).and_then(|leader| self.peers.get(leader as usize));
-        if let Some(leader) = leader.filter(|_| role != Role::Log && self.trust.get().is_sure()) {
-            raft::offer(leader.clone(), self.id, role);
+        let is_fit = self.trust.get().is_sure() && !self.hangs.any();
+        if let Some(leader) = leader.filter(|_| role != Role::Log && is_fit) {
+            raft::offer(leader.clone(), self.id, name.into(), role);
         }
     }
 

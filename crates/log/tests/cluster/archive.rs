@@ -486,8 +486,7 @@ async fn a_mount_that_hangs_leaves_threads_for_the_nodes_own_disk() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N145:")]
-async fn known_n145_an_archive_whose_disk_is_replaced_is_written_again() {
+async fn an_archive_that_is_emptied_is_written_again() {
     let dir = tempfile::tempdir().unwrap();
     let mut log = stopped_with_archive(dir.path(), config(3));
     log.start_all().await;
@@ -497,7 +496,34 @@ async fn known_n145_an_archive_whose_disk_is_replaced_is_written_again() {
     let old_disk = tempfile::tempdir().unwrap();
     std::fs::rename(&folder, old_disk.path().join("records")).unwrap();
     builder.verified_slots(&log, 4).await;
-    tokio::time::sleep(Duration::from_secs(3)).await;
     let newest = builder.log.status().await.unwrap().finalized;
-    assert!(folder.join(format!("{newest:012}.record")).exists(), "N145: it is taken for a bare mount point");
+    let is_whole = || (1..=newest).all(|slot| folder.join(format!("{slot:012}.record")).exists());
+    eventually("every record", async || is_whole().then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_directory_that_a_mount_has_left_bare_is_not_written() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mount, away) = (dir.path().join("mount"), dir.path().join("away"));
+    std::fs::create_dir(&mount).unwrap();
+    let mut log = stopped_with_archive(&mount, config(3));
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    let archived = archive_slots(&log, &mut builder, 6).await;
+    std::fs::rename(&mount, &away).unwrap();
+    std::fs::create_dir(&mount).unwrap();
+    builder.verified_slots(&log, 4).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(builder.log.status().await.unwrap().archived, archived);
+    assert_eq!(std::fs::read_dir(&mount).unwrap().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N102:")]
+async fn known_n102_a_new_log_on_one_machine_archives_nothing_under_a_bare_mount_point() {
+    let bare = tempfile::tempdir().unwrap();
+    let mut log = stopped_with_archive(bare.path(), config(3));
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    assert_eq!(archive_slots(&log, &mut builder, 6).await, 0, "N102: it is taken for a plain directory");
 }

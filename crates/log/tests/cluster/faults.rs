@@ -247,16 +247,52 @@ async fn an_old_log_also_asks_the_chain_nodes_that_its_placement_lacks() {
     assert!(matches!(ended, Ok(Err(Error::Behind { slot: 9, .. }))), "{ended:?}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cold_start_waits_for_a_node_that_only_the_config_gives_shards_if_that_may_be_the_newer() {
+    let mut config = config(1);
+    config.nodes.extend(specs(Role::Chain, 2));
+    let all = Vec::from_iter(ALL.iter().flat_map(|chain| Shard::all(chain, 0)));
+    config.nodes.last_mut().unwrap().shards = all.clone();
+    let log = TestLog::stopped(TestCluster::of(config), Default::default());
+    let [heir, drained] = ["chain-0", "chain-1"].map(|name| {
+        let node = log.nodes.node(name);
+        let router = Router::new().route(|GetFinalSlot| std::future::ready((0, Default::default())));
+        (Holder::of(&node.spec), tokio::spawn(async move { node.serve(router).await }))
+    });
+    let running = tokio::spawn(flotilla_log::run(log.nodes.node("log-0")));
+    eventually("a note", async || files(&log, "log-0", "config").pop()).await;
+    let holders = vec![Holder { shards: all.clone(), target: all, ..heir.0 }];
+    log.operator().place(Placement { version: 1, holders, splits: vec![] }).await.unwrap();
+    drained.1.abort();
+    running.abort();
+    _ = tokio::join!(drained.1, running);
+
+    let running = tokio::spawn(flotilla_log::run(log.nodes.node("log-0")));
+    log.leader().await;
+    running.abort();
+    _ = running.await;
+
+    let mut node = log.nodes.node("log-0");
+    Arc::make_mut(&mut node.cluster).nodes.last_mut().unwrap().shards.pop();
+    let ready = node.ready.clone();
+    tokio::spawn(flotilla_log::run(node));
+    eventually("a wait", async || ready.reason().filter(|why| why.contains("waits for chain-1"))).await;
+}
+
 /// Says that it has `free` bytes, and fails to write once that is zero.
 struct SmallDisk {
     disk: FileDisk,
     free: tokio::sync::watch::Receiver<u64>,
 }
 
+/// With this much free, a write of bodies panics.
+const PANICS: u64 = u64::MAX - 1;
+
 impl Disk for SmallDisk {
     fn append(&self, file: String, data: Vec<bytes::Bytes>) -> Io<()> {
         match *self.free.borrow() {
             0 => Box::pin(async { Err(io::ErrorKind::StorageFull.into()) }),
+            PANICS if file.starts_with("bodies") => Box::pin(async { panic!("a bug") }),
             _ => self.disk.append(file, data),
         }
     }
@@ -319,13 +355,23 @@ async fn a_nearly_full_disk_refuses_only_frames_and_a_full_one_stops_the_node() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N67:")]
-async fn known_n67_a_frame_that_full_disks_refuse_holds_up_no_seal() {
+async fn a_frame_that_full_disks_refuse_is_given_up_so_that_seals_go_on() {
     let (_nodes, _free, _running, mut builder) = on_a_small_disk().await;
     builder.slot(0).await;
     let frame = builder.make_frame();
     builder.appender.frame(frame).await.unwrap();
     builder.appender.seal(builder.tip.position(), 1).await.unwrap();
-    let ends = tokio::time::timeout(Duration::from_secs(5), builder.appender.flush()).await.is_ok();
-    assert!(ends, "N67: the frame is neither stored nor given up");
+    let ended = tokio::time::timeout(Duration::from_secs(60), builder.appender.flush()).await;
+    assert!(ended.expect("its end").unwrap_err().to_string().contains("have room"));
+    assert_eq!(Builder::take_over(builder.log).await.slot(0).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_panic_in_the_task_that_writes_bodies_stops_the_node() {
+    let (_nodes, free, running, mut builder) = on_a_small_disk().await;
+    free.send_replace(PANICS);
+    let frame = builder.make_frame();
+    builder.appender.frame(frame).await.unwrap();
+    let ended = tokio::time::timeout(Duration::from_secs(60), running).await.expect("its end").unwrap();
+    assert!(matches!(ended, Err(Error::Task(_))), "{ended:?}");
 }

@@ -65,3 +65,30 @@ fn the_wait_for_emptied_disks_outlasts_restarts() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "N4:")]
+fn known_n4_old_disks_that_lack_only_unfinal_receipts_are_noticed() {
+    crate::simulate(0, async |dice| {
+        let mut world = World::new(dice, 3, 0);
+        world.oracle.lock().careful = true;
+        world.wait_for("a final slot", |status| status.finalized > 0).await;
+        world
+            .names()
+            .iter()
+            .filter(|name| name.starts_with("verifier"))
+            .for_each(|name| world.cut_power(name));
+        sleep(Duration::from_millis(500)).await;
+        let old =
+            Vec::from_iter(world.disks.iter().map(|(name, disk)| (name.clone(), disk.lock().files.clone())));
+        let receipts = world.oracle.lock().receipts.len();
+        world.wait_for("new receipts", |_| world.oracle.lock().receipts.len() > receipts + 3).await;
+        world.names().iter().for_each(|name| world.cut_power(name));
+        for (name, files) in old {
+            world.disks[&name].lock().files = files;
+            world.start(&name);
+        }
+        sleep(Duration::from_secs(10)).await;
+        assert!(world.operator.status().await.is_err(), "N4: the log serves without those receipts");
+    });
+}

@@ -19,6 +19,9 @@ mod storm;
 mod world;
 
 use dice::Dice;
+use flotilla_log::LogClient;
+use flotilla_net::Caller;
+use flotilla_protocol::{Holder, Placement, Shard, cluster::Role};
 use network::Name;
 use rayon::prelude::*;
 use std::{collections::BTreeMap, ops::Range, time::Duration};
@@ -163,6 +166,28 @@ fn a_leader_that_a_whole_role_cannot_reach_hands_over_once() {
         });
         later.await;
         world.settle().await;
+    });
+}
+
+#[test]
+fn a_leader_hands_over_if_no_holder_of_some_shard_reaches_it() {
+    for_seeds(seeds(0..8), async |dice| {
+        let (world, has_twin) = (World::new(dice.clone(), 3, 0), dice.chance(0.5));
+        world.oracle.lock().careful = true;
+        let old = world.wait_for("a final slot", |status| status.finalized > 0).await.leader;
+        let all = Vec::from_iter(world::ALL.iter().flat_map(|chain| Shard::all(chain, 0)));
+        let holder = |name: &str, shards: &[Shard]| {
+            let (shards, target) = (shards.to_vec(), shards.to_vec());
+            Holder { name: name.into(), host: name.into(), port: 1, shards, target }
+        };
+        let holders = vec![holder("chain-0", &all[..1]), holder("other", &all[usize::from(!has_twin)..])];
+        let other = world.net.connect(Caller { name: "other".into(), role: Some(Role::Chain) });
+        let other = LogClient::new(&other, world.cluster.clone());
+        tokio::spawn(async move { other.watch_history().await });
+        world.operator.place(Placement { version: 1, holders, splits: Vec::new() }).await.unwrap();
+        cut(&world, |name| **name == old, |name| **name == *"chain-0");
+        sleep(Duration::from_secs(4)).await;
+        assert_eq!(world.wait_for("the leader", |_| true).await.leader == old, has_twin);
     });
 }
 

@@ -137,9 +137,49 @@ fn with_most_disks_empty_and_no_builder_to_ask_the_log_waits_for_the_operator() 
         assert_waits(&world, &logs[2], "disks were emptied").await;
         let voter = world.net.connect(Caller::operator()).peer(world.cluster.node(&logs[2]).unwrap());
         voter.call(&Vouch, Duration::from_secs(1)).await.unwrap();
-        Some(world.wait_for("the survivor's log", |status| status.finalized > 0).await)
+        let status = world.wait_for("the survivor's log", |status| status.finalized > 0).await;
+        assert_ne!(status.branch, 0, "new blocks take the hashes of those that were given up");
+        world.cut_power(&status.leader.into());
+        assert_eq!(world.wait_for("another leader", |_| true).await.branch, status.branch);
+        Some(())
     });
     assert!(runs.iter().any(Option::is_some));
+}
+
+#[test]
+fn a_cold_start_outlasts_the_old_leader_though_only_that_had_the_newest_entries() {
+    for_seeds(seeds(0..12), async |dice| {
+        let mut world = World::new(dice.clone(), dice.pick(&[3, 5]), 0);
+        world.oracle.lock().careful = true;
+        let before = world.wait_for("a final slot", |status| status.finalized > 0).await;
+        connect_only(&world, &[]);
+        sleep(Duration::from_millis(150)).await;
+        world.names().iter().for_each(|name| world.cut_power(name));
+        world.calm();
+        world.names().iter().for_each(|name| world.start(name));
+        sleep(Duration::from_millis(600)).await;
+        world.cut_power(&before.leader.into());
+        let after = world.wait_for("finality", |status| status.finalized > before.sealed + 2).await;
+        assert_eq!(after.branch, before.branch);
+        world.settle().await;
+    });
+}
+
+#[test]
+fn a_vouch_for_a_silent_voter_begins_a_new_branch_and_keeps_every_receipt() {
+    for_seeds(seeds(0..8), async |dice| {
+        let mut world = World::new(dice, 3, 0);
+        world.oracle.lock().careful = true;
+        let before = world.wait_for("a final slot", |status| status.finalized > 0).await;
+        let [silent, restarted] = ["log-0", "log-1"].map(Name::from);
+        [&silent, &restarted].into_iter().for_each(|name| world.cut_power(name));
+        world.start(&restarted);
+        assert_waits(&world, &restarted, "waits for log-0").await;
+        let voter = world.net.connect(Caller::operator()).peer(world.cluster.node(&restarted).unwrap());
+        voter.call(&Vouch, Duration::from_secs(1)).await.unwrap();
+        assert!(world.wait_for("a leader", |_| true).await.branch > before.branch);
+        world.settle().await;
+    });
 }
 
 #[test]

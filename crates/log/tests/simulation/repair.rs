@@ -54,6 +54,12 @@ fn an_emptied_node_is_not_ready_until_it_has_its_share_so_all_can_be_replaced_in
         let mut world = calm_world(dice.clone(), dice.pick(&[0, 2])).await?;
         world.settle().await;
         world.oracle.lock().careful = true;
+        // One that has only just joined may have no share yet.
+        world
+            .wait_for("every node's share", |_| {
+                world.disks.keys().all(|name| world.stored_on(name).len() > 5)
+            })
+            .await;
         let builders = ["builder-0", "builder-1"].map(Name::from);
         for name in Vec::from_iter(world.disks.keys().cloned()) {
             // They would have recent bodies in memory.
@@ -95,18 +101,17 @@ fn the_copies_of_a_live_holder_with_a_hung_disk_are_made_up() {
     assert!(runs.iter().any(Option::is_some));
 }
 
-#[test]
-#[should_panic(expected = "N142:")]
-fn known_n142_a_dead_nodes_copies_are_made_up_though_a_stand_ins_disk_hangs() {
-    let runs = for_seeds(0..6, async |dice| {
+/// A voter dies while one of two stand-ins has this fault.
+fn a_dead_nodes_copies_are_made_up_despite(fault: fn(&World, &Name)) {
+    let runs = for_seeds(seeds(0..6), async |dice| {
         let mut world = calm_world(dice, 2).await?;
-        let [dead, hung, spare] = ["log-2", "log-3", "log-4"].map(Name::from);
+        let [dead, faulty, spare] = ["log-2", "log-3", "log-4"].map(Name::from);
         let made = world.oracle.lock().transactions_made;
-        [&hung, &spare].into_iter().for_each(|name| world.start(name));
+        [&faulty, &spare].into_iter().for_each(|name| world.start(name));
         world
-            .wait_for("new holders", |_| [&hung, &spare].iter().all(|name| world.stored_on(name).len() > 5))
+            .wait_for("new holders", |_| [&faulty, &spare].iter().all(|name| world.stored_on(name).len() > 5))
             .await;
-        world.disks[&hung].lock().sync_ms = 1 << 40;
+        fault(&world, &faulty);
         world.cut_power(&dead);
         sleep(Duration::from_secs(30)).await;
         let stored = ["log-0", "log-1", "log-3", "log-4"].map(|name| world.stored_on(name));
@@ -114,5 +119,32 @@ fn known_n142_a_dead_nodes_copies_are_made_up_though_a_stand_ins_disk_hangs() {
             .map(|number| stored.iter().filter(|stored| stored.contains(&number.to_string())).count())
             .min()
     });
-    assert!(runs.into_iter().flatten().min().unwrap() >= 3, "N142: some frames stay at two copies");
+    assert!(runs.into_iter().flatten().min().unwrap() >= 3, "some frames stay at two copies");
+}
+
+#[test]
+fn a_stand_in_whose_disk_hangs_is_no_copy() {
+    a_dead_nodes_copies_are_made_up_despite(|world, name| world.disks[name].lock().sync_ms = 1 << 40);
+}
+
+#[test]
+fn a_stand_in_that_cannot_fetch_is_no_copy() {
+    a_dead_nodes_copies_are_made_up_despite(|world, name| {
+        world.net.weather.lock().muted = Some((name.clone(), "log.body"));
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_is_not_ready_and_is_replaced() {
+    for_seeds(seeds(0..6), async |dice| {
+        let world = World::new(dice.clone(), dice.pick(&[3, 5]), 1);
+        world.oracle.lock().careful = true;
+        let old = Name::from(world.wait_for("a final slot", |status| status.finalized > 0).await.leader);
+        world.disks[&old].lock().sync_ms = 1 << 40;
+        sleep(Duration::from_secs(7)).await;
+        let new = world.wait_for("a leader", |_| true).await;
+        assert_ne!(new.leader, *old);
+        assert!(world.ready[&old].reason().is_some_and(|reason| reason.contains("disk hangs")));
+        world.wait_for("finality", |status| status.finalized > new.sealed).await;
+    });
 }

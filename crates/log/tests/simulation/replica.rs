@@ -85,10 +85,10 @@ impl Replica {
                 let fork = reorg.fork.slot();
                 assert!(fork >= self.finalized, "a reorg touched a final record");
                 assert!(self.records.split_off(&(fork + 1)).values().eq(&reorg.dropped));
-                assert_eq!(
-                    (self.records[&fork], reorg.open.branch),
-                    (reorg.open.parent, tip.env().branch + 1)
-                );
+                assert_eq!(self.records[&fork], reorg.open.parent);
+                // A vouch drops only the open slot, and takes its branch from the clock.
+                let is_vouch = reorg.dropped.is_empty() && reorg.open.branch > tip.env().branch.max(1 << 50);
+                assert!(is_vouch || reorg.open.branch == tip.env().branch + 1);
                 *tip = Tip::open(reorg.open.clone(), chains);
                 (self.verified, self.redo) = (self.verified.min(fork), Some(reorg.redo.clone()));
             }

@@ -9,6 +9,7 @@ mod objects;
 mod open;
 mod salvage;
 mod survey;
+mod volume;
 
 pub use open::S3Keys;
 
@@ -92,10 +93,8 @@ pub struct Archive {
     root: Path,
     /// This network's folder in `root`.
     prefix: Path,
-    /// That of a `file://` archive. It may be a mount, so it is never created.
-    directory: Option<PathBuf>,
-    /// For calls to that directory.
-    turns: Arc<tokio::sync::Semaphore>,
+    /// That of a `file://` archive.
+    volume: Option<Arc<volume::Volume>>,
     /// Whether long work leaves the async threads. Encoding and signing a record takes tens of milliseconds.
     own_thread: bool,
 }
@@ -117,7 +116,8 @@ impl Archive {
             return job.await;
         }
         let runtime = tokio::runtime::Handle::current();
-        tokio::task::spawn_blocking(move || runtime.block_on(job)).await.map_err(object_store::Error::from)?
+        let running = tokio::task::spawn_blocking(move || runtime.block_on(job));
+        self.unless_replaced(running).await?.map_err(object_store::Error::from)?
     }
 
     /// `record` must have all its chains. If the slot has an object, that stays, and must be the same record.
@@ -188,7 +188,7 @@ impl Archive {
             return Ok(Bytes::new());
         }
         let (path, length) = (self.path(slot), range.end - range.start);
-        let is_short = async || self.store.head(&path).await.is_ok_and(|object| object.size < range.end);
+        let is_short = async || matches!(self.unless_replaced(self.store.head(&path)).await, Ok(Ok(object)) if object.size < range.end);
         let (archive, object, wanted) = (self.clone(), path.clone(), range.clone());
         match self.in_turn(async move { archive.store_for(length).get_range(&object, wanted).await }).await? {
             Ok(bytes) if bytes.len() as u64 == length => Ok(bytes),

@@ -6,11 +6,9 @@
 use super::{Archive, ArchiveError};
 use crate::messages::Token;
 use object_store::{ObjectStoreExt, PutPayload, path::Path};
-use std::{path::PathBuf, time::Duration};
+use std::time::Duration;
 use tokio::time::timeout;
 
-/// Each takes one of the threads that the node's own disk needs too.
-pub(super) const CALLS_AT_ONCE: usize = 64;
 const TURN_WAIT: Duration = Duration::from_secs(5);
 
 impl Archive {
@@ -19,30 +17,38 @@ impl Archive {
         &self,
         call: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, ArchiveError> {
-        if self.directory.is_none() {
-            return Ok(call.await);
-        }
-        let turn =
-            timeout(TURN_WAIT, self.turns.clone().acquire_owned()).await.or(Err(ArchiveError::Silent))?;
-        Ok(tokio::spawn(async move { (call.await, turn).0 }).await.map_err(object_store::Error::from)?)
+        let Some(volume) = &self.volume else { return Ok(call.await) };
+        let calling = async {
+            let turn =
+                timeout(TURN_WAIT, volume.turns().acquire_owned()).await.or(Err(ArchiveError::Silent))?;
+            Ok(tokio::spawn(async move { (call.await, turn).0 }).await.map_err(object_store::Error::from)?)
+        };
+        volume.unless_replaced(calling).await?
     }
 
-    async fn has(&self, folder: PathBuf) -> Result<(), ArchiveError> {
-        let found = self.in_turn(tokio::fs::metadata(folder.clone())).await?;
-        found.is_ok_and(|found| found.is_dir()).then_some(()).ok_or(ArchiveError::NoDirectory(folder))
+    pub(super) async fn unless_replaced<T>(&self, call: impl Future<Output = T>) -> Result<T, ArchiveError> {
+        match &self.volume {
+            Some(volume) => volume.unless_replaced(call).await,
+            None => Ok(call.await),
+        }
     }
 
     pub(super) async fn check_directory(&self) -> Result<(), ArchiveError> {
-        let Some(directory) = &self.directory else { return Ok(()) };
-        self.has(directory.clone()).await
+        let Some(directory) = self.volume.as_ref().map(|volume| &volume.directory) else { return Ok(()) };
+        let found = self.in_turn(tokio::fs::metadata(directory.clone())).await?;
+        found
+            .is_ok_and(|found| found.is_dir())
+            .then_some(())
+            .ok_or(ArchiveError::NoDirectory(directory.clone()))
     }
 
-    /// Only a network's first records make its folder. After those, a directory without it is a bare mount point.
+    /// A network's first records make its folder. After those, a directory without it may be a bare mount point.
     pub(in crate::server) async fn check_mounted(&self) -> Result<(), ArchiveError> {
-        let Some((directory, folder)) = self.directory.as_ref().zip(self.prefix.filename()) else {
+        let Some((volume, folder)) = self.volume.clone().zip(self.prefix.filename().map(String::from)) else {
             return Ok(());
         };
-        self.has(directory.join(folder)).await
+        let checking = async { tokio::task::spawn_blocking(move || volume.require_folder(&folder)).await };
+        self.in_turn(checking).await?.map_err(object_store::Error::from)?
     }
 
     fn token(&self, token: u128) -> Path {
@@ -51,7 +57,7 @@ impl Archive {
 
     /// For a node that has written something, to give to the one that reads it back.
     pub(in crate::server) async fn leave_token(&self) -> Result<Token, ArchiveError> {
-        let Some(token) = self.directory.as_ref().map(|_| rand::random()) else { return Ok(None) };
+        let Some(token) = self.volume.as_ref().map(|_| rand::random()) else { return Ok(None) };
         self.check_mounted().await?;
         let (store, path) = (self.store.clone(), self.token(token));
         self.in_turn(async move { store.put(&path, PutPayload::new()).await }).await??;

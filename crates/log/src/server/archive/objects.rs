@@ -47,7 +47,8 @@ impl Archive {
 
     pub async fn list_objects(&self, folder: &str) -> Result<Vec<String>, ArchiveError> {
         self.check_directory().await?;
-        let listed = self.store.list_with_delimiter(Some(&self.object(folder))).await?.objects;
+        let listed =
+            self.unless_replaced(self.store.list_with_delimiter(Some(&self.object(folder)))).await??.objects;
         Ok(listed.iter().filter_map(|object| Some(object.location.filename()?.into())).collect())
     }
 }

@@ -1,6 +1,9 @@
 //! From an archive's URL to its store.
 
-use super::{Archive, ArchiveError, BULK_TIMEOUT};
+use super::{
+    Archive, ArchiveError, BULK_TIMEOUT,
+    volume::{MOUNT_TABLE, Volume},
+};
 use flotilla_protocol::{Params, RecordHeader, cluster::Cluster};
 use object_store::{
     ClientConfigKey, ObjectStore, RetryConfig,
@@ -75,13 +78,13 @@ impl Archive {
         };
         let folders: Vec<_> = parsed.path().split('/').filter(|folder| !folder.is_empty()).collect();
         let root = Path::from_url_path(folders.join("/")).map_err(|error| unusable(&error))?;
-        Ok(Self { bulk, directory, own_thread: true, ..Self::new(store, root, params) })
+        let volume = directory.map(|directory| Volume::new(directory, MOUNT_TABLE.into()).into());
+        Ok(Self { bulk, volume, own_thread: true, ..Self::new(store, root, params) })
     }
 
     /// Uses no thread of its own, which suits a simulation.
     pub fn new(store: Arc<dyn ObjectStore>, root: Path, params: &Params) -> Self {
         let prefix = root.clone().join(format!("{:x}", RecordHeader::genesis(params).hash()));
-        let turns = tokio::sync::Semaphore::new(super::mount::CALLS_AT_ONCE).into();
-        Self { turns, bulk: store.clone(), store, root, prefix, directory: None, own_thread: false }
+        Self { bulk: store.clone(), store, root, prefix, volume: None, own_thread: false }
     }
 }

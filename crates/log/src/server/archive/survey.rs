@@ -39,7 +39,7 @@ impl Archive {
                 found => found.map(|_| Some(slot)),
             }
         };
-        Ok(try_join_all(slots.map(probe)).await?.into_iter().flatten().collect())
+        Ok(self.unless_replaced(try_join_all(slots.map(probe))).await??.into_iter().flatten().collect())
     }
 
     /// A later slot that the archive has, if it has any.
@@ -51,7 +51,7 @@ impl Archive {
         // The archive is far behind, or its older records have been moved off. Only a listing, which is slower, can tell.
         let objects = self.store.list_with_offset(Some(&self.prefix), &self.path(slot));
         let later = |object| ready(Ok(slot_of(&object).filter(|found| *found > slot)));
-        Ok(objects.try_filter_map(later).try_next().await?)
+        Ok(self.unless_replaced(objects.try_filter_map(later).try_next()).await??)
     }
 
     /// Fails if another network has a folder here.

@@ -9,16 +9,12 @@ mod rejoin_tests;
 mod wal;
 
 pub(super) use machine::Machine;
-pub(super) use network::{offer, routes};
+pub(super) use network::{Voters, offer, routes};
 pub(super) use rejoin::Rejoin;
 pub(super) use wal::{Replay, Wal};
 
 use super::{Error, Tuning};
-use crate::{
-    LogClient,
-    ledger::{Outcome, Proposal},
-};
-use flotilla_net::Peer;
+use crate::ledger::{Outcome, Proposal};
 use openraft::{Config, EmptyNode, SnapshotPolicy, type_config::alias};
 use std::{sync::Arc, time::Duration};
 
@@ -32,6 +28,7 @@ type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 /// Its data is the encoded ledger.
 type Snapshot = alias::SnapshotOf<Types, bytes::Bytes>;
 
+const MAX_ENTRIES_SENT: u64 = 64;
 const HEARTBEAT_MS: u64 = 50;
 /// A follower stands for election after twice its timeout: one to wait out the leader's lease, and one more.
 const ELECTION_TIMEOUT_MS: u64 = 225;
@@ -44,8 +41,7 @@ pub(super) const LEAD_EXPIRY: Duration = Duration::from_millis(ELECTION_TIMEOUT_
 /// Starts with elections off, until [`Rejoin`] allows them.
 pub(super) async fn start(
     id: u64,
-    voters: Vec<Peer>,
-    log: LogClient,
+    voters: Voters,
     wal: Wal,
     machine: Machine,
     tuning: &Tuning,
@@ -64,11 +60,11 @@ pub(super) async fn start(
         broadcast_submitted_on_append: Some(true),
         backoff: Some("25ms 50ms ...100ms".into()),
         install_snapshot_timeout: 10_000,
-        max_payload_entries: 64,
+        max_payload_entries: MAX_ENTRIES_SENT,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(tuning.snapshot_entries),
         max_in_snapshot_log_to_keep: tuning.snapshot_entries / 2,
         ..Config::default()
     };
     let config = Arc::new(config.validate().map_err(Error::raft)?);
-    Raft::new(id, config, network::Voters::new(voters, log), wal, machine).await.map_err(Error::raft)
+    Raft::new(id, config, voters, wal, machine).await.map_err(Error::raft)
 }

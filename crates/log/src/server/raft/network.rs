@@ -3,9 +3,9 @@
 use super::{
     LogId, Raft, Snapshot, SnapshotMeta, Types, Vote,
     ballot::Ballots,
-    rejoin::{Boot, GetStanding},
+    rejoin::{Boot, GetEntries, GetStanding},
 };
-use crate::{LogClient, server::Voter};
+use crate::{LogClient, disk::Hangs, server::Voter};
 use bytes::Bytes;
 use flotilla_net::{Caller, Peer, Router};
 use flotilla_protocol::{cluster::Role, request, rpc::Request};
@@ -49,17 +49,17 @@ request!(Canvass, "raft.vote", Option<(VoteResponse<Types>, Boot)>);
 struct Install(Vote, SnapshotMeta, Bytes);
 request!(Install, "raft.snapshot", Option<SnapshotResponse<Types>>);
 
-/// A voter hears a node of this role. A leader that hears none hands over to it.
+/// A voter hears this node. A leader that hears none that can do its work hands over to that voter.
 #[derive(Serialize, Deserialize)]
-struct Offer(u64, Role);
+struct Offer(u64, String, Role);
 request!(Offer, "raft.offer", Option<()>);
 
 #[derive(Serialize, Deserialize)]
 struct Transfer(TransferLeaderRequest<Types>);
 request!(Transfer, "raft.transfer", Option<TransferLeaderResponse<Types>>);
 
-pub(in crate::server) fn offer(leader: Peer, own_id: u64, role: Role) {
-    tokio::spawn(async move { leader.call(&Offer(own_id, role), TIMEOUT).await });
+pub(in crate::server) fn offer(leader: Peer, own_id: u64, name: String, role: Role) {
+    tokio::spawn(async move { leader.call(&Offer(own_id, name, role), TIMEOUT).await });
 }
 
 /// Answers other voters, and nobody else.
@@ -83,14 +83,18 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
         let install = raft.install_full_snapshot(vote, Snapshot { meta, snapshot });
         voter.rejoin.admit(vote, install).await.ok()?.ok()
     });
-    let router = route(router, voter, |voter, raft, Offer(heir, role)| async move {
-        voter.lead(|roster, _| roster.misses(role)).ok().filter(|misses| *misses)?;
-        tracing::warn!(%role, heir, "no node of this role reaches this leader, which hands over");
+    let router = route(router, voter, |voter, raft, Offer(heir, name, role)| async move {
+        let placement = voter.placement();
+        voter.lead(|roster, _| roster.misses(&name, role, &placement)).ok().filter(|misses| *misses)?;
+        tracing::warn!(name, heir, "no node that does this one's work reaches this leader, which hands over");
         raft.trigger().transfer_leader(heir).await.ok()
     });
     let router = route(router, voter, |voter, raft, Transfer(request)| async move {
         voter.rejoin.admit(*request.from_leader(), raft.handle_transfer_leader(request)).await.ok()?.ok()
     });
+    let wal = voter.wal.clone();
+    let router = router
+        .route_if(is_peer(voter), move |_, GetEntries(after)| std::future::ready(wal.entries_after(after)));
     let voter = voter.clone();
     router.route_if(is_peer(&voter), move |_, request: GetStanding| {
         let voter = voter.clone();
@@ -116,15 +120,16 @@ where
     })
 }
 
-pub(super) struct Voters {
+pub(in crate::server) struct Voters {
     peers: Vec<Peer>,
     log: LogClient,
     ballots: Arc<Ballots>,
+    hangs: Hangs,
 }
 
 impl Voters {
-    pub fn new(peers: Vec<Peer>, log: LogClient) -> Self {
-        Self { ballots: Ballots::new(peers.clone()).into(), peers, log }
+    pub fn new(peers: Vec<Peer>, log: LogClient, hangs: Hangs) -> Self {
+        Self { ballots: Ballots::new(peers.clone()).into(), peers, log, hangs }
     }
 }
 
@@ -133,11 +138,12 @@ impl RaftNetworkFactory<Types> for Voters {
 
     async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Link {
         let peer = self.peers[target as usize].clone();
-        Link { target, peer, has_moved: false, log: self.log.clone(), ballots: self.ballots.clone() }
+        let (log, ballots, hangs) = (self.log.clone(), self.ballots.clone(), self.hangs.clone());
+        Link { target, peer, has_moved: false, log, ballots, hangs }
     }
 }
 
-pub(super) struct Link {
+pub(in crate::server) struct Link {
     target: u64,
     /// By the config that this node started with.
     peer: Peer,
@@ -145,6 +151,7 @@ pub(super) struct Link {
     has_moved: bool,
     log: LogClient,
     ballots: Arc<Ballots>,
+    hangs: Hangs,
 }
 
 impl Link {
@@ -152,6 +159,10 @@ impl Link {
     where
         R: Request<Response = Option<T>>,
     {
+        // Heartbeats need no disk, and would keep this voter in office.
+        if self.hangs.any() {
+            return Err(Unreachable::from_string("this voter's disk hangs"));
+        }
         let stores = self.log.0.stores.all();
         let reported = stores.get(self.target as usize).filter(|_| self.has_moved);
         let answer = reported.map_or(&self.peer, |store| &store.peer).call(&request, timeout).await;

@@ -13,7 +13,7 @@
 //! acknowledgement towards a quorum. Then the peers that did answer are first made to *bar* that leader. It may
 //! also leave out a candidate that holds a forgotten vote, which [`super::ballot`] deals with.
 
-use super::{LogId, Raft, Types, Vote, Wal};
+use super::{Entry, LogId, Raft, Types, Vote, Wal};
 use crate::{
     ledger::RESTORE_STRIDE,
     server::{
@@ -22,7 +22,7 @@ use crate::{
     },
 };
 use flotilla_net::Peer;
-use flotilla_protocol::request;
+use flotilla_protocol::{Branch, request};
 use futures::{
     StreamExt,
     future::{join_all, try_join_all},
@@ -71,7 +71,13 @@ pub(super) struct Standing {
     pub barred: Option<LeaderId>,
     pub is_sure: bool,
     pub cleared: Doubts,
+    pub least_branch: Branch,
 }
+
+/// Some of the entries that follow this one, if the voter has it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct GetEntries(pub LogId);
+request!(GetEntries, "raft.entries", Vec<Entry>);
 
 /// By voter id.
 type Answers = BTreeMap<u64, Standing>;
@@ -106,8 +112,9 @@ impl Rejoin {
         let barred = self.raise_bar(bar).await;
         let (vote, last) = self.wal.standing();
         let (floor, belief) = (*self.floor.lock(), self.trust.get());
-        let (is_sure, cleared) = (belief.is_sure(), belief.cleared.clone());
-        Standing { boot: self.boot, vote, last, floor, barred, is_sure, cleared }
+        let (is_sure, cleared, least_branch) =
+            (belief.is_sure(), belief.cleared.clone(), belief.least_branch);
+        Standing { boot: self.boot, vote, last, floor, barred, is_sure, cleared, least_branch }
     }
 
     /// Takes over what other voters have cleared, for ever. They may reach an archive or a node that this one cannot.
@@ -116,6 +123,7 @@ impl Rejoin {
             loop {
                 _ = self.trust.watch().wait_for(|belief| !belief.open.is_empty()).await;
                 if let Ok(standing) = peer.call(&GetStanding::default(), ASK_TIMEOUT).await {
+                    self.trust.require_branch(standing.least_branch);
                     self.trust.clear(&standing.cleared);
                 }
                 sleep(4 * RETRY_PAUSE).await;
@@ -158,12 +166,34 @@ impl Rejoin {
         if logs.map(|last| last.leader_id.term / RESTORE_STRIDE).collect::<BTreeSet<_>>().len() > 1 {
             return Err(Error::MixedRestores);
         }
+        answers.values().for_each(|peer| self.trust.require_branch(peer.least_branch));
         self.doubt_unless_sure(&answers).await;
         *self.floor.lock() = self.floor_of(&answers);
         let leader_id = answers.values().map(|peer| peer.vote.leader_id).fold(own.leader_id, Ord::max);
         // A leader must be elected again: it may have forgotten entries that it sent in its term.
         if leader_id > own.leader_id || leader_id.node_id == self.id {
             self.wal.clone().save_vote(&Vote { leader_id, committed: false }).await?;
+        }
+        if !self.are_sure(&answers) {
+            self.extend_log(&answers).await?;
+        }
+        Ok(())
+    }
+
+    /// Raft copies nothing in a doubt, so the log would wait for a voter that alone had the newest entries and died
+    /// meanwhile. This log takes them only if they continue it, so it outranks none that their source does not. An
+    /// empty one stays empty.
+    async fn extend_log(&self, answers: &Answers) -> Result<(), Error> {
+        let Some((id, newest)) = answers.iter().max_by_key(|(_, peer)| peer.last) else { return Ok(()) };
+        while let Some(last) =
+            self.wal.standing().1.filter(|last| last.index > 0 && Some(*last) < newest.last)
+        {
+            let mut entries = self.others[id].call(&GetEntries(last), ASK_TIMEOUT).await.unwrap_or_default();
+            entries.retain(|entry| Some(entry.log_id) <= newest.last);
+            if entries.is_empty() {
+                break;
+            }
+            self.wal.extend(entries).await?;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 //! Each snapshot is written as a checkpoint of the whole state at the start of a new segment. Once that is
 //! synced, older segments are deleted. Recovery starts at the last checkpoint.
 
-use super::{Entry, LogId, Snapshot, SnapshotMeta, Types, Vote};
+use super::{Entry, LogId, MAX_ENTRIES_SENT, Snapshot, SnapshotMeta, Types, Vote};
 use crate::{
     disk::{
         Disk,
@@ -131,6 +131,18 @@ impl Wal {
     pub(super) fn standing(&self) -> (Vote, Option<LogId>) {
         let state = self.state.lock();
         (state.vote, state.last().max(state.snapshot.0.last_log_id))
+    }
+
+    pub(super) fn entries_after(&self, known: LogId) -> Vec<Entry> {
+        let state = self.state.lock();
+        let own = state.entries.get(&known.index).map(|entry| entry.log_id).or(state.purged);
+        let later = state.entries.range(known.index + 1..).filter(|_| own == Some(known));
+        later.take(MAX_ENTRIES_SENT as usize).map(|(_, entry)| entry.clone()).collect()
+    }
+
+    /// Only before Raft starts.
+    pub(super) async fn extend(&self, entries: Vec<Entry>) -> io::Result<()> {
+        self.change_durably(Change::Append(entries)).await
     }
 
     pub(super) fn snapshot(&self) -> Snapshot {

@@ -1,0 +1,163 @@
+//! What is mounted at an archive's directory. The kernel's table of mounts answers even while that hangs.
+
+use super::ArchiveError;
+use parking_lot::Mutex;
+use std::{
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{sync::Semaphore, time::sleep};
+
+pub(super) const MOUNT_TABLE: &str = "/proc/self/mountinfo";
+/// Each takes one of the threads that the node's own disk needs too.
+const CALLS_AT_ONCE: usize = 64;
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Volume {
+    /// It may be a mount, so it is never created.
+    pub directory: PathBuf,
+    table: PathBuf,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// The directory with no symbolic links, once that is known.
+    resolved: PathBuf,
+    mount: Option<Mount>,
+    /// For calls to that mount.
+    turns: Arc<Semaphore>,
+    /// The directory's device and inode when it last had the network's folder.
+    home: Option<(u64, u64)>,
+}
+
+#[derive(PartialEq)]
+struct Mount {
+    /// Not used again while a call to it is pending.
+    id: String,
+    point: PathBuf,
+    /// It shows a whole file system, and not some directory of one, which might itself be a bare mount point.
+    is_whole: bool,
+}
+
+/// The mount that has `path`.
+fn mount_of(table: &Path, path: &Path) -> Option<Mount> {
+    let parse = |line: &str| {
+        let [id, _, _, root, point, ..] = Vec::from_iter(line.split(' '))[..] else { return None };
+        Some(Mount { id: id.into(), point: point.replace(r"\040", " ").into(), is_whole: root == "/" })
+    };
+    let table = fs::read(table).ok()?;
+    let table = String::from_utf8_lossy(&table);
+    let around = table.lines().filter_map(parse).filter(|mount| path.starts_with(&mount.point));
+    around.max_by_key(|mount| mount.point.as_os_str().len())
+}
+
+impl Volume {
+    pub fn new(directory: PathBuf, table: PathBuf) -> Self {
+        let (mount, turns) = (mount_of(&table, &directory), Semaphore::new(CALLS_AT_ONCE).into());
+        let state = State { resolved: directory.clone(), mount, turns, home: None }.into();
+        Self { directory, table, state }
+    }
+
+    pub fn turns(&self) -> Arc<Semaphore> {
+        self.state.lock().turns.clone()
+    }
+
+    /// Gives `call` up if the directory gets another mount meanwhile. That has its own turns, since calls to a mount
+    /// that was detached may never return.
+    pub async fn unless_replaced<T>(&self, call: impl Future<Output = T>) -> Result<T, ArchiveError> {
+        let turns = self.turns();
+        let replaced = async {
+            while Arc::ptr_eq(&turns, &self.turns()) {
+                sleep(WATCH_INTERVAL).await;
+                let state = &mut *self.state.lock();
+                let now = mount_of(&self.table, &state.resolved);
+                if now.is_some() && now != state.mount {
+                    (state.mount, state.turns) = (now, Semaphore::new(CALLS_AT_ONCE).into());
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = call => Ok(outcome),
+            () = replaced => Err(ArchiveError::Silent),
+        }
+    }
+
+    /// Blocks. Makes a missing folder only if the directory is no bare mount point: it is the very one that had the
+    /// folder, or a file system is mounted on it.
+    pub fn require_folder(&self, name: &str) -> Result<(), ArchiveError> {
+        let absent = |_| ArchiveError::NoDirectory(self.directory.clone());
+        let resolved = self.directory.canonicalize().map_err(absent)?;
+        let identity = || fs::metadata(&resolved).map(|found| (found.dev(), found.ino())).map_err(absent);
+        let (before, folder) = (identity()?, resolved.join(name));
+        if !folder.is_dir() {
+            let is_mounted =
+                mount_of(&self.table, &resolved).is_some_and(|it| it.is_whole && it.point == resolved);
+            let was_home = self.state.lock().home == Some(before);
+            let make = || fs::create_dir(&folder).and_then(|()| File::open(&resolved)?.sync_all());
+            if (is_mounted || was_home) && make().is_ok() {
+                tracing::warn!(folder = %folder.display(), "the archive is empty, and is written again");
+            } else if !folder.is_dir() {
+                return Err(ArchiveError::NoDirectory(self.directory.join(name)));
+            }
+        }
+        let home = (identity()? == before).then_some(before);
+        let state = &mut *self.state.lock();
+        state.home = home;
+        if state.resolved != resolved {
+            (state.mount, state.resolved) = (mount_of(&self.table, &resolved), resolved);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::Archive, *};
+    use flotilla_protocol::Params;
+    use futures::future::{join_all, pending};
+    use tempfile::{NamedTempFile, TempDir};
+
+    /// An empty directory, and a table that has only the root.
+    fn archive() -> (Archive, TempDir, NamedTempFile) {
+        let (dir, table) = (TempDir::new().unwrap(), NamedTempFile::new().unwrap());
+        fs::write(&table, "1 0 8:1 / / rw\n").unwrap();
+        let volume = Some(Volume::new(dir.path().canonicalize().unwrap(), table.path().into()).into());
+        let memory = Arc::new(object_store::memory::InMemory::new());
+        (Archive { volume, ..Archive::new(memory, "".into(), &Params::default()) }, dir, table)
+    }
+
+    fn mount(table: &NamedTempFile, id: u32, root: &str, point: &TempDir) {
+        let point = point.path().canonicalize().unwrap();
+        fs::write(table, format!("1 0 8:1 / / rw\n{id} 1 8:2 {root} {} rw\n", point.display())).unwrap();
+    }
+
+    #[tokio::test]
+    async fn an_empty_directory_gets_the_folder_only_once_a_file_system_is_mounted_on_it() {
+        let (archive, dir, table) = archive();
+        assert!(archive.check_mounted().await.is_err());
+        mount(&table, 2, "/mnt/bare", &dir);
+        assert!(archive.check_mounted().await.is_err(), "a container's view of a bare mount point");
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 0);
+        mount(&table, 3, "/", &dir);
+        archive.check_mounted().await.unwrap();
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_that_hang_on_a_detached_mount_end_and_leave_the_next_its_turns() {
+        let (archive, dir, table) = archive();
+        let hung = join_all((0..CALLS_AT_ONCE).map(|_| archive.in_turn(pending::<()>())));
+        let remount = async {
+            sleep(10 * WATCH_INTERVAL).await;
+            assert!(archive.in_turn(async {}).await.is_err(), "the same mount got more threads");
+            mount(&table, 2, "/", &dir);
+        };
+        let ended = tokio::time::timeout(60 * WATCH_INTERVAL, async { tokio::join!(hung, remount) });
+        assert!(ended.await.expect("their end").0.iter().all(Result::is_err));
+        archive.in_turn(async {}).await.unwrap();
+    }
+}
