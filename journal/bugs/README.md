@@ -10,6 +10,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
 - [K13: a restarted gateway forgets its pending and refused sends (open)](K13-forgotten-sends.md)
 - [K14: a block's `stateRoot` changes under its hash (open)](K14-state-root.md)
+- [K22: with three voters, a restart while another is down stops the log (open)](K22-restart-beside-a-dead-voter.md)
 - [K24: a call that takes longer than a slot was always refused (fixed in part)](K24-longer-than-a-slot.md)
 - [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
 - [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
@@ -77,6 +78,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N63: `plan --add` renumbered running nodes' ports](N63-renumbered-ports.md)
 - [N64: `plan --add` reused a removed node's name](N64-reused-names.md)
 - [N65: sending gateways never used an added full gateway](N65-added-full-gateway-unused.md)
+- [N66: slow lookups of host names stopped the network](N66-slow-lookups.md)
+- [N67: log disks that filled suddenly stopped seals](N67-sudden-full-disks.md)
 - [N68: one log machine without its mount stopped the index and snapshots](N68-one-missing-mount.md)
 - [N69: with one disk left of five voters, the manual's steps left the cluster down](N69-one-voter-of-five.md)
 - [N70: a chain node could not start after a batch torn out of order](N70-torn-batch.md)
@@ -84,6 +87,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N72: `plan` took an unusable archive](N72-unusable-archive.md)
 - [N73: a builder's task could die unseen](N73-builder-tasks.md)
 - [N73: a gateway's or a verifier's task could die unseen](N73-gateway-tasks.md)
+- [N73: a log node's writer could die unseen](N73-log-tasks.md)
 - [N74: resends in a long redo could stop all intake](N74-held-refusals.md)
 - [N77 and N241: work that gas did not bound](N77-recompiling-stalls.md)
 - [N78: a send that had its hash got three deadlines](N78-three-deadlines.md)
@@ -132,9 +136,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N127: one bad byte made `restore` ignore a whole disk](N127-one-bad-byte.md)
 - [N128: `restore` replaced a lagging voter while intact ones on other machines refused](N128-mixed-restore.md)
 - [N130: a builder that loses one shard's holders keeps its epoch (open)](N130-builder-loses-one-shard.md)
-- [N131: a log leader that loses one shard's holders stays (open)](N131-leader-loses-one-shard.md)
+- [N131: a log leader that lost one shard's holders stayed](N131-leader-loses-one-shard.md)
 - [N132: `restore --force` preferred a longer history that had been given up](N132-force-goes-back.md)
-- [N133: one failure slows the archive's mending (open)](N133-mending-stalls.md)
+- [N133: one failure slowed the archive's mending](N133-mending-stalls.md)
 - [N134: `restore` cannot use slots that chain nodes stored under 0.2.0 (open)](N134-old-chain-disks.md)
 - [N135: `restore` cannot use a snapshot from before a split (open)](N135-snapshot-before-split.md)
 - [N136: a lost tunnel left subscriptions silent](N136-lost-tunnel.md)
@@ -143,11 +147,13 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N139: WebSocket fragments were undercounted](N139-fragments-undercounted.md)
 - [N140: an estimate called a valid `run` reverted](N140-estimate-of-a-run.md)
 - [N141: a call over a long list timed out at an older block](N141-long-list-times-out.md)
-- [N142: a stand-in with a hung disk counts as a copy (open)](N142-hung-stand-in.md)
+- [N142: a stand-in with a hung disk counted as a copy](N142-hung-stand-in.md)
 - [N144: with no archive, `restore --force` can bring back a given-up history (open)](N144-given-up-history-first.md)
-- [N145: an empty archive is never written (open)](N145-empty-archive-not-written.md)
-- [N146: the log waits if the old leader dies during a cold start (open)](N146-leader-dies-in-doubt.md)
-- [N147: `up` waits for a revoked chain node (open)](N147-up-waits-for-revoked.md)
+- [N145: an empty archive was never written](N145-empty-archive-not-written.md)
+- [N146: the log waited if the old leader died during a cold start](N146-leader-dies-in-doubt.md)
+- [N147: `up` waited for a revoked chain node](N147-up-waits-for-revoked.md)
+- [N148: archiving never resumed after a hung mount was replaced](N148-remounted-archive.md)
+- [N151: a drained chain node that was switched off stopped every cold start](N151-drained-node-stops-log.md)
 - [N220: a restarted gateway did not announce the resend of a dropped transaction](N220-resend-not-announced.md)
 - [N230: some methods ignored surplus arguments](N230-surplus-arguments.md)
 - [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)
