@@ -17,7 +17,7 @@ Only the last was built. It adds one round trip that was there already, and 300 
 
 ## What it leaves
 
-If the gateway that sent the transaction is dead, or more than 300 ms late, nobody names it, and a copy from elsewhere reaches the standby untried.
+If the gateway that sent the transaction is dead, or more than 300 ms late, no gateway names it. So the builder now [tells the standbys too](bugs/K15-crash-passes-on.md).
 
 ## Copies on trial
 

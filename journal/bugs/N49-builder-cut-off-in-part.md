@@ -11,7 +11,7 @@ Giving way whenever a role is silent would have moved the epoch at each restart 
 
 **Tests.** `a_builder_that_has_lost_a_role_gives_way`, and `but_the_epoch_does_not_go_round_when_the_standby_has_lost_it_too`. In the testers' cases the first receipt now comes after about 0.8 s.
 
-**Cost.** About 30 small calls a second. **Left.** A builder that has lost the chain nodes and every standby, but not the gateways, keeps its epoch.
+**Cost.** About 30 small calls a second. A builder that had lost the chain nodes and every standby kept its epoch until [N130](N130-builder-loses-one-shard.md).
 
 **Later.** Reading this beside [N47](N47-added-builder-unreachable.md) showed that both sides used the config that they started with. An older gateway could not call an added builder back, so that one gave way, and no older builder asked it for relief.
 Now a request to call back carries the address, and builders, gateways and chain nodes introduce themselves to builders, twice a second. A fenced builder also lets an added one go first.

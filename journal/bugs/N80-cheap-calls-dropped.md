@@ -36,3 +36,8 @@ A solo makes every new send wait, for up to 6.4 s where the longest pause was 0.
 starts again at 0.4 s. One that needs more than 6.4 s of still state stays owed, and keeps getting solos, for as long as others move its keys or the shards stay slow.
 
 **Left.** An overdue redo still reorders, and drops a costly transaction that is valid. New work still passes after 0.5 s, which promise 10 needs, and then timestamps over 13 s old move.
+
+**Why the rest stays.** A model fixer looked again, and changed nothing. A reorg can turn a cheap call into 7,600 dependent cold reads, which no prefetching shortens, and one user can plant hundreds of such calls.
+Until one has run, nobody knows what it writes. So whatever comes after it either waits for it or passes it: keeping the order (K11) lets that user hold every revoked payment, or all new work, for hours.
+Never dropping (K6) keeps the redo open as long, and with it every transaction that has an authorization. A limit on each signer does not help, since keys are free, nor one by gas paid, since the calls were cheap.
+Dropping only while something waits for the redo would spare such calls on an idle network alone. Handing them to the pool as new work would end the redo, but the pool refuses them for the same reads.

@@ -10,7 +10,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
 - [K13: a restarted gateway forgets its pending and refused sends (open)](K13-forgotten-sends.md)
 - [K14: a block's `stateRoot` changes under its hash (open)](K14-state-root.md)
+- [K15 and K16: a transaction that crashed the builder crashed its successors (fixed in part)](K15-crash-passes-on.md)
 - [K22: with three voters, a restart while another is down stops the log (open)](K22-restart-beside-a-dead-voter.md)
+- [K23: an engine fault outside programs survived a rejected record (fixed in part)](K23-engine-fault-survives.md)
 - [K24: a call that takes longer than a slot was always refused (fixed in part)](K24-longer-than-a-slot.md)
 - [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
 - [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
@@ -89,6 +91,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N73: a gateway's or a verifier's task could die unseen](N73-gateway-tasks.md)
 - [N73: a log node's writer could die unseen](N73-log-tasks.md)
 - [N74: resends in a long redo could stop all intake](N74-held-refusals.md)
+- [N76: a nonce that an authorization had made next waited 5 s](N76-nonce-used-by-authorization.md)
 - [N77 and N241: work that gas did not bound](N77-recompiling-stalls.md)
 - [N78: a send that had its hash got three deadlines](N78-three-deadlines.md)
 - [N79: a redo dropped a transfer whose funds had only stepped out](N79-funded-payment-dropped.md)
@@ -135,7 +138,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N126: a chain node that started before `restore` deleted what it would bring back](N126-start-before-restore.md)
 - [N127: one bad byte made `restore` ignore a whole disk](N127-one-bad-byte.md)
 - [N128: `restore` replaced a lagging voter while intact ones on other machines refused](N128-mixed-restore.md)
-- [N130: a builder that loses one shard's holders keeps its epoch (open)](N130-builder-loses-one-shard.md)
+- [N130: a builder that lost one shard's holders kept its epoch](N130-builder-loses-one-shard.md)
 - [N131: a log leader that lost one shard's holders stayed](N131-leader-loses-one-shard.md)
 - [N132: `restore --force` preferred a longer history that had been given up](N132-force-goes-back.md)
 - [N133: one failure slowed the archive's mending](N133-mending-stalls.md)

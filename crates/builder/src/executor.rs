@@ -23,8 +23,9 @@ pub struct Executor {
     /// For the redo of a record that verifiers found invalid, in case the fast engine was the cause.
     /// `None` if that engine is itself serial.
     checker: Option<Checker>,
-    /// How to start the engine that takes the fast one's place if that gives a wrong result.
-    spare: Option<(Params, Options)>,
+    params: Params,
+    /// How to start the engine that takes the fast one's place if that gives a wrong result. Else it is the serial one.
+    spare: Option<Options>,
     faults: Arc<Faults>,
     pulse: Pulse,
     pub read_ahead: ReadAhead,
@@ -37,7 +38,8 @@ impl Executor {
         Ok(Self {
             fast: Engine::parallel(params.clone(), options)?.with_pulse(pulse.clone()),
             checker: Some(Checker::start(params, options.threads.get(), &pulse)?),
-            spare: Some((params.clone(), Options { use_programs: false, ..options })),
+            params: params.clone(),
+            spare: Some(Options { use_programs: false, ..options }),
             faults,
             pulse,
             read_ahead: ReadAhead::default(),
@@ -51,6 +53,7 @@ impl Executor {
         Self {
             fast: Engine::serial(params.clone()).with_clock(clock),
             checker: None,
+            params: params.clone(),
             spare: None,
             faults: Arc::default(),
             pulse: Pulse::default(),
@@ -119,7 +122,7 @@ impl Executor {
             }
         };
         if found_fault {
-            self.give_up_programs();
+            self.replace_engine();
         }
         Stage::Execution.record(started.elapsed());
         metrics::counter!("flotilla_builder_engine_microseconds_total")
@@ -130,11 +133,13 @@ impl Executor {
     }
 
     /// New work is not checked, and the same path would be traced into the same program again. So all programs go.
-    fn give_up_programs(&mut self) {
+    /// If that does not help, so does all but the plain machine.
+    fn replace_engine(&mut self) {
         metrics::counter!("flotilla_builder_engine_faults_total").increment(1);
-        let Some((params, options)) = self.spare.take() else { return };
-        tracing::error!("the engine gave a wrong result, and runs no programs until this builder restarts");
-        let spare = Engine::parallel(params.clone(), options).unwrap_or_else(|_| Engine::serial(params));
+        let spare = self.spare.take().and_then(|options| Engine::parallel(self.params.clone(), options).ok());
+        let remedy = if spare.is_some() { "runs no programs" } else { "executes serially" };
+        tracing::error!("the engine gave a wrong result, and {remedy} until this builder restarts");
+        let spare = spare.unwrap_or_else(|| Engine::serial(self.params.clone()));
         self.fast = spare.with_pulse(self.pulse.clone());
     }
 }
@@ -151,15 +156,18 @@ mod tests {
     fn an_engine_that_a_check_finds_wrong_is_replaced() {
         let params = Params::default();
         let mut executor = Executor::new(&params, 2, Arc::default()).unwrap();
-        executor.fast = Engine::serial(Params { base_fee: params.base_fee - 1, ..params.clone() });
         let mut state = MemoryState::default();
         let rich = Account { balance: U256::from(u128::MAX), ..Account::default() };
         state.set(home(0), Key::Account(address(0)), Value::account(rich));
         let (env, offer) = (RecordHeader::genesis(&params).child(0, 0), [sign(0, 0, address(1), 1)]);
-        let right = Engine::serial(params).execute(&state, &env, &offer, Limits::NONE).batch;
+        let right = Engine::serial(params.clone()).execute(&state, &env, &offer, Limits::NONE).batch;
 
-        let mut is_right =
-            |is_checked| executor.execute(&state, &env, &offer, Limits::NONE, is_checked).batch == right;
-        assert_eq!([false, true, false].map(&mut is_right), [false, true, true]);
+        // The second fault is in the engine that has no programs.
+        for _ in 0..2 {
+            executor.fast = Engine::serial(Params { base_fee: params.base_fee - 1, ..params.clone() });
+            let is_right =
+                |is_checked| executor.execute(&state, &env, &offer, Limits::NONE, is_checked).batch == right;
+            assert_eq!([false, true, false].map(is_right), [false, true, true]);
+        }
     }
 }

@@ -41,6 +41,8 @@ pub struct Head {
     pub redo_reached: u64,
     /// How many transactions at the redo's end no builder can have executed yet. A further reorg keeps that end.
     pub redo_untouched: u64,
+    /// How many builders are known to have stopped during the redo. One that starts during it counts itself.
+    pub redo_casualties: u32,
     /// When new transactions began to wait for a redo.
     pub redo_since: Instant,
     /// How long any redo may take before it is overdue.
@@ -66,6 +68,7 @@ impl Head {
             redo_ahead: Vec::new(),
             redo_reached: 0,
             redo_untouched: 0,
+            redo_casualties: 0,
             redo_since: now,
             redo_grace: GRACE,
         }
@@ -117,6 +120,7 @@ impl Head {
         self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
         if !was_redoing {
             self.redo_since = now;
+            self.redo_casualties = matches!(event, Event::CaughtUp { .. }).into();
         }
         if !was_redoing || matches!(event, Event::Frame(_)) {
             let executed = self.redo_reached.saturating_sub(self.redo_cursor) + RUN_AHEAD;

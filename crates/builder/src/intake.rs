@@ -3,7 +3,7 @@
 use crate::{
     pending::{Pending, Session},
     prefetch::{Arrival, Predictor},
-    trial::Docket,
+    trial::{Docket, Notices},
 };
 use alloy_primitives::TxHash;
 use flotilla_protocol::{
@@ -48,6 +48,7 @@ pub struct Intake {
 pub struct Trials {
     pub docket: Arc<Mutex<Docket>>,
     pub summons: Arc<Notify>,
+    pub notices: Option<Notices>,
     /// How many the cluster has.
     pub gateways: usize,
 }
@@ -116,6 +117,9 @@ impl Intake {
         let docket = self.trials.as_ref().map(|trials| trials.docket.clone());
         // A wait for a decoder counts towards the deadline too.
         let arrived = Instant::now();
+        if let Some(notices) = self.trials.as_ref().and_then(|trials| trials.notices.as_ref()) {
+            notices.send(&transactions).await;
+        }
         let prepare = move || {
             let (mut transactions, malformed) = decode(transactions, session, arrived);
             // Predicting a suspect's keys may be what stopped the last builder.
@@ -284,7 +288,7 @@ mod tests {
         let ((sequencer, mut inputs), docket) = (mpsc::channel(4), Arc::<Mutex<Docket>>::default());
         let scout = flotilla_engine::Engine::serial(Default::default()).scout();
         let predictor = Predictor::new(scout, flotilla_view::View::new(1).census());
-        let trials = Trials { docket: docket.clone(), summons: Arc::default(), gateways: 3 };
+        let trials = Trials { docket: docket.clone(), summons: Arc::default(), notices: None, gateways: 3 };
         let intake = Intake::new(predictor, sequencer, Some(trials));
         intake.serve(Some(1));
         let [poison, other] = [0, 1].map(|user| sign(user, 0, Default::default(), 1));

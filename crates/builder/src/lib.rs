@@ -59,7 +59,7 @@ use crate::{
     redo::Loader,
     run::Runner,
     sequencer::{Input, Sequencer},
-    trial::Court,
+    trial::{Court, Notices},
 };
 use flotilla_lanes::Tuning;
 use flotilla_log::LogClient;
@@ -111,7 +111,8 @@ pub async fn run_with_trials(node: Node, command: Option<TrialCommand>) -> Resul
 pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning) -> Result<(), Error> {
     let Node { spec, cluster, net, .. } = &node;
     let log = LogClient::new(net, cluster.clone());
-    let shards = Shards::following(net, log.placements());
+    let placement = log.placements();
+    let shards = Shards::following(net, placement.clone());
 
     let faults = Arc::<Faults>::default();
     let executor = Executor::new(&cluster.params, spec.threads, faults.clone())?;
@@ -144,15 +145,17 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
             inquiries,
         }
     });
+    let directory = Directory::new(&node);
+    let docket = court.as_ref().map(|court| court.docket.clone());
     let trials = court.clone().map(|court| {
         let (docket, summons) = (court.docket.clone(), court.summons.clone());
         tasks.spawn(alarm.guard(court.run(tuning.longest_wait, alarm.clone())));
-        Trials { docket, summons, gateways: cluster.with_role(Role::Gateway).count() }
+        let notices = Some(Notices::new(node.clone(), directory.clone()));
+        Trials { docket, summons, notices, gateways: cluster.with_role(Role::Gateway).count() }
     });
     let loader = Loader { log: log.clone(), census: sequencer.census(), court };
     let intake = Arc::new(Intake::new(Predictor::new(scout, sequencer.census()), gateways, trials));
     let builders = cluster.with_role(Role::Builder).map(|builder| builder.name.clone()).collect();
-    let directory = Directory::new(&node);
     let following = Following {
         directory: directory.clone(),
         log: log.clone(),
@@ -163,7 +166,9 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     };
     let followed = log.clone();
     let router = directory.add_routes(router(&intake, &faults, cluster.fault_injection), &node);
-    let relief = Relief { node: node.clone(), directory, log: log.clone(), standing: standing.clone() };
+    let router = Notices::serve(router, docket);
+    let relief =
+        Relief { node: node.clone(), directory, log: log.clone(), placement, standing: standing.clone() };
     let router = log.serve_bodies(relief.serve(router));
     // The next frame is executing meanwhile, and waits for any helper that loses its core.
     let encoders = spec.threads.div_ceil(3).max(1);

@@ -65,7 +65,7 @@ pub enum Input {
     FetchFailed(Vec<ChainKey>),
     /// Every shard can serve this final slot.
     Stored(Slot),
-    /// The epoch in which this builder has lost every gateway, and cannot ask a standby to take over.
+    /// The epoch in which this builder has lost every gateway or every chain node, and cannot ask a standby to take over.
     Stranded(Option<Epoch>),
     /// From the current run's tasks only.
     Run(RunNews),
@@ -314,6 +314,7 @@ impl Sequencer {
     fn change_epoch(&mut self, lease: &Lease, now: Instant) {
         self.step_down();
         self.lease = Some(lease.clone());
+        self.head.redo_casualties += u32::from(lease.holder.is_some());
         if lease.holder.as_ref() == Some(&self.name) {
             let position = self.head.tip.position();
             tracing::info!(epoch = lease.epoch, slot = position.slot, frame = position.index, "building");

@@ -2,7 +2,8 @@
 
 use super::{Pool, Ticket, Wait};
 use crate::pending::{Pending, Sender};
-use std::collections::BTreeSet;
+use flotilla_protocol::{Batch, Key};
+use std::{collections::BTreeSet, time::Instant};
 
 /// About 65,000 usual transactions. That is at most a quarter of this pool, and of what a gateway can hold.
 pub const EARLY_BYTES: usize = 64 << 20;
@@ -37,6 +38,23 @@ impl Early {
 }
 
 impl Pool {
+    /// Ends the waits for nonces that a batch's authorizations have used.
+    pub fn note_authorizations(&mut self, batch: &Batch, now: Instant) {
+        for (chain, changes) in &batch.changes {
+            for (key, value) in &changes.writes {
+                if let Key::Account(address) = *key
+                    && let Some(queue) = self.queues.get_mut(&(*chain, address))
+                    && matches!(queue.wait, Wait::Nonce(_))
+                    && queue.transactions[0].nonce <= value.as_account().nonce
+                {
+                    queue.transactions[0].postpone(now);
+                    let number = queue.ticket;
+                    self.resume(Ticket { number, sender: (*chain, address) });
+                }
+            }
+        }
+    }
+
     /// Removes the early nonces that do not fit. Keys cost nothing, so senders that cannot pay for their first go
     /// before any other. After that it is each time the highest, of the sender that takes the most room.
     pub fn evict_early_excess(&mut self, can_pay: impl Fn(&Pending) -> bool) -> Vec<Pending> {

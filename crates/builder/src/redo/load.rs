@@ -9,7 +9,6 @@ use alloy_primitives::{
     TxHash,
     map::{B256Map, B256Set},
 };
-use flotilla_engine::Order;
 use flotilla_log::LogClient;
 use flotilla_protocol::{Frame, FrameHash, RedoSource};
 use flotilla_view::Census;
@@ -49,7 +48,7 @@ impl Loader {
             }
             chunk
         }));
-        let mut sitting = self.court.clone().map(|court| Sitting::new(court, Order::Strict));
+        let mut sitting = self.court.clone().map(|court| Sitting::for_redo(court, start.is_thorough));
         let (mut cursor, mut guilty) = (start.cursor, Vec::new());
         while let Some(mut chunk) = loaded.next().await {
             sitting.take_if(|_| cursor >= trusted_from);

@@ -375,7 +375,13 @@ fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
     let (frames, each) = (100, FRAME_DROPPED / 2);
     let sources = vec![RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: 1 }; frames];
     let redo = Redo { sources, after_invalid_record: false }.into();
-    let mut queue = RedoQueue::new(&RedoStart { redo, cursor: 0, suspects: 0, patience: Duration::ZERO });
+    let mut queue = RedoQueue::new(&RedoStart {
+        redo,
+        cursor: 0,
+        suspects: 0,
+        is_thorough: false,
+        patience: Duration::ZERO,
+    });
     let mut chunk = Chunk::default();
     chunk.items.resize_with(frames, Default::default);
     chunk.items.iter_mut().for_each(|item| item.listed = vec![(home(0), B256::ZERO); each]);
@@ -398,4 +404,16 @@ fn a_false_signer_is_corrected() {
     Arc::make_mut(chunk.items[2].transaction.as_mut().unwrap()).signer = address(9);
     chunk.correct_signers();
     assert_eq!(Vec::from_iter(chunk.transactions().map(|it| it.signer)), [address(2), address(4)]);
+}
+
+#[test]
+fn a_redo_that_has_outlived_two_builders_is_tried_thoroughly() {
+    let mut bench = Bench::new();
+    bench.take_over();
+    bench.reorg(5);
+    let is_thorough = [2, 3].map(|epoch| {
+        bench.follow(Event::Epoch(Lease { epoch, holder: Some("this".into()) }));
+        bench.start.as_ref().unwrap().is_thorough
+    });
+    assert_eq!(is_thorough, [false, true]);
 }

@@ -231,6 +231,9 @@ impl Term {
             head.pace.spend(asked, used);
             self.run.redo.iter_mut().for_each(Redoing::disturb);
             self.pool.note_gas(&settled.included, &batch);
+            if settled.included.iter().any(|pending| pending.has_authorizations) {
+                self.pool.note_authorizations(&batch, now);
+            }
             self.issue(head, (batch, load), settled.included, now, effects);
         }
         for (pending, refusal) in settled.refused {

@@ -71,6 +71,7 @@ impl Run {
     ) -> Self {
         let redo = head.owed_redo().map(|redo| RedoStart {
             suspects: trusted.map_or(0, |trusted| head.redo_left().saturating_sub(trusted)),
+            is_thorough: head.redo_casualties > 1,
             patience: (head.redo_since + patience(head.redo_left())).saturating_duration_since(now),
             cursor: head.redo_cursor,
             redo,

@@ -8,14 +8,15 @@ use tokio::{
     net::{TcpListener, TcpStream},
 };
 
-/// Two builders, a gateway and a chain node, joined by links that can be cut. The last two only answer probes.
+/// Two builders, a gateway and a chain node for each of two chains, joined by links that can be cut. All but the
+/// builders only answer probes.
 struct Links {
     log: TestLog,
     /// The callers and the called whose links pass no bytes.
     cut: watch::Sender<Vec<(&'static str, &'static str)>>,
 }
 
-const NODES: [&str; 4] = ["builder-0", "builder-1", "gateway-0", "chain-0"];
+const NODES: [&str; 5] = ["builder-0", "builder-1", "gateway-0", "chain-0", "chain-1"];
 
 impl Links {
     async fn start() -> Self {
@@ -25,8 +26,10 @@ impl Links {
     /// The others' configs lack the `added` node.
     async fn with_added(added: Option<&str>) -> Self {
         let params = Params { chains: 2, slot_ms: 3_600_000, ..Params::default() };
-        let mut nodes = [specs(Role::Chain, 1), specs(Role::Builder, 2), specs(Role::Gateway, 1)].concat();
-        nodes[0].shards = params.all_chains().iter().flat_map(|chain| Shard::all(chain, 0)).collect();
+        let mut nodes = [specs(Role::Chain, 2), specs(Role::Builder, 2), specs(Role::Gateway, 1)].concat();
+        for (node, chain) in nodes.iter_mut().zip(params.all_chains().iter()) {
+            node.shards = Shard::all(chain, 0).collect();
+        }
         let links = Self { log: TestLog::start(params, nodes).await, cut: watch::Sender::default() };
         for name in NODES {
             let mut node = links.behind_proxies(name).await;
@@ -95,9 +98,13 @@ impl Links {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_builder_that_has_lost_a_role_gives_way() {
-    let cuts: [fn(&'static str, &'static str) -> Vec<_>; 3] = [
+    let cuts: [fn(&'static str, &'static str) -> Vec<_>; 5] = [
         |builder, _| vec![("gateway-0", builder)],
+        |builder, _| vec![(builder, "chain-0"), (builder, "chain-1")],
         |builder, _| vec![(builder, "chain-0")],
+        |builder, standby| {
+            vec![(builder, "chain-0"), (builder, "chain-1"), (builder, standby), (standby, builder)]
+        },
         |builder, standby| vec![("gateway-0", builder), (builder, standby), (standby, builder)],
     ];
     for cut in cuts {
@@ -113,9 +120,11 @@ async fn but_the_epoch_does_not_go_round_when_the_standby_has_lost_it_too() {
     let links = Links::start().await;
     let [a, b] = links.roles().await;
     let before = links.lease().await.epoch;
-    for cut in
-        [vec![(a, "chain-0"), (b, "chain-0")], vec![("gateway-0", a), ("gateway-0", b), (a, b), (b, a)]]
-    {
+    for cut in [
+        vec![(a, "chain-0"), (b, "chain-1")],
+        vec![(a, "chain-0"), (b, "chain-0"), (a, "chain-1"), (b, "chain-1")],
+        vec![("gateway-0", a), ("gateway-0", b), (a, b), (b, a)],
+    ] {
         links.cut.send_replace(cut);
         tokio::time::sleep(Duration::from_secs(6)).await;
     }

@@ -1,5 +1,6 @@
 //! Which transactions are suspect, and the copies of them that wait for a trial. No I/O.
 
+use super::notice::Noticed;
 use crate::pending::{Pending, declared_keys};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{Epoch, Transaction};
@@ -22,6 +23,8 @@ pub struct Docket {
     pub epoch: Epoch,
     /// Any copy of these is held, whichever gateway sends it. Each stays until it passes a trial.
     suspects: HashSet<TxHash>,
+    /// So are these, which other builders told of.
+    pub noticed: Noticed,
     pub convicted: HashSet<TxHash>,
     /// Copies join here as they do in the pool, so one cannot be refused while another goes on to execute.
     held: HashMap<TxHash, Pending>,
@@ -40,7 +43,9 @@ impl Docket {
 
     /// Takes the suspects out of a batch.
     pub fn separate(&self, batch: &mut Vec<Pending>) -> Vec<Pending> {
-        let is_suspect = |hash| self.suspects.contains(&hash) || self.convicted.contains(&hash);
+        let is_suspect = |hash| {
+            self.suspects.contains(&hash) || self.noticed.contains(&hash) || self.convicted.contains(&hash)
+        };
         batch.extract_if(.., |pending| is_suspect(pending.transaction.hash)).collect()
     }
 
@@ -87,7 +92,10 @@ impl Docket {
     /// Gives back those of `ruled` that are still held.
     pub fn release(&mut self, ruled: &[Arc<Transaction>], are_innocent: bool) -> Vec<Pending> {
         if are_innocent {
-            ruled.iter().for_each(|transaction| _ = self.suspects.remove(&transaction.hash));
+            for transaction in ruled {
+                self.suspects.remove(&transaction.hash);
+                self.noticed.remove(&transaction.hash);
+            }
         }
         ruled.iter().filter_map(|transaction| self.held.remove(&transaction.hash)).collect()
     }
@@ -107,7 +115,8 @@ impl Docket {
     /// Gateways send what an earlier epoch held again.
     fn advance(&mut self, epoch: Epoch) {
         if epoch > self.epoch {
-            *self = Self { epoch, convicted: std::mem::take(&mut self.convicted), ..Self::default() };
+            let Self { convicted, noticed, .. } = std::mem::take(self);
+            *self = Self { epoch, convicted, noticed, ..Self::default() };
         }
     }
 }

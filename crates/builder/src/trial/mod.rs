@@ -2,22 +2,24 @@
 //!
 //! A builder cannot tell why its predecessor fell silent. So the transactions that the predecessor was
 //! given and did not publish are first executed in a child process, on a copy of the values that they need.
-//! Gateways name them before any transaction is taken, so no copy gets past. Others go to the pool meanwhile.
+//! Gateways name them before any transaction is taken, so no copy gets past, and the predecessor has told
+//! of them too. Others go to the pool meanwhile.
 //! If the child dies or hangs, the suspects are halved
 //! until one is left, and that one is refused. The part of a redo that the predecessor may have reached is tried
 //! in the same way, and its culprit is dropped.
 
 mod child;
 mod docket;
+mod notice;
 mod sitting;
 
 pub use child::serve_trials;
 pub use docket::Docket;
+pub use notice::Notices;
 pub use sitting::{Hearing, Ruling, Sitting};
 
 use crate::{faults::Faults, pending::Pending, sequencer::Input};
 use alloy_primitives::TxHash;
-use flotilla_engine::Order;
 use flotilla_net::Alarm;
 use flotilla_protocol::{Overload, Params, Refusal, SlotEnv, Transaction, Value};
 use flotilla_view::ChainKey;
@@ -82,10 +84,10 @@ impl Court {
     }
 
     async fn sit(self) {
-        let mut sitting = Sitting::new(self.clone(), Order::Free);
+        let mut sitting = Sitting::new(self.clone());
         loop {
             if timeout(IDLE, self.summons.notified()).await.is_err() {
-                sitting = Sitting::new(self.clone(), Order::Free);
+                sitting = Sitting::new(self.clone());
             }
             let (known, suspects): (Vec<_>, Vec<_>) = {
                 let mut docket = self.docket.lock();

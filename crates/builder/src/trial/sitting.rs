@@ -41,6 +41,8 @@ pub enum Ruling {
 pub struct Sitting {
     court: Court,
     order: Order,
+    /// However long a redo's suspects take, none goes on untried.
+    is_thorough: bool,
     /// Spent in rounds that left some suspects waiting.
     delay: Duration,
     child: Option<Child>,
@@ -78,8 +80,13 @@ impl Hearing {
 }
 
 impl Sitting {
-    pub fn new(court: Court, order: Order) -> Self {
-        Self { court, order, delay: Duration::ZERO, child: None, values: HashMap::default() }
+    pub fn new(court: Court) -> Self {
+        let (order, values) = (Order::Free, HashMap::default());
+        Self { court, order, is_thorough: false, delay: Duration::ZERO, child: None, values }
+    }
+
+    pub fn for_redo(court: Court, is_thorough: bool) -> Self {
+        Self { order: Order::Strict, is_thorough, ..Self::new(court) }
     }
 
     /// Plays rounds until there is a ruling on some of the suspects. `None` when none is left.
@@ -97,7 +104,7 @@ impl Sitting {
                 Order::Free if started >= hearing.deadline + HUNG => {
                     return Some((group, Ruling::Untried(Overload::Execution)));
                 }
-                Order::BySigner if hearing.delay >= PASSING_TIME => {
+                Order::BySigner if hearing.delay >= PASSING_TIME && !self.is_thorough => {
                     return Some((group, Ruling::Untried(Overload::Execution)));
                 }
                 _ => {}
@@ -210,4 +217,70 @@ async fn exchange(child: &mut Child, round: Round) -> io::Result<Survived> {
         codec::decode(&encoded).map_err(io::Error::other)
     };
     timeout(HUNG, talk).await?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        sequencer::Input,
+        testing::{address, home, sign},
+        trial::TrialCommand,
+    };
+    use flotilla_protocol::{Key, Params, RecordHeader};
+    use tokio::sync::mpsc;
+
+    /// Its children say so many times, 50 ms apart, that one suspect lacks a key, and then die. Also gives the keys of
+    /// each inquiry.
+    fn court(rounds: u32) -> (Court, mpsc::UnboundedReceiver<Vec<ChainKey>>) {
+        let missing = vec![(home(0), Key::Account(address(1)))];
+        let reply = child::message(&Survived { unfinished: vec![0], missing, writes: vec![] });
+        let reply = String::from_iter(reply.iter().map(|byte| format!("\\{byte:03o}")));
+        let script = format!(
+            "head -c 1 >/dev/null; for round in $(seq {rounds}); do printf '{reply}'; sleep 0.05; done"
+        );
+        let ((inquiries, mut inputs), (asker, asked)) = (mpsc::channel(1), mpsc::unbounded_channel());
+        tokio::spawn(async move {
+            while let Some(Input::Inquiry { keys, reply }) = inputs.recv().await {
+                let values = keys.iter().map(|key| (*key, Value::Absent)).collect();
+                _ = asker.send(keys);
+                _ = reply
+                    .send(Evidence { env: RecordHeader::genesis(&Params::default()).child(0, 0), values });
+            }
+        });
+        let court = Court {
+            command: TrialCommand { program: "sh".into(), args: vec!["-c".into(), script.into()] },
+            params: Params::default(),
+            faults: Arc::default(),
+            docket: Arc::default(),
+            summons: Arc::default(),
+            sequencer: inquiries.clone(),
+            inquiries,
+        };
+        (court, asked)
+    }
+
+    async fn ruling(mut sitting: Sitting) -> Ruling {
+        let mut hearing = Hearing::new(vec![sign(0, 0, address(1), 1)], HashSet::default());
+        loop {
+            match sitting.rule(&mut hearing).await.expect("it has a ruling") {
+                (ruled, _) if ruled.is_empty() => {}
+                (_, ruling) => return ruling,
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_thorough_trial_convicts_one_that_crashes_only_after_many_rounds() {
+        assert_eq!(ruling(Sitting::for_redo(court(30).0, true)).await, Ruling::Guilty);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "K16:")]
+    async fn known_k16_a_trial_sees_what_new_work_writes_meanwhile() {
+        let (court, mut asked) = court(4);
+        ruling(Sitting::for_redo(court, true)).await;
+        let inquiries = std::iter::from_fn(|| asked.try_recv().ok()).filter(|keys| !keys.is_empty());
+        assert!(inquiries.count() > 1, "K16: the child's copy of a value is never renewed");
+    }
 }

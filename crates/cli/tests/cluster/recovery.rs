@@ -2,10 +2,14 @@
 
 use crate::{
     CHAINS, SETTLE_ON, SWAP_ON, fees_paid,
+    gateways::payment,
     harness::{Cluster, exits, slot_of, until},
     trade,
 };
-use serde_json::Value;
+use flotilla_load::{dev_accounts, run::Http, traffic::Signed};
+use flotilla_protocol::{Refusal, rpc::builder::Misbehave};
+use serde_json::{Value, json};
+use std::time::Duration;
 
 #[test]
 fn the_standby_replaces_a_killed_builder_and_no_receipt_changes() {
@@ -94,4 +98,39 @@ fn a_node_with_other_parameters_stops_and_says_why() {
         let printed = exits(1, &mut cluster.command(&["node", "--name", &node.name]));
         assert!(printed.contains("the `params` in config.toml differ from those of log-"), "{printed}");
     }
+}
+
+#[tokio::main]
+async fn arm(cluster: &Cluster, builder: &str, fault: Misbehave) {
+    assert!(cluster.peer("operator", builder).call(&fault, Duration::from_secs(30)).await.unwrap());
+}
+
+#[test]
+fn a_transaction_that_killed_the_builder_spares_the_standby_though_its_gateway_is_gone() {
+    let cluster = Cluster::up(&["--chains", "7", "--slot-ms", "500", "--fault-injection", "--chain-nodes=2"]);
+    let send = |gateway, signed: &Signed| {
+        let gateway = Http::new(&cluster.url(gateway), Duration::from_secs(30));
+        gateway.call::<Value>(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw, 1_000]))
+    };
+    let builders = ["builder-0", "builder-1"].map(|name| cluster.node(name));
+    let living = || builders.iter().filter(|builder| builder.is_running()).count();
+    cluster.gateway(1).send(&payment(1, 0, 2, 1));
+    for builder in &builders {
+        arm(&cluster, &builder.name, Misbehave::CrashOn(dev_accounts()[9].address));
+    }
+    // The gateway must be gone before it can name the suspect.
+    let (poison, first) = (payment(0, 0, 9, 1), cluster.node("gateway-1"));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            until("a builder has crashed", || (send(1, &poison).is_err() && living() < 2).then_some(()))
+        });
+        until("a builder has crashed", || (living() < 2).then_some(()));
+        first.kill();
+    });
+
+    until("the standby serves", || send(0, &payment(1, 1, 2, 1)).ok());
+    until("it is refused", || {
+        assert_eq!(living(), 1, "the standby ran it untried");
+        send(0, &poison).err().filter(|error| format!("{error:?}").contains(&Refusal::Poisonous.to_string()))
+    });
 }

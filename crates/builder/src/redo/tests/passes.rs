@@ -263,3 +263,32 @@ fn only_rounds_on_one_state_count_against_a_transaction_and_only_until_the_redo_
     assert!(chasing.is_costly(still) && chasing.take_trial(u64::MAX) == Some(260_000));
     assert!(!chasing.is_costly(Moment { redone: 1, ..still }));
 }
+
+fn idle() -> Bench {
+    let mut bench = Bench { commits: true, state, ..Bench::new() };
+    bench.take_over();
+    bench
+}
+
+impl Bench {
+    /// Sends it, and gives the seconds until its outcome.
+    fn seconds_to_answer(&mut self, send: &Arc<Transaction>) -> f64 {
+        let sent = self.now;
+        self.submit([send]);
+        while !self.executed.contains(&send.hash) && !self.refused.contains(&send.hash) {
+            assert!(self.now < sent + Duration::from_secs(120), "an outcome never came");
+            self.submit([]);
+        }
+        (self.now - sent).as_secs_f64()
+    }
+}
+
+#[test]
+fn a_nonce_that_an_authorization_has_made_next_runs_in_a_second() {
+    let (mut bench, next, sponsored) = (idle(), sign(0, 1, address(2), 1), sign_sponsored(2, 0, 0));
+    bench.submit([&next]);
+    bench.submit([&sponsored]);
+    assert_eq!(bench.executed[0], sponsored.hash);
+    let seconds = bench.seconds_to_answer(&next);
+    assert!(seconds <= 1.0, "its outcome came after {seconds} s");
+}

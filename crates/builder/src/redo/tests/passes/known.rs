@@ -2,25 +2,6 @@
 
 use super::*;
 
-fn idle() -> Bench {
-    let mut bench = Bench { commits: true, state, ..Bench::new() };
-    bench.take_over();
-    bench
-}
-
-impl Bench {
-    /// Sends it, and gives the seconds until its outcome.
-    fn seconds_to_answer(&mut self, send: &Arc<Transaction>) -> f64 {
-        let sent = self.now;
-        self.submit([send]);
-        while !self.executed.contains(&send.hash) && !self.refused.contains(&send.hash) {
-            assert!(self.now < sent + Duration::from_secs(120), "an outcome never came");
-            self.submit([]);
-        }
-        (self.now - sent).as_secs_f64()
-    }
-}
-
 /// Three from each of 240 users.
 fn many_draws() -> Vec<(Arc<Transaction>, u64)> {
     (0..3).flat_map(|nonce| (10..250).map(move |user| (call(user, nonce, LOTTERY), 50_000))).collect()
@@ -108,17 +89,6 @@ fn known_k45_with_a_silent_shard_a_refusal_comes_in_two_seconds() {
     let seconds = bench.seconds_to_answer(&sign(0, 0, address(2), 1));
     assert!(matches!(bench.refusals[..], [Refusal::Overloaded { .. }]), "{:?}", bench.refusals);
     assert!(seconds <= 2.1, "K45: it came after {seconds} s");
-}
-
-#[test]
-#[should_panic(expected = "N76:")]
-fn known_n76_a_nonce_that_an_authorization_has_made_next_runs_in_a_second() {
-    let (mut bench, next, sponsored) = (idle(), sign(0, 1, address(2), 1), sign_sponsored(2, 0, 0));
-    bench.submit([&next]);
-    bench.submit([&sponsored]);
-    assert_eq!(bench.executed[0], sponsored.hash);
-    let seconds = bench.seconds_to_answer(&next);
-    assert!(seconds <= 1.0, "N76: its outcome came after {seconds} s");
 }
 
 #[test]
