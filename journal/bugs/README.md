@@ -10,6 +10,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K10: two restores at one slot gave different blocks one hash](K10-restores-share-a-branch.md)
 - [K13: a restarted gateway forgets its pending and refused sends (open)](K13-forgotten-sends.md)
 - [K14: a block's `stateRoot` changes under its hash (open)](K14-state-root.md)
+- [K19: clients can take a gateway past its 1 GiB (partly fixed)](K19-gateway-memory.md)
 - [K15 and K16: a transaction that crashed the builder crashed its successors (fixed in part)](K15-crash-passes-on.md)
 - [K22: with three voters, a restart while another is down stops the log (open)](K22-restart-beside-a-dead-voter.md)
 - [K23: an engine fault outside programs survived a rejected record (fixed in part)](K23-engine-fault-survives.md)

@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { readFileSync } from "node:fs";
+import { createConnection } from "node:net";
 import { promisify } from "node:util";
 import { encodeFunctionData, keccak256, parseAbi } from "viem";
 import { known } from "./known.mjs";
@@ -12,7 +13,7 @@ import { useOwnCluster } from "./tools/cluster.mjs";
 const otherNetwork = process.env.FLOTILLA_GATEWAY;
 await useOwnCluster("--chains", "2", "--slot-ms", "500");
 const { GATEWAY, SYSTEM, ask, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
-const { paused, pidsOf, skip, urlAt } = await import("./tools/operator.mjs");
+const { paused, pidsOf, skip, urlAt, within } = await import("./tools/operator.mjs");
 const { FLOTILLA_BINARY: binary = "", FLOTILLA_DIR: dir = "" } = process.env;
 
 /** The command's error, if it fails. @param {string[]} args @returns {Promise<string>} */
@@ -70,6 +71,18 @@ if (!skip) {
       assert.equal((await rpc(1, "eth_sendRawTransactionSync", await sign(nonce, fields))).status, "0x1");
     }
     assert.equal(await rpc(1, "eth_getBalance", proxy, "latest"), "0x0", "K30: they stay at the proxy");
+  });
+
+  known("K19", "what clients make a gateway take, with what its allocator keeps, stays within 1 GiB", async (t) => {
+    const body = Buffer.alloc((5 << 20) - 1, " ");
+    const postUnfinished = async () => {
+      const socket = createConnection(Number(new URL(GATEWAY).port), "127.0.0.1").on("error", () => {});
+      t.after(() => socket.destroy());
+      socket.write(`POST /chain/1 HTTP/1.1\r\nhost: x\r\ncontent-length: ${body.length + 1}\r\n\r\n`);
+      await new Promise((resolve) => socket.write(body, resolve));
+    };
+    const flood = async () => void (await Promise.all(Array.from({ length: 500 }, postUnfinished)));
+    await within(1_024, flood).catch((error) => assert.fail(`K19: ${error.message}`));
   });
 
   known("K28", "the authority's key can be revoked", async () => {

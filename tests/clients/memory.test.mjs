@@ -118,6 +118,21 @@ test("proofs that wait for finality take no turns from other reads", { skip }, a
   assert.deepEqual(new Set(keys), new Set([16]), "a storage key is hex");
 });
 
+test("arguments count as what they take once they are parsed", { skip }, async () => {
+  const blockStateCalls = [{ calls: Array(1_500_000).fill({}) }];
+  await within(300, async () => assert.equal((await ask(urlAt(1, 1), "eth_simulateV1", { blockStateCalls })).error?.code, -32005), 1);
+});
+
+test("batches that there is no memory for are refused before they start, and their sends get code 4", { skip }, async () => {
+  const raw = await (await newUser(1)).sign(1);
+  // The send waits for an earlier nonce, and keeps its batch's room meanwhile.
+  const batch = [...calls(1, "eth_sendRawTransactionSync", [raw]), ...Array(9_998).fill({ method: "eth_chainId" }), { id: 1, method: "eth_chainId" }];
+  const replies = await Promise.all(Array.from({ length: 60 }, () => postAlone(1, batch)));
+  const refused = replies.filter(([, read]) => read.error);
+  assert.deepEqual(new Set(refused.map(([send, read]) => `${send.error.code} ${read.error.code}`)), new Set(["4 -32005"]));
+  assert.ok(refused.length < replies.length);
+});
+
 test("unfinished messages in fragments stay within the clients' memory", { skip }, async (t) => {
   const fragment = Buffer.concat([Buffer.from([0x01, 0x80 | 127, 0, 0, 0, 0, 0, 0x50, 0, 0, 0, 0, 0, 0]), Buffer.alloc(5 << 20, " ")]);
   await within(1_024, async () => {

@@ -153,6 +153,12 @@ impl Relayed {
     }
 }
 
+/// The most that arguments can take once they are parsed. An empty object or a digit can become a large struct.
+pub fn parsed_bytes(params: &str) -> usize {
+    let count = |byte| memchr::memchr_iter(byte, params.as_bytes()).count();
+    2 * params.len() + 1_024 * count(b'{') + 256 * count(b',')
+}
+
 /// A call's positional arguments.
 pub struct Params<'a>(Vec<&'a RawValue>);
 

@@ -2,7 +2,7 @@
 //!
 //! A write succeeds even if the client has gone, or the way to it has. Only its acknowledgement shows that neither has.
 
-use super::Delivery;
+use super::{Charge, Delivery};
 use crate::limits;
 use parking_lot::Mutex;
 use rustix::ioctl::{Getter, Opcode, ioctl};
@@ -30,13 +30,28 @@ pub struct Tcp(Arc<Mutex<State>>);
 struct State {
     stream: TcpStream,
     written: u64,
+    /// What has been read since the last write, which bounds what the HTTP library has had to gather.
+    unanswered: usize,
+    buffers: Option<Charge>,
     /// Their replies end in the buffer of the library that writes here.
     unflushed: Vec<Delivery>,
 }
 
 impl Tcp {
-    pub fn new(stream: TcpStream) -> Self {
-        Self(Arc::new(Mutex::new(State { stream, written: 0, unflushed: Vec::new() })))
+    /// `buffers` grows with those of the HTTP library.
+    pub fn new(stream: TcpStream, buffers: Option<Charge>) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            stream,
+            written: 0,
+            unanswered: 0,
+            buffers,
+            unflushed: Vec::new(),
+        })))
+    }
+
+    /// The HTTP library has let go of it, to a WebSocket or for good.
+    pub fn end_http(&self) {
+        self.0.lock().buffers = None;
     }
 
     /// Confirms `delivery` once the result is confirmed, and what is written up to the next flush is acknowledged.
@@ -65,15 +80,12 @@ impl Tcp {
         }
     }
 
-    fn with<T>(&self, io: impl FnOnce(Pin<&mut TcpStream>) -> T) -> T {
-        io(Pin::new(&mut self.0.lock().stream))
-    }
-
     fn write(
         &self,
         io: impl FnOnce(Pin<&mut TcpStream>) -> Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
-        let State { stream, written, .. } = &mut *self.0.lock();
+        let State { stream, written, unanswered, .. } = &mut *self.0.lock();
+        *unanswered = 0;
         io(Pin::new(stream)).map_ok(|bytes| {
             *written += bytes as u64;
             bytes
@@ -92,7 +104,15 @@ fn unacknowledged(stream: &TcpStream) -> io::Result<u64> {
 
 impl AsyncRead for Tcp {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        self.with(|stream| stream.poll_read(cx, buffer))
+        let (State { stream, unanswered, buffers, .. }, before) =
+            (&mut *self.0.lock(), buffer.filled().len());
+        let read = Pin::new(stream).poll_read(cx, buffer);
+        *unanswered = limits::HEADER_BYTES.min(*unanswered + buffer.filled().len() - before);
+        if let Some(buffers) = buffers {
+            // Its buffer doubles, and never shrinks.
+            buffers.resize(buffers.bytes().max(limits::CONNECTION_BYTES + 2 * *unanswered));
+        }
+        read
     }
 }
 
@@ -114,7 +134,7 @@ impl AsyncWrite for Tcp {
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        let State { stream, written, unflushed } = &mut *self.0.lock();
+        let State { stream, written, unflushed, .. } = &mut *self.0.lock();
         if !unflushed.is_empty() {
             let (tcp, bytes, deliveries) = (self.clone(), *written, std::mem::take(unflushed));
             tokio::spawn(async move {
@@ -127,7 +147,7 @@ impl AsyncWrite for Tcp {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        self.with(|stream| stream.poll_shutdown(cx))
+        Pin::new(&mut self.0.lock().stream).poll_shutdown(cx)
     }
 }
 
@@ -149,7 +169,8 @@ mod tests {
         ours.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let listener = ours.listen(1).unwrap();
         let client = theirs.connect(listener.local_addr().unwrap()).await.unwrap();
-        let (mut tcp, (settle, settled)) = (Tcp::new(listener.accept().await.unwrap().0), oneshot::channel());
+        let (mut tcp, (settle, settled)) =
+            (Tcp::new(listener.accept().await.unwrap().0, None), oneshot::channel());
         tcp.clone().once_acknowledged(Delivery::new(|is_delivered| _ = settle.send(is_delivered))).confirm();
         tcp.write_all(&[0; REPLY_BYTES]).await.unwrap();
         tcp.shutdown().await.and(tcp.flush().await).unwrap();

@@ -5,7 +5,7 @@ use crate::{
     clients::{Delivery, hold},
     error::RpcError,
     limits,
-    message::Params,
+    message::{Params, parsed_bytes},
     render::Json,
     upstream::{self, Upstream},
     workers::apart,
@@ -221,7 +221,7 @@ impl Client {
         let (api, method, params) = (self.api.clone(), method.to_owned(), params.map(String::from));
         let read = async move {
             // The copy, and what is parsed from it.
-            hold(3 * params.as_ref().map_or(0, String::len))?;
+            hold(params.as_ref().map_or(0, |text| text.len() + parsed_bytes(text)))?;
             let (_turn, params) = (turn, Params::parse(params.as_deref())?);
             let mut attempts = 0;
             while attempts < ATTEMPTS {

@@ -14,6 +14,9 @@ use std::time::Instant;
 use tokio::{sync::Mutex, task::coop::unconstrained};
 use tokio_util::sync::CancellationToken;
 
+/// A call here also has a place among the replies, and a way to be given up.
+const CALL_BYTES: usize = limits::CALL_BYTES * 3 / 2;
+
 /// What becomes of a call once there is no room for more replies.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Class {
@@ -45,8 +48,11 @@ pub async fn answer(
     calls: Vec<&str>,
     polling: Polling,
 ) -> Option<(Json, Kind, Vec<Delivery>)> {
+    let mut charge = client.connection.charge(0);
+    if charge.try_grow(calls.len() * CALL_BYTES).is_err() {
+        return refuse(calls).map(|replies| (replies, Kind::Error, Vec::new()));
+    }
     let mut replies = vec![None; calls.len()];
-    let mut charge = client.connection.charge(calls.len() * limits::CALL_BYTES);
     let (is_full, polls) = ([(); 2].map(|()| CancellationToken::new()), Mutex::new(()));
     let room_of = |class| usize::from(class == Class::SyncSend);
     let run = async |index, call| {
@@ -100,4 +106,17 @@ pub async fn answer(
         .iter()
         .any(Option::is_some)
         .then(|| (Json::array(replies.into_iter().flatten()), kind, deliveries))
+}
+
+/// Answers a batch that there is no memory to start. A send may be a resend, so it must not look refused.
+fn refuse(calls: Vec<&str>) -> Option<Json> {
+    let refuse = |call| match Call::parse(call) {
+        Ok(call) if Client::is_send(&call) => {
+            Some(reply(call.id?, Err(Client::unanswered(&call, "the gateway has no room for the batch"))))
+        }
+        Ok(call) => Some(reply(call.id?, Err(RpcError::OVERLOADED))),
+        Err(invalid) => Some(invalid.reply()),
+    };
+    let mut replies = calls.into_iter().filter_map(refuse).peekable();
+    replies.peek().is_some().then(|| Json::array(replies))
 }

@@ -58,19 +58,19 @@ async fn converse(stream: TcpStream, connection: &Connection, router: Router) ->
     SockRef::from(&stream).set_tcp_notsent_lowat(limits::UNSENT_BYTES)?;
     SockRef::from(&stream).set_tcp_user_timeout(Some(limits::WRITE_STALL))?;
     timeout(limits::FIRST_BYTE_WAIT, stream.readable()).await??;
-    let _buffers = connection.charge(limits::CONNECTION_BYTES);
-    let stream = Tcp::new(stream);
+    let stream = Tcp::new(stream, Some(connection.charge(limits::CONNECTION_BYTES)));
     let extensions = (Extension(connection.clone()), Extension(Links::default()), Extension(stream.clone()));
     let service = TowerToHyperService::new(extensions.layer(router));
-    http1::Builder::new()
+    let served = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(limits::HTTP_IDLE)
         .max_buf_size(limits::HEADER_BYTES)
         .half_close(true)
-        .serve_connection(TokioIo::new(stream), service)
+        .serve_connection(TokioIo::new(stream.clone()), service)
         .with_upgrades()
-        .await
-        .map_err(io::Error::other)
+        .await;
+    stream.end_http();
+    served.map_err(io::Error::other)
 }
 
 async fn refuse(mut stream: TcpStream) -> io::Result<u64> {

@@ -30,13 +30,18 @@ fn two_places() -> Arc<Clients> {
 }
 
 fn serve() -> SocketAddr {
+    serve_within(1 << 20)
+}
+
+fn serve_within(bytes: usize) -> SocketAddr {
+    let clients = Clients::new(Capacity { connections: 2, bytes, subscriptions: 0 });
     let listener = listener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).unwrap();
     let address = listener.local_addr().unwrap();
     let slowly = async || {
         sleep(Duration::from_millis(20)).await;
         "served"
     };
-    tokio::spawn(listener::serve(listener, two_places(), Router::new().route("/", get(slowly))));
+    tokio::spawn(listener::serve(listener, clients, Router::new().route("/", get(slowly))));
     address
 }
 
@@ -72,6 +77,13 @@ async fn a_client_that_has_closed_its_sending_half_gets_its_reply() {
     stream.write_all(REQUEST).await.unwrap();
     stream.shutdown().await.unwrap();
     assert!(response(stream).await.ends_with("served"));
+}
+
+#[tokio::test]
+async fn unfinished_headers_count_as_memory() {
+    let mut stream = TcpStream::connect(serve_within(2 * limits::HEADER_BYTES)).await.unwrap();
+    stream.write_all(format!("GET / HTTP/1.1\r\nx: {:a<60000}", "").as_bytes()).await.unwrap();
+    assert!(timeout(limits::HTTP_IDLE / 4, stream.read_u8()).await.is_ok_and(|read| read.is_err()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use super::{
     unreachable,
 };
 use crate::{
-    clients::{Connection, Outgoing, Push},
+    clients::{Charge, Connection, Outgoing, Push},
     error::RpcError,
     limits,
     message::{self, Relayed},
@@ -43,6 +43,8 @@ struct Link {
 struct Request {
     id: u64,
     frame: Vec<u8>,
+    /// For the frame, and its copy on the way out.
+    _charge: Charge,
     subscribes: bool,
     answer: oneshot::Sender<Option<Answer>>,
 }
@@ -115,7 +117,8 @@ impl Link {
         self.next_id += 1;
         let (id, (answer, answered)) = (self.next_id, oneshot::channel());
         let frame = frames::text(message::relay(id, call.chain, call.method, call.params).as_bytes());
-        _ = self.requests.send(Request { id, frame, subscribes: call.method == "eth_subscribe", answer });
+        let (_charge, subscribes) = (call.connection.charge(2 * frame.len()), call.method == "eth_subscribe");
+        _ = self.requests.send(Request { id, frame, _charge, subscribes, answer });
         answered
     }
 }
