@@ -46,6 +46,55 @@ fn a_gateway_that_starts_during_a_redo_reports_revoked() {
     assert_eq!(gateway.reaches("executed", &signed)["revisions"], 1);
 }
 
+fn pending_nonce(cluster: &Cluster, gateway: u16, user: usize) -> Value {
+    let (http, params) = (
+        Http::new(&cluster.url(gateway), Duration::from_secs(60)),
+        json!([dev_accounts()[user].address, "pending"]),
+    );
+    until("the nonce is known", || http.call(Some(SWAP_ON), "eth_getTransactionCount", params.clone()).ok())
+}
+
+#[test]
+fn a_pending_nonce_waits_for_a_redo_only_if_that_may_use_it() {
+    let cluster = &Cluster::up(&["--gateways", "3", "--chains", "7", "--slot-ms", "60000"]);
+    let builders = Vec::from_iter(cluster.nodes().into_iter().filter(|node| node.role == "builder"));
+    cluster.gateway(0).send(&payment(0, 0, 1, 1));
+    builders.iter().for_each(|builder| builder.kill());
+    let competing = payment(2, 0, 1, 1).raw.to_string();
+    exits(0, &mut cluster.command(&["reorg", "--depth", "0", "--first", &competing]));
+    let _restarted = restart_gateway(cluster);
+    cluster.gateway(0).balance(SWAP_ON, dev_accounts()[0].address, "latest");
+
+    let (nonces, _builder) = std::thread::scope(|threads| {
+        let ask = |gateway| [0, 2].map(|user| threads.spawn(move || pending_nonce(cluster, gateway, user)));
+        let asked = [0, 1, 2].map(ask);
+        assert_eq!([0, 1, 2].map(|gateway| pending_nonce(cluster, gateway, 1)), ["0x0"; 3]);
+        let builder = Restarted::once_stopped(&builders[0]);
+        (asked.map(|asked| asked.map(|nonce| nonce.join().unwrap())), builder)
+    });
+    assert_eq!(nonces, [["0x1"; 2]; 3]);
+}
+
+#[test]
+fn a_pending_nonce_counts_a_sync_send_that_timed_out() {
+    let cluster = Cluster::up(&["--gateways", "3", "--chains", "7"]);
+    (0..10).for_each(|user| assert_eq!(pending_nonce(&cluster, 0, user), "0x0"));
+    // Gateway 0 has the accounts now, and no builder can read them.
+    cluster.nodes().iter().filter(|node| node.role == "chain").for_each(|node| node.kill());
+    for (gateway, mut users) in [(0, 0..5), (2, 5..10)] {
+        let http = Http::new(&cluster.url(gateway), Duration::from_secs(60));
+        let while_pending = |user| {
+            let signed = payment(user, 0, 1, 1);
+            http.call::<Value>(Some(SWAP_ON), "eth_sendRawTransactionSync", json!([signed.raw, 100]))
+                .err()?;
+            let nonce = pending_nonce(&cluster, gateway, user);
+            let held = http.call::<Value>(Some(SWAP_ON), "eth_getTransactionByHash", json!([signed.hash]));
+            (!held.ok()?.is_null()).then_some(nonce)
+        };
+        assert_eq!(users.find_map(while_pending), Some(json!("0x1")), "gateway {gateway}");
+    }
+}
+
 #[test]
 fn a_restarted_gateway_serves_long_final_slots_as_they_were() {
     let cluster = Cluster::up(&["--slot-ms", "250"]);

@@ -102,14 +102,18 @@ async fn revoked_by(
         RedoSource::Abandoned { frame, .. } => Some(frame),
         _ => None,
     }));
-    let read = async |hash| match abandoned_frame(log, hash).await {
-        Some(frame) => (hash, outliners.outline(frame).await),
-        None => (hash, Ok(Vec::new())),
+    let read = async |hash| {
+        let frame = abandoned_frame(log, hash).await?;
+        Some((hash, outliners.outline(frame.clone()).await, frame))
     };
     let mut frames = pin!(stream::iter(frames).map(read).buffer_unordered(ABANDONED_FRAMES_AHEAD));
     let mut inherited = Inherited::default();
-    while let Some((hash, parts)) = frames.next().await {
+    while let Some(read) = frames.next().await {
+        let Some((hash, parts, frame)) = read else { continue };
         inherited.add(hash, &parts?);
+        inherited
+            .parts
+            .extend(frame.header.parts.iter().map(|info| info.chain).zip(frame.body.iter().cloned()));
     }
     Ok(inherited)
 }

@@ -5,6 +5,7 @@
 
 mod frames;
 mod index;
+mod nonces;
 mod owed;
 mod revising;
 mod slot;
@@ -13,6 +14,7 @@ mod tests;
 
 pub use frames::{FrameCursor, FrameStep};
 pub use index::Place;
+pub use nonces::OwedNonces;
 pub use owed::Inherited;
 pub use revising::Revising;
 pub use slot::HeldSlot;
@@ -98,7 +100,7 @@ impl Ledger {
     /// Takes up a redo that began before this ledger did and is not finished.
     pub fn inherit(&mut self, inherited: Inherited, redo: Arc<Redo>, cursor: u64) {
         self.inherited = inherited;
-        self.owe(Owed::new(&redo, cursor));
+        self.owe(Owed::new(&redo, cursor, self.abandoned_parts()));
     }
 
     /// Notes places of the redo that the next frame deals with, beyond its cursor.
@@ -184,7 +186,6 @@ impl Ledger {
         let mut dropped = self.sealed.split_off(kept);
         dropped.push_back((open, self.reopen(reorg.open.clone())));
         self.verified = self.verified.min(fork);
-        self.owe(Owed::new(&reorg.redo, 0));
         self.unusual.values_mut().for_each(|past| _ = past.executed_in.take_if(|slot| *slot > fork));
         let revoked = dropped.iter().map(|(header, _)| header.record.transactions()).sum();
         self.abandoned.extend(dropped.into_iter().map(|(header, held)| Abandoned {
@@ -193,7 +194,17 @@ impl Ledger {
             since,
             finalized,
         }));
+        self.owe(Owed::new(&reorg.redo, 0, self.abandoned_parts()));
         revoked
+    }
+
+    fn abandoned_parts(&self) -> Vec<(Chain, EncodedPart)> {
+        let mut parts = self.inherited.parts.clone();
+        for chain in ChainSet::first(self.base.record.blocks.len() as u8).iter() {
+            let stored = self.abandoned.iter().flat_map(|gone| gone.held.parts(chain));
+            parts.extend(stored.map(|stored| (chain, stored.part)));
+        }
+        parts
     }
 
     fn reopen(&mut self, env: SlotEnv) -> HeldSlot {
@@ -274,6 +285,11 @@ impl Ledger {
 
     pub fn is_redoing(&self) -> bool {
         self.owed.is_some()
+    }
+
+    /// `None` unless it is redoing.
+    pub fn owed_nonces(&self) -> Option<Arc<OwedNonces>> {
+        self.owed.as_ref().map(|owed| owed.nonces.clone())
     }
 
     /// Whether a reorg revoked the transaction and the builder is yet to execute it again.

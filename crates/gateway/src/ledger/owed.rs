@@ -3,9 +3,10 @@
 //! Each revoked receipt is counted in exactly one place: in the `revisions` of an entry, by one listing among
 //! a part's `dropped`, or here, until a new frame deals with its place and takes the count over.
 
+use super::OwedNonces;
 use alloy_primitives::{TxHash, map::B256Map};
-use flotilla_protocol::{Chain, ChainSet, FrameHash, Outline, Places, Redo, RedoSource};
-use std::{collections::BTreeMap, ops::Range};
+use flotilla_protocol::{Chain, ChainSet, EncodedPart, FrameHash, Outline, Places, Redo, RedoSource};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// One mention of a transaction in an abandoned frame.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +23,10 @@ pub struct Mention {
 
 /// The abandoned frames of a redo that began before this gateway followed the log.
 #[derive(Default)]
-pub struct Inherited(B256Map<Vec<Mention>>);
+pub struct Inherited {
+    mentions: B256Map<Vec<Mention>>,
+    pub parts: Vec<(Chain, EncodedPart)>,
+}
 
 /// An unfinished redo.
 pub(super) struct Owed {
@@ -34,6 +38,7 @@ pub(super) struct Owed {
     ahead: BTreeMap<u64, u64>,
     /// They count from the next frame on.
     pub next_ahead: Places,
+    pub nonces: Arc<OwedNonces>,
 }
 
 impl Mention {
@@ -48,7 +53,7 @@ impl Inherited {
         let mut entries = B256Map::default();
         for part in parts {
             for hash in &part.dropped {
-                self.0.entry(*hash).or_default().push(Mention::dropped(frame, part.chain));
+                self.mentions.entry(*hash).or_default().push(Mention::dropped(frame, part.chain));
             }
             for entry in &part.entries {
                 let first = Mention { place: entry.rank, ..Mention::dropped(frame, entry.context.home) };
@@ -58,23 +63,31 @@ impl Inherited {
             }
         }
         for (hash, mention) in entries {
-            self.0.entry(hash).or_insert_with(|| Vec::with_capacity(1)).push(mention);
+            self.mentions.entry(hash).or_insert_with(|| Vec::with_capacity(1)).push(mention);
         }
     }
 
     pub(super) fn mentions(&self, hash: &TxHash) -> impl Iterator<Item = Mention> {
-        self.0.get(hash).into_iter().flatten().copied()
+        self.mentions.get(hash).into_iter().flatten().copied()
     }
 }
 
 impl Owed {
-    pub fn new(redo: &Redo, cursor: u64) -> Self {
+    /// `parts` includes those of the abandoned frames.
+    pub fn new(redo: &Redo, cursor: u64, parts: Vec<(Chain, EncodedPart)>) -> Self {
         let run = |(places, source): (_, &RedoSource)| match *source {
             RedoSource::Abandoned { frame, skip, .. } => Some(((frame, skip), places)),
             _ => None,
         };
         let (runs, total) = (redo.placed().filter_map(run).collect(), redo.transactions());
-        Self { runs, total, cursor, ahead: BTreeMap::new(), next_ahead: Vec::new() }
+        Self {
+            runs,
+            total,
+            cursor,
+            ahead: BTreeMap::new(),
+            next_ahead: Vec::new(),
+            nonces: OwedNonces::new(redo, parts).into(),
+        }
     }
 
     /// Moves past a frame with this cursor.

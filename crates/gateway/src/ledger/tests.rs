@@ -1,7 +1,7 @@
 use super::{Inherited, Losses};
 use crate::{
     block::Stage,
-    fixtures::{FAR, HOME, Story, crossing, transaction},
+    fixtures::{FAR, HOME, SIGNER, Story, crossing, transaction},
 };
 use flotilla_protocol::{Batch, ChainSet, Included, RedoSource};
 use std::sync::Arc;
@@ -136,6 +136,23 @@ fn a_ledger_that_begins_during_a_redo_knows_what_was_revoked() {
     story.execute(vec![Included { revisions: 2, ..crossing(0, true) }]);
     story.reorg(0);
     assert_eq!(story.ledger.losses(&hash).receipts, 3);
+}
+
+#[test]
+fn nonces_are_owed_at_home_until_the_redo_ends_even_through_another_reorg() {
+    let mut story = Story::new(0);
+    story.execute(vec![crossing(0, true)]);
+    story.seal();
+    story.execute(vec![crossing(1, true), crossing(2, false)]);
+    for _ in 0..2 {
+        story.reorg(1);
+        let owed = story.ledger.owed_nonces().unwrap();
+        assert_eq!([0, 1, 2, 3].map(|nonce| owed.includes(HOME, SIGNER, nonce)), [false, true, true, false]);
+        assert!(!owed.includes(FAR, SIGNER, 1));
+    }
+    story.redo_cursor = 2;
+    story.execute(vec![crossing(1, true), crossing(2, false)]);
+    assert!(story.ledger.owed_nonces().is_none());
 }
 
 #[test]

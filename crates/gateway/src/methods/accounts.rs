@@ -3,14 +3,22 @@
 use super::{Api, Reply, reads::arity};
 use crate::{error::RpcError, message::Params, render::Json};
 use alloy_eips::BlockId;
-use alloy_primitives::{B256, U256};
-use flotilla_protocol::{Chain, Key, Value};
+use alloy_primitives::{Address, B256, U256};
+use flotilla_protocol::{Branch, Chain, Key, Value};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// How long a `pending` nonce waits for a redo that may use it, and how often it is read again meanwhile.
+const REDO_WAIT: Duration = Duration::from_secs(8);
+const REDO_CHECK: Duration = Duration::from_millis(50);
 
 /// A read of one key.
 pub(super) struct Lookup {
     key: Key,
     block: BlockId,
     show: fn(Value) -> Json,
+    /// It asks which nonce to sign next.
+    is_next_nonce: bool,
 }
 
 impl Lookup {
@@ -19,16 +27,23 @@ impl Lookup {
     }
 
     pub fn nonce(params: &Params) -> Result<Self, RpcError> {
-        Self::of_account(params, |value| Json::quantity(value.as_account().nonce))
+        let read = Self::of_account(params, |value| Json::quantity(value.as_account().nonce))?;
+        Ok(Self { is_next_nonce: read.block.is_pending(), ..read })
     }
 
     pub fn storage(params: &Params) -> Result<Self, RpcError> {
         let key = Key::Storage(params.required(0)?, storage_key(&params.required::<String>(1)?)?);
-        Ok(Self { key, block: params.or_default(2)?, show: |value| Json::of(&B256::from(value.as_word())) })
+        let show = |value: Value| Json::of(&B256::from(value.as_word()));
+        Ok(Self { key, block: params.or_default(2)?, show, is_next_nonce: false })
     }
 
     fn of_account(params: &Params, show: fn(Value) -> Json) -> Result<Self, RpcError> {
-        Ok(Self { key: Key::Account(params.required(0)?), block: params.or_default(1)?, show })
+        Ok(Self {
+            key: Key::Account(params.required(0)?),
+            block: params.or_default(1)?,
+            show,
+            is_next_nonce: false,
+        })
     }
 }
 
@@ -43,8 +58,39 @@ pub(super) fn storage_key(text: &str) -> Result<U256, RpcError> {
 }
 
 impl Api {
-    pub(super) async fn look_up(&self, chain: Chain, Lookup { key, block, show }: Lookup) -> Reply {
+    pub(super) async fn look_up(
+        &self,
+        chain: Chain,
+        Lookup { key, block, show, is_next_nonce }: Lookup,
+    ) -> Reply {
+        if is_next_nonce && let Key::Account(signer) = key {
+            let nonce = timeout(REDO_WAIT, Box::pin(self.next_nonce(chain, signer))).await;
+            let late = || RpcError::unavailable("the next nonce is not known yet: a redo may still use it");
+            return nonce.unwrap_or_else(|_| Err(late())).map(Json::quantity);
+        }
         Ok(show(self.mirror.state(chain, block).await?.read(chain, key).await?))
+    }
+
+    /// A revoked transaction runs before its signer's new ones, unless it is dropped. So only the redo can tell.
+    async fn next_nonce(&self, chain: Chain, signer: Address) -> Result<u64, RpcError> {
+        loop {
+            // The ledger runs ahead of the state, so it is asked first.
+            let before = self.mirror.ledger().map(|ledger| (ledger.open_env().branch, ledger.owed_nonces()));
+            let nonce =
+                self.mirror.state(chain, BlockId::pending()).await?.account(chain, signer).await?.nonce;
+            let now = self.mirror.ledger()?.open_env().branch;
+            let Some((_, owed)) = before.ok().filter(|(branch, _)| *branch == now) else { continue };
+            let Some(owed) = owed else { return Ok(nonce) };
+            if !self.workers.run(move || Ok(owed.includes(chain, signer, nonce))).await? {
+                return Ok(nonce);
+            }
+            sleep(REDO_CHECK).await;
+        }
+    }
+
+    /// The current branch, unless it has a redo to finish.
+    fn settled_branch(&self) -> Option<Branch> {
+        self.mirror.ledger().ok().filter(|ledger| !ledger.is_redoing()).map(|ledger| ledger.open_env().branch)
     }
 
     /// Answers a read of one key at `latest` or `pending` if the key is in memory. That takes so little that it needs no turn,
@@ -63,13 +109,15 @@ impl Api {
         };
         let params = Params::parse(params).ok()?;
         params.at_most(arity(method)?).ok()?;
-        let Lookup { key, show, .. } =
+        let Lookup { key, show, is_next_nonce, .. } =
             parse(&params).ok().filter(|read| read.block.is_latest() || read.block.is_pending())?;
         self.mirror.held(chain, &key)?;
-        match self.mirror.catch_up().await {
-            Ok(()) => self.mirror.held(chain, &key).map(show).map(Ok),
-            Err(error) => Some(Err(error)),
+        let branch = if is_next_nonce { Some(self.settled_branch()?) } else { None };
+        if let Err(error) = self.mirror.catch_up().await {
+            return Some(Err(error));
         }
+        let value = self.mirror.held(chain, &key)?;
+        (!is_next_nonce || self.settled_branch() == branch).then(|| Ok(show(value)))
     }
 
     pub(super) async fn code(&self, chain: Chain, params: &Params<'_>) -> Reply {

@@ -176,7 +176,12 @@ impl Client {
             ("eth_subscribe" | "eth_unsubscribe", None) => {
                 Err(RpcError::InvalidRequest("notifications not supported: use a WebSocket".into()))
             }
-            _ => self.read(chain, method, raw_params, polling).await,
+            _ => {
+                if method == "eth_getTransactionCount" && matches!(self.origin, Origin::Client(..)) {
+                    api.prepare_nonce(raw_params).await;
+                }
+                self.read(chain, method, raw_params, polling).await
+            }
         };
         reply.inspect_err(|error| match error {
             RpcError::Refused(Refusal::Overloaded { reason, .. }) => {

@@ -11,7 +11,7 @@ use flotilla_protocol::{Chain, Refusal, Transaction};
 use serde_json::{Value, json};
 
 pub(super) enum Amendment {
-    /// The nonces of one sender's acknowledged transactions, in order. They count as far as they run unbroken.
+    /// The nonces of one sender's pending transactions, in order. They count as far as they run unbroken.
     Nonces(Vec<u64>),
     /// A pending transaction's shared bytes and its signer. It is rendered last, since its calls may wait in thousands.
     Transaction(Bytes, Address),
@@ -20,7 +20,19 @@ pub(super) enum Amendment {
     Refused(Chain, Refusal),
 }
 
+/// The account that an `eth_getTransactionCount` asks about, if it does so at `pending`.
+fn next_nonce_of(params: &Params) -> Option<Address> {
+    params.or_default(1).ok().filter(BlockId::is_pending).and_then(|_| params.required(0).ok())
+}
+
 impl Api {
+    /// A pending transaction can count towards a nonce only once its signer is known.
+    pub(super) async fn prepare_nonce(&self, params: Option<&str>) {
+        if Params::parse(params).is_ok_and(|params| next_nonce_of(&params).is_some()) {
+            self.sender.await_signers().await;
+        }
+    }
+
     /// It must be asked before the log's answer is: what leaves the pending set is in the log by then.
     pub(super) fn amendment(
         &self,
@@ -33,9 +45,7 @@ impl Api {
         let pending = || self.sender.get(&hash()?).filter(|(_, nonce)| Some(nonce.home) == chain);
         match method {
             "eth_getTransactionCount" => {
-                let params = params()
-                    .filter(|params| params.or_default(1).is_ok_and(|id: BlockId| id.is_pending()))?;
-                Some(Amendment::Nonces(self.sender.acknowledged_nonces(chain?, params.required(0).ok()?)))
+                Some(Amendment::Nonces(self.sender.pending_nonces(chain?, next_nonce_of(&params()?)?)))
             }
             "eth_getTransactionByHash" => {
                 pending().map(|(raw, nonce)| Amendment::Transaction(raw, nonce.signer))

@@ -47,6 +47,7 @@ use tokio::{
 };
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+const SIGNERS_CHECK: Duration = Duration::from_millis(2);
 
 pub struct Sender {
     node: Node,
@@ -242,7 +243,7 @@ impl Sender {
         self.pending().get(hash)
     }
 
-    /// Notes that the sender was told the hash, and so counts on the nonce being taken.
+    /// Notes that the sender was told the hash.
     pub fn acknowledge(&self, hash: &TxHash) {
         self.pending().acknowledge(hash, Instant::now());
     }
@@ -267,7 +268,15 @@ impl Sender {
         self.pending().refusal(hash)
     }
 
-    pub fn acknowledged_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
-        self.pending().acknowledged_nonces(home, signer)
+    /// Waits until the signers of all that is pending now are known.
+    pub async fn await_signers(&self) {
+        let asked = Instant::now();
+        while self.pending().oldest_unrecovered().is_some_and(|since| since <= asked) {
+            tokio::time::sleep(SIGNERS_CHECK).await;
+        }
+    }
+
+    pub fn pending_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
+        self.pending().nonces(home, signer)
     }
 }

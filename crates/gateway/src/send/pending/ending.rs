@@ -93,9 +93,7 @@ impl Pending {
         self.bytes -= waiting.raw.len();
         self.flow.windows.release(waiting.window, has_executed);
         self.deadlines.remove(&(waiting.deadline, *hash));
-        if waiting.acknowledged.is_some() {
-            self.acknowledged.remove(&(waiting.nonce, *hash));
-        }
+        self.by_nonce.remove(&(waiting.nonce, *hash));
         Some(waiting)
     }
 

@@ -27,7 +27,7 @@ use flotilla_protocol::{
 };
 use flow::Flow;
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 use tokio::sync::oneshot;
@@ -61,8 +61,10 @@ pub struct Pending {
     deferred: Vec<TxHash>,
     /// When a sweep must next look at each transaction.
     deadlines: BTreeSet<(Instant, TxHash)>,
-    /// The transactions whose senders were told a hash, and so count on their nonces. Two may have the same.
-    acknowledged: BTreeSet<(Nonce, TxHash)>,
+    /// Those whose signers are known. Two may have the same nonce.
+    by_nonce: BTreeSet<(Nonce, TxHash)>,
+    /// In order of admission, from the oldest whose signer may be unknown.
+    admitted: VecDeque<TxHash>,
     /// Why those that are gone were refused.
     refused: Recent<TxHash, (Chain, Refusal)>,
     /// By the start of its hash, each transaction that has executed or was left with a builder.
@@ -128,7 +130,8 @@ impl Pending {
             backed_up_since: None,
             deferred: Vec::new(),
             deadlines: BTreeSet::new(),
-            acknowledged: BTreeSet::new(),
+            by_nonce: BTreeSet::new(),
+            admitted: VecDeque::new(),
             refused: Recent::new(KEPT_REFUSALS),
             known: Recent::new(KNOWN_TRANSACTIONS),
             epoch: 0,
@@ -177,6 +180,7 @@ impl Pending {
         self.waiting.insert(transaction.hash, waiting);
         self.deadlines.insert((deadline, transaction.hash));
         self.refused.remove(&transaction.hash);
+        self.admitted.push_back(transaction.hash);
         self.intake.push(lane, gas_limit, transaction);
         Ok(receiver)
     }
@@ -185,8 +189,19 @@ impl Pending {
         self.intake.len()
     }
 
+    /// When the oldest transaction whose signer is unknown came.
+    pub fn oldest_unrecovered(&mut self) -> Option<Instant> {
+        loop {
+            match self.waiting.get(self.admitted.front()?) {
+                Some(waiting) if waiting.stage == Stage::Recovering => return Some(waiting.since),
+                _ => self.admitted.pop_front(),
+            };
+        }
+    }
+
     pub fn take_unrecovered(&mut self, most: usize, now: Instant) -> Vec<Transaction> {
         self.refuse_late(now);
+        self.oldest_unrecovered();
         let mut taken = Vec::new();
         self.intake.serve(now, |transaction| {
             taken.push(transaction);
@@ -204,9 +219,7 @@ impl Pending {
             Some(signer) => {
                 (waiting.nonce.signer, waiting.stage) = (signer, Stage::Queued);
                 self.outbox.push(waiting.lane, waiting.gas_limit, hash);
-                if waiting.acknowledged.is_some() {
-                    self.acknowledged.insert((waiting.nonce, hash));
-                }
+                self.by_nonce.insert((waiting.nonce, hash));
             }
             None => self.conclude(&hash, Outcome::Refused(Refusal::InvalidSender)),
         }
@@ -302,13 +315,10 @@ impl Pending {
         Some((waiting.raw.clone(), waiting.nonce))
     }
 
-    /// Notes that the sender is told the hash. Then its nonce is listed, waits longer if it is early, and a refusal is kept.
+    /// Notes that the sender is told the hash. Then it waits longer if its nonce is early, and a refusal is kept.
     pub fn acknowledge(&mut self, hash: &TxHash, now: Instant) {
         if let Some(waiting) = self.waiting.get_mut(hash) {
             waiting.acknowledged.get_or_insert(now);
-            if waiting.stage != Stage::Recovering {
-                self.acknowledged.insert((waiting.nonce, *hash));
-            }
         }
     }
 
@@ -316,9 +326,9 @@ impl Pending {
         self.waiting.get_mut(hash).into_iter().for_each(|waiting| waiting.is_early = true);
     }
 
-    /// The nonces of one sender's acknowledged transactions, in order.
-    pub fn acknowledged_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
+    /// The nonces of one sender's transactions, in order.
+    pub fn nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
         let at = |nonce, byte| (Nonce { home, signer, nonce }, TxHash::repeat_byte(byte));
-        self.acknowledged.range(at(0, 0)..=at(u64::MAX, u8::MAX)).map(|(held, _)| held.nonce).collect()
+        self.by_nonce.range(at(0, 0)..=at(u64::MAX, u8::MAX)).map(|(held, _)| held.nonce).collect()
     }
 }

@@ -159,10 +159,10 @@ fn a_search_that_a_takeover_overtook_settles_nothing() {
 fn expiry_is_not_a_refusal() {
     let (mut pending, mut outcome) = forwarded(1);
     pending.acknowledge(&hash(0), Instant::now());
-    assert_eq!(pending.acknowledged_nonces(HOME, SIGNER), [0]);
+    assert_eq!(pending.nonces(HOME, SIGNER), [0]);
     pending.sweep(Instant::now() + 2 * limits::PENDING_LIFETIME);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
-    assert!(pending.acknowledged_nonces(HOME, SIGNER).is_empty());
+    assert!(pending.nonces(HOME, SIGNER).is_empty());
 }
 
 /// Offers transactions to a gateway that checks 2,000 signatures a second, and whose builder is instant. Returns how
@@ -257,6 +257,19 @@ fn a_follower_that_restarts_finds_the_same_builder() {
 }
 
 #[test]
+fn every_nonce_is_listed_once_its_signer_is_known_and_until_then_none_is_sure() {
+    let (mut pending, start) = (Pending::default(), Instant::now());
+    let came = |nonce| start + Duration::from_micros(nonce);
+    (0..3).for_each(|nonce| drop(admit(&mut pending, nonce, came(nonce))));
+    for (nonce, oldest) in [(1, Some(0)), (0, Some(2)), (2, None)] {
+        pending.recovered(hash(nonce), Some(SIGNER));
+        assert_eq!(pending.oldest_unrecovered(), oldest.map(came));
+    }
+    drop(pending.executed(&hash(0), came(3)));
+    assert_eq!(pending.nonces(HOME, SIGNER), [1, 2]);
+}
+
+#[test]
 fn a_refused_rival_leaves_the_nonce_listed() {
     let ((mut pending, _), now) = (forwarded(1), Instant::now());
     let rival = call(HOME, TARGET, vec![1]);
@@ -264,12 +277,12 @@ fn a_refused_rival_leaves_the_nonce_listed() {
     // The hash may be given before the signer is known.
     pending.acknowledge(&rival.hash, now);
     pending.recovered(rival.hash, Some(SIGNER));
-    assert_eq!(pending.acknowledged_nonces(HOME, SIGNER), [0]);
+    assert_eq!(pending.nonces(HOME, SIGNER), [0, 0]);
     pending.acknowledge(&hash(0), now);
     pending.take_batch(1, 1, Instant::now());
     pending.refused(1, rival.hash, Refusal::NonceTaken, now).unwrap();
     pending.settle(1, rival.hash, Outcome::Refused(Refusal::NonceTaken));
-    assert_eq!((pending.len(), pending.acknowledged_nonces(HOME, SIGNER)), (1, vec![0]));
+    assert_eq!((pending.len(), pending.nonces(HOME, SIGNER)), (1, vec![0]));
 }
 
 #[test]

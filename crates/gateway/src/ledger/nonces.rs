@@ -1,0 +1,47 @@
+//! The nonces that an unfinished redo may use. Most redos are never asked, so each chain's are read on demand.
+
+use alloy_primitives::{Address, Bytes};
+use flotilla_protocol::{Chain, EncodedPart, MAX_CHAINS, Redo, RedoSource, Transaction, authorities};
+use foldhash::HashSet;
+use std::sync::OnceLock;
+
+/// Those of abandoned transactions, competing ones, and the authorizations in both. It may list some that are dealt with.
+pub struct OwedNonces {
+    parts: Vec<(Chain, EncodedPart)>,
+    competing: Vec<Bytes>,
+    /// By chain index.
+    read: [OnceLock<HashSet<(Address, u64)>>; MAX_CHAINS as usize],
+}
+
+impl OwedNonces {
+    pub(super) fn new(redo: &Redo, parts: Vec<(Chain, EncodedPart)>) -> Self {
+        let raw = |source: &RedoSource| match source {
+            RedoSource::Competing(raw) => Some(raw.clone()),
+            _ => None,
+        };
+        Self {
+            parts,
+            competing: redo.sources.iter().filter_map(raw).collect(),
+            read: [const { OnceLock::new() }; _],
+        }
+    }
+
+    /// The first question about a chain decodes all of its parts.
+    pub fn includes(&self, chain: Chain, signer: Address, nonce: u64) -> bool {
+        self.read[chain.index()].get_or_init(|| self.read(chain)).contains(&(signer, nonce))
+    }
+
+    /// What cannot be decoded cannot be redone either.
+    fn read(&self, chain: Chain) -> HashSet<(Address, u64)> {
+        let parts = self.parts.iter().filter(|(on, _)| *on == chain);
+        let abandoned = parts.flat_map(|(_, part)| part.decode_senders()).flat_map(|(_, senders)| senders);
+        let is_here = |raw: &&Bytes| {
+            Transaction::with_signer((*raw).clone(), Address::ZERO).is_ok_and(|it| it.home == chain)
+        };
+        let competing =
+            self.competing.iter().filter(is_here).flat_map(|raw| Transaction::recover(raw.clone()));
+        let competing = competing
+            .flat_map(|it| authorities(&it.raw).into_iter().chain([(it.signer, Some(it.nonce()), false)]));
+        abandoned.chain(competing).filter_map(|(signer, nonce, _)| Some((signer, nonce?))).collect()
+    }
+}
