@@ -11,3 +11,6 @@ cannot rebuild these states, because a transaction that has not run may be on no
 be written to the log before its hash is given, so anyone with no funds could fill the log.
 
 **Test.** `known-issues.test.mjs`: K13, which is expected to fail.
+
+**A second part, also open.** Chain nodes number a dropped transaction's listings in one byte. Once one transaction has been dropped with 255 lost receipts, which takes as many reorgs,
+its `revisions` no longer counts later drops. A fix was not tried: longer index keys for the later listings would do. Its test is `known_k13_…` in `chain/src/index/tests.rs`.

@@ -88,3 +88,15 @@ fn a_journal_that_is_cut_before_a_pruning_is_corrupt() {
     std::os::unix::fs::FileExt::write_all_at(&journal, &[0; 32], 0).unwrap();
     assert!(matches!(open(), Err(crate::Error::Corrupt(_))));
 }
+
+#[test]
+#[should_panic(expected = "K13:")]
+fn known_k13_every_listing_of_a_dropped_transaction_is_counted() {
+    let data = tempfile::tempdir().unwrap();
+    let history = History::open(&StoreDir::incoming(data.path()).unwrap(), Budget::new(1, 1)).unwrap();
+    let (chain, hash, mut batch) = (Chain::new(1).unwrap(), B256::repeat_byte(1), history.batch());
+    batch.drops(chain, &hash, 1, &[3; 300]).unwrap();
+    batch.commit().unwrap();
+    let [_, drops] = history.listings(chain, &super::prefix_of(&hash)).unwrap();
+    assert_eq!(drops.len(), 300, "K13: the count stops");
+}
