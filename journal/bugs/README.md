@@ -157,6 +157,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N146: the log waited if the old leader died during a cold start](N146-leader-dies-in-doubt.md)
 - [N147: `up` waited for a revoked chain node](N147-up-waits-for-revoked.md)
 - [N148: archiving never resumed after a hung mount was replaced](N148-remounted-archive.md)
+- [N149: the `pending` nonce went back during a redo](N149-pending-nonce-in-a-redo.md)
+- [N150: the `pending` nonce left out a sync send that had timed out](N150-pending-nonce-after-a-timeout.md)
 - [N151: a drained chain node that was switched off stopped every cold start](N151-drained-node-stops-log.md)
 - [N220: a restarted gateway did not announce the resend of a dropped transaction](N220-resend-not-announced.md)
 - [N230: some methods ignored surplus arguments](N230-surplus-arguments.md)
