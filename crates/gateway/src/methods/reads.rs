@@ -64,7 +64,7 @@ pub(super) fn arity(method: &str) -> Option<usize> {
     })
 }
 
-/// Whether a gateway that only sends can answer it. Its ledger has no transactions, and its view no state.
+/// Whether a gateway that only sends answers it itself. It keeps no state, and serves no transactions.
 fn needs_no_frames(method: &str) -> bool {
     matches!(
         method,
