@@ -122,7 +122,7 @@ times the cache unless we built a second level of them on disk. [Tablets](full-s
 Reading buckets with `pread` was about 10 of the 61 µs a transaction that two copies took in a running cluster, and walking the tree, which is all cache misses, 5 more.
 
 - **A table that should be in the page cache is mapped** (5b56025). Bytes are copied out and checked as before. A cold table still uses `pread`, with its hints to the disk. So do small
-  reads on the runtime's threads, because a map cannot refuse to wait. The price is that a failing disk stops the node with SIGBUS, where it gave an error.
+  reads on the runtime's threads, because a map cannot refuse to wait. A failing disk then raises SIGBUS, which [a handler](bugs/K21-sigbus.md) turns into an error.
 - **The walk touches what up to 48 keys will need,** in the tree, the table and each run, so that it waits for them together.
 
 The `store` example (8 chains of 1M keys, 30,000 transactions a slot) gained only 3 to 6%, in two pairs of runs. In its profile `pread` is gone, and the walk of the upper tree went from 1.9 to 0.6 µs a transaction,

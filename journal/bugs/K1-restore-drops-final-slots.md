@@ -23,7 +23,11 @@ and each voter gets every record as frames. Where records are nowhere but the ch
 Two machines can now restore to one slot with different ledgers, so a restored log's Raft term comes from a hash of its ledger. Voters
 that differ refuse to join.
 
-**Still lost:** the open slot, and what a redo still owed. Slots that a chain node stored under 0.2.0 have no header there. With no
+**The open slot** was void at first. Now each voter leaves its ledger too, and the restored log begins with the redo that a reorg back to its newest slot would have made in the latest of those. That covers the open slot,
+the whole frames of a slot that is not whole, and what an earlier redo still owed. Sealing the open slot as it stood was simpler, but the surviving voter may lack its last frames, and the block would then have
+a lost block's hash with fewer transactions. The test is `the_open_slots_transactions_that_a_disk_still_has_are_redone`.
+
+**Still lost:** transactions in frames that no disk has, or that no voter's ledger lists. A frame alone does not show that it was ever committed. With no
 archive, chain nodes keep only `blocks_mib` of blocks, so older records are gone with the log's disks, though the state is not.
 
 **Tests,** in `crates/cli/tests/cluster/restore.rs`: `chain_nodes_make_up_for_what_the_archive_lacks`,

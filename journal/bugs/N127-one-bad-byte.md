@@ -9,4 +9,12 @@ Damage that hides what was final, in a Raft log or a chain store's head, counts 
 
 **Tests.** `one_damaged_frame_does_not_cost_the_rest_of_a_disk` and `a_disk_that_hides_what_was_final_is_given_up_only_by_force` in `crates/cli/tests/cluster/restore.rs`.
 
-**Left.** The frames beside a corrupt Raft log, the blocks beside a corrupt head, and a segment whose own head is corrupt are not used.
+**The rest** came later:
+
+| Corrupt | What is used | Test |
+|---|---|---|
+| A Raft log | The frames, and the listings of final slots that lie among them | `the_frames_beside_a_corrupt_raft_log_are_used` |
+| A store's head | Its headers and blocks. A slot was final if it has roots and `FINALITY_DEPTH` descendants. | `the_blocks_beside_a_stores_corrupt_head_are_used` |
+| A segment's head | Its records. The salt comes from running the last record's CRC backwards. | `the_frames_after_a_segments_corrupt_head_are_used` |
+
+The first two still need `--force`, since the damage may hide a later final slot. Taking the salt from any record that fits would let users' data pass for a record, so a segment whose head and end are both damaged stays unread.

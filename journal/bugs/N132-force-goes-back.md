@@ -8,4 +8,4 @@
 
 **Test.** `force_never_goes_back_to_a_history_that_was_given_up` in `crates/cli/tests/cluster/restore.rs`.
 
-**Left.** A disk with a higher branch than the archive's is still believed across a gap. It is normally of the later history.
+A disk with a higher branch than the archive's is of the later history, and is rightly believed across a gap. [N144](N144-given-up-history-first.md) made this one rule for all that `restore` reads.

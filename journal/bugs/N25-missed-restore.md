@@ -8,4 +8,7 @@
 
 **Left.** A gateway cannot check one part of a block, as read for a receipt, or a state read. It does not fetch the headers of blocks that a node calls empty in a range of logs, which would take a lookup for every slot. So a chain node that runs through a restore while cut off from the log alone is believed there.
 
+`known_n25_…` in `crates/cli/tests/cluster/known.rs` shows that. A node that refused reads whenever it lost the log would close it, but would stop final reads in every outage of the log. Readers all restart at a restore, so
+each could instead compare a node's final record with the log's once, before it first believes that node. That is not built.
+
 **Tests.** N24's, and `a_block_is_refused_unless_it_has_just_its_headers_parts`. A gateway hashes each old block that it reads.

@@ -11,3 +11,5 @@ chain nodes will need in its place, and writes damaged or missing ones again fro
 **Test.** `a_snapshot_stands_in_for_records_only_if_all_of_it_is_whole` in `crates/cli/tests/cluster/restore.rs`.
 
 **Cost.** Each run of `restore` reads every shard's snapshot once, and all records since, on machines with no voter too.
+
+While an index is rebuilt, lookups that need the lost part fail, and never say "unknown". That stays: the answer is then only in the records, and reading those is the rebuild.

@@ -12,6 +12,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K14: a block's `stateRoot` changes under its hash (open)](K14-state-root.md)
 - [K19: clients can take a gateway past its 1 GiB (partly fixed)](K19-gateway-memory.md)
 - [K15 and K16: a transaction that crashed the builder crashed its successors (fixed in part)](K15-crash-passes-on.md)
+- [K21: a failing disk killed a chain node with SIGBUS](K21-sigbus.md)
 - [K22: with three voters, a restart while another is down stops the log (open)](K22-restart-beside-a-dead-voter.md)
 - [K23: an engine fault outside programs survived a rejected record (fixed in part)](K23-engine-fault-survives.md)
 - [K24: a call that takes longer than a slot was always refused (fixed in part)](K24-longer-than-a-slot.md)
@@ -91,6 +92,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N73: a builder's task could die unseen](N73-builder-tasks.md)
 - [N73: a gateway's or a verifier's task could die unseen](N73-gateway-tasks.md)
 - [N73: a log node's writer could die unseen](N73-log-tasks.md)
+- [N73: a chain node's task could die unseen](N73-chain-tasks.md)
 - [N74: resends in a long redo could stop all intake](N74-held-refusals.md)
 - [N76: a nonce that an authorization had made next waited 5 s](N76-nonce-used-by-authorization.md)
 - [N77 and N241: work that gas did not bound](N77-recompiling-stalls.md)
@@ -128,9 +130,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N114: `restore` replaced a running voter's log](N114-restore-over-a-running-voter.md)
 - [N115: a voter's key can revoke any node (open)](N115-voter-revokes.md)
 - [N116 and N117: voters in doubt elected a leader](N116-election-in-doubt.md)
-- [N118: `shards replace` waits for ever after a split (open)](N118-replace-after-split.md)
+- [N118: `shards replace` waited for ever after a split](N118-replace-after-split.md)
 - [N119: a moved directory of 0.2.0 did not start if it had run under another spelling](N119-respelt-directory.md)
-- [N120: a replaced chain node is ready without old state (open)](N120-replaced-node-lacks-old-state.md)
+- [N120: a replaced chain node was ready without old state](N120-replaced-node-lacks-old-state.md)
 - [N121: reads of one pending transaction took a gateway past 3 GiB](N121-pending-reads-exhaust-memory.md)
 - [N122: resends through a sending gateway took the full one past 3.5 GiB](N122-resends-exhaust-memory.md)
 - [N123: a slow redo called a nonce with no gap too high](N123-false-nonce-gap.md)
@@ -143,8 +145,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N131: a log leader that lost one shard's holders stayed](N131-leader-loses-one-shard.md)
 - [N132: `restore --force` preferred a longer history that had been given up](N132-force-goes-back.md)
 - [N133: one failure slowed the archive's mending](N133-mending-stalls.md)
-- [N134: `restore` cannot use slots that chain nodes stored under 0.2.0 (open)](N134-old-chain-disks.md)
-- [N135: `restore` cannot use a snapshot from before a split (open)](N135-snapshot-before-split.md)
+- [N134: `restore` could not use slots that chain nodes stored under 0.2.0](N134-old-chain-disks.md)
+- [N135: `restore` could not use a snapshot from before a split](N135-snapshot-before-split.md)
 - [N136: a lost tunnel left subscriptions silent](N136-lost-tunnel.md)
 - [N137: reads by block and index delayed sends](N137-reads-by-index.md)
 - [N138: queued proofs shut out reads](N138-queued-proofs.md)
@@ -152,7 +154,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N140: an estimate called a valid `run` reverted](N140-estimate-of-a-run.md)
 - [N141: a call over a long list timed out at an older block](N141-long-list-times-out.md)
 - [N142: a stand-in with a hung disk counted as a copy](N142-hung-stand-in.md)
-- [N144: with no archive, `restore --force` can bring back a given-up history (open)](N144-given-up-history-first.md)
+- [N144: with no archive, `restore --force` could bring back a given-up history](N144-given-up-history-first.md)
 - [N145: an empty archive was never written](N145-empty-archive-not-written.md)
 - [N146: the log waited if the old leader died during a cold start](N146-leader-dies-in-doubt.md)
 - [N147: `up` waited for a revoked chain node](N147-up-waits-for-revoked.md)
@@ -160,6 +162,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N149: the `pending` nonce went back during a redo](N149-pending-nonce-in-a-redo.md)
 - [N150: the `pending` nonce left out a sync send that had timed out](N150-pending-nonce-after-a-timeout.md)
 - [N151: a drained chain node that was switched off stopped every cold start](N151-drained-node-stops-log.md)
+- [N152: `restore` printed the same line everywhere, but the voters refused each other](N152-restore-with-unequal-configs.md)
+- [N153: chain machines restored without an archive that was added later](N153-restore-misses-added-archive.md)
 - [N220: a restarted gateway did not announce the resend of a dropped transaction](N220-resend-not-announced.md)
 - [N230: some methods ignored surplus arguments](N230-surplus-arguments.md)
 - [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)

@@ -36,6 +36,7 @@ mod proof;
 mod readiness;
 mod recall;
 mod records;
+mod reheading;
 mod salvage;
 mod service;
 mod snapshot;
@@ -47,8 +48,9 @@ mod witnesses;
 
 pub use error::Error;
 pub use ledger::Ledger;
+pub use reheading::rehead;
 pub use salvage::{ChainDisk, Soundness, check_snapshot};
-pub use snapshot::{snapshot_belongs_to, snapshot_folder, snapshot_slots};
+pub use snapshot::{snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources};
 pub use stored::Stored;
 pub use witnesses::{MAX_WITNESS_SLOTS, MIN_WITNESS_SLOTS, WITNESS_BYTES};
 
@@ -95,7 +97,7 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let finder = index::Finder::new(log.clone(), budget.recalled_blocks() / 4);
     let (placements, suspect) = (log.placements(), finder.suspect.clone());
     let service = Service::new(published.clone(), failures, recall, finder, node.spec.threads)?;
-    let router = transfer::add_routes(service.clone().router(), service);
+    let router = transfer::add_routes(service.clone().router(), service, node.net.alarm.clone());
     let router = flotilla_view::add_relay_routes(router, &node.net, placements.clone());
     let stores = published.clone();
     let router = router.route(move |GetFinalHeader(slot)| records::serve(stores.borrow().clone(), slot));

@@ -7,11 +7,18 @@ use crate::{
     history::History,
     records,
     snapshot::{self, Snapshot, snapshot_folder},
+    witnesses,
 };
-use flotilla_log::server::{Archive, ArchiveError, restore::Remains};
-use flotilla_protocol::{RecordHash, Shard, Slot};
+use flotilla_log::{
+    SlotInfo,
+    server::{
+        Archive, ArchiveError,
+        restore::{Remains, Unheaded},
+    },
+};
+use flotilla_protocol::{FINALITY_DEPTH, RecordHash, Shard, Slot};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 const OBJECTS_AT_ONCE: usize = 8;
 
@@ -22,16 +29,43 @@ pub struct ChainDisk {
     pub slot: Slot,
     pub record: RecordHash,
     pub shards: Vec<Shard>,
+    /// Whether some of its index has gone to an archive, which shows that the cluster has one.
+    pub has_archive: bool,
 }
 
 impl ChainDisk {
     pub fn open(settings: &Settings) -> Result<Option<Self>> {
         let dir = StoreDir::of(&settings.data_dir);
-        let head = dir.exists()?.then(|| History::open(&dir, settings.budget)?.head()).transpose()?;
-        Ok(head.map(|head| {
-            let shards = head.roots.into_keys().collect();
-            Self { dir, slot: head.slot, record: head.record, shards }
+        if !dir.exists()? {
+            return Ok(None);
+        }
+        let history = History::open(&dir, settings.budget)?;
+        let (head, has_archive) = (history.head()?, history.has_archived_rows());
+        Ok(Some(Self {
+            dir,
+            slot: head.slot,
+            record: head.record,
+            shards: head.roots.into_keys().collect(),
+            has_archive,
         }))
+    }
+
+    /// The blocks and headers of a store whose head is corrupt, and none of its state. A slot was final if it was
+    /// verified, and enough were sealed on top of it.
+    pub fn headless(settings: &Settings) -> Self {
+        let dir = StoreDir::of(&settings.data_dir);
+        let disk = Self { dir, slot: 0, record: RecordHash::ZERO, shards: Vec::new(), has_archive: false };
+        let if_final = |slot| {
+            let info = disk.header(slot).filter(|info| info.roots.is_some())?;
+            let child_of = |parent, slot| {
+                disk.header(slot).filter(|it| it.header.env.parent == parent).map(|it| it.header.hash())
+            };
+            (slot + 1..=slot + FINALITY_DEPTH).try_fold(info.header.hash(), child_of)?;
+            Some((slot, info.header.hash()))
+        };
+        let (slot, record) =
+            BTreeSet::from_iter(disk.slots()).into_iter().rev().find_map(if_final).unwrap_or_default();
+        Self { slot, record, ..disk }
     }
 
     /// Those that it has blocks of, in no order. Some are not final.
@@ -40,11 +74,21 @@ impl ChainDisk {
         files.filter_map(|file| file.file_name().to_str()?.parse().ok())
     }
 
+    pub fn header(&self, slot: Slot) -> Option<SlotInfo> {
+        records::read(&self.dir, slot, self.slot).ok().flatten()
+    }
+
     /// Leaves out what is damaged, since another disk may have it.
     pub fn remains(&self, slot: Slot) -> Remains {
         let mut remains = Remains::default();
-        remains.headers.extend(records::read(&self.dir, slot, self.slot).ok().flatten());
+        remains.headers.extend(self.header(slot));
         remains.blocks = blocks::read_all(&self.dir, slot).unwrap_or_default();
+        if remains.headers.is_empty()
+            && let Ok(Some((record, witnesses))) = witnesses::read_all(&self.dir, slot)
+        {
+            let (is_final, blocks) = (slot <= self.slot, remains.blocks.clone());
+            remains.unheaded.push(Unheaded { record, is_final, blocks, witnesses });
+        }
         remains
     }
 }

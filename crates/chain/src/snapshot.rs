@@ -50,6 +50,11 @@ pub fn snapshot_folder(shard: Shard) -> String {
     format!("snapshots/{}-{}-{}", shard.chain, shard.bits, shard.index)
 }
 
+/// The shards whose snapshots have this one's state: itself, and then those that it may have been split from.
+pub fn snapshot_sources(shard: Shard) -> impl Iterator<Item = Shard> {
+    (0..=shard.bits).rev().map(move |bits| shard.ancestor(bits))
+}
+
 /// The slot of the snapshot that has this name in its folder, and the last slot of its index.
 pub fn snapshot_slots(name: &str) -> Option<(Slot, Slot)> {
     let mut numbers = name.split('-').map(|number| number.parse().ok());
@@ -191,8 +196,14 @@ impl<'a> Reader<'a> {
 }
 
 impl Supply for Reader<'_> {
-    fn size(&self, _: Shard) -> Size {
-        self.snapshot.size
+    fn size(&self, shard: Shard) -> Size {
+        let (Size { leaves, bytes }, bits) =
+            (self.snapshot.size, shard.bits - self.snapshot.slices.shard.bits);
+        Size { leaves: leaves >> bits, bytes: bytes >> bits }
+    }
+
+    fn is_checked_later(&self) -> bool {
+        true
     }
 
     fn slice(&self, shard: Shard, slices: Grid, number: usize) -> BoxFuture<'_, Result<Bytes, Failure>> {

@@ -11,6 +11,7 @@ use flotilla_protocol::{
     rpc::shard::{PIECE_BYTES, Piece, ShardError, WitnessPiece},
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// A node keeps the witnesses of at least this many final slots,
 pub const MIN_WITNESS_SLOTS: usize = 16;
@@ -18,6 +19,8 @@ pub const MIN_WITNESS_SLOTS: usize = 16;
 pub const MAX_WITNESS_SLOTS: usize = 4096;
 /// as long as they fit in this.
 pub const WITNESS_BYTES: u64 = 512 << 20;
+
+type Witnesses = BTreeMap<Shard, Vec<u8>>;
 
 #[derive(Serialize, Deserialize)]
 struct Footer {
@@ -70,6 +73,16 @@ pub fn extend(
     let old = old.iter().map(|(shard, piece)| (*shard, &piece[..]));
     let all = old.chain(new.iter().map(|(shard, witness)| (*shard, &witness[..])));
     window::rewrite(&dir.witnesses(), slot, |file| fill(file, record, all))
+}
+
+/// The record that a slot's file is of, and each shard's witness.
+pub fn read_all(dir: &StoreDir, slot: Slot) -> Result<Option<(RecordHash, Witnesses)>> {
+    let Some(file) = SlotFile::open(&dir.witnesses(), slot)? else { return Ok(None) };
+    let (Footer { record, pieces }, mut all) = (file.footer()?, Witnesses::new());
+    for (shard, extent) in pieces {
+        all.entry(shard).or_default().extend_from_slice(&file.read(&extent)?);
+    }
+    Ok(Some((record, all)))
 }
 
 /// A piece of a witness. `None` if the node has none for that slot and shard.

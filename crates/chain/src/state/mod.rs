@@ -3,6 +3,7 @@
 //! Neither ever changes, so a [`State`] is a cheap snapshot, and its readers wait for nobody.
 
 pub mod leaves;
+mod mapped;
 mod run;
 mod table;
 

@@ -4,7 +4,7 @@
 //! of their XXH3, seeded with its number; an empty one takes no room. The offsets stay in memory, so
 //! any key costs one read.
 
-use super::{Grid, Size, leaves};
+use super::{Grid, Size, leaves, mapped::Mapped};
 use crate::{
     budget::Budget,
     error::{At, Error, Result},
@@ -13,7 +13,6 @@ use crate::{
 use alloy_primitives::B256;
 use flotilla_protocol::{Shard, Slot};
 use flotilla_trie::{BucketHasher, Leaf, Tree};
-use memmap2::Mmap;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::File,
@@ -51,7 +50,7 @@ pub struct Table {
     pub leaves: u64,
     offsets: Vec<u64>,
     /// The whole file, if it is likely to be in the page cache. A system call would cost more than the rest of a read.
-    mapped: Option<Mmap>,
+    mapped: Option<Mapped>,
     file: File,
     path: PathBuf,
 }
@@ -92,9 +91,7 @@ impl Table {
             os::reads_are_random(&file);
             None
         } else {
-            #[expect(unsafe_code)]
-            // SAFETY: nothing writes to a finished table. Bytes are copied out before they are checked or used.
-            Some(unsafe { Mmap::map(&file) }.at(&path)?)
+            Some(Mapped::new(&file, &path)?)
         };
         Ok((
             Self { grid, slot, leaves, offsets, mapped, file, path },
@@ -126,7 +123,9 @@ impl Table {
         let Some(mapped) = &self.mapped else { return };
         let starts = Vec::from_iter(buckets.map(|bucket| self.offsets[bucket] as usize));
         let lines = starts.iter().flat_map(|start| (0..TOUCHED_LINES).map(move |line| start + 64 * line));
-        black_box(lines.filter_map(|place| mapped.get(place)).fold(0, |sum, byte| sum ^ byte));
+        mapped.read(|bytes| {
+            black_box(lines.filter_map(|place| bytes.get(place)).fold(0, |sum, byte| sum ^ byte))
+        });
     }
 
     /// The leaves of some buckets, in order.
@@ -136,7 +135,7 @@ impl Table {
         // A page of the map may have to come from the disk, and nothing would say so.
         if let Some(mapped) = self.mapped.as_ref().filter(|_| !*cached_only) {
             buffer.clear();
-            buffer.extend_from_slice(&mapped[start as usize..end as usize]);
+            mapped.read(|bytes| buffer.extend_from_slice(&bytes[start as usize..end as usize]));
         } else {
             buffer.resize((end - start) as usize, 0);
             let read = if *cached_only { os::read_cached } else { File::read_exact_at };

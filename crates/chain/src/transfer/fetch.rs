@@ -8,8 +8,8 @@ use crate::{
     Ledger,
     error::{Failure, Result},
 };
-use flotilla_protocol::Shard;
-use std::{collections::BTreeMap, time::Duration};
+use flotilla_protocol::{Shard, Slot};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 use tokio::time::{Instant, sleep};
 
 /// How long to wait for copies that are down or failing, before leaving their shards to the archive.
@@ -21,6 +21,7 @@ impl Job<'_> {
     /// Those of the missing shards that other nodes can supply.
     pub(super) async fn copy_from_nodes(&self) -> Result<Option<Ledger>, Failure> {
         let (mut copies, mut failed, mut deadline) = (0, Vec::new(), Instant::now() + PATIENCE);
+        let mut misses = 0;
         while copies < MAX_COPIES {
             let (node, placement) = (&self.keeper.node, self.keeper.placements.borrow().clone());
             let (reached, silent) = survey(&node.net, &placement, &self.missing).await;
@@ -32,7 +33,9 @@ impl Job<'_> {
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
-            let Some(sources) = Sources::choose(reached, &wanted, &failed).await else {
+            let start = |readable| self.start(&wanted, readable, misses);
+            let Some(sources) = Sources::choose(reached, &wanted, &failed, start).await else {
+                misses += 1;
                 if wanted.is_empty() || is_late {
                     break;
                 }
@@ -56,6 +59,25 @@ impl Job<'_> {
             sleep(RETRY_PAUSE).await;
         }
         Ok(None)
+    }
+
+    /// The slot to copy. An empty node that readers already ask is ready as soon as it has caught up, and the other
+    /// copies may then go. So it starts where its read window does. The sources' windows move on meanwhile, so each
+    /// time that it `misses` them it aims further in.
+    fn start(&self, wanted: &[Shard], readable: RangeInclusive<Slot>, misses: u32) -> Slot {
+        let (oldest, newest) = readable.into_inner();
+        if !self.held.is_empty() || !self.is_late() {
+            return newest;
+        }
+        let wholes = self.made_of(wanted);
+        let rooted = |&part: &Shard| {
+            wholes.iter().filter(|whole| whole.includes(part)).map(|&whole| self.first_rooted(whole)).min()
+        };
+        let first = wanted
+            .iter()
+            .filter_map(rooted)
+            .fold(newest.saturating_sub(self.settings.read_window), Slot::max);
+        first.max(oldest.saturating_add(2u64.saturating_pow(misses) - 1)).min(newest)
     }
 
     async fn attempt(&self, sources: &Sources) -> Result<Ledger, Failure> {

@@ -34,6 +34,11 @@ pub trait Supply: Sync {
     fn slice(&self, shard: Shard, slices: Grid, number: usize) -> BoxFuture<'_, Result<Bytes, Failure>>;
 
     fn blame(&self, shard: Shard, cause: Error) -> Failure;
+
+    /// Whether it may give a shard from before that was split off, when the log has no root for it.
+    fn is_checked_later(&self) -> bool {
+        false
+    }
 }
 
 /// Returns each tablet's root, if they combine into the `verified` ones.
@@ -49,7 +54,9 @@ pub async fn copy(
     let checkable = Vec::from_iter(shards.iter().copied().filter(|shard| {
         verified.get(shard.chain.index()).is_some_and(|roots| roots.shards.len() >= 1 << shard.bits)
     }));
-    if let Some(part) = parts.iter().find(|part| !part.is_covered_by(&checkable)) {
+    if let Some(part) =
+        parts.iter().find(|part| !part.is_covered_by(&checkable) && !supply.is_checked_later())
+    {
         return Err(supply.blame(*part, Error::Unsplit(*part, slot)));
     }
     // A full disk would stop the node, and so take its other shards down too.

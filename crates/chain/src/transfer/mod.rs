@@ -22,7 +22,7 @@ pub use serve::add_routes;
 
 use crate::{
     Ledger, Settings,
-    error::{Failure, Result},
+    error::{Error, Failure, Result},
     files::StoreDir,
     genesis,
     history::{Head, History},
@@ -107,7 +107,7 @@ impl<'a> Job<'a> {
         rest.retain(|shard| !pieces.iter().any(|piece: &Ledger| piece.shards().contains(shard)));
         let mut from_genesis = Vec::new();
         for shard in rest {
-            match if finalized > 0 { self.restore(shard).await? } else { None } {
+            match if finalized > 0 { self.restore(shard, finalized).await? } else { None } {
                 Some(piece) => pieces.push(piece),
                 None => from_genesis.push(shard),
             }
@@ -130,12 +130,8 @@ impl<'a> Job<'a> {
         }
         // Tablets that replace the node's own must first be readable as far back. But finality may be waiting for shards
         // that readers ask for already, so those do not wait for it.
-        let placement = self.keeper.placements.borrow().clone();
-        let is_late = placement
-            .holder(&self.keeper.node.spec.name)
-            .is_some_and(|holder| self.missing.iter().any(|shard| holder.shards.contains(shard)));
         let replaces = self.missing.iter().any(|shard| shard.is_covered_by(&self.held));
-        let least = joiner.final_slot().saturating_add(if replaces && !is_late {
+        let least = joiner.final_slot().saturating_add(if replaces && !self.is_late() {
             self.settings.read_window
         } else {
             0
@@ -154,27 +150,54 @@ impl<'a> Job<'a> {
         Ok(joiner)
     }
 
+    /// Whether readers already ask this node for some of the missing shards.
+    fn is_late(&self) -> bool {
+        let placement = self.keeper.placements.borrow();
+        let holder = placement.holder(&self.keeper.node.spec.name);
+        holder.is_some_and(|holder| self.missing.iter().any(|shard| holder.shards.contains(shard)))
+    }
+
     /// From the newest snapshot that proves right, if there is one.
-    async fn restore(&self, shard: Shard) -> Result<Option<Ledger>, Failure> {
-        let mut failed = Vec::new();
-        // While the archive is out of reach the listing fails too, so only a bad snapshot is passed over.
-        while let Some(name) = snapshot::newest(self.log, shard, &failed).await? {
-            let attempt = async {
-                let snapshot = Snapshot::read(self.log, shard, &name).await?;
-                let (reader, index) = (snapshot::Reader::new(self.log, &snapshot), snapshot.index.clone());
-                self.load(&reader, None, snapshot.slot, [(shard, index)].into()).await
-            };
-            match attempt.await {
-                Ok(ledger) => {
-                    tracing::info!(%shard, slot = ledger.final_slot(), "read a snapshot");
-                    return Ok(Some(ledger));
+    async fn restore(&self, shard: Shard, finalized: Slot) -> Result<Option<Ledger>, Failure> {
+        for source in snapshot::snapshot_sources(shard) {
+            let mut failed = Vec::new();
+            // While the archive is out of reach the listing fails too, so only a bad snapshot is passed over.
+            while let Some(name) = snapshot::newest(self.log, source, &failed).await? {
+                match self.read_snapshot(shard, source, &name, finalized).await {
+                    Ok(ledger) => return Ok(Some(ledger)),
+                    Err(failure @ Failure::NoRoom { .. }) => return Err(failure),
+                    Err(failure) => failure.report("cannot use a snapshot")?,
                 }
-                Err(failure @ Failure::NoRoom { .. }) => return Err(failure),
-                Err(failure) => failure.report("cannot use a snapshot")?,
+                failed.push(name);
             }
-            failed.push(name);
         }
         Ok(None)
+    }
+
+    /// A shard that is cut from an older snapshot has no verified root until its split, so it is replayed past that.
+    async fn read_snapshot(
+        &self,
+        shard: Shard,
+        source: Shard,
+        name: &str,
+        finalized: Slot,
+    ) -> Result<Ledger, Failure> {
+        let snapshot = Snapshot::read(self.log, source, name).await?;
+        let (reader, index) = (snapshot::Reader::new(self.log, &snapshot), snapshot.index.within(shard));
+        let ledger = self.load(&reader, None, snapshot.slot, [(shard, index)].into()).await?;
+        tracing::info!(%shard, slot = ledger.final_slot(), "read a snapshot");
+        match catch_up(self.log, ledger, self.first_rooted(shard).min(finalized)).await {
+            Err(wrong @ Error::Diverged { .. }) => Err(reader.blame(shard, wrong)),
+            ledger => Ok(ledger?),
+        }
+    }
+
+    /// The first slot in which the log has a root for this shard.
+    fn first_rooted(&self, shard: Shard) -> Slot {
+        let placement = self.keeper.placements.borrow();
+        let splits =
+            placement.splits.iter().filter(|split| split.chain == shard.chain && split.bits < shard.bits);
+        splits.map(|split| split.through).max().unwrap_or(0) + 1
     }
 
     async fn build_genesis(&self, shards: Vec<Shard>) -> Result<Ledger> {

@@ -6,7 +6,7 @@ use crate::{
     state::{Size, State},
     stored::Stored,
 };
-use flotilla_net::Router;
+use flotilla_net::{Alarm, Router};
 use flotilla_protocol::{
     Shard, Slot,
     rpc::shard::{Piece, ShardError},
@@ -26,7 +26,7 @@ const MAX_SLICE_BYTES: u64 = 16 << 20;
 /// Each pinned slot's snapshot, and when it was last pinned.
 type Pins = Mutex<HashMap<Slot, (Arc<Stored>, Instant)>>;
 
-pub fn add_routes(router: Router, service: Service) -> Router {
+pub fn add_routes(router: Router, service: Service, alarm: Alarm) -> Router {
     let pins = Arc::<Pins>::default();
     let (pinning, pinned, indexed) = (service.clone(), pins.clone(), service.clone());
     router
@@ -36,11 +36,11 @@ pub fn add_routes(router: Router, service: Service) -> Router {
             };
             std::future::ready(indexed.newest().and_then(manifest))
         })
-        .route(move |request| std::future::ready(pin(&pinning, &pinned, request)))
+        .route(move |request| std::future::ready(pin(&pinning, &pinned, &alarm, request)))
         .route(move |request| slice(service.clone(), pins.clone(), request))
 }
 
-fn pin(service: &Service, pins: &Arc<Pins>, Pin { slot, shards }: Pin) -> Reply<Vec<Size>> {
+fn pin(service: &Service, pins: &Arc<Pins>, alarm: &Alarm, Pin { slot, shards }: Pin) -> Reply<Vec<Size>> {
     let mut held = pins.lock();
     let stored = held.get(&slot).map_or_else(|| service.newest(), |(stored, _)| Ok(stored.clone()))?;
     let size = |&shard: &Shard| stored.tablets(shard, slot).map(|_| stored.size_of(shard));
@@ -49,7 +49,7 @@ fn pin(service: &Service, pins: &Arc<Pins>, Pin { slot, shards }: Pin) -> Reply<
         if held.len() >= MAX_PINS {
             return Err(ShardError::Failed("too many copies are under way".into()));
         }
-        tokio::spawn(lapse(Arc::downgrade(pins), slot));
+        tokio::spawn(alarm.guard(lapse(Arc::downgrade(pins), slot)));
     }
     held.insert(slot, (stored, Instant::now()));
     Ok(sizes)

@@ -25,6 +25,7 @@ use std::{
     cmp::Reverse,
     collections::BTreeMap,
     convert::Infallible,
+    ops::RangeInclusive,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
@@ -133,8 +134,13 @@ pub struct Sources {
 
 impl Sources {
     /// At first every copy of a shard is used. Once some have failed only one is, so that blame is clear,
-    /// and that is the one named least in `failed`.
-    pub async fn choose(mut offers: Vec<Offer>, wanted: &[Shard], failed: &[String]) -> Option<Self> {
+    /// and that is the one named least in `failed`. `start` picks the slot among those that they can read.
+    pub async fn choose(
+        mut offers: Vec<Offer>,
+        wanted: &[Shard],
+        failed: &[String],
+        start: impl FnOnce(RangeInclusive<Slot>) -> Slot,
+    ) -> Option<Self> {
         offers.sort_by_key(|Offer { peer, holding }| {
             (failed.iter().filter(|name| *name == peer.name()).count(), Reverse(holding.slot))
         });
@@ -146,6 +152,12 @@ impl Sources {
         if newest - slot > READ_WINDOW / 2 {
             return None;
         }
+        let oldest_in = |Offer { holding, .. }: &Offer, shard: Shard| {
+            let held = holding.shards.iter().filter(|(held, _)| held.overlaps(shard) && holding.has(shard));
+            held.map(|(_, oldest)| *oldest).max()
+        };
+        let oldest = |&shard: &Shard| offers.iter().filter_map(|offer| oldest_in(offer, shard)).min();
+        let slot = start(wanted.iter().filter_map(oldest).max()?..=slot);
 
         let mut pins = Vec::new();
         for (place, Offer { peer, holding }) in offers.iter().enumerate() {

@@ -37,7 +37,8 @@ async fn witnesses_outlive_the_loss_of_every_disk_that_they_were_written_to() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_copys_witnesses_start_where_its_sources_do() {
-    let mut rig = Rig::started(&["left", "right"], 9).await;
+    let mut rig = Rig::started(&["left", "right"], 45).await;
+    // A copy makes the witnesses of its read window itself, so those in question must be older.
     rig.stop("right").await;
     (1..=2).for_each(|slot| fs::remove_file(rig.store("right").join(format!("witnesses/{slot}"))).unwrap());
     rig.start("right", GENESIS).await;

@@ -58,7 +58,7 @@ pub fn run(Args { machines, dir, port, archive, add, full_gateways, sharding, or
         let adds_archive = add_archive(&mut cluster, archive)?;
         dir.save(&cluster)?;
         if adds_archive {
-            eprintln!("Copy config.toml to the log's machines, and restart their nodes one at a time.");
+            eprintln!("Copy config.toml to every machine, and restart the log's nodes one at a time.");
         }
         if machines.iter().any(|machine| machine.roles.contains(&Role::Chain)) {
             eprintln!("New chain nodes hold nothing until `flotilla shards add` or `replace` names them.");

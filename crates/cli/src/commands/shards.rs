@@ -98,8 +98,9 @@ pub async fn run(Args { dir, change }: Args) -> Result<()> {
                 placement.is_settled(),
                 "another change is under way: run `flotilla shards finish` or `cancel`"
             );
-            // A part of a shard can be checked alone, and so moved, only at a slot after its split.
-            wait_for_splits(&log, &placement).await?;
+            // A part of a shard can be checked alone, and so moved, only at a slot after its split. A replacement keeps
+            // the parts together, and finality may be waiting for it.
+            wait_for_splits(&operator, &log, &placement, matches!(change, Change::Replace { .. })).await?;
             let mut moves = Moves { cluster: &operator.cluster, placement };
             change.plan(&mut moves)?;
             begin(&operator, &log, moves.placement).await?
@@ -109,7 +110,7 @@ pub async fn run(Args { dir, change }: Args) -> Result<()> {
     let mut cluster = dir.cluster()?;
     placement.impose_on(&mut cluster);
     dir.save_config(&cluster)?;
-    wait_for_splits(&log, &placement).await?;
+    wait_for_splits(&operator, &log, &placement, true).await?;
     println!("done: {} nodes hold the shards, and config.toml says which", placement.holders.len());
     super::plan::print_zones(&cluster.nodes);
     Ok(())
@@ -202,6 +203,16 @@ fn gains(holder: &Holder) -> impl Iterator<Item = Shard> {
     holder.target.iter().copied().filter(|shard| !holder.shards.contains(shard))
 }
 
+/// Whether every shard has a copy up. Otherwise nothing becomes final.
+fn is_served(placement: &Placement, holdings: &[Option<Holding>]) -> bool {
+    let has_copy = |&shard: &Shard| {
+        let mut nodes = placement.holders.iter().zip(holdings);
+        nodes
+            .any(|(holder, holding)| holder.serves(shard) && holding.as_ref().is_some_and(|it| it.has(shard)))
+    };
+    placement.holders.iter().flat_map(|holder| &holder.shards).all(has_copy)
+}
+
 /// The nodes that cannot yet serve all of their targets, and why.
 fn awaited(
     cluster: &Cluster,
@@ -209,13 +220,8 @@ fn awaited(
     holdings: &[Option<Holding>],
     finalized: Slot,
 ) -> Vec<String> {
-    let nodes = || placement.holders.iter().zip(holdings);
-    let is_served = |shard| {
-        nodes()
-            .any(|(holder, holding)| holder.serves(shard) && holding.as_ref().is_some_and(|it| it.has(shard)))
-    };
-    // While any shard has no copy up, nothing becomes final, so no read window can fill.
-    let is_moving = placement.holders.iter().flat_map(|holder| &holder.shards).copied().all(is_served);
+    // No read window can fill while nothing becomes final.
+    let is_moving = is_served(placement, holdings);
     let obstacle = |holder: &Holder, holding: &Option<Holding>, shard: Shard| {
         let Some(holding) = holding else { return Some("does not answer") };
         let window = cluster.node(&holder.name).and_then(|node| node.state_slots).unwrap_or(READ_WINDOW);
@@ -233,14 +239,22 @@ fn awaited(
             .find_map(|shard| obstacle(holder, holding, shard))
             .map(|why| format!("{}, which {why}", holder.name))
     };
-    nodes().filter_map(first).collect()
+    placement.holders.iter().zip(holdings).filter_map(first).collect()
 }
 
-async fn wait_for_splits(log: &LogClient, placement: &Placement) -> Result<()> {
+async fn wait_for_splits(
+    operator: &Operator,
+    log: &LogClient,
+    placement: &Placement,
+    only_if_served: bool,
+) -> Result<()> {
     let Some(last) = placement.splits.last() else { return Ok(()) };
     let mut reported = Instant::now();
     // Chain nodes store a final slot a moment after the log has it.
     while !log.status().await.is_ok_and(|status| status.finalized > last.through + 1) {
+        if only_if_served && !is_served(placement, &holdings(operator, placement).await) {
+            break;
+        }
         if reported.elapsed() > REPORT_INTERVAL {
             eprintln!("waiting for the first slots after the split of chain {} to be final", last.chain);
             reported = Instant::now();

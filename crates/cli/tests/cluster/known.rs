@@ -2,16 +2,17 @@
 
 use crate::{
     gateways::payment,
-    harness::{Cluster, Restarted, exits, slot_of, until},
+    harness::{Cluster, Restarted, exits, flotilla, slot_of, until},
 };
 use flotilla_load::{dev_accounts, run::Http, traffic::Signed};
 use flotilla_protocol::rpc::builder::Misbehave;
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::{
-    fs,
-    os::unix::process::ExitStatusExt,
-    thread::sleep,
+    fs, io,
+    net::{Shutdown, TcpListener, TcpStream},
+    process::{Command, Stdio},
+    sync::{Arc, Mutex},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -41,38 +42,8 @@ async fn arm(cluster: &Cluster, fault: Misbehave) {
     assert!(cluster.peer("operator", "builder-0").call(&fault, Duration::from_secs(30)).await.unwrap());
 }
 
-fn await_ready(cluster: &Cluster) {
-    let is_ready = |node: &Value| node["state"] == "ready";
-    until("all are ready", || cluster.status()["nodes"].as_array()?.iter().all(is_ready).then_some(()));
-}
-
 fn log_of(cluster: &Cluster, node: &str) -> String {
     fs::read_to_string(cluster.dir.path().join(format!("logs/{node}.log"))).unwrap()
-}
-
-#[test]
-#[should_panic(expected = "K1:")]
-fn known_k1_a_restore_keeps_the_open_slots_receipts_that_a_disk_still_has() {
-    let mut cluster = Cluster::up(&["--chains", "7", "--slot-ms", "1000", "--builders", "1"]);
-    until("a slot is final", || (cluster.status()["final_slot"].as_u64()? > 1).then_some(()));
-    // With the builder paused, the slot stays open unless it was sealed just before.
-    let (builder, mut nonce) = (Pid::from_raw(cluster.node("builder-0").pid).unwrap(), 0);
-    let signed = until("a receipt is in the open slot", || {
-        let signed = payment(0, nonce, 1, 1);
-        kill_process(builder, Signal::CONT).unwrap();
-        offer(&cluster, 0, &signed).then_some(())?;
-        let slot = slot_of(&cluster.gateway(0).receipt(signed.home, &signed));
-        kill_process(builder, Signal::STOP).unwrap();
-        nonce += 1;
-        sleep(Duration::from_secs(2));
-        (cluster.status()["sealed_slot"].as_u64()? < slot).then_some(signed)
-    });
-    assert!(cluster.stop());
-    // Two of the three disks had it, so one that is left does.
-    fs::remove_dir_all(cluster.dir.path().join("data/log-0")).unwrap();
-    exits(0, &mut cluster.command(&["restore", "--replace-log"]));
-    cluster.resume(&[]);
-    assert!(!cluster.gateway(0).receipt(signed.home, &signed).is_null(), "K1: its receipt is void");
 }
 
 #[test]
@@ -94,26 +65,6 @@ fn known_k15_a_transaction_that_killed_a_builder_spares_the_next_though_its_gate
 }
 
 #[test]
-#[should_panic(expected = "K21:")]
-fn known_k21_a_chain_node_whose_tables_cannot_be_read_stops_with_an_error() {
-    let cluster = small(&[]);
-    let node = cluster.node("chain-0");
-    node.kill();
-    let mut process = Restarted::once_stopped(&node);
-    await_ready(&cluster);
-    // The other holder would answer in its place.
-    cluster.node("chain-1").kill();
-    for table in fs::read_dir(cluster.dir.path().join("data/chain-0/store/tables")).unwrap() {
-        fs::File::create(table.unwrap().path()).unwrap();
-    }
-    let status = until("it has stopped", || {
-        offer(&cluster, 0, &payment(0, 0, 1, 1));
-        process.0.try_wait().unwrap()
-    });
-    assert_eq!(status.signal(), None, "K21: a signal ended it, so it named no file");
-}
-
-#[test]
 #[should_panic(expected = "K23:")]
 fn known_k23_a_wrong_record_is_dropped_while_one_verifier_of_two_is_down() {
     let cluster = small(&["--builders", "1", "--verifiers", "2"]);
@@ -124,23 +75,97 @@ fn known_k23_a_wrong_record_is_dropped_while_one_verifier_of_two_is_down() {
     assert!(within(10, || cluster.status()["branch"] != 0), "K23: finality waits for the other verifier");
 }
 
-#[test]
-#[should_panic(expected = "N120:")]
-fn known_n120_a_replaced_chain_node_is_ready_only_with_its_old_state() {
-    let cluster = small(&["--state-slots", "4096"]);
-    let (gateway, node) = (Http::new(&cluster.url(0), Duration::from_secs(30)), cluster.node("chain-0"));
-    // A gateway holds the last 16 final slots itself.
-    until("slots are old", || (cluster.status()["final_slot"].as_u64()? > 20).then_some(()));
-    let reads = |account: usize| {
-        let params = json!([dev_accounts()[account].address, "0x2"]);
-        gateway.call::<Value>(Some(crate::SWAP_ON), "eth_getBalance", params).is_ok()
-    };
-    until("old state is served", || reads(0).then_some(()));
+/// Passes connections on to ports of this machine, until it is cut.
+#[derive(Clone)]
+struct Link(Arc<Mutex<Option<Vec<TcpStream>>>>);
+
+impl Link {
+    /// The port that stands for `port`.
+    fn to(&self, port: u16) -> u16 {
+        let (listener, link) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.clone());
+        let own = listener.local_addr().unwrap().port();
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let (Some(open), Ok(far)) =
+                    (&mut *link.0.lock().unwrap(), TcpStream::connect(("127.0.0.1", port)))
+                else {
+                    continue;
+                };
+                for (from, to) in [(&near, &far), (&far, &near)] {
+                    let [mut from, mut to] = [from, to].map(|stream| stream.try_clone().unwrap());
+                    thread::spawn(move || io::copy(&mut from, &mut to));
+                }
+                open.extend([near, far]);
+            }
+        });
+        own
+    }
+
+    fn cut(&self) {
+        self.0.lock().unwrap().take().unwrap().iter().for_each(|stream| _ = stream.shutdown(Shutdown::Both));
+    }
+}
+
+/// Runs a node from a copy of the directory, in which `port_of` has changed the nodes' ports.
+fn run_apart(cluster: &Cluster, name: &str, port_of: impl Fn(&str, u16) -> u16) -> Restarted {
+    let (dir, node) = (cluster.dir.path(), cluster.node(name));
     node.kill();
     until("it has stopped", || (!node.is_running()).then_some(()));
-    fs::remove_dir_all(cluster.dir.path().join("data/chain-0")).unwrap();
-    let _replaced = Restarted::once_stopped(&node);
-    await_ready(&cluster);
+    let apart = dir.join(format!("apart-{name}"));
+    fs::create_dir(&apart).unwrap();
+    let files = ["genesis.json", "population.json", "keys"].map(|file| dir.join(file));
+    exits(0, Command::new("cp").arg("-r").args(files).arg(&apart));
+    let mut config: toml::Table = fs::read_to_string(dir.join("config.toml")).unwrap().parse().unwrap();
+    for node in config["nodes"].as_array_mut().unwrap() {
+        let [port, metrics_port] = ["port", "metrics_port"].map(|key| node[key].as_integer().unwrap() as u16);
+        let other = node["name"].as_str().unwrap();
+        let metrics_port = if other == name { metrics_port + 50 } else { metrics_port };
+        node["port"] = i64::from(port_of(other, port)).into();
+        node["metrics_port"] = i64::from(metrics_port).into();
+    }
+    fs::write(apart.join("config.toml"), config.to_string()).unwrap();
+    Restarted(flotilla(&["node", "--name", name, "--dir"]).arg(apart).stderr(Stdio::null()).spawn().unwrap())
+}
+
+#[test]
+#[should_panic(expected = "N25:")]
+fn known_n25_a_chain_node_that_is_cut_off_through_a_restore_is_not_believed() {
+    let mut cluster = small(&["--state-slots", "4096"]);
+    let (dir, link) = (cluster.dir.path().to_owned(), Link(Arc::new(Some(Vec::new()).into())));
+    let final_slot = |cluster: &Cluster| cluster.status()["final_slot"].as_u64();
+    let moved = |name: &str, port| if name == "chain-0" { port + 50 } else { port };
+    let _stale = run_apart(&cluster, "chain-0", |name, port| {
+        if name.starts_with("log") { link.to(port) } else { moved(name, port) }
+    });
+    let (signed, gateway) = (payment(0, 0, 1, 1), cluster.gateway(0));
+    until("there is a history", || (final_slot(&cluster)? > 3).then_some(()));
+    let slot = slot_of(&until("it has a receipt", || gateway.offer(&signed)));
+    until("the node has it", || {
+        dir.join(format!("apart-chain-0/data/chain-0/store/blocks/{}", slot + 6)).exists().then_some(())
+    });
+    link.cut();
+
+    assert!(cluster.stop());
+    fs::remove_dir_all(dir.join("data")).unwrap();
+    for folder in fs::read_dir(dir.join("archive")).unwrap().flatten() {
+        (slot..slot + 1_000)
+            .for_each(|slot| _ = fs::remove_file(folder.path().join(format!("{slot:012}.record"))));
+    }
+    exits(0, &mut cluster.command(&["restore"]));
+    cluster.resume(&[]);
+    // A gateway holds the last 16 final slots itself.
+    until("the slot is old", || (final_slot(&cluster)? > slot + 20).then_some(()));
+    let _gateway = run_apart(&cluster, "gateway-1", moved);
+    let (gateway, params) = (
+        Http::new(&cluster.url(1), Duration::from_secs(30)),
+        json!([dev_accounts()[0].address, format!("{slot:#x}")]),
+    );
+    until("it serves", || cluster.gateway(1).answers().then_some(()));
     cluster.node("chain-1").kill();
-    assert!(within(5, || reads(1)), "N120: state within `state_slots` is gone");
+    let is_wrong = || {
+        gateway
+            .call::<Value>(Some(signed.home), "eth_getTransactionCount", params.clone())
+            .is_ok_and(|count| count != "0x0")
+    };
+    assert!(!within(10, is_wrong), "N25: a final block's state has a payment that was given up");
 }

@@ -2,6 +2,7 @@
 
 use crate::{
     SWAP_ON, fees_paid,
+    gateways::payment,
     harness::{Cluster, exits, flotilla, slot_of, until},
     trade,
 };
@@ -9,15 +10,18 @@ use alloy_primitives::Address;
 use flotilla_load::{dev_accounts, keys::Signer, run::Http, traffic::Unsigned};
 use flotilla_log::testing::S3Server;
 use flotilla_protocol::Chain;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
+    thread::sleep,
     time::Duration,
 };
 
 const FLAGS: [&str; 2] = ["--slot-ms", "400"];
+const VOTERS: [&str; 3] = ["log-0", "log-1", "log-2"];
 const CHAIN_NODES: [&str; 4] = ["chain-0", "chain-1", "chain-2", "chain-3"];
 
 /// A cluster, and what its clients have been told is final.
@@ -69,11 +73,17 @@ impl Network {
     }
 
     fn lose_voters(&self) {
-        self.lose(&["log-0", "log-1", "log-2"]);
+        self.lose(&VOTERS);
     }
 
     fn lose(&self, nodes: &[&str]) {
         nodes.iter().for_each(|node| fs::remove_dir_all(self.path(&format!("data/{node}"))).unwrap());
+    }
+
+    fn do_without_archive(&self) {
+        let config = fs::read_to_string(self.path("config.toml")).unwrap();
+        fs::write(self.path("config.toml"), config.replace("archive = ", "# ")).unwrap();
+        fs::remove_dir_all(self.path("archive")).unwrap();
     }
 
     fn kill(&self, role: &str) {
@@ -287,9 +297,7 @@ fn with_no_archive_the_chain_nodes_give_the_log_its_whole_history() {
     let mut network = Network::up(&[]);
     network.go_on();
     let sealed = network.stop_with_a_sealed_trade();
-    let config = fs::read_to_string(network.path("config.toml")).unwrap();
-    fs::write(network.path("config.toml"), config.replace("archive = ", "# ")).unwrap();
-    fs::remove_dir_all(network.path("archive")).unwrap();
+    network.do_without_archive();
     network.lose_voters();
     let printed = network.restore(0, &[]);
     assert!(!printed.contains("LOST"), "{printed}");
@@ -493,13 +501,16 @@ fn chain_nodes_that_start_before_a_restore_keep_their_sealed_slots() {
     network.resume_with(&sealed);
 }
 
-/// Flips a bit in the first record of one of a log node's journals.
-fn damage_journal(network: &Network, node: &str, journal: &str) {
+/// Flips a bit in the first segment of one of a log node's journals.
+fn damage_journal(network: &Network, node: &str, journal: &str, offset: usize) {
     let files = fs::read_dir(network.path(&format!("data/{node}/log"))).unwrap().flatten();
     let files = files.filter(|file| file.file_name().to_string_lossy().starts_with(journal));
-    let path = files.map(|file| file.path()).min().unwrap();
-    let mut bytes = fs::read(&path).unwrap();
-    bytes[70] ^= 1;
+    flip(&files.map(|file| file.path()).min().unwrap(), offset);
+}
+
+fn flip(path: &Path, offset: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[offset] ^= 1;
     fs::write(path, bytes).unwrap();
 }
 
@@ -509,7 +520,7 @@ fn a_disk_that_hides_what_was_final_is_given_up_only_by_force() {
     network.go_on();
     network.stop_once_archived();
     network.lose(&["log-1", "log-2"]);
-    damage_journal(&network, "log-0", "raft");
+    damage_journal(&network, "log-0", "raft", 70);
     assert!(network.restore(1, &["--replace-log"]).contains("the data of log-0 is damaged"));
     assert!(!network.path("data/log-0/log.before-restore-1").exists());
     assert!(network.restore(0, &["--force"]).contains("LOST: the data of log-0"));
@@ -580,10 +591,170 @@ fn one_damaged_frame_does_not_cost_the_rest_of_a_disk() {
     network.unarchive_from(slot);
     network.lose(&CHAIN_NODES);
     for voter in ["log-0", "log-1", "log-2"] {
-        damage_journal(&network, voter, "bodies");
+        damage_journal(&network, voter, "bodies", 70);
     }
     let printed = network.restore(0, &[]);
     assert!(!printed.contains("LOST"), "{printed}");
+    network.cluster.resume(&[]);
+    network.go_on();
+}
+
+#[test]
+fn with_no_archive_a_machine_that_missed_a_restore_does_not_undo_it_by_running_first() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    assert!(network.cluster.stop());
+    network.do_without_archive();
+    let [data, missed, current] = ["data", "missed", "current"].map(|name| network.path(name));
+    let restore_and_resume = |network: &mut Network| {
+        network.lose_voters();
+        assert!(!network.restore(0, &[]).contains("LOST"));
+        network.cluster.resume(&[]);
+    };
+    restore_and_resume(&mut network);
+    network.go_on();
+    assert!(network.cluster.stop());
+    copy(&data, &missed);
+    restore_and_resume(&mut network);
+    network.go_on();
+    let last = network.cluster.status()["final_slot"].as_u64().unwrap();
+    assert!(network.cluster.stop());
+    fs::remove_dir_all(network.path("restore")).unwrap();
+
+    // The history that was given up gets further, and leaves its records, claims and notice first.
+    fs::rename(&data, &current).unwrap();
+    fs::rename(&missed, &data).unwrap();
+    network.cluster.resume(&[]);
+    until("it is the longer", || {
+        (network.cluster.status()["final_slot"].as_u64()? > last + 30).then_some(())
+    });
+    assert!(network.cluster.stop());
+    for node in CHAIN_NODES.into_iter().chain(["log-0"]) {
+        network.cluster.command(&["restore", "--name", node]).output().unwrap();
+    }
+    fs::rename(&data, &missed).unwrap();
+    fs::rename(&current, &data).unwrap();
+    assert!(network.restore(1, &[]).contains("is not behind"));
+
+    // The second time, the claims of the first are still there.
+    for _ in 0..2 {
+        restore_and_resume(&mut network);
+        network.go_on();
+        assert!(network.cluster.stop());
+    }
+    let stale = missed.join("log-0");
+    let refusal = network.restore(1, &["--name", "log-0", "--data-dir", stale.to_str().unwrap()]);
+    assert!(refusal.contains("that a later restore gave up"), "{refusal}");
+}
+
+#[test]
+fn a_log_that_was_replaced_too_early_is_put_back() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    let sealed = network.stop_with_a_sealed_trade();
+    network.lose(&["log-2"]);
+    for _ in 0..2 {
+        network.cluster.command(&["restore", "--name", "log-1", "--replace-log"]).output().unwrap();
+    }
+    assert!(network.path("data/log-1/log.before-restore-2").exists());
+    for voter in ["log-0", "log-1"] {
+        assert!(network.restore(1, &["--name", voter]).contains("is not behind"));
+    }
+    assert!(network.path("data/log-1/log").exists(), "its frames may be the only copies");
+    assert!(!network.path("data/log-1/log.before-restore-1").exists());
+    network.resume_with(&sealed);
+}
+
+/// Stops with a final trade that the archive lacks, and that only damaged disks have.
+fn survives(flags: &[&str], damage: impl Fn(&Network)) {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.go_on();
+    network.stop_once_archived();
+    network.unarchive_from(slot_of(&network.told[1].0));
+    damage(&network);
+    network.restore(0, flags);
+    network.cluster.resume(&[]);
+    network.go_on();
+}
+
+#[test]
+fn the_frames_beside_a_corrupt_raft_log_are_used() {
+    survives(&["--force"], |network| {
+        network.lose(&CHAIN_NODES);
+        VOTERS.iter().for_each(|voter| damage_journal(network, voter, "raft", 70));
+    });
+}
+
+#[test]
+fn the_frames_after_a_segments_corrupt_head_are_used() {
+    survives(&[], |network| {
+        network.lose(&CHAIN_NODES);
+        VOTERS.iter().for_each(|voter| damage_journal(network, voter, "bodies", 20));
+    });
+}
+
+#[test]
+fn the_blocks_beside_a_stores_corrupt_head_are_used() {
+    survives(&["--force"], |network| {
+        network.lose_voters();
+        CHAIN_NODES.iter().for_each(|node| flip(&network.path(&format!("data/{node}/store/prunings")), 0));
+    });
+}
+
+#[test]
+fn the_open_slots_transactions_that_a_disk_still_has_are_redone() {
+    let mut cluster = Cluster::up(&["--chains", "7", "--slot-ms", "1000", "--builders", "1"]);
+    until("a slot is final", || (cluster.status()["final_slot"].as_u64()? > 1).then_some(()));
+    // With the builder paused, the slot stays open unless it was sealed just before.
+    let (builder, mut nonce) = (Pid::from_raw(cluster.node("builder-0").pid).unwrap(), 0);
+    let gateway = Http::new(&cluster.url(0), Duration::from_secs(30));
+    let (signed, receipt) = until("a receipt is in the open slot", || {
+        let signed = payment(0, nonce, 1, 1);
+        kill_process(builder, Signal::CONT).unwrap();
+        let params = json!([signed.raw, 1_000]);
+        let receipt: Value = gateway.call(Some(signed.home), "eth_sendRawTransactionSync", params).ok()?;
+        kill_process(builder, Signal::STOP).unwrap();
+        nonce += 1;
+        sleep(Duration::from_secs(2));
+        (cluster.status()["sealed_slot"].as_u64()? < slot_of(&receipt)).then_some((signed, receipt))
+    });
+    assert!(cluster.stop());
+    // Two of the three disks had it, so one that is left does.
+    fs::remove_dir_all(cluster.dir.path().join("data/log-0")).unwrap();
+    // The second run finds only the log that the first wrote.
+    for _ in 0..2 {
+        exits(0, &mut cluster.command(&["restore", "--replace-log"]));
+    }
+    cluster.resume(&[]);
+    let redone = until("it is redone", || {
+        Some(cluster.gateway(0).receipt(signed.home, &signed)).filter(|receipt| !receipt.is_null())
+    });
+    assert_ne!(redone["blockHash"], receipt["blockHash"], "the lost block may have had more in it");
+    cluster.gateway(0).reaches("final", &signed);
+    exits(0, &mut cluster.command(&["check", "--records-only"]));
+}
+
+#[test]
+fn machines_print_the_same_line_just_if_their_voters_can_join() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.stop_once_archived();
+    network.lose_voters();
+    let outcome = |flags: &[&str]| {
+        network.restore(0, flags).lines().find(|line| line.starts_with("restored to")).unwrap().to_owned()
+    };
+    let first = outcome(&[]);
+    let machines = network.path("more.toml");
+    fs::write(&machines, "[[machine]]\nhost = '127.0.0.1'\ncores = 2\nmemory_gib = 1\nroles = ['chain']")
+        .unwrap();
+    exits(0, network.cluster.command(&["plan", "--add"]).arg(&machines));
+    let config = fs::read_to_string(network.path("config.toml")).unwrap();
+    fs::write(network.path("config.toml"), config.replace("127.0.0.1", "127.0.0.2")).unwrap();
+    assert_ne!(outcome(&["--name", "log-0"]), first);
+    fs::write(network.path("config.toml"), config).unwrap();
+    assert_eq!(outcome(&["--name", "log-0"]), first);
+
     network.cluster.resume(&[]);
     network.go_on();
 }

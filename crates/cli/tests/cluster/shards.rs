@@ -9,6 +9,7 @@ use flotilla_load::{
     traffic::{Signed, Unsigned},
 };
 use flotilla_protocol::Chain;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::{fs, process::Stdio, time::Duration};
 
@@ -201,4 +202,122 @@ fn a_drain_that_is_called_off_fails() {
         assert!(drain.join().unwrap().contains("called this change off"));
     });
     assert_eq!(held_by(&cluster, "chain-0"), held);
+}
+
+#[test]
+fn a_replacement_does_not_wait_for_a_split_that_waits_for_it() {
+    let cluster = Cluster::up(&["--chains", "2", "--chain-nodes", "2", "--slot-ms", "400"]);
+    let machines = cluster.dir.path().join("more.toml");
+    fs::write(&machines, "[[machine]]\nhost = '127.0.0.1'\ncores = 2\nmemory_gib = 1\nroles = ['chain']")
+        .unwrap();
+    exits(0, cluster.command(&["plan", "--add"]).arg(&machines));
+    let _spare = start(&cluster, "chain-2");
+    let paid = payment(0, 1);
+    ask(&cluster, "eth_sendRawTransactionSync", json!([paid.raw]));
+    cluster.gateway(0).reaches("final", &paid);
+
+    let verifiers = Vec::from_iter(cluster.nodes().into_iter().filter(|node| node.role == "verifier"));
+    let signal = |signal| {
+        verifiers.iter().for_each(|node| kill_process(Pid::from_raw(node.pid).unwrap(), signal).unwrap())
+    };
+    signal(Signal::STOP);
+    let splitting = Restarted(cluster.command(&["shards", "split", "1", "2"]).spawn().unwrap());
+    until("the split has ended", || (held_by(&cluster, "chain-0") == ["1:1/2", "1:2/2", "2"]).then_some(()));
+    drop(splitting);
+    ["chain-0", "chain-1"].iter().for_each(|node| cluster.node(node).kill());
+    signal(Signal::CONT);
+
+    let mut replacing =
+        Restarted(cluster.command(&["shards", "replace", "chain-0", "chain-2"]).spawn().unwrap());
+    assert!(until("the command ends", || replacing.0.try_wait().unwrap()).success());
+    let sealed = slot(&cluster, "sealed_slot");
+    until("new slots are final", || (slot(&cluster, "final_slot") > sealed).then_some(()));
+    assert_eq!(cluster.gateway(0).balance(HOME, PAYEE, "finalized"), U256::from(1));
+}
+
+#[test]
+fn a_snapshot_from_before_a_split_restores_the_parts() {
+    let mut cluster = Cluster::up(&["--slot-ms", "100", "--chains", "1", "--chain-nodes", "2"]);
+    let old = payment(0, 1);
+    ask(&cluster, "eth_sendRawTransactionSync", json!([old.raw]));
+    cluster.gateway(0).reaches("final", &old);
+    let receipt = ask(&cluster, "eth_getTransactionReceipt", json!([old.hash]));
+    let entries = fs::read_dir(cluster.dir.path().join("archive")).unwrap();
+    let folder = entries.flatten().map(|entry| entry.path()).find(|path| path.is_dir()).unwrap();
+    let snapshots = |shard: &str| folder.join("shards/snapshots").join(shard);
+    let is_whole = |file: fs::DirEntry| !file.file_name().to_string_lossy().contains('#');
+    until("there is a snapshot", || {
+        fs::read_dir(snapshots("1-0-0")).ok()?.flatten().any(is_whole).then_some(())
+    });
+    shards(&cluster, 0, "split 1 2");
+    let split = slot(&cluster, "final_slot");
+    until("the split is archived", || (slot(&cluster, "archived_slot") > split).then_some(()));
+    assert!(cluster.stop());
+
+    fs::remove_dir_all(cluster.dir.path().join("data")).unwrap();
+    ["1-1-0", "1-1-1"].iter().for_each(|part| _ = fs::remove_dir_all(snapshots(part)));
+    let record = |slot: u64| folder.join(format!("{slot:012}.record"));
+    let gap = (split..).find(|slot| !record(*slot).exists()).unwrap();
+    (gap..gap + 1_000).for_each(|slot| _ = fs::remove_file(record(slot)));
+    fs::remove_file(record(slot_of(&receipt) + 5)).unwrap();
+    exits(0, &mut cluster.command(&["restore"]));
+    cluster.resume(&[]);
+    assert_eq!(ask(&cluster, "eth_getTransactionReceipt", json!([old.hash])), receipt);
+    let new = payment(1, 20);
+    ask(&cluster, "eth_sendRawTransactionSync", json!([new.raw]));
+    cluster.gateway(0).reaches("final", &new);
+    assert_eq!(cluster.gateway(0).balance(HOME, PAYEE, "finalized"), U256::from(21));
+}
+
+fn await_ready(cluster: &Cluster) {
+    let is_ready = |node: &Value| node["state"] == "ready";
+    until("all are ready", || cluster.status()["nodes"].as_array()?.iter().all(is_ready).then_some(()));
+}
+
+const PAIR: [&str; 5] = ["--chains", "7", "--slot-ms", "500", "--chain-nodes=2"];
+
+#[test]
+fn a_replaced_chain_node_is_ready_only_with_its_old_state() {
+    let cluster = Cluster::up(&[&PAIR[..], &["--state-slots", "4096"]].concat());
+    let (gateway, node) = (Http::new(&cluster.url(0), Duration::from_secs(30)), cluster.node("chain-0"));
+    // A gateway holds the last 16 final slots itself.
+    until("slots are old", || (slot(&cluster, "final_slot") > 20).then_some(()));
+    let reads = |account: usize| {
+        let params = json!([dev_accounts()[account].address, "0x2"]);
+        gateway.call::<Value>(Some(HOME), "eth_getBalance", params).ok()
+    };
+    until("old state is served", || reads(0));
+    node.kill();
+    until("it has stopped", || (!node.is_running()).then_some(()));
+    fs::remove_dir_all(cluster.dir.path().join("data/chain-0")).unwrap();
+    let _replaced = Restarted::once_stopped(&node);
+    await_ready(&cluster);
+    cluster.node("chain-1").kill();
+    until("the new copy serves it", || reads(1));
+}
+
+#[test]
+fn a_chain_node_whose_tables_cannot_be_read_stops_with_an_error() {
+    let cluster = Cluster::up(&PAIR);
+    let node = cluster.node("chain-0");
+    node.kill();
+    until("it has stopped", || (!node.is_running()).then_some(()));
+    let mut process = start(&cluster, "chain-0");
+    await_ready(&cluster);
+    // The other holder would answer in its place.
+    cluster.node("chain-1").kill();
+    for table in fs::read_dir(cluster.dir.path().join("data/chain-0/store/tables")).unwrap() {
+        fs::File::create(table.unwrap().path()).unwrap();
+    }
+    let gateway = Http::new(&cluster.url(0), Duration::from_secs(30));
+    let status = until("it has stopped", || {
+        _ = gateway.call::<Value>(
+            Some(HOME),
+            "eth_sendRawTransactionSync",
+            json!([payment(0, 1).raw, 1_000]),
+        );
+        process.0.try_wait().unwrap()
+    });
+    assert_eq!(status.code(), Some(1));
+    assert!(fs::read_to_string(cluster.dir.path().join("logs/chain-0.log")).unwrap().contains(".table: "));
 }

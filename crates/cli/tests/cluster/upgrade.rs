@@ -159,3 +159,40 @@ fn the_version_is_the_changelogs_newest() {
     let newest = include_str!("../../../../CHANGELOG.md").lines().find_map(|line| line.strip_prefix("## "));
     assert_eq!(exits(0, &mut flotilla(&["--version"])).trim(), format!("flotilla {}", newest.unwrap()));
 }
+
+#[test]
+fn an_old_releases_chain_nodes_make_up_for_what_the_archive_lacks() {
+    for release in &RELEASES {
+        let mut cluster = Cluster::stopped();
+        let dir = cluster.dir.path().to_owned();
+        unpack(release, &dir);
+        settle_in(&dir);
+        let paths = |folder: &str| fs::read_dir(dir.join(folder)).unwrap().map(|entry| entry.unwrap().path());
+        let voters = paths("data").filter(|data| data.join("log").exists());
+        Vec::from_iter(voters).iter().for_each(|data| fs::remove_dir_all(data).unwrap());
+        let folder = paths("archive").find(|path| path.is_dir()).unwrap();
+        let records =
+            Vec::from_iter((1..=release.archived).map(|slot| folder.join(format!("{slot:012}.record"))));
+        let lost = Vec::from_iter(records.iter().map(|record| fs::read(record).unwrap()));
+        records.iter().for_each(|record| fs::remove_file(record).unwrap());
+
+        exits(0, &mut cluster.command(&["restore"]));
+        for (record, lost) in records.iter().zip(lost) {
+            assert!(fs::read(record).unwrap() == lost, "{} differs", record.display());
+        }
+        cluster.resume(&[]);
+        let sealed = cluster.status()["sealed_slot"].as_u64().unwrap();
+        until("new slots are final", || (cluster.status()["final_slot"].as_u64()? > sealed).then_some(()));
+    }
+}
+
+#[test]
+fn restore_refuses_a_config_from_before_the_archive_was_added() {
+    let dir = tempfile::tempdir().unwrap();
+    unpack(&RELEASES[1], dir.path());
+    let config = fs::read_to_string(dir.path().join("config.toml")).unwrap();
+    fs::write(dir.path().join("config.toml"), config.replace("archive = ", "# ")).unwrap();
+    let mut restore = flotilla(&["restore", "--force", "--name", "chain-0", "--dir"]);
+    assert!(exits(1, restore.arg(dir.path())).contains("shows that the cluster has an archive"));
+    assert!(dir.path().join("data/chain-0/store").exists());
+}

@@ -20,6 +20,12 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
+    /// That of a restored log. The redo must not be empty.
+    pub fn owing(reorg: Reorg, abandoned: Vec<FrameRef>) -> Self {
+        let total = reorg.redo.transactions();
+        Self { reorg: Some((reorg.into(), None)), total, abandoned, ..Self::default() }
+    }
+
     pub fn cursor(&self) -> u64 {
         self.cursor
     }

@@ -1,13 +1,30 @@
 //! The ledger of a log that `flotilla restore` has rebuilt.
 
-use super::{Applied, Effects, Ledger, Listing, Outcome, Sealed};
-use flotilla_protocol::{Branch, Lease, Placement, Slot, SlotEnv, Tip, codec};
+use super::{
+    Applied, Effects, FrameRef, Ledger, Listing, Outcome, Sealed,
+    reorg::{Cause, Recovery},
+};
+use flotilla_protocol::{Branch, Lease, Placement, RecordHeader, Reorg, Slot, SlotEnv, Tip, codec};
+use std::sync::Arc;
 
 /// A restore cannot know how far the lost log's epochs and indexes had come. So it starts each from its newest slot
 /// times this, which is past all that an earlier start can have reached. It also leaves each log this many Raft terms.
 pub(crate) const RESTORE_STRIDE: u64 = 1 << 24;
 
 impl Ledger {
+    /// What a reorg back to this record would redo, and the frames for that. `None` if no reorg could end there.
+    pub(crate) fn owed_after(&self, record: &RecordHeader) -> Option<(Reorg, Vec<FrameRef>)> {
+        self.held(record.slot())
+            .filter(|held| held.hash == record.hash() && record.slot() >= self.finalized)?;
+        let (mut forked, cause) = (self.clone(), Cause::Operator { first: Vec::new(), nonce: 0 });
+        let reorg = Arc::unwrap_or_clone(forked.fork(record.slot(), cause, &mut Effects::default()));
+        Some((reorg, forked.recovery.abandoned().to_vec()))
+    }
+
+    pub(crate) fn redone_slots(&self) -> impl Iterator<Item = Slot> {
+        self.recovery.abandoned().iter().map(|frame| frame.slot)
+    }
+
     /// This genesis ledger, moved on to where `newest` is final, `unfinal` are sealed on top of it, and nobody holds
     /// the lease. It depends on the arguments alone, so machines that restore apart agree.
     pub(crate) fn restored(
@@ -15,12 +32,14 @@ impl Ledger {
         archived: Slot,
         newest: Listing,
         unfinal: Vec<Listing>,
+        owed: Option<(Reorg, Vec<FrameRef>)>,
         placement: Placement,
     ) -> Self {
         let finalized = newest.info.header.slot();
         let last = &unfinal.last().unwrap_or(&newest).info.header;
         let fresh = last.slot() * RESTORE_STRIDE;
-        let tip = Tip::open(last.child(fresh, last.env.timestamp), self.params.chains);
+        let SlotEnv { timestamp, rules, .. } = *owed.as_ref().map_or(&last.env, |(reorg, _)| &reorg.open);
+        let tip = Tip::open(last.child(fresh, timestamp).upgraded(rules), self.params.chains);
         let seal = |listing: Listing| Sealed {
             listing: listing.clone(),
             ..Sealed::new(listing.info.header, Vec::new())
@@ -32,6 +51,7 @@ impl Ledger {
             verified: finalized,
             finalized,
             archived,
+            recovery: owed.map(|(reorg, frames)| Recovery::owing(reorg, frames)).unwrap_or_default(),
             index: fresh,
             changed: fresh,
             placement: Some(placement.into()),

@@ -2,7 +2,10 @@ use crate::support::*;
 use flotilla_log::{
     Error, LogClient, LogError, Select, SlotInfo, Vouch,
     ledger::Listing,
-    server::{Archive, ArchiveError, S3Keys, Tuning, restore::NewVoter},
+    server::{
+        Archive, ArchiveError, S3Keys, Tuning,
+        restore::{NewLog, NewVoter},
+    },
     testing::{S3Server, TestLog, made_up_frame},
 };
 use flotilla_net::{Caller, control::GetReason, testing::TestCluster};
@@ -347,7 +350,8 @@ async fn an_archived_block_may_be_larger_than_a_message() {
 pub async fn restore_voter(log: &TestLog, voter: &str, newest: SlotInfo) {
     let (slot, newest) = (newest.header.slot(), Listing { info: newest, frames: [].into() });
     let voter = NewVoter::create(&log.nodes.node(voter).data_dir).await.unwrap();
-    voter.finish(&log.nodes.cluster, slot, newest, Vec::new(), Vec::new()).await.unwrap();
+    let restored = NewLog::new(&log.nodes.cluster, slot, newest, Vec::new(), None, Vec::new());
+    voter.finish(&log.nodes.cluster, &restored).await.unwrap();
 }
 
 /// The end of the archive's records, which must be whole and follow each other from genesis.

@@ -3,21 +3,28 @@
 //! A final record goes there as soon as it is whole. Anything else is left beside the records, for another machine's
 //! run to complete. So nothing that is needed stays only on a disk that is about to be renamed.
 
-use super::disk::{Claim, Disk};
+use super::{
+    disk::{Claim, Disk},
+    lineage::supersedes,
+};
 use anyhow::Result;
 use flotilla_log::{
     SlotInfo,
     server::{
         Archive, ArchiveError,
-        restore::{Framed, Remains},
+        restore::{Framed, LastLedger, Redone, Remains},
     },
 };
-use flotilla_protocol::{RecordHash, RecordHeader, Slot, cluster::Cluster};
+use flotilla_protocol::{RecordHash, RecordHeader, Slot, SlotEnv, cluster::Cluster};
+use serde::de::DeserializeOwned;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeBounds,
+    sync::Arc,
 };
 
+const BRANCHES: &str = "branches";
+const LEDGERS: &str = "ledgers";
 const CLAIMS: &str = "claims";
 const REMAINS: &str = "remains";
 
@@ -26,9 +33,13 @@ pub struct Pool<'a> {
     cluster: &'a Cluster,
     pub archive: &'a Archive,
     disks: &'a [Disk<'a>],
-    /// The slots that the archive has a record for.
+    /// The slots that the archive has a record for, less those `given_up`.
     pub archived: BTreeSet<Slot>,
-    /// Some may be from an earlier restore.
+    /// The newest slots, if their records in the archive are of a history that a later restore gave up.
+    pub given_up: BTreeSet<Slot>,
+    /// The first final slot of each branch, on any disk, that is not known to have been given up.
+    branches: Vec<SlotEnv>,
+    /// None is known to have been given up. Some may be from an earlier restore.
     pub claims: Vec<Claim>,
     /// The names of each slot's remains.
     left: BTreeMap<Slot, Vec<String>>,
@@ -44,15 +55,68 @@ impl<'a> Pool<'a> {
         disks: &'a [Disk<'a>],
         force: bool,
     ) -> Result<Self> {
-        let (mut claims, mut left) =
-            (Vec::from_iter(disks.iter().filter_map(Disk::claim)), BTreeMap::<_, Vec<_>>::new());
-        for (_, name) in archive.left(CLAIMS).await? {
-            claims.push(archive.take(CLAIMS, &name).await?);
-        }
+        let mut left = BTreeMap::<_, Vec<_>>::new();
         for (slot, name) in archive.left(REMAINS).await? {
             left.entry(slot).or_default().push(name);
         }
-        Ok(Self { cluster, archive, disks, archived: archive.slots().await?, claims, left, force })
+        let (archived, given_up, mut branches) =
+            (archive.slots().await?, BTreeSet::new(), take_all(archive, BRANCHES).await?);
+        for disk in disks {
+            branches.extend(disk.branches().await);
+        }
+        let mut pool =
+            Self { cluster, archive, disks, archived, given_up, branches, claims: Vec::new(), left, force };
+        let mut current = Vec::new();
+        for first in &pool.branches {
+            if !current.contains(first) && !pool.is_given_up(first).await? {
+                current.push(first.clone());
+            }
+        }
+        pool.branches = current;
+        pool.split_off_given_up().await?;
+        for claim in disks.iter().filter_map(Disk::claim).chain(take_all(archive, CLAIMS).await?) {
+            if !matches!(&claim.env, Some(env) if pool.is_given_up(env).await?) {
+                pool.claims.push(claim);
+            }
+        }
+        Ok(pool)
+    }
+
+    /// A machine that missed a restore may have been the first to fill the archive.
+    async fn split_off_given_up(&mut self) -> Result<()> {
+        let mut oldest = Slot::MAX;
+        for &slot in self.archived.iter().rev() {
+            match self.header(slot).await? {
+                Some(info) if self.branches.iter().any(|first| supersedes(first, &info.header.env)) => {
+                    oldest = slot
+                }
+                Some(_) => break,
+                None => {}
+            }
+        }
+        self.given_up = self.archived.split_off(&oldest);
+        Ok(())
+    }
+
+    /// Whether any disk, or the nearest record on either side, shows a later history without this slot.
+    pub async fn is_given_up(&self, env: &SlotEnv) -> Result<bool> {
+        let nearest =
+            [self.archived.range(..=env.slot).next_back(), self.archived.range(env.slot + 1..).next()];
+        for &slot in nearest.into_iter().flatten() {
+            if self.header(slot).await?.is_some_and(|info| supersedes(&info.header.env, env)) {
+                return Ok(true);
+            }
+        }
+        Ok(self.branches.iter().any(|first| supersedes(first, env)))
+    }
+
+    async fn drop_given_up(&self, remains: &mut Remains) -> Result<()> {
+        for info in std::mem::take(&mut remains.headers) {
+            if !self.is_given_up(&info.header.env).await? {
+                remains.headers.push(info);
+            }
+        }
+        Ok(())
     }
 
     /// By anyone's word.
@@ -60,9 +124,26 @@ impl<'a> Pool<'a> {
         self.claims.iter().map(|claim| claim.slot).chain(self.archived.last().copied()).max().unwrap_or(0)
     }
 
-    pub async fn leave_claims(&self) -> Result<()> {
+    /// Lets other machines tell which history is the current one.
+    pub async fn leave_branches(&self) -> Result<()> {
+        for first in &self.branches {
+            self.archive.leave(BRANCHES, first.slot, first).await?;
+        }
+        Ok(())
+    }
+
+    /// Leaves what each disk has as final, each voter's ledger, and the frames that redos need.
+    pub async fn leave_claims(&mut self) -> Result<()> {
+        self.leave_branches().await?;
         for claim in self.disks.iter().filter_map(Disk::claim) {
             self.archive.leave(CLAIMS, claim.slot, &claim).await?;
+        }
+        for ledger in self.disks.iter().filter_map(Disk::last_ledger) {
+            self.archive.leave(LEDGERS, 0, &ledger).await?;
+        }
+        let ledgers = take_all::<LastLedger>(self.archive, LEDGERS).await?;
+        for slot in BTreeSet::from_iter(ledgers.iter().flat_map(LastLedger::redone_slots)) {
+            self.leave_remains(slot).await?;
         }
         Ok(())
     }
@@ -79,18 +160,15 @@ impl<'a> Pool<'a> {
 
     /// Whether the slot's record has been archived, in place of any damaged one.
     pub async fn recover(&mut self, slot: Slot) -> Result<bool> {
-        let (parent, child) = (self.hash_of(slot - 1).await?, self.header(slot + 1).await?);
+        let (before, child) = (self.record_header(slot - 1).await?, self.header(slot + 1).await?);
+        let parent = before.as_ref().map(|before| before.hash());
         let mut remains = self.local(slot).await;
         remains.merge(self.left_of(slot).await?);
+        before.iter().for_each(|before| self.rehead(before, &mut remains));
         if let Some(child) = &child {
             remains.headers.retain(|info| info.header.hash() == child.header.env.parent);
         }
-        // Branches only rise within a history, so a lower one than an earlier record's was given up.
-        if let Some(&earlier) = self.archived.range(..slot).next_back()
-            && let Some(earlier) = self.header(earlier).await?
-        {
-            remains.headers.retain(|info| info.header.env.branch >= earlier.header.env.branch);
-        }
+        self.drop_given_up(&mut remains).await?;
         // With neither neighbour it could be of any history, and is of use only if some state starts there.
         let is_placed = parent.is_some() || child.is_some() || self.force && slot <= self.newest_state();
         if let Some(info) = remains.header(parent).filter(|info| info.is_final && is_placed)
@@ -102,30 +180,47 @@ impl<'a> Pool<'a> {
             self.archive.write(info.clone(), record).await?;
             return Ok(true);
         }
+        self.leave_remains(slot).await.map(|()| false)
+    }
+
+    async fn leave_remains(&mut self, slot: Slot) -> Result<()> {
         let local = self.local(slot).await;
         if !local.is_empty() {
             let name = self.archive.leave(REMAINS, slot, &local).await?;
             self.left.entry(slot).or_default().push(name);
         }
-        Ok(false)
+        Ok(())
     }
 
     /// The whole records that follow the newest final one. Verifiers will judge them again.
     pub async fn sealed_after(&self, newest: &SlotInfo) -> Result<Vec<Framed>> {
-        let (mut sealed, mut parent) = (Vec::new(), newest.header.hash());
+        let (mut sealed, mut parent) = (Vec::new(), newest.header.clone());
         for slot in (newest.header.slot() + 1..).take(self.cluster.params.max_unfinal_slots as usize) {
-            let remains = self.left_of(slot).await?;
-            let Some(SlotInfo { header, .. }) = remains.header(Some(parent)) else { break };
+            let mut remains = self.left_of(slot).await?;
+            self.rehead(&parent, &mut remains);
+            self.drop_given_up(&mut remains).await?;
+            let Some(SlotInfo { header, .. }) = remains.header(Some(parent.hash())) else { break };
             let info = SlotInfo { header: header.clone(), roots: None, is_final: false };
             let Some(framed) =
                 remains.record(header).and_then(|record| Framed::new(self.cluster, info, record))
             else {
                 break;
             };
-            parent = header.hash();
+            parent = header.clone();
             sealed.push(framed);
         }
         Ok(sealed)
+    }
+
+    /// What a voter had after this record, as far as its frames are left.
+    pub async fn redone_after(&self, newest: &RecordHeader) -> Result<Option<Redone>> {
+        let ledgers = take_all(self.archive, LEDGERS).await?;
+        let Some(owed) = LastLedger::owed_after(&ledgers, newest) else { return Ok(None) };
+        let mut remains = Remains::default();
+        for slot in BTreeSet::from_iter(owed.slots()) {
+            remains.merge(self.left_of(slot).await?);
+        }
+        Ok(Redone::new(self.cluster, owed, &remains))
     }
 
     fn newest_state(&self) -> Slot {
@@ -160,9 +255,29 @@ impl<'a> Pool<'a> {
     }
 
     pub async fn hash_of(&self, slot: Slot) -> Result<Option<RecordHash>> {
-        if slot == 0 {
-            return Ok(Some(RecordHeader::genesis(&self.cluster.params).hash()));
-        }
-        Ok(self.header(slot).await?.map(|info| info.header.hash()))
+        Ok(self.record_header(slot).await?.map(|header| header.hash()))
     }
+
+    async fn record_header(&self, slot: Slot) -> Result<Option<Arc<RecordHeader>>> {
+        if slot == 0 {
+            return Ok(Some(RecordHeader::genesis(&self.cluster.params).into()));
+        }
+        Ok(self.header(slot).await?.map(|info| info.header))
+    }
+
+    /// Adds the header that chain nodes of earlier releases did not keep, unless another disk says as much.
+    fn rehead(&self, parent: &RecordHeader, remains: &mut Remains) {
+        let is_final = remains.unheaded.iter().any(|piece| piece.is_final);
+        if remains.header(Some(parent.hash())).is_none_or(|info| is_final && !info.is_final) {
+            remains.headers.extend(flotilla_chain::rehead(&self.cluster.params, parent, &remains.unheaded));
+        }
+    }
+}
+
+async fn take_all<T: DeserializeOwned>(archive: &Archive, folder: &str) -> Result<Vec<T>> {
+    let mut all = Vec::new();
+    for (_, name) in archive.left(folder).await? {
+        all.push(archive.take(folder, &name).await?);
+    }
+    Ok(all)
 }

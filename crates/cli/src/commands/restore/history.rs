@@ -2,7 +2,9 @@
 
 use super::{disk::Claim, gather::Pool};
 use anyhow::{Result, bail};
-use flotilla_chain::{Soundness, check_snapshot, snapshot_belongs_to, snapshot_folder, snapshot_slots};
+use flotilla_chain::{
+    Soundness, check_snapshot, snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources,
+};
 use flotilla_log::{
     SlotInfo,
     server::{Archive, ArchiveError},
@@ -130,10 +132,14 @@ impl History {
                 last + 1
             ));
         }
-        for Claim { node, slot, .. } in
-            misfits.iter().filter(|claim| (self.first..=last).contains(&claim.slot))
-        {
-            losses.push(format!("{node} has another record as final in slot {slot}"));
+        for claim @ Claim { node, slot, .. } in misfits {
+            if !pool.claims.contains(claim) {
+                losses.push(format!(
+                    "{node} has slot {slot} as final, in a history that a later restore gave up"
+                ));
+            } else if (self.first..=last).contains(slot) {
+                losses.push(format!("{node} has another record as final in slot {slot}"));
+            }
         }
         if !self.is_complete {
             losses.push(format!(
@@ -209,9 +215,14 @@ async fn snapshot_within(
     shard: Shard,
     run: &RangeInclusive<Slot>,
 ) -> Result<(Slot, Soundness)> {
-    let names = pool.archive.list_objects(&snapshot_folder(shard)).await?;
-    let dated = BTreeSet::from_iter(names.iter().filter_map(|name| Some((snapshot_slots(name)?, name))));
-    for ((slot, indexed), name) in dated.into_iter().rev() {
+    let mut dated = Vec::new();
+    for source in snapshot_sources(shard) {
+        let names = pool.archive.list_objects(&snapshot_folder(source)).await?.into_iter();
+        let of_source =
+            BTreeSet::from_iter(names.filter_map(|name| Some((snapshot_slots(&name)?, name, source))));
+        dated.extend(of_source.into_iter().rev());
+    }
+    for ((slot, indexed), ref name, shard) in dated {
         let from = indexed.max(1);
         if run.contains(&slot)
             && run.contains(&from)

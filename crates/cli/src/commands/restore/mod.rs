@@ -7,16 +7,17 @@
 mod disk;
 mod gather;
 mod history;
+mod lineage;
 mod need;
 
 use crate::{cluster_dir::ClusterDir, local, node_lock};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use disk::Disk;
 use flotilla_log::{
     ledger::Listing,
     server::{
         Archive,
-        restore::{Framed, NewVoter},
+        restore::{Framed, NewLog, NewVoter, Redone},
     },
 };
 use flotilla_protocol::{
@@ -65,14 +66,35 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
         );
     }
 
+    if let Some(disk) =
+        disks.iter().find(|disk| disk.shows_an_archive() && cluster.archive.is_none() && !has_every_disk)
+    {
+        bail!(
+            "nothing was changed: the data of {} shows that the cluster has an archive, but config.toml here names none. \
+             Copy the newest one to every machine. If the archive is lost, name an empty one",
+            disk.node.name
+        );
+    }
     let archive = open_archive(&dir, &cluster)?;
     let mut pool = Pool::open(&cluster, &archive, &disks, force).await.context("nothing was changed")?;
     let notice = need::Notice::read(&archive).await?;
     if !force && !replace_log {
-        if let Some(intact) = notice.intact_elsewhere(&pool, &disks).filter(|_| !has_every_disk) {
-            return intact.defer(disks);
+        if let Some(intact) = notice.intact_elsewhere(&pool, &disks).await?.filter(|_| !has_every_disk) {
+            let current = pool.claims;
+            return intact.defer(disks, &current);
         }
         need::check(&pool, &disks, &notice, has_every_disk).await?;
+    }
+    if let (Some(first), Some(last)) = (pool.given_up.first(), pool.given_up.last()) {
+        let what =
+            format!("the archive's slots {first} to {last} are of a history that a later restore gave up");
+        // The stand-in for an archive has only what disks gave it, and each of those needs `--force` itself.
+        ensure!(force || cluster.archive.is_none(), "nothing was changed: {what}. --force sets them aside");
+        pool.leave_branches().await?;
+        println!("{what}, and are set aside");
+        for &slot in &pool.given_up {
+            archive.set_aside(slot).await?;
+        }
     }
     let history = History::find(&cluster, &mut pool).await.context("no node's data was changed")?;
     let mut misfits = Vec::new();
@@ -80,7 +102,7 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
         misfits.extend((!history.has(&archive, &claim).await?).then_some(claim));
     }
     let mut losses = history.losses(&pool, &misfits);
-    losses.extend(disks.iter().filter(|disk| disk.is_unreadable()).map(|disk| {
+    losses.extend(disks.iter().filter(|disk| disk.is_unreadable).map(|disk| {
         format!(
             "the data of {} is damaged, and may have final slots after {}",
             disk.node.name,
@@ -89,13 +111,17 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
     }));
     ensure!(
         force || losses.is_empty(),
-        "no node's data was changed: {}. Run `flotilla restore` on every machine that has a disk left{}, put back any \
-         record that exists elsewhere, and run it here again. Only then use --force, which gives those up",
+        "no node's data was changed: {}. Run `flotilla restore` on every machine that has a disk left, all with the newest \
+         config.toml{}, put back any record that exists elsewhere, and run it here again. Only then use \
+         --force, which gives those up",
         losses.join("; "),
         if cluster.archive.is_none() { ", taking DIR/restore from one to the next" } else { "" }
     );
     let unfinal = pool.sealed_after(&history.newest).await?;
+    let sealed = &unfinal.last().map_or(&history.newest, |framed| &framed.listing.info).header;
+    let redone = pool.redone_after(sealed).await?;
     let splits = history.splits(&cluster, &pool).await?;
+    let (sealed, transactions) = (sealed.slot(), redone.as_ref().map_or(0, Redone::transactions));
     losses.iter().for_each(|loss| println!("LOST: {loss}"));
 
     notice.replace(&archive, None).await?;
@@ -105,17 +131,18 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
     let mut voters = Vec::new();
     for disk in disks {
         let (node, data_dir) = (disk.node, disk.data_dir.clone());
-        disk.make_way(&misfits)?;
+        let replaced = disk.make_way(&misfits)?;
         if node.voter {
             voters.push(
                 NewVoter::create(&data_dir).await.with_context(|| format!("cannot restore {}", node.name))?,
             );
+            replaced.map_or(Ok(()), |replaced| disk::note_replaced(&data_dir, &replaced))?;
         }
     }
-    write_logs(&cluster, &archive, &history, &unfinal, &splits, voters)
+    let id = write_logs(&cluster, &archive, &history, &unfinal, redone, splits, voters)
         .await
         .context("cannot write a voter's log")?;
-    report(&history, history.last() + unfinal.len() as Slot, has_every_disk);
+    report(&history, sealed, transactions, id, has_every_disk);
     Ok(())
 }
 
@@ -136,21 +163,22 @@ fn open_archive(dir: &ClusterDir, cluster: &Cluster) -> Result<Archive> {
     Ok(Archive::open(url.as_str(), None, &cluster.params)?)
 }
 
-/// With no archive, every voter gets every record.
+/// With no archive, every voter gets every record. Gives the log's id, on a machine with no voter too.
 async fn write_logs(
     cluster: &Cluster,
     archive: &Archive,
     history: &History,
     unfinal: &[Framed],
-    splits: &[Split],
+    redone: Option<Redone>,
+    splits: Vec<Split>,
     voters: Vec<NewVoter>,
-) -> Result<()> {
+) -> Result<u64> {
     let archived = if cluster.archive.is_some() { history.last() } else { history.first - 1 };
     let mut newest = Listing { info: history.newest.clone(), frames: [].into() };
     let add = async |framed: &Framed| {
         futures::future::try_join_all(voters.iter().map(|voter| voter.add(framed))).await
     };
-    for slot in (archived + 1..=history.last()).filter(|_| !voters.is_empty()) {
+    for slot in (archived + 1..=history.last()).filter(|&slot| !voters.is_empty() || slot == history.last()) {
         let (info, record) = archive.record(slot).await?;
         let framed =
             Framed::new(cluster, info, record).with_context(|| format!("slot {slot} is malformed"))?;
@@ -160,27 +188,34 @@ async fn write_logs(
     for framed in unfinal {
         add(framed).await?;
     }
+    let unfinal = unfinal.iter().map(|framed| framed.listing.clone()).collect();
+    let log = NewLog::new(cluster, archived, newest, unfinal, redone, splits);
     for voter in voters {
-        let unfinal = unfinal.iter().map(|framed| framed.listing.clone()).collect();
-        voter.finish(cluster, archived, newest.clone(), unfinal, splits.to_vec()).await?;
+        voter.finish(cluster, &log).await?;
     }
-    Ok(())
+    Ok(log.id())
 }
 
-fn report(history: &History, sealed: Slot, has_every_disk: bool) {
+fn report(history: &History, sealed: Slot, redone: u64, id: u64, has_every_disk: bool) {
     let (first, last, timestamp) =
         (history.checked_from, history.last(), history.newest.header.env.timestamp);
     println!("slots {first} to {last} are whole and final; the last has timestamp {timestamp}");
     if first > 1 {
         println!("the records before were not read; the archive lacks {} of those", history.missing);
     }
-    println!("receipts from after slot {sealed} are void, and their transactions can be sent again");
-    println!("restored to slot {last}, with {} more that are sealed", sealed - last);
+    println!(
+        "transactions from after slot {sealed} are redone if a disk had them, as after a reorg. The others' receipts are \
+         void, and they can be sent again"
+    );
+    println!(
+        "restored to slot {last}, with {} more that are sealed and {redone} transactions to redo, as log {id:08x}",
+        sealed - last
+    );
     match has_every_disk {
         true => println!("the nodes can be started as usual"),
         false => println!(
             "before you start any node, run this on every machine, and then again wherever the line above differs \
-             from the last machine's"
+             from the last machine's. If it still differs, give every machine the newest config.toml"
         ),
     }
 }

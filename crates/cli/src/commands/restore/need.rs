@@ -2,10 +2,13 @@
 //!
 //! One such voter is enough, on any machine. So a run that finds one leaves a notice in the archive for the others.
 
-use super::{disk::Disk, gather::Pool};
+use super::{
+    disk::{self, Claim, Disk},
+    gather::Pool,
+};
 use anyhow::{Result, bail};
 use flotilla_log::server::{Archive, restore::LogDisk};
-use flotilla_protocol::Slot;
+use flotilla_protocol::SlotEnv;
 use serde::{Deserialize, Serialize};
 
 const NOTICES: &str = "notices";
@@ -14,8 +17,8 @@ const NOTICES: &str = "notices";
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct Intact {
     node: String,
-    /// Its newest final one.
-    slot: Slot,
+    /// Its newest final slot.
+    newest: SlotEnv,
 }
 
 /// The newest notice, which replaces all earlier ones.
@@ -38,33 +41,44 @@ impl Notice {
         Ok(())
     }
 
-    /// The voter that it names, if that is on another machine and still not behind.
-    pub fn intact_elsewhere(&self, pool: &Pool, disks: &[Disk]) -> Option<&Intact> {
-        let intact = self.intact.as_ref().filter(|intact| intact.slot >= pool.newest_final())?;
+    /// The voter that it names, if that is on another machine and neither behind nor of a history that was given up.
+    pub async fn intact_elsewhere(&self, pool: &Pool<'_>, disks: &[Disk<'_>]) -> Result<Option<&Intact>> {
+        let Some(intact) = &self.intact else { return Ok(None) };
         // `disks` may have other machines' nodes too, with no data or with a log that an earlier run wrote.
         let is_here =
             |disk: &Disk| disk.node.name == intact.node && disk.log().is_some_and(LogDisk::has_served);
-        (!disks.iter().any(is_here)).then_some(intact)
+        Ok((!disks.iter().any(is_here) && is_current(pool, &intact.newest).await?).then_some(intact))
     }
 }
 
+async fn is_current(pool: &Pool<'_>, newest: &SlotEnv) -> Result<bool> {
+    Ok(newest.slot >= pool.newest_final() && !pool.is_given_up(newest).await?)
+}
+
 impl Intact {
-    /// Refuses, and sets aside any log that a run wrote here before this voter was known. That could not join it.
-    pub fn defer(&self, disks: Vec<Disk>) -> Result<()> {
+    /// Refuses, and sets aside any log here that could not join this voter: one that a run wrote before it was known, or
+    /// one whose claim is no longer `current`. The log that such a run replaced comes back, for its frames.
+    pub fn defer(&self, disks: Vec<Disk>, current: &[Claim]) -> Result<()> {
         for disk in disks {
-            if disk.log().is_some_and(|log| !log.has_served()) && disk.claim().is_some() {
-                println!(
-                    "{}: its restored log is not needed, and it will copy from the others",
-                    disk.node.name
-                );
-                disk.make_way(&[])?;
+            let (Some(log), Some(claim)) = (disk.log(), disk.claim()) else { continue };
+            let misfits = Vec::from_iter((!current.contains(&claim)).then_some(claim));
+            if log.has_served() && misfits.is_empty() {
+                continue;
+            }
+            let (node, data_dir) = (&disk.node.name, disk.data_dir.clone());
+            match disk.make_way(&misfits)? {
+                Some(replaced) => {
+                    disk::put_back(&data_dir, &replaced)?;
+                    println!("{node}: its restored log is not needed, and it has its own again");
+                }
+                None => println!("{node}: that log is not needed, and it will copy from the others"),
             }
         }
         bail!(
             "nothing was restored: {} is not behind, and has slot {} as final. Once every machine has had both runs, \
              start the nodes as usual. If its disk or frames that it needs are lost, add --replace-log",
             self.node,
-            self.slot
+            self.newest.slot
         )
     }
 }
@@ -74,7 +88,8 @@ pub async fn check(pool: &Pool<'_>, disks: &[Disk<'_>], notice: &Notice, has_eve
     let (logs, known) = (Vec::from_iter(disks.iter().filter_map(Disk::log)), pool.newest_final());
     for disk in disks {
         let Some(log) = disk.log().filter(|log| log.has_served()) else { continue };
-        if log.newest_final().is_none_or(|(slot, _)| slot < known) {
+        let Some(newest) = log.newest_final().map(|header| header.env.clone()) else { continue };
+        if !is_current(pool, &newest).await? {
             continue;
         }
         let (node, lacking) = (&disk.node.name, log.lacking(&logs).await);
@@ -85,7 +100,8 @@ pub async fn check(pool: &Pool<'_>, disks: &[Disk<'_>], notice: &Notice, has_eve
             continue;
         }
         if !has_every_disk {
-            notice.replace(pool.archive, Some(Intact { node: node.clone(), slot: known })).await?;
+            pool.leave_branches().await?;
+            notice.replace(pool.archive, Some(Intact { node: node.clone(), newest })).await?;
             refusal += "Run this again on any machine where it has written a log. ";
         }
         match lacking {

@@ -1,8 +1,10 @@
 //! What `flotilla restore` reads from a stopped log node's data directory, and writes to it.
 
+mod owed;
 mod remains;
 
-pub use remains::{Framed, Remains};
+pub use owed::{LastLedger, Owed, Redone};
+pub use remains::{Framed, Remains, Unheaded, describe};
 
 use super::{
     Error, Halt, Tuning,
@@ -15,10 +17,10 @@ use crate::{
         Disk, FileDisk,
         journal::{Journal, Label, Place},
     },
-    ledger::{Ledger, Listing},
+    ledger::{Ledger, Listing, RESTORE_STRIDE, SlotInfo},
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{Placement, RecordHash, Slot, Split, cluster::Cluster, codec};
+use flotilla_protocol::{Placement, RecordHeader, Slot, Split, cluster::Cluster, codec};
 use futures::future::try_join_all;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -45,6 +47,10 @@ async fn open_wal(cluster: &Cluster, disk: Arc<dyn Disk>, first: &Ledger) -> Res
 pub struct LogDisk {
     /// A voter's, counting entries that may not have been committed.
     ledger: Option<Ledger>,
+    /// The Raft term and index of its last entry.
+    last: (u64, u64),
+    /// Why a voter's ledger cannot be read.
+    raft_damage: Option<Error>,
     journal: Journal,
     is_damaged: bool,
     places: BTreeMap<Slot, HashMap<B256, Place>>,
@@ -53,11 +59,18 @@ pub struct LogDisk {
 impl LogDisk {
     pub async fn open(cluster: &Cluster, data_dir: &Path, is_voter: bool) -> Result<Self, Error> {
         let disk = Arc::new(FileDisk::open(&folder(data_dir)).await?);
-        let mut ledger = None;
+        let (mut ledger, mut last, mut raft_damage) = (None, (0, 0), None);
         if is_voter {
-            let replayed = open_wal(cluster, disk.clone(), &crate::genesis(cluster)).await?.replay()?;
-            if *ledger.insert(replayed.feed.read(Ledger::clone)).params() != cluster.params {
-                return Err(Error::OtherCluster);
+            match open_wal(cluster, disk.clone(), &crate::genesis(cluster)).await.and_then(|wal| wal.replay())
+            {
+                Err(damage @ Error::Corrupt { .. }) => raft_damage = Some(damage),
+                replayed => {
+                    let replayed = replayed?;
+                    last = replayed.last.map_or(last, |last| (last.leader_id.term, last.index));
+                    if *ledger.insert(replayed.feed.read(Ledger::clone)).params() != cluster.params {
+                        return Err(Error::OtherCluster);
+                    }
+                }
             }
         }
         let opened = Journal::open(disk.clone(), "bodies", u64::MAX, no_halt()).await;
@@ -67,19 +80,28 @@ impl LogDisk {
         for (Label { slot, key }, place) in records {
             places.entry(slot).or_default().insert(key, place);
         }
-        Ok(Self { ledger, journal, is_damaged, places })
+        Ok(Self { ledger, last, raft_damage, journal, is_damaged, places })
     }
 
-    /// Whether some frames are corrupt, so that a node cannot start from it. The others can still be read.
+    /// Whether a node cannot start from it. What is whole can still be read.
     pub fn is_damaged(&self) -> bool {
-        self.is_damaged
+        self.is_damaged || self.raft_damage.is_some()
+    }
+
+    /// Damage that hides which slots a voter has as final.
+    pub fn raft_damage(&self) -> Option<&Error> {
+        self.raft_damage.as_ref()
     }
 
     /// A voter's newest final record.
-    pub fn newest_final(&self) -> Option<(Slot, RecordHash)> {
+    pub fn newest_final(&self) -> Option<&RecordHeader> {
         let ledger = self.ledger.as_ref()?;
-        let header = &ledger.listing(ledger.status(String::new()).finalized)?.info.header;
-        Some((header.slot(), header.hash()))
+        Some(&ledger.listing(ledger.status(String::new()).finalized)?.info.header)
+    }
+
+    /// `None` unless it [has served](Self::has_served).
+    pub fn last_ledger(&self) -> Option<LastLedger> {
+        Some(LastLedger { ledger: self.ledger.clone().filter(|_| self.has_served())?, last: self.last })
     }
 
     /// Whether it is a voter's log that has served since genesis or the last restore.
@@ -107,10 +129,14 @@ impl LogDisk {
         self.places.keys().copied().chain(held)
     }
 
+    pub async fn header(&self, slot: Slot) -> Option<SlotInfo> {
+        self.listing(slot).await.map(|listing| listing.info)
+    }
+
     /// Leaves out what is damaged, since another disk may have it.
     pub async fn remains(&self, slot: Slot) -> Remains {
         let mut remains = Remains::default();
-        remains.headers.extend(self.listing(slot).await.map(|listing| listing.info));
+        remains.headers.extend(self.header(slot).await);
         for (_, &place) in
             self.places.get(&slot).into_iter().flatten().filter(|(key, _)| **key != listing_key(slot))
         {
@@ -125,7 +151,7 @@ impl LogDisk {
     }
 
     async fn listing(&self, slot: Slot) -> Option<Listing> {
-        match self.ledger.as_ref()?.listing(slot) {
+        match self.ledger.as_ref().and_then(|ledger| ledger.listing(slot)) {
             Some(held) => Some(held.clone()),
             None => codec::decode(&self.journal.read(self.place(slot, listing_key(slot))?).await.ok()?).ok(),
         }
@@ -146,29 +172,56 @@ impl NewVoter {
 
     /// Stores a slot that is not archived.
     pub async fn add(&self, Framed { listing, bodies }: &Framed) -> Result<(), Error> {
-        try_join_all(bodies.iter().map(|body| self.store.put(body.clone())))
-            .await
-            .map_err(io::Error::other)?;
+        self.put(bodies).await?;
         if listing.info.is_final {
             self.store.put_listing(listing).await?.await?;
         }
         Ok(())
     }
 
-    /// Ends the log at the final slot `newest` and the `unfinal` ones that follow it, in one synced write. Every
-    /// slot after `archived` must have been added. Shards are placed as the config says, after these `splits`.
-    pub async fn finish(
-        self,
+    async fn put(&self, bodies: &[Body]) -> io::Result<()> {
+        try_join_all(bodies.iter().map(|body| self.store.put(body.clone())))
+            .await
+            .map(drop)
+            .map_err(io::Error::other)
+    }
+
+    /// Every slot that is not archived must have been added. It ends with one synced write.
+    pub async fn finish(self, cluster: &Cluster, log: &NewLog) -> Result<(), Error> {
+        self.put(&log.redone).await?;
+        open_wal(cluster, self.disk, &log.ledger).await.map(drop)
+    }
+}
+
+/// What every voter starts from.
+pub struct NewLog {
+    ledger: Ledger,
+    redone: Vec<Body>,
+}
+
+impl NewLog {
+    /// Ends at the final slot `newest` and the `unfinal` ones that follow it. Shards are placed as the config says,
+    /// after these `splits`.
+    pub fn new(
         cluster: &Cluster,
         archived: Slot,
         newest: Listing,
         unfinal: Vec<Listing>,
+        redone: Option<Redone>,
         splits: Vec<Split>,
-    ) -> Result<(), Error> {
+    ) -> Self {
         // Under the config's own version, chain nodes would not give up shards that have moved since their disks' time.
-        let placement = Placement { version: 1, splits, ..Placement::of(cluster) };
-        open_wal(cluster, self.disk, &crate::genesis(cluster).restored(archived, newest, unfinal, placement))
-            .await
-            .map(drop)
+        let mut placement = Placement { version: 1, splits, ..Placement::of(cluster) };
+        // Only some machines' configs may have the spare nodes.
+        placement.holders.retain(|holder| !holder.shards.is_empty());
+        let (owed, bodies) =
+            redone.map(|Redone { owed, bodies }| ((owed.reorg, owed.frames), bodies)).unzip();
+        let ledger = crate::genesis(cluster).restored(archived, newest, unfinal, owed, placement);
+        Self { ledger, redone: bodies.unwrap_or_default() }
+    }
+
+    /// Voters join only if theirs have the same.
+    pub fn id(&self) -> u64 {
+        self.ledger.first_term() / RESTORE_STRIDE
     }
 }

@@ -7,7 +7,7 @@ use crate::{
 };
 use flotilla_protocol::{
     Chain, ChainSet, EncodedPart, Frame, FrameHash, FrameHeader, PartInfo, Record, RecordHash, RecordHeader,
-    Tip, Totals, cluster::Cluster,
+    Shard, Tip, Totals, cluster::Cluster,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -19,12 +19,25 @@ type Blocks = BTreeMap<Chain, Vec<EncodedPart>>;
 pub struct Remains {
     pub headers: Vec<SlotInfo>,
     pub blocks: Vec<(Chain, Vec<EncodedPart>)>,
+    pub unheaded: Vec<Unheaded>,
     pub(super) frames: BTreeMap<FrameHash, Arc<Frame>>,
+}
+
+/// What a chain node has of a record whose header it lacks.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Unheaded {
+    pub record: RecordHash,
+    pub is_final: bool,
+    pub blocks: Vec<(Chain, Vec<EncodedPart>)>,
+    pub witnesses: BTreeMap<Shard, Vec<u8>>,
 }
 
 impl Remains {
     pub fn is_empty(&self) -> bool {
-        self.headers.is_empty() && self.blocks.is_empty() && self.frames.is_empty()
+        self.headers.is_empty()
+            && self.blocks.is_empty()
+            && self.unheaded.is_empty()
+            && self.frames.is_empty()
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -37,6 +50,7 @@ impl Remains {
         }
         add(&mut self.headers, other.headers);
         add(&mut self.blocks, other.blocks);
+        add(&mut self.unheaded, other.unheaded);
         self.frames.extend(other.frames);
     }
 
@@ -84,6 +98,19 @@ impl Remains {
     }
 }
 
+/// A part's frame, and what that frame's header says of it. `None` if it is malformed.
+pub fn describe(chain: Chain, part: &EncodedPart) -> Option<(u32, PartInfo)> {
+    let (outline, mut totals) = (part.outline().ok()?, Totals::default());
+    outline.entries.iter().for_each(|entry| totals += entry.totals);
+    Some((outline.frame, PartInfo { chain, hash: part.hash(), bytes: part.0.len() as u32, totals }))
+}
+
+/// Where readers look first for a restored frame. Every voter has it.
+pub(super) fn holders(cluster: &Cluster, index: usize) -> Vec<StoreId> {
+    let voters = crate::voters(cluster).count();
+    (index..).take(COPIES.min(voters)).map(|id| (id % voters) as StoreId).collect()
+}
+
 /// A record as the log keeps it until it is archived.
 pub struct Framed {
     pub listing: Listing,
@@ -97,22 +124,19 @@ impl Framed {
         let mut by_frame = BTreeMap::<u32, (Vec<PartInfo>, Vec<EncodedPart>)>::new();
         for (chain, parts) in record.blocks {
             for part in parts {
-                let (outline, mut totals) = (part.outline().ok()?, Totals::default());
-                outline.entries.iter().for_each(|entry| totals += entry.totals);
-                let (infos, body) = by_frame.entry(outline.frame).or_default();
-                infos.push(PartInfo { chain, hash: part.hash(), bytes: part.0.len() as u32, totals });
+                let (frame, info) = describe(chain, &part)?;
+                let (infos, body) = by_frame.entry(frame).or_default();
+                infos.push(info);
                 body.push(part);
             }
         }
-        let (mut tip, voters) =
-            (Tip::open(info.header.env.clone(), cluster.params.chains), crate::voters(cluster).count());
+        let mut tip = Tip::open(info.header.env.clone(), cluster.params.chains);
         let (mut frames, mut bodies) = (Vec::new(), Vec::new());
         for index in 0..info.header.frames {
             let (parts, body) = by_frame.remove(&index).unwrap_or_default();
             let header = FrameHeader { epoch: 0, position: tip.position(), redo_cursor: 0, parts };
             tip.extend(&header).ok()?;
-            let holders = (index as usize..).take(COPIES.min(voters)).map(|id| (id % voters) as StoreId);
-            frames.push(FrameRef::new(header.hash(), &header, holders.collect()));
+            frames.push(FrameRef::new(header.hash(), &header, holders(cluster, index as usize)));
             bodies.push(Body::pack(&Frame { header, body }));
         }
         (*tip.record() == *info.header)

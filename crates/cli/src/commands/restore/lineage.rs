@@ -1,0 +1,39 @@
+//! Tells the current history from those that earlier restores gave up. There is no I/O here.
+//!
+//! A slot's [`SlotEnv`] names its history. Branches only rise within one, and a restore takes a higher branch than any
+//! before it. So where two histories part, the one on the higher branch is the later.
+
+use flotilla_protocol::{Chain, SlotEnv};
+
+/// Whether a final slot shows that `other` was given up. It cannot tell for one that is older than its ancestors' hashes.
+pub fn supersedes(last: &SlotEnv, other: &SlotEnv) -> bool {
+    let chain = Chain::new(1).expect("every network has a first chain");
+    let ancestor = last.ancestor_hash(chain, other.slot);
+    last.branch > other.branch
+        && (last.slot <= other.slot || !ancestor.is_zero() && ancestor != other.block_hash(chain))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_protocol::{Branch, Params, RecordHeader};
+
+    /// Slots 0 to 9, which are on `branch` from slot `from` on.
+    fn history(from: u64, branch: Branch) -> Vec<SlotEnv> {
+        let next = |parent: &RecordHeader| {
+            let branch = if parent.slot() + 1 < from { 0 } else { branch };
+            Some(RecordHeader { env: parent.child(branch, 0), ..parent.clone() })
+        };
+        let headers = std::iter::successors(Some(RecordHeader::genesis(&Params::default())), next);
+        headers.take(10).map(|header| header.env).collect()
+    }
+
+    #[test]
+    fn a_later_history_supersedes_just_what_follows_the_fork() {
+        let (old, new) = (history(3, 1), history(5, 2));
+        for (last, slot) in (5..10).flat_map(|last| (0..10).map(move |slot| (last, slot))) {
+            assert_eq!(supersedes(&new[last], &old[slot]), slot >= 3, "{last} {slot}");
+            assert!(!supersedes(&new[last], &new[slot]) && !supersedes(&old[last], &new[slot.max(5)]));
+        }
+    }
+}
