@@ -165,6 +165,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N152: `restore` printed the same line everywhere, but the voters refused each other](N152-restore-with-unequal-configs.md)
 - [N153: chain machines restored without an archive that was added later](N153-restore-misses-added-archive.md)
 - [N220: a restarted gateway did not announce the resend of a dropped transaction](N220-resend-not-announced.md)
+- [N156: a call on one chain made another's block untraceable](N156-block-trace-blinded.md)
 - [N230: some methods ignored surplus arguments](N230-surplus-arguments.md)
 - [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)
 - [N240: a scheduled frame ran a new contract as if it had no code](N240-account-before-its-code.md)

@@ -3,13 +3,13 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { concat, encodeFunctionData, toHex } from "viem";
+import { concat, encodeFunctionData, parseAbi, toHex } from "viem";
 import { SYSTEM, calldata, chainId, compile, failure, newCounter, newUser, rpc } from "./support.mjs";
 
 const { abi, bytecode } = compile("Probe");
 const tracer = "callTracer";
 const HEIR = "0x00000000000000000000000000000000000dead1";
-const { client, address: from } = await newUser(1);
+const { client, key, address: from } = await newUser(1);
 const to = (await client.sendTransactionSync({ data: bytecode })).contractAddress;
 
 /** @param {string} functionName @param {unknown[]} args */
@@ -78,6 +78,20 @@ test("a trace too large to be whole is refused", async () => {
   const call = probe("shout", 40n);
   assert.equal((await failure(1, "debug_traceCall", call, "latest", { tracer })).code, -32005);
   assert.equal((await rpc(1, "debug_traceCall", call, "latest", { tracer, tracerConfig: { onlyTopCall: true } })).input, call.data);
+});
+
+test("what a transaction passes on one chain does not count against another's block trace", async () => {
+  await newUser(2, key);
+  // It passes 64 KiB 528 times, which leaves none of the limit.
+  const { contractAddress: heavy } = await client.sendTransactionSync({ data: "0x7b6102105b5f5f620100005f61dead5afa5060019003806003570000005f52601c6004f3" });
+  const legs = /** @type {any} */ ([[chainId(1), heavy, 0n, "0x"], [chainId(2), HEIR, 1n, `0x${"01".repeat(64)}`]]);
+  const data = encodeFunctionData({ abi: parseAbi(["function run((uint256, address, uint256, bytes)[])"]), args: [legs] });
+  const { blockHash, blockNumber, transactionHash, status } = await client.sendTransactionSync({ to: SYSTEM, data });
+  assert.equal(status, "success");
+  assert.equal((await failure(1, "debug_traceBlockByHash", blockHash, { tracer })).code, -32005);
+  const traces = await rpc(2, "debug_traceBlockByNumber", toHex(blockNumber), { tracer });
+  const { result } = traces.find((/** @type {any} */ { txHash }) => txHash === transactionHash);
+  assert.deepEqual(flatten(result).filter((frame) => frame.to === HEIR).map((frame) => frame.value), ["0x1"]);
 });
 
 test("block overrides apply to calls, estimates and traces", async () => {

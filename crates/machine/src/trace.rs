@@ -6,7 +6,7 @@ use crate::{
     tx::Tx,
 };
 use alloy_primitives::{Address, Bytes, U256};
-use flotilla_protocol::{Chain, Log, StateReader, Transaction};
+use flotilla_protocol::{Chain, ChainSet, Log, StateReader, Transaction};
 use revm::interpreter::{CallInput, InstructionResult};
 use std::{collections::BTreeMap, fmt};
 
@@ -47,6 +47,8 @@ pub struct TracedLog {
 pub(crate) struct Tracer {
     /// The live frames. The first one stays when it ends.
     open: Vec<CallFrame>,
+    /// Calls on other chains are given no input or output.
+    shown: ChainSet,
     bytes_left: usize,
     /// How many of the transaction's logs have been given to their frames.
     logs_placed: usize,
@@ -97,7 +99,18 @@ impl Machine {
         state: &impl StateReader,
         transaction: &Transaction,
     ) -> Result<(Outcome, CallFrame), Error> {
-        self.trace_tx(env, state, &Tx::signed(env, transaction))
+        self.trace_on(env, state, transaction, env.chains)
+    }
+
+    /// Leaves out the input and output of calls on other chains, so that they do not count towards [`MAX_TRACE_BYTES`].
+    pub fn trace_on(
+        &mut self,
+        env: &Env,
+        state: &impl StateReader,
+        transaction: &Transaction,
+        shown: ChainSet,
+    ) -> Result<(Outcome, CallFrame), Error> {
+        self.trace_tx(env, state, &Tx::signed(env, transaction), shown)
     }
 
     /// [`Machine::call`], with the call tree.
@@ -107,7 +120,7 @@ impl Machine {
         state: &impl StateReader,
         call: &Unsigned,
     ) -> Result<(Outcome, CallFrame), Error> {
-        self.trace_tx(env, state, &call.as_call(env))
+        self.trace_tx(env, state, &call.as_call(env), env.chains)
     }
 
     fn trace_tx(
@@ -115,9 +128,10 @@ impl Machine {
         env: &Env,
         state: &dyn StateReader,
         tx: &Tx,
+        shown: ChainSet,
     ) -> Result<(Outcome, CallFrame), Error> {
         let mut run = self.start(env, state, tx.context(env), tx.base_fee);
-        run.tracer = Some(Tracer { open: Vec::new(), bytes_left: MAX_TRACE_BYTES, logs_placed: 0 });
+        run.tracer = Some(Tracer { open: Vec::new(), shown, bytes_left: MAX_TRACE_BYTES, logs_placed: 0 });
         let outcome = run.transact(tx)?;
         let root = run.tracer.take().and_then(|mut tracer| tracer.open.pop()).expect("the first frame ran");
         let mut root = CallFrame { gas: tx.gas_limit, gas_used: outcome.executed.gas_used, ..root };
@@ -131,8 +145,9 @@ impl Run<'_> {
     pub fn trace_enter(&mut self, message: &Message) {
         let Some(mut tracer) = self.tracer.take() else { return };
         tracer.place_logs(&self.world.state.logs);
-        let is_abridged = !tracer.has_room(message.input.len());
-        let input = if is_abridged { Bytes::new() } else { self.copy_input(&message.input) };
+        let is_shown = tracer.shown.contains(self.world.chain);
+        let is_abridged = is_shown && !tracer.has_room(message.input.len());
+        let input = if is_abridged || !is_shown { Bytes::new() } else { self.copy_input(&message.input) };
         tracer.open.push(CallFrame {
             chain: self.world.chain,
             scheme: message.scheme,
@@ -157,10 +172,11 @@ impl Run<'_> {
         tracer.place_logs(&self.world.state.logs);
         let mut frame = tracer.open.pop().expect("every exit follows an entry");
         (frame.status, frame.gas_used) = (exit.status, frame.gas - exit.gas_left);
-        if tracer.has_room(exit.output.len()) {
-            frame.output = exit.output.clone();
-        } else {
-            frame.is_abridged = true;
+        if tracer.shown.contains(frame.chain) {
+            match tracer.has_room(exit.output.len()) {
+                true => frame.output = exit.output.clone(),
+                false => frame.is_abridged = true,
+            }
         }
         match tracer.open.last_mut() {
             Some(parent) => parent.calls.push(frame),

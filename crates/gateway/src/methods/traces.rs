@@ -13,7 +13,7 @@ use crate::{
 use alloy_primitives::TxHash;
 use alloy_rpc_types_eth::state::StateOverride;
 use flotilla_machine::{Env, Machine};
-use flotilla_protocol::{Chain, StateReader};
+use flotilla_protocol::{Chain, ChainSet, StateReader};
 use replay::{Plan, Replay, Undo};
 use serde::Deserialize;
 use std::{collections::BTreeMap, mem::take, time::Duration};
@@ -132,6 +132,7 @@ impl Api {
             }
         };
 
+        let shown = if only.is_some() { env.chains } else { ChainSet::only(block.chain) };
         let mut traces = Traces::default();
         for frame in frames {
             let only = only.map(|(_, hash)| hash);
@@ -146,7 +147,7 @@ impl Api {
             let attempt = move |machine: &mut Machine, state: &mut State| {
                 while let Some(next) = stack.last() {
                     let outcome = if next.is_traced {
-                        let (outcome, mut root) = machine.trace(&env, state, &next.transaction)?;
+                        let (outcome, mut root) = machine.trace_on(&env, state, &next.transaction, shown)?;
                         if only.is_none() {
                             tree::confine(&mut root, block.chain);
                         }
