@@ -1,7 +1,8 @@
 # N240: a scheduled frame ran a new contract as if it had no code
 
 **Found by** a model tester of the engine, by reading. A test then showed it within a second, in three runs of three: `EXTCODESIZE` of a contract that an earlier transaction of the frame had created gave 0.
-Verifiers would reject such a record, so its receipts would be wrong until then. It was not shown on a cluster, where the builder must also have cached that the code is absent, or else the reader only waits for a fetch.
+A model tester of the core showed it independently on a cluster, after 2, 20 and 61 plain reorgs: a client got the wrong receipt, verifiers rejected the record, and the builder was fenced.
+It takes a builder that has cached the code as absent, as a redo's prefetch does. With the fix that case ran 657 reorgs with no wrong read.
 
 **Cause.** A guess published its writes one at a time, accounts first and code last. A reader that learned the address only in its second run did not wait for the creation, and could run in between.
 The committer checked no code, since a hash names its code for good. That is not true of its absence.
