@@ -15,7 +15,8 @@ contract MockProxy {
         (uint256 chainId, address target) = system.remoteOf(address(this));
         // Not open on this chain, so an empty account.
         if (chainId == 0) return "";
-        return system.forward{value: msg.value}(msg.sender, chainId, target, data);
+        uint256 value = msg.value == 0 && data.length == 0 ? address(this).balance : msg.value;
+        return system.forward{value: value}(msg.sender, chainId, target, data);
     }
 }
 

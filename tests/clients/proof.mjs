@@ -54,12 +54,13 @@ function shardRoot(witness, keys, bits) {
 export function openProof({ address, storage, proof }) {
   /** @param {Uint8Array} slot @param {number} kind @returns {Key} */
   const key = (slot, kind) => ({ path: hash(hexToBytes(address), slot, new Uint8Array(11), Uint8Array.of(kind)) });
-  const [words, bits, witnesses] = [storage.map((item) => key(hexToBytes(item.key), 1)), Math.log2(proof.length), [...proof]];
+  const distinct = new Map(storage.map((item) => [item.key, key(hexToBytes(item.key), 1)]));
+  const [words, bits, witnesses] = [storage.flatMap((item) => distinct.get(item.key) ?? []), Math.log2(proof.length), [...proof]];
   /** @param {Key[]} keys @param {number} depth @returns {Uint8Array} */
   const root = (keys, depth) =>
     depth < bits ? join(split(keys, depth).map((side) => root(side, depth + 1))) : shardRoot(hexToBytes(witnesses.shift() ?? "0x"), keys, bits);
   // A witness counts keys in the order of their paths.
-  const keys = [key(EMPTY, 0), ...words].sort((one, other) => Buffer.compare(one.path, other.path));
+  const keys = [key(EMPTY, 0), ...distinct.values()].sort((one, other) => Buffer.compare(one.path, other.path));
   const stateRoot = toHex(root(keys, 0));
   // A word follows a format version, a kind and its length.
   return { stateRoot, values: words.map(({ value }) => toHex(value ? bytesToBigInt(value.subarray(3)) : 0)) };

@@ -97,6 +97,8 @@ test("a proof gives the values and the root of its own slot", async () => {
     assert.equal(proof.nonce, "0x1");
     assert.equal(proof.stateRoot, (await rpc(2, "eth_getBlockByNumber", slot, false)).stateRoot);
   }
+  const twice = await rpc(2, "flotilla_getProof", far, ["0x0", "0x1", "0x0"], first);
+  assert.deepEqual(openProof(twice), { stateRoot: twice.stateRoot, values: ["0x2", "0x0", "0x2"] });
   // Among so many, some absent keys end at the leaf of one that is present.
   for (let round = 0; round < 40; round++) {
     const keys = Array.from({ length: 64 }, (_, place) => toHex(place === round ? 0 : 64 * round + place + 1));

@@ -12,7 +12,7 @@
 //! | `history/` | what the newest `load` recorded |
 //! | `logs/`, `run/`, `cluster.json` | the output, process ids and commands of nodes, and which voters have seen the network run |
 
-use crate::files;
+use crate::{files, local::LOOPBACK};
 use alloy_primitives::B256;
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::Population;
@@ -174,7 +174,10 @@ impl ClusterDir {
 
     fn as_stored(&self, cluster: &Cluster) -> Result<Cluster> {
         let own = self.own_archive_url()?;
-        let archive = cluster.archive.clone().map(|url| if url == own { OWN_ARCHIVE.into() } else { url });
+        // On other machines the directory is elsewhere, and the archive is not in it.
+        let is_local = cluster.nodes.iter().all(|node| node.host == LOOPBACK);
+        let archive =
+            cluster.archive.clone().map(|url| if is_local && url == own { OWN_ARCHIVE.into() } else { url });
         Ok(Cluster { archive, ..cluster.clone() })
     }
 

@@ -4,7 +4,7 @@ use crate::files;
 use anyhow::{Context, Result};
 use flotilla_protocol::{Chain, codec};
 use flotilla_verifier::{Export, Trusted};
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, de::DeserializeOwned};
 use std::path::{Path, PathBuf};
 
 const RECORD: &str = "record.bin";
@@ -24,6 +24,11 @@ pub fn write(dir: &Path, export: &Export) -> Result<()> {
 
 /// Reads the witness of `only` that chain, or else of all.
 pub fn read(dir: &Path, only: Option<Chain>) -> Result<Export> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        version: u32,
+    }
+    Trusted::check_version(files::read_json::<Versioned>(&dir.join(ROOTS))?.version)?;
     let trusted: Trusted = files::read_json(&dir.join(ROOTS))?;
     let chains = trusted.params.all_chains().iter().filter(|chain| only.is_none_or(|only| only == *chain));
     let witnesses =

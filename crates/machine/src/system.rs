@@ -96,7 +96,19 @@ impl Run<'_> {
             self.refuse_delegation(meter, message)?;
             let target =
                 Target { chain_id: U256::from(chain.id()), to: target, data: 0..message.input.len() };
-            self.forward(meter, message, target, message.is_static)
+            let is_empty = message.value.is_zero() && target.data.is_empty() && !message.is_static;
+            if !is_empty || self.world.env.rules < Rules::V3 {
+                return self.forward(meter, message, target, message.is_static);
+            }
+            // Coins that came before the proxy was opened, or by SELFDESTRUCT, have no other way out.
+            let proxy = self.world.account(message.to);
+            let value = self.world.state.balance(proxy);
+            self.forward(
+                meter,
+                &Message { value, code: None, input: CallInput::default(), ..*message },
+                target,
+                false,
+            )
         })
     }
 
@@ -156,7 +168,7 @@ impl Run<'_> {
         }
         meter.pay(gas::CROSSING + gas::data(self.world.env.rules, target.data.len()))?;
         let own_account = self.world.account(message.to);
-        self.world.state.debit(own_account, message.value).expect("the frame was just paid this value");
+        self.world.state.debit(own_account, message.value).expect("the frame holds this value");
         let request =
             self.request(meter, message, if is_static { CallKind::Static } else { CallKind::Call }, target);
         meter.settle(self.send(chain, request))

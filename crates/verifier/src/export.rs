@@ -70,6 +70,10 @@ pub enum ExportError {
 }
 
 impl Trusted {
+    pub fn check_version(version: u32) -> Result<(), ExportError> {
+        if version == ROOTS_VERSION { Ok(()) } else { Err(ExportError::Version(version)) }
+    }
+
     pub fn new(record: &Record, params: Params, roots: BTreeMap<Chain, RootPair>) -> Self {
         let (slot, record_hash) = (record.header.slot(), record.header.hash());
         Self { version: ROOTS_VERSION, slot, record_hash, params, roots }
@@ -134,9 +138,7 @@ impl Export {
     fn blocks(&self) -> Result<Vec<Block>, ExportError> {
         let Trusted { version, slot, record_hash, params, roots } = &self.trusted;
         let header = &self.record.header;
-        if *version != ROOTS_VERSION {
-            return Err(ExportError::Version(*version));
-        }
+        Trusted::check_version(*version)?;
         if (header.slot(), header.hash()) != (*slot, *record_hash) {
             return Err(ExportError::OtherRecord);
         }

@@ -107,6 +107,10 @@ impl Network {
             Native::Delegated => return refuse("cannot delegate"),
             Native::Proxy { chain_id, target: to } => {
                 let far = self.far_chain(frame.chain, chain_id)?;
+                let sweeps =
+                    self.rules >= Rules::V3 && kind == CallKind::Call && value.is_zero() && input.is_empty();
+                let held = self.context(frame.chain).journaled_state.state[&frame.address].info.balance;
+                let value = if sweeps { held } else { value };
                 return self.cross(frame, Crossing { far, kind, caller, to, value, input });
             }
             Native::System if frame.depth > 0 && input.starts_with(&IChains::runCall::SELECTOR) => {

@@ -123,6 +123,36 @@ fn a_selfdestruct_that_would_overflow_its_heir_fails_from_version_3_of_the_rules
     }
 }
 
+#[test]
+fn an_empty_call_forwards_the_coins_that_an_unopened_proxy_got_from_version_3_of_the_rules() {
+    let (target, far) = (contract(1), chain(2));
+    let proxy = proxy_of(far, target);
+    let open = IChains::openCall { chainId: U256::from(far.id()), target }.abi_encode();
+    let access_list = AccessList(vec![AccessListItem {
+        address: SYSTEM_ADDRESS,
+        storage_keys: vec![U256::from(far.id()).into()],
+    }]);
+    for (rules, last) in [(Rules::V2, [9, 4]), (Rules::V3, [0, 13])] {
+        let mut network = Network::under(rules, funded());
+        for (to, value, input, balances) in [
+            (proxy, 9, vec![], [9, 0]),
+            (SYSTEM_ADDRESS, 0, open.clone(), [9, 0]),
+            (proxy, 4, vec![], [9, 4]),
+            (proxy, 0, vec![1], [9, 4]),
+            (proxy, 0, vec![], last),
+        ] {
+            let (to, value, input, access_list) =
+                (to.into(), U256::from(value), input.into(), access_list.clone());
+            let fields = TxEip1559 { to, value, input, access_list, ..network.blank(Signer(0), chain(1)) };
+            assert!(network.frame(vec![Signer(0).sign(fields)])[0].context.success);
+            let balance = |(on, of)| network.value(on, Key::Account(of)).as_account().balance.to::<u64>();
+            assert_eq!([(chain(1), proxy), (far, target)].map(balance), balances);
+        }
+        network.seal();
+        crate::assert_finds(&network.check(None), &[]);
+    }
+}
+
 fn compare_one_network(seed: u64) -> impl Iterator<Item = String> {
     [Rules::V1, Rules::V2, Rules::V3].into_iter().flat_map(move |rules| compare_under(rules, seed))
 }

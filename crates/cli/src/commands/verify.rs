@@ -2,7 +2,7 @@
 
 use crate::{export_dir, export_rpc};
 use anyhow::{Context, Result, ensure};
-use flotilla_protocol::{Chain, Slot};
+use flotilla_protocol::{Chain, Slot, codec::DecodeError};
 use flotilla_verifier::{Export, ExportError};
 use std::{
     io,
@@ -30,11 +30,15 @@ pub struct Args {
 
 fn read(export: &Path, chain: Option<Chain>) -> Result<Export> {
     ensure!(export.is_dir(), "{} is not a directory; `flotilla export` writes one", export.display());
-    export_dir::read(export, chain).map_err(|error| {
-        // A file that cannot be read says nothing about the record.
-        let verdict = if error.is::<io::Error>() { "not checked" } else { "invalid" };
-        error.context(verdict)
-    })
+    export_dir::read(export, chain).map_err(verdict)
+}
+
+/// A file that cannot be read, or that needs a newer release, says nothing about the record.
+fn verdict(error: anyhow::Error) -> anyhow::Error {
+    let is_unjudged = error.is::<io::Error>()
+        || matches!(error.downcast_ref(), Some(ExportError::Rules(_) | ExportError::Version(_)))
+        || matches!(error.downcast_ref(), Some(DecodeError::Version(_)));
+    error.context(if is_unjudged { "not checked" } else { "invalid" })
 }
 
 pub fn run(Args { export, gateway, slot, rebuild, chain }: Args) -> Result<()> {
@@ -48,10 +52,9 @@ pub fn run(Args { export, gateway, slot, rebuild, chain }: Args) -> Result<()> {
             "not checked: the network has no chain {chain}"
         );
     }
-    chain.map_or_else(|| export.verify(), |chain| export.verify_chain(chain)).map_err(|error| {
-        let is_too_new = matches!(error, ExportError::Rules(_) | ExportError::Version(_));
-        anyhow::Error::new(error).context(if is_too_new { "not checked" } else { "invalid" })
-    })?;
+    chain
+        .map_or_else(|| export.verify(), |chain| export.verify_chain(chain))
+        .map_err(|error| verdict(error.into()))?;
     let header = &export.record.header;
     let (scope, transactions) = match chain {
         Some(chain) => (format!("chain {chain}"), header.blocks[chain.index()].totals.listed),

@@ -68,6 +68,19 @@ fn an_export_verifies_offline_until_it_is_changed() {
         let printed = verify(1, &["--chain", "12"]);
         assert!(printed.starts_with("error: not checked: ") && printed.contains(too_new), "{printed}");
     }
+    // A newer format need not parse as this one.
+    let mut newer = roots.clone();
+    newer["added"] = true.into();
+    roots["version"] = 2.into();
+    for (file, contents) in [("roots.json", newer.to_string().into_bytes()), ("record.bin", vec![2])] {
+        fs::write(export.join("roots.json"), roots.to_string()).unwrap();
+        fs::write(export.join(file), contents).unwrap();
+        let printed = verify(1, &["--chain", "12"]);
+        assert!(
+            printed.starts_with("error: not checked: ") && printed.contains("reads version"),
+            "{printed}"
+        );
+    }
 }
 
 #[test]

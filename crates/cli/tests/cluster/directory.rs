@@ -197,6 +197,14 @@ fn an_unusable_archive_is_refused_and_can_be_corrected() {
     assert_eq!(plan.config().archive.unwrap(), "file:///some/path");
 }
 
+#[test]
+fn an_archive_that_other_machines_share_keeps_its_url_though_it_is_in_the_directory() {
+    let plan = Plan::new();
+    let url = format!("file://{}", plan.path("net/archive").display());
+    exits(0, &mut plan.first(&["--chains", "2", "--archive", &url]));
+    assert_eq!(plan.config().archive.unwrap(), url);
+}
+
 /// The manual's one block of shell commands that has `text`.
 pub fn printed(text: &str) -> &'static str {
     let blocks = include_str!("../../../../docs/running-a-cluster.md").split("```sh\n").skip(1);

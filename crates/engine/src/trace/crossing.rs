@@ -51,6 +51,11 @@ impl<W: World> Tracer<'_, W> {
         if message.is_delegated {
             return Err(Unsupported::Native);
         }
+        // Such a call forwards the proxy's own balance.
+        let is_empty = message.input.is_empty() && !message.is_static && !self.graph.truth(message.value);
+        if is_empty && self.facts.env.rules >= Rules::V3 {
+            return Err(Unsupported::Native);
+        }
         let (chain, to) = (self.graph.number(chain.id()), self.graph.constant(to.into_word().into()));
         self.forward(message, &Target { chain, to, data: &message.input }, message.is_static)
     }

@@ -18,5 +18,6 @@ mod learning;
 mod leaving_out;
 mod new_code;
 mod programs;
+mod proxies;
 mod uniswap;
 mod workloads;
