@@ -169,3 +169,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N230: some methods ignored surplus arguments](N230-surplus-arguments.md)
 - [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)
 - [N240: a scheduled frame ran a new contract as if it had no code](N240-account-before-its-code.md)
+- [N159 and K30: coins at a proxy were lost for good](N159-coins-at-a-proxy.md)
+- [N160: a busy block cannot be traced whole (open)](N160-block-too-large-to-trace.md)
+- [N161: a planned cluster's archive was rewritten to `./archive`](N161-archive-url-rewritten.md)
+- [N162: `verify` called an export in a newer format invalid](N162-newer-format-called-invalid.md)
+- [N163: the manual's proof checker threw on a repeated key](N163-proof-with-a-repeated-key.md)
