@@ -12,5 +12,6 @@ be written to the log before its hash is given, so anyone with no funds could fi
 
 **Test.** `known-issues.test.mjs`: K13, which is expected to fail.
 
-**A second part, also open.** Chain nodes number a dropped transaction's listings in one byte. Once one transaction has been dropped with 255 lost receipts, which takes as many reorgs,
-its `revisions` no longer counts later drops. A fix was not tried: longer index keys for the later listings would do. Its test is `known_k13_…` in `chain/src/index/tests.rs`.
+**A second part is fixed.** Chain nodes numbered a dropped transaction's listings in one byte, so `revisions` counted no more than 255 of them. Later listings now have
+longer keys, and stored ones keep theirs. Listings that an earlier release left out stay uncounted. The count is still 16 bits, as in a receipt, which takes 65,535 reorgs
+of one transaction to fill. `every_listing_of_a_dropped_transaction_is_counted` tests it, and its first form failed before the fix.

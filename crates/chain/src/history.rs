@@ -6,7 +6,7 @@
 //! | `head` | `index`, shard | the [`Manifest`] of its archived index |
 //! | `head` | `prunings` | how often rows of the index have been removed |
 //! | `writes` | tablet, slot | [`SlotWrites`], until a table holds them |
-//! | `index` | chain, the first 16 bytes of a transaction's hash, and 0 for its entry or n for its nth listing as dropped | [`Location`], until a manifest has it |
+//! | `index` | chain, the first 16 bytes of a transaction's hash, and 0 for its entry or n for its nth listing as dropped. Past 255, that byte is 255 and n follows in two more | [`Location`], until a manifest has it |
 
 use crate::{
     budget::Budget,
@@ -100,18 +100,30 @@ fn shard_key(shard: Shard) -> [u8; 3] {
     [shard.chain.number(), shard.index, shard.bits + 1]
 }
 
-fn index_keys(shard: Shard) -> RangeInclusive<[u8; 18]> {
-    let (first, last) = prefixes_in(shard).into_inner();
-    IndexKey::of_prefix(shard.chain, &first, 0).0..=IndexKey::of_prefix(shard.chain, &last, u8::MAX).0
+fn listing_key(chain: Chain, prefix: &Prefix, listing: u16) -> Vec<u8> {
+    match u8::try_from(listing) {
+        Ok(listing) => IndexKey::of_prefix(chain, prefix, listing).0.into(),
+        Err(_) => [&IndexKey::of_prefix(chain, prefix, u8::MAX).0[..], &listing.to_be_bytes()].concat(),
+    }
 }
 
-fn index_row(row: fjall::Guard) -> Result<(Prefix, u8, Location)> {
+fn index_keys(shard: Shard) -> RangeInclusive<Vec<u8>> {
+    let (first, last) = prefixes_in(shard).into_inner();
+    listing_key(shard.chain, &first, 0)..=listing_key(shard.chain, &last, u16::MAX)
+}
+
+fn index_row(row: fjall::Guard) -> Result<(Prefix, u16, Location)> {
     let (key, value) = row.into_inner()?;
-    let [_, prefix @ .., listing] = <[u8; 18]>::try_from(&*key).map_err(|_| corrupt())?;
+    let (&[_, prefix @ .., byte], rest) = key.split_first_chunk::<18>().ok_or_else(corrupt)?;
+    let listing = match (byte, rest) {
+        (_, []) => byte.into(),
+        (u8::MAX, &[high, low]) => u16::from_be_bytes([high, low]),
+        _ => return Err(corrupt()),
+    };
     Ok((prefix, listing, decode(&value)?))
 }
 
-fn series_of(listing: u8) -> usize {
+fn series_of(listing: u16) -> usize {
     (if listing == 0 { Series::Entries } else { Series::Drops }) as usize
 }
 
@@ -240,8 +252,8 @@ impl History {
     /// The same, several times as fast, unless some of the transaction's drops are archived. That leaves a gap.
     pub fn unbroken_listings(&self, chain: Chain, key: &Prefix) -> Result<[Vec<Location>; 2]> {
         let mut found = [Vec::new(), Vec::new()];
-        for listing in 0..=u8::MAX {
-            match self.index.get(IndexKey::of_prefix(chain, key, listing).0)? {
+        for listing in 0..=u16::MAX {
+            match self.index.get(listing_key(chain, key, listing))? {
                 Some(row) => found[series_of(listing)].push(decode(&row)?),
                 None if listing > 0 => break,
                 None => {}
@@ -250,7 +262,7 @@ impl History {
         Ok(found)
     }
 
-    fn rows_of(&self, chain: Chain, key: &Prefix) -> impl Iterator<Item = Result<(Prefix, u8, Location)>> {
+    fn rows_of(&self, chain: Chain, key: &Prefix) -> impl Iterator<Item = Result<(Prefix, u16, Location)>> {
         self.index.prefix(&IndexKey::of_prefix(chain, key, 0).0[..17]).map(index_row)
     }
 
@@ -262,10 +274,10 @@ impl History {
         slots: RangeInclusive<Slot>,
         most: usize,
     ) -> Result<[Vec<Row>; 2]> {
-        let listing = if matches!(from, Bound::Excluded(_)) { u8::MAX } else { 0 };
-        let from = from.map(|prefix| IndexKey::of_prefix(shard.chain, &prefix, listing).0);
+        let listing = if matches!(from, Bound::Excluded(_)) { u16::MAX } else { 0 };
+        let from = from.map(|prefix| listing_key(shard.chain, &prefix, listing));
         let (mut rows, mut count, mut last) = ([Vec::<Row>::new(), Vec::new()], 0, None);
-        for row in self.index.range((from, Bound::Included(*index_keys(shard).end()))) {
+        for row in self.index.range((from, Bound::Included(index_keys(shard).into_inner().1))) {
             let (key, listing, location) = index_row(row)?;
             if !slots.contains(&location.slot) {
                 continue;
@@ -334,7 +346,7 @@ impl History {
         for row in self.index.range(index_keys(shard)) {
             let (prefix, listing, location) = index_row(row)?;
             if location.slot <= through {
-                batch.remove(&self.index, IndexKey::of_prefix(shard.chain, &prefix, listing).0);
+                batch.remove(&self.index, listing_key(shard.chain, &prefix, listing));
             }
             if batch.len() == REMOVALS_AT_ONCE {
                 std::mem::replace(&mut batch, self.database.batch()).commit()?;
@@ -405,8 +417,9 @@ impl Batch<'_> {
             let (_, listing, location) = row?;
             earlier = if location.slot < slot { listing } else { earlier };
         }
-        for (listing, &frame) in (earlier..=u8::MAX).skip(1).zip(frames) {
-            self.index(IndexKey::new(chain, hash, listing), Location { slot, frame });
+        for (listing, &frame) in (earlier..=u16::MAX).skip(1).zip(frames) {
+            let key = listing_key(chain, &prefix_of(hash), listing);
+            self.rows.insert(&self.history.index, key, codec::encode(&Location { slot, frame }));
         }
         Ok(())
     }

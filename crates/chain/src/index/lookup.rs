@@ -132,7 +132,7 @@ impl Finder {
         let counted = drops.iter().filter(|drop| drop.slot <= sought.through).count();
         Ok(Sighting {
             location: entries.first().or(first_drop).copied(),
-            drops: counted.try_into().unwrap_or(u8::MAX),
+            drops: counted.try_into().unwrap_or(u16::MAX),
         })
     }
 

@@ -14,7 +14,7 @@ use flotilla_protocol::{
     cluster::Role,
     rpc::shard::{Location, Sighting, Sought},
 };
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, ops::Bound};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_lookup_matches_the_model_whatever_the_disk_caches() {
@@ -90,13 +90,23 @@ fn a_journal_that_is_cut_before_a_pruning_is_corrupt() {
 }
 
 #[test]
-#[should_panic(expected = "K13:")]
-fn known_k13_every_listing_of_a_dropped_transaction_is_counted() {
+fn every_listing_of_a_dropped_transaction_is_counted() {
     let data = tempfile::tempdir().unwrap();
     let history = History::open(&StoreDir::incoming(data.path()).unwrap(), Budget::new(1, 1)).unwrap();
-    let (chain, hash, mut batch) = (Chain::new(1).unwrap(), B256::repeat_byte(1), history.batch());
-    batch.drops(chain, &hash, 1, &[3; 300]).unwrap();
-    batch.commit().unwrap();
-    let [_, drops] = history.listings(chain, &super::prefix_of(&hash)).unwrap();
-    assert_eq!(drops.len(), 300, "K13: the count stops");
+    let (chain, hash) = (Chain::new(1).unwrap(), B256::repeat_byte(0xff));
+    let (key, shard) = (super::prefix_of(&hash), Shard::of_block(chain, 0, 0));
+    // A slot may be stored again.
+    for slot in [1, 2, 2] {
+        let mut batch = history.batch();
+        batch.drops(chain, &hash, slot, &[3; 300]).unwrap();
+        batch.commit().unwrap();
+    }
+    assert_eq!(history.unbroken_listings(chain, &key).unwrap()[1].len(), 600);
+    let rows = |from| history.rows(shard, from, 1..=2, 9).unwrap()[1].clone();
+    assert_eq!(rows(Bound::Included(key))[0].locations.len(), 600);
+    assert_eq!(rows(Bound::Excluded(key)), []);
+
+    history.set_manifest(shard, super::Manifest { through: 1, ..Default::default() }).unwrap();
+    history.prune(shard).unwrap();
+    assert_eq!(history.listings(chain, &key).unwrap()[1], [Location { slot: 2, frame: 3 }; 300]);
 }

@@ -235,7 +235,7 @@ impl Rig {
             }
             let listings: usize = (1..=slot).map(|slot| 2 * self.model.at(slot).block(chain).count()).sum();
             let counted = self.locate(Sought::drops(chain, OFTEN_DROPPED, slot)).await;
-            assert_eq!(counted.drops, listings.try_into().unwrap_or(u8::MAX));
+            assert_eq!(usize::from(counted.drops), listings);
             assert_eq!(self.parts(Parts::of(chain, slot, Some(1))).await.unwrap(), block[1..2]);
             assert_eq!(self.parts(Parts::of(chain, slot, None)).await, Ok(block));
         }

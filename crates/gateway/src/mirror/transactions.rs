@@ -159,7 +159,7 @@ impl Mirror {
             Some(through) => self.view.shards().locate(Sought::drops(home, hash, through)).await?.drops,
             None => 0,
         };
-        let revisions = losses.receipts.saturating_add(stored_drops.into());
+        let revisions = losses.receipts.saturating_add(stored_drops);
         Ok(Some(match found.and_then(|found| found.entry) {
             Some((slot, chains, in_entry)) => {
                 let revisions = revisions.saturating_add(in_entry);

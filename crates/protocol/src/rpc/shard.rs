@@ -162,7 +162,7 @@ pub struct Sighting {
     /// It may be in a slot after `through`.
     pub location: Option<Location>,
     /// How many times the blocks up to `through` list the transaction as dropped.
-    pub drops: u8,
+    pub drops: u16,
 }
 
 /// The part that has an entry for a transaction or, failing that, the first that lists it as dropped.
