@@ -108,8 +108,9 @@ impl Voter {
         let raft = StopOnDrop(raft::start(self.id, voters, self.wal.clone(), machine, &host.tuning).await?);
         let raft = self.raft.get_or_init(|| raft.0.clone());
         let catch_up = async {
-            self.rejoin.catch_up(raft).await;
+            self.rejoin.catch_up().await;
             tracing::info!("caught up with the other voters");
+            raft::allow_elections(self.id, raft, &self.wal).await;
             Ok(())
         };
         let guard = Guard::new(&node, &self, &host).run();

@@ -141,6 +141,21 @@ fn slow_disks_cause_no_election_and_no_takeover() {
     });
 }
 
+#[test]
+fn slow_disks_still_elect_a_leader() {
+    for_seeds(seeds(0..20), async |dice| {
+        let mut world = World::new(dice.clone(), dice.pick(&[3, 5]), 0);
+        world.oracle.lock().careful = true;
+        let before = world.wait_for("a final slot", |status| status.finalized > 0).await;
+        world.disks.values().for_each(|platter| platter.lock().sync_ms = 900);
+        sleep(Duration::from_secs(2)).await;
+        world.cut_power(&before.leader.into());
+        let died = Instant::now();
+        world.wait_for("a leader", |_| true).await;
+        assert!(died.elapsed() < Duration::from_secs(15), "{:?}", died.elapsed());
+    });
+}
+
 fn cut(world: &World, these: impl Fn(&Name) -> bool, those: impl Fn(&Name) -> bool) {
     for one in world.names().into_iter().filter(these) {
         let others = world.names().into_iter().filter(&those);

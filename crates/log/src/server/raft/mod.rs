@@ -1,5 +1,6 @@
 //! openraft, fitted to the ledger, the journal and the transport.
 
+mod backoff;
 mod ballot;
 mod machine;
 mod network;
@@ -8,6 +9,7 @@ mod rejoin;
 mod rejoin_tests;
 mod wal;
 
+pub(super) use backoff::allow_elections;
 pub(super) use machine::Machine;
 pub(super) use network::{Voters, offer, routes};
 pub(super) use rejoin::Rejoin;
@@ -38,7 +40,7 @@ const ELECTION_STAGGER_MS: u64 = 20;
 /// openraft's followers refuse candidates for their `election_timeout_max`, which is longer on every voter.
 pub(super) const LEAD_EXPIRY: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS);
 
-/// Starts with elections off, until [`Rejoin`] allows them.
+/// Starts with elections off, until [`allow_elections`] runs.
 pub(super) async fn start(
     id: u64,
     voters: Voters,

@@ -13,7 +13,7 @@
 //! acknowledgement towards a quorum. Then the peers that did answer are first made to *bar* that leader. It may
 //! also leave out a candidate that holds a forgotten vote, which [`super::ballot`] deals with.
 
-use super::{Entry, LogId, Raft, Types, Vote, Wal};
+use super::{Entry, LogId, Types, Vote, Wal};
 use crate::{
     ledger::RESTORE_STRIDE,
     server::{
@@ -199,7 +199,7 @@ impl Rejoin {
     }
 
     /// Returns once this voter has reached its floor and may stand for election.
-    pub async fn catch_up(&self, raft: &Raft) {
+    pub async fn catch_up(&self) {
         // The floor may be an entry that was never committed and has since been lost, so it is asked for again.
         let lower_floor = async {
             loop {
@@ -219,7 +219,7 @@ impl Rejoin {
         };
         tokio::select! {
             biased;
-            () = reached => raft.runtime_config().elect(true),
+            () = reached => {}
             () = lower_floor => {}
         }
         self.trust.catch_up();
