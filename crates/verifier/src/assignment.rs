@@ -5,6 +5,13 @@ use std::{cmp::Reverse, time::Duration};
 
 /// The owner of a block keeps about a fifth of its work, so more would wait for that.
 const MOST_HELPERS: usize = 6;
+const LEAST_ROUND: Duration = Duration::from_secs(2);
+
+/// How many of the oldest unverified records are worked on at once. With the [`Room`](crate::room::Room), it bounds
+/// memory. A stuck verifier holds each up for a round, so short slots need more, up to the eight that the log lists.
+pub fn records_at_once(slot: Duration) -> usize {
+    ((2 * LEAST_ROUND).div_duration_f32(slot).ceil() as usize).clamp(3, 8)
+}
 
 /// Splits a record's chains into one share for each verifier, given their cores: the costliest block first, each
 /// to the verifier that would then finish soonest.
@@ -44,7 +51,7 @@ pub fn share(record: &RecordHeader, place: usize, cores: &[u16], round: usize) -
 /// A round is long enough that a healthy verifier is rarely overtaken. What slowed this one, such as late witnesses
 /// or a full machine, has probably slowed the rest, and doing their work again would only slow them more.
 pub fn round(record: &RecordHeader, cores: &[u16], slot: Duration, own: Duration, age: Duration) -> usize {
-    let least = (slot * 3 / 2).max(Duration::from_secs(2));
+    let least = (slot * 3 / 2).max(LEAST_ROUND);
     let expected = least + times(record, cores).into_iter().max().unwrap_or_default().min(2 * least);
     age.div_duration_f32((2 * own).clamp(expected, 4 * expected)) as usize
 }
@@ -132,6 +139,23 @@ mod tests {
         let first_handover =
             |own| (0..).find(|&age| round(&record, &[8; 3], seconds(2), seconds(own), seconds(age)) > 0);
         assert_eq!([0, 1, 4, 600].map(first_handover), [4, 4, 8, 13].map(Some));
+    }
+
+    /// Whether a verifier takes over a stuck one's share of each record before its window of records is full.
+    fn keeps_up(slot_ms: u64) -> bool {
+        let (record, slot) = (RecordHeader::genesis(&Params::default()), Duration::from_millis(slot_ms));
+        round(&record, &[8; 3], slot, Duration::ZERO, slot * records_at_once(slot) as u32) > 0
+    }
+
+    #[test]
+    fn a_stuck_verifier_does_not_slow_finality() {
+        assert_eq!([300, 500, 650, 1_000, 2_500].map(keeps_up), [true; 5]);
+    }
+
+    #[test]
+    #[should_panic(expected = "N158:")]
+    fn known_n158_a_stuck_verifier_does_not_slow_the_finality_of_the_shortest_slots() {
+        assert!(keeps_up(200), "N158: records are verified more slowly than they are sealed");
     }
 
     #[test]

@@ -17,9 +17,6 @@ use std::{
 };
 use tokio::{sync::watch, task::JoinSet};
 
-/// How many of the oldest unverified records are worked on at once. With the [`Room`], it bounds memory.
-const RECORDS_AT_ONCE: usize = 3;
-
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -86,7 +83,7 @@ async fn take_work(
         };
         shared.sources.shards.reach_placement(work.placement).await;
         metrics::gauge!("flotilla_verifier_unverified_slots").set(work.records.len() as f64);
-        let records = &work.records[..work.records.len().min(RECORDS_AT_ONCE)];
+        let records = &work.records[..work.records.len().min(assignment::records_at_once(slot))];
         if let Err(unknown) = records.iter().try_for_each(|record| record.header.env.rules.check()) {
             return unknown;
         }
