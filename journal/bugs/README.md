@@ -168,6 +168,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N156: a call on one chain made another's block untraceable](N156-block-trace-blinded.md)
 - [N230: some methods ignored surplus arguments](N230-surplus-arguments.md)
 - [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)
+- [N155: a log leader with a hung disk stopped the network](N155-hung-leader.md)
+- [N157: with one slow disk, the log never elected a leader](N157-slow-disks-elect-nobody.md)
+- [N158: a stuck verifier slowed finality with short slots (fixed in part)](N158-stuck-verifier.md)
 - [N240: a scheduled frame ran a new contract as if it had no code](N240-account-before-its-code.md)
 - [N159 and K30: coins at a proxy were lost for good](N159-coins-at-a-proxy.md)
 - [N160: a busy block cannot be traced whole (open)](N160-block-too-large-to-trace.md)
