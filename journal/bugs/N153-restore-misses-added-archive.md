@@ -8,4 +8,4 @@
 
 **Test.** `restore_refuses_a_config_from_before_the_archive_was_added` in `crates/cli/tests/cluster/upgrade.rs`.
 
-**Limit.** A store shows that only some 300 slots after genesis, and does not name the archive. Otherwise the machines' `restored to` lines differ, and the message names the config.
+**Left** (`known_n153_…`), which is the case that the tester ran. A store shows that only some 300 slots after genesis, and does not name the archive. Otherwise the machines' `restored to` lines differ, and the message names the config.
