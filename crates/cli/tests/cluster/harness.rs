@@ -1,10 +1,13 @@
 //! Drives the `flotilla` binary as a user would: commands, signals and JSON-RPC.
 
 use alloy_primitives::{Address, U256};
-use flotilla_load::{run::Http, traffic::Signed};
+use flotilla_load::{
+    run::{Http, RpcFailure},
+    traffic::Signed,
+};
 use flotilla_log::testing::S3Server;
 use flotilla_net::{Identity, Network, Peer, control::Isolate};
-use flotilla_protocol::Chain;
+use flotilla_protocol::{Chain, rpc::builder::Misbehave};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::{
@@ -139,6 +142,11 @@ impl Cluster {
         assert!(self.peer("operator", node).call(&Isolate { duration }, PATIENCE).await.unwrap());
     }
 
+    #[tokio::main]
+    pub async fn arm(&self, builder: &str, fault: Misbehave) {
+        assert!(self.peer("operator", builder).call(&fault, PATIENCE).await.unwrap());
+    }
+
     pub fn url(&self, gateway: u16) -> String {
         format!("http://127.0.0.1:{}", self.ports.first + gateway)
     }
@@ -230,8 +238,17 @@ impl Gateway {
     }
 
     /// The receipt of a transaction that must succeed.
+    ///
+    /// A swap's cold keys take over eight rounds to fetch. If a busy machine makes those outlast its deadline, the
+    /// builder must refuse it, and one resend goes on from there. Any other refusal fails the test.
     pub fn send(&self, signed: &Signed) -> Value {
-        let receipt = self.call(signed.home, "eth_sendRawTransactionSync", json!([signed.raw]));
+        let send =
+            || self.0.call::<Value>(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw]));
+        let answer = match send() {
+            Err(RpcFailure::Answered(refusal)) if refusal.data["reason"] == "cold_reads" => send(),
+            answer => answer,
+        };
+        let receipt = answer.unwrap_or_else(|error| panic!("{} has no receipt: {error:?}", signed.hash));
         assert_eq!(receipt["status"], "0x1");
         receipt
     }

@@ -4,7 +4,7 @@ use crate::{
     gateways::payment,
     harness::{Cluster, Restarted, exits, flotilla, slot_of, until},
 };
-use flotilla_load::{dev_accounts, run::Http, traffic::Signed};
+use flotilla_load::{dev_accounts, run::Http};
 use flotilla_protocol::rpc::builder::Misbehave;
 use serde_json::{Value, json};
 use std::{
@@ -31,17 +31,6 @@ fn within(seconds: u64, mut is_true: impl FnMut() -> bool) -> bool {
     )
 }
 
-/// Whether it had a receipt within a second.
-fn offer(cluster: &Cluster, gateway: u16, signed: &Signed) -> bool {
-    let gateway = Http::new(&cluster.url(gateway), Duration::from_secs(30));
-    gateway.call::<Value>(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw, 1_000])).is_ok()
-}
-
-#[tokio::main]
-async fn arm(cluster: &Cluster, fault: Misbehave) {
-    assert!(cluster.peer("operator", "builder-0").call(&fault, Duration::from_secs(30)).await.unwrap());
-}
-
 fn log_of(cluster: &Cluster, node: &str) -> String {
     fs::read_to_string(cluster.dir.path().join(format!("logs/{node}.log"))).unwrap()
 }
@@ -51,16 +40,18 @@ fn log_of(cluster: &Cluster, node: &str) -> String {
 fn known_k15_a_transaction_that_killed_a_builder_spares_the_next_though_its_gateway_is_gone() {
     let cluster = small(&["--builders", "1"]);
     let (builder, poison) = (cluster.node("builder-0"), payment(0, 0, 9, 1));
-    arm(&cluster, Misbehave::CrashOn(dev_accounts()[9].address));
+    cluster.arm("builder-0", Misbehave::CrashOn(dev_accounts()[9].address));
     until("the builder has crashed", || {
-        (!offer(&cluster, 1, &poison) && !builder.is_running()).then_some(())
+        (cluster.gateway(1).offer(&poison).is_none() && !builder.is_running()).then_some(())
     });
     cluster.node("gateway-1").kill();
 
     let mut successor = Restarted::once_stopped(&builder);
-    until("the successor serves", || offer(&cluster, 0, &payment(1, 0, 2, 1)).then_some(()));
-    arm(&cluster, Misbehave::CrashOn(dev_accounts()[9].address));
-    let dies = within(60, || !offer(&cluster, 0, &poison) && successor.0.try_wait().unwrap().is_some());
+    until("the successor serves", || cluster.gateway(0).offer(&payment(1, 0, 2, 1)));
+    cluster.arm("builder-0", Misbehave::CrashOn(dev_accounts()[9].address));
+    let dies = within(60, || {
+        cluster.gateway(0).offer(&poison).is_none() && successor.0.try_wait().unwrap().is_some()
+    });
     assert!(!dies, "K15: the successor ran it untried");
 }
 
@@ -69,8 +60,8 @@ fn known_k15_a_transaction_that_killed_a_builder_spares_the_next_though_its_gate
 fn known_k23_a_wrong_record_is_dropped_while_one_verifier_of_two_is_down() {
     let cluster = small(&["--builders", "1", "--verifiers", "2"]);
     cluster.node("verifier-1").kill();
-    arm(&cluster, Misbehave::WrongWrite);
-    until("it has a receipt", || offer(&cluster, 0, &payment(0, 0, 1, 1)).then_some(()));
+    cluster.arm("builder-0", Misbehave::WrongWrite);
+    until("it has a receipt", || cluster.gateway(0).offer(&payment(0, 0, 1, 1)));
     until("it is rejected", || log_of(&cluster, "verifier-0").contains("invalid record").then_some(()));
     assert!(within(10, || cluster.status()["branch"] != 0), "K23: finality waits for the other verifier");
 }

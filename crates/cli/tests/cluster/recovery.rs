@@ -100,11 +100,6 @@ fn a_node_with_other_parameters_stops_and_says_why() {
     }
 }
 
-#[tokio::main]
-async fn arm(cluster: &Cluster, builder: &str, fault: Misbehave) {
-    assert!(cluster.peer("operator", builder).call(&fault, Duration::from_secs(30)).await.unwrap());
-}
-
 #[test]
 fn a_transaction_that_killed_the_builder_spares_the_standby_though_its_gateway_is_gone() {
     let cluster = Cluster::up(&["--chains", "7", "--slot-ms", "500", "--fault-injection", "--chain-nodes=2"]);
@@ -116,7 +111,7 @@ fn a_transaction_that_killed_the_builder_spares_the_standby_though_its_gateway_i
     let living = || builders.iter().filter(|builder| builder.is_running()).count();
     cluster.gateway(1).send(&payment(1, 0, 2, 1));
     for builder in &builders {
-        arm(&cluster, &builder.name, Misbehave::CrashOn(dev_accounts()[9].address));
+        cluster.arm(&builder.name, Misbehave::CrashOn(dev_accounts()[9].address));
     }
     // The gateway must be gone before it can name the suspect.
     let (poison, first) = (payment(0, 0, 9, 1), cluster.node("gateway-1"));

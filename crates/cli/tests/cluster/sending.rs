@@ -47,18 +47,12 @@ fn its_answers_are_those_of_a_full_gateway() {
     }
 }
 
-#[tokio::main]
-async fn arm(cluster: &Cluster, fault: Misbehave) {
-    let builder = cluster.peer("operator", cluster.status()["active_builder"].as_str().unwrap());
-    assert!(builder.call(&fault, Duration::from_secs(30)).await.unwrap());
-}
-
 #[test]
 fn a_false_receipt_from_the_builder_is_revoked() {
     let cluster = cluster(&["--fault-injection", "--slot-ms", "2000"]);
     let (sending, signed) = (cluster.gateway(2), payment(0, 1, 1, 1));
     sending.send(&payment(0, 0, 1, 1));
-    arm(&cluster, Misbehave::WrongReceipt);
+    cluster.arm(cluster.status()["active_builder"].as_str().unwrap(), Misbehave::WrongReceipt);
     let given = sending.send(&signed);
 
     let status = sending.reaches("final", &signed);
