@@ -3,7 +3,6 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
-import { readFileSync } from "node:fs";
 import { createConnection } from "node:net";
 import { promisify } from "node:util";
 import { encodeFunctionData, keccak256, parseAbi } from "viem";
