@@ -15,3 +15,12 @@ pub fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> 
         }
     })
 }
+
+#[cfg(test)]
+mod tests {
+    #[tokio::test]
+    #[should_panic(expected = "as planned")]
+    async fn a_panic_in_the_work_reaches_the_task_that_waits_for_it() {
+        super::offload(|| panic!("as planned")).await
+    }
+}

@@ -46,7 +46,7 @@ pub fn until<T>(what: &str, found: impl FnMut() -> Option<T>) -> T {
     within(PATIENCE, what, found)
 }
 
-fn within<T>(time: Duration, what: &str, mut found: impl FnMut() -> Option<T>) -> T {
+pub fn within<T>(time: Duration, what: &str, mut found: impl FnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + time;
     loop {
         if let Some(found) = found() {
@@ -217,6 +217,12 @@ pub fn slot_of(receipt: &Value) -> u64 {
     u64::from_str_radix(&receipt["blockNumber"].as_str().unwrap()[2..], 16).unwrap()
 }
 
+fn successful(signed: &Signed, answer: Result<Value, RpcFailure>) -> Value {
+    let receipt = answer.unwrap_or_else(|error| panic!("{} has no receipt: {error:?}", signed.hash));
+    assert_eq!(receipt["status"], "0x1");
+    receipt
+}
+
 pub struct Gateway(Http);
 
 impl Gateway {
@@ -237,20 +243,24 @@ impl Gateway {
         self.0.call(Some(chain), method, params).unwrap_or_else(|error| panic!("{method}: {error}"))
     }
 
-    /// The receipt of a transaction that must succeed.
-    ///
-    /// A swap's cold keys take over eight rounds to fetch. If a busy machine makes those outlast its deadline, the
-    /// builder must refuse it, and one resend goes on from there. Any other refusal fails the test.
+    /// The receipt of a transaction that must succeed, and not be refused first.
+    pub fn send_once(&self, signed: &Signed) -> Value {
+        successful(signed, self.try_send(signed))
+    }
+
+    /// The same for a test that is not about refusals. A swap's cold keys take over eight rounds to fetch. If a busy
+    /// machine makes those outlast its deadline, the builder must refuse it, and one resend goes on from there.
     pub fn send(&self, signed: &Signed) -> Value {
-        let send =
-            || self.0.call::<Value>(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw]));
-        let answer = match send() {
-            Err(RpcFailure::Answered(refusal)) if refusal.data["reason"] == "cold_reads" => send(),
-            answer => answer,
-        };
-        let receipt = answer.unwrap_or_else(|error| panic!("{} has no receipt: {error:?}", signed.hash));
-        assert_eq!(receipt["status"], "0x1");
-        receipt
+        match self.try_send(signed) {
+            Err(RpcFailure::Answered(refusal)) if refusal.data["reason"] == "cold_reads" => {
+                self.send_once(signed)
+            }
+            answer => successful(signed, answer),
+        }
+    }
+
+    fn try_send(&self, signed: &Signed) -> Result<Value, RpcFailure> {
+        self.0.call(Some(signed.home), "eth_sendRawTransactionSync", json!([signed.raw]))
     }
 
     pub fn receipt(&self, chain: Chain, signed: &Signed) -> Value {

@@ -2,9 +2,9 @@
 
 use crate::{
     gateways::payment,
-    harness::{Cluster, Restarted, exits, until},
+    harness::{Cluster, Restarted, exits, until, within},
 };
-use std::fs;
+use std::{fs, thread::sleep, time::Duration};
 
 const SMALL: [&str; 5] = ["--chains", "7", "--slot-ms", "500", "--chain-nodes=2"];
 
@@ -19,11 +19,14 @@ fn a_revoked_voter_gets_a_new_key_while_the_log_waits_for_it() {
     let revoke = |words: &[&str]| cluster.command(&["revoke"]).args(words).output().unwrap().status.success();
     until("it is revoked", || revoke(&["log-0"]).then_some(()));
     let [revoked, other] = ["log-0", "log-1"].map(|name| cluster.node(name));
+    until("it has stopped", || (!revoked.is_running()).then_some(()));
     other.kill();
+    let _other = Restarted::once_stopped(&other);
+    sleep(Duration::from_secs(3));
     assert!(!revoke(&["log-2", "--reissue"]), "its key is good, and cannot be revoked now");
     assert!(revoke(&["log-0", "--reissue"]));
 
-    let _voters = [revoked, other].each_ref().map(Restarted::once_stopped);
+    let _renewed = Restarted::once_stopped(&revoked);
     await_service(&cluster, 0);
 }
 
@@ -42,7 +45,7 @@ fn a_new_authoritys_keys_are_revoked_only_under_it() {
     let _others = Vec::from_iter(others.iter().map(Restarted::once_stopped));
     await_service(&cluster, 0);
     let mut gateway = Restarted::once_stopped(&renewed[0]);
-    await_service(&cluster, 1);
+    within(Duration::from_secs(15), "the new key serves", || cluster.gateway(1).offer(&payment(2, 0, 3, 1)));
 
     exits(0, &mut cluster.command(&["revoke", "gateway-1"]));
     until("it has stopped", || gateway.0.try_wait().unwrap());

@@ -20,7 +20,7 @@ fn the_standby_replaces_a_killed_builder_and_no_receipt_changes() {
 
     let builder = cluster.node(cluster.status()["active_builder"].as_str().unwrap());
     builder.kill();
-    gateway.send(&after);
+    gateway.send_once(&after);
     assert_ne!(cluster.status()["active_builder"], builder.name.as_str());
 
     assert_eq!(gateway.reaches("final", &after)["revisions"], 0);
@@ -81,7 +81,7 @@ fn up_resumes_after_a_stop_with_every_receipt() {
     let gateway = cluster.gateway(1);
     assert_eq!(gateway.receipt(SWAP_ON, &old), old_receipt);
     assert_eq!(gateway.receipt(SWAP_ON, &recent), recent_receipt);
-    gateway.send(&new);
+    gateway.send_once(&new);
     gateway.reaches("final", &new);
     assert_eq!(fees_paid(&gateway, "finalized"), 321);
 }

@@ -1,6 +1,6 @@
 //! `flotilla shards` under load, and a history that outgrows the nodes.
 
-use crate::harness::{Cluster, Restarted, exits, flotilla, slot_of, until};
+use crate::harness::{Cluster, Restarted, exits, flotilla, slot_of, until, within};
 use alloy_primitives::{Address, U256};
 use flotilla_load::{
     dev_accounts,
@@ -293,7 +293,7 @@ fn a_replaced_chain_node_is_ready_only_with_its_old_state() {
     let _replaced = Restarted::once_stopped(&node);
     await_ready(&cluster);
     cluster.node("chain-1").kill();
-    until("the new copy serves it", || reads(1));
+    within(Duration::from_secs(5), "the new copy serves it", || reads(1));
 }
 
 #[test]

@@ -500,7 +500,9 @@ async fn an_archive_that_is_emptied_is_written_again() {
     let old_disk = tempfile::tempdir().unwrap();
     std::fs::rename(&folder, old_disk.path().join("records")).unwrap();
     builder.verified_slots(&log, 4).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
     let newest = builder.log.status().await.unwrap().finalized;
+    assert!(folder.join(format!("{newest:012}.record")).exists());
     let is_whole = || (1..=newest).all(|slot| folder.join(format!("{slot:012}.record")).exists());
     eventually("every record", async || is_whole().then_some(())).await;
 }

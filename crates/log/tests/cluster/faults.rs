@@ -361,7 +361,7 @@ async fn a_frame_that_full_disks_refuse_is_given_up_so_that_seals_go_on() {
     let frame = builder.make_frame();
     builder.appender.frame(frame).await.unwrap();
     builder.appender.seal(builder.tip.position(), 1).await.unwrap();
-    let ended = tokio::time::timeout(Duration::from_secs(60), builder.appender.flush()).await;
+    let ended = tokio::time::timeout(Duration::from_secs(5), builder.appender.flush()).await;
     assert!(ended.expect("its end").unwrap_err().to_string().contains("have room"));
     assert_eq!(Builder::take_over(builder.log).await.slot(0).await, 2);
 }

@@ -83,8 +83,7 @@ fn promises_hold_through_storms_of_faults() {
         ["an old disk", "a wrong record was dropped", "a reorg landed inside a redo", "a redo was resumed"];
     assert!(runs.len() < 100 || rare.iter().all(|path| reached.contains_key(path)));
     assert!(
-        runs.len() < 100
-            || reached.get("the operator vouched").is_none_or(|count| 100 * count <= runs.len() as u64)
+        runs.len() < 100 || reached.get(oracle::VOUCHED).is_none_or(|count| 100 * count <= runs.len() as u64)
     );
 }
 

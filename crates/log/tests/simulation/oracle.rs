@@ -39,6 +39,8 @@ pub struct Seen {
     pub marks: BTreeMap<&'static str, u64>,
 }
 
+pub const VOUCHED: &str = "the operator vouched";
+
 impl Seen {
     pub fn mark(&mut self, path: &'static str) {
         *self.marks.entry(path).or_default() += 1;
@@ -48,6 +50,7 @@ impl Seen {
         if matches!(event, Event::Start { .. }) && replica.tip.is_some() {
             self.mark("a follower started again");
         }
+        replica.is_after_vouch = self.marks.contains_key(VOUCHED);
         replica.apply(event);
         if replica.caught_up && !matches!(event, Event::CaughtUp { .. }) {
             let first_seen = !self.events.contains_key(&index);

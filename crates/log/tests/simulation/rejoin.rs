@@ -1,7 +1,7 @@
 //! Scripted races in which one of five voters rejoins without hearing from the leader.
 
 use crate::{dice::Dice, for_seeds, network::Name, seeds, world::World};
-use flotilla_log::{LogClient, LogError, Vouch};
+use flotilla_log::{LogClient, LogError};
 use flotilla_net::Caller;
 use flotilla_protocol::{Lease, cluster::Role};
 use std::time::Duration;
@@ -135,8 +135,7 @@ fn with_most_disks_empty_and_no_builder_to_ask_the_log_waits_for_the_operator() 
         world.calm();
         logs.iter().for_each(|name| world.start(name));
         assert_waits(&world, &logs[2], "disks were emptied").await;
-        let voter = world.net.connect(Caller::operator()).peer(world.cluster.node(&logs[2]).unwrap());
-        voter.call(&Vouch, Duration::from_secs(1)).await.unwrap();
+        world.vouch(&logs[2]).await;
         let status = world.wait_for("the survivor's log", |status| status.finalized > 0).await;
         assert_ne!(status.branch, 0, "new blocks take the hashes of those that were given up");
         world.cut_power(&status.leader.into());
@@ -175,8 +174,7 @@ fn a_vouch_for_a_silent_voter_begins_a_new_branch_and_keeps_every_receipt() {
         [&silent, &restarted].into_iter().for_each(|name| world.cut_power(name));
         world.start(&restarted);
         assert_waits(&world, &restarted, "waits for log-0").await;
-        let voter = world.net.connect(Caller::operator()).peer(world.cluster.node(&restarted).unwrap());
-        voter.call(&Vouch, Duration::from_secs(1)).await.unwrap();
+        world.vouch(&restarted).await;
         assert!(world.wait_for("a leader", |_| true).await.branch > before.branch);
         world.settle().await;
     });

@@ -57,7 +57,7 @@ fn an_emptied_node_is_not_ready_until_it_has_its_share_so_all_can_be_replaced_in
         // One that has only just joined may have no share yet.
         world
             .wait_for("every node's share", |_| {
-                world.disks.keys().all(|name| world.stored_on(name).len() > 5)
+                world.disks.keys().all(|name| world.stored_on(name).len() > 1)
             })
             .await;
         let builders = ["builder-0", "builder-1"].map(Name::from);

@@ -1,8 +1,6 @@
 //! Random faults, several at a time.
 
 use crate::{disk::Files, network::Name, world::World};
-use flotilla_log::Vouch;
-use flotilla_net::Caller;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::sleep;
 
@@ -101,9 +99,7 @@ async fn vouch_for_empty_disks(world: &mut World) {
     sleep(Duration::from_secs(10)).await;
     for voter in voters {
         if world.ready[voter.name.as_str()].reason().is_some_and(|why| why.contains("disks were emptied")) {
-            let peer = world.net.connect(Caller::operator()).peer(voter);
-            peer.call(&Vouch, Duration::from_secs(1)).await.unwrap();
-            world.oracle.lock().mark("the operator vouched");
+            world.vouch(&voter.name).await;
         }
     }
 }

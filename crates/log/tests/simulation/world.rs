@@ -5,10 +5,10 @@ use crate::{
     dice::Dice,
     disk::{Platter, SimDisk},
     network::{Name, SimNet, Weather},
-    oracle::{Oracle, WRONG},
+    oracle::{Oracle, VOUCHED, WRONG},
 };
 use flotilla_log::{
-    LogClient, Select, Status,
+    LogClient, Select, Status, Vouch,
     server::{Archive, Host, Tuning, run_on},
 };
 use flotilla_net::{
@@ -153,6 +153,12 @@ impl World {
 
     fn assert_running(&self) {
         self.running.iter().for_each(|(name, task)| assert!(!task.is_finished(), "{name} failed"));
+    }
+
+    pub async fn vouch(&self, voter: &str) {
+        self.oracle.lock().mark(VOUCHED);
+        let voter = self.net.connect(Caller::operator()).peer(self.cluster.node(voter).unwrap());
+        voter.call(&Vouch, Duration::from_secs(1)).await.unwrap();
     }
 
     pub async fn wait_for(&self, what: &str, mut holds: impl FnMut(&Status) -> bool) -> Status {
