@@ -6,11 +6,7 @@
 //! the log is behind, however late it learns that.
 
 use super::{
-    Archive, ArchiveError, Error,
-    config_age::ConfigAge,
-    raft::LogId,
-    reach::GetHeld,
-    trust::{Doubts, unused_branch},
+    Archive, ArchiveError, Error, config_age::ConfigAge, raft::LogId, reach::GetHeld, trust::Doubts,
     voter::Voter,
 };
 use crate::{
@@ -245,8 +241,8 @@ impl<'a> Guard<'a> {
                         return Err(Error::SecondGenesis);
                     }
                     if !reach.is_new && (has_passed_over || is_emptied && is_vouched) {
-                        let (least, offset) = unused_branch();
-                        trust.require_branch(least.max(reach.branch) + 1 + u64::from(offset));
+                        let newest = doubts.iter().max_by_key(|doubt| doubt.branch_after(0));
+                        trust.require_branch(newest.map_or(0, |doubt| doubt.branch_after(reach.branch)));
                     }
                     trust.clear(doubts);
                 } else if has_listened && !missing.is_empty() {

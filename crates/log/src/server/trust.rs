@@ -20,9 +20,23 @@ use tokio::sync::watch;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Doubt {
     /// Tells it from all others.
-    pub id: u64,
+    id: u64,
     /// A quorum of the voters have empty disks, so the rest may well lack the newest entries.
     pub emptied: bool,
+    /// Drawn once, so that all voters that clear it by a vouch ask for the same.
+    branch: Branch,
+}
+
+impl Doubt {
+    pub fn new(emptied: bool) -> Self {
+        let (least, offset) = unused_branch();
+        Self { id: rand::random(), emptied, branch: least + u64::from(offset) }
+    }
+
+    /// Where a log that is on branch `now` goes on, if a vouch clears this. It may be there already.
+    pub fn branch_after(&self, now: Branch) -> Branch {
+        if now <= self.branch { self.branch } else { now + 1 + self.branch % u64::from(BRANCH_SPREAD) }
+    }
 }
 
 pub(super) type Doubts = BTreeSet<Doubt>;
@@ -156,7 +170,8 @@ mod tests {
 
     #[test]
     fn a_doubt_is_cleared_once_and_only_by_its_own_check() {
-        let (trust, [old, new]) = (Trust::default(), [1, 2].map(|id| Doubt { id, emptied: false }));
+        let (trust, [old, new]) =
+            (Trust::default(), [1, 2].map(|id| Doubt { id, emptied: false, branch: 0 }));
         trust.catch_up();
         trust.raise(old);
         trust.raise(new);

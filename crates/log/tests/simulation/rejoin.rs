@@ -165,6 +165,27 @@ fn a_cold_start_outlasts_the_old_leader_though_only_that_had_the_newest_entries(
 }
 
 #[test]
+fn a_vouch_at_every_voter_opens_the_slot_again_only_once() {
+    for_seeds(seeds(0..16), async |dice| {
+        let mut world = World::new(dice, 3, 0);
+        world.oracle.lock().careful = true;
+        world.wait_for("a final slot", |status| status.finalized > 0).await;
+        let [silent, voters @ ..] = ["log-0", "log-1", "log-2"].map(Name::from);
+        voters.iter().chain([&silent]).for_each(|name| world.cut_power(name));
+        world.calm();
+        voters.iter().for_each(|name| world.start(name));
+        assert_waits(&world, &voters[0], "waits for log-0").await;
+        futures::future::join_all(voters.iter().map(|name| world.vouch(name))).await;
+        let vouched = world.wait_for("a leader", |_| true).await;
+        world.start(&silent);
+        let leader = world.wait_for("finality", |status| status.finalized > vouched.sealed + 2).await.leader;
+        sleep(Duration::from_secs(3)).await;
+        world.cut_power(&leader.into());
+        assert_eq!(world.wait_for("another leader", |_| true).await.branch, vouched.branch);
+    });
+}
+
+#[test]
 fn a_vouch_for_a_silent_voter_begins_a_new_branch_and_keeps_every_receipt() {
     for_seeds(seeds(0..8), async |dice| {
         let mut world = World::new(dice, 3, 0);

@@ -242,7 +242,7 @@ impl Rejoin {
         }
         let logs = answers.values().map(|peer| peer.last).chain([self.wal.standing().1]);
         let empty = logs.filter(|last| last.is_none_or(|last| last.index == 0)).count();
-        let doubt = Doubt { id: rand::random(), emptied: empty >= self.quorum() };
+        let doubt = Doubt::new(empty >= self.quorum());
         self.trust.raise(doubt);
         let request = GetStanding { bar: None, doubt: Some(doubt) };
         let tell = async |id| {
