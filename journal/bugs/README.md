@@ -177,3 +177,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N161: a planned cluster's archive was rewritten to `./archive`](N161-archive-url-rewritten.md)
 - [N162: `verify` called an export in a newer format invalid](N162-newer-format-called-invalid.md)
 - [N163: the manual's proof checker threw on a repeated key](N163-proof-with-a-repeated-key.md)
+- [N180: after a vouch, a later change of leader made a reorg](N180-vouch-reorgs-again.md)
