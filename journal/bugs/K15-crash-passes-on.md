@@ -5,7 +5,7 @@
 **Cause.** Only gateways named suspects (K15). In a redo, a suspect whose trial had waited about a second for keys went on untried, under every successor (K16).
 
 **Fix.** The builder tells the standbys the first eight bytes of each hash before a batch reaches its pool. They keep its last 10 to 20 s of those, and try any of them that comes, however much later.
-Once a redo has outlived two builders, its trial has no time limit. A builder that starts during a redo counts as one, since it cannot know how many there were.
+Once a redo has outlived two builders, its trial gets 3 s more. At first it had no limit, which caused [N164](N164-trial-with-no-limit.md). A builder that starts during a redo counts as one, since it cannot know how many there were.
 
 | Option | Why not |
 |---|---|
@@ -19,4 +19,4 @@ and `a_redo_that_has_outlived_two_builders_is_tried_thoroughly`.
 **Cost.** Each batch waits for one round trip to the standbys, 4 ms at most. A standby keeps about 15 MB at 40,000 tx/s. After a takeover, a resend of what was refused in those seconds has a trial too.
 
 **Left.** A lone builder has nobody to tell, so it dies once more, and the second gateway then names the culprit (`known_k15_…`). In a redo, one successor can still die before the thorough trial.
-A culprit that needs what new work wrote after the child copied it still gets through (`known_k16_…`). Closing that means that nothing passes a redo on trial, which breaks promise 10.
+A culprit that needs what new work wrote after the child copied it, or more time than that, still gets through (`known_k16_…`). Closing that means that nothing passes a redo on trial, which breaks promise 10.

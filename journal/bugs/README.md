@@ -178,3 +178,6 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N162: `verify` called an export in a newer format invalid](N162-newer-format-called-invalid.md)
 - [N163: the manual's proof checker threw on a repeated key](N163-proof-with-a-repeated-key.md)
 - [N180: after a vouch, a later change of leader made a reorg](N180-vouch-reorgs-again.md)
+- [N164: a trial with no time limit could hold up a redo for good](N164-trial-with-no-limit.md)
+- [N165: a builder that loses one shard and its standbys keeps its epoch (open)](N165-one-shard-and-standby.md)
+- [N166: a nonce that a delegated account's CREATE had made next waited 5 s](N166-nonce-used-by-create.md)

@@ -38,11 +38,16 @@ impl Early {
 }
 
 impl Pool {
-    /// Ends the waits for nonces that a batch's authorizations have used.
-    pub fn note_authorizations(&mut self, batch: &Batch, now: Instant) {
+    /// Ends the waits for nonces that a batch has used for an authorization, or for a delegated account's CREATE.
+    pub fn note_nonces(&mut self, included: &[Pending], batch: &Batch, now: Instant) {
+        if self.early.by_bytes.is_empty() {
+            return;
+        }
+        let has_authorizations = included.iter().any(|pending| pending.has_authorizations);
         for (chain, changes) in &batch.changes {
             for (key, value) in &changes.writes {
                 if let Key::Account(address) = *key
+                    && (has_authorizations || value.as_account().code_hash.is_some())
                     && let Some(queue) = self.queues.get_mut(&(*chain, address))
                     && matches!(queue.wait, Wait::Nonce(_))
                     && queue.transactions[0].nonce <= value.as_account().nonce

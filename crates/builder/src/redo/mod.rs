@@ -48,7 +48,7 @@ pub struct RedoStart {
     pub cursor: u64,
     /// How many transactions, from the cursor on, may be what stopped the previous builder.
     pub suspects: u64,
-    /// Whether the redo has outlived two builders, so that no suspect may go on untried.
+    /// Whether the redo has outlived two builders, so that its trial gets more time.
     pub is_thorough: bool,
     /// How much longer all new transactions wait.
     pub patience: Duration,

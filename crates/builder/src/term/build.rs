@@ -231,9 +231,6 @@ impl Term {
             head.pace.spend(asked, used);
             self.run.redo.iter_mut().for_each(Redoing::disturb);
             self.pool.note_gas(&settled.included, &batch);
-            if settled.included.iter().any(|pending| pending.has_authorizations) {
-                self.pool.note_authorizations(&batch, now);
-            }
             self.issue(head, (batch, load), settled.included, now, effects);
         }
         for (pending, refusal) in settled.refused {
@@ -272,6 +269,7 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         self.run.budget.spend(&batch, load, &head.view);
+        self.pool.note_nonces(&included, &batch, now);
         let id = self.outbox.issue(included, now);
         let (redo_cursor, redo_ahead) = (self.run.redo_cursor, std::mem::take(&mut self.run.redo_ahead));
         effects.push(Effect::Publish(Job::Frame { id, batch, redo_cursor, redo_ahead }));

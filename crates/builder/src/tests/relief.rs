@@ -116,6 +116,20 @@ async fn a_builder_that_has_lost_a_role_gives_way() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N165:")]
+async fn known_n165_a_builder_that_has_lost_one_shard_and_its_standby_gives_way() {
+    // A busy machine can move the epoch too, but then it does so in some runs only.
+    for _ in 0..5 {
+        let links = Links::start().await;
+        let [builder, standby] = links.roles().await;
+        let before = links.lease().await.epoch;
+        links.cut.send_replace(vec![(builder, "chain-0"), (builder, standby), (standby, builder)]);
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        assert!(links.lease().await.epoch > before, "N165: it kept its epoch");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn but_the_epoch_does_not_go_round_when_the_standby_has_lost_it_too() {
     let links = Links::start().await;
     let [a, b] = links.roles().await;

@@ -24,6 +24,9 @@ const GIVE_UP: Duration = Duration::from_secs(3);
 /// wait for each other, and those of a hearing go on untried after this long. Neither counts while no key comes.
 const IN_ORDER_TIME: Duration = Duration::from_millis(700);
 const PASSING_TIME: Duration = Duration::from_millis(150);
+/// A thorough sitting may wait this much longer in all. It needs a limit too: keys that follow a slot's randomness may
+/// never all come, and the redo's own remedies apply only once the trial has ended.
+const THOROUGH_TIME: Duration = Duration::from_secs(3);
 /// A round that lacks keys is mostly wasted, so it waits for cold ones this many times.
 const KEY_WAITS: usize = 8;
 const KEY_WAIT: Duration = Duration::from_millis(3);
@@ -41,8 +44,8 @@ pub enum Ruling {
 pub struct Sitting {
     court: Court,
     order: Order,
-    /// However long a redo's suspects take, none goes on untried.
-    is_thorough: bool,
+    /// What is left of [`THOROUGH_TIME`].
+    spare: Duration,
     /// Spent in rounds that left some suspects waiting.
     delay: Duration,
     child: Option<Child>,
@@ -82,11 +85,12 @@ impl Hearing {
 impl Sitting {
     pub fn new(court: Court) -> Self {
         let (order, values) = (Order::Free, HashMap::default());
-        Self { court, order, is_thorough: false, delay: Duration::ZERO, child: None, values }
+        Self { court, order, spare: Duration::ZERO, delay: Duration::ZERO, child: None, values }
     }
 
     pub fn for_redo(court: Court, is_thorough: bool) -> Self {
-        Self { order: Order::Strict, is_thorough, ..Self::new(court) }
+        let spare = if is_thorough { THOROUGH_TIME } else { Duration::ZERO };
+        Self { order: Order::Strict, spare, ..Self::new(court) }
     }
 
     /// Plays rounds until there is a ruling on some of the suspects. `None` when none is left.
@@ -104,7 +108,7 @@ impl Sitting {
                 Order::Free if started >= hearing.deadline + HUNG => {
                     return Some((group, Ruling::Untried(Overload::Execution)));
                 }
-                Order::BySigner if hearing.delay >= PASSING_TIME && !self.is_thorough => {
+                Order::BySigner if hearing.delay >= PASSING_TIME => {
                     return Some((group, Ruling::Untried(Overload::Execution)));
                 }
                 _ => {}
@@ -163,7 +167,10 @@ impl Sitting {
         self.delay += delay;
         match self.order {
             Order::Strict if self.delay >= IN_ORDER_TIME => self.order = Order::BySigner,
-            Order::BySigner => hearing.delay += delay,
+            Order::BySigner => {
+                hearing.delay += delay.saturating_sub(self.spare);
+                self.spare = self.spare.saturating_sub(delay);
+            }
             _ => {}
         }
     }
@@ -272,7 +279,24 @@ mod tests {
 
     #[tokio::test]
     async fn a_thorough_trial_convicts_one_that_crashes_only_after_many_rounds() {
-        assert_eq!(ruling(Sitting::for_redo(court(30).0, true)).await, Ruling::Guilty);
+        // Its rounds take longer on a busy machine.
+        let sitting = Sitting { spare: Duration::MAX, ..Sitting::for_redo(court(30).0, true) };
+        assert_eq!(ruling(sitting).await, Ruling::Guilty);
+    }
+
+    #[tokio::test]
+    async fn a_thorough_trial_ends_though_a_suspect_always_lacks_keys() {
+        let started = Instant::now();
+        let ruling = ruling(Sitting::for_redo(court(200).0, true)).await;
+        assert_eq!(ruling, Ruling::Untried(Overload::Execution));
+        assert!(started.elapsed() >= IN_ORDER_TIME + THOROUGH_TIME);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "K16:")]
+    async fn known_k16_a_trial_convicts_one_that_crashes_only_after_five_seconds() {
+        let ruling = ruling(Sitting::for_redo(court(100).0, true)).await;
+        assert_eq!(ruling, Ruling::Guilty, "K16: it went on untried");
     }
 
     #[tokio::test]

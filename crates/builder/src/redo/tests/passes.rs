@@ -292,3 +292,26 @@ fn a_nonce_that_an_authorization_has_made_next_runs_in_a_second() {
     let seconds = bench.seconds_to_answer(&next);
     assert!(seconds <= 1.0, "its outcome came after {seconds} s");
 }
+
+#[test]
+fn a_nonce_that_a_delegated_accounts_create_has_made_next_runs_in_a_second() {
+    fn delegated(key: &Key) -> Value {
+        let (creator, create) = (Address::repeat_byte(0xc4), bytes!("5f5f5ff000"));
+        let delegation = Bytes::from([&hex!("ef0100")[..], &creator[..]].concat());
+        let with = |code| Value::account(Account { code_hash: Some(keccak256(code)), ..rich().as_account() });
+        match *key {
+            Key::Account(who) if who == address(0) => with(&delegation),
+            Key::Account(who) if who == creator => with(&create),
+            Key::Code(hash) if hash == keccak256(&create) => Value::Code(create),
+            Key::Code(_) => Value::Code(delegation),
+            _ => state(key),
+        }
+    }
+    let mut bench = Bench { state: delegated, ..idle() };
+    let (next, creating) = (sign(0, 1, address(2), 1), call(2, 0, address(0)));
+    bench.submit([&next]);
+    bench.seconds_to_answer(&creating);
+    let seconds = bench.seconds_to_answer(&next);
+    assert!(seconds <= 1.0, "its outcome came after {seconds} s");
+    assert_eq!(bench.executed, [creating.hash, next.hash]);
+}
