@@ -7,6 +7,7 @@ But gas is paid for at its price, not its cap, and a leg can bring coins in.
 
 **Fix.** The guess is gone. If a priced call fails with all the gas that its sender can afford, it runs for free. If that succeeds, it runs at its price
 with the least gas that the free run needs. That covers an EIP-7702 account that spends its own coins too, and `eth_createAccessList`.
+[N168](N168-estimate-and-gas-price.md) replaced the free run with a sponsored one.
 
 **Test.** `a_run_that_needs_most_of_what_its_gas_could_cost_has_an_estimate`.
 

@@ -14,17 +14,19 @@ polls of that filter get `[]`, so none passes the lost changes.
 The first version missed a client that times out, closes its connection and retries: the write succeeds all the same. The second waited 1 s for a reset if
 the client had closed its side. That missed WebSockets, a connection that is lost without a word, and a sending gateway that dies with the reply.
 
-Now a reply is delivered only when the client's machine has acknowledged its last byte (`clients/tcp.rs`). A sending gateway passes that on to the full
-one, which ends the filter if the tunnel closes first. The next poll can overtake the acknowledgement, so it waits up to 1 s for it.
+The third waited for TCP to acknowledge the reply's last byte. That ended filters behind proxies, and was undone ([N175](N175-filters-end-behind-a-proxy.md)).
+
+Now the second applies to WebSockets too (`clients/tcp.rs`). A sending gateway passes the result on to the full one, which ends the filter if the tunnel closes
+first. The next poll can overtake that word, so it waits up to 1 s for it.
 
 **Rejected.** Moving the cursor back: a later poll may have moved it again. Sharing out the batch's room among polls: a sending gateway passes them on
 singly.
 
 **Test.** `tests/clients/streams.test.mjs`: "polls that overfill a batch…" and "a filter ends if…" and "a full gateway lets no poll
-pass…". Also `a_written_reply_is_delivered_only_if_all_of_it_reaches_the_client`.
+pass…".
 
 **Cost.** A batch's polls each wait for the log in turn, and its reply can pass 64 MiB by one poll. A poll with changes takes one more call between gateways.
 
-**What no server can fix.** A reply may be lost after its acknowledgement, in a proxy or in the client's own buffers. Take two clients, of which one reads the
+**What no server can fix.** A reply may be lost after it was written, in a proxy or in the client's own buffers. Take two clients, of which one reads the
 reply and the other drops it. Both send the gateway the same packets, and then the same poll, since a poll names only its filter. One needs the changes
 again and the other must not have them, so any answer is wrong for one. That client has seen its request fail, and the manual tells it to make a new filter.

@@ -181,3 +181,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N164: a trial with no time limit could hold up a redo for good](N164-trial-with-no-limit.md)
 - [N165: a builder that loses one shard and its standbys keeps its epoch (open)](N165-one-shard-and-standby.md)
 - [N166: a nonce that a delegated account's CREATE had made next waited 5 s](N166-nonce-used-by-create.md)
+- [N167: suspended calls took all client memory, and evicted a connection](N167-suspended-calls-evict.md)
+- [N168: an estimate called a valid `run` reverted if its gas depended on the price](N168-estimate-and-gas-price.md)
+- [N175: filters ended at random behind a proxy](N175-filters-end-behind-a-proxy.md)
+- [N176: the `pending` nonce was a used one for EIP-7702 accounts (fixed in part)](N176-pending-nonce-and-delegation.md)
+- [N177: `pending` nonces that waited for a redo blocked other reads](N177-waiting-nonces-hold-turns.md)

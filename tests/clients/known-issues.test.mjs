@@ -49,6 +49,17 @@ if (!skip) {
     assert.ok(result?.includes(blockHash) ?? true, "N18: it goes on without it");
   });
 
+  known("N176", "a pending nonce counts an authorization that a sponsor's waiting send carries", async () => {
+    const [{ account, address }, sponsor] = [await newUser(1), await newUser(1)];
+    const authorization = await account.signAuthorization({ chainId: chainId(1), address: sponsor.address, nonce: 0 });
+    const raw = await sponsor.sign(0, { authorizationList: [authorization] });
+    const nonce = () => rpc(1, "eth_getTransactionCount", address, "pending");
+    const waiting = await paused("builder", () => ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw, 100).then(nonce));
+    await eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw)).result);
+    assert.equal(await nonce(), "0x1");
+    assert.equal(waiting, "0x1", "N176: it gives the nonce that the authorization uses");
+  });
+
   known("K14", "a block does not change under its hash", async () => {
     const { sign } = await newUser(1);
     const before = await paused("verifier", async () => {
@@ -80,7 +91,10 @@ if (!skip) {
       socket.write(`POST /chain/1 HTTP/1.1\r\nhost: x\r\ncontent-length: ${body.length + 1}\r\n\r\n`);
       await new Promise((resolve) => socket.write(body, resolve));
     };
-    const flood = async () => void (await Promise.all(Array.from({ length: 500 }, postUnfinished)));
+    // How much one wave leaves with the allocator depends on which threads take it.
+    const flood = async () => {
+      for (let wave = 0; wave < 4; wave++) await Promise.all(Array.from({ length: 500 }, postUnfinished));
+    };
     await within(1_024, flood).catch((error) => assert.fail(`K19: ${error.message}`));
   });
 

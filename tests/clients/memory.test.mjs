@@ -124,10 +124,15 @@ test("arguments count as what they take once they are parsed", { skip }, async (
 });
 
 test("batches that there is no memory for are refused before they start, and their sends get code 4", { skip }, async () => {
-  const raw = await (await newUser(1)).sign(1);
-  // The send waits for an earlier nonce, and keeps its batch's room meanwhile.
-  const batch = [...calls(1, "eth_sendRawTransactionSync", [raw]), ...Array(9_998).fill({ method: "eth_chainId" }), { id: 1, method: "eth_chainId" }];
-  const replies = await Promise.all(Array.from({ length: 60 }, () => postAlone(1, batch)));
+  const { sign } = await newUser(1);
+  const raw = await sign(1);
+  // The send waits for an earlier nonce, and keeps its batch's room until the first batch has been answered.
+  assert.equal((await ask(urlAt(1, 1), "eth_sendRawTransaction", raw)).result, keccak256(raw));
+  const batch = [...calls(1, "eth_sendRawTransactionSync", [raw, 30_000]), ...Array(9_998).fill({ method: "eth_chainId" }), { id: 1, method: "eth_chainId" }];
+  const posts = Array.from({ length: 60 }, () => postAlone(1, batch));
+  await Promise.race(posts);
+  await rpc(1, "eth_sendRawTransactionSync", await sign(0));
+  const replies = await Promise.all(posts);
   const refused = replies.filter(([, read]) => read.error);
   assert.deepEqual(new Set(refused.map(([send, read]) => `${send.error.code} ${read.error.code}`)), new Set(["4 -32005"]));
   assert.ok(refused.length < replies.length);

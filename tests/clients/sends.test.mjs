@@ -2,12 +2,14 @@
 // @ts-check
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
 import { keccak256, parseEther } from "viem";
+import WebSocket from "ws";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "700");
-const { ask, eventually, newUser, reached, rpc } = await import("./support.mjs");
+const { ask, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
 const { paused, reorg, skip, urlAt } = await import("./tools/operator.mjs");
 
 /** @param {number} gateway @param {import("viem").Hex} raw */
@@ -46,4 +48,36 @@ test("with no builder, a dropped transaction is not already known, and an old re
     assert.equal((await sendSync(1, old)).error?.code, 4);
   });
   assert.equal((await rpc(1, "flotilla_getTransactionStatus", keccak256(dropped))).state, "dropped");
+});
+
+/** A new user, once the builders serve again. */
+const nextUser = () => eventually(() => newUser(1).catch(() => undefined));
+
+test("a pending nonce counts a waiting send's authorization only if its sender signed it", { skip }, async () => {
+  const [own, sponsor, other] = [await nextUser(), await nextUser(), await nextUser()];
+  for (const [sender, authority, next] of /** @type {const} */ ([[own, own, "0x2"], [sponsor, other, "0x1"]])) {
+    const authorization = await authority.account.signAuthorization({ chainId: chainId(1), address: other.address, nonce: 1 });
+    const raw = await sender.sign(0, { authorizationList: [authorization] });
+    const nonce = () => rpc(1, "eth_getTransactionCount", sender.address, "pending");
+    const waiting = await paused("builder", () => sendSync(0, raw, 100).then(nonce));
+    await eventually(async () => (await sendSync(0, raw)).result);
+    assert.deepEqual([waiting, await nonce()], [next, next]);
+  }
+});
+
+test("pending nonces that wait for a redo take no turns from other reads", { skip }, async () => {
+  const { address, sign } = await nextUser();
+  const { blockNumber } = (await sendSync(0, await sign(0))).result;
+  await reached("latest", blockNumber);
+  const nonces = Array.from({ length: 1_100 }, () => ["eth_getTransactionCount", [address, "pending"]]);
+  const socket = new WebSocket(urlAt(0, 1).replace("http", "ws"));
+  await once(socket, "open");
+  const first = await paused("builder", async () => {
+    await reorg(Number(await rpc(1, "eth_blockNumber")) - Number(blockNumber) + 1);
+    for (const [method, params] of [...nonces, ["eth_getBlockByNumber", ["finalized", false]]]) {
+      socket.send(JSON.stringify({ jsonrpc: "2.0", id: method, method, params }));
+    }
+    return JSON.parse((await once(socket, "message"))[0]);
+  }).finally(() => socket.terminate());
+  assert.equal(first.id, "eth_getBlockByNumber");
 });

@@ -119,6 +119,20 @@ test("a filter ends if its client gave up on a poll, and goes on if it only half
   assert.deepEqual([await news(abandoned), await news(halfClosed)], ["filter not found", later]);
 });
 
+test("a filter goes on if its client reads the whole reply and then resets, as proxies do", { skip }, async () => {
+  const { emit, filter } = await newLogger();
+  const polls = await Promise.all(Array.from({ length: 200 }, async (_, nth) => ({ gateway: nth % 2, id: await filter(nth % 2) })));
+  await emit(1);
+  for (const { gateway, id } of polls) {
+    const [body, socket] = [JSON.stringify(call("eth_getFilterChanges", [id])), createConnection(Number(new URL(urlAt(gateway, 1)).port), "127.0.0.1")];
+    let reply = "";
+    socket.on("data", (bytes) => /logIndex.*\][^\]]*}$/.test((reply += bytes)) && socket.resetAndDestroy());
+    socket.write(`POST /chain/1 HTTP/1.1\r\nhost: x\r\nconnection: close\r\ncontent-length: ${body.length}\r\n\r\n${body}`);
+    await once(socket, "close");
+  }
+  for (const { gateway, id } of polls) assert.equal((await ask(urlAt(gateway, 1), "eth_getFilterChanges", id)).error, undefined);
+});
+
 test("a full gateway lets no poll pass a reply that a sending one has yet to deliver", { skip }, async () => {
   const { emit, filter } = await newLogger();
   const id = await filter(1);

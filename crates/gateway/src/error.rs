@@ -71,6 +71,9 @@ pub enum RpcError {
     /// A proof needs a verified slot to be final. The gateway tries again then.
     #[error("unavailable: block {0} has not become final in time")]
     Unfinal(Slot),
+    /// A `pending` nonce depends on a redo. The gateway tries again for a while.
+    #[error("unavailable: the next nonce is not known yet: a redo may still use it")]
+    NonceOwed,
     #[error("internal error: {0}")]
     Internal(String),
     /// The error object that a full gateway gave.
@@ -110,7 +113,11 @@ impl RpcError {
             Self::MethodNotFound(_) => -32601,
             Self::InvalidParams(_) | Self::Refused(Refusal::Malformed(_)) => -32602,
             Self::Internal(_) | Self::Relayed(_) => -32603,
-            Self::Unavailable(_) | Self::Superseded | Self::Unsealed(_) | Self::Unfinal(_) => -32002,
+            Self::Unavailable(_)
+            | Self::Superseded
+            | Self::Unsealed(_)
+            | Self::Unfinal(_)
+            | Self::NonceOwed => -32002,
             Self::Limit(_) | Self::Refused(Refusal::Overloaded { .. }) => -32005,
             _ => -32000,
         }

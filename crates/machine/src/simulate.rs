@@ -7,7 +7,9 @@ use alloy_eips::{
 };
 use alloy_primitives::{Address, B256, Bytes, TxHash, TxKind, U256};
 use alloy_sol_types::SolError;
-use flotilla_protocol::{Chain, ChainSet, Key, Refusal, SYSTEM_ADDRESS, StateReader, TX_GAS_CAP};
+use flotilla_protocol::{
+    Account, Chain, ChainSet, Key, Refusal, SYSTEM_ADDRESS, StateReader, TX_GAS_CAP, Value,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An estimate may be this fraction above the least gas that works, as in geth (1.5%).
@@ -91,6 +93,20 @@ impl Unsigned {
         let affordable =
             balance.and_then(|balance| balance.checked_sub(self.value)?.checked_div(U256::from(tx.max_fee)));
         Tx { gas_limit: affordable.map_or(tx.gas_limit, |gas| tx.gas_limit.min(gas.saturating_to())), ..tx }
+    }
+}
+
+/// A state in which the sender has been given all that the transaction's gas can cost.
+struct Sponsored<'a, S>(&'a S, &'a Tx<'a>);
+
+impl<S: StateReader> StateReader for Sponsored<'_, S> {
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        let (value, tx) = (self.0.get(chain, key)?, self.1);
+        if chain != tx.home || *key != Key::Account(tx.signer) {
+            return Some(value);
+        }
+        let (account, fee) = (value.as_account(), U256::from(tx.gas_limit) * U256::from(tx.max_fee));
+        Some(Value::account(Account { balance: account.balance.saturating_add(fee), ..account }))
     }
 }
 
@@ -184,7 +200,7 @@ impl Machine {
     }
 
     /// Executes `tx`, and lowers its gas if that makes it succeed. Gas is paid for first, so a high limit may leave the
-    /// sender too little for what its legs or its code spend. A free run shows how much gas they need.
+    /// sender too little for what its legs or its code spend. A sponsored run shows how much gas they need.
     fn execute_sparing(
         &mut self,
         env: &Env,
@@ -195,12 +211,12 @@ impl Machine {
         if outcome.status == Status::Success || tx.max_fee == 0 {
             return Ok(outcome);
         }
-        let free = Tx { base_fee: 0, max_fee: 0, max_priority_fee: 0, also_declared: env.chains, ..*tx };
-        let unpaid = self.execute_tx(env, state, &free)?;
+        let (sponsored, free) = (Sponsored(state, tx), Tx { also_declared: env.chains, ..*tx });
+        let unpaid = self.execute_tx(env, &sponsored, &free)?;
         if unpaid.status != Status::Success {
             return Ok(outcome);
         }
-        let sparing = Tx { gas_limit: self.least_gas(env, state, free, &unpaid, u64::MAX)?, ..*tx };
+        let sparing = Tx { gas_limit: self.least_gas(env, &sponsored, free, &unpaid, u64::MAX)?, ..*tx };
         let spared = self.execute_tx(env, state, &sparing)?;
         if !matches!(spared.status, Status::Success | Status::Undeclared) {
             return Ok(outcome);

@@ -75,6 +75,15 @@ impl Connection {
         charge
     }
 
+    /// For work that can do without. It evicts nobody, and leaves half of all memory free.
+    pub fn charge_if_spare(&self, bytes: usize) -> Option<Charge> {
+        let Open { clients, holdings, .. } = &*self.0;
+        let if_spare = |held| Some(held + bytes).filter(|total| *total <= clients.capacity.bytes / 2);
+        clients.bytes.fetch_update(Relaxed, Relaxed, if_spare).ok()?;
+        holdings.bytes.fetch_add(bytes, Relaxed);
+        Some(Charge { connection: self.clone(), bytes })
+    }
+
     pub fn outgoing<T>(&self, bytes: usize, reply: T) -> Outgoing<T> {
         self.0.holdings.unwritten.fetch_add(bytes, Relaxed);
         Outgoing { reply, _unwritten: Unwritten(self.charge(bytes)) }

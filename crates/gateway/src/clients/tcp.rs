@@ -1,14 +1,15 @@
-//! A client's TCP stream, which also tells whether a reply has reached the client's machine.
+//! A client's TCP stream, which a request can also ask whether the client is still there.
 //!
-//! A write succeeds even if the client has gone, or the way to it has. Only its acknowledgement shows that neither has.
+//! A client that gives up on a request closes its connection, and writing the reply succeeds all the same. One that has
+//! only half closed looks the same until then, but does not answer the reply with a reset.
 
 use super::{Charge, Delivery};
 use crate::limits;
 use parking_lot::Mutex;
-use rustix::ioctl::{Getter, Opcode, ioctl};
+use socket2::SockRef;
 use std::{
-    ffi::c_int,
-    io::{self, IoSlice},
+    io::{self, ErrorKind, IoSlice},
+    mem::MaybeUninit,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -17,36 +18,27 @@ use std::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
-    time::{Instant, sleep},
 };
 
-/// The kernel wakes nobody for an acknowledgement, so it is asked, less and less often.
-const FIRST_PAUSE: Duration = Duration::from_millis(1);
-const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// Longer than a round trip.
+const RESET_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Tcp(Arc<Mutex<State>>);
 
 struct State {
     stream: TcpStream,
-    written: u64,
+    /// The kernel reports an error only once.
+    has_failed: bool,
     /// What has been read since the last write, which bounds what the HTTP library has had to gather.
     unanswered: usize,
     buffers: Option<Charge>,
-    /// Their replies end in the buffer of the library that writes here.
-    unflushed: Vec<Delivery>,
 }
 
 impl Tcp {
     /// `buffers` grows with those of the HTTP library.
     pub fn new(stream: TcpStream, buffers: Option<Charge>) -> Self {
-        Self(Arc::new(Mutex::new(State {
-            stream,
-            written: 0,
-            unanswered: 0,
-            buffers,
-            unflushed: Vec::new(),
-        })))
+        Self(Arc::new(Mutex::new(State { stream, has_failed: false, unanswered: 0, buffers })))
     }
 
     /// The HTTP library has let go of it, to a WebSocket or for good.
@@ -54,59 +46,47 @@ impl Tcp {
         self.0.lock().buffers = None;
     }
 
-    /// Confirms `delivery` once the result is confirmed, and what is written up to the next flush is acknowledged.
-    pub fn once_acknowledged(self, delivery: Delivery) -> Delivery {
-        Delivery::new(move |is_taken| {
-            if is_taken {
-                self.0.lock().unflushed.push(delivery);
-            }
+    /// Confirms `delivery` once the result is confirmed, unless the client has left by then. A later reset proves
+    /// nothing: some proxies read the whole reply, and send one in place of its acknowledgement.
+    pub fn unless_abandoned(self, delivery: Delivery) -> Delivery {
+        let confirm = move || delivery.confirm();
+        Delivery::new(move |is_written| match is_written.then(|| self.is_open()) {
+            None => {}
+            Some(true) => confirm(),
+            Some(false) => drop(tokio::spawn(async move {
+                tokio::time::sleep(RESET_WAIT).await;
+                let state = self.0.lock();
+                (!state.has_failed && matches!(state.stream.take_error(), Ok(None))).then(confirm);
+            })),
         })
     }
 
-    /// Whether the first `bytes` of the stream come to be acknowledged.
-    async fn acknowledges(&self, bytes: u64) -> bool {
-        let (deadline, mut pause) = (Instant::now() + limits::WRITE_STALL, FIRST_PAUSE);
-        loop {
-            {
-                let State { stream, written, .. } = &*self.0.lock();
-                let is_last_look = stream.peer_addr().is_err() || Instant::now() > deadline;
-                let has_come = unacknowledged(stream).is_ok_and(|rest| bytes + rest <= *written);
-                if has_come || is_last_look {
-                    return has_come;
-                }
-            }
-            sleep(pause).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
-        }
+    fn is_open(&self) -> bool {
+        let peeked = self.with(|stream| match SockRef::from(&*stream).peek(&mut [MaybeUninit::uninit()]) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Poll::Pending,
+            peeked => Poll::Ready(peeked),
+        });
+        matches!(peeked, Poll::Pending | Poll::Ready(Ok(1)))
     }
 
-    fn write(
-        &self,
-        io: impl FnOnce(Pin<&mut TcpStream>) -> Poll<io::Result<usize>>,
-    ) -> Poll<io::Result<usize>> {
-        let State { stream, written, unanswered, .. } = &mut *self.0.lock();
-        *unanswered = 0;
-        io(Pin::new(stream)).map_ok(|bytes| {
-            *written += bytes as u64;
-            bytes
-        })
+    fn write<T>(&self, io: impl FnOnce(Pin<&mut TcpStream>) -> Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        self.0.lock().unanswered = 0;
+        self.with(io)
     }
-}
 
-/// How many written bytes the other end has yet to acknowledge.
-fn unacknowledged(stream: &TcpStream) -> io::Result<u64> {
-    const SIOCOUTQ: Opcode = 0x5411;
-    #[expect(unsafe_code, reason = "no library wraps this request")]
-    // SAFETY: for a socket, the kernel answers this request by writing one `int`.
-    let bytes = unsafe { ioctl(stream, Getter::<SIOCOUTQ, c_int>::new()) }?;
-    bytes.try_into().map_err(io::Error::other)
+    fn with<T>(&self, io: impl FnOnce(Pin<&mut TcpStream>) -> Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        let mut state = self.0.lock();
+        let result = io(Pin::new(&mut state.stream));
+        state.has_failed |= matches!(result, Poll::Ready(Err(_)));
+        result
+    }
 }
 
 impl AsyncRead for Tcp {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let (State { stream, unanswered, buffers, .. }, before) =
-            (&mut *self.0.lock(), buffer.filled().len());
-        let read = Pin::new(stream).poll_read(cx, buffer);
+        let before = buffer.filled().len();
+        let read = self.with(|stream| stream.poll_read(cx, buffer));
+        let State { unanswered, buffers, .. } = &mut *self.0.lock();
         *unanswered = limits::HEADER_BYTES.min(*unanswered + buffer.filled().len() - before);
         if let Some(buffers) = buffers {
             // Its buffer doubles, and never shrinks.
@@ -134,57 +114,10 @@ impl AsyncWrite for Tcp {
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        let State { stream, written, unflushed, .. } = &mut *self.0.lock();
-        if !unflushed.is_empty() {
-            let (tcp, bytes, deliveries) = (self.clone(), *written, std::mem::take(unflushed));
-            tokio::spawn(async move {
-                if tcp.acknowledges(bytes).await {
-                    deliveries.into_iter().for_each(Delivery::confirm);
-                }
-            });
-        }
-        Pin::new(stream).poll_flush(cx)
+        self.with(|stream| stream.poll_flush(cx))
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.lock().stream).poll_shutdown(cx)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use tokio::{
-        io::{AsyncReadExt, AsyncWriteExt},
-        net::TcpSocket,
-        sync::oneshot,
-    };
-
-    const REPLY_BYTES: usize = 64 << 10;
-
-    /// Writes a reply that fits the gateway's kernel but not the client's. Gives the client, and the delivery's end.
-    async fn written_reply() -> (TcpStream, oneshot::Receiver<bool>) {
-        let [ours, theirs] = [(); 2].map(|()| TcpSocket::new_v4().unwrap());
-        ours.set_send_buffer_size(2 * REPLY_BYTES as u32).and(theirs.set_recv_buffer_size(1 << 10)).unwrap();
-        ours.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let listener = ours.listen(1).unwrap();
-        let client = theirs.connect(listener.local_addr().unwrap()).await.unwrap();
-        let (mut tcp, (settle, settled)) =
-            (Tcp::new(listener.accept().await.unwrap().0, None), oneshot::channel());
-        tcp.clone().once_acknowledged(Delivery::new(|is_delivered| _ = settle.send(is_delivered))).confirm();
-        tcp.write_all(&[0; REPLY_BYTES]).await.unwrap();
-        tcp.shutdown().await.and(tcp.flush().await).unwrap();
-        (client, settled)
-    }
-
-    #[tokio::test]
-    async fn a_written_reply_is_delivered_only_if_all_of_it_reaches_the_client() {
-        let (client, settled) = written_reply().await;
-        drop(client);
-        assert_eq!(settled.await, Ok(false));
-
-        let (mut client, settled) = written_reply().await;
-        assert_eq!(client.read_to_end(&mut Vec::new()).await.unwrap(), REPLY_BYTES);
-        assert_eq!(settled.await, Ok(true));
+        self.with(|stream| stream.poll_shutdown(cx))
     }
 }

@@ -94,3 +94,15 @@ async fn replies_wait_until_earlier_ones_are_written() {
 
     assert!(room.now_or_never().is_some());
 }
+
+#[test]
+fn work_that_can_do_without_memory_evicts_nobody_and_leaves_half_free() {
+    let clients = Clients::new(SMALL);
+    let [heavy, light] = [1, 2].map(|host| connect(&clients, host));
+    let held: Vec<_> = (0..10).filter_map(|_| heavy.charge_if_spare(100)).collect();
+    assert_eq!(held.len(), 5);
+    assert!(light.charge_if_spare(100).is_none());
+    assert_eq!(evicted([&heavy, &light]), [false; 2]);
+    drop(held);
+    assert_eq!([&clients.bytes, &heavy.0.holdings.bytes].map(|bytes| bytes.load(Relaxed)), [0; 2]);
+}

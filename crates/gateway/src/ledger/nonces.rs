@@ -2,15 +2,15 @@
 
 use alloy_primitives::{Address, Bytes};
 use flotilla_protocol::{Chain, EncodedPart, MAX_CHAINS, Redo, RedoSource, Transaction, authorities};
-use foldhash::HashSet;
+use foldhash::HashMap;
 use std::sync::OnceLock;
 
 /// Those of abandoned transactions, competing ones, and the authorizations in both. It may list some that are dealt with.
 pub struct OwedNonces {
     parts: Vec<(Chain, EncodedPart)>,
     competing: Vec<Bytes>,
-    /// By chain index.
-    read: [OnceLock<HashSet<(Address, u64)>>; MAX_CHAINS as usize],
+    /// Each signer's highest, by chain index.
+    read: [OnceLock<HashMap<Address, u64>>; MAX_CHAINS as usize],
 }
 
 impl OwedNonces {
@@ -26,13 +26,15 @@ impl OwedNonces {
         }
     }
 
+    /// Whether this nonce or a later one is owed. A delegated account's code can use those between, by creating contracts.
+    ///
     /// The first question about a chain decodes all of its parts.
-    pub fn includes(&self, chain: Chain, signer: Address, nonce: u64) -> bool {
-        self.read[chain.index()].get_or_init(|| self.read(chain)).contains(&(signer, nonce))
+    pub fn reaches(&self, chain: Chain, signer: Address, nonce: u64) -> bool {
+        self.read[chain.index()].get_or_init(|| self.read(chain)).get(&signer) >= Some(&nonce)
     }
 
     /// What cannot be decoded cannot be redone either.
-    fn read(&self, chain: Chain) -> HashSet<(Address, u64)> {
+    fn read(&self, chain: Chain) -> HashMap<Address, u64> {
         let parts = self.parts.iter().filter(|(on, _)| *on == chain);
         let abandoned = parts.flat_map(|(_, part)| part.decode_senders()).flat_map(|(_, senders)| senders);
         let is_here = |raw: &&Bytes| {
@@ -42,6 +44,12 @@ impl OwedNonces {
             self.competing.iter().filter(is_here).flat_map(|raw| Transaction::recover(raw.clone()));
         let competing = competing
             .flat_map(|it| authorities(&it.raw).into_iter().chain([(it.signer, Some(it.nonce()), false)]));
-        abandoned.chain(competing).filter_map(|(signer, nonce, _)| Some((signer, nonce?))).collect()
+        let mut highest = HashMap::default();
+        for (signer, nonce) in
+            abandoned.chain(competing).filter_map(|(signer, nonce, _)| Some((signer, nonce?)))
+        {
+            highest.entry(signer).and_modify(|most| *most = nonce.max(*most)).or_insert(nonce);
+        }
+        highest
     }
 }

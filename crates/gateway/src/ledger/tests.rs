@@ -147,8 +147,8 @@ fn nonces_are_owed_at_home_until_the_redo_ends_even_through_another_reorg() {
     for _ in 0..2 {
         story.reorg(1);
         let owed = story.ledger.owed_nonces().unwrap();
-        assert_eq!([0, 1, 2, 3].map(|nonce| owed.includes(HOME, SIGNER, nonce)), [false, true, true, false]);
-        assert!(!owed.includes(FAR, SIGNER, 1));
+        assert_eq!([0, 1, 2, 3].map(|nonce| owed.reaches(HOME, SIGNER, nonce)), [true, true, true, false]);
+        assert!(!owed.reaches(FAR, SIGNER, 1));
     }
     story.redo_cursor = 2;
     story.execute(vec![crossing(1, true), crossing(2, false)]);

@@ -5,12 +5,6 @@ use crate::{error::RpcError, message::Params, render::Json};
 use alloy_eips::BlockId;
 use alloy_primitives::{Address, B256, U256};
 use flotilla_protocol::{Branch, Chain, Key, Value};
-use std::time::Duration;
-use tokio::time::{sleep, timeout};
-
-/// How long a `pending` nonce waits for a redo that may use it, and how often it is read again meanwhile.
-const REDO_WAIT: Duration = Duration::from_secs(8);
-const REDO_CHECK: Duration = Duration::from_millis(50);
 
 /// A read of one key.
 pub(super) struct Lookup {
@@ -64,9 +58,7 @@ impl Api {
         Lookup { key, block, show, is_next_nonce }: Lookup,
     ) -> Reply {
         if is_next_nonce && let Key::Account(signer) = key {
-            let nonce = timeout(REDO_WAIT, Box::pin(self.next_nonce(chain, signer))).await;
-            let late = || RpcError::unavailable("the next nonce is not known yet: a redo may still use it");
-            return nonce.unwrap_or_else(|_| Err(late())).map(Json::quantity);
+            return Box::pin(self.next_nonce(chain, signer)).await.map(Json::quantity);
         }
         Ok(show(self.mirror.state(chain, block).await?.read(chain, key).await?))
     }
@@ -81,10 +73,8 @@ impl Api {
             let now = self.mirror.ledger()?.open_env().branch;
             let Some((_, owed)) = before.ok().filter(|(branch, _)| *branch == now) else { continue };
             let Some(owed) = owed else { return Ok(nonce) };
-            if !self.workers.run(move || Ok(owed.includes(chain, signer, nonce))).await? {
-                return Ok(nonce);
-            }
-            sleep(REDO_CHECK).await;
+            let is_owed = self.workers.run(move || Ok(owed.reaches(chain, signer, nonce))).await?;
+            return if is_owed { Err(RpcError::NonceOwed) } else { Ok(nonce) };
         }
     }
 

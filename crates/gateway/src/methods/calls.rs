@@ -87,7 +87,7 @@ impl Api {
     ///
     /// A round finds all the keys that do not depend on each other. But a walk along a list needs one for each entry,
     /// which is quadratic. So once running again takes longer than fetching those keys singly would, it is suspended
-    /// at each miss instead.
+    /// at each miss instead, as soon as there is memory to spare.
     pub(super) async fn run_until_complete<T: Send + 'static>(
         &self,
         state: State,
@@ -108,12 +108,12 @@ impl Api {
             };
             let (count, started) = (keys.len() as u32, Instant::now());
             job.0.load(keys).await?;
-            if round >= ROUNDS_BEFORE_SUSPENDING && running > started.elapsed() * count {
-                let mut charge = Connection::current().charge(0);
-                if charge.try_grow(suspend::BYTES).is_ok() {
-                    let (result, state) = suspend::run(&self.workers, charge, job.0, job.1).await?;
-                    return Ok((result.map_err(|error| RpcError::Execution(error.to_string()))?, state));
-                }
+            if round >= ROUNDS_BEFORE_SUSPENDING
+                && running > started.elapsed() * count
+                && let Some(charge) = Connection::current().charge_if_spare(suspend::BYTES)
+            {
+                let (result, state) = suspend::run(&self.workers, charge, job.0, job.1).await?;
+                return Ok((result.map_err(|error| RpcError::Execution(error.to_string()))?, state));
             }
         }
         Err(RpcError::Limit(format!(

@@ -1,7 +1,7 @@
 //! `eth_getFilterChanges`, on the gateway that the client is connected to.
 //!
 //! A poll moves its filter on. So if the reply is then lost the filter ends, and until that is known no other poll
-//! may pass it. A reply counts as delivered once the client's machine has acknowledged it. A gateway that only sends
+//! may pass it. A reply counts as delivered once it is written to a client that has not left. A gateway that only sends
 //! passes that word on to the full one.
 
 use super::{Client, Origin, Polling, Reply};
@@ -88,7 +88,7 @@ impl Ended {
 }
 
 impl Polls {
-    /// False if another stays open. It waits a while, since a client's next poll can overtake its acknowledgement.
+    /// False if another stays open. It waits a while, since a client's next poll can overtake the word of its delivery.
     async fn open(&self, filter: U128) -> Result<bool, RpcError> {
         loop {
             let (closed, deadline) = {
@@ -139,7 +139,7 @@ impl Client {
             Ok(changes) if changes.len() > "[]".len() => match &self.origin {
                 Origin::Gateway => _ = self.relayed_polls.lock().insert(filter, moved),
                 Origin::Client(links, tcp) => {
-                    *delivery = Some(tcp.clone().once_acknowledged(self.also_upstream(links, filter, moved)));
+                    *delivery = Some(tcp.clone().unless_abandoned(self.also_upstream(links, filter, moved)));
                 }
             },
             Err(RpcError::UnknownFilter) if self.api.sender.upstream.is_some() => drop(moved),

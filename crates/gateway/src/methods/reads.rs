@@ -15,11 +15,14 @@ use flotilla_protocol::Chain;
 use futures::{FutureExt, TryFutureExt};
 use serde_json::value::RawValue;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// A reorg can take away the state that a read began on. It then starts again, up to this many times in all.
 /// An attempt that lasted a slot does not count: its state grew old while it waited, as it does for a slow client.
 const ATTEMPTS: usize = 3;
+/// How long a `pending` nonce waits for a redo that may use it, and how often it is read again meanwhile.
+const REDO_WAIT: Duration = Duration::from_secs(8);
+const REDO_CHECK: Duration = Duration::from_millis(50);
 
 /// How many simple reads a method counts as, going by the memory that it can take.
 fn weight(method: &str) -> u32 {
@@ -177,7 +180,7 @@ impl Client {
     }
 
     /// A read that names the open block gives up its turn, waits for the seal, and starts again. So does a proof,
-    /// for finality.
+    /// for finality, and a `pending` nonce, for a redo.
     async fn read_once_sealed(
         &self,
         url: Option<Chain>,
@@ -186,7 +189,8 @@ impl Client {
         polling: Polling,
     ) -> Reply {
         let mirror = &self.api.mirror;
-        let deadline = Instant::now() + Duration::from_millis(mirror.params.slot_ms) + limits::READ_TIMEOUT;
+        let asked_at = Instant::now();
+        let deadline = asked_at + Duration::from_millis(mirror.params.slot_ms) + limits::READ_TIMEOUT;
         let mut pinned = None;
         loop {
             match self.read_in_turn(url, method, pinned.as_deref().or(params), polling).await {
@@ -204,6 +208,7 @@ impl Client {
                         .await
                         .or(Err(RpcError::Unsealed(slot)))??;
                 }
+                Err(RpcError::NonceOwed) if asked_at.elapsed() < REDO_WAIT => sleep(REDO_CHECK).await,
                 reply => return reply,
             }
         }

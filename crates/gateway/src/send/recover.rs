@@ -7,8 +7,9 @@
 //! Ordinary tasks carry chunks to the threads and back, and another is started for each chunk that piles up.
 
 use super::{Sender, pending::Pending};
-use alloy_primitives::{Address, TxHash};
-use flotilla_protocol::Transaction;
+use alloy_consensus::Transaction as _;
+use alloy_primitives::{Address, TxHash, U256};
+use flotilla_protocol::{Transaction, recover_signer};
 use flotilla_signatures::recover_signers;
 use std::{
     sync::Arc,
@@ -24,6 +25,11 @@ const LINGER: Duration = Duration::from_millis(1);
 /// So that a thread has work while the tasks that feed it wait for their turn.
 const CHUNKS_PER_THREAD: usize = 4;
 const NICENESS: i32 = 8;
+/// The most authorizations of a transaction that are recovered to find its signer's, since nobody has paid for that yet.
+const MOST_AUTHORITIES: usize = 8;
+
+/// A transaction's hash, its signer, and how many of its authorizations use that signer's next nonces.
+type Recovered = (TxHash, Option<Address>, u8);
 
 /// They are apart from the node's, because a thread cannot regain its priority.
 pub(super) struct Threads {
@@ -87,9 +93,12 @@ impl Recoverer {
     }
 
     /// Returns how many more wait for their signers.
-    fn hand_in(&self, signers: Vec<(TxHash, Option<Address>)>) -> usize {
+    fn hand_in(&self, signers: Vec<Recovered>) -> usize {
         let mut pending = self.0.pending();
-        signers.into_iter().for_each(|(hash, signer)| pending.recovered(hash, signer));
+        for (hash, signer, own_authorizations) in signers {
+            pending.note_own_authorizations(&hash, own_authorizations);
+            pending.recovered(hash, signer);
+        }
         let waiting = pending.unrecovered();
         drop(pending);
         self.0.queued.notify_one();
@@ -97,6 +106,24 @@ impl Recoverer {
     }
 }
 
-fn recover(chunk: Vec<Transaction>) -> Vec<(TxHash, Option<Address>)> {
-    chunk.iter().map(|transaction| transaction.hash).zip(recover_signers(&chunk)).collect()
+fn recover(chunk: Vec<Transaction>) -> Vec<Recovered> {
+    let recovered = |(transaction, signer): (&Transaction, Option<Address>)| {
+        (transaction.hash, signer, signer.map_or(0, |signer| own_authorizations(transaction, signer)))
+    };
+    chunk.iter().zip(recover_signers(&chunk)).map(recovered).collect()
+}
+
+fn own_authorizations(transaction: &Transaction, signer: Address) -> u8 {
+    let (mut count, mut recoveries) = (0, 0);
+    for signed in transaction.envelope.authorization_list().unwrap_or_default() {
+        let is_next = transaction.nonce().checked_add(1 + u64::from(count)) == Some(signed.nonce);
+        let is_for_home = [U256::ZERO, U256::from(transaction.home.id())].contains(&signed.chain_id);
+        if is_next && is_for_home && recoveries < MOST_AUTHORITIES {
+            recoveries += 1;
+            let authority =
+                signed.signature().ok().and_then(|it| recover_signer(&it, signed.signature_hash()));
+            count += u8::from(authority == Some(signer));
+        }
+    }
+    count
 }

@@ -171,3 +171,20 @@ fn a_run_that_needs_most_of_what_its_gas_could_cost_has_an_estimate() {
     let spends_what_it_earned = [(A, X, 0, &[][..]), (A, Z, balance + leaving(200_000), &[])];
     assert!(estimate(&spends_what_it_earned).is_some());
 }
+
+#[test]
+fn a_run_that_spends_most_of_the_balance_has_an_estimate_if_its_gas_depends_on_the_price() {
+    use revm::bytecode::opcode::{BASEFEE, CALLER, GASPRICE, SSTORE};
+    for price in [GASPRICE, BASEFEE] {
+        let (mut network, balance) = (Network::new(), 1 << 40);
+        network.fund(A, USER, balance);
+        network.deploy(A, X, asm().ops(&[price, CALLER, SSTORE]));
+        let Network { env, state, mut machine } = network;
+        let input = run(&[(A, Z, balance - 300_000 * env.base_fee, &[]), (A, X, 0, &[])]);
+        let unsigned = Unsigned::new(A, SYSTEM_ADDRESS.into(), input.into());
+        let call = Unsigned { from: USER, max_fee_per_gas: env.base_fee.into(), ..unsigned };
+        let Ok(Estimate::Gas(gas)) = machine.estimate_gas(&env, &state, &call) else { panic!("no estimate") };
+        assert_eq!(machine.create_access_list(&env, &state, &call).unwrap().1.status, Status::Success);
+        assert_eq!(machine.call(&env, &state, &Unsigned { gas, ..call }).unwrap().status, Status::Success);
+    }
+}

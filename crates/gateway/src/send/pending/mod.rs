@@ -78,6 +78,8 @@ struct Waiting {
     raw: Bytes,
     /// Its signer is zero while the stage is `Recovering`.
     nonce: Nonce,
+    /// How many of the nonces after that go to its signer's own authorizations.
+    own_authorizations: u8,
     lane: Lane,
     /// The window in which it has a place.
     window: LineId,
@@ -162,6 +164,7 @@ impl Pending {
         let waiting = Waiting {
             raw: transaction.raw.clone(),
             nonce: Nonce { home: transaction.home, signer: Address::ZERO, nonce: transaction.nonce() },
+            own_authorizations: 0,
             lane,
             window,
             gas_limit,
@@ -222,6 +225,14 @@ impl Pending {
                 self.by_nonce.insert((waiting.nonce, hash));
             }
             None => self.conclude(&hash, Outcome::Refused(Refusal::InvalidSender)),
+        }
+    }
+
+    pub fn note_own_authorizations(&mut self, hash: &TxHash, count: u8) {
+        if count > 0
+            && let Some(waiting) = self.waiting.get_mut(hash)
+        {
+            waiting.own_authorizations = count;
         }
     }
 
@@ -326,9 +337,13 @@ impl Pending {
         self.waiting.get_mut(hash).into_iter().for_each(|waiting| waiting.is_early = true);
     }
 
-    /// The nonces of one sender's transactions, in order.
+    /// The nonces of one sender's transactions, in order, each with those of its own authorizations.
     pub fn nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
         let at = |nonce, byte| (Nonce { home, signer, nonce }, TxHash::repeat_byte(byte));
-        self.by_nonce.range(at(0, 0)..=at(u64::MAX, u8::MAX)).map(|(held, _)| held.nonce).collect()
+        let used = |(held, hash): &(Nonce, TxHash)| {
+            let more = self.waiting.get(hash).map_or(0, |waiting| waiting.own_authorizations);
+            held.nonce..=held.nonce.saturating_add(more.into())
+        };
+        self.by_nonce.range(at(0, 0)..=at(u64::MAX, u8::MAX)).flat_map(used).collect()
     }
 }
