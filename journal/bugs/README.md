@@ -186,3 +186,6 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N175: filters ended at random behind a proxy](N175-filters-end-behind-a-proxy.md)
 - [N176: the `pending` nonce was a used one for EIP-7702 accounts (fixed in part)](N176-pending-nonce-and-delegation.md)
 - [N177: `pending` nonces that waited for a redo blocked other reads](N177-waiting-nonces-hold-turns.md)
+- [N181: `restore` put back a voter's log from before an earlier restore](N181-log-from-before-a-restore.md)
+- [N182: `restore` brought back slots that a reorg had dropped](N182-restore-undoes-a-reorg.md)
+- [N183: after `restore --force`, old blocks came from a history that was given up](N183-given-up-records-before-a-gap.md)

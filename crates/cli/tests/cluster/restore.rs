@@ -758,3 +758,89 @@ fn machines_print_the_same_line_just_if_their_voters_can_join() {
     network.cluster.resume(&[]);
     network.go_on();
 }
+
+#[test]
+fn a_log_from_before_an_earlier_restore_is_set_aside_and_never_put_back() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.stop_once_archived();
+    let (old, data) = (network.path("old"), network.path("data/log-0"));
+    copy(&data, &old);
+    network.lose_voters();
+    network.recover();
+    let [stale, intact] = [["--name", "log-0"], ["--name", "log-1"]];
+    for runs in [&[&stale[..], &intact, &stale][..], &[&intact, &stale], &[&[]]] {
+        network.lose(&["log-0"]);
+        copy(&old, &data);
+        for flags in runs {
+            network.cluster.command(&["restore"]).args(*flags).output().unwrap();
+        }
+        assert!(!data.join("log").exists(), "it could not join the others, after {runs:?}");
+    }
+    network.cluster.resume(&[]);
+    network.go_on();
+}
+
+#[test]
+fn slots_that_a_reorg_dropped_stay_dropped_though_a_disk_missed_it() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.kill("verifier");
+    let (dropped, rival) = (trade(0, 1, 1), trade(0, 1, 2));
+    let slot = slot_of(&network.cluster.gateway(0).send(&dropped));
+    let later = network.path(&format!("data/chain-0/store/blocks/{}", slot + 1));
+    until("chain-0 has its slot", || later.exists().then_some(()));
+    network.cluster.node("chain-0").kill();
+    network.kill("builder");
+    until("the reorg drops it", || {
+        let depth = network.cluster.status()["sealed_slot"].as_u64()? + 1 - slot;
+        let reorg = ["reorg", "--depth", &depth.to_string(), "--first", &rival.raw.to_string()];
+        exits(0, &mut network.cluster.command(&reorg));
+        (network.cluster.status()["sealed_slot"].as_u64()? < slot).then_some(())
+    });
+    assert!(network.cluster.stop());
+    let printed = network.restore(0, &["--replace-log"]);
+    assert!(!printed.contains(" 0 transactions to redo"), "{printed}");
+    network.cluster.resume(&[]);
+    network.cluster.gateway(0).reaches("final", &rival);
+}
+
+#[test]
+fn records_that_were_given_up_are_not_kept_before_a_long_gap() {
+    let mut network =
+        Network { cluster: Cluster::up(&["--chains", "1", "--slot-ms", "100"]), told: Vec::new() };
+    let stop_after = |network: &mut Network, slot: u64| {
+        for slot in (0..slot).step_by(20).chain([slot]) {
+            until("it is final", || (network.cluster.status()["final_slot"].as_u64()? > slot).then_some(()));
+        }
+        let later = network.cluster.status()["sealed_slot"].as_u64().unwrap() + 2;
+        let later = network.path(&format!("data/chain-0/store/blocks/{later}"));
+        until("a chain node has heard so", || later.exists().then_some(()));
+        network.stop_once_archived();
+        (1..).take_while(|&slot| network.record(slot).exists()).last().unwrap()
+    };
+    let given_up = stop_after(&mut network, 10);
+    let old = network.path("old");
+    fs::rename(network.path("data"), &old).unwrap();
+    let records = Vec::from_iter((5..=given_up).map(|slot| (slot, fs::read(network.record(slot)).unwrap())));
+    network.unarchive_from(5);
+    network.restore(0, &[]);
+    network.cluster.resume(&[]);
+    let gap = 5..=given_up + 260;
+    stop_after(&mut network, gap.end() + 5);
+    network.lose_voters();
+    for slot in gap {
+        fs::remove_file(network.record(slot)).unwrap();
+        for node in fs::read_dir(network.path("data")).unwrap().flatten() {
+            fs::remove_file(node.path().join(format!("store/records/{slot}"))).ok();
+        }
+    }
+    // What runs on the first history's machines would leave.
+    records.iter().for_each(|(slot, record)| fs::write(network.record(*slot), record).unwrap());
+    for voter in VOTERS {
+        let mut early = network.cluster.command(&["restore", "--name", voter]);
+        early.arg("--data-dir").arg(old.join(voter)).output().unwrap();
+    }
+    let printed = network.restore(0, &["--force"]);
+    assert!(!network.record(5).exists() && printed.contains("LOST: the records up to slot"), "{printed}");
+}

@@ -63,7 +63,8 @@ impl<'a> Disk<'a> {
         let read = match node.role {
             _ if folder(node, &data_dir).is_none() => Ok(Contents::Nothing),
             Role::Log => {
-                LogDisk::open(cluster, &data_dir, node.voter).await.map_err(anyhow::Error::from).map(|log| {
+                let opened = LogDisk::open(cluster, &restore::folder(&data_dir), node.voter).await;
+                opened.map_err(anyhow::Error::from).map(|log| {
                     damage = log.raft_damage().map(ToString::to_string);
                     Contents::Log(log.into())
                 })

@@ -192,7 +192,7 @@ impl<'a> Pool<'a> {
         Ok(())
     }
 
-    /// The whole records that follow the newest final one. Verifiers will judge them again.
+    /// The whole records that follow the newest final one, and that no reorg dropped. Verifiers will judge them again.
     pub async fn sealed_after(&self, newest: &SlotInfo) -> Result<Vec<Framed>> {
         let (mut sealed, mut parent) = (Vec::new(), newest.header.clone());
         for slot in (newest.header.slot() + 1..).take(self.cluster.params.max_unfinal_slots as usize) {
@@ -209,6 +209,13 @@ impl<'a> Pool<'a> {
             parent = header.clone();
             sealed.push(framed);
         }
+        let (ledgers, last) = (take_all(self.archive, LEDGERS).await?, parent);
+        let mut parent = &newest.header;
+        let dropped = sealed.iter().map(|framed| &framed.listing.info.header).position(|next| {
+            let parent = std::mem::replace(&mut parent, next);
+            LastLedger::owed_after(&ledgers, parent).is_some_and(|owed| owed.gives_up(next, &last))
+        });
+        sealed.truncate(dropped.unwrap_or(sealed.len()));
         Ok(sealed)
     }
 

@@ -1,6 +1,6 @@
 //! Finds the newest unbroken run of records from which every shard can get its state, and checks it.
 
-use super::{disk::Claim, gather::Pool};
+use super::{disk::Claim, gather::Pool, lineage::may_supersede};
 use anyhow::{Result, bail};
 use flotilla_chain::{
     Soundness, check_snapshot, snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources,
@@ -80,6 +80,21 @@ impl History {
     pub async fn has(&self, archive: &Archive, claim: &Claim) -> Result<bool> {
         Ok((self.first..=self.last()).contains(&claim.slot)
             && archive.hash_of(claim.slot).await? == Some(claim.record))
+    }
+
+    /// The last of the records before a gap that may be of a history that was given up: a disk's history ends in the
+    /// gap, and the next record is on a later branch and too far on to show whether it descends from that.
+    pub async fn unlinked(&self, pool: &Pool<'_>) -> Result<Option<Slot>> {
+        let mut unlinked = None;
+        for claim in pool.claims.iter().filter(|claim| claim.slot < self.first) {
+            let next = pool.archived.range(claim.slot + 1..).next().unwrap_or(&self.first);
+            if let (Some(env), Some(next)) = (&claim.env, pool.header(*next).await?)
+                && may_supersede(&next.header.env, env)
+            {
+                unlinked = unlinked.max(pool.archived.range(..=claim.slot).next_back().copied());
+            }
+        }
+        Ok(unlinked)
     }
 
     /// When chains were split into the config's shards, oldest first. Each record's roots tell how many there were.

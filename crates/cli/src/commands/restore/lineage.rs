@@ -3,14 +3,24 @@
 //! A slot's [`SlotEnv`] names its history. Branches only rise within one, and a restore takes a higher branch than any
 //! before it. So where two histories part, the one on the higher branch is the later.
 
+use alloy_primitives::B256;
 use flotilla_protocol::{Chain, SlotEnv};
 
 /// Whether a final slot shows that `other` was given up. It cannot tell for one that is older than its ancestors' hashes.
 pub fn supersedes(last: &SlotEnv, other: &SlotEnv) -> bool {
+    let (ancestor, own) = hashes(last, other);
+    last.branch > other.branch && (last.slot <= other.slot || !ancestor.is_zero() && ancestor != own)
+}
+
+/// Whether an older slot may have been given up, though `last` is too far on to show it.
+pub fn may_supersede(last: &SlotEnv, other: &SlotEnv) -> bool {
+    last.branch > other.branch && hashes(last, other).0.is_zero()
+}
+
+/// The hash of a block in `other`'s slot, as `last` has it (zero if it does not) and as `other` does.
+fn hashes(last: &SlotEnv, other: &SlotEnv) -> (B256, B256) {
     let chain = Chain::new(1).expect("every network has a first chain");
-    let ancestor = last.ancestor_hash(chain, other.slot);
-    last.branch > other.branch
-        && (last.slot <= other.slot || !ancestor.is_zero() && ancestor != other.block_hash(chain))
+    (last.ancestor_hash(chain, other.slot), other.block_hash(chain))
 }
 
 #[cfg(test)]

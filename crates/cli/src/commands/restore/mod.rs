@@ -81,9 +81,12 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
     if !force && !replace_log {
         if let Some(intact) = notice.intact_elsewhere(&pool, &disks).await?.filter(|_| !has_every_disk) {
             let current = pool.claims;
-            return intact.defer(disks, &current);
+            return intact.defer(&cluster, disks, &current).await;
         }
-        need::check(&pool, &disks, &notice, has_every_disk).await?;
+        if let Some(intact) = need::check(&pool, &disks, &notice, has_every_disk).await? {
+            let current = pool.claims;
+            return intact.defer(&cluster, disks, &current).await;
+        }
     }
     if let (Some(first), Some(last)) = (pool.given_up.first(), pool.given_up.last()) {
         let what =
@@ -102,6 +105,10 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
         misfits.extend((!history.has(&archive, &claim).await?).then_some(claim));
     }
     let mut losses = history.losses(&pool, &misfits);
+    let unlinked = history.unlinked(&pool).await?;
+    losses.extend(unlinked.map(|slot| {
+        format!("the records up to slot {slot} may be of a history that was given up, since none links them to this one")
+    }));
     losses.extend(disks.iter().filter(|disk| disk.is_unreadable).map(|disk| {
         format!(
             "the data of {} is damaged, and may have final slots after {}",
@@ -125,7 +132,7 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
     losses.iter().for_each(|loss| println!("LOST: {loss}"));
 
     notice.replace(&archive, None).await?;
-    for &slot in pool.archived.range(history.last() + 1..) {
+    for &slot in pool.archived.iter().filter(|&&slot| slot > history.last() || Some(slot) <= unlinked) {
         archive.set_aside(slot).await?;
     }
     let mut voters = Vec::new();

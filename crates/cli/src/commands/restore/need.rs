@@ -6,19 +6,23 @@ use super::{
     disk::{self, Claim, Disk},
     gather::Pool,
 };
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use flotilla_log::server::{Archive, restore::LogDisk};
-use flotilla_protocol::SlotEnv;
+use flotilla_protocol::{Branch, SlotEnv, cluster::Cluster};
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 
 const NOTICES: &str = "notices";
 
 /// A voter that was not behind.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Intact {
     node: String,
     /// Its newest final slot.
     newest: SlotEnv,
+    /// Its log's id. Only voters with the same can join it.
+    log: u64,
+    branch: Branch,
 }
 
 /// The newest notice, which replaces all earlier ones.
@@ -47,7 +51,9 @@ impl Notice {
         // `disks` may have other machines' nodes too, with no data or with a log that an earlier run wrote.
         let is_here =
             |disk: &Disk| disk.node.name == intact.node && disk.log().is_some_and(LogDisk::has_served);
-        Ok((!disks.iter().any(is_here) && is_current(pool, &intact.newest).await?).then_some(intact))
+        let is_void =
+            disks.iter().any(is_here) || disks.iter().filter_map(Disk::log).any(|log| intact.yields_to(log));
+        Ok((!is_void && is_current(pool, &intact.newest).await?).then_some(intact))
     }
 }
 
@@ -56,17 +62,34 @@ async fn is_current(pool: &Pool<'_>, newest: &SlotEnv) -> Result<bool> {
 }
 
 impl Intact {
-    /// Refuses, and sets aside any log here that could not join this voter: one that a run wrote before it was known, or
-    /// one whose claim is no longer `current`. The log that such a run replaced comes back, for its frames.
-    pub fn defer(&self, disks: Vec<Disk>, current: &[Claim]) -> Result<()> {
+    /// Whether that log began at another restore, or at none.
+    fn excludes(&self, log: &LogDisk) -> bool {
+        log.id() != self.log && (log.id() > 0 || log.has_served())
+    }
+
+    /// Whether that log is from a later restore, and is not behind either.
+    fn yields_to(&self, log: &LogDisk) -> bool {
+        let is_level = log.newest_final().is_some_and(|header| header.slot() >= self.newest.slot);
+        self.excludes(log) && log.has_served() && log.branch() > self.branch && is_level
+    }
+
+    /// Refuses, and sets aside any log here that could not join this voter: one from another restore, or one whose
+    /// claim is no longer `current`. A log that an early run replaced comes back if it can join, for its frames.
+    pub async fn defer(&self, cluster: &Cluster, disks: Vec<Disk<'_>>, current: &[Claim]) -> Result<()> {
         for disk in disks {
-            let (Some(log), Some(claim)) = (disk.log(), disk.claim()) else { continue };
-            let misfits = Vec::from_iter((!current.contains(&claim)).then_some(claim));
-            if log.has_served() && misfits.is_empty() {
+            let Some(log) = disk.log() else { continue };
+            let misfits = Vec::from_iter(disk.claim().filter(|claim| !current.contains(claim)));
+            if !self.excludes(log) && misfits.is_empty() {
                 continue;
             }
             let (node, data_dir) = (&disk.node.name, disk.data_dir.clone());
-            match disk.make_way(&misfits)? {
+            let mut replaced = disk.make_way(&misfits)?;
+            if let Some(folder) = &replaced {
+                let opened = LogDisk::open(cluster, folder, true).await;
+                let log = opened.with_context(|| format!("cannot read {}", folder.display()))?;
+                replaced.take_if(|_| self.excludes(&log));
+            }
+            match replaced {
                 Some(replaced) => {
                     disk::put_back(&data_dir, &replaced)?;
                     println!("{node}: its restored log is not needed, and it has its own again");
@@ -83,10 +106,17 @@ impl Intact {
     }
 }
 
-/// Fails if a voter on this machine can go on.
-pub async fn check(pool: &Pool<'_>, disks: &[Disk<'_>], notice: &Notice, has_every_disk: bool) -> Result<()> {
+/// Fails if a voter on this machine can go on. Gives that voter instead, if some log here must make way for it.
+pub async fn check(
+    pool: &Pool<'_>,
+    disks: &[Disk<'_>],
+    notice: &Notice,
+    has_every_disk: bool,
+) -> Result<Option<Intact>> {
     let (logs, known) = (Vec::from_iter(disks.iter().filter_map(Disk::log)), pool.newest_final());
-    for disk in disks {
+    let mut latest_first = Vec::from_iter(disks);
+    latest_first.sort_by_key(|disk| Reverse(disk.log().map(LogDisk::branch)));
+    for disk in latest_first {
         let Some(log) = disk.log().filter(|log| log.has_served()) else { continue };
         let Some(newest) = log.newest_final().map(|header| header.env.clone()) else { continue };
         if !is_current(pool, &newest).await? {
@@ -99,10 +129,14 @@ pub async fn check(pool: &Pool<'_>, disks: &[Disk<'_>], notice: &Notice, has_eve
             println!("{node}: its log needs {lacking} frames that no log node has");
             continue;
         }
+        let intact = Intact { node: node.clone(), newest, log: log.id(), branch: log.branch() };
         if !has_every_disk {
             pool.leave_branches().await?;
-            notice.replace(pool.archive, Some(Intact { node: node.clone(), newest })).await?;
+            notice.replace(pool.archive, Some(intact.clone())).await?;
             refusal += "Run this again on any machine where it has written a log. ";
+        }
+        if logs.iter().any(|log| intact.excludes(log)) {
+            return Ok(Some(intact));
         }
         match lacking {
             0 => bail!("{refusal}Start the nodes as usual, and the others copy from it"),
@@ -112,5 +146,5 @@ pub async fn check(pool: &Pool<'_>, disks: &[Disk<'_>], notice: &Notice, has_eve
             ),
         }
     }
-    Ok(())
+    Ok(None)
 }

@@ -20,7 +20,7 @@ use crate::{
     ledger::{Ledger, Listing, RESTORE_STRIDE, SlotInfo},
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{Placement, RecordHeader, Slot, Split, cluster::Cluster, codec};
+use flotilla_protocol::{Branch, Placement, RecordHeader, Slot, Split, cluster::Cluster, codec};
 use futures::future::try_join_all;
 use std::{
     collections::{BTreeMap, HashMap},
@@ -57,8 +57,9 @@ pub struct LogDisk {
 }
 
 impl LogDisk {
-    pub async fn open(cluster: &Cluster, data_dir: &Path, is_voter: bool) -> Result<Self, Error> {
-        let disk = Arc::new(FileDisk::open(&folder(data_dir)).await?);
+    /// Reads a [`folder`], which may have been renamed.
+    pub async fn open(cluster: &Cluster, folder: &Path, is_voter: bool) -> Result<Self, Error> {
+        let disk = Arc::new(FileDisk::open(folder).await?);
         let (mut ledger, mut last, mut raft_damage) = (None, (0, 0), None);
         if is_voter {
             match open_wal(cluster, disk.clone(), &crate::genesis(cluster)).await.and_then(|wal| wal.replay())
@@ -97,6 +98,16 @@ impl LogDisk {
     pub fn newest_final(&self) -> Option<&RecordHeader> {
         let ledger = self.ledger.as_ref()?;
         Some(&ledger.listing(ledger.status(String::new()).finalized)?.info.header)
+    }
+
+    /// The [id](NewLog::id) of the restore that its log began at, or 0 for genesis.
+    pub fn id(&self) -> u64 {
+        self.last.0 / RESTORE_STRIDE
+    }
+
+    /// That of a voter's open slot.
+    pub fn branch(&self) -> Branch {
+        self.ledger.as_ref().map_or(0, Ledger::branch)
     }
 
     /// `None` unless it [has served](Self::has_served).

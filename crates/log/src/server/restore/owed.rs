@@ -50,6 +50,13 @@ impl Owed {
         self.frames.iter().map(|frame| frame.slot)
     }
 
+    /// Whether its log has given up `next`, in a history that ends with `last`. A log on that branch or an earlier
+    /// one may only be behind.
+    pub fn gives_up(&self, next: &RecordHeader, last: &RecordHeader) -> bool {
+        // The redo would open the branch after the log's own.
+        self.reorg.open.branch > last.env.branch + 1 && self.reorg.dropped.first() != Some(&next.hash())
+    }
+
     fn retain(&mut self, is_kept: impl Fn(&FrameHash) -> bool) {
         self.frames.retain(|frame| is_kept(&frame.hash));
         let is_lost =
