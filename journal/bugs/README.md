@@ -189,3 +189,5 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N181: `restore` put back a voter's log from before an earlier restore](N181-log-from-before-a-restore.md)
 - [N182: `restore` brought back slots that a reorg had dropped](N182-restore-undoes-a-reorg.md)
 - [N183: after `restore --force`, old blocks came from a history that was given up](N183-given-up-records-before-a-gap.md)
+- [N190: with full disks a lone builder retakes its epoch again and again (open)](N190-epoch-loop.md)
+- [N191: with syncs of 800 ms or more an election takes over 10 s (open)](N191-slow-election.md)

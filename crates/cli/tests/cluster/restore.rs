@@ -601,8 +601,15 @@ fn one_damaged_frame_does_not_cost_the_rest_of_a_disk() {
 
 #[test]
 fn with_no_archive_a_machine_that_missed_a_restore_does_not_undo_it_by_running_first() {
+    // A slot that only the lost voters knew as final comes back as sealed, with no root until it is verified again.
+    let go_on = |network: &mut Network| {
+        network.go_on();
+        let final_slot = || network.cluster.status()["final_slot"].as_u64();
+        let told = until("it has a status", final_slot);
+        until("chain nodes have had time to hear", || (final_slot()? > told + 4).then_some(()));
+    };
     let mut network = Network::up(&[]);
-    network.go_on();
+    go_on(&mut network);
     assert!(network.cluster.stop());
     network.do_without_archive();
     let [data, missed, current] = ["data", "missed", "current"].map(|name| network.path(name));
@@ -612,11 +619,11 @@ fn with_no_archive_a_machine_that_missed_a_restore_does_not_undo_it_by_running_f
         network.cluster.resume(&[]);
     };
     restore_and_resume(&mut network);
-    network.go_on();
+    go_on(&mut network);
     assert!(network.cluster.stop());
     copy(&data, &missed);
     restore_and_resume(&mut network);
-    network.go_on();
+    go_on(&mut network);
     let last = network.cluster.status()["final_slot"].as_u64().unwrap();
     assert!(network.cluster.stop());
     fs::remove_dir_all(network.path("restore")).unwrap();
@@ -639,7 +646,7 @@ fn with_no_archive_a_machine_that_missed_a_restore_does_not_undo_it_by_running_f
     // The second time, the claims of the first are still there.
     for _ in 0..2 {
         restore_and_resume(&mut network);
-        network.go_on();
+        go_on(&mut network);
         assert!(network.cluster.stop());
     }
     let stale = missed.join("log-0");
