@@ -44,7 +44,9 @@ impl LocalCluster {
         cluster.nodes.iter().try_for_each(check_ports)?;
         let mut local = Self { dir, cluster: cluster.clone(), children: Vec::new() };
         let all = sched_getaffinity(None)?;
-        let mut spare = (0..CpuSet::MAX_CPU).rev().filter(|core| all.is_set(*core)).cycle();
+        // From the middle: devices often interrupt the first or last core, and that counts as the gateway's CPU time.
+        let cores = (0..CpuSet::MAX_CPU).filter(|core| all.is_set(*core));
+        let mut spare = cores.cycle().skip(all.count() as usize / 2);
         let start = |node: &NodeSpec| {
             let Some(count) = gateway_cores.filter(|_| node.role == Role::Gateway) else {
                 return local.spawn(node);
