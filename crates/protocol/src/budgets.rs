@@ -29,9 +29,12 @@ pub const MAX_TX_WEIGHT: u64 = 34 << 20;
 pub const MAX_TX_CHAIN_WEIGHT: u64 = 20 << 20;
 /// The code that it reads or writes.
 pub const MAX_TX_CODE_BYTES: u64 = 160 << 20;
+/// The keys that it reads or writes. An access that is paid for brings at most an account, a delegate and their code.
+pub const MAX_TX_KEYS: u64 = TX_GAS_CAP / LEAST_GAS_PER_KEY;
 /// The same for each unit of gas that its receipt shows, under the newest rules.
 pub const MAX_WEIGHT_PER_GAS: u64 = 3;
 pub const MAX_CODE_BYTES_PER_GAS: u64 = 12;
+pub const LEAST_GAS_PER_KEY: u64 = 400;
 
 // A frame takes no further transaction once it has this much, so it ends at most one transaction above.
 
@@ -47,15 +50,18 @@ pub const FRAME_DROPPED: usize = 1 << 16;
 pub const MAX_FRAME_GAS: u64 = 1 << 30;
 /// One chain's parts in one slot, as stored.
 pub const MAX_BLOCK_BYTES: u64 = 224 << 20;
+/// All of a slot's parts, as stored.
+pub const MAX_SLOT_BYTES: u64 = 512 << 20;
 /// A slot's weight on all chains together.
 pub const MAX_SLOT_WEIGHT: u64 = 2 << 30;
+/// A slot's [footprint](weight::footprint) on all chains together, since a dispute is settled on all at once.
+/// Of the 8 GiB that the manual gives a verifier, the rest is for stored records, signers' keys and threads.
+pub const MAX_SLOT_FOOTPRINT: u64 = 5 << 30;
 /// The code that a slot reads or writes, all of which is in its witnesses. Counted once for each chain.
 pub const MAX_SLOT_CODE_BYTES: u64 = 512 << 20;
 
 // What follows from those.
 
-/// The keys that a slot's parts list.
-pub const MAX_SLOT_KEYS: u64 = MAX_SLOT_WEIGHT / weight::KEY;
 pub const MAX_SLOT_FRAMES: u64 = MAX_SLOT_WEIGHT / weight::FRAME;
 /// What a frame weighs besides its transactions. A dropped transaction is listed once for each receipt lost.
 pub const MAX_FRAME_OVERHEAD: u64 = weight::frame(FRAME_DROPPED + u16::MAX as usize);
@@ -90,5 +96,6 @@ const _: () = {
 
     assert!(most_bytes(before_last + MAX_TX_CHAIN_WEIGHT) <= MAX_BLOCK_BYTES / 2);
     assert!(MAX_BLOCK_BYTES + MAX_SLOT_FRAMES * ENVELOPE_BYTES <= MAX_MESSAGE_BYTES as u64);
-    assert!(most_bytes(MAX_SLOT_WEIGHT) <= MAX_OBJECT_BYTES);
+    assert!(most_bytes(before_last + MAX_TX_WEIGHT) <= MAX_SLOT_BYTES / 2);
+    assert!(MAX_SLOT_BYTES + MAX_SLOT_FRAMES * weight::FRAME <= MAX_OBJECT_BYTES);
 };

@@ -2,7 +2,7 @@
 //!
 //! It depends only on counts and lengths, so the engine knows it before it builds a receipt.
 
-use crate::{Call, Executed, Transaction};
+use crate::{Call, Entry, EntryKind, Executed, Part, Transaction, Value};
 
 /// A frame's header, and what each of its parts starts with.
 pub const FRAME: u64 = 16 << 10;
@@ -24,6 +24,12 @@ pub const fn most_bytes(weight: u64) -> u64 {
 /// The most weight that is sure to fit in this many bytes.
 pub const fn within(bytes: u64) -> u64 {
     bytes / 3 * 2
+}
+
+/// The most memory that verifying takes, for parts of this weight that list so many keys and touch so much code.
+/// Each key has a proof and places in several indexes. Code is held in its witness, and again as a value.
+pub const fn footprint(weight: u64, keys: u64, code_bytes: u64) -> u64 {
+    2 * weight + 1_024 * keys + 2 * code_bytes
 }
 
 /// A frame that lists this many dropped transactions, and has nothing else.
@@ -67,4 +73,25 @@ pub fn entries(transaction: &Transaction, executed: &Executed) -> u64 {
         + home(output.len())
         + guests(journal.len())
         + logs.chain(calls).sum::<u64>()
+}
+
+/// One chain's share of a frame.
+pub fn part(Part { changes, entries, dropped, .. }: &Part) -> u64 {
+    let entry = |Entry { kind, logs, calls, .. }: &Entry| {
+        let own = match kind {
+            EntryKind::Home { raw, output, .. } => signed(raw.len()) + home(output.len()),
+            EntryKind::Guest => ENTRY,
+        };
+        let logs = logs.iter().map(|it| log(it.topics.len(), it.data.len()));
+        let calls = calls.iter().map(|Call { request, response, effects, .. }| {
+            let accesses = (effects.reads.len() + effects.writes.len()) as u64;
+            call(request.input.len() + response.output.len(), 0) / 2 + accesses * STORAGE_ACCESS
+        });
+        own + logs.chain(calls).sum::<u64>()
+    };
+    let code =
+        changes.writes.iter().map(|(_, it)| if let Value::Code(code) = it { code.len() as u64 } else { 0 });
+    changes.keys().count() as u64 * KEY
+        + dropped.len() as u64 * WORD
+        + entries.iter().map(entry).chain(code).sum::<u64>()
 }

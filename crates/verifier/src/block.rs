@@ -2,9 +2,10 @@
 
 use crate::{
     Claim, Fault, Invalid, Signers,
+    room::{Held, Needs, Room},
     signers::{check_signers, decode_trusting},
 };
-use flotilla_protocol::{Chain, Entry, EntryKind, Part, Record, Totals, Transaction};
+use flotilla_protocol::{Chain, EncodedPart, Entry, EntryKind, Part, Record, Totals, Transaction};
 use flotilla_trie::Accesses;
 use rayon::prelude::*;
 
@@ -19,7 +20,28 @@ pub struct Block {
 
 impl Block {
     pub fn decode(record: &Record, chain: Chain) -> Result<Self, Invalid> {
-        let parts = checked_parts(record, chain).map_err(|fault| fault.on(chain))?;
+        let decode = |parts: &[EncodedPart]| {
+            Ok(parts.par_iter().map(EncodedPart::decode).collect::<Result<_, _>>()?)
+        };
+        let parts = committed_parts(record, chain).and_then(decode).map_err(|fault| fault.on(chain))?;
+        Self::of_parts(record, chain, parts)
+    }
+
+    /// The same, if there is room for it now.
+    pub(crate) fn decode_in(
+        room: &Room,
+        record: &Record,
+        chain: Chain,
+    ) -> Result<Result<(Self, Held), Needs>, Invalid> {
+        let unpacked = committed_parts(record, chain).and_then(|parts| Ok(room.unpack(parts)?));
+        Ok(match unpacked.map_err(|fault| fault.on(chain))? {
+            Ok((parts, held)) => Ok((Self::of_parts(record, chain, parts)?, held)),
+            Err(needs) => Err(needs),
+        })
+    }
+
+    fn of_parts(record: &Record, chain: Chain, parts: Vec<Part>) -> Result<Self, Invalid> {
+        check_parts(record, chain, &parts).map_err(|fault| fault.on(chain))?;
         let accesses = Accesses::new(parts.iter().map(|part| &part.changes));
         Ok(Self { chain, accesses, parts, signers_checked: false })
     }
@@ -46,14 +68,14 @@ pub(crate) fn transaction(
     .map(Some)
 }
 
-fn checked_parts(record: &Record, chain: Chain) -> Result<Vec<Part>, Fault> {
+fn committed_parts(record: &Record, chain: Chain) -> Result<&[EncodedPart], Fault> {
     let summary = record.header.blocks.get(chain.index()).ok_or(Fault::MissingBlock)?;
     let encoded = record.blocks.get(&chain).ok_or(Fault::MissingBlock)?;
-    if !summary.commits_to(encoded) {
-        return Err(Fault::Uncommitted);
-    }
-    let parts: Vec<Part> = encoded.par_iter().map(|part| part.decode()).collect::<Result<_, _>>()?;
+    if summary.commits_to(encoded) { Ok(encoded) } else { Err(Fault::Uncommitted) }
+}
 
+fn check_parts(record: &Record, chain: Chain, parts: &[Part]) -> Result<(), Fault> {
+    let summary = &record.header.blocks[chain.index()];
     let mut totals = Totals::default();
     parts.iter().for_each(|part| totals += part.totals());
     let entries = || parts.iter().flat_map(|part| &part.entries);
@@ -73,6 +95,6 @@ fn checked_parts(record: &Record, chain: Chain) -> Result<Vec<Part>, Fault> {
     ];
     match rules.into_iter().find(|(holds, _)| !holds) {
         Some((_, broken)) => Err(Fault::Malformed(broken)),
-        None => Ok(parts),
+        None => Ok(()),
     }
 }

@@ -9,7 +9,9 @@ use crate::{
 };
 use flotilla_log::{Unverified, Work};
 use flotilla_net::{Node, Peer, Router, ServeError};
-use flotilla_protocol::{ChainSet, RecordHash, UnknownRules, cluster::Role};
+use flotilla_protocol::{
+    ChainSet, MAX_SLOT_BYTES, MAX_SLOT_FOOTPRINT, RecordHash, UnknownRules, cluster::Role,
+};
 use std::{
     collections::HashMap,
     sync::Arc,
@@ -31,7 +33,12 @@ pub async fn run(node: Node) -> Result<(), Error> {
     let (reporter, report) = watch::channel(None);
     let sources = Sources::new(&node.net, node.cluster.clone());
     let signers = Arc::new(Signers::new((node.spec.cache_mib as usize) << 19));
-    let shared = Arc::new(Shared { sources, signers, room: Room::new() });
+    let shared = Arc::new(Shared {
+        sources,
+        signers,
+        stored: Room::new(MAX_SLOT_BYTES),
+        room: Room::new(MAX_SLOT_FOOTPRINT),
+    });
     let (helping, log) = (shared.clone(), shared.sources.log.clone());
     let router = Router::new()
         .route_operator(move |GetReport| std::future::ready(report.borrow().clone()))
@@ -45,8 +52,9 @@ pub async fn run(node: Node) -> Result<(), Error> {
 }
 
 async fn help(shared: Arc<Shared>, segment: Segment) -> bool {
-    let (cluster, signers) = (shared.sources.cluster.clone(), shared.signers.clone());
-    let replays = shared.sources.compute(move || segment.replays(&cluster.params, &signers)).await;
+    let (cluster, signers, room) =
+        (shared.sources.cluster.clone(), shared.signers.clone(), shared.room.clone());
+    let replays = shared.sources.compute(move || segment.replays_in(&room, &cluster.params, &signers)).await;
     metrics::counter!("flotilla_verifier_helped_segments_total").increment(replays.into());
     replays
 }

@@ -1,35 +1,66 @@
-//! Limits the memory of the blocks that a verifier works on together.
+//! Limits the memory of the records and blocks that a verifier works on together.
+//!
+//! A block's size shows only as it is unpacked. So it takes room part by part, and if it must wait for more, it first
+//! gives up all that it has.
 
-use crate::Block;
-use flotilla_protocol::Key;
+use flotilla_protocol::{EncodedPart, Key, Part, codec::DecodeError, weight};
+use parking_lot::Mutex;
+use rayon::prelude::*;
 use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// What blocks may take together. One that needs more is verified alone, so no size is refused.
-const ROOM_KIB: u32 = 4 << 20;
-/// A key's places in the block's indexes, and its share of a witness that is large enough to matter.
-const KEY_BYTES: usize = 1_280;
-/// Code is held in its witness, and again as a value.
-const CODE_BYTES: usize = 2 * (24 << 10);
+/// A part does not say how long the code is that it reads.
+const MOST_CODE_BYTES: u64 = 24 << 10;
 
-/// The most memory that a block's keys and witnesses take while it is verified.
-pub fn footprint(block: &Block) -> usize {
-    let keys = block.accesses.all();
-    keys.len() * KEY_BYTES
-        + keys.iter().filter(|access| matches!(access.key, Key::Code(_))).count() * CODE_BYTES
+/// The most memory that a part, its keys and their witnesses take while its block is verified.
+pub fn footprint(part: &Part) -> u64 {
+    let keys = || part.changes.keys();
+    let code = keys().filter(|key| matches!(key, Key::Code(_))).count() as u64;
+    weight::footprint(weight::part(part), keys().count() as u64, code * MOST_CODE_BYTES)
 }
 
 /// It is given out in the order asked for.
-pub(crate) struct Room(Arc<Semaphore>);
+#[derive(Clone)]
+pub(crate) struct Room {
+    free: Arc<Semaphore>,
+    kib: u32,
+}
+
+/// Room that is given back when this is dropped.
+pub(crate) type Held = OwnedSemaphorePermit;
+
+/// There is no room now for this many bytes.
+pub(crate) struct Needs(pub u64);
 
 impl Room {
-    pub fn new() -> Self {
-        Self(Semaphore::new(ROOM_KIB as usize).into())
+    pub fn new(bytes: u64) -> Self {
+        let kib = (bytes >> 10) as u32;
+        Self { free: Semaphore::new(kib as usize).into(), kib }
     }
 
-    pub async fn take(&self, bytes: usize) -> OwnedSemaphorePermit {
-        let kib = bytes.div_ceil(1 << 10).min(ROOM_KIB as usize) as u32;
-        self.0.clone().acquire_many_owned(kib).await.expect("it is never closed")
+    /// What needs more than there is goes alone, so no size is refused.
+    pub async fn take(&self, bytes: u64) -> Held {
+        let kib = bytes.div_ceil(1 << 10).min(self.kib.into()) as u32;
+        self.free.clone().acquire_many_owned(kib).await.expect("it is never closed")
+    }
+
+    fn try_take(&self, bytes: u64) -> Option<Held> {
+        self.free.clone().try_acquire_many_owned(bytes.div_ceil(1 << 10).try_into().ok()?).ok()
+    }
+
+    /// Keeps the parts only if all find room at once. Beyond that, each thread holds one.
+    pub fn unpack(&self, encoded: &[EncodedPart]) -> Result<Result<(Vec<Part>, Held), Needs>, DecodeError> {
+        let held = Mutex::new(self.try_take(0).expect("it is never closed"));
+        let unpack = |part: &EncodedPart| {
+            let part = part.decode()?;
+            let bytes = footprint(&part);
+            let has_room = self.try_take(bytes).map(|more| held.lock().merge(more)).is_some();
+            Ok((has_room.then_some(part), bytes))
+        };
+        let unpacked: Vec<_> = encoded.par_iter().map(unpack).collect::<Result<_, DecodeError>>()?;
+        let needs = Needs(unpacked.iter().map(|(_, bytes)| bytes).sum());
+        let parts: Option<_> = unpacked.into_iter().map(|(part, _)| part).collect();
+        Ok(parts.map(|parts| (parts, held.into_inner())).ok_or(needs))
     }
 }
 
@@ -41,14 +72,26 @@ mod tests {
 
     #[test]
     fn small_blocks_share_it_and_a_larger_one_than_fits_goes_alone_in_its_turn() {
-        let room = Room::new();
+        let room = Room::new(4 << 30);
         let small = [(); 3].map(|()| room.take(1 << 30).now_or_never().unwrap());
-        let (mut huge, mut later) = (pin!(room.take(usize::MAX)), pin!(room.take(1)));
+        let (mut huge, mut later) = (pin!(room.take(u64::MAX)), pin!(room.take(1)));
         assert!((&mut huge).now_or_never().is_none() && (&mut later).now_or_never().is_none());
         drop(small);
         let huge = huge.now_or_never().unwrap();
         assert!((&mut later).now_or_never().is_none());
         drop(huge);
         assert!(later.now_or_never().is_some());
+    }
+
+    #[test]
+    fn parts_that_find_no_room_wait_packed_and_hold_none() {
+        let mut part = Part::new(flotilla_protocol::Chain::new(1).unwrap(), 0);
+        part.dropped = vec![Default::default(); 1 << 14];
+        let (room, block) = (Room::new(5 << 20), vec![part.encode().1; 3]);
+        let first = room.unpack(&block).unwrap().ok().unwrap();
+        assert!(matches!(room.unpack(&block), Ok(Err(Needs(0x30_0000)))));
+        assert!(room.try_take(2 << 20).is_some() && room.try_take(3 << 20).is_none());
+        drop(first);
+        assert_eq!(room.unpack(&block).unwrap().ok().unwrap().0, vec![part; 3]);
     }
 }

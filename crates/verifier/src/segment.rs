@@ -4,13 +4,14 @@
 //! witnesses. What is left is most of the work: signatures and execution.
 
 use crate::{
-    Fault, Invalid, Signers, Witnessed, assignment, chain_replay::Frames, check_claims,
+    Fault, Invalid, Signers, Witnessed, assignment, chain_replay::Frames, check_claims, room::Room,
     signers::check_signers, versions::Versions,
 };
 use alloy_primitives::map::HashSet;
 use flotilla_machine::Env;
-use flotilla_protocol::{Chain, EncodedPart, Key, Params, Part, Record, SlotEnv, Value, request};
-use rayon::prelude::*;
+use flotilla_protocol::{
+    Chain, EncodedPart, Key, MAX_SLOT_FOOTPRINT, Params, Part, Record, SlotEnv, Value, request,
+};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, time::Duration};
 
@@ -58,8 +59,14 @@ impl Segment {
     }
 
     pub fn replays(self, params: &Params, signers: &Signers) -> bool {
-        let decoded: Result<Vec<_>, _> = self.parts.par_iter().map(EncodedPart::decode).collect();
-        let (Ok(parts), Ok(())) = (decoded, self.env.rules.check()) else { return false };
+        self.replays_in(&Room::new(MAX_SLOT_FOOTPRINT), params, signers)
+    }
+
+    /// It does not wait for room, since the blocks that hold that may be waiting for their own helpers.
+    pub(crate) fn replays_in(self, room: &Room, params: &Params, signers: &Signers) -> bool {
+        let (Ok(Ok((parts, _held))), Ok(())) = (room.unpack(&self.parts), self.env.rules.check()) else {
+            return false;
+        };
         let versions = Versions::new(&parts, self.start.len(), self.start.into_iter());
         let frames = Frames { chain: self.chain, parts: &parts, versions: &versions };
         verify(frames, 0..parts.len(), &Env::new(params, &self.env), signers).is_ok()

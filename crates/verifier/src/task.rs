@@ -6,7 +6,7 @@ use crate::{
     Block, Claim, FetchError, Invalid, Segment, Signers, Sources, Witnessed, check_claims, replay_chain,
     replay_record,
     report::Obstacles,
-    room::{Room, footprint},
+    room::{Held, Needs, Room},
     segment::{self, segments},
     signers::MOST_IN_BATCH,
     spread::spread,
@@ -47,11 +47,14 @@ type Finding<T> = Result<T, Invalid>;
 pub(crate) struct Shared {
     pub sources: Sources,
     pub signers: Arc<Signers>,
+    /// For records as they are stored. It is always taken first.
+    pub stored: Room,
+    /// For unpacked blocks and their witnesses.
     pub room: Room,
 }
 
 pub(crate) async fn judge(
-    Shared { sources, signers, room }: &Shared,
+    Shared { sources, signers, stored, room }: &Shared,
     unverified: &Unverified,
     task: Task,
     helpers: &Helpers,
@@ -62,6 +65,8 @@ pub(crate) async fn judge(
         Task::Chains(chains) => chains,
         Task::Whole => sources.cluster.params.all_chains(),
     };
+    let blocks = chains.iter().filter_map(|chain| unverified.header.blocks.get(chain.index()));
+    let _stored = stored.take(blocks.map(|block| block.bytes).sum()).await;
     let record = sources.log.read_record(slot, unverified.hash, chains).await?.into();
     obstacles.clear(None);
     let case = Case { sources, room, unverified, record, helpers, obstacles };
@@ -128,11 +133,10 @@ impl Case<'_> {
         signers: Arc<Signers>,
     ) -> Result<Finding<Pending>, FetchError> {
         let (params, header) = (self.sources.cluster.params.clone(), self.record.header.clone());
-        let block = match self.decode(chain).await {
-            Ok(block) => block,
+        let (block, room) = match self.decode_in_turn(chain).await {
+            Ok(decoded) => decoded,
             Err(invalid) => return Ok(Err(invalid)),
         };
-        let room = self.room.take(footprint(&block)).await;
         if let Some(helpers) = self.helpers.get(&chain) {
             return Ok(match self.prepare(block, |_| Ok(Vec::new())).await? {
                 Ok((witnessed, pending)) => {
@@ -190,7 +194,7 @@ impl Case<'_> {
     async fn verify_whole(&self, chains: ChainSet) -> Result<Finding<()>, FetchError> {
         let (params, header) = (self.sources.cluster.params.clone(), self.record.header.clone());
         // It holds every block at once.
-        let _room = self.room.take(usize::MAX).await;
+        let _room = self.room.take(u64::MAX).await;
         let preparing = stream::iter(chains.iter()).map(|chain| async move {
             match self.decode(chain).await {
                 Ok(block) => self.prepare(block, |block| block.check_signers(None)).await,
@@ -207,6 +211,17 @@ impl Case<'_> {
             Ok(verdicts) => Ok(self.sources.log.post_verdicts(verdicts).await?),
             Err(invalid) => Err(invalid),
         })
+    }
+
+    async fn decode_in_turn(&self, chain: Chain) -> Finding<(Block, Held)> {
+        let (room, record) = (self.room.clone(), self.record.clone());
+        match self.sources.compute(move || Block::decode_in(&room, &record, chain)).await? {
+            Ok(decoded) => Ok(decoded),
+            Err(Needs(bytes)) => {
+                let held = self.room.take(bytes).await;
+                Ok((self.decode(chain).await?, held))
+            }
+        }
     }
 
     async fn decode(&self, chain: Chain) -> Finding<Block> {

@@ -5,9 +5,10 @@
 
 use flotilla_engine::{Limits, Load, Order};
 use flotilla_protocol::{
-    Batch, Chain, FRAME_CODE_BYTES, FRAME_WEIGHT, Key, MAX_BLOCK_BYTES, MAX_CODE_BYTES_PER_GAS,
-    MAX_FRAME_GAS, MAX_FRAME_OVERHEAD, MAX_SLOT_CODE_BYTES, MAX_SLOT_WEIGHT, MAX_TX_CHAIN_WEIGHT,
-    MAX_TX_CODE_BYTES, MAX_TX_WEIGHT, MAX_WEIGHT_PER_GAS, Params, RecordHeader, Slot, StateReader, weight,
+    Batch, Chain, FRAME_CODE_BYTES, FRAME_WEIGHT, Key, LEAST_GAS_PER_KEY, MAX_BLOCK_BYTES,
+    MAX_CODE_BYTES_PER_GAS, MAX_FRAME_GAS, MAX_FRAME_OVERHEAD, MAX_SLOT_BYTES, MAX_SLOT_CODE_BYTES,
+    MAX_SLOT_FOOTPRINT, MAX_SLOT_WEIGHT, MAX_TX_CHAIN_WEIGHT, MAX_TX_CODE_BYTES, MAX_TX_KEYS, MAX_TX_WEIGHT,
+    MAX_WEIGHT_PER_GAS, Params, RecordHeader, Slot, StateReader, weight,
 };
 use foldhash::HashSet;
 use std::time::Duration;
@@ -22,6 +23,8 @@ pub struct Budget {
     slot: Slot,
     gas: u64,
     load: Load,
+    /// Counts a key once for each frame that lists it.
+    keys: u64,
     /// The slot's weight before each frame.
     weights: Vec<u64>,
     codes: HashSet<(Chain, Key)>,
@@ -38,6 +41,7 @@ impl Budget {
             slot: committed.slot(),
             gas,
             load,
+            keys: gas / LEAST_GAS_PER_KEY,
             weights: vec![0; committed.frames as usize],
             ..Self::default()
         }
@@ -60,13 +64,26 @@ impl Budget {
             let held_back = u128::from(usable / 2) * u128::from(left) / u128::from(params.slot_ms.max(1));
             (usable - held_back as u64).saturating_sub(used)
         };
-        let slot = open(MAX_SLOT_WEIGHT, MAX_TX_WEIGHT + MAX_FRAME_OVERHEAD, self.load.weight);
+        let last_weight = MAX_TX_WEIGHT + MAX_FRAME_OVERHEAD;
+        let last_footprint = weight::footprint(last_weight, MAX_TX_KEYS, MAX_TX_CODE_BYTES);
+        let memory = open(MAX_SLOT_FOOTPRINT, last_footprint, self.footprint());
         let code = open(MAX_SLOT_CODE_BYTES, MAX_TX_CODE_BYTES, self.load.code_bytes);
+        let (in_block, in_slot) = self.stored(committed);
         let last_in_block = weight::most_bytes(MAX_TX_CHAIN_WEIGHT + MAX_FRAME_OVERHEAD);
-        let block = weight::within(open(MAX_BLOCK_BYTES, last_in_block, self.largest_block(committed)));
+        let block = weight::within(open(MAX_BLOCK_BYTES, last_in_block, in_block));
+        let slot = weight::within(open(MAX_SLOT_BYTES, weight::most_bytes(last_weight), in_slot));
+        let slot = slot.min(open(MAX_SLOT_WEIGHT, last_weight, self.load.weight));
 
-        let fits_any = slot >= MAX_TX_WEIGHT && block >= MAX_TX_CHAIN_WEIGHT && code >= MAX_TX_CODE_BYTES;
-        let load = Load { weight: FRAME_WEIGHT.min(slot).min(block), code_bytes: FRAME_CODE_BYTES.min(code) };
+        let fits_any = memory >= weight::footprint(MAX_TX_WEIGHT, MAX_TX_KEYS, 0)
+            && slot >= MAX_TX_WEIGHT
+            && block >= MAX_TX_CHAIN_WEIGHT
+            && code >= MAX_TX_CODE_BYTES;
+        // The frame may have this much of both, even if all its weight is keys.
+        let each = memory / weight::footprint(weight::KEY, 1, weight::KEY) * weight::KEY;
+        let load = Load {
+            weight: FRAME_WEIGHT.min(each).min(slot).min(block),
+            code_bytes: FRAME_CODE_BYTES.min(each).min(code),
+        };
         (load.weight > 0 && load.code_bytes > 0).then(|| Limits {
             gas: params.slot_gas_limit.saturating_sub(self.gas).min(MAX_FRAME_GAS),
             transaction_gas: if fits_any { u64::MAX } else { LIGHT_GAS },
@@ -76,14 +93,21 @@ impl Budget {
         })
     }
 
-    /// The most that any chain's block can hold. A frame's weight stands for its bytes until the log has it.
-    fn largest_block(&self, committed: &RecordHeader) -> u64 {
-        let (bytes, frames) = match committed.slot() == self.slot {
-            true => (committed.blocks.iter().map(|block| block.bytes).max().unwrap_or(0), committed.frames),
-            false => (0, 0),
+    fn footprint(&self) -> u64 {
+        weight::footprint(self.load.weight, self.keys, self.load.code_bytes)
+    }
+
+    /// The most bytes that any chain's block can hold, and all together. A frame's weight stands for its bytes until
+    /// the log has it.
+    fn stored(&self, committed: &RecordHeader) -> (u64, u64) {
+        let (blocks, frames) = match committed.slot() == self.slot {
+            true => (&committed.blocks[..], committed.frames),
+            false => (&[][..], 0),
         };
+        let bytes = || blocks.iter().map(|block| block.bytes);
         let uncommitted = self.weights.get(frames as usize).map_or(0, |before| self.load.weight - before);
-        bytes + weight::most_bytes(uncommitted)
+        let uncommitted = weight::most_bytes(uncommitted);
+        (bytes().max().unwrap_or(0) + uncommitted, bytes().sum::<u64>() + uncommitted)
     }
 
     /// Counts a frame. `state` must have its changes.
@@ -95,6 +119,7 @@ impl Budget {
         // Nearly every frame runs the same few contracts, and a witness holds each once.
         let mut added = Some(0);
         for (chain, changes) in &batch.changes {
+            self.keys += (changes.reads.len() + changes.writes.len()) as u64;
             // Code sorts last.
             let is_code = |key: &&Key| matches!(key, Key::Code(_));
             let written = changes.writes.iter().rev().map(|(key, _)| key).take_while(is_code);

@@ -57,6 +57,44 @@ fn no_run_of_frames_exceeds_a_budget_however_late_the_log_commits_them() {
     }
 }
 
+/// Fills a slot with frames that each end in the heaviest transaction. `frame` is given each one's weight before that.
+fn fill(mut frame: impl FnMut(u64, &mut RecordHeader) -> Batch) -> u64 {
+    let ((params, mut budget, mut committed), mut total) = (empty_slot(), 0);
+    while let Some(Limits { load, .. }) = budget.limits(&params, &committed, Duration::ZERO) {
+        let (batch, weight) = (frame(load.weight, &mut committed), load.weight + MAX_TX_CHAIN_WEIGHT);
+        budget.spend(&batch, Load { weight, code_bytes: 0 }, &MemoryState::default());
+        committed.frames += 1;
+        total += weight;
+    }
+    total
+}
+
+#[test]
+fn a_slot_that_is_full_of_keys_fits_a_verifier() {
+    let mut keys = 0;
+    let weight = fill(|weight, _| {
+        let count = weight / weight::KEY + MAX_TX_KEYS;
+        keys += count;
+        let reads = vec![Key::Account(Default::default()); count as usize];
+        Batch { changes: [(CHAIN, Changes { reads, writes: Vec::new() })].into(), ..Batch::default() }
+    });
+    let footprint = weight::footprint(weight, keys, 0);
+    assert!((4 << 30..=5 << 30).contains(&footprint), "{keys} keys take {} MiB", footprint >> 20);
+}
+
+#[test]
+fn so_does_one_that_stores_much_on_every_chain() {
+    let mut stored = 0;
+    fill(|weight, committed| {
+        let (bytes, chain) =
+            (weight::most_bytes(weight + MAX_TX_CHAIN_WEIGHT), committed.frames as usize % 64);
+        committed.blocks[chain].bytes += bytes;
+        stored += bytes;
+        Batch::default()
+    });
+    assert!((256 << 20..=512 << 20).contains(&stored), "it stores {} MiB", stored >> 20);
+}
+
 #[test]
 fn a_burst_takes_half_of_a_slot_and_then_short_transactions_go_first() {
     let (params, mut budget, mut committed) = empty_slot();

@@ -154,6 +154,7 @@ impl<'a, 'b> Reader<'a, 'b> {
                 items.push(item);
             }
         }
+        items.shrink_to_fit();
         Ok((count, items))
     }
 

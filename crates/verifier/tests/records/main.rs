@@ -5,7 +5,7 @@ mod mutation;
 
 use fixture::Fixture;
 use flotilla_load::Workload;
-use flotilla_protocol::{Chain, Key, MAX_SLOT_KEYS, Part, Record, Shard, codec};
+use flotilla_protocol::{Chain, Part, Record, Shard, codec};
 use flotilla_verifier::{
     Block, Export, ExportError, Fault, Invalid, Segment, Signers, Witnessed, check_claims, replay_chain,
     segments,
@@ -233,15 +233,4 @@ fn known_n95_segments_replay_though_a_builder_lists_each_read_once_a_slot() {
             assert!(segment.replays(&FIXTURE.params, &signers), "N95: a true segment is refused");
         }
     }
-}
-
-/// By extrapolation. `tests/memory.rs` holds the footprint to what is used.
-#[test]
-#[should_panic(expected = "K18:")]
-fn known_k18_the_largest_slot_fits_a_verifier_of_8_gib() {
-    let mut part = Part::new(Chain::new(1).unwrap(), 0);
-    part.changes.reads.push(Key::Account(Default::default()));
-    let block = Block::decode(&FIXTURE.publish(&[part]).record, Chain::new(1).unwrap()).unwrap();
-    let most = flotilla_verifier::footprint(&block) as u64 * MAX_SLOT_KEYS;
-    assert!(most <= 8 << 30, "K18: it may take {} GiB", most >> 30);
 }
