@@ -14,7 +14,7 @@ use asm::*;
 use flotilla_load::{
     dev_accounts,
     keys::Signer,
-    run::Http,
+    run::{Http, RpcFailure},
     traffic::{Signed, Unsigned},
 };
 use flotilla_protocol::{Chain, ChainSet, TX_GAS_CAP};
@@ -74,6 +74,22 @@ fn outcome(gateway: &Gateway, signed: &Signed) -> [Value; 2] {
     [status["slot"].clone(), status["revisions"].clone()]
 }
 
+/// On a starved machine a long call outlasts its deadline, waiting for the engine or for verifiers, and must be refused.
+/// A refusal for any other reason, or before that deadline, fails the test.
+fn send_heavy(client: &Http, heavy: &Signed) -> Value {
+    const DEADLINE: Duration = Duration::from_millis(600);
+    let first_sent = Instant::now();
+    let is_late = |reason: &Value| {
+        (reason == "execution" || reason == "verification") && first_sent.elapsed() >= DEADLINE
+    };
+    until("a heavy transaction has its receipt", || {
+        match client.call(Some(HOME), "eth_sendRawTransactionSync", json!([heavy.raw])) {
+            Err(RpcFailure::Answered(refusal)) if is_late(&refusal.data["reason"]) => None,
+            answer => Some(answer.unwrap()),
+        }
+    })
+}
+
 /// `FLOTILLA_SEED` chooses another order and other data.
 #[test]
 fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody_a_receipt() {
@@ -82,6 +98,8 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
     let dir = tempfile::tempdir().unwrap();
     let cluster = cluster_with(heavy::contracts(FAR));
     let gateway = cluster.gateway(0);
+
+    let client = Http::new(&cluster.url(0), Duration::from_secs(30));
 
     // Each gets a frame of its own. The last ones run so fast that a redo has time for more than a part holds.
     let mut kinds = [KINDS, KINDS].concat();
@@ -93,7 +111,7 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
         let (heavy, payment) =
             (at_the_cap(0, nonce, |tx| kind.shape(tx, FAR, rng)), Unsigned::transfer(HOME, payee, 1));
         let payment = payment.sign(dev_accounts()[1], nonce, signer);
-        let receipt = gateway.call(HOME, "eth_sendRawTransactionSync", json!([heavy.raw]));
+        let receipt = send_heavy(&client, &heavy);
         assert_eq!(receipt["status"] == "0x1", *kind != Kind::RevertData, "{kind:?}");
         first_slot.get_or_insert(slot_of(&receipt));
         gateway.send(&payment);
