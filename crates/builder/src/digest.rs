@@ -3,8 +3,9 @@
 //! A part that does not decode is passed over. It makes its record invalid, so verifiers will drop that
 //! record, and every builder its view.
 
-use crate::pending::Sender;
-use flotilla_protocol::{Chain, Changes, EncodedPart, Frame, SignedPart, Transaction, codec::DecodeError};
+use flotilla_protocol::{
+    Chain, Changes, EncodedPart, Frame, SignedPart, SurveyedPart, Transaction, codec::DecodeError,
+};
 use std::sync::Arc;
 
 /// How many of a frame's transactions a standby rehearses.
@@ -28,12 +29,8 @@ pub fn signed(frame: &Frame) -> Vec<SignedPart> {
     decode_each(frame, EncodedPart::decode_signed)
 }
 
-/// The sender and nonce of each transaction and authorization, and whether it is an authorization.
-pub fn senders(frame: &Frame) -> Vec<(Sender, Option<u64>, bool)> {
-    let on = |(chain, senders): (Chain, Vec<_>)| {
-        senders.into_iter().map(move |(signer, nonce, delegates)| ((chain, signer), nonce, delegates))
-    };
-    decode_each(frame, EncodedPart::decode_senders).into_iter().flat_map(on).collect()
+pub fn surveyed(frame: &Frame) -> Vec<SurveyedPart> {
+    decode_each(frame, EncodedPart::decode_surveyed)
 }
 
 fn sample(frame: &Frame) -> Vec<Arc<Transaction>> {

@@ -3,7 +3,7 @@
 use crate::pending::{Pending, Session};
 use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEip7702, TxEnvelope};
 use alloy_eips::{Encodable2718, eip7702::Authorization};
-use alloy_primitives::{Address, B256, Signature, U256};
+use alloy_primitives::{Address, B256, Signature, TxKind, U256, bytes};
 use flotilla_protocol::{Chain, Params, Transaction};
 use secp256k1::{Message, SecretKey, ecdsa::RecoverableSignature};
 use std::{sync::Arc, time::Instant};
@@ -31,6 +31,12 @@ pub fn sign_with_gas(user: u8, nonce: u64, to: Address, value: u64, gas_limit: u
         ..TxEip1559::default()
     };
     seal(user, unsigned)
+}
+
+/// Creates a contract whose code is one STOP.
+pub fn sign_creation(user: u8, nonce: u64) -> Arc<Transaction> {
+    let usual = sign(user, nonce, Address::ZERO, 0).envelope.as_eip1559().unwrap().tx().clone();
+    seal(user, TxEip1559 { to: TxKind::Create, input: bytes!("60015ff3"), ..usual })
 }
 
 /// A payment to nobody, on another chain than the user's own.

@@ -3,14 +3,14 @@
 //! Most of a full decode goes on hashes that the part leaves out, and on results that a reorg has made void.
 
 use crate::{
-    Chain, Changes, EncodedPart,
+    Chain, Changes, EncodedPart, Key, Value,
     codec::DecodeError,
     packing::{Reader, Table, decompress},
     recover_signer,
 };
 use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
 use alloy_eips::{Decodable2718, eip7702::SignedAuthorization};
-use alloy_primitives::{Address, Bytes, TxHash};
+use alloy_primitives::{Address, B256, Bytes, Signature, TxHash};
 use alloy_rlp::{Decodable, EMPTY_STRING_CODE, Header};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +34,18 @@ pub struct SignedEntry {
 /// A signer, the nonce that it used, and whether that was for an authorization.
 pub type SenderEntry = (Address, Option<u64>, bool);
 
+/// What others must know of a part before they may pass its redo. Reading it recovers no signature.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SurveyedPart {
+    pub chain: Chain,
+    /// Of the transactions whose home this chain is. Bytes that are no transaction may have no nonce.
+    pub senders: Vec<SenderEntry>,
+    /// Those of them that carry EIP-7702 authorizations.
+    pub sponsored: Vec<Bytes>,
+    /// The accounts that it writes and leaves with code.
+    pub contracts: Vec<Address>,
+}
+
 impl EncodedPart {
     pub fn decode_signed(&self) -> Result<SignedPart, DecodeError> {
         let packed = decompress(&self.0)?;
@@ -44,25 +56,49 @@ impl EncodedPart {
         reader.finish().map(|()| part)
     }
 
-    /// The signer and nonce of each transaction whose home this chain is, and of each EIP-7702 authorization in those.
-    /// Bytes that are no transaction may have no nonce.
-    pub fn decode_senders(&self) -> Result<(Chain, Vec<SenderEntry>), DecodeError> {
+    pub fn decode_surveyed(&self) -> Result<SurveyedPart, DecodeError> {
         let packed = decompress(&self.0)?;
         let (table, rest) = Table::read(&packed)?;
         let mut reader = table.reader(rest);
-        reader.skim(Reader::changes)?;
-        Ok((table.chain, reader.senders()?))
+        reader.skim(Reader::reads)?;
+        let contracts = Vec::from_iter(reader.writes()?.into_iter().filter_map(|write| match write {
+            (Key::Account(address), Value::Account(account)) => account.code_hash.and(Some(address)),
+            _ => None,
+        }));
+        let mut sponsored = Vec::new();
+        Ok(SurveyedPart {
+            chain: table.chain,
+            senders: reader.senders(&mut sponsored)?,
+            sponsored,
+            contracts,
+        })
     }
+
+    /// The signer and nonce of each transaction whose home this chain is, and of each EIP-7702 authorization in those.
+    pub fn decode_senders(&self) -> Result<(Chain, Vec<SenderEntry>), DecodeError> {
+        let SurveyedPart { chain, mut senders, sponsored, .. } = self.decode_surveyed()?;
+        senders.extend(sponsored.iter().flat_map(|raw| authorities(raw)));
+        Ok((chain, senders))
+    }
+}
+
+pub(crate) fn has_authorizations(raw: &[u8]) -> bool {
+    raw.first() == Some(&(TxType::Eip7702 as u8))
+}
+
+/// The signature of each of a transaction's authorizations, with the hash that it signs, and its nonce.
+pub fn authorizations(raw: &[u8]) -> Vec<((Signature, B256), u64)> {
+    let Some(Ok(envelope)) = has_authorizations(raw).then(|| TxEnvelope::decode_2718_exact(raw)) else {
+        return Vec::new();
+    };
+    let signed = |it: &SignedAuthorization| Some(((it.signature().ok()?, it.signature_hash()), it.nonce));
+    envelope.authorization_list().into_iter().flatten().filter_map(signed).collect()
 }
 
 /// Who signed a transaction's authorizations.
 pub fn authorities(raw: &[u8]) -> Vec<SenderEntry> {
-    let has_some = raw.first() == Some(&(TxType::Eip7702 as u8));
-    let Some(Ok(envelope)) = has_some.then(|| TxEnvelope::decode_2718_exact(raw)) else { return Vec::new() };
-    let authority = |signed: &SignedAuthorization| {
-        Some((recover_signer(&signed.signature().ok()?, signed.signature_hash())?, Some(signed.nonce), true))
-    };
-    envelope.authorization_list().into_iter().flatten().filter_map(authority).collect()
+    let authority = |((signature, hash), nonce)| Some((recover_signer(&signature, hash)?, Some(nonce), true));
+    authorizations(raw).into_iter().filter_map(authority).collect()
 }
 
 /// Reads no further than the nonce. In a typed transaction it follows the chain id.

@@ -2,7 +2,7 @@
 
 use super::{Pool, Ticket, Wait};
 use crate::{
-    pending::Pending,
+    pending::{Pending, Sender},
     redo::{Claims, Hold},
 };
 use alloy_primitives::Address;
@@ -121,20 +121,33 @@ impl Pool {
 
     /// The transactions of a sender whose turn has come, unless it must wait for the redo.
     pub(super) fn take_turn(&mut self, ticket: Ticket) -> Option<VecDeque<Pending>> {
-        let mut transactions = self.unseat(ticket)?;
+        let transactions = self.unseat(ticket)?;
         let until = self.claimed.until(&transactions[0]);
         if until <= self.claimed.cursor {
             return Some(transactions);
         }
+        self.park(ticket.sender, transactions, until);
+        None
+    }
+
+    /// Has a sender that waits for keys wait for the redo's cursor instead.
+    pub fn await_redo(&mut self, ticket: Ticket, until: u64) {
+        let Some(mut transactions) = self.unseat(ticket) else { return };
+        transactions[0].fetch_rounds = transactions[0].fetch_rounds.saturating_sub(1);
+        // If the redo has passed that place, what is owed there has stepped out.
+        let until = if until > self.claimed.cursor { until } else { u64::MAX };
+        self.park(ticket.sender, transactions, until);
+    }
+
+    fn park(&mut self, sender: Sender, mut transactions: VecDeque<Pending>, until: u64) {
         transactions[0].is_spared = false;
         let since = transactions[0].since;
-        let ticket = self.seat(ticket.sender, transactions, Wait::Redo);
+        let ticket = self.seat(sender, transactions, Wait::Redo);
         if self.claimed.cutoff.is_none_or(|cutoff| since > cutoff) {
             self.claimed.oldest.push(Reverse((since, until, ticket)));
         }
         self.claimed.parked.push(Reverse((until, ticket)));
         self.claimed.held.get_mut(&ticket.sender.1).into_iter().for_each(|held| held.1.push(ticket));
-        None
     }
 }
 

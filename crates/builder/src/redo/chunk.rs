@@ -1,11 +1,9 @@
 //! A redo's transactions, as they come out of its sources. No I/O.
 
-use super::{claims::Claim, effort::Effort};
-use crate::{digest, pending::Sender};
+use super::{effort::Effort, survey::authorities};
+use crate::digest;
 use alloy_primitives::{Address, Bytes, TxHash, keccak256};
-use flotilla_protocol::{
-    Chain, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction, authorities,
-};
+use flotilla_protocol::{Chain, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction};
 use flotilla_signatures::recover_signers_checked;
 use flotilla_view::ChainKey;
 use std::{ops::Range, sync::Arc};
@@ -38,23 +36,6 @@ impl Source {
     /// What was redone out of order leaves one frame as many sources.
     pub fn shares_frame(&self, other: &Self) -> bool {
         matches!((&self.content, &other.content), (Content::Abandoned(a, _), Content::Abandoned(b, _)) if Arc::ptr_eq(a, b))
-    }
-
-    /// One for each of its transactions and authorizations.
-    pub fn claims(&self) -> Vec<(Sender, Claim)> {
-        let (senders, count) = match &self.content {
-            Content::Competing(raw) => {
-                let sender = |it: Transaction| ((it.home, it.signer), Some(it.nonce()), false);
-                (Vec::from_iter(Transaction::recover(raw.clone()).map(sender)), 1)
-            }
-            Content::Abandoned(frame, places) => (digest::senders(frame), places.end - places.start),
-        };
-        let claim = |nonce: Option<u64>, delegates| Claim {
-            delegates,
-            until: self.start + count,
-            highest_nonce: nonce.unwrap_or(u64::MAX),
-        };
-        senders.into_iter().map(|(sender, nonce, delegates)| (sender, claim(nonce, delegates))).collect()
     }
 }
 
@@ -95,9 +76,8 @@ impl Item {
         self.transaction.iter().map(|it| it.signer).chain(self.authorities.iter().copied())
     }
 
-    fn new(place: u64, raw: &[u8], transaction: Option<Transaction>) -> Self {
-        let authorities = authorities(raw).into_iter().map(|(signer, ..)| signer).collect();
-        Self { place, transaction: transaction.map(Arc::new), authorities, ..Self::default() }
+    fn new(place: u64, transaction: Option<Transaction>) -> Self {
+        Self { place, transaction: transaction.map(Arc::new), ..Self::default() }
     }
 }
 
@@ -115,10 +95,16 @@ impl Chunk {
         for sources in sources.chunk_by(Source::shares_frame) {
             match &sources[0].content {
                 Content::Competing(raw) => {
-                    chunk.items.push(Item::new(sources[0].start, raw, Transaction::recover(raw.clone()).ok()))
+                    chunk.items.push(Item::new(sources[0].start, Transaction::recover(raw.clone()).ok()))
                 }
                 Content::Abandoned(frame, _) => chunk.add_abandoned(digest::signed(frame), sources),
             }
+        }
+        let found = authorities(
+            chunk.items.iter().map(|item| item.transaction.as_ref().map_or(&[][..], |it| &it.raw)),
+        );
+        for (item, found) in chunk.items.iter_mut().zip(found) {
+            item.authorities.extend(found.into_iter().map(|(signer, _)| signer));
         }
         chunk
     }
@@ -139,7 +125,7 @@ impl Chunk {
                 revoked: Some((*home, hash)),
                 revisions: revisions.saturating_add(1),
                 effort: Effort::after_using(*gas_used),
-                ..Item::new(place, raw, transaction)
+                ..Item::new(place, transaction)
             }
         };
         for Source { start, content } in sources {

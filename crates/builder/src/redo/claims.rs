@@ -19,11 +19,20 @@ pub struct Claim {
     pub delegates: bool,
 }
 
+impl Claim {
+    /// Bytes that are no transaction may have no nonce.
+    pub fn of(sender: Sender, nonce: Option<u64>, delegates: bool, until: u64) -> (Sender, Self) {
+        (sender, Self { until, highest_nonce: nonce.unwrap_or(u64::MAX), delegates })
+    }
+}
+
 #[derive(Default)]
 pub struct Claims {
     signers: HashMap<Address, SmallVec<[(Chain, Claim); 1]>>,
     /// The cursor at which the last claim ends.
     end: u64,
+    /// The accounts that the old branch wrote and left with code, each with a cursor by which those writes are dealt with.
+    contracts: HashMap<(Chain, Address), u64>,
 }
 
 impl Claims {
@@ -50,6 +59,17 @@ impl Claims {
                 None => homes.push((home, claim)),
             }
         }
+    }
+
+    pub fn expect_code(&mut self, contracts: Vec<((Chain, Address), u64)>) {
+        for (contract, until) in contracts {
+            self.contracts.entry(contract).and_modify(|known| *known = until.max(*known)).or_insert(until);
+        }
+    }
+
+    /// The cursor by which the redo may give this account code.
+    pub fn code_by(&self, chain: Chain, address: Address) -> Option<u64> {
+        self.contracts.get(&(chain, address)).copied()
     }
 
     /// The cursor that a new transaction waits for. One with authorizations waits for every claim, because finding

@@ -1,6 +1,9 @@
 //! Reads a redo's abandoned frames back from the log.
 
-use super::{Chunk, Claims, RedoStart, Source, frame_of};
+use super::{
+    Chunk, Claims, RedoStart, Source, frame_of,
+    survey::{Sponsored, Survey},
+};
 use crate::{
     offload::offload,
     trial::{Court, Hearing, Ruling, Sitting},
@@ -20,6 +23,8 @@ use tokio::{sync::mpsc, time::sleep};
 const GROUP: u64 = 1024;
 /// How many groups are fetched and decoded at once.
 const LOADING: usize = 6;
+/// Authorizations are shared out by about this many bytes, which hold 700.
+const SHARE_BYTES: usize = 64 << 10;
 /// A survey makes room for up to this many at once.
 const USUAL_SENDERS: u64 = 400_000;
 const RELOAD_PAUSE: Duration = Duration::from_millis(100);
@@ -65,15 +70,18 @@ impl Loader {
     /// Finds every sender that the redo has yet to reach.
     pub async fn survey(self, start: RedoStart) -> Claims {
         sleep(start.patience).await;
-        let claims = |sources: Vec<Source>| {
-            let last_of_each_frame = sources.chunk_by(Source::shares_frame).flat_map(<[_]>::last);
-            Vec::from_iter(last_of_each_frame.flat_map(Source::claims))
-        };
         let mut all = Claims::default();
         all.reserve((start.redo.transactions() - start.cursor).min(USUAL_SENDERS) as usize);
-        let mut groups = pin!(self.read(&start, claims));
+        let (mut groups, mut sponsored) =
+            (pin!(self.read(&start, |sources| Survey::of(&sources))), Vec::new());
         while let Some(group) = groups.next().await {
-            all.extend(group);
+            sponsored.extend(group.enter(&mut all));
+        }
+        let recover = |share: Vec<_>| offload(move || Sponsored::claims(&share));
+        let mut shares =
+            stream::iter(shares(sponsored)).map(recover).buffer_unordered(rayon::current_num_threads());
+        while let Some(claims) = shares.next().await {
+            all.extend(claims);
         }
         all
     }
@@ -109,6 +117,21 @@ impl Loader {
             sleep(RELOAD_PAUSE).await;
         }
     }
+}
+
+fn shares(sponsored: Vec<Sponsored>) -> Vec<Vec<Sponsored>> {
+    let (mut shares, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+    for transaction in sponsored {
+        bytes += transaction.bytes();
+        match shares.last_mut().filter(|_| bytes <= SHARE_BYTES) {
+            Some(share) => share.push(transaction),
+            None => {
+                bytes = transaction.bytes();
+                shares.push(vec![transaction]);
+            }
+        }
+    }
+    shares
 }
 
 /// Executes a chunk in a child, and returns the transactions that stop it. A builder that cannot start a child

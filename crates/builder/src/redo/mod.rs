@@ -16,17 +16,22 @@ mod pass;
 mod queue;
 mod schedule;
 mod solo;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod times;
+mod veil;
 
 pub use chunk::{Chunk, Source};
 pub use claims::Claims;
 pub use load::Loader;
 pub use orphans::refuse_orphans;
 pub use queue::{Hold, RUN_AHEAD, RedoQueue, Settled};
-pub use schedule::{GRACE, Schedule};
+pub use schedule::{GRACE, Phase, Schedule};
+#[cfg(test)]
+pub use survey::Survey;
 pub use times::Times;
+pub use veil::Veil;
 
 use alloy_primitives::map::B256Set;
 use flotilla_protocol::{FrameHash, Redo, RedoSource};

@@ -68,8 +68,8 @@ pub enum Hold {
 pub struct Offer {
     pub transactions: Vec<Arc<Transaction>>,
     pub order: Order,
+    pub may_step_out: bool,
     items: Vec<Item>,
-    may_step_out: bool,
 }
 
 pub struct Settled {

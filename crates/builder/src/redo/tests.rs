@@ -3,7 +3,7 @@
 mod deadlines;
 mod passes;
 
-use super::{Chunk, RUN_AHEAD, RedoQueue, RedoStart, Source, chunk::Content, schedule::Phase};
+use super::{Chunk, RUN_AHEAD, RedoQueue, RedoStart, Source, Survey, chunk::Content, schedule::Phase};
 use crate::{
     assembler::{Linker, Lister},
     effect::{Effect, Job},
@@ -15,7 +15,7 @@ use crate::{
 };
 use alloy_primitives::{B256, Bytes, TxHash, U256};
 use flotilla_protocol::{
-    Account, ChainSet, Entry, EntryKind, Event, FRAME_DROPPED, Key, Lease, Overload, Params, Part,
+    Account, ChainSet, Entry, EntryKind, Event, FRAME_DROPPED, Frame, Key, Lease, Overload, Params, Part,
     RecordHeader, Redo, RedoSource, Refusal, Reorg, Transaction, TxContext, Value,
 };
 use flotilla_view::{ChainKey, Fetched};
@@ -35,6 +35,7 @@ struct Bench {
     branch: u64,
     start: Option<RedoStart>,
     executed: Vec<TxHash>,
+    frames: Vec<Arc<Frame>>,
     refused: Vec<TxHash>,
     refusals: Vec<Refusal>,
     /// Its shard never answers for this account.
@@ -64,6 +65,7 @@ impl Bench {
             branch: 0,
             start: None,
             executed: Vec::new(),
+            frames: Vec::new(),
             refused: Vec::new(),
             refusals: Vec::new(),
             unreadable: None,
@@ -130,7 +132,8 @@ impl Bench {
                     let body = lister.draft(batch).share_out(&Faults::default(), 1)[0].encode();
                     let frame = linker.frame(body, redo_cursor);
                     id.set(frame.header.hash()).unwrap();
-                    let event = Event::Frame(frame.into());
+                    self.frames.push(frame.into());
+                    let event = Event::Frame(self.frames.last().unwrap().clone());
                     self.sequencer.handle(Input::Log { index: 0, event, digest: None }, self.now);
                 }
             }
@@ -160,7 +163,7 @@ impl Bench {
     }
 
     fn survey(&mut self, owed: &Transaction) {
-        self.handle(Input::Run(RunNews::Surveyed(source(owed).claims().into_iter().collect())));
+        self.handle(Input::Run(RunNews::Surveyed(Survey::claims(&[source(owed)]))));
     }
 
     fn load(&mut self, owed: &Transaction) {

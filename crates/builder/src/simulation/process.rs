@@ -13,7 +13,7 @@ use crate::{
     executor::Executor,
     failover::Failover,
     faults::Faults,
-    redo::{Chunk, RedoStart, Source},
+    redo::{Chunk, RedoStart, Source, Survey},
     sequencer::{Input, RunNews, Sequencer, seal_id},
 };
 use flotilla_log::ledger::Item;
@@ -157,8 +157,8 @@ impl Process {
 
     fn survey_redo(&mut self, log: &Log) -> Option<Input> {
         let start = self.run.as_mut()?.unsurveyed.take()?;
-        let claims = start.sources().flat_map(|source| fetch(source, log).claims());
-        Some(Input::Run(RunNews::Surveyed(claims.collect())))
+        let sources = Vec::from_iter(start.sources().map(|source| fetch(source, log)));
+        Some(Input::Run(RunNews::Surveyed(Survey::claims(&sources))))
     }
 
     fn perform(&mut self, log: &mut Log, clients: &mut Clients) {

@@ -209,7 +209,7 @@ impl Term {
         if executor.will_schedule(offer.transactions.len()) {
             offer.interleave();
         }
-        let outcome = executor.execute(&head.view, env, &offer.transactions, limits, false);
+        let outcome = executor.execute(&self.veil(&head.view), env, &offer.transactions, limits, false);
         let crowds = Crowd::among(&offer.transactions, &outcome.left_out);
         effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));
         let Outcome { batch, left_out, load } = outcome;
@@ -237,7 +237,9 @@ impl Term {
             self.outbox.refuse(pending, refusal);
         }
         for (waiter, keys) in settled.missing {
-            if head.cold.is_full() || keys.iter().any(|key| head.cold.is_hopeless(key, now)) {
+            if let Some(until) = self.veil(&head.view).hides_until(&keys) {
+                self.pool.await_redo(waiter, until);
+            } else if head.cold.is_full() || keys.iter().any(|key| head.cold.is_hopeless(key, now)) {
                 // These show when the shards are back.
                 head.cold.warm(&head.view, keys, now);
                 self.key_failed(waiter);

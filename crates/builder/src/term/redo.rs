@@ -9,11 +9,11 @@ use crate::{
     executor::Executor,
     head::Head,
     pending::Pending,
-    redo::{Chunk, Claims, RedoQueue, RedoStart, Schedule, Settled, Times, refuse_orphans},
+    redo::{Chunk, Claims, Phase, RedoQueue, RedoStart, Schedule, Settled, Times, Veil, refuse_orphans},
 };
 use flotilla_engine::{GasProbe, Limits, Order};
 use flotilla_protocol::{Key, Overload, Refusal, SlotEnv, StateReader, Transaction};
-use flotilla_view::ChainKey;
+use flotilla_view::{ChainKey, View};
 use rayon::prelude::*;
 use std::{
     collections::VecDeque,
@@ -87,9 +87,13 @@ impl Redoing {
         self.passed >= PASSING_FRAMES
     }
 
+    /// Nothing steps out until it is known what must not pass it.
+    fn phase(&self) -> Phase {
+        if self.is_surveyed { self.schedule.phase() } else { Phase::InOrder }
+    }
+
     pub fn due(&self, head: &Head, now: Instant) -> Option<Instant> {
-        let is_blocked =
-            self.queue.blocked_on(self.schedule.phase(), now).iter().any(|key| head.cold.is_wanted(key));
+        let is_blocked = self.queue.blocked_on(self.phase(), now).iter().any(|key| head.cold.is_wanted(key));
         (self.queue.is_ready(head.redo_reached) && !is_blocked).then(|| self.retry_at.unwrap_or(now))
     }
 }
@@ -97,6 +101,11 @@ impl Redoing {
 impl Term {
     pub fn wants_redo(&self) -> bool {
         self.run.redo.as_ref().is_some_and(|redo| redo.queue.wants_more())
+    }
+
+    /// The state as whatever passes the redo may see it.
+    pub(super) fn veil<'a>(&'a self, view: &'a View) -> Veil<'a> {
+        Veil { view, redo: self.run.redo.as_ref().map(|redo| (self.pool.claims(), redo.queue.cursor())) }
     }
 
     pub fn redo_loaded(&mut self, head: &mut Head, mut chunk: Chunk, now: Instant) {
@@ -174,22 +183,29 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         let limits = self.limits(head, FRAME_TIME, Order::Strict, now);
-        let Some(Redoing { queue, schedule, times, passed, retry_at, moved_at, failing, .. }) =
-            &mut self.run.redo
-        else {
-            return;
-        };
-        (*passed, *retry_at) = (0, Some(now + RETRY_GAP));
+        let Some(redo) = &mut self.run.redo else { return };
+        (redo.passed, redo.retry_at) = (0, Some(now + RETRY_GAP));
         let Some(limits) = limits else { return };
-        let is_shard_down = failing.is_some_and(|key| head.cold.is_failing(&key, now));
-        schedule.advance(queue.is_next_costly(), is_shard_down, now);
-        let phase = schedule.phase();
+        let is_shard_down = redo.failing.is_some_and(|key| head.cold.is_failing(&key, now));
+        redo.schedule.advance(redo.queue.is_next_costly(), is_shard_down, now);
+        let phase = redo.phase();
+        let Redoing { queue, times, retry_at, moved_at, failing, .. } = redo;
         queue.prepare(phase, now, |trials| burn_over(head, env, trials));
+        let veil = Veil { view: &head.view, redo: Some((self.pool.claims(), queue.cursor())) };
         let offer = queue.offer(phase, times.end_of(env.timestamp), now, |key| head.cold.is_wanted(key));
         let limits = Limits { order: offer.order, ..limits };
-        let mut outcome =
-            executor.execute(&head.view, env, &offer.transactions, limits, queue.after_invalid_record);
-        refuse_orphans(&head.view, &offer.transactions, &mut outcome);
+        let mut execute = |state: &Veil| {
+            let mut outcome =
+                executor.execute(state, env, &offer.transactions, limits, queue.after_invalid_record);
+            refuse_orphans(&head.view, &offer.transactions, &mut outcome);
+            state.defer(&mut outcome);
+            outcome
+        };
+        // The deployments themselves must see their accounts.
+        let mut outcome = execute(&Veil { redo: None, ..veil });
+        if offer.may_step_out && veil.is_breached_by(&outcome.batch) {
+            outcome = execute(&veil);
+        }
         let (load, mut garbage) = (outcome.load, Vec::new());
         let Settled { batch, places, ahead, missing, holds } =
             queue.settle(offer, outcome, now, &mut garbage);

@@ -7,7 +7,7 @@ use super::{
 use crate::{
     Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Entry,
     EntryKind, KeccakBatch, Key, Log, SignedEntry, StorageAccess, TxContext, Value,
-    signed::{SenderEntry, authorities, nonce_of},
+    signed::{SenderEntry, has_authorizations, nonce_of},
 };
 use alloy_primitives::{Bytes, TxHash};
 
@@ -84,6 +84,7 @@ impl Reader<'_, '_> {
                 }
             }
         }
+        items.shrink_to_fit();
         Ok(items)
     }
 
@@ -106,8 +107,9 @@ impl Reader<'_, '_> {
         Ok(signed)
     }
 
-    /// Skims all entries, and returns the signers and nonces of those at home.
-    pub fn senders(&mut self) -> Read<Vec<SenderEntry>> {
+    /// Skims all entries, and returns the signers and nonces of those at home. `sponsored` gets the signed bytes of
+    /// those that carry authorizations.
+    pub fn senders(&mut self, sponsored: &mut Vec<Bytes>) -> Read<Vec<SenderEntry>> {
         let (mut senders, mut raw) = (Vec::new(), Vec::new());
         for _ in 0..self.count()? {
             raw.clear();
@@ -115,7 +117,7 @@ impl Reader<'_, '_> {
             self.skim(Self::calls)?;
             if let EntryKind::Home { .. } = entry.kind {
                 senders.push((entry.context.signer, nonce_of(&raw), false));
-                senders.extend(authorities(&raw));
+                sponsored.extend(has_authorizations(&raw).then(|| Bytes::copy_from_slice(&raw)));
             }
         }
         Ok(senders)

@@ -13,8 +13,8 @@ fn builder() -> Bench {
 
 /// A redo that has `owed` at `place`.
 fn survey(bench: &mut Bench, owed: &Transaction, place: u64) {
-    let claims = Source { start: place, ..source(owed) }.claims();
-    bench.handle(Input::Run(RunNews::Surveyed(claims.into_iter().collect())));
+    let claims = Survey::claims(&[Source { start: place, ..source(owed) }]);
+    bench.handle(Input::Run(RunNews::Surveyed(claims)));
 }
 
 /// Moves the redo on by one place.

@@ -1,5 +1,6 @@
 //! A redo whose transactions have turned costly, with a real sequencer and engine.
 
+mod deployments;
 mod known;
 mod solos;
 
@@ -38,9 +39,10 @@ fn state(key: &Key) -> Value {
         Key::Account(BURNER) => Value::account(contract(&BURN)),
         Key::Account(who) if who == address(PAYEE) => Value::Absent,
         Key::Account(_) => rich(),
-        Key::Code(hash) => Value::Code(
-            [CHASE, READ, DRAW, BURN.clone()].into_iter().find(|it| keccak256(it) == hash).unwrap(),
-        ),
+        Key::Code(hash) => [CHASE, READ, DRAW, BURN.clone()]
+            .into_iter()
+            .find(|it| keccak256(it) == hash)
+            .map_or(Value::Absent, Value::Code),
         Key::Storage(CHASER | READER | LOTTERY | BURNER, slot) => Value::Word(slot | U256::ONE),
         Key::Storage(..) => Value::Absent,
     }
@@ -62,7 +64,7 @@ fn redo_on(bench: Bench, owed: &[(Arc<Transaction>, u64)]) -> Bench {
     let sources = Vec::from_iter((0..).zip(owed).map(|(start, (it, _))| Source { start, ..source(it) }));
     let mut chunk = Chunk::of(&sources);
     chunk.items.iter_mut().zip(owed).for_each(|(item, (_, gas))| item.effort = Effort::after_using(*gas));
-    bench.handle(Input::Run(RunNews::Surveyed(sources.iter().flat_map(Source::claims).collect())));
+    bench.handle(Input::Run(RunNews::Surveyed(Survey::claims(&sources))));
     bench.handle(Input::Run(RunNews::Redo(chunk)));
     bench
 }

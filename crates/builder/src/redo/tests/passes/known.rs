@@ -45,6 +45,27 @@ fn known_k27_one_costly_call_does_not_shut_out_authorizations() {
 }
 
 #[test]
+#[should_panic(expected = "K17:")]
+fn known_k17_a_redo_of_calls_that_cost_what_they_did_ends_within_its_allowance() {
+    let owed = many_draws();
+    let mut bench = redo(&owed);
+    bench.run_for(crate::redo::GRACE.as_secs_f64() + 2.0);
+    assert!(bench.is_redone(), "K17: {} of {} are redone", bench.executed.len(), owed.len());
+}
+
+#[test]
+#[should_panic(expected = "K32:")]
+fn known_k32_a_successor_serves_strangers_however_long_its_survey_takes() {
+    let (mut bench, send) = (Bench { commits: true, ..Bench::new() }, sign(0, 0, address(2), 1));
+    bench.reorg(1);
+    bench.wait(5);
+    bench.take_over();
+    bench.submit([&send]);
+    bench.run_for(2.0);
+    assert_eq!(bench.executed, [send.hash], "K32: nothing passes until this builder has surveyed the redo");
+}
+
+#[test]
 #[should_panic(expected = "K33:")]
 fn known_k33_a_redo_of_720_calls_that_steer_each_others_keys_ends_in_ten_seconds() {
     let owed = many_draws();
