@@ -191,3 +191,5 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N183: after `restore --force`, old blocks came from a history that was given up](N183-given-up-records-before-a-gap.md)
 - [N190: with full disks a lone builder retakes its epoch again and again (open)](N190-epoch-loop.md)
 - [N191: with syncs of 800 ms or more an election takes over 10 s (open)](N191-slow-election.md)
+- [N216: one unanswered upload on each log node stopped archiving for an hour](N216-unanswered-upload.md)
+- [N217: `verify --gateway` called an honest record invalid after a reorg](N217-verify-across-a-reorg.md)

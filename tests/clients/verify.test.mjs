@@ -81,6 +81,18 @@ test("it rejects a false root, and a false genesis proves nothing", { skip }, as
   await assert.rejects(verify(falseGenesis, "--rebuild"), /does not prove the root before/);
 });
 
+test("a slot that a reorg replaces during a rebuild is not called invalid", { skip }, async (t) => {
+  let isReplaced = false;
+  const gateway = await tampering(t, (method, reply) => {
+    // The state that is rebuilt is then not the one that the slot began from.
+    if (method === "flotilla_getGenesis") reply.result.genesis.alloc[`0x${"77".repeat(20)}`] = { balance: "0x1" };
+    isReplaced ||= method === "flotilla_getGenesis";
+    if (method === "flotilla_getSlot" && isReplaced) reply.result.hash = zeroHash;
+    return reply;
+  });
+  await assert.rejects(verify(gateway, "--rebuild"), /not checked[^]*the slot changed/);
+});
+
 test("block 0 has the root from which slot 1 started", async () => {
   await reached("safe", "0x1");
   const { stateRoot } = await rpc(2, "eth_getBlockByNumber", "0x0", false);

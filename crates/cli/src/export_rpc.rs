@@ -65,7 +65,9 @@ pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Res
     ensure!((1..=MAX_CHAINS).contains(&params.chains), "no network has {} chains", params.chains);
     let (header, roots) = gateway.verified(slot)?;
     let record = gateway.record(slot, &header, params.all_chains())?;
-    ensure!(record.header.hash() == header.hash, "the slot changed while it was being fetched");
+    let is_same =
+        |hash| (hash == header.hash).then_some(()).context("the slot changed while it was being fetched");
+    is_same(record.header.hash())?;
     ensure!(record.header.slot() == slot, "the gateway gave slot {}", record.header.slot());
     let trusted = Trusted::new(&record, params.clone(), params.all_chains().iter().zip(roots).collect());
 
@@ -76,6 +78,8 @@ pub fn fetch(url: String, slot: Slot, only: Option<Chain>, rebuild: bool) -> Res
         Some(Ok(witnesses)) => witnesses,
         _ => gateway.rebuild(&record, chains)?,
     };
+    // Witnesses and earlier records are asked for by number, so after a reorg they would be another branch's.
+    is_same(gateway.header(slot)?.hash)?;
     Ok(Export { trusted, record, witnesses })
 }
 

@@ -13,7 +13,7 @@ use flotilla_net::Node;
 use flotilla_protocol::{RecordHeader, Slot};
 use std::time::Duration;
 
-/// A check may take this long, a second more for each [`CHECK_RATE`] bytes, and as long as the record has waited.
+/// A write or a check may take this long, a second more for each [`CHECK_RATE`] bytes, and as long as the record has waited.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_RATE: u64 = 5 << 20;
 
@@ -43,18 +43,24 @@ impl Archiver<'_> {
         if duties.archived > 0 {
             self.archive.check_mounted().await?;
         }
-        self.archive.write(info, record).await?;
+        let write = tokio::time::timeout(self.patience(&header, duties), self.archive.write(info, record));
+        write.await.or(Err(ArchiveError::Silent))??;
         self.confirm(&header, duties).await?;
         self.log.propose(Command::Archived(slot)).await?;
         Ok(())
     }
 
-    async fn confirm(&self, header: &RecordHeader, duties: &Duties) -> Result<(), Failure> {
+    /// Each try gets longer than the last, so a slow archive is not taken for a silent one for ever.
+    fn patience(&self, header: &RecordHeader, duties: &Duties) -> Duration {
         let bytes: u64 = header.blocks.iter().map(|block| block.bytes).sum();
-        // So each try gets longer than the last, and a slow archive is not taken for a silent one for ever.
         let waited = duties.finalized.saturating_sub(header.slot()) * self.node.cluster.params.slot_ms;
-        let waited = Duration::from_millis(waited).min(BULK_TIMEOUT);
-        let timeout = CHECK_TIMEOUT + Duration::from_secs(bytes / CHECK_RATE) + waited;
+        CHECK_TIMEOUT
+            + Duration::from_secs(bytes / CHECK_RATE)
+            + Duration::from_millis(waited).min(BULK_TIMEOUT)
+    }
+
+    async fn confirm(&self, header: &RecordHeader, duties: &Duties) -> Result<(), Failure> {
+        let timeout = self.patience(header, duties);
         let stores = self.log.0.stores.all();
         let mut refusals = Vec::new();
         for store in readers(duties).filter_map(|id| stores.get(id)) {

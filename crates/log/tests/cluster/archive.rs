@@ -411,6 +411,25 @@ async fn an_archive_that_is_slow_to_read_back_still_fills() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn uploads_that_are_never_answered_are_made_again() {
+    let silent = ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..ThrottleConfig::default() };
+    let (config, store) = (config(3), std::sync::Arc::new(ThrottledStore::new(InMemory::new(), silent)));
+    let archive = Archive::new(store.clone(), "silent".into(), &config.params);
+    let mut log = TestLog::stopped(TestCluster::of(config), Tuning::default());
+    log.archive = Some(archive);
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    builder.verified_slots(&log, 12).await;
+    // Each node takes up its first record with its next report.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    store.config_mut(|config| *config = ThrottleConfig::default());
+    eventually("an archived slot", async || {
+        builder.log.status().await.ok().filter(|status| status.archived > 0)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn records_that_go_missing_from_the_archive_are_written_again() {
     let dir = tempfile::tempdir().unwrap();
     let mut log = stopped_with_archive(dir.path(), config(3));
