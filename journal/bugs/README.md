@@ -193,3 +193,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N191: with syncs of 800 ms or more an election takes over 10 s (open)](N191-slow-election.md)
 - [N216: one unanswered upload on each log node stopped archiving for an hour](N216-unanswered-upload.md)
 - [N217: `verify --gateway` called an honest record invalid after a reorg](N217-verify-across-a-reorg.md)
+- [N200: a final block read as unverified after a restore that lost nothing](N200-final-slot-restored-as-sealed.md)

@@ -197,11 +197,7 @@ mod tests {
         let [(follower, events), (gateway, submissions), (shards, answers)] = [ANSWERS; 3].map(mpsc::channel);
         let standing = watch::Sender::new(sequencer.standing(Instant::now()));
         let mut driver = Driver {
-            fetcher: Fetcher::new(
-                Shards::following(&node.net, log.placements()),
-                shards.clone(),
-                alarm.clone(),
-            ),
+            fetcher: Fetcher::new(Shards::new(&node.net, &node.cluster), shards.clone(), alarm.clone()),
             runner: Runner {
                 runtime: Handle::current(),
                 alarm,

@@ -68,7 +68,7 @@ use flotilla_protocol::{
     cluster::Role,
     rpc::builder::{AwaitPressure, Greet, Misbehave, Refusals, Submit},
 };
-use flotilla_view::Shards;
+use flotilla_view::{Shards, Vetter};
 use futures::StreamExt;
 use std::{sync::Arc, time::Instant};
 use tokio::{
@@ -112,7 +112,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
     let Node { spec, cluster, net, .. } = &node;
     let log = LogClient::new(net, cluster.clone());
     let placement = log.placements();
-    let shards = Shards::following(net, placement.clone());
+    let shards = Shards::following(net, placement.clone(), Vetter::new(log.clone()));
 
     let faults = Arc::<Faults>::default();
     let executor = Executor::new(&cluster.params, spec.threads, faults.clone())?;

@@ -15,6 +15,7 @@ use crate::{
 use flotilla_log::LogClient;
 use flotilla_net::Node;
 use flotilla_protocol::{Placement, Shard, genesis::GenesisState, rpc::shard::GetHolding};
+use flotilla_view::Vetter;
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -43,6 +44,7 @@ pub struct Keeper {
     pub placements: watch::Receiver<Arc<Placement>>,
     pub published: Published,
     pub suspect: Suspect,
+    pub vetter: Vetter,
 }
 
 impl Keeper {
@@ -128,7 +130,9 @@ impl Keeper {
         let peers = Vec::from_iter(heirs.map(|heir| (self.node.net.peer(&heir.spec()), heir.shards.clone())));
         let slot = stored.slot;
         let ask = |(peer, mut served): (flotilla_net::Peer, Vec<Shard>)| async move {
-            if let Ok(Ok(holding)) = peer.call(&GetHolding, ASK_TIMEOUT).await {
+            if let Ok(Ok(holding)) = peer.call(&GetHolding, ASK_TIMEOUT).await
+                && self.vetter.vet(&peer, ASK_TIMEOUT).await.is_ok()
+            {
                 served.retain(|&shard| holding.slot < slot || !holding.has(shard));
             }
             served

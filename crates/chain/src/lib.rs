@@ -98,7 +98,8 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let (placements, suspect) = (log.placements(), finder.suspect.clone());
     let service = Service::new(published.clone(), failures, recall, finder, node.spec.threads)?;
     let router = transfer::add_routes(service.clone().router(), service, node.net.alarm.clone());
-    let router = flotilla_view::add_relay_routes(router, &node.net, placements.clone());
+    let vetter = flotilla_view::Vetter::new(log.clone());
+    let router = flotilla_view::add_relay_routes(router, &node.net, placements.clone(), vetter.clone());
     let stores = published.clone();
     let router = router.route(move |GetFinalHeader(slot)| records::serve(stores.borrow().clone(), slot));
     let settings = Settings { index_slots, ..Settings::new(&node.spec, node.data_dir.clone()) };
@@ -109,8 +110,16 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
     let tell_final = move |GetFinalSlot| {
         std::future::ready(newest.borrow().as_ref().map_or(started_at, |stored| (stored.slot, stored.record)))
     };
-    let keeper =
-        Keeper { node: node.clone(), log: log.clone(), settings, genesis, placements, published, suspect };
+    let keeper = Keeper {
+        node: node.clone(),
+        log: log.clone(),
+        settings,
+        genesis,
+        placements,
+        published,
+        suspect,
+        vetter,
+    };
     let stopped = tokio::select! {
         served = node.serve(router.route(tell_final.clone())) => served.map_err(Error::from),
         worked = work(keeper, disk, publisher) => worked,

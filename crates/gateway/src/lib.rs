@@ -34,7 +34,7 @@ use flotilla_lanes::Tuning;
 use flotilla_log::{LogClient, Select};
 use flotilla_net::{Node, Router, ServeError, listen_ip};
 use flotilla_protocol::{ExtendError, Slot};
-use flotilla_view::{Shards, SharedView};
+use flotilla_view::{Shards, SharedView, Vetter};
 use futures::{StreamExt, stream};
 use std::{io, net::SocketAddr, sync::Arc};
 
@@ -79,8 +79,13 @@ pub async fn run_on(node: Node, events: Events) -> Result<(), Error> {
 }
 
 fn follow_log(log: &LogClient) -> Events {
-    let follower = log.follow(Select::Frames);
-    stream::unfold(follower, async |mut follower| Some((follower.next().await, follower))).boxed()
+    // It starts before the wait, so that the gateway holds the slots that become final faster than chain nodes store them.
+    let (log, follower) = (log.clone(), log.follow(Select::Frames));
+    let events = async move {
+        log.await_restored_slots().await;
+        stream::unfold(follower, async |mut follower| Some((follower.next().await, follower)))
+    };
+    stream::once(events).flatten().boxed()
 }
 
 async fn serve(
@@ -93,8 +98,11 @@ async fn serve(
     let address = SocketAddr::new(listen_ip(&node.spec.host), port);
 
     let log = LogClient::new(&node.net, node.cluster.clone());
+    // Given events need not be the log's.
+    let vetter = if events.is_some() { Vetter::default() } else { Vetter::new(log.clone()) };
+    let shards = Shards::following(&node.net, log.placements(), vetter);
     // Half the cache is for state, and a quarter each for final and abandoned slots.
-    let view = SharedView::new(Shards::following(&node.net, log.placements()), node.spec.cache_mib / 2);
+    let view = SharedView::new(shards, node.spec.cache_mib / 2);
     let slot_bytes = (node.spec.cache_mib as usize / 4) << 20;
     let workers = workers::Workers::start(node.spec.threads.div_ceil(2)).map_err(Error::Threads)?;
     let mirror = Arc::new(mirror::Mirror::new(node.cluster.params.clone(), log, view, slot_bytes));

@@ -9,7 +9,7 @@ use flotilla_protocol::{
     cluster::Cluster,
     rpc::shard::{ShardError, Witness},
 };
-use flotilla_view::Shards;
+use flotilla_view::{Shards, Vetter};
 use futures::future::try_join_all;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use std::{sync::Arc, time::Duration};
@@ -69,7 +69,12 @@ impl Sources {
         let threads = ThreadPoolBuilder::new().num_threads(count).thread_name(|_| "verify".into());
         let threads = threads.build().expect("threads can be started").into();
         let log = LogClient::new(net, cluster.clone());
-        Self { shards: Shards::following(net, log.placements()), log, cluster, threads }
+        Self {
+            shards: Shards::following(net, log.placements(), Vetter::new(log.clone())),
+            log,
+            cluster,
+            threads,
+        }
     }
 
     /// Runs `work` on the thread pool, in turn with other such work.

@@ -3,6 +3,7 @@
 //! - [`View`] is the state in memory. It does no I/O, and says which keys it lacks.
 //! - [`Shards`] asks the chain nodes for those keys, and for witnesses and history.
 //!   In a large cluster some of them [relay](add_relay_routes) its reads to the others.
+//!   A [`Vetter`] checks that their answers are of the log's history.
 //! - [`SharedView`] joins the two for many readers and one writer.
 
 mod cache;
@@ -20,6 +21,7 @@ mod shards;
 mod shared;
 mod stripe;
 mod table;
+mod vetting;
 mod view;
 
 pub use cache::{SizedCache, sized_cache};
@@ -29,6 +31,7 @@ pub use pieces::{join_pages, join_pieces};
 pub use relay::add_relay_routes;
 pub use shards::{FetchError, Fetched, Shards, Unfetched};
 pub use shared::{LoadError, SharedView, Snapshot};
+pub use vetting::{Distrust, Lineage, Trust, Vetter};
 pub use view::{At, View};
 
 /// A key of one chain.

@@ -1,6 +1,6 @@
-//! A chain node's side of [`Relay`]: it asks other nodes, and returns their answers untouched.
+//! A chain node's side of [`Relay`]: it asks other nodes, and returns the answers of those that it believes.
 
-use crate::Shards;
+use crate::{Shards, Vetter};
 use flotilla_net::{Network, Router};
 use flotilla_protocol::{
     Placement,
@@ -23,8 +23,9 @@ pub fn add_relay_routes(
     router: Router,
     network: &Network,
     placements: watch::Receiver<Arc<Placement>>,
+    vetter: Vetter,
 ) -> Router {
-    let reads = Shards::following(network, placements);
+    let reads = Shards::following(network, placements, vetter);
     let polls = reads.clone();
     router
         .route(move |request: Relay<Read>| relay(reads.newest(), request))
@@ -44,7 +45,7 @@ async fn relay<R: Relayable>(
     metrics::counter!("flotilla_chain_relayed_requests_total").increment(requests.len() as u64);
     let (peers, deadline) = (&shards.replicas.nodes, Instant::now() + wait.min(LONGEST_WAIT));
     let ask = |(node, request): (usize, R)| async move {
-        timeout_at(deadline, peers.get(node)?.peer.call(&request, LONGEST_WAIT)).await.ok()?.ok()
+        timeout_at(deadline, peers.get(node)?.answer(&request, LONGEST_WAIT)).await.ok()?
     };
     Ok(join_all(requests.into_iter().map(ask)).await)
 }

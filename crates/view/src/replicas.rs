@@ -1,6 +1,7 @@
 //! Which chain nodes hold each shard, and which of them to ask.
 
 use crate::{
+    Trust, Vetter,
     groups::{Rota, group_size},
     lookups::Lookups,
     pacing::{LOOKUPS_IN_FLIGHT, Queue, READS_IN_FLIGHT},
@@ -33,7 +34,8 @@ pub(crate) type NodeId = usize;
 
 pub(crate) struct Replica {
     pub name: String,
-    pub peer: Peer,
+    peer: Peer,
+    vetter: Vetter,
     health: Mutex<Health>,
 }
 
@@ -83,6 +85,14 @@ impl Replica {
         request: &R,
         waits: Waits,
     ) -> Result<T, FetchError> {
+        Ok(self.vetted_call(request, waits).await?.0)
+    }
+
+    async fn vetted_call<T, R: Request<Response = Result<T, ShardError>>>(
+        &self,
+        request: &R,
+        waits: Waits,
+    ) -> Result<(T, Trust), FetchError> {
         let started = Instant::now();
         let answer = self.peer.call(request, waits.give_up).await.map_err(|error| {
             self.shun();
@@ -91,13 +101,27 @@ impl Replica {
         if waits.hedge.is_none() {
             self.health.lock().latency.add(started.elapsed());
         }
-        answer.map_err(|error| self.refused(error))
+        let answer = answer.map_err(|error| self.refused(error))?;
+        let trust = self.vetter.vet(&self.peer, waits.give_up).await.map_err(|cause| {
+            self.shun();
+            FetchError::Distrusted { node: self.name.clone(), cause }
+        })?;
+        Ok((answer, trust))
     }
 
-    /// The answers that this node gets from others. There are none if it fails.
+    /// This node's answer, for a relay to pass on.
+    pub async fn answer<R: Relayable>(&self, request: &R, give_up: Duration) -> Option<R::Response> {
+        let answer = self.peer.call(request, give_up).await.ok()?;
+        self.vetter.vet(&self.peer, give_up).await.ok().map(|_| answer)
+    }
+
+    /// The answers that this node gets from others. There are none if it fails, or may have vetted them by an earlier log.
     pub async fn relay<R: Relayable>(&self, request: &Relay<R>) -> Vec<Option<R::Response>> {
-        let answers = self.call(request, Waits { hedge: Some(request.wait), ..SMALL }).await;
-        answers.ok().filter(|answers| answers.len() == request.requests.len()).unwrap_or_default()
+        let answers = self.vetted_call(request, Waits { hedge: Some(request.wait), ..SMALL }).await;
+        match answers {
+            Ok((answers, Trust::Lasting)) if answers.len() == request.requests.len() => answers,
+            _ => Vec::new(),
+        }
     }
 
     pub fn refused(&self, error: ShardError) -> FetchError {
@@ -147,7 +171,7 @@ pub(crate) struct Replicas {
 }
 
 impl Replicas {
-    pub fn new(network: &Network, placement: Arc<Placement>) -> Self {
+    pub fn new(network: &Network, placement: Arc<Placement>, vetter: &Vetter) -> Self {
         let (mut holders, mut nodes) = (Vec::<Vec<Vec<_>>>::new(), Vec::new());
         for (id, holder) in placement.holders.iter().enumerate() {
             for shard in &holder.shards {
@@ -161,7 +185,12 @@ impl Replicas {
                 shunned_until: Instant::now(),
                 lagging: false,
             });
-            nodes.push(Replica { name: holder.name.clone(), peer: network.peer(&holder.spec()), health });
+            nodes.push(Replica {
+                name: holder.name.clone(),
+                peer: network.peer(&holder.spec()),
+                vetter: vetter.clone(),
+                health,
+            });
         }
         let group_size = group_size(nodes.len());
         let group = |first| Group {

@@ -4,7 +4,7 @@
 //! asked too and the first good answer wins. The loser is then asked last for a while.
 
 use crate::{
-    ChainKey, flight,
+    ChainKey, Distrust, Vetter, flight,
     groups::Rota,
     pacing::{Seat, requests},
     pieces::{join_pages, join_pieces},
@@ -67,6 +67,8 @@ pub enum FetchError {
     Unreachable { node: String, cause: String },
     #[error("chain node {node}: {error}")]
     Refused { node: String, error: ShardError },
+    #[error("chain node {node} is not believed: {cause}")]
+    Distrusted { node: String, cause: Distrust },
     #[error("this node is stopping")]
     Stopped,
 }
@@ -96,6 +98,7 @@ pub struct Shards {
 
 struct Shared {
     network: Network,
+    vetter: Vetter,
     placements: watch::Receiver<Arc<Placement>>,
     newest: Mutex<Arc<Replicas>>,
     turn: AtomicUsize,
@@ -104,16 +107,17 @@ struct Shared {
 }
 
 impl Shards {
-    /// Keeps to the config's placement.
+    /// Keeps to the config's placement, and believes every node.
     pub fn new(network: &Network, cluster: &Cluster) -> Self {
-        Self::following(network, watch::channel(Placement::of(cluster).into()).1)
+        Self::following(network, watch::channel(Placement::of(cluster).into()).1, Vetter::default())
     }
 
-    pub fn following(network: &Network, placements: watch::Receiver<Arc<Placement>>) -> Self {
-        let replicas = Arc::new(Replicas::new(network, placements.borrow().clone()));
+    pub fn following(network: &Network, placements: watch::Receiver<Arc<Placement>>, vetter: Vetter) -> Self {
+        let replicas = Arc::new(Replicas::new(network, placements.borrow().clone(), &vetter));
         let (network, newest) = (network.clone(), replicas.clone().into());
         let shared = Shared {
             network,
+            vetter,
             placements,
             newest,
             turn: 0.into(),
@@ -136,7 +140,7 @@ impl Shards {
         let mut replicas = self.shared.newest.lock();
         let placement = self.shared.placements.borrow();
         if placement.version != replicas.placement.version {
-            *replicas = Replicas::new(&self.shared.network, placement.clone()).into();
+            *replicas = Replicas::new(&self.shared.network, placement.clone(), &self.shared.vetter).into();
         }
         Self { replicas: replicas.clone(), shared: self.shared.clone() }
     }
@@ -411,7 +415,8 @@ impl FetchError {
     /// Whichever of two failures says more.
     fn or_later(self, later: Self) -> Self {
         match (&self, &later) {
-            (_, Self::NoCopy(_)) | (Self::Refused { .. }, Self::Unreachable { .. }) => self,
+            (_, Self::NoCopy(_))
+            | (Self::Refused { .. } | Self::Distrusted { .. }, Self::Unreachable { .. }) => self,
             _ => later,
         }
     }

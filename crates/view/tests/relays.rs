@@ -2,19 +2,20 @@
 
 use alloy_primitives::{Address, U256};
 use bytes::Bytes;
+use flotilla_log::{GetFinalSlot, LogError};
 use flotilla_net::{
     CallError, Caller, Channel, Network, Router, Transport,
     testing::{cluster, specs},
 };
 use flotilla_protocol::{
-    Chain, Key, Params, Shard, Slot, Value,
+    Branch, Chain, Key, Params, RecordHeader, Shard, Slot, Value,
     cluster::{Cluster, NodeSpec, Role},
     rpc::{
         Request,
-        shard::{Progress, Read, Relay, ShardError, Values},
+        shard::{Page, Parts, Progress, Read, Relay, ShardError, Values},
     },
 };
-use flotilla_view::{ChainKey, FetchError, Shards, add_relay_routes};
+use flotilla_view::{ChainKey, Distrust, FetchError, Lineage, Shards, Vetter, add_relay_routes};
 use futures::{
     StreamExt,
     future::{BoxFuture, join_all, pending},
@@ -49,6 +50,10 @@ enum Fault {
     Behind,
     /// It answers with one value too few.
     Short,
+    /// It has missed a restore, and has nothing as final that was given up.
+    AtTheFork,
+    /// It has missed a restore, and answers from the history that was given up.
+    GivenUp,
 }
 
 #[derive(Clone, Copy)]
@@ -126,9 +131,51 @@ impl World {
         match self.fault(node) {
             Fault::Behind => return Err(ShardError::Behind),
             Fault::Short => _ = values.pop(),
+            Fault::GivenUp => values.fill(Value::word(U256::ZERO)),
             _ => {}
         }
         Ok(Values { slot, values })
+    }
+
+    fn final_record(&self, node: usize) -> RecordHeader {
+        match self.fault(node) {
+            Fault::AtTheFork => record(FORK, 0),
+            Fault::GivenUp => record(final_slot(node), 0),
+            _ => record(final_slot(node), RESTORED),
+        }
+    }
+}
+
+/// A restore went back to this slot,
+const FORK: Slot = 4;
+/// and went on from there on this branch.
+const RESTORED: Branch = 1 << 30;
+
+fn record(slot: Slot, branch: Branch) -> RecordHeader {
+    let mut header = RecordHeader::genesis(&Params::default());
+    (header.env.slot, header.env.branch) = (slot, branch);
+    header
+}
+
+#[derive(Clone, Default)]
+struct RestoredLog {
+    is_down: Arc<Mutex<bool>>,
+}
+
+impl RestoredLog {
+    async fn answer<T>(&self, answer: T) -> Result<T, LogError> {
+        sleep(ONE_WAY * 2).await;
+        if *self.is_down.lock() { Err(LogError::Unavailable) } else { Ok(answer) }
+    }
+}
+
+impl Lineage for RestoredLog {
+    fn branch(&self) -> BoxFuture<'_, Result<Option<Branch>, LogError>> {
+        Box::pin(self.answer(Some(RESTORED)))
+    }
+
+    fn final_header(&self, slot: Slot) -> BoxFuture<'_, Result<Option<Arc<RecordHeader>>, LogError>> {
+        Box::pin(self.answer(Some(record(slot, if slot > FORK { RESTORED } else { 0 }).into())))
     }
 }
 
@@ -169,6 +216,11 @@ impl Outcome {
 
 impl Rig {
     fn new(nodes: usize, copies: usize) -> Self {
+        Self::vetted(nodes, copies, |_| Vetter::default())
+    }
+
+    /// `vetter` gives each relay's, and the reader's.
+    fn vetted(nodes: usize, copies: usize, vetter: impl Fn(usize) -> Vetter) -> Self {
         let mut specs = specs(Role::Chain, nodes);
         for (id, spec) in specs.iter_mut().enumerate() {
             spec.port = id as u16;
@@ -181,15 +233,21 @@ impl Rig {
         let (cluster, world) =
             (cluster(Params { chains: 1, ..Params::default() }, specs), Arc::<World>::default());
         let router = |(id, spec): (usize, &NodeSpec)| {
-            let (owner, shard) = (world.clone(), spec.shards[0]);
+            let (owner, teller, shard) = (world.clone(), world.clone(), spec.shards[0]);
             let router = Router::new()
                 .route(move |request: Read| std::future::ready(owner.read(id, shard, request)))
+                .route(move |GetFinalSlot| {
+                    let record = teller.final_record(id);
+                    std::future::ready((record.slot(), record.hash()))
+                })
+                .route(async |_: Parts| Ok(Page::default()))
                 .route(move |_: Progress| std::future::ready(Ok(final_slot(id))));
             let placement = tokio::sync::watch::channel(flotilla_protocol::Placement::of(&cluster).into()).1;
-            add_relay_routes(router, &world.network(id), placement)
+            add_relay_routes(router, &world.network(id), placement, vetter(id))
         };
         _ = world.routers.set(cluster.nodes.iter().enumerate().map(router).collect());
-        Self { shards: Shards::new(&world.network(READER), &cluster), world, cluster }
+        let placement = tokio::sync::watch::channel(flotilla_protocol::Placement::of(&cluster).into()).1;
+        Self { shards: Shards::following(&world.network(READER), placement, vetter(READER)), world, cluster }
     }
 
     fn set(&self, node: usize, fault: Fault) {
@@ -463,4 +521,50 @@ async fn a_large_read_is_split_into_requests_of_at_most_4096_keys() {
         rig.read(keys(0..40_000)).await.longest();
         assert_eq!(rig.reader_calls(), requests);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_of_a_history_that_was_given_up_is_believed_neither_directly_nor_through_a_relay() {
+    for nodes in [2, 64] {
+        // Such a node's own checks go by the lost log.
+        let vetter = |id| if id == 0 { Vetter::default() } else { Vetter::new(RestoredLog::default()) };
+        let rig = Rig::vetted(nodes, 2, vetter);
+        rig.set(0, Fault::GivenUp);
+        assert!(rig.rounds(400, 100).await.iter().all(|round| round.failed.is_empty()));
+        assert_eq!(rig.calls().iter().any(|call| call.method == RELAYED), nodes > 2);
+
+        rig.set(1, Fault::Dead);
+        let refusal = FetchError::Distrusted { node: "chain-0".into(), cause: Distrust::OtherHistory(5) };
+        let failed = rig.read(keys(0..600)).await.failed;
+        assert!(!failed.is_empty() && failed.iter().all(|(_, error)| *error == refusal), "{failed:?}");
+        assert_eq!(rig.shards.parts(CHAIN, 32, None).await, Err(refusal), "it calls the block empty");
+        assert_eq!(rig.shards.progress().await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_checked_after_each_answer_until_it_has_a_record_of_the_restored_log() {
+    let log = RestoredLog::default();
+    let rig = Rig::vetted(1, 1, |_| Vetter::new(log.clone()));
+    let is_believed = async || rig.read(keys(0..1)).await.failed.is_empty();
+    rig.set(0, Fault::AtTheFork);
+    assert!(is_believed().await);
+    rig.set(0, Fault::GivenUp);
+    assert!(!is_believed().await);
+
+    rig.set(0, Fault::None);
+    *log.is_down.lock() = true;
+    assert!(!is_believed().await);
+    *log.is_down.lock() = false;
+    assert!(is_believed().await);
+    *log.is_down.lock() = true;
+    assert_eq!(rig.read(keys(0..1)).await.longest(), ONE_WAY * 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_missed_a_restore_cannot_answer_for_its_peers() {
+    let vetter = |id| if id == READER { Vetter::new(RestoredLog::default()) } else { Vetter::default() };
+    let rig = Rig::vetted(64, 2, vetter);
+    (0..64).for_each(|id| rig.set(id, if id % 2 == 0 { Fault::AtTheFork } else { Fault::GivenUp }));
+    assert!(rig.rounds(100, 100).await.iter().all(|round| round.failed.is_empty()));
 }

@@ -24,7 +24,7 @@ impl Job<'_> {
         let mut misses = 0;
         while copies < MAX_COPIES {
             let (node, placement) = (&self.keeper.node, self.keeper.placements.borrow().clone());
-            let (reached, silent) = survey(&node.net, &placement, &self.missing).await;
+            let (reached, silent) = survey(&node.net, &self.keeper.vetter, &placement, &self.missing).await;
             let is_offered = |shard: &Shard| reached.iter().any(|offer| offer.holding.has(*shard));
             let (wanted, others): (Vec<_>, Vec<_>) = self.missing.iter().copied().partition(is_offered);
             let may_come = others.iter().any(|&shard| silent.iter().any(|holder| holder.serves(shard)));

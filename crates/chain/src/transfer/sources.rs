@@ -16,7 +16,7 @@ use flotilla_protocol::{
         shard::{GetHolding, Holding},
     },
 };
-use flotilla_view::join_pieces;
+use flotilla_view::{Vetter, join_pieces};
 use futures::{
     FutureExt,
     future::{BoxFuture, join_all},
@@ -43,9 +43,10 @@ pub struct Offer {
     pub holding: Holding,
 }
 
-/// Asks the holders of some shards what they have. Also gives those that do not say.
+/// Asks the holders of some shards what they have. Also gives those that do not say, or are not believed.
 pub async fn survey<'a>(
     net: &Network,
+    vetter: &Vetter,
     placement: &'a Placement,
     wanted: &[Shard],
 ) -> (Vec<Offer>, Vec<&'a Holder>) {
@@ -53,7 +54,8 @@ pub async fn survey<'a>(
         placement.holders.iter().filter(|holder| wanted.iter().any(|&shard| holder.serves(shard))),
     );
     let ask = |peer: Peer| async move {
-        Some(Offer { holding: call(&peer, &GetHolding, PROGRESS_TIMEOUT).await.ok()?, peer })
+        let holding = call(&peer, &GetHolding, PROGRESS_TIMEOUT).await.ok()?;
+        vetter.vet(&peer, PROGRESS_TIMEOUT).await.ok().map(|_| Offer { holding, peer })
     };
     let peers = Vec::from_iter(holders.iter().map(|holder| net.peer(&holder.spec())));
     let answers = join_all(peers.into_iter().map(ask)).await;

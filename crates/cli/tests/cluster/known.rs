@@ -2,17 +2,12 @@
 
 use crate::{
     gateways::payment,
-    harness::{Cluster, Restarted, exits, flotilla, slot_of, until},
+    harness::{Cluster, Restarted, until},
 };
-use flotilla_load::{dev_accounts, run::Http};
+use flotilla_load::dev_accounts;
 use flotilla_protocol::rpc::builder::Misbehave;
-use serde_json::{Value, json};
 use std::{
-    fs, io,
-    net::{Shutdown, TcpListener, TcpStream},
-    process::{Command, Stdio},
-    sync::{Arc, Mutex},
-    thread,
+    fs,
     time::{Duration, Instant},
 };
 
@@ -64,99 +59,4 @@ fn known_k23_a_wrong_record_is_dropped_while_one_verifier_of_two_is_down() {
     until("it has a receipt", || cluster.gateway(0).offer(&payment(0, 0, 1, 1)));
     until("it is rejected", || log_of(&cluster, "verifier-0").contains("invalid record").then_some(()));
     assert!(within(10, || cluster.status()["branch"] != 0), "K23: finality waits for the other verifier");
-}
-
-/// Passes connections on to ports of this machine, until it is cut.
-#[derive(Clone)]
-struct Link(Arc<Mutex<Option<Vec<TcpStream>>>>);
-
-impl Link {
-    /// The port that stands for `port`.
-    fn to(&self, port: u16) -> u16 {
-        let (listener, link) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.clone());
-        let own = listener.local_addr().unwrap().port();
-        thread::spawn(move || {
-            for near in listener.incoming().flatten() {
-                let (Some(open), Ok(far)) =
-                    (&mut *link.0.lock().unwrap(), TcpStream::connect(("127.0.0.1", port)))
-                else {
-                    continue;
-                };
-                for (from, to) in [(&near, &far), (&far, &near)] {
-                    let [mut from, mut to] = [from, to].map(|stream| stream.try_clone().unwrap());
-                    thread::spawn(move || io::copy(&mut from, &mut to));
-                }
-                open.extend([near, far]);
-            }
-        });
-        own
-    }
-
-    fn cut(&self) {
-        self.0.lock().unwrap().take().unwrap().iter().for_each(|stream| _ = stream.shutdown(Shutdown::Both));
-    }
-}
-
-/// Runs a node from a copy of the directory, in which `port_of` has changed the nodes' ports.
-fn run_apart(cluster: &Cluster, name: &str, port_of: impl Fn(&str, u16) -> u16) -> Restarted {
-    let (dir, node) = (cluster.dir.path(), cluster.node(name));
-    node.kill();
-    until("it has stopped", || (!node.is_running()).then_some(()));
-    let apart = dir.join(format!("apart-{name}"));
-    fs::create_dir(&apart).unwrap();
-    let files = ["genesis.json", "population.json", "keys"].map(|file| dir.join(file));
-    exits(0, Command::new("cp").arg("-r").args(files).arg(&apart));
-    let mut config: toml::Table = fs::read_to_string(dir.join("config.toml")).unwrap().parse().unwrap();
-    for node in config["nodes"].as_array_mut().unwrap() {
-        let [port, metrics_port] = ["port", "metrics_port"].map(|key| node[key].as_integer().unwrap() as u16);
-        let other = node["name"].as_str().unwrap();
-        let metrics_port = if other == name { metrics_port + 50 } else { metrics_port };
-        node["port"] = i64::from(port_of(other, port)).into();
-        node["metrics_port"] = i64::from(metrics_port).into();
-    }
-    fs::write(apart.join("config.toml"), config.to_string()).unwrap();
-    Restarted(flotilla(&["node", "--name", name, "--dir"]).arg(apart).stderr(Stdio::null()).spawn().unwrap())
-}
-
-#[test]
-#[should_panic(expected = "N25:")]
-fn known_n25_a_chain_node_that_is_cut_off_through_a_restore_is_not_believed() {
-    let mut cluster = small(&["--state-slots", "4096"]);
-    let (dir, link) = (cluster.dir.path().to_owned(), Link(Arc::new(Some(Vec::new()).into())));
-    let final_slot = |cluster: &Cluster| cluster.status()["final_slot"].as_u64();
-    let moved = |name: &str, port| if name == "chain-0" { port + 50 } else { port };
-    let _stale = run_apart(&cluster, "chain-0", |name, port| {
-        if name.starts_with("log") { link.to(port) } else { moved(name, port) }
-    });
-    let (signed, gateway) = (payment(0, 0, 1, 1), cluster.gateway(0));
-    until("there is a history", || (final_slot(&cluster)? > 3).then_some(()));
-    let slot = slot_of(&until("it has a receipt", || gateway.offer(&signed)));
-    until("the node has it", || {
-        dir.join(format!("apart-chain-0/data/chain-0/store/blocks/{}", slot + 6)).exists().then_some(())
-    });
-    link.cut();
-
-    assert!(cluster.stop());
-    fs::remove_dir_all(dir.join("data")).unwrap();
-    for folder in fs::read_dir(dir.join("archive")).unwrap().flatten() {
-        (slot..slot + 1_000)
-            .for_each(|slot| _ = fs::remove_file(folder.path().join(format!("{slot:012}.record"))));
-    }
-    exits(0, &mut cluster.command(&["restore"]));
-    cluster.resume(&[]);
-    // A gateway holds the last 16 final slots itself.
-    until("the slot is old", || (final_slot(&cluster)? > slot + 20).then_some(()));
-    let _gateway = run_apart(&cluster, "gateway-1", moved);
-    let (gateway, params) = (
-        Http::new(&cluster.url(1), Duration::from_secs(30)),
-        json!([dev_accounts()[0].address, format!("{slot:#x}")]),
-    );
-    until("it serves", || cluster.gateway(1).answers().then_some(()));
-    cluster.node("chain-1").kill();
-    let is_wrong = || {
-        gateway
-            .call::<Value>(Some(signed.home), "eth_getTransactionCount", params.clone())
-            .is_ok_and(|count| count != "0x0")
-    };
-    assert!(!within(10, is_wrong), "N25: a final block's state has a payment that was given up");
 }

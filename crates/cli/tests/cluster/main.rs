@@ -9,6 +9,7 @@ mod harness;
 mod keys;
 mod known;
 mod load;
+mod missed_restore;
 mod operations;
 mod procedures;
 mod recovery;

@@ -601,15 +601,8 @@ fn one_damaged_frame_does_not_cost_the_rest_of_a_disk() {
 
 #[test]
 fn with_no_archive_a_machine_that_missed_a_restore_does_not_undo_it_by_running_first() {
-    // A slot that only the lost voters knew as final comes back as sealed, with no root until it is verified again.
-    let go_on = |network: &mut Network| {
-        network.go_on();
-        let final_slot = || network.cluster.status()["final_slot"].as_u64();
-        let told = until("it has a status", final_slot);
-        until("chain nodes have had time to hear", || (final_slot()? > told + 4).then_some(()));
-    };
     let mut network = Network::up(&[]);
-    go_on(&mut network);
+    network.go_on();
     assert!(network.cluster.stop());
     network.do_without_archive();
     let [data, missed, current] = ["data", "missed", "current"].map(|name| network.path(name));
@@ -619,11 +612,11 @@ fn with_no_archive_a_machine_that_missed_a_restore_does_not_undo_it_by_running_f
         network.cluster.resume(&[]);
     };
     restore_and_resume(&mut network);
-    go_on(&mut network);
+    network.go_on();
     assert!(network.cluster.stop());
     copy(&data, &missed);
     restore_and_resume(&mut network);
-    go_on(&mut network);
+    network.go_on();
     let last = network.cluster.status()["final_slot"].as_u64().unwrap();
     assert!(network.cluster.stop());
     fs::remove_dir_all(network.path("restore")).unwrap();
@@ -646,7 +639,7 @@ fn with_no_archive_a_machine_that_missed_a_restore_does_not_undo_it_by_running_f
     // The second time, the claims of the first are still there.
     for _ in 0..2 {
         restore_and_resume(&mut network);
-        go_on(&mut network);
+        network.go_on();
         assert!(network.cluster.stop());
     }
     let stale = missed.join("log-0");
@@ -850,4 +843,31 @@ fn records_that_were_given_up_are_not_kept_before_a_long_gap() {
     }
     let printed = network.restore(0, &["--force"]);
     assert!(!network.record(5).exists() && printed.contains("LOST: the records up to slot"), "{printed}");
+}
+
+#[test]
+fn a_slot_that_only_the_lost_voters_knew_as_final_is_served_only_once_it_is_so_again() {
+    // Long slots, so that `up` would be ready well before that.
+    let mut network = Network { cluster: Cluster::up(&["--slot-ms", "2000"]), told: Vec::new() };
+    until("a slot is final", || (network.cluster.status()["final_slot"].as_u64()? > 0).then_some(()));
+    let sealed = network.stop_with_a_sealed_trade();
+    let (data, unaware) = (network.path("data"), network.path("unaware"));
+    copy(&data, &unaware);
+    network.cluster.resume(&[]);
+    let status = network.cluster.gateway(0).reaches("final", &trade(0, 0, 1));
+    let told = network.answers(0);
+    network.stop_once_archived();
+
+    // The chain nodes never heard that it was verified.
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&unaware, &data).unwrap();
+    network.lose_voters();
+    network.do_without_archive();
+    let printed = network.restore(0, &[]);
+    assert!(!printed.contains("LOST") && !printed.contains("with 0 more"), "{printed}");
+    network.cluster.resume(&[]);
+    let gateway = network.cluster.gateway(0);
+    let now = gateway.call(SWAP_ON, "flotilla_getTransactionStatus", json!([sealed["transactionHash"]]));
+    assert_eq!(now["state"], status["state"]);
+    assert_eq!(network.answers(0), told);
 }

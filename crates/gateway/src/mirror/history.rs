@@ -172,6 +172,7 @@ impl Mirror {
             (first.max(stored + 1)..=last).filter_map(|slot| ledger.block(chain, slot)).collect();
         let fetch = move |slot| async move {
             let parts = self.view.shards().parts(chain, slot, None).await?;
+            // Only another history has a block empty that is not, and no node of one is believed.
             if parts.is_empty() {
                 return Ok(None);
             }

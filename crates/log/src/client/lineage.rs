@@ -2,6 +2,9 @@
 
 use super::{LogClient, LogError, Select, follower::persist};
 use flotilla_protocol::{RecordHash, Slot};
+use std::time::Duration;
+
+const RESTORED_POLL: Duration = Duration::from_millis(250);
 
 /// A node that learns this must stop, since all that it keeps may be of a history that was given up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +31,18 @@ impl LogClient {
             Ok(if logged == record { Ok(()) } else { Err(OtherHistory::Record(slot)) })
         };
         persist(compare).await
+    }
+
+    /// Waits until the slots that the last restore brought back as sealed are final. The lost log may have said so already.
+    pub async fn await_restored_slots(&self) {
+        loop {
+            let status = persist(|| self.status()).await;
+            if status.finalized >= status.restored_through() {
+                return;
+            }
+            tracing::info!(slot = status.restored_through(), "waiting for the restored slots to be final");
+            tokio::time::sleep(RESTORED_POLL).await;
+        }
     }
 
     /// Returns if any of this client's followers finds the log on another history. That follower gives no more events.

@@ -1,6 +1,8 @@
 //! Reorgs, and the redo that follows each.
 
-use super::{Applied, Effects, FrameRef, Ledger, Notice, Outcome, Rejection, Sealed};
+use super::{
+    Applied, Effects, FrameRef, Ledger, Notice, Outcome, Rejection, Sealed, restore::restored_through,
+};
 use alloy_primitives::Bytes;
 use flotilla_protocol::{Branch, Event, Redo, RedoSource, Reorg, Rules, Slot, SlotEnv, Tip};
 use serde::{Deserialize, Serialize};
@@ -77,7 +79,7 @@ impl Ledger {
         nonce: u64,
         out: &mut Effects,
     ) -> Outcome {
-        let unfinal = self.sealed_slot() - self.finalized;
+        let unfinal = self.sealed_slot().saturating_sub(self.finalized.max(restored_through(&self.lease)));
         let current = self.tip.env().branch;
         match &self.recovery.reorg {
             Some((reorg, Some(done))) if *done == nonce => Ok(Applied::Reorged(reorg.clone())),

@@ -1,7 +1,7 @@
 //! The ledger of a log that `flotilla restore` has rebuilt.
 
 use super::{
-    Applied, Effects, FrameRef, Ledger, Listing, Outcome, Sealed,
+    Applied, Effects, FrameRef, Ledger, Listing, Outcome, Sealed, Status,
     reorg::{Cause, Recovery},
 };
 use flotilla_protocol::{Branch, Lease, Placement, RecordHeader, Reorg, Slot, SlotEnv, Tip, codec};
@@ -10,6 +10,22 @@ use std::sync::Arc;
 /// A restore cannot know how far the lost log's epochs and indexes had come. So it starts each from its newest slot
 /// times this, which is past all that an earlier start can have reached. It also leaves each log this many Raft terms.
 pub(crate) const RESTORE_STRIDE: u64 = 1 << 24;
+
+/// The newest slot that the last restore brought back, or 0. Clients may have been told that it is final.
+pub(super) fn restored_through(lease: &Lease) -> Slot {
+    lease.epoch / RESTORE_STRIDE
+}
+
+impl Status {
+    pub(crate) fn restored_through(&self) -> Slot {
+        restored_through(&self.lease)
+    }
+
+    /// Whether the log was ever restored or vouched for. Reorgs alone do not take the branch this high.
+    pub fn may_have_gone_back(&self) -> bool {
+        self.branch >= RESTORE_STRIDE
+    }
+}
 
 impl Ledger {
     /// What a reorg back to this record would redo, and the frames for that. `None` if no reorg could end there.
@@ -85,5 +101,28 @@ impl Ledger {
         }
         let digest = codec::hash_bytes(&self.encode());
         (1 + u64::from(u32::from_be_bytes([digest[0], digest[1], digest[2], digest[3]]))) * RESTORE_STRIDE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::Rejection, *};
+    use crate::ledger::SlotInfo;
+    use flotilla_protocol::Params;
+
+    #[test]
+    fn the_operator_cannot_reorg_a_restored_slot_which_may_have_been_final() {
+        let params = Params { chains: 1, ..Params::default() };
+        let mut tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
+        let [newest, first, second] = [true, false, false].map(|is_final| Listing {
+            info: SlotInfo { header: tip.seal(0).into(), roots: None, is_final },
+            frames: [].into(),
+        });
+        let placement = Placement { version: 1, holders: Vec::new(), splits: Vec::new() };
+        let mut ledger =
+            Ledger::genesis(params, Vec::new()).restored(1, newest, vec![first, second], None, placement);
+        let mut reorg = |depth| ledger.inject(ledger.branch(), depth, Vec::new(), 7, &mut Effects::default());
+        assert_eq!(reorg(1), Err(Rejection::TooDeep { unfinal: 0 }));
+        assert!(reorg(0).is_ok());
     }
 }
