@@ -8,6 +8,9 @@ use crate::{findings::report, ledger::Point};
 use flotilla_load::history::Micros;
 use flotilla_protocol::{Branch, Slot};
 
+/// Reorgs raise the branch by one each. A vouch is one reorg that raises it by at least this.
+const LEAP: Branch = 1 << 24;
+
 /// A place where the final records change branch. It may stand for several reorgs, each undoing the last.
 pub struct Fork {
     /// The newest slot that stayed.
@@ -41,11 +44,16 @@ impl Forks {
         let first_head = history.heads.iter().map(|head| head.branch).min();
         let at_start =
             first_head.or(ledger.record(history.first_slot).map(|record| record.branch)).unwrap_or(0);
-        for fork in self.0.iter().filter(|fork| fork.branch > at_start && history.covers(fork.slot + 1)) {
-            let Fork { slot, branch, known_by, .. } = *fork;
+        let (mut previous, mut begun) = (at_start, 0);
+        for &Fork { slot, branch, known_by, .. } in self.0.iter().filter(|fork| fork.branch > at_start) {
+            let rise = branch.saturating_sub(std::mem::replace(&mut previous, branch));
+            begun += if rise < LEAP { rise } else { 1 };
+            if !history.covers(slot + 1) {
+                continue;
+            }
             let caused =
                 history.faults.iter().filter(|fault| fault.reorgs && fault.start <= known_by).count();
-            if branch - at_start > caused as u64 {
+            if begun > caused as u64 {
                 report!(
                     tally,
                     BranchWithoutReorg,

@@ -225,6 +225,23 @@ fn a_receipt_that_changes_with_no_reorg() {
 }
 
 #[test]
+fn a_vouchs_branch_counts_as_one_reorg() {
+    let vouched = |is_marked: bool| {
+        then(|run| {
+            run.reorg_by(run.network.clone(), 1 << 51);
+            let mark = run.items.iter().rposition(|item| matches!(item, Item::Fault(_))).unwrap();
+            if !is_marked {
+                run.items.remove(mark);
+            }
+            run.seal(2);
+            run.reorg(run.network.clone());
+        })
+    };
+    assert_finds(&vouched(true), &[]);
+    assert_finds(&vouched(false), &[BranchWithoutReorg]);
+}
+
+#[test]
 fn a_reorg_that_nobody_caused_or_heard_of() {
     assert_finds(&without(|item| matches!(item, Item::Fault(_))), &[BranchWithoutReorg]);
     assert_finds(&without(|item| matches!(item, Item::Reorg(_))), &[RevocationHidden]);

@@ -210,10 +210,15 @@ impl Run {
 
     /// Goes back to a copy of the network that was taken when a slot had just opened.
     pub fn reorg(&mut self, fork: Network) {
+        self.reorg_by(fork, 1);
+    }
+
+    /// The same, with a branch that is so much higher.
+    pub fn reorg_by(&mut self, fork: Network, rise: u64) {
         let dropped =
             self.network.sealed[fork.sealed.len()..].iter().map(|slot| slot.record.header.hash()).collect();
         self.network = fork;
-        self.network.header().env.branch += 1;
+        self.network.header().env.branch += rise;
         self.fault("reorg", "");
         let notice =
             ReorgNotice { at: self.tick(), gateway: 0, fork: self.network.sealed.len() as Slot, dropped };
