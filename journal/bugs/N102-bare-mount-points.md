@@ -6,8 +6,11 @@
 
 **Fix.** The writer leaves a file with a random name, which the reader must see before and after it reads, and removes. Nodes on one machine share even a bare mount point, so nothing is written without the network's folder once a record is archived.
 
-**Left.** A log on one machine whose mount is missing before its first record is archived, or whose mount point has that folder from an earlier release.
+A directory under a mount point that `/etc/fstab` lists, and that is not mounted, is neither read nor written. That covers a new log, and `restore`. Each use of the directory reads that file.
+A marker file in the archive was rejected: whoever makes it can lack the mount too, and setups that follow 0.2.0's manual have none.
+
+**Left.** A log on one machine whose mount is not in `/etc/fstab` and is missing before its first record is archived, or whose mount point has that folder from an earlier release.
 Nothing on the machine tells that from a plain directory. Once the mount is there, voters now [make the folder](N145-empty-archive-not-written.md) and write again what any node still has.
 `known_n102_a_new_log_on_one_machine_archives_nothing_under_a_bare_mount_point` shows it.
 
-**Tests.** `nodes_that_each_have_a_copy_under_a_bare_mount_point_do_not_confirm_one_another`. Each write to a directory makes and removes one empty file.
+**Tests.** `nodes_that_each_have_a_copy_under_a_bare_mount_point_do_not_confirm_one_another` and `a_mount_point_that_fstab_lists_is_neither_read_nor_written_while_it_is_bare`. Each write to a directory makes and removes one empty file.

@@ -42,6 +42,8 @@ pub enum ArchiveError {
     Credentials,
     #[error("the archive's directory {} does not exist; mount it, or create it if the archive is new or has been replaced", .0.display())]
     NoDirectory(PathBuf),
+    #[error("the archive's directory is under {}, which /etc/fstab lists but is not mounted", .0.display())]
+    NotMounted(PathBuf),
     #[error("the archive failed: {0}")]
     Store(#[from] object_store::Error),
     #[error("the archive does not answer")]

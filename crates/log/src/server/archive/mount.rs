@@ -34,12 +34,9 @@ impl Archive {
     }
 
     pub(super) async fn check_directory(&self) -> Result<(), ArchiveError> {
-        let Some(directory) = self.volume.as_ref().map(|volume| &volume.directory) else { return Ok(()) };
-        let found = self.in_turn(tokio::fs::metadata(directory.clone())).await?;
-        found
-            .is_ok_and(|found| found.is_dir())
-            .then_some(())
-            .ok_or(ArchiveError::NoDirectory(directory.clone()))
+        let Some(volume) = self.volume.clone() else { return Ok(()) };
+        let checking = async { tokio::task::spawn_blocking(move || volume.resolve()).await };
+        self.in_turn(checking).await?.map_err(object_store::Error::from)?.map(drop)
     }
 
     /// A network's first records make its folder. After those, a directory without it may be a bare mount point.

@@ -2,7 +2,7 @@
 
 use super::{
     Archive, ArchiveError, BULK_TIMEOUT,
-    volume::{MOUNT_TABLE, Volume},
+    volume::{FSTAB, MOUNT_TABLE, Volume},
 };
 use flotilla_protocol::{Params, RecordHeader, cluster::Cluster};
 use object_store::{
@@ -78,7 +78,8 @@ impl Archive {
         };
         let folders: Vec<_> = parsed.path().split('/').filter(|folder| !folder.is_empty()).collect();
         let root = Path::from_url_path(folders.join("/")).map_err(|error| unusable(&error))?;
-        let volume = directory.map(|directory| Volume::new(directory, MOUNT_TABLE.into()).into());
+        let volume =
+            directory.map(|directory| Volume::new(directory, MOUNT_TABLE.into(), FSTAB.into()).into());
         Ok(Self { bulk, volume, own_thread: true, ..Self::new(store, root, params) })
     }
 

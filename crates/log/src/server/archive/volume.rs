@@ -12,14 +12,17 @@ use std::{
 use tokio::{sync::Semaphore, time::sleep};
 
 pub(super) const MOUNT_TABLE: &str = "/proc/self/mountinfo";
+pub(super) const FSTAB: &str = "/etc/fstab";
 /// Each takes one of the threads that the node's own disk needs too.
 const CALLS_AT_ONCE: usize = 64;
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Volume {
     /// It may be a mount, so it is never created.
-    pub directory: PathBuf,
+    directory: PathBuf,
     table: PathBuf,
+    /// Says what should be mounted.
+    fstab: PathBuf,
     state: Mutex<State>,
 }
 
@@ -54,11 +57,24 @@ fn mount_of(table: &Path, path: &Path) -> Option<Mount> {
     around.max_by_key(|mount| mount.point.as_os_str().len())
 }
 
+/// The innermost mount point around `path` that `fstab` lists.
+fn declared_point(fstab: &Path, path: &Path) -> Option<PathBuf> {
+    let fstab = fs::read(fstab).ok()?;
+    let fstab = String::from_utf8_lossy(&fstab);
+    let entries = fstab.lines().filter(|line| !line.trim_start().starts_with('#'));
+    let points =
+        entries.filter_map(|line| Some(PathBuf::from(line.split_whitespace().nth(1)?.replace(r"\040", " "))));
+    // A container or chroot need not show its root as a mount.
+    points
+        .filter(|point| point.parent().is_some() && path.starts_with(point))
+        .max_by_key(|point| point.iter().count())
+}
+
 impl Volume {
-    pub fn new(directory: PathBuf, table: PathBuf) -> Self {
+    pub fn new(directory: PathBuf, table: PathBuf, fstab: PathBuf) -> Self {
         let (mount, turns) = (mount_of(&table, &directory), Semaphore::new(CALLS_AT_ONCE).into());
         let state = State { resolved: directory.clone(), mount, turns, home: None }.into();
-        Self { directory, table, state }
+        Self { directory, table, fstab, state }
     }
 
     pub fn turns(&self) -> Arc<Semaphore> {
@@ -86,11 +102,24 @@ impl Volume {
         }
     }
 
+    /// Blocks. The directory with no symbolic links, unless it is missing or is known to lack its mount.
+    pub fn resolve(&self) -> Result<PathBuf, ArchiveError> {
+        let resolved = self.directory.canonicalize().ok().filter(|resolved| resolved.is_dir());
+        let resolved = resolved.ok_or_else(|| ArchiveError::NoDirectory(self.directory.clone()))?;
+        let is_bare = |point: &PathBuf| {
+            mount_of(&self.table, &resolved).is_some_and(|mount| !mount.point.starts_with(point))
+        };
+        match declared_point(&self.fstab, &resolved).filter(is_bare) {
+            Some(point) => Err(ArchiveError::NotMounted(point)),
+            None => Ok(resolved),
+        }
+    }
+
     /// Blocks. Makes a missing folder only if the directory is no bare mount point: it is the very one that had the
     /// folder, or a file system is mounted on it.
     pub fn require_folder(&self, name: &str) -> Result<(), ArchiveError> {
         let absent = |_| ArchiveError::NoDirectory(self.directory.clone());
-        let resolved = self.directory.canonicalize().map_err(absent)?;
+        let resolved = self.resolve()?;
         let identity = || fs::metadata(&resolved).map(|found| (found.dev(), found.ino())).map_err(absent);
         let (before, folder) = (identity()?, resolved.join(name));
         if !folder.is_dir() {
@@ -123,9 +152,14 @@ mod tests {
 
     /// An empty directory, and a table that has only the root.
     fn archive() -> (Archive, TempDir, NamedTempFile) {
+        archive_with_fstab(Path::new("/dev/null"))
+    }
+
+    fn archive_with_fstab(fstab: &Path) -> (Archive, TempDir, NamedTempFile) {
         let (dir, table) = (TempDir::new().unwrap(), NamedTempFile::new().unwrap());
         fs::write(&table, "1 0 8:1 / / rw\n").unwrap();
-        let volume = Some(Volume::new(dir.path().canonicalize().unwrap(), table.path().into()).into());
+        let volume =
+            Some(Volume::new(dir.path().canonicalize().unwrap(), table.path().into(), fstab.into()).into());
         let memory = Arc::new(object_store::memory::InMemory::new());
         (Archive { volume, ..Archive::new(memory, "".into(), &Params::default()) }, dir, table)
     }
@@ -145,6 +179,25 @@ mod tests {
         mount(&table, 3, "/", &dir);
         archive.check_mounted().await.unwrap();
         assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_mount_point_that_fstab_lists_is_neither_read_nor_written_while_it_is_bare() {
+        let fstab = NamedTempFile::new().unwrap();
+        let (archive, dir, table) = archive_with_fstab(fstab.path());
+        let point = dir.path().canonicalize().unwrap();
+        let entry = format!("nas:/records\t{}/ nfs nofail 0 0", point.display());
+        fs::write(&fstab, format!("/dev/sda1 / ext4\n#{entry}\n")).unwrap();
+        archive.slots().await.unwrap();
+
+        fs::write(&fstab, format!("/dev/sda1 / ext4\n{entry}\n")).unwrap();
+        fs::create_dir(point.join(archive.prefix.filename().unwrap())).unwrap();
+        let written = archive.leave("claims", 1, &()).await.map(drop);
+        for refused in [archive.slots().await.map(drop), written, archive.check_mounted().await] {
+            assert!(matches!(&refused, Err(ArchiveError::NotMounted(bare)) if *bare == point), "{refused:?}");
+        }
+        mount(&table, 2, "/", &dir);
+        archive.slots().await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
