@@ -28,7 +28,7 @@ the whole frames of a slot that is not whole, and what an earlier redo still owe
 a lost block's hash with fewer transactions. The test is `the_open_slots_transactions_that_a_disk_still_has_are_redone`.
 
 **Still lost:** transactions in frames that no disk has, or that no voter's ledger lists. A frame alone does not show that it was ever committed. With no
-archive, chain nodes keep only `blocks_mib` of blocks, so older records are gone with the log's disks, though the state is not.
+archive, chain nodes keep only `blocks_mib` of blocks, so older records are gone with the log's disks, though the state is not. `known_k1_…` and `known_k4_…` show both.
 
 **Tests,** in `crates/cli/tests/cluster/restore.rs`: `chain_nodes_make_up_for_what_the_archive_lacks`,
 `voters_disks_make_up_for_what_the_archive_lacks`, `machines_put_together_what_none_has_whole`,

@@ -8,4 +8,7 @@
 
 **Test.** `restore_refuses_a_config_from_before_the_archive_was_added` in `crates/cli/tests/cluster/upgrade.rs`.
 
-**Left** (`known_n153_…`), which is the case that the tester ran. A store shows that only some 300 slots after genesis, and does not name the archive. Otherwise the machines' `restored to` lines differ, and the message names the config.
+That shows only some 300 slots after genesis, and the tester's cluster was younger. So a chain node also asks the log every 3 s, until it sees the archived slot rise, and then leaves `store/has-archive`.
+The test is `a_young_clusters_store_shows_that_a_config_with_no_archive_is_stale`.
+
+**Left** (`known_n153_…`). A young store that has not run for some 6 s, under this release, beside a log that archives. Nothing on its machine has heard of the archive then. The machines' `restored to` lines differ, and the message names the config.

@@ -7,6 +7,8 @@
 **Fix.** No seal while `max_unfinal_slots` are unfinal. That is over the finality depth, so finality needs none. A cluster that an earlier release left with more simply seals again once it is under the limit.
 The log still takes such seals, because its old entries must apply as they did.
 
+**Left** (`known_n48_…`). A cluster that an earlier release left with over about 14,000. A follower's first reply would have to come in pages, and that is not built.
+
 **Test.** `with_the_unfinal_window_full_it_refuses_work_and_seals_no_more`, which used to demand the opposite.
 
 **Cost.** Block numbers stand still in a stall, and a read that names the open block times out.

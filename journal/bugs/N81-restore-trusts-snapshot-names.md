@@ -13,3 +13,4 @@ chain nodes will need in its place, and writes damaged or missing ones again fro
 **Cost.** Each run of `restore` reads every shard's snapshot once, and all records since, on machines with no voter too.
 
 While an index is rebuilt, lookups that need the lost part fail, and never say "unknown". That stays: the answer is then only in the records, and reading those is the rebuild.
+`an_index_that_the_archive_has_lost_or_damaged_is_rebuilt_from_the_records` checks every answer that is given meanwhile, and `known_n81_…` shows the failures.

@@ -12,6 +12,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K14: a block's `stateRoot` changes under its hash (open)](K14-state-root.md)
 - [K19: clients can take a gateway past its 1 GiB (partly fixed)](K19-gateway-memory.md)
 - [K15 and K16: a transaction that crashed the builder crashed its successors (fixed in part)](K15-crash-passes-on.md)
+- [K20: the archive grows for ever (open)](K20-growth.md)
 - [K21: a failing disk killed a chain node with SIGBUS](K21-sigbus.md)
 - [K22: with three voters, a restart while another is down stops the log (open)](K22-restart-beside-a-dead-voter.md)
 - [K23: an engine fault outside programs survived a rejected record (fixed in part)](K23-engine-fault-survives.md)
@@ -193,4 +194,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N191: with syncs of 800 ms or more an election takes over 10 s (open)](N191-slow-election.md)
 - [N216: one unanswered upload on each log node stopped archiving for an hour](N216-unanswered-upload.md)
 - [N217: `verify --gateway` called an honest record invalid after a reorg](N217-verify-across-a-reorg.md)
+- [N192: a chain node's start deleted the last copy of final slots](N192-start-deletes-last-copy.md)
 - [N200: a final block read as unverified after a restore that lost nothing](N200-final-slot-restored-as-sealed.md)
+- [N201: a second restore demanded `--force` for slots that were already given up](N201-claim-with-no-header.md)
+- [N202: `check` took a vouch for 2⁵¹ reorgs](N202-vouch-counted-as-many-reorgs.md)
+- [N203: `revoke --reissue` gave no way on if the log was down and the key's file deleted](N203-reissue-with-no-key-file.md)

@@ -3,14 +3,18 @@
 use crate::{
     READ_WINDOW,
     error::Failure,
+    files::StoreDir,
     in_thread,
     index::{Archiver, CHUNK_ROWS, Chunk, Manifest},
     keeper::Keeper,
     snapshot,
 };
+use flotilla_log::LogClient;
 use flotilla_protocol::{Placement, Shard, Slot};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use tokio::time::sleep;
 
+const NOTE_PAUSE: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(500);
 /// After a failure of the archive, or while the log has not archived the slots in question.
 const ARCHIVE_PAUSE: Duration = Duration::from_secs(10);
@@ -19,7 +23,7 @@ const ARCHIVE_PAUSE: Duration = Duration::from_secs(10);
 pub struct Archivist<'a> {
     keeper: &'a Keeper,
     is_cache_due: bool,
-    /// The shards whose manifests name a lost chunk, each with as much of a new one as is made.
+    /// The shards whose manifests are doubted or name a lost chunk, each with as much of a new one as is made.
     rebuilding: BTreeMap<Shard, Manifest>,
     /// Those that keep failing go last, so that they hold up no other.
     failures: BTreeMap<Shard, u64>,
@@ -39,6 +43,9 @@ impl<'a> Archivist<'a> {
         let wholes = stored.shards.iter().filter(|shard| !is_part(shard));
         let shards = Vec::from_iter(wholes.flat_map(|&shard| history.archived_parts(shard)));
         drop(stored);
+        for &shard in shards.iter().filter(|&&shard| history.manifest(shard).is_doubted) {
+            self.rebuilding.entry(shard).or_default();
+        }
         let archiver =
             Archiver { log: &self.keeper.log, history: &history, dir: &dir, chunk_rows: CHUNK_ROWS };
         let failure = match self.step(&archiver, placement, &shards, slot).await {
@@ -164,4 +171,17 @@ impl<'a> Archivist<'a> {
         }
         Ok(Duration::ZERO)
     }
+}
+
+/// Leaves a note in the store once the log is seen to archive, for a `restore` whose config is from before that.
+pub async fn note_archive(log: &LogClient, dir: StoreDir) -> crate::error::Result<Infallible> {
+    let (mut first, mut is_noted) = (None, dir.archive_note().exists());
+    while !is_noted {
+        sleep(NOTE_PAUSE).await;
+        // A restore can leave this above zero in a log that has no archive.
+        let Ok(archived) = log.status().await.map(|status| status.archived) else { continue };
+        is_noted = archived > *first.get_or_insert(archived);
+    }
+    in_thread(move || dir.write_archive_note()).await?;
+    std::future::pending().await
 }

@@ -3,11 +3,13 @@
 //! ```text
 //! store/history/     the newest final slot, recent writes and the recent transaction index
 //! store/prunings     a count that the history must have reached
+//! store/has-archive  there once the log has been seen to archive
 //! store/tables/      one table for each tablet
 //! store/index/       some chunks of the archived index
 //! store/blocks/      one file for each recent slot
 //! store/records/     one file for each recent slot
 //! store/witnesses/   one file for each recent slot
+//! store/leftovers/   the last three folders' files that were not final at the start, until the node has caught up
 //! incoming/          a store that is being built, and becomes `store` by one rename
 //! ```
 
@@ -84,6 +86,24 @@ impl StoreDir {
         let write = |mut file: File| write_footer(&mut file, 0, &count).and_then(|()| file.sync_all());
         File::create(&draft).and_then(write).at(&draft)?;
         replace(&draft, &draft.with_extension(""))
+    }
+
+    /// An empty file, which shows that the cluster has an archive.
+    pub fn archive_note(&self) -> PathBuf {
+        self.0.join("has-archive")
+    }
+
+    pub fn write_archive_note(&self) -> Result<()> {
+        let note = self.archive_note();
+        File::create(&note).at(&note).and_then(|_| sync(&self.0))
+    }
+
+    pub fn leftovers(&self) -> Self {
+        Self(self.0.join("leftovers"))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
     }
 
     pub fn blocks(&self) -> PathBuf {

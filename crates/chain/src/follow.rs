@@ -70,6 +70,7 @@ fn take_steps(
             }
             Step::Base(..) => _ = caught_up.send_replace(false),
             Step::CaughtUp => {
+                ledger.remove_leftovers()?;
                 tracing::info!(final_slot = ledger.final_slot(), "caught up with the log");
                 caught_up.send_replace(true);
             }

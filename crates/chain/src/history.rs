@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `head` | `head` | the store's version, then [`Head`] |
 //! | `head` | `index`, shard | the [`Manifest`] of its archived index |
+//! | `head` | `trusted`, shard | that manifest's last slot, unless release 0.2.0 wrote it |
 //! | `head` | `prunings` | how often rows of the index have been removed |
 //! | `writes` | tablet, slot | [`SlotWrites`], until a table holds them |
 //! | `index` | chain, the first 16 bytes of a transaction's hash, and 0 for its entry or n for its nth listing as dropped. Past 255, that byte is 255 and n follows in two more | [`Location`], until a manifest has it |
@@ -36,6 +37,7 @@ const STORE_VERSION: u8 = 5;
 const UNPLACED_VERSION: u8 = 4;
 const HEAD_KEY: &str = "head";
 const MANIFEST_KEY: &[u8] = b"index";
+const TRUSTED_KEY: &[u8] = b"trusted";
 const PRUNINGS_KEY: &str = "prunings";
 const REMOVALS_AT_ONCE: usize = 16 << 10;
 /// The least that the database allows. A restart replays this much.
@@ -98,6 +100,10 @@ fn writes_key(shard: Shard, slot: Slot) -> Vec<u8> {
 /// Version 4 had the slot's first byte, which is 0, in place of the last.
 fn shard_key(shard: Shard) -> [u8; 3] {
     [shard.chain.number(), shard.index, shard.bits + 1]
+}
+
+fn trusted_key(shard: Shard) -> Vec<u8> {
+    [TRUSTED_KEY, &shard_key(shard)].concat()
 }
 
 fn listing_key(chain: Chain, prefix: &Prefix, listing: u16) -> Vec<u8> {
@@ -175,8 +181,10 @@ impl History {
         let apart = KvSeparationOptions::default().compression(CompressionType::None);
         let (head, mut manifests) = (database.keyspace("head", rows)?, BTreeMap::new());
         for row in head.prefix(MANIFEST_KEY) {
-            let (shard, manifest) = decode(&row.value()?)?;
-            manifests.insert(shard, manifest);
+            let (shard, mut manifest): (_, Manifest) = decode(&row.value()?)?;
+            let trusted = head.get(trusted_key(shard))?.map_or(Ok(0), |through| decode(&through))?;
+            manifest.is_doubted = manifest.through != trusted;
+            manifests.insert(shard, Arc::new(manifest));
         }
         if prunings_in(&head)? < dir.prunings()? {
             return Err(Error::corrupt(&dir.history()));
@@ -302,6 +310,12 @@ impl History {
             .unwrap_or_default()
     }
 
+    pub fn doubted_manifests(&self) -> Vec<(Shard, Manifest)> {
+        let manifests = self.manifests.lock();
+        let doubted = manifests.iter().filter(|(_, manifest)| manifest.is_doubted);
+        doubted.map(|(shard, manifest)| (*shard, Manifest::clone(manifest))).collect()
+    }
+
     pub fn has_archived_rows(&self) -> bool {
         self.manifests.lock().values().any(|manifest| manifest.through > 0)
     }
@@ -321,6 +335,8 @@ impl History {
             [MANIFEST_KEY, &shard_key(shard)].concat(),
             codec::encode(&(shard, &manifest)),
         );
+        let trusted = if manifest.is_doubted { 0 } else { manifest.through };
+        batch.rows.insert(&self.head, trusted_key(shard), codec::encode(&trusted));
         batch.commit()?;
         self.manifests.lock().insert(shard, manifest.into());
         Ok(())
@@ -367,6 +383,7 @@ impl History {
         let is_foreign = |shard: &Shard| !tablets.iter().any(|tablet| tablet.overlaps(*shard));
         for (shard, _) in self.manifests.lock().extract_if(.., |shard, _| is_foreign(shard)) {
             batch.rows.remove(&self.head, [MANIFEST_KEY, &shard_key(shard)].concat());
+            batch.rows.remove(&self.head, trusted_key(shard));
         }
         batch.commit()?;
         self.count_pruning()?;

@@ -31,6 +31,7 @@ mod history;
 mod index;
 mod keeper;
 mod ledger;
+mod leftovers;
 mod os;
 mod proof;
 mod readiness;
@@ -135,7 +136,7 @@ pub async fn run_tuned(node: Node, genesis: Arc<dyn GenesisState>, index_slots: 
 }
 
 async fn work(keeper: Keeper, disk: Option<ChainDisk>, publisher: follow::Publisher) -> Result<()> {
-    // Opening the store drops its slots that are not final. If the log is lost, `restore` needs them.
+    // Nothing is served from a store of another history, and nothing in it is changed.
     if let Some(disk) = disk.filter(|disk| !disk.shards.is_empty()) {
         keeper.log.confirm_final(disk.slot, disk.record).await?;
     }
@@ -149,10 +150,12 @@ async fn work(keeper: Keeper, disk: Option<ChainDisk>, publisher: follow::Publis
         Ledger::open(settings)
     })
     .await?;
+    index::clear_doubts(&keeper.log, ledger.stored().history).await?;
     keeper.learn_placement().await;
     let (caught_up, progress) = watch::channel(false);
     tokio::select! {
         stopped = serve(ledger, &keeper, publisher, caught_up) => stopped,
+        Err(failure) = archivist::note_archive(&keeper.log, StoreDir::of(&keeper.settings.data_dir)) => Err(failure),
         never = readiness::report(&keeper.node, keeper.placements.clone(), keeper.published.clone(), progress) => match never {},
     }
 }

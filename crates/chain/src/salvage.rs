@@ -7,6 +7,7 @@ use crate::{
     history::History,
     records,
     snapshot::{self, Snapshot, snapshot_folder},
+    window::slots_in,
     witnesses,
 };
 use flotilla_log::{
@@ -18,7 +19,7 @@ use flotilla_log::{
 };
 use flotilla_protocol::{FINALITY_DEPTH, RecordHash, Shard, Slot};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::{collections::BTreeSet, fs};
+use std::collections::BTreeSet;
 
 const OBJECTS_AT_ONCE: usize = 8;
 
@@ -29,7 +30,7 @@ pub struct ChainDisk {
     pub slot: Slot,
     pub record: RecordHash,
     pub shards: Vec<Shard>,
-    /// Whether some of its index has gone to an archive, which shows that the cluster has one.
+    /// Whether it shows that the cluster has an archive.
     pub has_archive: bool,
 }
 
@@ -40,7 +41,8 @@ impl ChainDisk {
             return Ok(None);
         }
         let history = History::open(&dir, settings.budget)?;
-        let (head, has_archive) = (history.head()?, history.has_archived_rows());
+        let (head, has_archive) =
+            (history.head()?, history.has_archived_rows() || dir.archive_note().exists());
         Ok(Some(Self {
             dir,
             slot: head.slot,
@@ -68,10 +70,9 @@ impl ChainDisk {
         Self { slot, record, ..disk }
     }
 
-    /// Those that it has blocks of, in no order. Some are not final.
+    /// Those that it has blocks of, in no order and some twice. Some are not final.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        let files = fs::read_dir(self.dir.blocks()).into_iter().flatten().flatten();
-        files.filter_map(|file| file.file_name().to_str()?.parse().ok())
+        slots_in(&self.dir.blocks()).chain(slots_in(&self.dir.leftovers().blocks()))
     }
 
     pub fn header(&self, slot: Slot) -> Option<SlotInfo> {
@@ -80,11 +81,19 @@ impl ChainDisk {
 
     /// Leaves out what is damaged, since another disk may have it.
     pub fn remains(&self, slot: Slot) -> Remains {
+        let mut remains = self.remains_in(&self.dir, slot);
+        if slot > self.slot {
+            remains.merge(self.remains_in(&self.dir.leftovers(), slot));
+        }
+        remains
+    }
+
+    fn remains_in(&self, dir: &StoreDir, slot: Slot) -> Remains {
         let mut remains = Remains::default();
-        remains.headers.extend(self.header(slot));
-        remains.blocks = blocks::read_all(&self.dir, slot).unwrap_or_default();
+        remains.headers.extend(records::read(dir, slot, self.slot).ok().flatten());
+        remains.blocks = blocks::read_all(dir, slot).unwrap_or_default();
         if remains.headers.is_empty()
-            && let Ok(Some((record, witnesses))) = witnesses::read_all(&self.dir, slot)
+            && let Ok(Some((record, witnesses))) = witnesses::read_all(dir, slot)
         {
             let (is_final, blocks) = (slot <= self.slot, remains.blocks.clone());
             remains.unheaded.push(Unheaded { record, is_final, blocks, witnesses });

@@ -1,7 +1,7 @@
 //! Windows: directories with one file for each recent slot. A file is some checksummed pieces and a footer.
 //!
 //! A file is written when its record is sealed, and synced before its slot is stored as final. A start
-//! removes the files of later slots, so none that a crash tore is ever read.
+//! [sets aside](crate::leftovers) the files of later slots, so none that a crash tore is ever read.
 
 use crate::{
     error::{At, Error, Result},
@@ -32,6 +32,12 @@ pub struct Extent {
 
 fn path_of(dir: &Path, slot: Slot) -> PathBuf {
     dir.join(slot.to_string())
+}
+
+/// The slots that have a file, in no order. None if the directory cannot be read.
+pub fn slots_in(dir: &Path) -> impl Iterator<Item = Slot> + use<> {
+    let files = fs::read_dir(dir).into_iter().flatten().flatten();
+    files.filter_map(|file| file.file_name().to_str()?.parse().ok())
 }
 
 pub struct SlotFile {

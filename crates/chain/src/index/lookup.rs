@@ -41,7 +41,8 @@ pub struct Search {
     sought: Sought,
     /// For each series.
     found: [Vec<Location>; 2],
-    elsewhere: Vec<(Series, Chunk)>,
+    /// An error if it needs a manifest that is doubted.
+    elsewhere: Reply<Vec<(Series, Chunk)>>,
 }
 
 impl Finder {
@@ -78,6 +79,11 @@ impl Finder {
         // Rows leave the database only after a manifest has them, so reading in this order misses none.
         let manifest = history.manifest(Shard::of(sought.chain, MAX_SHARD_BITS, &sought.hash));
         found.iter_mut().for_each(|found| found.retain(|location| location.slot > manifest.through));
+        if let Err(doubt) = manifest.check_trusted()
+            && (sought.drops_only || found[Series::Entries as usize].is_empty())
+        {
+            return (Search { sought, found, elsewhere: Err(doubt) }, false);
+        }
         let mut elsewhere = Vec::new();
         for series in [Series::Entries, Series::Drops] {
             let found = &mut found[series as usize];
@@ -94,7 +100,7 @@ impl Finder {
         }
         let has_old_drops = found[Series::Drops as usize].iter().any(|drop| drop.slot <= manifest.through)
             || elsewhere.iter().any(|(series, _)| *series == Series::Drops);
-        (Search { sought, found, elsewhere }, has_old_drops)
+        (Search { sought, found, elsewhere: Ok(elsewhere) }, has_old_drops)
     }
 
     /// `None` if the disk lacks the chunk, or has a damaged one.
@@ -124,7 +130,7 @@ impl Finder {
             let bytes = self.read(&chunk, page.bytes.clone(), |bytes| page.is(bytes), latest_start).await?;
             Ok::<_, ShardError>((series, page.find(&bytes, key).ok_or_else(|| damaged(&chunk))?))
         };
-        for (series, locations) in try_join_all(elsewhere.into_iter().map(find)).await? {
+        for (series, locations) in try_join_all(elsewhere?.into_iter().map(find)).await? {
             found[series as usize].extend(locations);
         }
         let [entries, drops] = found;

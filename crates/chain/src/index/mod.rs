@@ -4,6 +4,7 @@
 //! Runs are merged as they pile up, so their number grows with the logarithm of the network's age. The node's disk
 //! caches the smallest. If the archive loses a chunk, the shard's runs are made again from the records.
 
+mod doubt;
 mod lookup;
 mod rebuild;
 mod run;
@@ -11,11 +12,12 @@ mod run;
 mod tests;
 mod upkeep;
 
+pub use doubt::clear_doubts;
 pub use lookup::{Finder, Suspect};
 pub use run::{CHUNK_ROWS, Chunk, Prefix, Row, prefix_of, prefixes_in};
 pub use upkeep::Archiver;
 
-use flotilla_protocol::{Shard, Slot};
+use flotilla_protocol::{Shard, Slot, rpc::shard::ShardError};
 use run::Run;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +33,9 @@ pub struct Manifest {
     pub through: Slot,
     /// For each series, oldest first.
     runs: [Vec<Run>; 2],
+    /// An earlier release wrote it, and it [may be of a history that was given up](doubt).
+    #[serde(skip)]
+    pub is_doubted: bool,
 }
 
 impl Manifest {
@@ -47,9 +52,15 @@ impl Manifest {
         self.runs.iter().flatten().flat_map(|run| &run.0)
     }
 
+    /// Fails if it must not be used or passed on.
+    pub fn check_trusted(&self) -> Result<(), ShardError> {
+        let cause = "its old index may be from before a restore, and is being rebuilt from the records";
+        if self.is_doubted { Err(ShardError::Failed(cause.into())) } else { Ok(()) }
+    }
+
     /// What a part of its shard needs of it.
     pub fn within(&self, shard: Shard) -> Self {
         let within = |runs: &Vec<Run>| runs.iter().map(|run| run.within(shard)).collect();
-        Self { through: self.through, runs: self.runs.each_ref().map(within) }
+        Self { runs: self.runs.each_ref().map(within), ..*self }
     }
 }

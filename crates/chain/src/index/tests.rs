@@ -16,15 +16,21 @@ use flotilla_protocol::{
 };
 use std::{collections::BTreeMap, fs, ops::Bound};
 
-#[tokio::test(flavor = "multi_thread")]
-async fn every_lookup_matches_the_model_whatever_the_disk_caches() {
-    let (params, [data, archive]) = (Params::default(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+async fn log_with_archive(archive: &tempfile::TempDir) -> TestLog {
+    let params = Params::default();
     let nodes = TestCluster::new(params.clone(), [specs(Role::Log, 3), specs(Role::Chain, 1)].concat());
     let mut cluster = TestLog::stopped(nodes, Default::default());
     cluster.archive = Archive::open(&format!("file://{}", archive.path().display()), None, &params).ok();
     cluster.start_all().await;
     // The first record would make it.
     fs::create_dir(archive.path().join(format!("{:x}", RecordHeader::genesis(&params).hash()))).unwrap();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_lookup_matches_the_model_whatever_the_disk_caches() {
+    let [data, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let cluster = log_with_archive(&archive).await;
     let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
     let (history, chain) = (History::open(&dir, Budget::new(1, 1)).unwrap(), Chain::new(1).unwrap());
     let archiver = Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300 };
@@ -109,4 +115,23 @@ fn every_listing_of_a_dropped_transaction_is_counted() {
     history.set_manifest(shard, super::Manifest { through: 1, ..Default::default() }).unwrap();
     history.prune(shard).unwrap();
     assert_eq!(history.listings(chain, &key).unwrap()[1], [Location { slot: 2, frame: 3 }; 300]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "K20:")]
+async fn known_k20_the_archive_keeps_no_run_that_was_merged() {
+    let [data, archive] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let cluster = log_with_archive(&archive).await;
+    let (log, dir) = (cluster.client("chain-0"), StoreDir::incoming(data.path()).unwrap());
+    let (history, chain) = (History::open(&dir, Budget::new(1, 1)).unwrap(), Chain::new(1).unwrap());
+    let (archiver, shard) =
+        (Archiver { log: &log, history: &history, dir: &dir, chunk_rows: 300 }, Shard::of_block(chain, 0, 0));
+    for slot in 1..=4 {
+        let mut batch = history.batch();
+        batch.index(IndexKey::new(chain, &B256::repeat_byte(slot as u8), 0), Location { slot, frame: 0 });
+        batch.commit().unwrap();
+        history.set_manifest(shard, archiver.extend(shard, slot).await.unwrap()).unwrap();
+    }
+    assert_eq!(history.manifest(shard).chunks().count(), 1);
+    assert_eq!(log.list_objects("index").await.unwrap().len(), 1, "K20: chunks that nothing names stay");
 }

@@ -93,6 +93,7 @@ impl Ledger {
             head.shards = settings.shards.clone();
             dir.migrate(&settings.tablets()).and_then(|()| history.migrate(&head))?;
         }
+        crate::leftovers::set_aside(&dir, head.slot)?;
         let standing = Standing::own(&settings, head.slot)?;
         Self::new(settings, history, head, standing)
     }
@@ -163,6 +164,11 @@ impl Ledger {
             self.standing = Standing::own(&self.settings, self.head.slot)?;
         }
         Ok(())
+    }
+
+    /// For when it has applied every record that the log has.
+    pub(crate) fn remove_leftovers(&self) -> Result<()> {
+        crate::leftovers::remove(&StoreDir::of(&self.settings.data_dir))
     }
 
     /// In ascending order.

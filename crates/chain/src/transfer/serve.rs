@@ -32,7 +32,8 @@ pub fn add_routes(router: Router, service: Service, alarm: Alarm) -> Router {
     router
         .route(move |GetManifest(shard)| {
             let manifest = |stored: Arc<Stored>| {
-                stored.tablets(shard, stored.slot).map(|_| stored.history.manifest(shard).within(shard))
+                let manifest = stored.history.manifest(shard).within(shard);
+                stored.tablets(shard, stored.slot).and(manifest.check_trusted()).map(|()| manifest)
             };
             std::future::ready(indexed.newest().and_then(manifest))
         })

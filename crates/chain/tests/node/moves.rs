@@ -2,7 +2,11 @@
 
 use super::*;
 use alloy_primitives::B256;
-use flotilla_log::LogError;
+use flotilla_log::{
+    LogError,
+    ledger::Listing,
+    server::restore::{NewLog, NewVoter},
+};
 
 const SPLIT: Chain = CHAINS[1].0;
 
@@ -83,6 +87,91 @@ impl Rig {
         rig.wipe("whole").await;
         rig.place(&[("left", &[]), ("right", &[])], true).await;
         rig
+    }
+
+    /// Replaces the log with one that ends at its newest final slot.
+    async fn restore_log(&mut self) {
+        let archived = async {
+            loop {
+                match self.builder.status().await.unwrap() {
+                    status if status.archived == status.finalized => break status.archived,
+                    _ => sleep(Duration::from_millis(10)).await,
+                }
+            }
+        };
+        let slot = tokio::time::timeout(PATIENCE, archived).await.unwrap();
+        let newest = Listing { info: self.builder.header(slot).await.unwrap().unwrap(), frames: [].into() };
+        let cluster = self.log.nodes.cluster.clone();
+        let restored = NewLog::new(&cluster, slot, newest, Vec::new(), None, Vec::new());
+        for voter in cluster.with_role(Role::Log) {
+            self.log.stop_node(&voter.name).await;
+            let data_dir = self.log.nodes.node(&voter.name).data_dir;
+            // The node's last writes outlive it, and hold this lock.
+            let folder = fs::File::open(data_dir.join("log")).unwrap();
+            tokio::task::spawn_blocking(move || folder.lock()).await.unwrap().unwrap();
+            fs::remove_dir_all(&data_dir).unwrap();
+            NewVoter::create(&data_dir).await.unwrap().finish(&cluster, &restored).await.unwrap();
+        }
+        // The old client would tell the log of events that it lacks.
+        self.builder = self.log.client("builder");
+        self.appender = self.builder.appender(self.epoch);
+        self.log.start_all().await;
+        self.epoch =
+            self.builder.take_epoch(self.builder.status().await.unwrap().lease.epoch).await.unwrap().epoch;
+        self.reorg(0).await;
+    }
+
+    /// Leaves a stopped node's manifests as release 0.2.0 did. With `are_stale`, they have none of this history's rows.
+    fn age_manifests(&self, name: &str, are_stale: bool) {
+        let database = fjall::Database::builder(self.store(name).join("history")).open().unwrap();
+        let head = database.keyspace("head", Default::default).unwrap();
+        Vec::from_iter(head.prefix("trusted"))
+            .into_iter()
+            .for_each(|row| head.remove(row.key().unwrap()).unwrap());
+        for (key, row) in Vec::from_iter(head.prefix("index").map(|row| row.into_inner().unwrap())) {
+            let starts_with = |through: &Slot| {
+                all_shards().into_iter().find(|shard| row.starts_with(&codec::encode(&(shard, through))))
+            };
+            let (shard, through) =
+                (1..self.model.newest()).find_map(|through| Some((starts_with(&through)?, through))).unwrap();
+            if are_stale {
+                head.insert(key, codec::encode(&(shard, through, [(); 2].map(|()| Vec::<u8>::new()))))
+                    .unwrap();
+            }
+        }
+        database.persist(fjall::PersistMode::SyncAll).unwrap();
+    }
+
+    /// Asks `whole` for each final transaction until it answers, which it must do rightly. Gives how often it refused.
+    async fn refusals_of_lookups(&self) -> usize {
+        let (last, mut refusals) = (self.wait_for_final("whole").await, 0);
+        let deadline = tokio::time::Instant::now() + PATIENCE;
+        for (slot, part) in (1..=last)
+            .flat_map(|slot| self.model.at(slot).frames.iter().flatten().map(move |part| (slot, part)))
+        {
+            for hash in [part.entries[0].context.hash, part.dropped[0]] {
+                let found = loop {
+                    match self.ask("whole", Locate(vec![Sought::new(part.chain, hash, last)])).await {
+                        Ok(found) => break found[0],
+                        Err(error) => {
+                            assert!(tokio::time::Instant::now() < deadline, "it was not rebuilt: {error}")
+                        }
+                    }
+                    refusals += 1;
+                    sleep(Duration::from_millis(50)).await;
+                };
+                assert_eq!(found.location, Some(Location { slot, frame: part.frame }));
+            }
+        }
+        refusals
+    }
+
+    /// Stops `whole` once each shard's old index is in the archive.
+    async fn stop_once_indexed(&mut self) {
+        let is_indexed =
+            async |rig: &Rig| all_shards().into_iter().all(|shard| !rig.snapshots(shard).is_empty());
+        self.advance_until("each shard has a snapshot", is_indexed).await;
+        self.stop("whole").await;
     }
 
     async fn wipe(&mut self, name: &str) {
@@ -271,8 +360,7 @@ async fn a_snapshot_of_another_history_is_passed_over_and_one_that_names_none_is
     assert!(!flotilla_chain::snapshot_belongs_to("000000000000-0-ab", &record));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_index_that_the_archive_has_lost_or_damaged_is_rebuilt_from_the_records() {
+async fn with_a_lost_index() -> Rig {
     let mut rig = Rig::with_snapshots().await;
     for (place, chunk) in fs::read_dir(rig.archived().join("shards/index")).unwrap().enumerate() {
         let path = chunk.unwrap().path();
@@ -284,19 +372,49 @@ async fn an_index_that_the_archive_has_lost_or_damaged_is_rebuilt_from_the_recor
     }
     rig.start("whole", Filled(0)).await;
     rig.advance(2).await;
-    let last = rig.wait_for_final("whole").await;
-    let blocks = (1..=last).flat_map(|slot| rig.model.at(slot).frames.iter().flatten());
-    let sought = blocks.flat_map(|part| {
-        [part.entries[0].context.hash, part.dropped[0]].map(|hash| Sought::new(part.chain, hash, last))
-    });
-    let deadline = tokio::time::Instant::now() + PATIENCE;
-    for sought in Vec::from_iter(sought) {
-        while let Err(error) = rig.ask("whole", Locate(vec![sought])).await {
-            assert!(tokio::time::Instant::now() < deadline, "it was not rebuilt: {error}");
-            sleep(Duration::from_millis(50)).await;
-        }
-    }
+    rig
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_that_the_archive_has_lost_or_damaged_is_rebuilt_from_the_records() {
+    let mut rig = with_a_lost_index().await;
+    rig.refusals_of_lookups().await;
     rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N81:")]
+async fn known_n81_lookups_are_answered_while_a_lost_index_is_rebuilt() {
+    let mut rig = Rig::with_snapshots().await;
+    rig.start("whole", Filled(0)).await;
+    let last = rig.wait_for_final("whole").await;
+    // Until a lookup fails, nothing shows that the index is lost.
+    rig.advance_until("it caches the index", async |rig| !rig.files("whole", "index").is_empty()).await;
+    for folder in [rig.archived().join("shards/index"), rig.store("whole").join("index")] {
+        fs::read_dir(folder).unwrap().for_each(|chunk| _ = fs::remove_file(chunk.unwrap().path()));
+    }
+    assert_eq!(rig.refusals_of_lookups().await, 0, "N81: lookups of the first {last} slots failed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_releases_index_is_rebuilt_before_it_answers_only_if_it_reaches_past_a_restore() {
+    let mut rig = Rig::with(None, Some(4)).await;
+    rig.advance(6).await;
+    rig.restore_log().await;
+    rig.start("whole", GENESIS).await;
+    rig.stop_once_indexed().await;
+    rig.age_manifests("whole", true);
+    rig.start("whole", GENESIS).await;
+    rig.refusals_of_lookups().await;
+    rig.expect_everything().await;
+
+    let mut rig = Rig::with(None, Some(4)).await;
+    rig.start("whole", GENESIS).await;
+    rig.stop_once_indexed().await;
+    rig.age_manifests("whole", false);
+    rig.restore_log().await;
+    rig.start("whole", GENESIS).await;
+    assert_eq!(rig.refusals_of_lookups().await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

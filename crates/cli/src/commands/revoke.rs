@@ -45,6 +45,12 @@ pub async fn run(Args { name, dir, reissue }: Args) -> Result<()> {
         Err(error) if reissue && dir.is_revoked(&name).is_ok_and(|is_revoked| is_revoked) => {
             println!("the key of {name} was revoked before, and nothing more is now: {error}");
         }
+        // With its file gone, nothing shows whether its newest key was revoked.
+        Err(error) if reissue && !dir.holds_key_of(&name) => {
+            return Err(error).context(
+                "nothing was revoked. To replace a key's missing file without revoking anything, run `flotilla plan --add`",
+            );
+        }
         Err(error) => return Err(error).context("nothing was revoked"),
     }
     if let Some(authority) = authority {

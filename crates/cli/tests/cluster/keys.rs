@@ -31,6 +31,19 @@ fn a_revoked_voter_gets_a_new_key_while_the_log_waits_for_it() {
 }
 
 #[test]
+fn a_revoked_key_whose_file_was_deleted_is_replaced_while_the_log_is_down() {
+    let mut cluster = Cluster::up(&SMALL);
+    exits(0, &mut cluster.command(&["revoke", "gateway-1"]));
+    cluster.stop();
+    fs::remove_file(cluster.dir.path().join("keys/gateway-1.pem")).unwrap();
+    let refusal = exits(1, &mut cluster.command(&["revoke", "gateway-1", "--reissue"]));
+    assert!(refusal.contains("`flotilla plan --add`"), "{refusal}");
+    exits(0, &mut cluster.command(&["plan", "--add"]));
+    cluster.resume(&[]);
+    await_service(&cluster, 1);
+}
+
+#[test]
 fn a_new_authoritys_keys_are_revoked_only_under_it() {
     let mut cluster = Cluster::up(&SMALL);
     let dir = cluster.dir.path().to_owned();

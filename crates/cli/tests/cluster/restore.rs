@@ -7,7 +7,12 @@ use crate::{
     trade,
 };
 use alloy_primitives::Address;
-use flotilla_load::{dev_accounts, keys::Signer, run::Http, traffic::Unsigned};
+use flotilla_load::{
+    dev_accounts,
+    keys::Signer,
+    run::Http,
+    traffic::{Signed, Unsigned},
+};
 use flotilla_log::testing::S3Server;
 use flotilla_protocol::Chain;
 use rustix::process::{Pid, Signal, kill_process};
@@ -84,6 +89,11 @@ impl Network {
         let config = fs::read_to_string(self.path("config.toml")).unwrap();
         fs::write(self.path("config.toml"), config.replace("archive = ", "# ")).unwrap();
         fs::remove_dir_all(self.path("archive")).unwrap();
+        CHAIN_NODES.iter().for_each(|node| _ = fs::remove_file(self.archive_note(node)));
+    }
+
+    fn archive_note(&self, node: &str) -> PathBuf {
+        self.path(&format!("data/{node}/store/has-archive"))
     }
 
     fn kill(&self, role: &str) {
@@ -702,14 +712,12 @@ fn the_blocks_beside_a_stores_corrupt_head_are_used() {
     });
 }
 
-#[test]
-fn the_open_slots_transactions_that_a_disk_still_has_are_redone() {
-    let mut cluster = Cluster::up(&["--chains", "7", "--slot-ms", "1000", "--builders", "1"]);
+fn pause_with_a_receipt_in_the_open_slot(cluster: &Cluster) -> (Signed, Value) {
     until("a slot is final", || (cluster.status()["final_slot"].as_u64()? > 1).then_some(()));
     // With the builder paused, the slot stays open unless it was sealed just before.
     let (builder, mut nonce) = (Pid::from_raw(cluster.node("builder-0").pid).unwrap(), 0);
     let gateway = Http::new(&cluster.url(0), Duration::from_secs(30));
-    let (signed, receipt) = until("a receipt is in the open slot", || {
+    until("a receipt is in the open slot", || {
         let signed = payment(0, nonce, 1, 1);
         kill_process(builder, Signal::CONT).unwrap();
         let params = json!([signed.raw, 1_000]);
@@ -718,7 +726,13 @@ fn the_open_slots_transactions_that_a_disk_still_has_are_redone() {
         nonce += 1;
         sleep(Duration::from_secs(2));
         (cluster.status()["sealed_slot"].as_u64()? < slot_of(&receipt)).then_some((signed, receipt))
-    });
+    })
+}
+
+#[test]
+fn the_open_slots_transactions_that_a_disk_still_has_are_redone() {
+    let mut cluster = Cluster::up(&["--chains", "7", "--slot-ms", "1000", "--builders", "1"]);
+    let (signed, receipt) = pause_with_a_receipt_in_the_open_slot(&cluster);
     assert!(cluster.stop());
     // Two of the three disks had it, so one that is left does.
     fs::remove_dir_all(cluster.dir.path().join("data/log-0")).unwrap();
@@ -870,4 +884,97 @@ fn a_slot_that_only_the_lost_voters_knew_as_final_is_served_only_once_it_is_so_a
     let now = gateway.call(SWAP_ON, "flotilla_getTransactionStatus", json!([sealed["transactionHash"]]));
     assert_eq!(now["state"], status["state"]);
     assert_eq!(network.answers(0), told);
+}
+
+#[test]
+fn a_young_clusters_store_shows_that_a_config_with_no_archive_is_stale() {
+    let mut network = Network::up(&[]);
+    until("a chain node has seen the log archive", || network.archive_note("chain-0").exists().then_some(()));
+    assert!(network.cluster.stop());
+    let config = fs::read_to_string(network.path("config.toml")).unwrap();
+    fs::write(network.path("config.toml"), config.replace("archive = ", "# ")).unwrap();
+    let refusal = network.restore(1, &["--force", "--name", "chain-0"]);
+    assert!(refusal.contains("shows that the cluster has an archive"), "{refusal}");
+}
+
+#[test]
+fn slots_that_a_store_with_no_headers_claimed_are_given_up_only_once() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    let gap = network.cluster.status()["final_slot"].as_u64().unwrap() + 1;
+    until("it is further than the next history gets", || {
+        (network.cluster.status()["final_slot"].as_u64()? > gap + 50).then_some(())
+    });
+    network.stop_once_archived();
+    network.lose_voters();
+    network.lose(&CHAIN_NODES[1..]);
+    network.unarchive_from(gap);
+    for folder in ["records", "blocks"] {
+        fs::remove_dir_all(network.path(&format!("data/chain-0/store/{folder}"))).unwrap();
+    }
+    assert!(network.restore(0, &["--force"]).contains("were final, as chain-0 shows"));
+    network.cluster.resume(&[]);
+    network.go_on();
+    network.stop_once_archived();
+    network.lose_voters();
+    assert!(!network.restore(0, &[]).contains("LOST"));
+}
+
+#[test]
+#[should_panic(expected = "K1:")]
+fn known_k1_a_receipt_outlives_every_voters_disk() {
+    let mut cluster = Cluster::up(&["--chains", "7", "--slot-ms", "1000", "--builders", "1"]);
+    let (signed, _) = pause_with_a_receipt_in_the_open_slot(&cluster);
+    assert!(cluster.stop());
+    VOTERS.iter().for_each(|voter| fs::remove_dir_all(cluster.dir.path().join("data").join(voter)).unwrap());
+    exits(0, &mut cluster.command(&["restore"]));
+    cluster.resume(&[]);
+    let status = cluster.gateway(0).call(signed.home, "flotilla_getTransactionStatus", json!([signed.hash]));
+    assert_ne!(status["state"], "unknown", "K1: only the log's disks have the open slot");
+}
+
+#[test]
+#[should_panic(expected = "K4:")]
+fn known_k4_with_no_archive_old_records_outlive_the_logs_disks() {
+    let mut network = Network::up(&[]);
+    assert!(network.cluster.stop());
+    network.do_without_archive();
+    let mut config: toml::Table = fs::read_to_string(network.path("config.toml")).unwrap().parse().unwrap();
+    for node in config["nodes"]
+        .as_array_mut()
+        .unwrap()
+        .iter_mut()
+        .filter(|node| node["role"].as_str() == Some("chain"))
+    {
+        node.as_table_mut().unwrap().insert("blocks_mib".into(), 0.into());
+    }
+    fs::write(network.path("config.toml"), config.to_string()).unwrap();
+    network.lose(&CHAIN_NODES);
+    network.lose_voters();
+    fs::remove_dir_all(network.path("run")).unwrap();
+    network.cluster.resume(&[]);
+    network.go_on();
+    let kept = |node: &&str| network.path(&format!("data/{node}/store/records/1")).exists();
+    until("slot 1 has left the chain nodes", || (!CHAIN_NODES.iter().any(kept)).then_some(()));
+    assert!(network.cluster.stop());
+    network.lose_voters();
+    let printed = network.restore(0, &["--force"]);
+    assert!(!printed.contains("records before slot"), "K4: {printed}");
+}
+
+#[test]
+fn chain_nodes_keep_their_sealed_slots_until_the_log_has_given_them_again() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    let sealed = network.stop_with_a_sealed_trade();
+    for voter in VOTERS {
+        let files = fs::read_dir(network.path(&format!("data/{voter}/log"))).unwrap().flatten();
+        let frames = files.filter(|file| file.file_name().to_str().unwrap().starts_with("bodies"));
+        assert!(frames.map(|file| fs::remove_file(file.path()).unwrap()).count() > 0);
+    }
+    let refusal = exits(1, &mut network.cluster.command(&["up"]));
+    assert!(refusal.contains("--replace-log"), "{refusal}");
+    assert!(!network.restore(0, &["--replace-log"]).contains("LOST"));
+    network.resume_with(&sealed);
+    assert!(CHAIN_NODES.iter().all(|node| !network.path(&format!("data/{node}/store/leftovers")).exists()));
 }

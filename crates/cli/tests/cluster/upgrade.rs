@@ -203,7 +203,7 @@ fn restore_refuses_a_config_from_before_the_archive_was_added() {
     assert!(refuses_without_archive(&RELEASES[1]));
 }
 
-/// That release archived no index, and nor does any in a network's first 300 slots.
+/// That release left nothing in a store that shows an archive.
 #[test]
 #[should_panic(expected = "N153:")]
 fn known_n153_restore_refuses_such_a_config_before_any_index_is_archived() {

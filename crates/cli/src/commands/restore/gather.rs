@@ -26,6 +26,7 @@ use std::{
 const BRANCHES: &str = "branches";
 const LEDGERS: &str = "ledgers";
 const CLAIMS: &str = "claims";
+const FORGONE: &str = "forgone";
 const REMAINS: &str = "remains";
 
 /// The archive, this machine's disks, and what runs on any machine have left.
@@ -74,8 +75,10 @@ impl<'a> Pool<'a> {
         }
         pool.branches = current;
         pool.split_off_given_up().await?;
+        let forgone = BTreeMap::<RecordHash, SlotEnv>::from_iter(take_all(archive, FORGONE).await?);
         for claim in disks.iter().filter_map(Disk::claim).chain(take_all(archive, CLAIMS).await?) {
-            if !matches!(&claim.env, Some(env) if pool.is_given_up(env).await?) {
+            if !matches!(claim.env.as_ref().or(forgone.get(&claim.record)), Some(env) if pool.is_given_up(env).await?)
+            {
                 pool.claims.push(claim);
             }
         }
@@ -144,6 +147,16 @@ impl<'a> Pool<'a> {
         let ledgers = take_all::<LastLedger>(self.archive, LEDGERS).await?;
         for slot in BTreeSet::from_iter(ledgers.iter().flat_map(LastLedger::redone_slots)) {
             self.leave_remains(slot).await?;
+        }
+        Ok(())
+    }
+
+    /// A claim with no header names no history. One that is given up gets the branch of the `newest` slot that is kept, so
+    /// that the restored log's slots supersede it like any other.
+    pub async fn forgo_claims_after(&self, newest: &SlotEnv) -> Result<()> {
+        for claim in self.claims.iter().filter(|claim| claim.env.is_none() && claim.slot > newest.slot) {
+            let env = SlotEnv { slot: claim.slot, ..newest.clone() };
+            self.archive.leave(FORGONE, claim.slot, &(claim.record, env)).await?;
         }
         Ok(())
     }

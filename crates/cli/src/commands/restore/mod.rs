@@ -132,6 +132,7 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
     losses.iter().for_each(|loss| println!("LOST: {loss}"));
 
     notice.replace(&archive, None).await?;
+    pool.forgo_claims_after(&history.newest.header.env).await?;
     for &slot in pool.archived.iter().filter(|&&slot| slot > history.last() || Some(slot) <= unlinked) {
         archive.set_aside(slot).await?;
     }
