@@ -7,7 +7,7 @@ use crate::{
     offload::offload,
     sequencer::{Input, Standing},
 };
-use flotilla_log::{Follower, LogClient, LogError, Select};
+use flotilla_log::{Follower, LogClient, LogError, Select, TimeError, Timekeeper};
 use flotilla_net::Directory;
 use flotilla_protocol::{Epoch, Event, Lease, LogIndex, UnknownRules, cluster::Role};
 use futures::{
@@ -45,12 +45,15 @@ pub struct Following {
 impl Following {
     /// Ends only if the network has moved to rules that this release lacks.
     pub async fn run(self) -> UnknownRules {
-        let (log, sequencer) = (self.log.clone(), self.sequencer.clone());
-        tell_time(&log, &sequencer).await;
+        let (mut keeper, sequencer) = (self.log.timekeeper(), self.sequencer.clone());
+        while tell_time(&mut keeper, &sequencer).await.is_err() {
+            sleep(CHECK_INTERVAL).await;
+        }
         let keep_time = async {
             loop {
                 sleep(CLOCK_INTERVAL).await;
-                tell_time(&log, &sequencer).await;
+                // Without a reading, the sequencer counts on from the last.
+                _ = tell_time(&mut keeper, &sequencer).await;
             }
         };
         tokio::select! {
@@ -128,15 +131,10 @@ impl Following {
     }
 }
 
-/// Waits until enough voters answer.
-async fn tell_time(log: &LogClient, sequencer: &mpsc::Sender<Input>) {
-    let time = loop {
-        match log.time().await {
-            Ok(time) => break time,
-            Err(_) => sleep(CHECK_INTERVAL).await,
-        }
-    };
+async fn tell_time(keeper: &mut Timekeeper, sequencer: &mpsc::Sender<Input>) -> Result<(), TimeError> {
+    let time = keeper.time().await?;
     _ = sequencer.send(Input::Time(Clock { time, read_at: Instant::now() })).await;
+    Ok(())
 }
 
 pub async fn take_over(log: LogClient, current: Epoch, mut standing: watch::Receiver<Standing>) {

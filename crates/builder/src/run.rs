@@ -65,6 +65,9 @@ impl Runner {
         let (jobs, queued) = mpsc::unbounded_channel();
         let ((reporter, news), (loader, chunks)) = (mpsc::channel(4), mpsc::channel(LOADED));
         let (appender, linker) = (self.log.appender(epoch), Linker { epoch, tip });
+        // The term hears this before it makes a frame, which would stick.
+        let has_room = appender.has_room();
+        _ = reporter.try_send(RunNews::LogHasRoom(has_room));
         let mut tasks = JoinSet::new();
         if let Some(redo) = redo {
             let (survey, reporter) = (self.loader.clone().survey(redo.clone()), reporter.clone());
@@ -78,7 +81,7 @@ impl Runner {
             let error = tokio::select! {
                 Err(error) = runner.publish(linker, &appender, queued, &reporter) => error,
                 error = appender.failed() => error,
-                never = runner.beat(&appender, &reporter) => match never {},
+                never = runner.beat(&appender, &reporter, has_room) => match never {},
             };
             // After a reorg or a fence the follower is about to say what comes next.
             if let AppendError::Invalid(_) = error {
@@ -137,8 +140,12 @@ impl Runner {
         Ok(())
     }
 
-    async fn beat(&self, appender: &Appender, reporter: &mpsc::Sender<RunNews>) -> std::convert::Infallible {
-        let mut had_room = true;
+    async fn beat(
+        &self,
+        appender: &Appender,
+        reporter: &mpsc::Sender<RunNews>,
+        mut had_room: bool,
+    ) -> std::convert::Infallible {
         loop {
             let has_room = appender.has_room();
             let mut standing = self.standing.borrow().clone();

@@ -16,7 +16,10 @@ mod members;
 mod messages;
 
 pub use body::MAX_FRAME_BYTES;
-pub use client::{AppendError, Appender, Follower, LogClient, LogError, OtherHistory, RecordReader, Select};
+pub use client::{
+    AppendError, Appender, Follower, LogClient, LogError, OtherHistory, RecordReader, Select, TimeError,
+    Timekeeper,
+};
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use members::{Dismissal, attend};
 pub use messages::{AnswerFor, GetFinalHeader, GetFinalSlot, Release, Releases, Vouch, Work};

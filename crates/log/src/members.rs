@@ -29,6 +29,7 @@ pub enum Dismissal {
 pub async fn attend<F: Future>(node: &Node, release: Release, keep: impl Fn(Revocations) -> F) -> Dismissal {
     let log = LogClient::new(&node.net, node.cluster.clone());
     let mut request = Attend { release, revocations: None };
+    let (mut listed, mut kept) = (Revocations::default(), node.net.revoked.get());
     loop {
         let (network, revocations) = match log.0.leader.call(&request, ATTEND_POLL).await {
             Ok(answer) => answer,
@@ -41,18 +42,18 @@ pub async fn attend<F: Future>(node: &Node, release: Release, keep: impl Fn(Revo
         if network > request.release.rules {
             return Dismissal::Rules { network, own: request.release.rules };
         }
-        let Some(revocations) = revocations else { continue };
-        let is_news = node.net.revoked.add(&revocations);
+        if let Some(revocations) = revocations {
+            (request.revocations, listed) = (Some(revocations.version()), revocations);
+            node.net.revoked.add(&listed);
+        }
         let known = node.net.revoked.get();
-        if is_news {
-            tracing::warn!(?revocations, "keys have been revoked");
+        if kept.merge(&known) {
+            tracing::warn!(revocations = ?known, "keys have been revoked");
             keep(known.clone()).await;
         }
         // A log that was restored from its archive has forgotten them.
-        if node.spec.voter && !revocations.covers(&known) && log.revoke(known).await.is_err() {
+        if node.spec.voter && !listed.covers(&known) && log.revoke(known).await.is_err() {
             sleep(ATTEND_POLL).await;
-        } else {
-            request.revocations = Some(revocations.version());
         }
     }
 }

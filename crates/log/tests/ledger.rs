@@ -125,6 +125,25 @@ fn an_epoch_goes_to_one_attempt() {
     assert!(matches!(bench.append(&[frame]), (0, Some(Rejection::Fenced(_)))));
 }
 
+/// A lone verifier's share is every chain, and such verdicts do not show that the chains fit together.
+#[test]
+fn a_late_share_of_every_chain_is_no_opinion_of_the_whole_record() {
+    let mut bench = Bench::new();
+    bench.slots(1);
+    let right = bench.verdicts(1);
+    let mut wrong = right.clone();
+    wrong[0].roots.before.0[0] ^= 1;
+    let post_late = |bench: &mut Bench| bench.apply("v0", Command::Share(wrong.clone())).unwrap();
+
+    bench.reject("v1", 1, false);
+    post_late(&mut bench);
+    assert!(bench.ledger.unverified().all(|record| record.judged_by.is_empty()), "v0 would not judge");
+    bench.post("v0", &right);
+    post_late(&mut bench);
+    bench.post("v1", &right);
+    assert_eq!(bench.status().verified, 1);
+}
+
 #[test]
 fn items_go_in_once_and_in_order() {
     let mut bench = Bench::new();

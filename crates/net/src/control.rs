@@ -1,6 +1,6 @@
 //! What every node answers, whatever its role.
 
-use crate::{Introduce, Node, Router};
+use crate::{ClockReading, Introduce, Node, Revocations, Router};
 use flotilla_protocol::{cluster::Role, request};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,16 @@ request!(Isolate, "node.isolate", bool);
 pub struct ReadClock;
 request!(ReadClock, "node.read_clock", Duration);
 
+/// The same, and whether it has been set while the node ran.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InspectClock;
+request!(InspectClock, "node.inspect_clock", ClockReading);
+
+/// The revocations that the node honours. For voters, whose log may have forgotten them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListRevoked;
+request!(ListRevoked, "node.revoked", Revocations);
+
 /// Whether the node can call the builder that asks, within this time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CallBack {
@@ -46,6 +56,22 @@ pub struct CallBack {
     pub at: Introduce,
 }
 request!(CallBack, "node.call_back", bool);
+
+/// A message from one builder to another, and its answer. Only builders can read them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Errand(pub Vec<u8>);
+request!(Errand, "builder.errand", Vec<u8>);
+
+/// Has the node carry a builder's errand to another, which that one cannot reach itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PassOn {
+    pub errand: Errand,
+    pub to: String,
+    /// For a node whose config is older than that builder.
+    pub at: Introduce,
+    pub within: Duration,
+}
+request!(PassOn, "node.pass_on", Option<Vec<u8>>);
 
 /// Sets the node's wall clock wrong by this much. The answer is false in a cluster without `fault_injection`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,16 +83,26 @@ request!(SkewClock, "node.skew_clock", bool);
 pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     let (readiness, isolation) = (node.ready.clone(), node.net.isolation.clone());
     let allowed = node.cluster.fault_injection;
-    let (clock, skewed) = (node.net.clock.clone(), node.net.clock.clone());
-    let explained = node.ready.clone();
+    let [clock, inspected, skewed] = [(); 3].map(|()| node.net.clock.clone());
+    let (explained, revoked) = (node.ready.clone(), node.net.revoked.clone());
     let (cluster, net, own) = (node.cluster.clone(), node.net.clone(), node.spec.clone());
+    let builder = move |name: &str, at: Introduce| {
+        let added = at.into_spec(name, Role::Builder, &own);
+        net.peer(cluster.node(name).unwrap_or(&added))
+    };
+    let addressee = builder.clone();
     router
         .route_operator(move |GetReason| ready(explained.reason()))
+        .route_role(Role::Log, move |_, ListRevoked| ready(revoked.get()))
         .route_if(|_| true, move |_, ReadClock| ready(clock.now()))
+        .route_role(Role::Builder, move |_, InspectClock| ready(inspected.read()))
         .route_role(Role::Builder, move |caller, CallBack { within, at }| {
-            let added = at.into_spec(&caller.name, Role::Builder, &own);
-            let builder = net.peer(cluster.node(&caller.name).unwrap_or(&added));
+            let builder = builder(&caller.name, at);
             async move { builder.call(&ReadClock, within).await.is_ok() }
+        })
+        .route_role(Role::Builder, move |_, PassOn { errand, to, at, within }| {
+            let builder = addressee(&to, at);
+            async move { builder.call(&errand, within).await.ok() }
         })
         .route_operator(move |SkewClock { seconds }| {
             if allowed {

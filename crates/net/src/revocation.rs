@@ -54,6 +54,12 @@ impl Revocations {
         is_news
     }
 
+    /// What both revoke.
+    pub fn common(&self, other: &Self) -> Self {
+        let both = self.0.iter().map(|(name, least)| (name.clone(), other.least(name).min(*least)));
+        Self(both.filter(|(_, least)| *least > 0).collect())
+    }
+
     /// Grows with every revocation.
     pub fn version(&self) -> u64 {
         self.0.values().fold(0, |sum, least| sum.saturating_add(*least))

@@ -122,7 +122,7 @@ impl Case<'_> {
             return Ok(Err(invalid));
         }
         if !verdicts.is_empty() {
-            self.sources.log.post_verdicts(verdicts).await?;
+            self.sources.log.post_share(verdicts).await?;
         }
         failure.map_or(Ok(Ok(())), Err)
     }

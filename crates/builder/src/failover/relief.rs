@@ -10,10 +10,14 @@ use crate::{
 };
 use flotilla_log::LogClient;
 use flotilla_net::{
-    Directory, Introduce, Node, Peer, Router,
-    control::{CallBack, ReadClock},
+    Caller, Directory, Introduce, Node, Router,
+    control::{CallBack, Errand, PassOn, ReadClock},
 };
-use flotilla_protocol::{Epoch, Holder, Placement, cluster::Role, request};
+use flotilla_protocol::{
+    Epoch, Holder, Placement,
+    cluster::{NodeSpec, Role},
+    codec,
+};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -29,18 +33,26 @@ use tokio::{
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+/// A standby's answer may wait for a probe of its own.
+const ASK_TIMEOUT: Duration = Duration::from_millis(450);
 /// How many gateways a routine check asks. All are asked before anything is done.
 const SAMPLE: usize = 2;
 
-/// What a standby of this epoch reaches now.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Fitness(Epoch);
-request!(Fitness, "builder.fitness", Reach);
+/// What a builder asks of a standby of its epoch, in an [`Errand`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Plea {
+    /// To say what it reaches now.
+    Fitness(Epoch),
+    /// To take over.
+    Relieve(Epoch),
+}
 
-/// Asks a standby to succeed this epoch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Relieve(Epoch);
-request!(Relieve, "builder.relieve", ());
+/// How a standby is asked: itself, or through a voter.
+#[derive(Clone, Copy)]
+struct Route<'a> {
+    standby: &'a NodeSpec,
+    via: Option<&'a NodeSpec>,
+}
 
 #[derive(Clone)]
 pub struct Relief {
@@ -73,35 +85,42 @@ impl Reach {
 
 impl Relief {
     pub fn serve(&self, router: Router) -> Router {
-        let (asked, relieving) = (self.clone(), self.clone());
-        router
-            .route_role(Role::Builder, move |_, Fitness(epoch)| {
-                let this = asked.clone();
-                async move {
-                    if this.stands_by_in(epoch) { this.reach(usize::MAX).await } else { Reach::default() }
-                }
-            })
-            .route_role(Role::Builder, move |_, Relieve(epoch)| {
-                take_over(relieving.log.clone(), epoch, relieving.standing.clone())
-            })
+        let this = self.clone();
+        let may_ask = |caller: &Caller| matches!(caller.role, Some(Role::Builder | Role::Log));
+        router.route_if(may_ask, move |_, Errand(plea)| {
+            let this = this.clone();
+            async move { codec::encode(&this.answer(codec::decode(&plea).ok()).await) }
+        })
+    }
+
+    async fn answer(self, plea: Option<Plea>) -> Reach {
+        match plea {
+            Some(Plea::Fitness(epoch)) if self.stands_by_in(epoch) => return self.reach(usize::MAX).await,
+            Some(Plea::Relieve(epoch)) => take_over(self.log, epoch, self.standing).await,
+            _ => {}
+        }
+        Reach::default()
     }
 
     pub async fn watch(self, sequencer: mpsc::Sender<Input>) -> Infallible {
         let mut could_serve_in = None;
         loop {
             sleep(CHECK_INTERVAL).await;
-            let standbys = self.peers(Role::Builder, usize::MAX);
+            let standbys = self.others(Role::Builder);
             let Some(epoch) = self.building_in().filter(|_| !standbys.is_empty()) else { continue };
             let (mut reach, mut has_answer) = (self.reach(SAMPLE).await, false);
             if !reach.is_whole() {
                 let fitter;
-                (fitter, has_answer) = find_fitter(&standbys, epoch, reach).await;
+                (fitter, has_answer) = self.find_fitter(&standbys, epoch, reach).await;
                 // Only now, or nodes that had just come back would count for the standby alone.
                 reach = self.reach(usize::MAX).await;
-                if let Some((standby, _)) = fitter.filter(|(_, theirs)| theirs.worth() > reach.worth()) {
+                if let Some((route, _)) = fitter.filter(|(_, theirs)| theirs.worth() > reach.worth()) {
                     let lost = if reach.gateway { "holder of some shard" } else { "gateway" };
-                    tracing::warn!(standby = standby.name(), "giving way, since no {lost} can be reached");
-                    _ = standby.call(&Relieve(epoch), PROBE_TIMEOUT).await;
+                    tracing::warn!(
+                        standby = route.standby.name,
+                        "giving way, since no {lost} can be reached"
+                    );
+                    self.ask(route, Plea::Relieve(epoch)).await;
                 }
             }
             if reach.worth() > 0 {
@@ -124,18 +143,67 @@ impl Relief {
             && is_healthy(&standing, Instant::now())
     }
 
-    fn peers(&self, role: Role, most: usize) -> Vec<Peer> {
-        let Node { net, spec, .. } = &self.node;
-        let others = self.directory.with_role(role).into_iter().filter(|other| other.name != spec.name);
-        others.take(most).map(|other| net.peer(&other)).collect()
+    fn others(&self, role: Role) -> Vec<NodeSpec> {
+        self.directory.with_role(role).into_iter().filter(|other| other.name != self.node.spec.name).collect()
+    }
+
+    /// The first standby to say that it reaches more, and whether any answered at all.
+    async fn find_fitter<'a>(
+        &'a self,
+        standbys: &'a [NodeSpec],
+        epoch: Epoch,
+        own: Reach,
+    ) -> (Option<(Route<'a>, Reach)>, bool) {
+        let mut answers =
+            FuturesUnordered::from_iter(standbys.iter().map(|standby| self.fitness(standby, epoch)));
+        let mut has_answer = false;
+        while let Some(answer) = answers.next().await {
+            if answer.is_some_and(|(_, theirs)| theirs.worth() > own.worth()) {
+                return (answer, true);
+            }
+            has_answer |= answer.is_some();
+        }
+        (None, has_answer)
+    }
+
+    /// The same cut may part this builder from the standby. Both still reach the log, or neither could build.
+    async fn fitness<'a>(&'a self, standby: &'a NodeSpec, epoch: Epoch) -> Option<(Route<'a>, Reach)> {
+        let ask = async |via| {
+            let route = Route { standby, via };
+            Some((route, self.ask(route, Plea::Fitness(epoch)).await?))
+        };
+        if let Some(answer) = ask(None).await {
+            return Some(answer);
+        }
+        let voters = self.node.cluster.nodes.iter().filter(|node| node.voter);
+        FuturesUnordered::from_iter(voters.map(Some).map(ask)).filter_map(ready).next().await
+    }
+
+    async fn ask(&self, Route { standby, via }: Route<'_>, plea: Plea) -> Option<Reach> {
+        let (errand, net) = (Errand(codec::encode(&plea)), &self.node.net);
+        let answer = match via {
+            None => net.peer(standby).call(&errand, ASK_TIMEOUT).await.ok()?,
+            Some(voter) => {
+                let request = PassOn {
+                    errand,
+                    to: standby.name.clone(),
+                    at: Introduce::of(standby),
+                    within: ASK_TIMEOUT,
+                };
+                net.peer(voter).call(&request, ASK_TIMEOUT).await.ok()??
+            }
+        };
+        codec::decode(&answer).ok()
     }
 
     /// Asks up to `most` gateways, and every chain node. Gateways connect to builders, and builders to chain nodes.
     async fn reach(&self, most: usize) -> Reach {
         let call_back = CallBack { within: PROBE_TIMEOUT, at: Introduce::of(&self.node.spec) };
-        let calls_back = async |gateway: Peer| gateway.call(&call_back, PROBE_TIMEOUT).await.unwrap_or(false);
+        let calls_back = async |gateway: NodeSpec| {
+            self.node.net.peer(&gateway).call(&call_back, PROBE_TIMEOUT).await.unwrap_or(false)
+        };
         let gateways =
-            FuturesUnordered::from_iter(self.peers(Role::Gateway, most).into_iter().map(calls_back));
+            FuturesUnordered::from_iter(self.others(Role::Gateway).into_iter().take(most).map(calls_back));
         let (gateway, (shards, lost_shards)) = tokio::join!(gateways.any(ready), self.reach_shards());
         Reach { gateway, shards, lost_shards }
     }
@@ -155,19 +223,4 @@ impl Relief {
         }
         (all - lost.len(), lost.len())
     }
-}
-
-/// The first standby to say that it reaches more, and whether any answered at all.
-async fn find_fitter(standbys: &[Peer], epoch: Epoch, own: Reach) -> (Option<(Peer, Reach)>, bool) {
-    let ask = async |standby: Peer| (standby.call(&Fitness(epoch), PROBE_TIMEOUT * 3 / 2).await, standby);
-    let (mut answers, mut has_answer) =
-        (FuturesUnordered::from_iter(standbys.iter().cloned().map(ask)), false);
-    while let Some((answer, standby)) = answers.next().await {
-        match answer {
-            Ok(theirs) if theirs.worth() > own.worth() => return (Some((standby, theirs)), true),
-            Ok(_) => has_answer = true,
-            Err(_) => {}
-        }
-    }
-    (None, has_answer)
 }

@@ -98,10 +98,11 @@ impl Links {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_builder_that_has_lost_a_role_gives_way() {
-    let cuts: [fn(&'static str, &'static str) -> Vec<_>; 5] = [
+    let cuts: [fn(&'static str, &'static str) -> Vec<_>; 6] = [
         |builder, _| vec![("gateway-0", builder)],
         |builder, _| vec![(builder, "chain-0"), (builder, "chain-1")],
         |builder, _| vec![(builder, "chain-0")],
+        |builder, standby| vec![(builder, "chain-0"), (builder, standby), (standby, builder)],
         |builder, standby| {
             vec![(builder, "chain-0"), (builder, "chain-1"), (builder, standby), (standby, builder)]
         },
@@ -116,17 +117,18 @@ async fn a_builder_that_has_lost_a_role_gives_way() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N165:")]
-async fn known_n165_a_builder_that_has_lost_one_shard_and_its_standby_gives_way() {
-    // A busy machine can move the epoch too, but then it does so in some runs only.
-    for _ in 0..5 {
-        let links = Links::start().await;
-        let [builder, standby] = links.roles().await;
-        let before = links.lease().await.epoch;
-        links.cut.send_replace(vec![(builder, "chain-0"), (builder, standby), (standby, builder)]);
-        tokio::time::sleep(Duration::from_secs(4)).await;
-        assert!(links.lease().await.epoch > before, "N165: it kept its epoch");
-    }
+async fn so_does_one_that_reached_only_the_log_when_it_took_over() {
+    let links = Links::start().await;
+    let [builder, standby] = links.roles().await;
+    links
+        .cut
+        .send_replace(NODES.into_iter().flat_map(|other| [(standby, other), (other, standby)]).collect());
+    let taken = loop {
+        if let Ok(lease) = links.log.client(standby).take_epoch(links.lease().await.epoch).await {
+            break lease.epoch;
+        }
+    };
+    links.lease_when(|lease| lease.epoch > taken && lease.holder.as_deref() == Some(builder)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,10 +11,20 @@ fn now() -> u64 {
     WallClock::default().now().as_secs()
 }
 
+async fn skew(log: &TestLog, node: &str, seconds: i64) {
+    let peer = log.nodes.operator().peer(log.nodes.cluster.node(node).unwrap());
+    assert!(peer.call(&SkewClock { seconds }, PATIENCE).await.unwrap());
+}
+
 impl Rig {
     async fn skew(&self, node: &str, seconds: i64) {
-        let peer = self.log.nodes.operator().peer(self.log.nodes.cluster.node(node).unwrap());
-        assert!(peer.call(&SkewClock { seconds }, PATIENCE).await.unwrap());
+        skew(&self.log, node, seconds).await;
+    }
+
+    async fn assert_time_passes(&mut self) {
+        let later = now() + 3;
+        self.follow_until(|rig| rig.opened.last().unwrap().timestamp >= later).await;
+        assert!(self.opened.last().unwrap().timestamp <= now(), "time has jumped ahead");
     }
 
     /// Long enough for the builder to have read the clocks again.
@@ -77,13 +87,13 @@ async fn nor_does_a_machine_that_has_the_builder_and_one_of_the_two_voters_left(
     assert!(rig.opened.last().unwrap().timestamp <= now());
 }
 
-/// To the builder, a jump of every voter's clock is the same as a stop.
+/// To the builder, a jump of every clock is the same as a stop.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_gets_a_new_slot_if_the_open_one_is_old() {
     let mut rig = Rig::start(slots_of(3_600_000), 1).await;
     for (user, stopped) in [(1, 0), (2, 30), (3, 60)] {
-        for voter in VOTERS {
-            rig.skew(voter, stopped).await;
+        for node in VOTERS.into_iter().chain(["builder-0", "chain-0"]) {
+            rig.skew(node, stopped).await;
         }
         rig.settle().await;
         if user == 3 {
@@ -148,17 +158,18 @@ async fn each_slot_opens_with_a_salt_of_its_own() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "K12:")]
-async fn known_k12_time_is_right_again_once_two_wrong_clocks_are() {
-    let mut rig = Rig::start(slots_of(200), 1).await;
-    for voter in &VOTERS[..2] {
-        rig.skew(voter, YEAR).await;
+async fn two_wrong_voters_neither_move_nor_stop_the_timestamp() {
+    for seconds in [YEAR, -YEAR] {
+        let mut rig = Rig::start(slots_of(200), 1).await;
+        for voter in &VOTERS[..2] {
+            rig.skew(voter, seconds).await;
+        }
+        rig.assert_time_passes().await;
+        let (builder, epoch) = (rig.builders.remove("builder-0").unwrap(), rig.lease.epoch);
+        builder.abort();
+        _ = builder.await;
+        tokio::spawn(crate::run(rig.log.nodes.node("builder-0")));
+        rig.follow_until(|rig| rig.lease.epoch > epoch).await;
+        rig.assert_time_passes().await;
     }
-    rig.follow_until(|rig| rig.opened.last().is_some_and(|slot| slot.timestamp > now() + 60)).await;
-    for voter in &VOTERS[..2] {
-        rig.skew(voter, 0).await;
-    }
-    let later = rig.opened.len() + 30;
-    rig.follow_until(|rig| rig.opened.len() >= later).await;
-    assert!(rig.opened.last().unwrap().timestamp <= now(), "K12: time stays a year ahead");
 }

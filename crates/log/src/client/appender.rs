@@ -12,10 +12,12 @@ use crate::{
 use flotilla_protocol::{Branch, Epoch, Frame, Lease, Places, Position, SlotEnv};
 use futures::{
     StreamExt, TryStreamExt,
+    future::join_all,
     stream::{self, FuturesOrdered, FuturesUnordered},
 };
 use std::{
     collections::VecDeque,
+    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -38,6 +40,10 @@ const JUST_HEARD: Duration = Duration::from_millis(15);
 const REFRESH_STORES: Duration = Duration::from_millis(250);
 /// A builder that cannot store a body for this long stops its heartbeats, so that a standby tries instead.
 const STALL: Duration = Duration::from_secs(3);
+/// After this long it asks whether the nodes answer at all. If too few do, their disks are not to blame, and it stops
+/// its heartbeats at once.
+const DOUBT: Duration = Duration::from_millis(400);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Why an [`Appender`] has stopped. Items that it had queued may or may not be in the log; a follower tells.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -90,15 +96,17 @@ impl Appender {
     pub(super) fn start(log: LogClient, epoch: Epoch, large_body: usize) -> Self {
         let (inputs, queued) = mpsc::channel(QUEUE);
         let (failure, error) = watch::channel(None);
-        let signals =
-            Signals { heartbeat: Notify::new(), window_has_room: true.into(), disks_have_room: true.into() };
+        let safety = Safety::of(&log.0.cluster);
+        let disks_have_room = safety.is_met(&log.0.stores.all(), |store| store.has_room.load(Relaxed)).into();
+        let signals = Signals { heartbeat: Notify::new(), window_has_room: true.into(), disks_have_room };
         let pipeline = Pipeline {
-            safety: Safety::of(&log.0.cluster),
+            safety,
             log,
             epoch,
             large_body,
             signals: signals.into(),
             stalled_since: Default::default(),
+            cut_off_since: Default::default(),
             last_proposal: Default::default(),
         };
         let appender = Self { inputs, error, signals: pipeline.signals.clone() };
@@ -109,6 +117,7 @@ impl Appender {
                 ended = pipeline.append(queued) => ended,
                 ended = pipeline.beat() => ended,
                 ended = pipeline.watch_stores() => ended,
+                never = pipeline.watch_reach() => match never {},
             };
             failure.send_replace(ended.err());
         });
@@ -181,6 +190,8 @@ struct Pipeline {
     signals: Arc<Signals>,
     /// Since when the oldest upload has been the oldest.
     stalled_since: parking_lot::Mutex<Option<Instant>>,
+    /// The start of the last stall in which too few nodes answered.
+    cut_off_since: parking_lot::Mutex<Option<Instant>>,
     last_proposal: parking_lot::Mutex<Option<Instant>>,
 }
 
@@ -265,7 +276,8 @@ impl Pipeline {
     async fn beat(&self) -> Result<(), AppendError> {
         let beat = |()| async {
             let needless = self.last_proposal.lock().is_some_and(|sent| sent.elapsed() < JUST_HEARD);
-            if !needless && (!self.is_stalled() || !self.signals.disks_have_room.load(Relaxed)) {
+            let is_stuck = self.is_stalled() || self.is_cut_off();
+            if !needless && (!is_stuck || !self.signals.disks_have_room.load(Relaxed)) {
                 self.propose(Vec::new()).await?;
             }
             Ok(())
@@ -276,6 +288,24 @@ impl Pipeline {
 
     fn is_stalled(&self) -> bool {
         self.stalled_since.lock().is_some_and(|since| since.elapsed() > STALL)
+    }
+
+    fn is_cut_off(&self) -> bool {
+        let stalled_since = *self.stalled_since.lock();
+        stalled_since.is_some() && stalled_since == *self.cut_off_since.lock()
+    }
+
+    async fn watch_reach(&self) -> Infallible {
+        loop {
+            sleep(DOUBT / 4).await;
+            let Some(since) = self.stalled_since.lock().filter(|since| since.elapsed() > DOUBT) else {
+                continue;
+            };
+            let stores = self.log.0.stores.all();
+            let answers = join_all(stores.iter().map(|store| store.answers(PROBE_TIMEOUT))).await;
+            let is_reached = self.safety.is_met(&stores, |store| answers[usize::from(store.id)]);
+            *self.cut_off_since.lock() = (!is_reached).then_some(since);
+        }
     }
 
     /// Fails if a frame is stuck at full disks. No seal can pass it, so only a new epoch lets finality go on.

@@ -1,6 +1,7 @@
 //! How every other role uses the log.
 
 mod appender;
+mod clocks;
 mod early;
 mod follower;
 mod leader;
@@ -20,6 +21,7 @@ pub use lineage::OtherHistory;
 pub(crate) use read::ask_for_body;
 pub use records::RecordReader;
 pub(crate) use safety::Safety;
+pub use time::{TimeError, Timekeeper};
 
 use crate::{
     cache::BodyCache,
@@ -32,7 +34,7 @@ use flotilla_protocol::{
     Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
     cluster::{Cluster, Role},
 };
-use futures::future::{BoxFuture, FutureExt, Shared};
+use futures::future::{BoxFuture, FutureExt, Shared, join};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, SetOnce};
 
@@ -118,7 +120,9 @@ impl LogClient {
     /// For builders. Takes the epoch after `current`, or fails with [`Rejection::Fenced`] if that is no longer
     /// current. The tip is settled once a follower reaches the new epoch's event.
     pub async fn take_epoch(&self, current: Epoch) -> Result<Lease, LogError> {
-        match self.propose(Command::TakeEpoch { current, nonce: rand::random() }).await? {
+        // Its first appender must know which disks are full.
+        let taking = self.propose(Command::TakeEpoch { current, nonce: rand::random() });
+        match join(self.refresh_stores(), taking).await.1? {
             Applied::Leased(lease) => Ok(lease),
             _ => Err(LogError::Corrupt),
         }
@@ -178,6 +182,11 @@ impl LogClient {
     /// For verifiers: verdicts on distinct chains of one record. All its chains at once accept it whole.
     pub async fn post_verdicts(&self, verdicts: Vec<Verdict>) -> Result<(), LogError> {
         self.propose(Command::Verdicts(verdicts)).await.map(drop)
+    }
+
+    /// The same for chains that were each replayed alone, which is no opinion of the whole record.
+    pub async fn post_share(&self, verdicts: Vec<Verdict>) -> Result<(), LogError> {
+        self.propose(Command::Share(verdicts)).await.map(drop)
     }
 
     /// For verifiers: disputes a record. Two that reject it after a `whole` replay drop it.

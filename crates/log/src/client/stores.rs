@@ -3,7 +3,7 @@
 use crate::{
     SYNCED_COPIES,
     ledger::{FrameRef, StoreAddress, StoreId},
-    messages::{StoreError, StoreInfo},
+    messages::{GetBody, StoreError, StoreInfo},
 };
 use flotilla_net::{CallError, Network, Peer};
 use flotilla_protocol::{
@@ -65,13 +65,20 @@ impl Store {
         self.uploading.load(Relaxed) > 0 && self.heard.lock().elapsed() > SILENCE
     }
 
+    /// Whether it answers a request that needs no disk, or acknowledges a body while that waits on a busy link.
+    pub async fn answers(&self, within: Duration) -> bool {
+        let heard = *self.heard.lock();
+        self.peer.call(&GetBody(FrameHash::ZERO), within).await.is_ok()
+            || self.uploading.load(Relaxed) > 0 && *self.heard.lock() > heard
+    }
+
     pub fn is_suspect(&self) -> bool {
         !self.alive.load(Relaxed) || self.shunned_until.lock().is_some_and(|until| Instant::now() < until)
     }
 }
 
 pub(crate) struct Stores {
-    network: Network,
+    pub network: Network,
     /// Differs between nodes, to spread their reads.
     pub salt: usize,
     known: Mutex<Arc<[Arc<Store>]>>,

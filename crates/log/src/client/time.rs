@@ -1,44 +1,99 @@
-//! The network's time: the median of the voters' clocks, which no one wrong clock can move.
+//! Reads the clocks from which a builder learns the network's time.
 
-use super::{LogClient, LogError};
-use flotilla_net::control::ReadClock;
-use futures::{StreamExt, stream::FuturesUnordered};
-use std::{future::ready, time::Duration};
+use super::{
+    LogClient,
+    clocks::{self, Clocks, Sample},
+};
+use flotilla_net::{Network, control::InspectClock};
+use flotilla_protocol::cluster::{Cluster, NodeSpec};
+use futures::future::join_all;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
-/// The median of this many clocks is right if all but one are.
-const CLOCKS: usize = 3;
-/// Two clocks that are this close are both taken to be right.
-const AGREEMENT: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TimeError {
+    #[error("too few voters tell the time")]
+    Unavailable,
+    #[error("the time is unknown until these clocks, in Unix seconds, agree: {0}")]
+    Disputed(String),
+}
+
+pub struct Timekeeper {
+    net: Network,
+    cluster: Arc<Cluster>,
+    clocks: Clocks,
+}
+
 impl LogClient {
-    /// The time since the Unix epoch. This node's own clock never counts: it may be that of a voter's machine.
-    pub async fn time(&self) -> Result<Duration, LogError> {
-        let (voters, asked) = (&self.0.leader.voters, Instant::now());
-        let calls: FuturesUnordered<_> = voters.iter().map(|voter| voter.call(&ReadClock, TIMEOUT)).collect();
-        // Each is taken back to the time of asking, so that they can be compared.
-        let readings =
-            calls.filter_map(|answer| ready(answer.ok().map(|now| now.saturating_sub(asked.elapsed()))));
-        let readings: Vec<_> = readings.take(CLOCKS).collect().await;
-        // A node that was paused meanwhile cannot tell how old its answers are.
-        if readings.len() < voters.len().min(CLOCKS - 1) || asked.elapsed() > 2 * TIMEOUT {
-            return Err(LogError::Unavailable);
+    /// For builders.
+    pub fn timekeeper(&self) -> Timekeeper {
+        Timekeeper {
+            net: self.0.stores.network.clone(),
+            cluster: self.0.cluster.clone(),
+            clocks: Clocks::default(),
         }
-        let Some(time) = agreed(readings) else {
-            tracing::warn!("only two voters tell the time, and their clocks differ");
-            sleep(TIMEOUT).await;
-            return Err(LogError::Unavailable);
-        };
-        Ok(time.saturating_add(asked.elapsed()))
     }
 }
 
-/// Of two clocks that differ, nobody can tell which is right.
-fn agreed(mut readings: Vec<Duration>) -> Option<Duration> {
-    readings.sort_unstable();
-    match readings[..] {
-        [early, late] => (late - early <= AGREEMENT).then_some(early),
-        _ => readings.get(readings.len() / 2).copied(),
+impl Timekeeper {
+    /// The time since the Unix epoch. Nodes other than the voters are asked only if those leave a doubt.
+    pub async fn time(&mut self) -> Result<Duration, TimeError> {
+        let (asked, voters) = (Instant::now(), crate::voters(&self.cluster).count());
+        let mut samples = self.read(|node| node.voter, asked).await?;
+        let latest_voter = samples.iter().map(|sample| sample.reading.now).max();
+        let latest_voter =
+            latest_voter.filter(|_| samples.len() >= voters.min(2)).ok_or(TimeError::Unavailable)?;
+        let has_every_voter = samples.len() == voters;
+        samples.extend(self.read(|node| node.name == self.net.name(), asked).await?);
+        let time = match self.clocks.judge(&samples, has_every_voter) {
+            Some(time) => time,
+            None => {
+                let others = self.read(|node| !node.voter && node.name != self.net.name(), asked).await?;
+                let Some(time) = self.clocks.judge_afresh(&[&samples[..], &others].concat()) else {
+                    let error = TimeError::Disputed(clocks::describe(&[samples, others].concat()));
+                    tracing::warn!("{error}");
+                    sleep(TIMEOUT).await;
+                    return Err(error);
+                };
+                time
+            }
+        };
+        self.clocks.note(&samples, time);
+        // The log takes no seal that is ahead of every voter.
+        Ok(time.min(latest_voter).saturating_add(asked.elapsed()))
+    }
+
+    /// Each reading is taken back to `origin`, so that they can be compared.
+    async fn read(
+        &self,
+        wanted: impl Fn(&NodeSpec) -> bool,
+        origin: Instant,
+    ) -> Result<Vec<Sample>, TimeError> {
+        let (asked, own) = (Instant::now(), self.cluster.node(self.net.name()));
+        let read = async |node: &NodeSpec| {
+            let mut reading = match node.name == self.net.name() {
+                true => self.net.clock.read(),
+                false => self.net.peer(node).call(&InspectClock, TIMEOUT).await.ok()?,
+            };
+            reading.now = reading.now.saturating_sub(origin.elapsed());
+            let machine = self.machine(node);
+            let is_local = own.is_some_and(|own| self.machine(own) == machine);
+            Some(Sample { name: node.name.clone(), machine: machine.into(), is_local, reading })
+        };
+        let samples = join_all(self.cluster.nodes.iter().filter(|node| wanted(node)).map(read)).await;
+        // A node that was paused meanwhile cannot tell how old its answers are.
+        if asked.elapsed() > 2 * TIMEOUT {
+            return Err(TimeError::Unavailable);
+        }
+        Ok(samples.into_iter().flatten().collect())
+    }
+
+    /// Nodes on one machine share its clock. Where even voters share machines, each node counts.
+    fn machine<'a>(&self, node: &'a NodeSpec) -> &'a str {
+        let mut hosts = BTreeSet::new();
+        let are_apart = crate::voters(&self.cluster).all(|voter| hosts.insert(&voter.host));
+        if are_apart { &node.host } else { &node.name }
     }
 }

@@ -37,7 +37,7 @@ pub enum Command {
         epoch: Epoch,
         items: Vec<Item>,
     },
-    /// All for one record.
+    /// All for one record. With every chain, they accept it whole.
     Verdicts(Vec<Verdict>),
     Reject {
         slot: Slot,
@@ -64,6 +64,8 @@ pub enum Command {
     },
     /// Opens the open slot again on this branch, with a reorg, unless the log has reached that branch.
     Reopen(Branch),
+    /// Verdicts on chains of one record that were each replayed alone. However many, they settle no dispute.
+    Share(Vec<Verdict>),
 }
 
 impl Command {

@@ -182,7 +182,8 @@ impl Ledger {
         let outcome = match command {
             Command::TakeEpoch { current, nonce } => self.take_epoch(author, current, nonce, out),
             Command::Append { epoch, items } => self.append(&author, epoch, items, out),
-            Command::Verdicts(verdicts) => self.accept(author, verdicts),
+            Command::Verdicts(verdicts) => self.accept(Some(author), verdicts),
+            Command::Share(verdicts) => self.accept(None, verdicts),
             Command::Reject { slot, record, whole } => self.reject(author, slot, record, whole, out),
             Command::Reorg { branch, depth, first, nonce } => self.inject(branch, depth, first, nonce, out),
             Command::Join(address) => self.join(address),

@@ -38,10 +38,10 @@ enum Standing {
 }
 
 impl Review {
-    fn add(&mut self, author: String, verdicts: BTreeMap<Chain, Verdict>, whole: bool) {
-        if whole {
+    fn add(&mut self, juror: Option<String>, verdicts: BTreeMap<Chain, Verdict>) {
+        if let Some(juror) = juror {
             let digest = codec::digest("verdicts", &verdicts);
-            self.accepted_by.insert(author, digest);
+            self.accepted_by.insert(juror, digest);
             if self.accepted_by.values().filter(|other| **other == digest).count() >= JURY {
                 (self.verdicts, self.standing) = (verdicts, Standing::Settled);
                 return;
@@ -116,7 +116,8 @@ impl Ledger {
         Some(result)
     }
 
-    pub(super) fn accept(&mut self, author: String, verdicts: Vec<Verdict>) -> Outcome {
+    /// They count as `juror`'s opinion of the whole record if they are for every chain.
+    pub(super) fn accept(&mut self, juror: Option<String>, verdicts: Vec<Verdict>) -> Outcome {
         let Some(&Verdict { slot, record, .. }) = verdicts.first() else { return Ok(Applied::Done) };
         let all = self.params.all_chains();
         let chains: ChainSet = verdicts.iter().map(|verdict| verdict.chain).collect();
@@ -125,7 +126,7 @@ impl Ledger {
             return Err(Rejection::Invalid("verdicts must be for distinct chains of one record".into()));
         }
         let verdicts = verdicts.into_iter().map(|verdict| (verdict.chain, verdict)).collect();
-        self.review(slot, record, |review| review.add(author, verdicts, chains == all));
+        self.review(slot, record, |review| review.add(juror.filter(|_| chains == all), verdicts));
         Ok(Applied::Done)
     }
 

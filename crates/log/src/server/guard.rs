@@ -13,16 +13,17 @@ use crate::{
     ledger::Ledger,
     messages::{Cursor, GetFinalSlot, GetReach, NotLeader, Reach},
 };
-use flotilla_net::Node;
+use flotilla_net::{Node, Revocations, control::ListRevoked};
 use flotilla_protocol::{Holder, Placement, RecordHash, Slot, cluster::Role};
 use futures::{
     FutureExt,
-    future::{join_all, select_ok, try_join4},
+    future::{join, join_all, select_ok, try_join4},
 };
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     pin::pin,
+    slice,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -47,6 +48,8 @@ const SLOW_RETRY_PAUSE: Duration = Duration::from_secs(1);
 struct Heard {
     /// Each chain node's newest final record, by name.
     finals: BTreeMap<String, (Slot, RecordHash)>,
+    /// What each of those has seen revoked.
+    revocations: Vec<Revocations>,
     /// Whether the archive is no further than the log, or why that is not known. `None` before the first try.
     archive: Option<Result<(), String>>,
 }
@@ -100,7 +103,19 @@ impl<'a> Guard<'a> {
         let (heard, started) = (watch::Sender::new(Heard::default()), Instant::now());
         self.lasts.lock().clear();
         let holders = self.holders().await?;
-        let asking = join_all(holders.iter().map(|holder| self.ask_chain_node(holder, &heard)));
+        let ask = async |holder| {
+            let (newest, revoked) = self.ask_chain_node(holder).await;
+            heard.send_modify(|heard| {
+                // A restored log has forgotten them. One node's word could shut every other out.
+                let seconds = if holders.len() == 1 { slice::from_ref(&revoked) } else { &heard.revocations };
+                for second in seconds.iter().filter(|_| !doubts.is_empty()) {
+                    self.node.net.revoked.add(&revoked.common(second));
+                }
+                heard.revocations.push(revoked);
+                heard.finals.insert(holder.name.clone(), newest);
+            });
+        };
+        let asking = join_all(holders.iter().map(ask));
         let judging = self.judge(doubts, started, &holders, heard.subscribe());
         try_join4(asking.map(Ok), self.check_archive(&heard), judging, self.date_config()).await.map(drop)
     }
@@ -142,13 +157,17 @@ impl<'a> Guard<'a> {
         Ok(holders)
     }
 
-    async fn ask_chain_node(&self, node: &Holder, heard: &watch::Sender<Heard>) {
+    /// Its newest final record, and what it has seen revoked.
+    async fn ask_chain_node(&self, node: &Holder) -> ((Slot, RecordHash), Revocations) {
         let peer = self.node.net.peer(&node.spec());
         loop {
-            let answer = peer.call(&GetFinalSlot, ASK_TIMEOUT).await.ok();
-            if let Some(newest) = answer.or_else(|| self.voter.trust.get().heard_for.get(&node.name).copied())
-            {
-                return heard.send_modify(|heard| _ = heard.finals.insert(node.name.clone(), newest));
+            let answers =
+                join(peer.call(&GetFinalSlot, ASK_TIMEOUT), peer.call(&ListRevoked, ASK_TIMEOUT)).await;
+            if let (Ok(newest), Ok(revoked)) = answers {
+                return (newest, revoked);
+            }
+            if let Some(newest) = self.voter.trust.get().heard_for.get(&node.name) {
+                return (*newest, Revocations::default());
             }
             sleep(if self.is_in_doubt() { RETRY_PAUSE } else { SLOW_RETRY_PAUSE }).await;
         }
@@ -240,7 +259,8 @@ impl<'a> Guard<'a> {
                     if reach.is_new && self.has_started {
                         return Err(Error::SecondGenesis);
                     }
-                    if !reach.is_new && (has_passed_over || is_emptied && is_vouched) {
+                    // Another voter's clearing may have come meanwhile, and a leader may serve already.
+                    if self.is_in_doubt() && !reach.is_new && (has_passed_over || is_emptied && is_vouched) {
                         let newest = doubts.iter().max_by_key(|doubt| doubt.branch_after(0));
                         trust.require_branch(newest.map_or(0, |doubt| doubt.branch_after(reach.branch)));
                     }

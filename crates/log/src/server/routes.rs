@@ -243,7 +243,9 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
 fn may_propose(voter: &Voter, caller: &Caller, command: &Command) -> bool {
     match command {
         Command::TakeEpoch { .. } | Command::Append { .. } => caller.role == Some(Role::Builder),
-        Command::Verdicts(_) | Command::Reject { .. } => caller.role == Some(Role::Verifier),
+        Command::Verdicts(_) | Command::Share(_) | Command::Reject { .. } => {
+            caller.role == Some(Role::Verifier)
+        }
         Command::Reorg { .. } | Command::Place(_) => caller.is_operator(),
         Command::Revoke(_) => {
             caller.is_operator() || voter.peers.iter().any(|peer| peer.name() == &*caller.name)

@@ -127,6 +127,13 @@ impl Trust {
         self.change(|belief| belief.least_branch = belief.least_branch.max(least));
     }
 
+    /// Drops the requirement, unless it has changed meanwhile.
+    pub fn waive_branch(&self, least: Branch) {
+        self.change(|belief| {
+            belief.least_branch = if belief.least_branch == least { 0 } else { belief.least_branch }
+        });
+    }
+
     pub fn hear_for(&self, name: String, newest: (Slot, RecordHash)) {
         self.change(|belief| _ = belief.heard_for.insert(name, newest));
     }

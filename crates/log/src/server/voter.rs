@@ -13,7 +13,10 @@ use super::{
 use crate::{LogClient, disk::Hangs, ledger::Ledger, messages::NotLeader};
 use flotilla_net::{Node, Peer};
 use flotilla_protocol::{Placement, cluster::Role};
-use futures::{FutureExt, future::try_join4};
+use futures::{
+    FutureExt,
+    future::{join, try_join4},
+};
 use openraft::{Instant as _, ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use std::{
@@ -104,17 +107,17 @@ impl Voter {
         log: LogClient,
     ) -> Result<(), Error> {
         self.rejoin.prepare().await?;
-        let voters = raft::Voters::new(self.peers.clone(), log, self.hangs.clone());
+        let voters = raft::Voters::new(self.peers.clone(), log.clone(), self.hangs.clone());
         let raft = StopOnDrop(raft::start(self.id, voters, self.wal.clone(), machine, &host.tuning).await?);
         let raft = self.raft.get_or_init(|| raft.0.clone());
         let catch_up = async {
             self.rejoin.catch_up().await;
             tracing::info!("caught up with the other voters");
-            raft::allow_elections(self.id, raft, &self.wal).await;
+            raft::allow_elections(self.id, raft, &self.wal, &self.peers).await;
             Ok(())
         };
         let guard = Guard::new(&node, &self, &host).run();
-        let share = self.rejoin.share_clearings().map(Ok);
+        let share = join(self.rejoin.share_clearings(), self.rejoin.waive_settled_branches(&log)).map(Ok);
         try_join4(catch_up, share, guard, self.watch_lead(raft)).await.map(drop)
     }
 

@@ -1,12 +1,12 @@
 use crate::support::*;
 use flotilla_log::{
-    Error, GetFinalSlot, LogClient, LogError, Select,
+    Error, GetFinalSlot, LogClient, LogError, Release, Select, attend,
     disk::{Disk, FileDisk, Io},
     server::{Host, run_on},
     testing::TestLog,
 };
 use flotilla_net::{
-    Router,
+    Revocations, Router,
     control::Isolate,
     testing::{TestCluster, specs},
 };
@@ -247,6 +247,40 @@ async fn an_old_log_also_asks_the_chain_nodes_that_its_placement_lacks() {
     assert!(matches!(ended, Ok(Err(Error::Behind { slot: 9, .. }))), "{ended:?}");
 }
 
+/// What a new log lists as revoked, when two chain nodes remember these names.
+async fn revoked_after_a_restore(remembered: [&[&str]; 2]) -> Vec<String> {
+    let mut config = config(1);
+    config.nodes.extend(specs(Role::Chain, 2));
+    let chain_nodes = config.nodes.iter_mut().filter(|node| node.role == Role::Chain);
+    chain_nodes.for_each(|node| node.shards = ALL.iter().flat_map(|chain| Shard::all(chain, 0)).collect());
+    let log = TestLog::stopped(TestCluster::of(config), Default::default());
+    let revoking = |names: &[&str]| Revocations(names.iter().map(|name| (name.to_string(), 1)).collect());
+    for (name, names) in ["chain-0", "chain-1"].into_iter().zip(remembered) {
+        let node = log.nodes.node(name);
+        node.net.revoked.add(&revoking(names));
+        let router = Router::new().route(|GetFinalSlot| std::future::ready((0, Default::default())));
+        tokio::spawn(async move { node.serve(router).await });
+    }
+    let voter = log.nodes.node("log-0");
+    voter.net.revoked.add(&revoking(&["own"]));
+    tokio::spawn(flotilla_log::run(voter.clone()));
+    log.leader().await;
+    tokio::spawn(async move { attend(&voter, Release::this(), |_| async {}).await });
+    let listed = async || log.operator().revocations().await.ok().filter(|listed| listed.least("own") > 0);
+    eventually("the voter's revocations", listed).await.0.into_keys().collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_has_forgotten_revocations_takes_those_that_two_chain_nodes_remember() {
+    assert_eq!(revoked_after_a_restore([&["both", "first"], &["both", "second"]]).await, ["both", "own"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "K28:")]
+async fn known_k28_a_revocation_outlasts_all_disks_but_one_chain_nodes() {
+    assert_eq!(revoked_after_a_restore([&["key"], &[]]).await, ["key", "own"], "K28: the key counts again");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cold_start_waits_for_a_node_that_only_the_config_gives_shards_if_that_may_be_the_newer() {
     let mut config = config(1);
@@ -364,6 +398,15 @@ async fn a_frame_that_full_disks_refuse_is_given_up_so_that_seals_go_on() {
     let ended = tokio::time::timeout(Duration::from_secs(5), builder.appender.flush()).await;
     assert!(ended.expect("its end").unwrap_err().to_string().contains("have room"));
     assert_eq!(Builder::take_over(builder.log).await.slot(0).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_epoch_knows_from_its_start_that_the_disks_are_full() {
+    let (nodes, _free, _running, builder) = on_a_small_disk().await;
+    eventually("a warning", async || (!builder.appender.has_room()).then_some(())).await;
+    let standby = LogClient::new(&nodes.node("builder-0").net, nodes.cluster.clone());
+    let lease = standby.take_epoch(standby.status().await.unwrap().lease.epoch).await.unwrap();
+    assert!(!standby.appender(lease.epoch).has_room());
 }
 
 #[tokio::test(flavor = "multi_thread")]

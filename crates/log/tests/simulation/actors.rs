@@ -65,6 +65,7 @@ impl Actor {
                 () = &mut building => building = Either::Left(pending()),
                 () = sleep(FRAME_INTERVAL) => {
                     if replica.caught_up
+                        && !(self.oracle.lock().patient && matches!(building, Either::Right(_)))
                         && follower.builder_silence() > Some(TAKEOVER_SILENCE)
                         && held <= Some(replica.lease.epoch)
                         && let Ok(lease) = self.log.take_epoch(replica.lease.epoch).await

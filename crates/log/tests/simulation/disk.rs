@@ -18,6 +18,8 @@ pub struct Platter {
     boot: u64,
     /// The longest that a write takes.
     pub sync_ms: u64,
+    /// Every write takes this much more.
+    pub lag_ms: u64,
     pub nearly_full: bool,
 }
 
@@ -55,7 +57,15 @@ impl SimDisk {
         max_ms: u64,
         act: impl FnOnce(&mut Platter) -> Option<T> + Send + 'static,
     ) -> Io<T> {
-        let (platter, boot, delay) = (self.platter.clone(), self.boot, self.dice.below(max_ms + 1));
+        self.after_exactly(self.dice.below(max_ms + 1), act)
+    }
+
+    fn after_exactly<T: 'static>(
+        &self,
+        delay: u64,
+        act: impl FnOnce(&mut Platter) -> Option<T> + Send + 'static,
+    ) -> Io<T> {
+        let (platter, boot) = (self.platter.clone(), self.boot);
         Box::pin(async move {
             if delay > 0 {
                 sleep(Duration::from_millis(delay)).await;
@@ -81,7 +91,7 @@ impl Disk for SimDisk {
         if platter.boot == self.boot {
             platter.writing.insert(file.clone(), data.concat());
         }
-        self.after(platter.sync_ms, move |disk| {
+        self.after_exactly(platter.lag_ms + self.dice.below(platter.sync_ms + 1), move |disk| {
             let bytes = disk.writing.remove(&file)?;
             disk.files.entry(file).or_default().extend(bytes);
             Some(())

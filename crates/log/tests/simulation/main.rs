@@ -19,7 +19,7 @@ mod storm;
 mod world;
 
 use dice::Dice;
-use flotilla_log::LogClient;
+use flotilla_log::{LogClient, server::Tuning};
 use flotilla_net::Caller;
 use flotilla_protocol::{Holder, Placement, Shard, cluster::Role};
 use network::Name;
@@ -155,6 +155,26 @@ fn slow_disks_still_elect_a_leader() {
     });
 }
 
+#[test]
+fn syncs_that_always_take_nearly_a_second_cost_an_election_one_round() {
+    let mut gaps = for_seeds(seeds(0..24), async |dice| {
+        let mut world = World::with_snapshots(dice.clone(), 3, 0, &[Tuning::default().snapshot_entries]);
+        world.oracle.lock().careful = true;
+        let before = world.wait_for("a final slot", |status| status.finalized > 0).await;
+        let followers = Vec::from_iter(world.disks.keys().filter(|name| ***name != *before.leader));
+        let slow = dice.pick(&[&followers[..1], &followers[1..], &followers[..]]);
+        let lag_ms = dice.pick(&[800, 900, 980]);
+        slow.iter().for_each(|name| world.disks[*name].lock().lag_ms = lag_ms);
+        sleep(Duration::from_secs(3) + dice.millis(1000)).await;
+        world.cut_power(&before.leader.into());
+        let died = Instant::now();
+        world.wait_for("a leader", |_| true).await;
+        died.elapsed()
+    });
+    gaps.sort();
+    assert!(gaps[gaps.len() - 1] < Duration::from_secs(8), "{gaps:?}");
+}
+
 fn cut(world: &World, these: impl Fn(&Name) -> bool, those: impl Fn(&Name) -> bool) {
     for one in world.names().into_iter().filter(these) {
         let others = world.names().into_iter().filter(&those);
@@ -183,6 +203,25 @@ fn a_leader_that_a_whole_role_cannot_reach_hands_over_once() {
     });
 }
 
+/// Any one leader would stop the network.
+#[test]
+fn voters_that_each_lack_a_role_lead_in_turn_and_finality_goes_on() {
+    for_seeds(seeds(0..12), async |dice| {
+        let mut world = World::new(dice.clone(), 3, 0);
+        world.oracle.lock().careful = true;
+        let mut status = world.wait_for("a final slot", |status| status.finalized > 0).await;
+        let (one, others) =
+            dice.pick(&[("builder", "verifier"), ("verifier", "gateway"), ("gateway", "verifier")]);
+        cut(&world, |name| **name == *"log-0", |name| name.starts_with(one));
+        cut(&world, |name| ["log-1", "log-2"].contains(&&**name), |name| name.starts_with(others));
+        for _ in 0..4 {
+            let finalized = status.finalized;
+            status = world.wait_for("finality", |status| status.finalized > finalized + 4).await;
+        }
+        world.settle().await;
+    });
+}
+
 #[test]
 fn a_leader_hands_over_if_no_holder_of_some_shard_reaches_it() {
     for_seeds(seeds(0..8), async |dice| {
@@ -206,16 +245,16 @@ fn a_leader_hands_over_if_no_holder_of_some_shard_reaches_it() {
 }
 
 #[test]
-#[should_panic(expected = "N99:")]
-fn known_n99_a_builder_that_reaches_only_the_leader_is_replaced_in_two_seconds() {
-    simulate(0, async |dice| {
+fn a_builder_that_reaches_only_the_leader_is_replaced_in_two_seconds() {
+    for_seeds(seeds(0..20), async |dice| {
         let world = World::new(dice, 3, 0);
         world.oracle.lock().careful = true;
+        world.oracle.lock().patient = true;
         let status = world.wait_for("a final slot", |status| status.finalized > 0).await;
         let builder = status.lease.holder.unwrap();
         cut(&world, |name| **name == builder, |name| name.starts_with("log") && **name != status.leader);
         sleep(Duration::from_secs(2)).await;
         let resumed = world.oracle.lock().first_frames.contains_key(&(status.lease.epoch + 1));
-        assert!(resumed, "N99: no frame from a standby within 2 s");
+        assert!(resumed, "no frame from a standby within 2 s");
     });
 }

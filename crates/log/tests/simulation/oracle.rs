@@ -35,6 +35,8 @@ pub struct Seen {
     pub draining: bool,
     /// Builders and verifiers make no mistakes.
     pub careful: bool,
+    /// A builder does not succeed itself while it builds, as a real one never does.
+    pub patient: bool,
     /// How often each rare path was reached.
     pub marks: BTreeMap<&'static str, u64>,
 }

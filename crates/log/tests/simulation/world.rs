@@ -53,6 +53,11 @@ pub struct World {
 impl World {
     /// Starts the voters and clients. Other log nodes join when first started.
     pub fn new(dice: Dice, voters: usize, others: usize) -> Self {
+        Self::with_snapshots(dice, voters, others, &[8, 64, 512])
+    }
+
+    /// Voters take a snapshot after one of these numbers of entries.
+    pub fn with_snapshots(dice: Dice, voters: usize, others: usize, entries: &[u64]) -> Self {
         let mut logs = specs(Role::Log, voters + others);
         logs.iter_mut().skip(voters).for_each(|node| node.voter = false);
         let clients = [(Role::Builder, 2), (Role::Verifier, 3), (Role::Gateway, 1), (Role::Chain, 1)];
@@ -69,11 +74,7 @@ impl World {
                 .map(|node| (node.name.as_str().into(), Arc::default()))
                 .collect(),
             operator: LogClient::new(&net.connect(Caller::operator()), cluster.clone()),
-            tuning: Tuning {
-                segment_bytes: 8 << 10,
-                snapshot_entries: dice.pick(&[8, 64, 512]),
-                reserve_bytes: 1,
-            },
+            tuning: Tuning { segment_bytes: 8 << 10, snapshot_entries: dice.pick(entries), reserve_bytes: 1 },
             oracle: Oracle::default(),
             running: BTreeMap::new(),
             ready: BTreeMap::new(),

@@ -2,6 +2,7 @@
 
 use super::{
     LogId, Raft, Snapshot, SnapshotMeta, Types, Vote,
+    backoff::GetLag,
     ballot::Ballots,
     rejoin::{Boot, GetEntries, GetStanding},
 };
@@ -28,6 +29,8 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout, timeout_at};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// A vote's sync may wait behind others.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How much later than the leader another voter may hear of a commit.
 const COMMIT_DELAY: Duration = Duration::from_millis(15);
 
@@ -95,6 +98,8 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     let wal = voter.wal.clone();
     let router = router
         .route_if(is_peer(voter), move |_, GetEntries(after)| std::future::ready(wal.entries_after(after)));
+    let wal = voter.wal.clone();
+    let router = router.route_if(is_peer(voter), move |_, GetLag| std::future::ready(wal.lag()));
     let voter = voter.clone();
     router.route_if(is_peer(&voter), move |_, request: GetStanding| {
         let voter = voter.clone();
@@ -216,7 +221,7 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let vote = request.vote;
-        let (response, boot) = self.call(Canvass { request, binding: true }, TIMEOUT).await?;
+        let (response, boot) = self.call(Canvass { request, binding: true }, VOTE_TIMEOUT).await?;
         if response.vote_granted {
             let confirming = timeout(TIMEOUT, self.ballots.confirm(vote, self.target, boot));
             confirming.await.map_err(|late| Unreachable::new(&late))?;

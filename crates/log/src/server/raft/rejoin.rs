@@ -15,6 +15,7 @@
 
 use super::{Entry, LogId, Types, Vote, Wal};
 use crate::{
+    LogClient,
     ledger::RESTORE_STRIDE,
     server::{
         Error,
@@ -130,6 +131,20 @@ impl Rejoin {
             }
         };
         join_all(self.others.values().map(share)).await;
+    }
+
+    /// Voters may differ on which branch a vouch calls for. The first leader to serve settles that, or a later one would
+    /// reorg the receipts that it gave.
+    pub async fn waive_settled_branches(&self, log: &LogClient) {
+        let mut belief = self.trust.watch();
+        loop {
+            let required = belief.wait_for(|belief| belief.is_sure() && belief.least_branch > 0);
+            let Ok(least) = required.await.map(|belief| belief.least_branch) else { return };
+            match log.status().await {
+                Ok(_) => self.trust.waive_branch(least),
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
     }
 
     async fn raise_bar(&self, bar: Option<LeaderId>) -> Option<LeaderId> {

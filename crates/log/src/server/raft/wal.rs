@@ -21,7 +21,8 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, io, ops::RangeBounds, sync::Arc};
+use std::{collections::BTreeMap, io, ops::RangeBounds, sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 #[derive(Serialize, Deserialize)]
 enum Change {
@@ -93,6 +94,7 @@ pub(in crate::server) struct Wal {
     state: Arc<Mutex<State>>,
     /// Kept until the next checkpoint.
     replay: Arc<Mutex<Option<Arc<Replay>>>>,
+    lag: Arc<Mutex<Duration>>,
 }
 
 impl Wal {
@@ -103,7 +105,8 @@ impl Wal {
         for (_, place) in &records {
             state.apply(codec::decode(&journal.read(*place).await?)?);
         }
-        let wal = Self { journal, state: Arc::new(state.into()), replay: Arc::default() };
+        let wal =
+            Self { journal, state: Arc::new(state.into()), replay: Arc::default(), lag: Arc::default() };
         if records.is_empty() {
             wal.checkpoint(wal.snapshot()).await?;
         }
@@ -131,6 +134,11 @@ impl Wal {
     pub(super) fn standing(&self) -> (Vote, Option<LogId>) {
         let state = self.state.lock();
         (state.vote, state.last().max(state.snapshot.0.last_log_id))
+    }
+
+    /// How long the last change took to become durable.
+    pub(super) fn lag(&self) -> Duration {
+        *self.lag.lock()
     }
 
     pub(super) fn entries_after(&self, known: LogId) -> Vec<Entry> {
@@ -174,6 +182,11 @@ impl Wal {
     /// Changes memory at once, and the disk in the same order.
     async fn change(&self, change: Change, done: Box<dyn FnOnce(Place) + Send>) -> io::Result<()> {
         let data = codec::encode(&change).into();
+        let (lag, began) = (self.lag.clone(), Instant::now());
+        let done = Box::new(move |place| {
+            *lag.lock() = began.elapsed();
+            done(place);
+        });
         let turn = self.journal.reserve().await?;
         let mut state = self.state.lock();
         state.apply(change);
