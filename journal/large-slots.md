@@ -30,7 +30,7 @@ Reading a witness planned every hash first, so its memory followed the number of
 `crates/verifier/tests/memory.rs` measures 740 to 1,000 bytes a key and 50,000 for a contract, and without that change it passes its limit of 1,280.
 Three slots at the budgets would still be 60 GiB, so blocks now share 4 GiB by that estimate, and a larger one goes alone.
 
-Not done: a block is still unpacked whole, and one that waits for room stays unpacked. The whole budget of 16 Mi keys has not been run.
+[K18](bugs/K18-verifier-memory.md) later bounded a slot by this estimate, and kept waiting blocks packed.
 
 ## Why verifiers fall behind on one machine
 

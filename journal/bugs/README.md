@@ -12,12 +12,15 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K14: a block's `stateRoot` changes under its hash (open)](K14-state-root.md)
 - [K19: clients can take a gateway past its 1 GiB (partly fixed)](K19-gateway-memory.md)
 - [K15 and K16: a transaction that crashed the builder crashed its successors (fixed in part)](K15-crash-passes-on.md)
+- [K17 and K27: a redo has no bound in time (open)](K17-redo-has-no-bound.md)
+- [K18: a valid slot could need more memory than a verifier has](K18-verifier-memory.md)
 - [K20: the archive grows for ever (open)](K20-growth.md)
 - [K21: a failing disk killed a chain node with SIGBUS](K21-sigbus.md)
 - [K22: with three voters, a restart while another is down stops the log (open)](K22-restart-beside-a-dead-voter.md)
 - [K23: an engine fault outside programs survived a rejected record (fixed in part)](K23-engine-fault-survives.md)
 - [K24: a call that takes longer than a slot was always refused (fixed in part)](K24-longer-than-a-slot.md)
 - [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
+- [K32: a takeover in a redo took up to 3.9 s (fixed in part)](K32-slow-takeover-in-a-redo.md)
 - [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
 - [N2: a copied directory wrote into its original's archive](N2-copied-directory.md)
 - [N3: a redo ran an authorization before its signer's transaction](N3-authorization-overtakes.md)
@@ -166,6 +169,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N152: `restore` printed the same line everywhere, but the voters refused each other](N152-restore-with-unequal-configs.md)
 - [N153: chain machines restored without an archive that was added later](N153-restore-misses-added-archive.md)
 - [N220: a restarted gateway did not announce the resend of a dropped transaction](N220-resend-not-announced.md)
+- [N221: a payment passed the redo of its contract's deployment](N221-payment-passes-deployment.md)
 - [N156: a call on one chain made another's block untraceable](N156-block-trace-blinded.md)
 - [N230: some methods ignored surplus arguments](N230-surplus-arguments.md)
 - [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)
