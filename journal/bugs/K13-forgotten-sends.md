@@ -9,6 +9,8 @@
 **Fix.** None was made. `unknown` is a true answer: it is what every other gateway says meanwhile, it promises neither outcome, and a resend is safe. A restarted gateway
 cannot rebuild these states, because a transaction that has not run may be on no other node. Its own disk would not do either, as a gateway may return with none. Each send would have to
 be written to the log before its hash is given, so anyone with no funds could fill the log.
+Copying sends to other gateways would fail the same way when all restart, or if there is one. A restart also forgets which nonces [N231](N231-nonce-freed-unseen.md) holds back, so a stock client that
+still waits for a lost send can take the next one's receipt for it. To refuse every `pending` nonce for five minutes after each start would stop all wallets at each rolling restart.
 
 **Test.** `known-issues.test.mjs`: K13, which is expected to fail.
 

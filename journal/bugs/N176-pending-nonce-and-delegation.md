@@ -7,10 +7,14 @@
 **Fix.** The read waits if that nonce or a later one is owed. A pending send also counts the authorizations that its sender signed for the next nonces.
 The gateway recovers at most eight for each send, since nobody has paid yet.
 
-**What is left.** Another sender's waiting or revoked call may make the account's code create a contract, which only executing it shows. Its waiting send may also carry
-the account's authorization. Counting those would mean recovering all of them unpaid, and has not been tried.
+The read also waits, for up to 8 s, for another sender's waiting send that carries the account's authorization for that nonce. Counting it was rejected: an authorization for every chain
+is public once it is used on one, so anyone could leave a gap in the account's nonces with a send that cannot run. A send that is found to wait for an earlier nonce is not waited for.
 
-**Tests.** `nonces_are_owed_at_home_until_the_redo_ends_even_through_another_reorg`, and `sends.test.mjs`: "a pending nonce counts a waiting send's authorization…".
-"Known issue N176" shows what is left.
+**What is left.** A waiting or revoked call, even the account's own, may make the account's code create a contract, which only executing it in its final order shows. A delegated account's read could wait for every
+waiting send, but then anyone could delay them all. It would not close the gap either: the same call may come a moment after the answer, or through another gateway. The account's send then gets `nonce too low`.
+Past a send's first eight, authorizations may not be seen, since nobody has paid to recover them.
 
-**Cost.** One more recovery for a send with its own authorization.
+**Tests.** `nonces_are_owed_at_home_until_the_redo_ends_even_through_another_reorg`, and `sends.test.mjs`: "a pending nonce counts a waiting send's authorization…" and
+"…waits for a sponsor's send…". "Known issue N176" shows what is left.
+
+**Cost.** One more recovery for each authorization in a send, up to sixteen.

@@ -178,7 +178,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N158: a stuck verifier slowed finality with short slots (fixed in part)](N158-stuck-verifier.md)
 - [N240: a scheduled frame ran a new contract as if it had no code](N240-account-before-its-code.md)
 - [N159 and K30: coins at a proxy were lost for good](N159-coins-at-a-proxy.md)
-- [N160: a busy block cannot be traced whole (open)](N160-block-too-large-to-trace.md)
+- [N160: a busy block cannot be traced whole (fixed in part)](N160-block-too-large-to-trace.md)
 - [N161: a planned cluster's archive was rewritten to `./archive`](N161-archive-url-rewritten.md)
 - [N162: `verify` called an export in a newer format invalid](N162-newer-format-called-invalid.md)
 - [N163: the manual's proof checker threw on a repeated key](N163-proof-with-a-repeated-key.md)
@@ -188,6 +188,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N166: a nonce that a delegated account's CREATE had made next waited 5 s](N166-nonce-used-by-create.md)
 - [N167: suspended calls took all client memory, and evicted a connection](N167-suspended-calls-evict.md)
 - [N168: an estimate called a valid `run` reverted if its gas depended on the price](N168-estimate-and-gas-price.md)
+- [N169: a gateway that could not reach the builder stayed ready](N169-ready-without-a-builder.md)
 - [N175: filters ended at random behind a proxy](N175-filters-end-behind-a-proxy.md)
 - [N176: the `pending` nonce was a used one for EIP-7702 accounts (fixed in part)](N176-pending-nonce-and-delegation.md)
 - [N177: `pending` nonces that waited for a redo blocked other reads](N177-waiting-nonces-hold-turns.md)
@@ -199,7 +200,12 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N216: one unanswered upload on each log node stopped archiving for an hour](N216-unanswered-upload.md)
 - [N217: `verify --gateway` called an honest record invalid after a reorg](N217-verify-across-a-reorg.md)
 - [N192: a chain node's start deleted the last copy of final slots](N192-start-deletes-last-copy.md)
+- [N196: an estimate called a valid `run` reverted if its code looked at the sender's balance](N196-estimate-and-balance.md)
 - [N200: a final block read as unverified after a restore that lost nothing](N200-final-slot-restored-as-sealed.md)
 - [N201: a second restore demanded `--force` for slots that were already given up](N201-claim-with-no-header.md)
 - [N202: `check` took a vouch for 2⁵¹ reorgs](N202-vouch-counted-as-many-reorgs.md)
 - [N203: `revoke --reissue` gave no way on if the log was down and the key's file deleted](N203-reissue-with-no-key-file.md)
+- [N231: stock clients reported two payments where one was made](N231-nonce-freed-unseen.md)
+- [N233: records and cached blocks were counted only once they were made](N233-records-and-cached-blocks.md)
+- [N234: an estimate ran on after its request had ended](N234-estimate-outlives-its-request.md)
+- [N235: many long cold walks at once all timed out](N235-walks-starve-each-other.md)

@@ -11,7 +11,7 @@ import { useOwnCluster } from "./tools/cluster.mjs";
 
 const otherNetwork = process.env.FLOTILLA_GATEWAY;
 await useOwnCluster("--chains", "2", "--slot-ms", "500");
-const { GATEWAY, SYSTEM, ask, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
+const { GATEWAY, SYSTEM, ask, blockOfLargeTraces, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
 const { paused, pidsOf, skip, urlAt, within } = await import("./tools/operator.mjs");
 const { FLOTILLA_BINARY: binary = "", FLOTILLA_DIR: dir = "" } = process.env;
 
@@ -49,15 +49,18 @@ if (!skip) {
     assert.ok(result?.includes(blockHash) ?? true, "N18: it goes on without it");
   });
 
-  known("N176", "a pending nonce counts an authorization that a sponsor's waiting send carries", async () => {
+  known("N176", "a pending nonce counts a contract that another sender's waiting call makes the account create", async () => {
     const [{ account, address }, sponsor] = [await newUser(1), await newUser(1)];
-    const authorization = await account.signAuthorization({ chainId: chainId(1), address: sponsor.address, nonce: 0 });
-    const raw = await sponsor.sign(0, { authorizationList: [authorization] });
+    // Its code creates an empty contract.
+    const { contractAddress: creator } = await rpc(1, "eth_sendRawTransactionSync", await sponsor.sign(0, { to: undefined, data: "0x635f5f5ff05f526004601cf3" }));
+    const authorizationList = [await account.signAuthorization({ chainId: chainId(1), address: creator, nonce: 0 })];
+    await rpc(1, "eth_sendRawTransactionSync", await sponsor.sign(1, { authorizationList }));
+    const raw = await sponsor.sign(2, { to: address });
     const nonce = () => rpc(1, "eth_getTransactionCount", address, "pending");
     const waiting = await paused("builder", () => ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw, 100).then(nonce));
     await eventually(async () => (await ask(urlAt(0, 1), "eth_sendRawTransactionSync", raw)).result);
-    assert.equal(await nonce(), "0x1");
-    assert.equal(waiting, "0x1", "N176: it gives the nonce that the authorization uses");
+    assert.equal(await nonce(), "0x2");
+    assert.equal(waiting, "0x2", "N176: it gives the nonce that the contract uses");
   });
 
   known("K14", "a block does not change under its hash", async () => {
@@ -92,10 +95,16 @@ if (!skip) {
       await new Promise((resolve) => socket.write(body, resolve));
     };
     // How much one wave leaves with the allocator depends on which threads take it.
-    const flood = async () => {
-      for (let wave = 0; wave < 4; wave++) await Promise.all(Array.from({ length: 500 }, postUnfinished));
+    const flood = async (/** @type {() => boolean} */ isWithin) => {
+      for (let wave = 0; wave < 40 && isWithin(); wave++) await Promise.all(Array.from({ length: 500 }, postUnfinished));
     };
     await within(1_024, flood).catch((error) => assert.fail(`K19: ${error.message}`));
+  });
+
+  known("N160", "a block can be traced whole, however large its traces", async () => {
+    const { number } = await blockOfLargeTraces(9, 500);
+    const { error } = await ask(urlAt(0, 1), "debug_traceBlockByNumber", number, { tracer: "callTracer" });
+    assert.notEqual(error?.code, -32005, `N160: ${error?.message}`);
   });
 
   known("K28", "the authority's key can be revoked", async () => {

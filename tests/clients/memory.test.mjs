@@ -34,6 +34,20 @@ async function open(t, gateway) {
 const postAlone = async (gateway, body) =>
   json((await once(request(urlAt(gateway, 1), { method: "POST", agent: new Agent() }).end(JSON.stringify(body)), "response"))[0]);
 
+/** The clock ticks that gateway 0's threads for reads have used, and those of all. */
+function ticks() {
+  const tasks = `/proc/${pidsOf("gateway-0")[0]}/task`;
+  const used = (/** @type {string} */ stat) => Number(stat.split(") ")[1].split(" ")[11]);
+  const threads = readdirSync(tasks).flatMap((task) => {
+    try {
+      return [readFileSync(`${tasks}/${task}/stat`, "utf8")];
+    } catch {
+      return []; // It has just ended.
+    }
+  });
+  return [threads.filter((stat) => stat.includes("(reads)")).reduce((sum, stat) => sum + used(stat), 0), used(readFileSync(`${tasks}/../stat`, "utf8"))];
+}
+
 test("the legs of a run may all name the same bytes", { skip }, async () => {
   const [legs, bytes] = [2_000, 62_000];
   const words = [32, legs, ...Array(legs).fill(32 * legs), chainId(2), 1, 0, 128, bytes].map((word) => toHex(word, { size: 32 }));
@@ -128,13 +142,15 @@ test("batches that there is no memory for are refused before they start, and the
   const raw = await sign(1);
   // The send waits for an earlier nonce, and keeps its batch's room until the first batch has been answered.
   assert.equal((await ask(urlAt(1, 1), "eth_sendRawTransaction", raw)).result, keccak256(raw));
-  const batch = [...calls(1, "eth_sendRawTransactionSync", [raw, 30_000]), ...Array(9_998).fill({ method: "eth_chainId" }), { id: 1, method: "eth_chainId" }];
-  const posts = Array.from({ length: 60 }, () => postAlone(1, batch));
+  const batch = [...calls(1, "eth_sendRawTransactionSync", [raw, 30_000]), ...Array(9_997).fill({ method: "eth_chainId" }), { id: 1, method: "eth_chainId" }];
+  // Each batch also has a send that the gateway has never seen.
+  const unseen = await Promise.all(Array.from({ length: 60 }, (_, nth) => sign(3 + nth)));
+  const posts = unseen.map((own) => postAlone(1, [...batch, { id: 2, method: "eth_sendRawTransactionSync", params: [own, 1] }]));
   await Promise.race(posts);
   await rpc(1, "eth_sendRawTransactionSync", await sign(0));
   const replies = await Promise.all(posts);
   const refused = replies.filter(([, read]) => read.error);
-  assert.deepEqual(new Set(refused.map(([send, read]) => `${send.error.code} ${read.error.code}`)), new Set(["4 -32005"]));
+  assert.deepEqual(new Set(refused.map((errors) => errors.map((/** @type {any} */ { error }) => error.code).join(" "))), new Set(["4 -32005 4"]));
   assert.ok(refused.length < replies.length);
 });
 
@@ -153,24 +169,34 @@ test("reads by block and index are not decoded on the threads that serve sends",
   const raw = await (await newUser(1)).sign(0, { to, gas: 16_000_000n });
   const { blockNumber, transactionIndex } = await rpc(1, "eth_sendRawTransactionSync", raw);
   await reached("latest", blockNumber);
-  const tasks = `/proc/${pidsOf("gateway-0")[0]}/task`;
-  /** The clock ticks that the threads for reads have used, and those of all. */
-  const ticks = () => {
-    const used = (/** @type {string} */ stat) => Number(stat.split(") ")[1].split(" ")[11]);
-    const threads = readdirSync(tasks).flatMap((task) => {
-      try {
-        return [readFileSync(`${tasks}/${task}/stat`, "utf8")];
-      } catch {
-        return []; // It has just ended.
-      }
-    });
-    return [threads.filter((stat) => stat.includes("(reads)")).reduce((sum, stat) => sum + used(stat), 0), used(readFileSync(`${tasks}/../stat`, "utf8"))];
-  };
   const before = ticks();
   const replies = await postAlone(0, calls(2_000, "eth_getTransactionByBlockNumberAndIndex", [blockNumber, transactionIndex]));
   assert.deepEqual(new Set(replies.map((/** @type {any} */ { result }) => result?.hash)), new Set([keccak256(raw)]));
   const [reads, all] = ticks().map((after, nth) => after - before[nth]);
   assert.ok(reads > all / 2, `${reads} of ${all} ticks`);
+});
+
+test("an estimate stops when its client leaves", { skip }, async (t) => {
+  // It makes 30,000 BLAKE2 rounds 200 times, and fails unless 10 million gas are left. So the search takes about ten runs.
+  const code = "0x61753060e01b5f5260c85b5f5f60d55f60095afa506001900380600a575a62989680106029575f5ffd5b";
+  const to = `0x${"77".repeat(20)}`;
+  const [estimate] = calls(1, "eth_estimateGas", [{ to }, "latest", { [to]: { code } }]);
+  /** What the threads for reads use from the start of `run` until they rest. @param {(start: number) => Promise<unknown>} run */
+  const cost = async (run) => {
+    const [start] = ticks();
+    await run(start);
+    for (let last = -1; last !== (last = ticks()[0]); ) await sleep(500);
+    return ticks()[0] - start;
+  };
+  const whole = await cost(() => eventually(async () => (await postAlone(0, estimate)).result));
+  const { socket } = await open(t, 0);
+  let whenLeft = 0;
+  const abandoned = await cost(async (start) => {
+    socket.send(JSON.stringify(estimate));
+    whenLeft = await eventually(() => ticks()[0] - start);
+    socket.terminate();
+  });
+  assert.ok(abandoned - whenLeft < whole / 2, `${abandoned} of ${whole} ticks, and ${whenLeft} before it left`);
 });
 
 test("`verify --gateway` checks a recent slot, however large genesis is", { skip }, async (t) => {

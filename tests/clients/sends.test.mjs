@@ -4,12 +4,13 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
-import { keccak256, parseEther } from "viem";
+import { JsonRpcProvider, Wallet } from "ethers";
+import { http, keccak256, parseEther } from "viem";
 import WebSocket from "ws";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "700");
-const { ask, chainId, eventually, newUser, reached, rpc } = await import("./support.mjs");
+const { ask, chainId, connect, eventually, newUser, reached, rpc } = await import("./support.mjs");
 const { paused, reorg, skip, urlAt } = await import("./tools/operator.mjs");
 
 /** @param {number} gateway @param {import("viem").Hex} raw */
@@ -23,6 +24,45 @@ test("a sync send that timed out shows its refusal", { skip }, async () => {
     assert.equal((await sendSync(gateway, early, 200)).error?.code, 4);
     await eventually(async () => (await status(gateway, early)).state !== "pending");
     assert.match((await status(gateway, early)).reason ?? "none", /nonce too high/);
+  }));
+});
+
+/** Waits until a gateway has let go of a send, and does not ask why. @param {number} gateway @param {import("viem").Hex} raw */
+const letGo = (gateway, raw) => eventually(async () => (await ask(urlAt(gateway, 1), "eth_getTransactionByHash", keccak256(raw))).result === null);
+/** @param {number} gateway @param {string} address */
+const nextNonce = (gateway, address) => ask(urlAt(gateway, 1), "eth_getTransactionCount", address, "pending");
+/** @param {number} gateway @param {import("viem").Hex} raw */
+const receiptOf = (gateway, raw) => eventually(async () => (await sendSync(gateway, raw)).result);
+
+test("stock clients do not reuse the nonce of a send that was refused after its hash, until its status is asked", { skip }, async (t) => {
+  for (const gateway of [0, 2]) {
+    const { account, address, key, sign } = await newUser(1);
+    const unaffordable = await sign(1, { value: parseEther("2") });
+    await eventually(async () => (await ask(urlAt(gateway, 1), "eth_sendRawTransaction", unaffordable)).result);
+    await receiptOf(gateway, await sign(0));
+    await letGo(gateway, unaffordable);
+
+    const provider = new JsonRpcProvider(urlAt(gateway, 1));
+    t.after(() => provider.destroy());
+    for (const wallet of [connect(1, account, http(urlAt(gateway, 1))), new Wallet(key, provider)]) {
+      await assert.rejects(async () => wallet.sendTransaction({ to: address }), new RegExp(`${keccak256(unaffordable)} has the next nonce`));
+    }
+    assert.equal((await status(gateway, unaffordable)).state, "refused");
+    assert.equal((await nextNonce(gateway, address)).result, "0x1");
+  }
+});
+
+test("nor is a nonce given out after code 4 and a refusal, until a resend has its outcome", { skip }, async () => {
+  const users = [await newUser(1), await newUser(1)];
+  await Promise.all(users.map(async ({ address, sign }, value) => {
+    const early = await sign(1, { value: parseEther(`${2 * value}`) });
+    await eventually(async () => (await sendSync(0, early, 1)).error?.code === 4);
+    await nextNonce(0, address);
+    await letGo(0, early);
+    await receiptOf(0, await sign(0));
+    assert.equal((await nextNonce(0, address)).error?.data, keccak256(early));
+    await eventually(async () => sendSync(0, early).then(({ result, error }) => result ?? error?.message.includes("insufficient funds")));
+    assert.equal((await nextNonce(0, address)).result, value ? "0x1" : "0x2");
   }));
 });
 
@@ -63,6 +103,28 @@ test("a pending nonce counts a waiting send's authorization only if its sender s
     await eventually(async () => (await sendSync(0, raw)).result);
     assert.deepEqual([waiting, await nonce()], [next, next]);
   }
+});
+
+test("a pending nonce waits for a sponsor's send that carries its authorization, unless that cannot run yet", { skip }, async () => {
+  /** Says whether the gateway held the send throughout. @param {number} gateway */
+  const check = async (gateway) => {
+    const [{ account, address }, sponsor] = [await nextUser(), await nextUser()];
+    const authorizationList = [await account.signAuthorization({ chainId: chainId(1), address: sponsor.address, nonce: 0 })];
+    const [due, early] = [await sponsor.sign(0, { authorizationList }), await sponsor.sign(5, { authorizationList })];
+    await eventually(async () => (await ask(urlAt(gateway, 1), "eth_sendRawTransaction", early)).result);
+    assert.equal(await eventually(async () => (await nextNonce(gateway, address)).result), "0x0");
+
+    const [{ error }, held] = await paused("builder", async () => {
+      await sendSync(gateway, due, 100);
+      return [await nextNonce(gateway, address), await status(gateway, due)];
+    });
+    await receiptOf(gateway, due);
+    assert.equal((await nextNonce(gateway, address)).result, "0x1");
+    if (held?.state !== "pending") return false;
+    assert.match(error?.message ?? "it answered", new RegExp(`${keccak256(due)} may use it`));
+    return true;
+  };
+  for (const gateway of [0, 2]) await eventually(() => check(gateway));
 });
 
 test("pending nonces that wait for a redo take no turns from other reads", { skip }, async () => {

@@ -116,3 +116,20 @@ export async function newCounter(chain) {
   const receipt = await connect(chain, FAUCET).sendTransactionSync({ data: Counter.bytecode });
   return receipt.contractAddress ?? assert.fail("no contract was created");
 }
+
+/** A block of chain 1 with `count` transactions, each of which passes 64 KiB in each of its `calls`. @param {number} count @param {number} calls */
+export async function blockOfLargeTraces(count, calls) {
+  const data = /** @type {Hex} */ (`0x7b61${calls.toString(16).padStart(4, "0")}5b5f5f620100005f61dead5afa5060019003806003570000005f52601c6004f3`);
+  const { contractAddress: to } = await connect(1, FAUCET).sendTransactionSync({ data });
+  const { sign } = await newUser(1);
+  /** @param {Hex} raw */
+  const send = (raw) => eventually(async () => (await ask(httpUrl(1), "eth_sendRawTransactionSync", raw)).result);
+  let nonce = 0;
+  return eventually(async () => {
+    const signed = await Promise.all(Array.from({ length: count }, () => sign(nonce++, { to, gas: 500_000n })));
+    const receipts = await Promise.all(signed.map(send));
+    const [{ blockNumber: number }] = receipts;
+    const block = { number, hashes: receipts.map((receipt) => receipt.transactionHash) };
+    return receipts.every((receipt) => receipt.blockNumber === number) ? block : undefined;
+  });
+}

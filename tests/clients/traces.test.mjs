@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { concat, encodeFunctionData, parseAbi, toHex } from "viem";
-import { SYSTEM, calldata, chainId, compile, failure, newCounter, newUser, rpc } from "./support.mjs";
+import { SYSTEM, blockOfLargeTraces, calldata, chainId, compile, failure, newCounter, newUser, rpc } from "./support.mjs";
 
 const { abi, bytecode } = compile("Probe");
 const tracer = "callTracer";
@@ -78,6 +78,13 @@ test("a trace too large to be whole is refused", async () => {
   const call = probe("shout", 40n);
   assert.equal((await failure(1, "debug_traceCall", call, "latest", { tracer })).code, -32005);
   assert.equal((await rpc(1, "debug_traceCall", call, "latest", { tracer, tracerConfig: { onlyTopCall: true } })).input, call.data);
+});
+
+test("a block's trace may pass 64 MiB", async () => {
+  const { number, hashes } = await blockOfLargeTraces(3, 200);
+  const traces = await rpc(1, "debug_traceBlockByNumber", number, { tracer });
+  const calls = (/** @type {string} */ hash) => traces.find((/** @type {any} */ { txHash }) => txHash === hash).result.calls.length;
+  assert.deepEqual(hashes.map(calls), [200, 200, 200]);
 });
 
 test("what a transaction passes on one chain does not count against another's block trace", async () => {

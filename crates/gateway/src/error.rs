@@ -74,6 +74,13 @@ pub enum RpcError {
     /// A `pending` nonce depends on a redo. The gateway tries again for a while.
     #[error("unavailable: the next nonce is not known yet: a redo may still use it")]
     NonceOwed,
+    #[error("unavailable: the next nonce is not known yet: an authorization in transaction {0} may use it")]
+    NonceCarried(TxHash),
+    #[error(
+        "transaction {hash} has the next nonce, {nonce}, and was refused or given up after it was accepted: \
+         send it again, or ask flotilla_getTransactionStatus for it to free the nonce"
+    )]
+    NonceUntold { nonce: u64, hash: TxHash },
     #[error("internal error: {0}")]
     Internal(String),
     /// The error object that a full gateway gave.
@@ -117,7 +124,8 @@ impl RpcError {
             | Self::Superseded
             | Self::Unsealed(_)
             | Self::Unfinal(_)
-            | Self::NonceOwed => -32002,
+            | Self::NonceOwed
+            | Self::NonceCarried(_) => -32002,
             Self::Limit(_) | Self::Refused(Refusal::Overloaded { .. }) => -32005,
             _ => -32000,
         }
@@ -127,7 +135,9 @@ impl RpcError {
         let data = match self {
             Self::Relayed(object) => return Json::clone(object),
             Self::Reverted(output) => Some(Data::Output(output)),
-            Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) => Some(Data::Hash(hash)),
+            Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) | Self::NonceUntold { hash, .. } => {
+                Some(Data::Hash(hash))
+            }
             Self::NonceGap { expected, .. } => Some(Data::Nonce(U64::from(*expected))),
             &Self::Refused(Refusal::Overloaded { retry_after_ms, reason }) => {
                 Some(Data::Retry { retry_after_ms, reason: reason.name() })

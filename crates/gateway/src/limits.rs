@@ -47,6 +47,8 @@ pub const PENDING_BYTES: usize = 256 << 20;
 pub const PENDING_LIFETIME: Duration = Duration::from_secs(300);
 /// One that has gone to no builder after this long is refused.
 pub const UNFORWARDED_LIFETIME: Duration = Duration::from_secs(9);
+/// How long the nonce of one that ended unknown to its sender is kept out of `pending`. viem waits 180 s for a receipt.
+pub const UNTOLD_LIFETIME: Duration = Duration::from_secs(300);
 /// New ones are refused once no builder has kept up for this long. A takeover is shorter.
 pub const OUTBOX_STALL: Duration = Duration::from_secs(3);
 /// They are also refused while the gateway is this far behind the log. Receipts then wait until it has caught up.
@@ -59,6 +61,7 @@ pub const DEFAULT_SYNC_TIMEOUT: Duration = Duration::from_secs(30);
 /// What the gateway's own overload refusals ask clients to wait.
 pub const RETRY_AFTER_MS: u32 = 200;
 /// Builders send heartbeats through the log, so this much silence means that nothing would execute.
+/// So does as much from the builder itself, which answers a gateway at least once a second.
 pub const LOG_SILENCE: Duration = Duration::from_secs(5);
 
 /// Reads in progress, on all connections together. A read that can take much memory counts as several.

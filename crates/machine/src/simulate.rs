@@ -16,6 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const ESTIMATE_SLACK_DIVISOR: u64 = 66;
 /// A list changes gas, and gas can change the path taken. After this many rounds only the declaration grows.
 const ACCESS_LIST_ROUNDS: usize = 4;
+/// Likewise the fee changes the sender's balance, which can change the gas. This many fees are tried.
+const FEE_ROUNDS: usize = 4;
 
 /// A transaction that nobody signed. As in geth, its nonce is not checked, its sender may be a contract, and
 /// if it offers no fee then gas is free and BASEFEE is zero.
@@ -96,18 +98,45 @@ impl Unsigned {
     }
 }
 
-/// A state in which the sender has been given all that the transaction's gas can cost.
-struct Sponsored<'a, S>(&'a S, &'a Tx<'a>);
+/// A state in which the sender has just enough more to pay for `tx` as if its gas limit were `paid`. Its cap must be its price.
+struct Sponsored<'a, S> {
+    state: &'a S,
+    tx: &'a Tx<'a>,
+    paid: u64,
+}
 
 impl<S: StateReader> StateReader for Sponsored<'_, S> {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let (value, tx) = (self.0.get(chain, key)?, self.1);
+        let (value, tx) = (self.state.get(chain, key)?, self.tx);
         if chain != tx.home || *key != Key::Account(tx.signer) {
             return Some(value);
         }
-        let (account, fee) = (value.as_account(), U256::from(tx.gas_limit) * U256::from(tx.max_fee));
-        Some(Value::account(Account { balance: account.balance.saturating_add(fee), ..account }))
+        let (account, fee) = (value.as_account(), |gas| U256::from(gas) * U256::from(tx.max_fee));
+        let balance = account.balance.saturating_sub(fee(self.paid)).saturating_add(fee(tx.gas_limit));
+        Some(Value::account(Account { balance, ..account }))
     }
+}
+
+/// The least gas that `tx` succeeds with, to one part in `precision`, given that it does with its own.
+fn least_gas(
+    mut tx: Tx,
+    success: &Outcome,
+    precision: u64,
+    mut run: impl FnMut(&Tx) -> Result<Outcome, Error>,
+) -> Result<u64, Error> {
+    let needed = success.gas_spent.max(success.executed.gas_used);
+    let (mut too_little, mut enough) = (needed - 1, tx.gas_limit);
+    // Usually what was spent is enough, or else that with a stipend and one held-back 64th.
+    let mut guesses = [needed, (needed + 2_300) * 64 / 63].into_iter();
+    while enough - too_little > 1.max(enough / precision) {
+        let halfway = too_little.midpoint(enough).min(too_little + too_little / 4);
+        tx.gas_limit = guesses.find(|gas| (too_little + 1..enough).contains(gas)).unwrap_or(halfway);
+        match run(&tx)?.status {
+            Status::Success => enough = tx.gas_limit,
+            _ => too_little = tx.gas_limit,
+        }
+    }
+    Ok(enough)
 }
 
 impl Machine {
@@ -135,34 +164,11 @@ impl Machine {
         };
         Ok(match outcome.status {
             Status::Success => {
-                Estimate::Gas(self.least_gas(env, state, tx, &outcome, ESTIMATE_SLACK_DIVISOR)?)
+                let run = |tx: &Tx| self.execute_tx(env, state, tx);
+                Estimate::Gas(least_gas(tx, &outcome, ESTIMATE_SLACK_DIVISOR, run)?)
             }
             status => Estimate::Fails { status, output: outcome.executed.output, allowance: tx.gas_limit },
         })
-    }
-
-    /// The least gas that `tx` succeeds with, to one part in `precision`, given that it does with its own.
-    fn least_gas(
-        &mut self,
-        env: &Env,
-        state: &impl StateReader,
-        mut tx: Tx,
-        success: &Outcome,
-        precision: u64,
-    ) -> Result<u64, Error> {
-        let needed = success.gas_spent.max(success.executed.gas_used);
-        let (mut too_little, mut enough) = (needed - 1, tx.gas_limit);
-        // Usually what was spent is enough, or else that with a stipend and one held-back 64th.
-        let mut guesses = [needed, (needed + 2_300) * 64 / 63].into_iter();
-        while enough - too_little > 1.max(enough / precision) {
-            let halfway = too_little.midpoint(enough).min(too_little + too_little / 4);
-            tx.gas_limit = guesses.find(|gas| (too_little + 1..enough).contains(gas)).unwrap_or(halfway);
-            match self.execute_tx(env, state, &tx)?.status {
-                Status::Success => enough = tx.gas_limit,
-                _ => too_little = tx.gas_limit,
-            }
-        }
-        Ok(enough)
     }
 
     /// `eth_createAccessList`: the declaration that the call needs, then what it touches at home, as in geth.
@@ -200,7 +206,8 @@ impl Machine {
     }
 
     /// Executes `tx`, and lowers its gas if that makes it succeed. Gas is paid for first, so a high limit may leave the
-    /// sender too little for what its legs or its code spend. A sponsored run shows how much gas they need.
+    /// sender too little for what its legs or its code spend. Sponsored runs show how much gas they need: each
+    /// has plenty, and pays only for what the last one needed.
     fn execute_sparing(
         &mut self,
         env: &Env,
@@ -211,18 +218,29 @@ impl Machine {
         if outcome.status == Status::Success || tx.max_fee == 0 {
             return Ok(outcome);
         }
-        let (sponsored, free) = (Sponsored(state, tx), Tx { also_declared: env.chains, ..*tx });
-        let unpaid = self.execute_tx(env, &sponsored, &free)?;
-        if unpaid.status != Status::Success {
-            return Ok(outcome);
+        let max_fee = tx.context(env).gas_price;
+        let max_priority_fee = tx.max_priority_fee.min(max_fee);
+        let (ample, mut paid) = (Tx { max_fee, max_priority_fee, also_declared: env.chains, ..*tx }, 0);
+        for _ in 0..FEE_ROUNDS {
+            let mut run = |tx: &Tx| self.execute_tx(env, &Sponsored { state, tx, paid }, tx);
+            let sponsored = run(&ample)?;
+            let needed = match sponsored.status {
+                Status::Success => least_gas(ample, &sponsored, u64::MAX, run)?,
+                _ => sponsored.gas_spent.max(sponsored.executed.gas_used),
+            };
+            if sponsored.status == Status::Success {
+                let sparing = Tx { gas_limit: needed, ..*tx };
+                let spared = self.execute_tx(env, state, &sparing)?;
+                if matches!(spared.status, Status::Success | Status::Undeclared) {
+                    *tx = sparing;
+                    return Ok(spared);
+                }
+            }
+            if std::mem::replace(&mut paid, needed) == needed {
+                break;
+            }
         }
-        let sparing = Tx { gas_limit: self.least_gas(env, &sponsored, free, &unpaid, u64::MAX)?, ..*tx };
-        let spared = self.execute_tx(env, state, &sparing)?;
-        if !matches!(spared.status, Status::Success | Status::Undeclared) {
-            return Ok(outcome);
-        }
-        *tx = sparing;
-        Ok(spared)
+        Ok(outcome)
     }
 
     /// Adds `chains` and `touches` to `list`, apart from accounts that are warm anyway.

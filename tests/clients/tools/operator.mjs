@@ -40,14 +40,18 @@ export async function restart(name) {
   return () => void node.kill("SIGKILL");
 }
 
-/** Fails if a gateway's resident memory grows by more than `mib` while `run` runs. @param {number} mib @param {() => Promise<void>} run */
+/**
+ * Fails if a gateway's resident memory grows by more than `mib` while `run` runs.
+ * @param {number} mib @param {(isWithin: () => boolean) => Promise<void>} run
+ */
 export async function within(mib, run, gateway = 0) {
   const [pid] = pidsOf(`gateway-${gateway}`);
   const resident = () => Number(/VmRSS:\s+(\d+)/.exec(readFileSync(`/proc/${pid}/status`, "utf8"))?.[1]) / 1024;
   const before = resident();
   let peak = before;
   const watch = setInterval(() => (peak = Math.max(peak, resident())), 20);
-  await run().finally(() => clearInterval(watch));
+  const isWithin = () => peak - before < mib;
+  await run(isWithin).finally(() => clearInterval(watch));
   peak = Math.max(peak, resident());
-  assert.ok(peak - before < mib, `it grew from ${before} to ${peak} MiB`);
+  assert.ok(isWithin(), `it grew from ${before} to ${peak} MiB`);
 }

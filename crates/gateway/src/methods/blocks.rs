@@ -3,7 +3,7 @@
 use super::{Api, Reply};
 use crate::{
     block::{Block, Placed, PlacedPart, Stage},
-    clients::Connection,
+    clients::{Charge, Connection},
     error::RpcError,
     limits,
     message::Params,
@@ -15,13 +15,18 @@ use flotilla_protocol::{Chain, EntryKind, EntryOutline, Totals};
 use flotilla_view::SizedCache;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
+use std::sync::Arc;
 
 const MOST_PERCENTILES: usize = 100;
 const HEADERS_FETCHED_AT_ONCE: usize = 32;
 
 /// Sealed blocks as JSON, by hash, whether the state root is known, and how much is shown. Wallets ask for the
 /// latest block before every send, and a busy one takes milliseconds.
-pub type Rendered = SizedCache<(B256, bool, Contents), Json>;
+pub type Rendered = SizedCache<(B256, bool, Contents), Arc<Json>>;
+
+fn copy_of(cached: &Json, charge: &mut Charge) -> Reply {
+    charge.try_grow(cached.len()).map(|()| cached.clone())
+}
 
 impl Api {
     pub(super) async fn block_number(&self) -> Reply {
@@ -41,7 +46,7 @@ impl Api {
         let (key, stage) = ((header.block(block.chain).hash, header.roots.is_some(), contents), header.stage);
         let (cache, mut charge) = (self.rendered.clone(), Connection::current().charge(0));
         if let Some((json, _)) = cache.get(&key).filter(|_| stage != Stage::Open) {
-            return Ok(json);
+            return copy_of(&json, &mut charge);
         }
         let render = move || {
             let mut render = || render::block(&block, &params, contents, |bytes| charge.try_grow(bytes));
@@ -49,8 +54,10 @@ impl Api {
                 return render();
             }
             // Other requests wait for this one only while it runs, and never while it waits for its client's turn.
-            let sized = || render().map(|json| (json.clone(), json.len()));
-            Ok(cache.get_or_insert_with(&key, sized)?.0)
+            let sized = || render().map(Arc::new).map(|json| (json.clone(), json.len()));
+            let (json, _) = cache.get_or_insert_with(&key, sized)?;
+            // It is shared unless it was too large for the cache.
+            Arc::try_unwrap(json).or_else(|json| copy_of(&json, &mut charge))
         };
         self.workers.run(render).await
     }

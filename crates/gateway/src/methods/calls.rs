@@ -1,17 +1,20 @@
 //! `eth_call`, `eth_estimateGas` and `eth_createAccessList`, which follow calls across chains on one snapshot.
 
 pub(super) mod overrides;
-mod suspend;
+pub(super) mod suspend;
 
 use super::{Api, Reply};
-use crate::{clients::Connection, error::RpcError, limits, message::Params, mirror::State, render::Json};
+use crate::{error::RpcError, limits, message::Params, mirror::State, render::Json};
 use alloy_primitives::{Bytes, TxKind, U64};
 use alloy_rpc_types_eth::TransactionRequest;
 use flotilla_machine::{Env, Error, Estimate, Machine, Status, Unsigned};
 use flotilla_protocol::{Chain, Slot, TX_GAS_CAP};
 use overrides::Overrides;
 use serde_json::json;
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// Most calls have all their keys after fewer rounds.
 const ROUNDS_BEFORE_SUSPENDING: usize = 16;
@@ -83,17 +86,28 @@ impl Api {
         Ok(self.run_until_complete(state, attempt).await?.0)
     }
 
-    /// Runs `attempt` on a worker, fetching the keys that it misses, until it misses none.
-    ///
+    /// Runs `attempt` on a worker, fetching the keys that it misses, until it misses none or its request ends.
+    pub(super) async fn run_until_complete<T: Send + 'static>(
+        &self,
+        mut state: State,
+        attempt: impl FnMut(&mut Machine, &mut State) -> Result<T, Error> + Send + 'static,
+    ) -> Result<(T, State), RpcError> {
+        let reader = Arc::new(());
+        state.reader = Some(Arc::downgrade(&reader));
+        let (value, mut state) = self.run_in_rounds(state, attempt).await?;
+        state.reader = None;
+        Ok((value, state))
+    }
+
     /// A round finds all the keys that do not depend on each other. But a walk along a list needs one for each entry,
     /// which is quadratic. So once running again takes longer than fetching those keys singly would, it is suspended
     /// at each miss instead, as soon as there is memory to spare.
-    pub(super) async fn run_until_complete<T: Send + 'static>(
+    async fn run_in_rounds<T: Send + 'static>(
         &self,
         state: State,
         attempt: impl FnMut(&mut Machine, &mut State) -> Result<T, Error> + Send + 'static,
     ) -> Result<(T, State), RpcError> {
-        let mut job = (state, attempt);
+        let (mut job, mut spent) = ((state, attempt), Duration::ZERO);
         for round in 0..limits::FETCH_ROUNDS {
             let run = move |machine: &mut Machine| {
                 let started = Instant::now();
@@ -108,11 +122,12 @@ impl Api {
             };
             let (count, started) = (keys.len() as u32, Instant::now());
             job.0.load(keys).await?;
+            spent += running;
             if round >= ROUNDS_BEFORE_SUSPENDING
                 && running > started.elapsed() * count
-                && let Some(charge) = Connection::current().charge_if_spare(suspend::BYTES)
+                && let Some(room) = self.suspended.room(spent).await
             {
-                let (result, state) = suspend::run(&self.workers, charge, job.0, job.1).await?;
+                let (result, state) = suspend::run(&self.workers, room, job.0, job.1).await?;
                 return Ok((result.map_err(|error| RpcError::Execution(error.to_string()))?, state));
             }
         }

@@ -9,6 +9,7 @@ mod executed_logs;
 mod filters;
 mod logs;
 mod network;
+mod next_nonce;
 mod pending;
 mod polls;
 mod reads;
@@ -61,6 +62,7 @@ pub struct Api {
     reads: Arc<turns::Shared>,
     reads_total: metrics::Counter,
     overloaded_total: metrics::Counter,
+    suspended: calls::suspend::Suspended,
     filters: filters::Filters,
     polls: polls::Polls,
     rendered: Arc<blocks::Rendered>,
@@ -176,12 +178,15 @@ impl Client {
             ("eth_subscribe" | "eth_unsubscribe", None) => {
                 Err(RpcError::InvalidRequest("notifications not supported: use a WebSocket".into()))
             }
-            _ => {
-                if method == "eth_getTransactionCount" && matches!(self.origin, Origin::Client(..)) {
-                    api.prepare_nonce(raw_params).await;
+            (next_nonce::METHOD, _) if matches!(self.origin, Origin::Client(..)) => {
+                match chain.zip(params().ok().as_ref().and_then(next_nonce::next_nonce_of)) {
+                    Some((home, signer)) => {
+                        Box::pin(self.next_nonce(home, signer, raw_params, polling)).await
+                    }
+                    None => Box::pin(self.read(chain, method, raw_params, polling)).await,
                 }
-                self.read(chain, method, raw_params, polling).await
             }
+            _ => self.read(chain, method, raw_params, polling).await,
         };
         reply.inspect_err(|error| match error {
             RpcError::Refused(Refusal::Overloaded { reason, .. }) => {
@@ -214,6 +219,7 @@ impl Api {
             reads: Arc::default(),
             reads_total: metrics::counter!("flotilla_gateway_reads_total"),
             overloaded_total: errors_total(&RpcError::OVERLOADED),
+            suspended: calls::suspend::Suspended::default(),
             filters: filters::Filters::default(),
             polls: polls::Polls::default(),
             rendered: Arc::new(sized_cache(RENDERED_BYTES)),

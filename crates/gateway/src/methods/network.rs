@@ -3,7 +3,7 @@
 use super::{Api, Reply};
 use crate::{
     block::{Placed, Stage},
-    clients::hold,
+    clients::{Connection, hold},
     error::RpcError,
     message::Params,
     mirror::Fate,
@@ -83,7 +83,17 @@ impl Api {
         let slot = self.mirror.resolve_sealed(params.required(0)?).await?;
         match self.mirror.record(slot, chains).await? {
             None | Some((_, Stage::Open)) => Ok(Json::null()),
-            Some((record, _)) => self.workers.run(move || Ok(Json::long_data(&codec::encode(&record)))).await,
+            Some((record, _)) => {
+                let mut charge = Connection::current().charge(0);
+                let encode = move || {
+                    // Its encoding, and that in hex.
+                    charge.try_grow(
+                        3 * record.blocks.values().flatten().map(|part| part.0.len()).sum::<usize>(),
+                    )?;
+                    Ok(Json::long_data(&codec::encode(&record)))
+                };
+                self.workers.run(encode).await
+            }
         }
     }
 

@@ -1,11 +1,10 @@
 //! What only the gateway that took a transaction knows of it, added to what the log says.
 
-use super::Api;
+use super::{Api, next_nonce::next_nonce_of};
 use crate::{
     message::Params,
     render::{self, Json},
 };
-use alloy_eips::BlockId;
 use alloy_primitives::{Address, Bytes, TxHash, U64};
 use flotilla_protocol::{Chain, Refusal, Transaction};
 use serde_json::{Value, json};
@@ -20,19 +19,7 @@ pub(super) enum Amendment {
     Refused(Chain, Refusal),
 }
 
-/// The account that an `eth_getTransactionCount` asks about, if it does so at `pending`.
-fn next_nonce_of(params: &Params) -> Option<Address> {
-    params.or_default(1).ok().filter(BlockId::is_pending).and_then(|_| params.required(0).ok())
-}
-
 impl Api {
-    /// A pending transaction can count towards a nonce only once its signer is known.
-    pub(super) async fn prepare_nonce(&self, params: Option<&str>) {
-        if Params::parse(params).is_ok_and(|params| next_nonce_of(&params).is_some()) {
-            self.sender.await_signers().await;
-        }
-    }
-
     /// It must be asked before the log's answer is: what leaves the pending set is in the log by then.
     pub(super) fn amendment(
         &self,

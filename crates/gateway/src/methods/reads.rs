@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 /// An attempt that lasted a slot does not count: its state grew old while it waited, as it does for a slow client.
 const ATTEMPTS: usize = 3;
 /// How long a `pending` nonce waits for a redo that may use it, and how often it is read again meanwhile.
-const REDO_WAIT: Duration = Duration::from_secs(8);
+pub(super) const REDO_WAIT: Duration = Duration::from_secs(8);
 const REDO_CHECK: Duration = Duration::from_millis(50);
 
 /// How many simple reads a method counts as, going by the memory that it can take.
@@ -119,6 +119,10 @@ impl Client {
                 result
             }
         };
+        let is_pending = matches!(amendment, Some(Amendment::Pending(_)));
+        if method == "flotilla_getTransactionStatus" && !is_relayed && !is_pending {
+            self.api.sender.note_told(&Params::parse(params)?.required(0)?);
+        }
         Ok(match amendment {
             Some(amendment) => {
                 if result.is_null() {

@@ -141,10 +141,16 @@ impl Api {
             }
         }
         let mut sent = self.sender.send(transaction, false).map_err(Failure::Refused).map_err(fail)?;
+        let early = async {
+            if !sent.is_repeat {
+                self.found_early(connection, hash).await;
+            }
+        };
         let outcome = tokio::select! {
             biased;
             outcome = &mut sent.outcome => outcome.ok(),
-            _ = timeout(VERDICT_WAIT, async { if !sent.is_repeat { self.found_early(connection, hash).await } }) => {
+            // If it is refused later, its nonce must be known.
+            () = timeout(VERDICT_WAIT, early).then(|_| self.sender.await_signer(&hash)) => {
                 self.sender.acknowledge(&hash);
                 // A refusal that came just before that has not been kept for its status.
                 sent.outcome.try_recv().ok()
@@ -165,7 +171,12 @@ impl Api {
             ledger.executed(&hash).map(|_| executed).or_else(revoked)
         });
         let earlier = || if self.sender.may_have_executed(&hash) { Known::Earlier } else { Known::Nothing };
-        verdict(method, hash, failure, in_ledger.unwrap_or_else(earlier))
+        let answer = verdict(method, hash, failure, in_ledger.unwrap_or_else(earlier));
+        // A refusal for load speaks only for this send.
+        if matches!(answer, RpcError::Refused(_) | RpcError::NonceGap { .. }) && !answer.is_overload() {
+            self.sender.note_told(&hash);
+        }
+        answer
     }
 
     /// Returns only if the pending transaction's nonce is ahead of its sender's.

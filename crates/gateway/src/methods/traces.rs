@@ -8,19 +8,19 @@ use super::{
     calls::overrides::{BlockOverrides, Overrides},
 };
 use crate::{
-    block::BlockRef, clients::hold, error::RpcError, limits, message::Params, mirror::State, render::Json,
+    block::BlockRef, clients::Connection, error::RpcError, limits, message::Params, mirror::State,
+    render::Json,
 };
 use alloy_primitives::TxHash;
 use alloy_rpc_types_eth::state::StateOverride;
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Chain, ChainSet, StateReader};
+use parking_lot::Mutex;
 use replay::{Plan, Replay, Undo};
 use serde::Deserialize;
-use std::{collections::BTreeMap, mem::take, time::Duration};
+use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout};
 use tree::TracerConfig;
-
-const BLOCK_TRACE_BYTES: usize = 64 << 20;
 
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "camelCase", deny_unknown_fields)]
@@ -133,7 +133,7 @@ impl Api {
         };
 
         let shown = if only.is_some() { env.chains } else { ChainSet::only(block.chain) };
-        let mut traces = Traces::default();
+        let (mut traces, charge) = (Vec::new(), Arc::new(Mutex::new(Connection::current().charge(0))));
         for frame in frames {
             let only = only.map(|(_, hash)| hash);
             let plan = move || Ok((replay.plan(&mut state, block.chain, frame, only)?, replay, state));
@@ -141,8 +141,7 @@ impl Api {
             (Plan { stack, keys }, replay, state) = self.workers.run(plan).await?;
             keys.retain(|(chain, key)| state.get(*chain, key).is_none());
             state.load(keys).await?;
-            let earlier_bytes = traces.bytes;
-            let (env, mut undo) = (env.clone(), Undo::default());
+            let (env, charge, mut undo) = (env.clone(), charge.clone(), Undo::default());
             // An attempt that misses a key keeps the transactions that it got through.
             let attempt = move |machine: &mut Machine, state: &mut State| {
                 while let Some(next) = stack.last() {
@@ -152,9 +151,11 @@ impl Api {
                             tree::confine(&mut root, block.chain);
                         }
                         let trace = tree::render(&root, tracing.config, &next.earlier_logs);
-                        if let Err(error) = trace.and_then(|trace| traces.push(next.transaction.hash, trace))
+                        match trace
+                            .and_then(|trace| charge.lock().try_grow(trace.footprint()).map(|()| trace))
                         {
-                            return Ok(Err(error));
+                            Ok(trace) => traces.push((next.transaction.hash, trace)),
+                            Err(error) => return Ok(Err(error)),
                         }
                         outcome
                     } else {
@@ -169,29 +170,7 @@ impl Api {
             let result;
             (result, state) = tracing.in_time(self.run_until_complete(state, attempt)).await?;
             traces = result?;
-            hold(traces.bytes - earlier_bytes)?;
         }
-        Ok(traces.items)
-    }
-}
-
-#[derive(Default)]
-struct Traces {
-    items: Vec<(TxHash, Json)>,
-    bytes: usize,
-}
-
-impl Traces {
-    /// One trace has a limit of its own.
-    fn push(&mut self, hash: TxHash, trace: Json) -> Result<(), RpcError> {
-        self.bytes += trace.len();
-        if self.bytes > BLOCK_TRACE_BYTES && !self.items.is_empty() {
-            let limit = BLOCK_TRACE_BYTES >> 20;
-            return Err(RpcError::Limit(format!(
-                "the block's traces pass {limit} MiB: trace each transaction"
-            )));
-        }
-        self.items.push((hash, trace));
-        Ok(())
+        Ok(traces)
     }
 }

@@ -7,7 +7,10 @@ use alloy_primitives::{Address, Bytes};
 use flotilla_machine::{Access, Overlay};
 use flotilla_protocol::{Account, Chain, Key, Slot, StateReader, Value};
 use flotilla_view::{ChainKey, LoadError, SharedView, Snapshot};
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Weak,
+};
 
 /// A key that was fetched can leave the cache before it is read.
 const READ_ATTEMPTS: usize = 1_024;
@@ -23,6 +26,8 @@ pub struct State {
     fetched: HashMap<ChainKey, Value>,
     /// If there is one, no read misses.
     pub cold: Option<Box<dyn Fn(ChainKey) -> Value + Send + Sync>>,
+    /// Once this has gone every read misses, so work that nobody waits for ends at its next one.
+    pub reader: Option<Weak<()>>,
     overrides: HashMap<ChainKey, Value>,
     /// The keys among those that are in each account's storage.
     stored: HashMap<(Chain, Address), Vec<Key>>,
@@ -77,6 +82,7 @@ impl Mirror {
             held: point.map(|point| self.view.snapshot(point)),
             fetched: HashMap::new(),
             cold: None,
+            reader: None,
             overrides: HashMap::new(),
             stored: HashMap::new(),
             cleared: HashSet::new(),
@@ -88,8 +94,8 @@ impl State {
     /// The same point, without this reader's changes.
     pub fn base(&self) -> Self {
         let (slot, is_open, view, held) = (self.slot, self.is_open, self.view.clone(), self.held.clone());
-        let (fetched, cold, overrides, stored, cleared) = Default::default();
-        Self { slot, is_open, view, held, fetched, cold, overrides, stored, cleared }
+        let (fetched, cold, reader, overrides, stored, cleared) = Default::default();
+        Self { slot, is_open, view, held, fetched, cold, reader, overrides, stored, cleared }
     }
 
     /// Fetches keys that a read found missing.
@@ -155,6 +161,9 @@ impl State {
 
 impl StateReader for State {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        if self.reader.as_ref().is_some_and(|reader| reader.strong_count() == 0) {
+            return None;
+        }
         if let Some(value) = self.overrides.get(&(chain, *key)) {
             return Some(value.clone());
         }

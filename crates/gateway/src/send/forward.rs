@@ -55,7 +55,7 @@ impl Sender {
         let suspects = self.pending().forwarded().into_iter().map(|(_, hash)| hash).collect();
         insist(peer, &Greet { epoch, session, suspects }).await;
         tracing::info!(builder = peer.name(), epoch, "forwarding");
-        self.has_reached_builder.store(true, Relaxed);
+        self.unanswered_sweeps.store(0, Relaxed);
         self.node.ready.set(true);
 
         let submit = async {
@@ -95,6 +95,7 @@ impl Sender {
         let mut seen = 0;
         loop {
             let (edition, pressure) = insist(peer, &AwaitPressure { epoch, seen }).await;
+            self.unanswered_sweeps.store(0, Relaxed);
             if std::mem::replace(&mut seen, edition) < edition {
                 tracing::trace!(?pressure, "reported");
                 self.pending().hear(epoch, pressure, self.lag.excess(), Instant::now());

@@ -37,7 +37,7 @@ use std::{
     convert::Infallible,
     sync::{
         Arc, MutexGuard,
-        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicU32, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -48,6 +48,7 @@ use tokio::{
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 const SIGNERS_CHECK: Duration = Duration::from_millis(2);
+const OUTCOME_CHECK: Duration = Duration::from_millis(20);
 
 pub struct Sender {
     node: Node,
@@ -64,8 +65,8 @@ pub struct Sender {
     route: watch::Sender<Lease>,
     /// The follower has started again, and may have skipped frames of the same builder.
     resumed: Notify,
-    /// Whether any builder has taken a batch from this gateway yet.
-    has_reached_builder: AtomicBool,
+    /// Sweeps since a builder last answered. The log's events do not show that this gateway reaches it.
+    unanswered_sweeps: AtomicU32,
     recovery: recover::Threads,
     lag: Lag,
     /// Sweeps since the log's last event.
@@ -96,7 +97,7 @@ impl Sender {
             queued: Notify::new(),
             route: watch::Sender::default(),
             resumed: Notify::new(),
-            has_reached_builder: AtomicBool::new(false),
+            unanswered_sweeps: AtomicU32::new(u32::MAX),
             lag: Lag::default(),
             silent_sweeps: AtomicU32::new(0),
             is_cut_off: watch::Sender::new(false),
@@ -182,7 +183,8 @@ impl Sender {
     }
 
     fn is_ready(&self) -> bool {
-        self.has_reached_builder.load(Relaxed) && self.silence() < limits::LOG_SILENCE
+        let unanswered = SWEEP_INTERVAL.saturating_mul(self.unanswered_sweeps.load(Relaxed));
+        self.silence().max(unanswered) < limits::LOG_SILENCE
     }
 
     fn silence(&self) -> Duration {
@@ -207,6 +209,7 @@ impl Sender {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
             self.silent_sweeps.fetch_add(1, Relaxed);
+            _ = self.unanswered_sweeps.fetch_update(Relaxed, Relaxed, |sweeps| sweeps.checked_add(1));
             self.node.ready.set(self.is_ready() && self.mirror.ledger().is_ok());
             let is_cut_off = self.silence().min(self.lag.unconfirmed()) >= limits::FEED_STALL;
             self.is_cut_off.send_if_modified(|was| std::mem::replace(was, is_cut_off) != is_cut_off);
@@ -274,6 +277,35 @@ impl Sender {
         while self.pending().oldest_unrecovered().is_some_and(|since| since <= asked) {
             tokio::time::sleep(SIGNERS_CHECK).await;
         }
+    }
+
+    /// Waits while the transaction is pending and its signer is not known.
+    pub async fn await_signer(&self, hash: &TxHash) {
+        while self.pending().is_recovering(hash) {
+            tokio::time::sleep(SIGNERS_CHECK).await;
+        }
+    }
+
+    /// Waits while the transaction is pending, unless it is found to wait for an earlier nonce.
+    pub async fn await_outcome(&self, hash: &TxHash) {
+        while self.pending().is_due(hash) {
+            tokio::time::sleep(OUTCOME_CHECK).await;
+        }
+    }
+
+    /// Other senders' pending transactions that carry this account's authorizations, after the nonces of those.
+    pub fn carriers(&self, home: Chain, authority: Address) -> Vec<(u64, TxHash)> {
+        self.pending().carriers(home, authority)
+    }
+
+    /// A transaction with this nonce that has ended, and whose sender has only its hash or code 4.
+    pub fn untold(&self, nonce: Nonce) -> Option<TxHash> {
+        self.pending().untold.with_nonce(nonce)
+    }
+
+    /// Notes that a client was told that the transaction is no longer pending.
+    pub fn note_told(&self, hash: &TxHash) {
+        self.pending().untold.remove(hash);
     }
 
     pub fn pending_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {

@@ -6,7 +6,10 @@
 //! Such a thread can wait long for a core, so it must never hold the pending lock, which every refusal needs.
 //! Ordinary tasks carry chunks to the threads and back, and another is started for each chunk that piles up.
 
-use super::{Sender, pending::Pending};
+use super::{
+    Sender,
+    pending::{Authorizations, Nonce, Pending},
+};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, TxHash, U256};
 use flotilla_protocol::{Transaction, recover_signer};
@@ -25,11 +28,11 @@ const LINGER: Duration = Duration::from_millis(1);
 /// So that a thread has work while the tasks that feed it wait for their turn.
 const CHUNKS_PER_THREAD: usize = 4;
 const NICENESS: i32 = 8;
-/// The most authorizations of a transaction that are recovered to find its signer's, since nobody has paid for that yet.
+/// The most authorizations of each kind that are recovered in a transaction, since nobody has paid for that yet.
 const MOST_AUTHORITIES: usize = 8;
 
-/// A transaction's hash, its signer, and how many of its authorizations use that signer's next nonces.
-type Recovered = (TxHash, Option<Address>, u8);
+/// A transaction's hash, its signer, and its authorizations.
+type Recovered = (TxHash, Option<Address>, Authorizations);
 
 /// They are apart from the node's, because a thread cannot regain its priority.
 pub(super) struct Threads {
@@ -95,8 +98,8 @@ impl Recoverer {
     /// Returns how many more wait for their signers.
     fn hand_in(&self, signers: Vec<Recovered>) -> usize {
         let mut pending = self.0.pending();
-        for (hash, signer, own_authorizations) in signers {
-            pending.note_own_authorizations(&hash, own_authorizations);
+        for (hash, signer, authorizations) in signers {
+            pending.note_authorizations(&hash, authorizations);
             pending.recovered(hash, signer);
         }
         let waiting = pending.unrecovered();
@@ -108,22 +111,30 @@ impl Recoverer {
 
 fn recover(chunk: Vec<Transaction>) -> Vec<Recovered> {
     let recovered = |(transaction, signer): (&Transaction, Option<Address>)| {
-        (transaction.hash, signer, signer.map_or(0, |signer| own_authorizations(transaction, signer)))
+        (
+            transaction.hash,
+            signer,
+            signer.map(|signer| authorizations(transaction, signer)).unwrap_or_default(),
+        )
     };
     chunk.iter().zip(recover_signers(&chunk)).map(recovered).collect()
 }
 
-fn own_authorizations(transaction: &Transaction, signer: Address) -> u8 {
-    let (mut count, mut recoveries) = (0, 0);
-    for signed in transaction.envelope.authorization_list().unwrap_or_default() {
-        let is_next = transaction.nonce().checked_add(1 + u64::from(count)) == Some(signed.nonce);
-        let is_for_home = [U256::ZERO, U256::from(transaction.home.id())].contains(&signed.chain_id);
-        if is_next && is_for_home && recoveries < MOST_AUTHORITIES {
-            recoveries += 1;
-            let authority =
-                signed.signature().ok().and_then(|it| recover_signer(&it, signed.signature_hash()));
-            count += u8::from(authority == Some(signer));
+fn authorizations(transaction: &Transaction, signer: Address) -> Authorizations {
+    let (home, mut own, mut carried) = (transaction.home, 0, Vec::new());
+    let listed = transaction.envelope.authorization_list().unwrap_or_default().iter();
+    let for_home = listed.filter(|signed| [U256::ZERO, U256::from(home.id())].contains(&signed.chain_id));
+    // Those that may be the signer's have an allowance of their own, so that they are found anywhere in a long list.
+    let mut allowed = [MOST_AUTHORITIES; 2];
+    for signed in for_home {
+        let is_next = transaction.nonce().checked_add(1 + u64::from(own)) == Some(signed.nonce);
+        let Some(left) = allowed[usize::from(is_next)].checked_sub(1) else { continue };
+        allowed[usize::from(is_next)] = left;
+        match signed.signature().ok().and_then(|it| recover_signer(&it, signed.signature_hash())) {
+            Some(authority) if authority == signer => own += u8::from(is_next),
+            Some(authority) => carried.push(Nonce { home, signer: authority, nonce: signed.nonce }),
+            None => {}
         }
     }
-    count
+    Authorizations { own, carried: carried.into() }
 }

@@ -173,6 +173,36 @@ fn a_run_that_needs_most_of_what_its_gas_could_cost_has_an_estimate() {
 }
 
 #[test]
+fn a_run_that_spends_most_of_the_balance_has_an_estimate_if_it_looks_at_what_is_left() {
+    use revm::bytecode::opcode::{BALANCE, GT, ISZERO, ORIGIN};
+    // It leaves the price of 300,000 gas, so only the fee takes it under the second threshold.
+    for (threshold, cap) in [(1_000_000, 1), (290_000, 1), (1_000_000, 3), (290_000, 3)] {
+        for reverts_unless_low in [false, true] {
+            let (mut network, balance) = (Network::new(), 1 << 40);
+            let is_low = asm().ops(&[ORIGIN, BALANCE]).push(threshold * network.env.base_fee).ops(&[GT]);
+            let code = match reverts_unless_low {
+                true => is_low.if_zero(asm().revert()),
+                false => is_low.ops(&[ISZERO]).if_zero(asm().set(1, 1)),
+            };
+            network.fund(A, USER, balance);
+            network.deploy(A, X, code);
+            let Network { env, state, mut machine } = network;
+            let input = run(&[(A, Z, balance - 300_000 * env.base_fee, &[]), (A, X, 0, &[])]);
+            let unsigned = Unsigned::new(A, SYSTEM_ADDRESS.into(), input.into());
+            let call = Unsigned { from: USER, max_fee_per_gas: (cap * env.base_fee).into(), ..unsigned };
+            let Ok(Estimate::Gas(gas)) = machine.estimate_gas(&env, &state, &call) else {
+                panic!("no estimate: {threshold}, {cap}, {reverts_unless_low}")
+            };
+            assert_eq!(machine.create_access_list(&env, &state, &call).unwrap().1.status, Status::Success);
+            assert_eq!(
+                machine.call(&env, &state, &Unsigned { gas, ..call }).unwrap().status,
+                Status::Success
+            );
+        }
+    }
+}
+
+#[test]
 fn a_run_that_spends_most_of_the_balance_has_an_estimate_if_its_gas_depends_on_the_price() {
     use revm::bytecode::opcode::{BASEFEE, CALLER, GASPRICE, SSTORE};
     for price in [GASPRICE, BASEFEE] {

@@ -4,7 +4,7 @@
 //! turns like any other job, and holds no worker during a fetch.
 
 use crate::{
-    clients::{Charge, hold},
+    clients::{Charge, Connection, hold},
     error::RpcError,
     mirror::State,
     workers::Workers,
@@ -14,10 +14,41 @@ use flotilla_protocol::Value;
 use flotilla_view::ChainKey;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use std::{panic::resume_unwind, thread};
+use std::{panic::resume_unwind, sync::Arc, thread, time::Duration};
+use tokio::{sync::Notify, time::timeout};
 
 /// What such a call counts as: a machine, and the memory of all the frames that the gas cap can buy.
-pub const BYTES: usize = 32 << 20;
+const BYTES: usize = 32 << 20;
+
+/// The calls that are suspended. Each holds a clone, and notifies it as it ends.
+#[derive(Default)]
+pub struct Suspended(Arc<Notify>);
+
+pub struct Room {
+    charge: Charge,
+    ended: Arc<Notify>,
+}
+
+impl Suspended {
+    /// If other suspended calls have the spare memory, a call waits for one to end, but no longer than it has `spent`
+    /// running. If all such calls went on at full speed, they would leave the suspended ones no turns.
+    pub async fn room(&self, spent: Duration) -> Option<Room> {
+        let spare = || Connection::current().charge_if_spare(BYTES);
+        let mut charge = spare();
+        if charge.is_none() && Arc::strong_count(&self.0) > 1 {
+            _ = timeout(spent, self.0.notified()).await;
+            charge = spare();
+        }
+        Some(Room { charge: charge?, ended: self.0.clone() })
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.charge.resize(0);
+        self.ended.notify_one();
+    }
+}
 
 enum Step<T> {
     Missed(ChainKey),
@@ -26,7 +57,7 @@ enum Step<T> {
 
 pub async fn run<T: Send + 'static>(
     workers: &Workers,
-    charge: Charge,
+    room: Room,
     mut state: State,
     call: impl FnOnce(&mut Machine, &mut State) -> T + Send + 'static,
 ) -> Result<(T, State), RpcError> {
@@ -42,7 +73,7 @@ pub async fn run<T: Send + 'static>(
         fetched.lock().entry(key).or_insert_with(fetch).clone()
     }));
     let run = move || {
-        let _charge = charge;
+        let _room = room;
         if started.recv().is_ok() {
             let result = call(&mut Machine::new(), &mut state);
             state.cold = None;
@@ -60,5 +91,36 @@ pub async fn run<T: Send + 'static>(
             Step::Finished(result, state) => return Ok((result, *state)),
         };
         hold(size_of::<(ChainKey, Value)>())?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+    use std::{iter, pin::pin};
+    use tokio::time::Instant;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_with_no_room_gives_way_only_to_suspended_ones_and_follows_the_first_to_end() {
+        let connection = crate::rpc::clients().admit([10, 0, 0, 1].into()).unwrap();
+        let (suspended, spent) = (Suspended::default(), Duration::from_secs(1));
+        let check = async {
+            let requests = connection.charge(crate::limits::CLIENTS_BYTES / 2);
+            assert!(matches!(suspended.room(spent).now_or_never(), Some(None)));
+            drop(requests);
+
+            let mut rooms = Vec::from_iter(iter::from_fn(|| suspended.room(spent).now_or_never()?));
+            let started = Instant::now();
+            assert!(suspended.room(spent).await.is_none());
+            assert_eq!(started.elapsed(), spent);
+
+            let mut waiting = pin!(suspended.room(spent));
+            assert!(waiting.as_mut().now_or_never().is_none());
+            rooms.pop();
+            assert!(waiting.await.is_some());
+            assert_eq!(started.elapsed(), spent);
+        };
+        connection.scope(check).await;
     }
 }

@@ -77,13 +77,22 @@ impl Pending {
 
     pub fn conclude(&mut self, hash: &TxHash, outcome: Outcome) {
         let Some(waiting) = self.remove(hash, false) else { return };
-        if let Outcome::Refused(refusal) = &outcome {
-            // A status shows this only if the log does not have the transaction, so it need not be definite.
-            if waiting.acknowledged.is_some() || !waiting.waiters.would_all_hear() {
-                self.refused.insert(*hash, (waiting.nonce.home, refusal.clone()));
+        let is_untold = match &outcome {
+            Outcome::Refused(_) if waiting.acknowledged.is_none() && waiting.waiters.would_all_hear() => {
+                false
             }
-        } else {
-            self.note_known(hash);
+            Outcome::Refused(refusal) => {
+                // A status shows this only if the log does not have the transaction, so it need not be definite.
+                self.refused.insert(*hash, (waiting.nonce.home, refusal.clone()));
+                true
+            }
+            outcome => {
+                self.note_known(hash);
+                matches!(outcome, Outcome::Unknown(_))
+            }
+        };
+        if is_untold && waiting.stage != Stage::Recovering {
+            self.untold.insert(*hash, waiting.nonce, Instant::now());
         }
         waiting.waiters.tell(outcome);
     }
@@ -94,6 +103,11 @@ impl Pending {
         self.flow.windows.release(waiting.window, has_executed);
         self.deadlines.remove(&(waiting.deadline, *hash));
         self.by_nonce.remove(&(waiting.nonce, *hash));
+        waiting
+            .authorizations
+            .carried
+            .iter()
+            .for_each(|nonce| _ = self.by_authorization.remove(&(*nonce, *hash)));
         Some(waiting)
     }
 

@@ -11,6 +11,7 @@ mod ending;
 mod flow;
 #[cfg(test)]
 mod tests;
+mod untold;
 
 use super::{
     label::{Labeller, Marks},
@@ -28,9 +29,11 @@ use flotilla_protocol::{
 use flow::Flow;
 use std::{
     collections::{BTreeSet, VecDeque},
+    ops::RangeInclusive,
     time::{Duration, Instant},
 };
 use tokio::sync::oneshot;
+use untold::Untold;
 
 /// How many transactions that it has finished with a gateway [knows](Pending::may_have_executed) at least: 18 MiB.
 const KNOWN_TRANSACTIONS: usize = 900_000;
@@ -43,6 +46,14 @@ pub struct Nonce {
     pub home: Chain,
     pub signer: Address,
     pub nonce: u64,
+}
+
+/// The nonces that a transaction's EIP-7702 authorizations would use.
+#[derive(Default, PartialEq, Eq)]
+pub struct Authorizations {
+    /// How many of its signer's, after its own.
+    pub own: u8,
+    pub carried: Box<[Nonce]>,
 }
 
 pub struct Pending {
@@ -63,6 +74,9 @@ pub struct Pending {
     deadlines: BTreeSet<(Instant, TxHash)>,
     /// Those whose signers are known. Two may have the same nonce.
     by_nonce: BTreeSet<(Nonce, TxHash)>,
+    /// The authorizations that they carry for other accounts.
+    by_authorization: BTreeSet<(Nonce, TxHash)>,
+    pub untold: Untold,
     /// In order of admission, from the oldest whose signer may be unknown.
     admitted: VecDeque<TxHash>,
     /// Why those that are gone were refused.
@@ -78,8 +92,7 @@ struct Waiting {
     raw: Bytes,
     /// Its signer is zero while the stage is `Recovering`.
     nonce: Nonce,
-    /// How many of the nonces after that go to its signer's own authorizations.
-    own_authorizations: u8,
+    authorizations: Authorizations,
     lane: Lane,
     /// The window in which it has a place.
     window: LineId,
@@ -133,6 +146,8 @@ impl Pending {
             deferred: Vec::new(),
             deadlines: BTreeSet::new(),
             by_nonce: BTreeSet::new(),
+            by_authorization: BTreeSet::new(),
+            untold: Untold::default(),
             admitted: VecDeque::new(),
             refused: Recent::new(KEPT_REFUSALS),
             known: Recent::new(KNOWN_TRANSACTIONS),
@@ -164,7 +179,7 @@ impl Pending {
         let waiting = Waiting {
             raw: transaction.raw.clone(),
             nonce: Nonce { home: transaction.home, signer: Address::ZERO, nonce: transaction.nonce() },
-            own_authorizations: 0,
+            authorizations: Authorizations::default(),
             lane,
             window,
             gas_limit,
@@ -228,11 +243,12 @@ impl Pending {
         }
     }
 
-    pub fn note_own_authorizations(&mut self, hash: &TxHash, count: u8) {
-        if count > 0
+    pub fn note_authorizations(&mut self, hash: &TxHash, authorizations: Authorizations) {
+        if authorizations != Authorizations::default()
             && let Some(waiting) = self.waiting.get_mut(hash)
         {
-            waiting.own_authorizations = count;
+            self.by_authorization.extend(authorizations.carried.iter().map(|nonce| (*nonce, *hash)));
+            waiting.authorizations = authorizations;
         }
     }
 
@@ -310,6 +326,7 @@ impl Pending {
         }
         self.refuse_late(now);
         self.expire(now);
+        self.untold.expire(now);
     }
 
     pub fn take_longest_wait(&mut self) -> Duration {
@@ -339,11 +356,29 @@ impl Pending {
 
     /// The nonces of one sender's transactions, in order, each with those of its own authorizations.
     pub fn nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
-        let at = |nonce, byte| (Nonce { home, signer, nonce }, TxHash::repeat_byte(byte));
         let used = |(held, hash): &(Nonce, TxHash)| {
-            let more = self.waiting.get(hash).map_or(0, |waiting| waiting.own_authorizations);
+            let more = self.waiting.get(hash).map_or(0, |waiting| waiting.authorizations.own);
             held.nonce..=held.nonce.saturating_add(more.into())
         };
-        self.by_nonce.range(at(0, 0)..=at(u64::MAX, u8::MAX)).flat_map(used).collect()
+        self.by_nonce.range(all_of(home, signer)).flat_map(used).collect()
     }
+
+    pub fn carriers(&self, home: Chain, authority: Address) -> Vec<(u64, TxHash)> {
+        let carried = self.by_authorization.range(all_of(home, authority));
+        carried.map(|(carried, hash)| (carried.nonce, *hash)).collect()
+    }
+
+    pub fn is_recovering(&self, hash: &TxHash) -> bool {
+        self.waiting.get(hash).is_some_and(|waiting| waiting.stage == Stage::Recovering)
+    }
+
+    /// Whether it is here, and not known to wait for an earlier nonce.
+    pub fn is_due(&self, hash: &TxHash) -> bool {
+        self.waiting.get(hash).is_some_and(|waiting| !waiting.is_early)
+    }
+}
+
+fn all_of(home: Chain, signer: Address) -> RangeInclusive<(Nonce, TxHash)> {
+    let at = |nonce, byte| (Nonce { home, signer, nonce }, TxHash::repeat_byte(byte));
+    at(0, 0)..=at(u64::MAX, u8::MAX)
 }

@@ -1,4 +1,4 @@
-use super::{Marks, Outcome, Pending, ending::ACKNOWLEDGED_NONCE_WAIT};
+use super::{Marks, Nonce, Outcome, Pending, ending::ACKNOWLEDGED_NONCE_WAIT};
 use crate::{
     fixtures::{HOME, SIGNER, Story, TARGET, call, crossing, transaction},
     limits,
@@ -163,6 +163,24 @@ fn expiry_is_not_a_refusal() {
     pending.sweep(Instant::now() + 2 * limits::PENDING_LIFETIME);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
     assert!(pending.nonces(HOME, SIGNER).is_empty());
+}
+
+#[test]
+fn an_end_that_its_sender_does_not_hear_keeps_the_nonce_for_a_while() {
+    let nonce = Nonce { home: HOME, signer: SIGNER, nonce: 0 };
+    let (refused, unknown) = (Outcome::Refused(OVERLOADED), Outcome::Unknown(String::new()));
+    for (outcome, has_left, is_kept) in
+        [(refused.clone(), false, false), (refused, true, true), (unknown, false, true)]
+    {
+        let (mut pending, waiter) = forwarded(1);
+        let _waiter = (!has_left).then_some(waiter);
+        let before = Instant::now();
+        pending.conclude(&hash(0), outcome);
+        pending.sweep(before + limits::UNTOLD_LIFETIME);
+        assert_eq!(pending.untold.with_nonce(nonce), is_kept.then(|| hash(0)));
+        pending.sweep(Instant::now() + 2 * limits::UNTOLD_LIFETIME);
+        assert_eq!(pending.untold.with_nonce(nonce), None);
+    }
 }
 
 /// Offers transactions to a gateway that checks 2,000 signatures a second, and whose builder is instant. Returns how
