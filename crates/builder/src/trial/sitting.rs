@@ -285,6 +285,19 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn the_real_limit_of_a_thorough_trial_allows_for_those_rounds() {
+        let rounds = [false, true].map(|is_thorough| {
+            let mut sitting = Sitting::for_redo(court(0).0, is_thorough);
+            let mut hearing = Hearing::new(Vec::new(), HashSet::default());
+            (1..).find(|_| {
+                sitting.charge(&mut hearing, Duration::from_millis(50));
+                hearing.delay >= PASSING_TIME
+            })
+        });
+        assert_eq!(rounds, [Some(17), Some(77)]);
+    }
+
+    #[tokio::test]
     async fn a_thorough_trial_ends_though_a_suspect_always_lacks_keys() {
         let started = Instant::now();
         let ruling = ruling(Sitting::for_redo(court(200).0, true)).await;
