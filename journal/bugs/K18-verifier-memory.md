@@ -19,6 +19,6 @@ as it unpacks it. A block that finds none gives up what it has and waits, packed
 The memory test then found that a list of 4,097 entries took more than the formula, because it had just doubled. Unpacked lists are now cut to size.
 
 **Tests.** `a_slot_that_is_full_of_keys_fits_a_verifier`, `so_does_one_that_stores_much_on_every_chain`, `parts_that_find_no_room_wait_packed_and_hold_none` and `blocks_stay_within_their_footprints`.
-No cluster has run a full slot.
+No cluster has run a full slot. One of 1.3 million keys took a verifier 702 bytes for each, so the 4 Mi that now fit would take under 3 GiB.
 
 **Cost.** By those figures a slot holds about 275,000 of that workload's transactions, or 110,000 tx/s. A block that waits for room is unpacked twice. A larger slot that an earlier release built is still verified alone, whatever it takes.

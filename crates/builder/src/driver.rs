@@ -6,7 +6,7 @@ use crate::{
     fetch::Fetcher,
     intake::Intake,
     offload::offload,
-    run::{Run, Runner},
+    run::{Run, Runner, Surveying},
     sequencer::{Input, RunNews, Sequencer, Standing},
 };
 use flotilla_engine::Pulse;
@@ -36,6 +36,7 @@ pub struct Driver {
     pub sequencer: Sequencer,
     pub runner: Runner,
     pub run: Option<Run>,
+    pub survey_ahead: Option<Surveying>,
     pub fetcher: Fetcher,
     pub intake: Arc<Intake>,
     pub ready: Ready,
@@ -138,7 +139,10 @@ impl Driver {
                     self.run = None;
                     self.intake.serve(epoch);
                 }
-                Effect::StartRun(start) => self.run = Some(self.runner.start(*start)),
+                Effect::StartRun(start) => {
+                    self.run = Some(self.runner.start(*start, self.survey_ahead.take()))
+                }
+                Effect::SurveyAhead(redo) => self.survey_ahead = redo.map(|redo| self.runner.survey(redo)),
                 Effect::Publish(job) => _ = self.run.as_ref().map(|run| run.jobs.send(job).is_ok()),
                 Effect::Fetch { window, keys } => self.fetcher.fetch(window, keys),
                 Effect::Refuse { epoch, through, refusals } => {
@@ -208,6 +212,7 @@ mod tests {
                 standing: standing.subscribe(),
             },
             run: None,
+            survey_ahead: None,
             intake: Intake::new(Predictor::new(scout, sequencer.census()), mpsc::channel(1).0, None).into(),
             ready: node.ready,
             standing,

@@ -10,6 +10,8 @@ pub enum Effect {
     Serve(Option<Epoch>),
     /// Drop the current run's publisher and redo loader, and start new ones.
     StartRun(Box<RunStart>),
+    /// Drop any survey that no run has taken, and start one of this redo for the next run.
+    SurveyAhead(Option<RedoStart>),
     Publish(Job),
     Fetch {
         window: RangeInclusive<Slot>,

@@ -3,7 +3,7 @@
 use crate::{
     clock::Clock,
     cold::ColdKeys,
-    redo::{GRACE, RUN_AHEAD},
+    redo::{GRACE, RUN_AHEAD, RedoStart, patience},
 };
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
@@ -126,6 +126,17 @@ impl Head {
             let executed = self.redo_reached.saturating_sub(self.redo_cursor) + RUN_AHEAD;
             self.redo_untouched = self.redo_left().saturating_sub(executed);
         }
+    }
+
+    /// What is left of the redo. If `trusted` is given, only so many transactions at its end need no trial.
+    pub fn redo_start(&self, trusted: Option<u64>, now: Instant) -> Option<RedoStart> {
+        self.owed_redo().map(|redo| RedoStart {
+            suspects: trusted.map_or(0, |trusted| self.redo_left().saturating_sub(trusted)),
+            is_thorough: self.redo_casualties > 1,
+            patience: (self.redo_since + patience(self.redo_left())).saturating_duration_since(now),
+            cursor: self.redo_cursor,
+            redo,
+        })
     }
 
     /// The redo, with every place marked that is dealt with beyond its cursor.

@@ -176,6 +176,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
         sequencer,
         runner: Runner { runtime: Handle::current(), alarm, log, loader, faults, encoders, standing },
         run: None,
+        survey_ahead: None,
         fetcher,
         intake,
         ready: node.ready.clone(),

@@ -5,7 +5,7 @@ use crate::{
     effect::{Job, RunStart},
     failover::{self, HEARTBEAT_INTERVAL},
     faults::Faults,
-    redo::{Chunk, Loader},
+    redo::{Chunk, Claims, Loader, RedoStart},
     sequencer::{RunNews, Standing, seal_id},
     stage::Stage,
 };
@@ -52,6 +52,12 @@ pub struct Run {
     _tasks: JoinSet<()>,
 }
 
+/// A redo's survey, which is under way or done. Dropping it stops it.
+pub struct Surveying {
+    claims: oneshot::Receiver<Claims>,
+    _task: JoinSet<()>,
+}
+
 /// A [`Job`] whose encoding is done.
 enum Step {
     Frame { body: Body, redo_cursor: u64, redo_ahead: Places },
@@ -59,7 +65,15 @@ enum Step {
 }
 
 impl Runner {
-    pub fn start(&self, start: RunStart) -> Run {
+    pub fn survey(&self, redo: RedoStart) -> Surveying {
+        let ((done, claims), survey, mut task) =
+            (oneshot::channel(), self.loader.clone().survey(redo), JoinSet::new());
+        task.spawn_on(self.alarm.guard(async move { _ = done.send(survey.await) }), &self.runtime);
+        Surveying { claims, _task: task }
+    }
+
+    /// `ahead` is of the same redo, from this cursor or an earlier one.
+    pub fn start(&self, start: RunStart, ahead: Option<Surveying>) -> Run {
         let _runtime = self.runtime.enter();
         let RunStart { epoch, tip, redo } = start;
         let (jobs, queued) = mpsc::unbounded_channel();
@@ -70,10 +84,13 @@ impl Runner {
         _ = reporter.try_send(RunNews::LogHasRoom(has_room));
         let mut tasks = JoinSet::new();
         if let Some(redo) = redo {
-            let (survey, reporter) = (self.loader.clone().survey(redo.clone()), reporter.clone());
-            tasks.spawn(
-                self.alarm.guard(async move { _ = reporter.send(RunNews::Surveyed(survey.await)).await }),
-            );
+            let (survey, reporter) = (ahead.unwrap_or_else(|| self.survey(redo.clone())), reporter.clone());
+            tasks.spawn(self.alarm.guard(async move {
+                let Surveying { claims, _task } = survey;
+                if let Ok(claims) = claims.await {
+                    _ = reporter.send(RunNews::Surveyed(claims)).await;
+                }
+            }));
             tasks.spawn(self.alarm.guard(self.loader.clone().load(redo, loader)));
         }
         let runner = self.clone();

@@ -17,7 +17,9 @@ use crate::{
 use alloy_primitives::B256;
 use flotilla_engine::Pulse;
 use flotilla_lanes::{Pace, Tuning};
-use flotilla_protocol::{Epoch, Event, Lease, LogIndex, Params, Refusal, Slot, SlotEnv, StateReader, codec};
+use flotilla_protocol::{
+    Branch, Epoch, Event, Lease, LogIndex, Params, Refusal, Slot, SlotEnv, StateReader, codec,
+};
 use flotilla_view::{Census, ChainKey, Fetched};
 use std::{
     collections::VecDeque,
@@ -104,6 +106,8 @@ pub struct Sequencer {
     lease: Option<Lease>,
     term: Option<Term>,
     stranded_in: Option<Epoch>,
+    /// The branch whose redo it surveys as a standby.
+    surveying: Option<Branch>,
     /// The view takes these in while the pool takes their transactions, or else before the next step.
     prefetched: VecDeque<Fetched>,
     effects: Vec<Effect>,
@@ -122,6 +126,7 @@ impl Sequencer {
             lease: None,
             term: None,
             stranded_in: None,
+            surveying: None,
             prefetched: VecDeque::new(),
             effects: Vec::new(),
         }
@@ -219,6 +224,7 @@ impl Sequencer {
             Input::Log { index, event, digest } => {
                 head.index = index;
                 self.follow(&event, digest, now);
+                self.survey_ahead(now);
             }
             Input::Distrust => {
                 self.step_down();
@@ -299,6 +305,15 @@ impl Sequencer {
                 "redoing a reorg"
             );
             term.reorged(&self.head, now, &mut self.effects);
+        }
+    }
+
+    /// Nothing passes a redo until it is surveyed, so a standby must not begin that only when it takes over.
+    fn survey_ahead(&mut self, now: Instant) {
+        let is_due = self.head.redo.is_some() && self.lease.is_some() && self.term.is_none();
+        let branch = is_due.then(|| self.head.tip.env().branch);
+        if std::mem::replace(&mut self.surveying, branch) != branch {
+            self.effects.push(Effect::SurveyAhead(branch.and_then(|_| self.head.redo_start(None, now))));
         }
     }
 

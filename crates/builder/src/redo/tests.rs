@@ -34,6 +34,9 @@ struct Bench {
     now: Instant,
     branch: u64,
     start: Option<RedoStart>,
+    /// What is being surveyed for the next run, and what was for this one.
+    ahead: Option<RedoStart>,
+    taken: Option<RedoStart>,
     executed: Vec<TxHash>,
     frames: Vec<Arc<Frame>>,
     refused: Vec<TxHash>,
@@ -64,6 +67,8 @@ impl Bench {
             now,
             branch: 0,
             start: None,
+            ahead: None,
+            taken: None,
             executed: Vec::new(),
             frames: Vec::new(),
             refused: Vec::new(),
@@ -121,7 +126,7 @@ impl Bench {
     fn perform(&mut self, effect: Effect) {
         match effect {
             Effect::StartRun(start) => {
-                self.start = start.redo;
+                (self.start, self.taken) = (start.redo, self.ahead.take());
                 self.assembler =
                     Some((Lister::new(&start.tip), Linker { epoch: start.epoch, tip: start.tip }));
             }
@@ -137,6 +142,7 @@ impl Bench {
                     self.sequencer.handle(Input::Log { index: 0, event, digest: None }, self.now);
                 }
             }
+            Effect::SurveyAhead(redo) => self.ahead = redo,
             Effect::Publish(Job::Seal { .. }) => self.seals += 1,
             Effect::Refuse { refusals, .. } => {
                 self.refused.extend(refusals.iter().map(|(pending, _)| pending.transaction.hash));
@@ -250,6 +256,23 @@ fn a_builder_suspects_what_its_predecessor_could_have_reached() {
     assert_eq!(bench.suspects(), RUN_AHEAD + 5);
     bench.reorg(3 * RUN_AHEAD + 12);
     assert_eq!(bench.suspects(), RUN_AHEAD + 12);
+}
+
+#[test]
+fn a_standby_surveys_the_newest_redo_before_it_takes_over() {
+    let length = |start: &Option<RedoStart>| start.as_ref().map(|start| start.redo.transactions());
+    let mut bench = Bench::new();
+    bench.reorg(5);
+    bench.reorg(7);
+    bench.take_over();
+    assert_eq!(length(&bench.taken), Some(7));
+    bench.reorg(9);
+    assert_eq!(length(&bench.taken), None);
+
+    bench.follow(Event::Epoch(Lease { epoch: 2, holder: Some("other".into()) }));
+    assert_eq!(length(&bench.ahead), Some(9));
+    bench.reorg(0);
+    assert_eq!(length(&bench.ahead), None);
 }
 
 #[test]

@@ -187,7 +187,7 @@ impl Process {
                         .into_iter()
                         .for_each(|(pending, refusal)| clients.refused(log, through, &pending, refusal));
                 }
-                Effect::Report(_) | Effect::Free(_) => {}
+                Effect::SurveyAhead(_) | Effect::Report(_) | Effect::Free(_) => {}
             }
         }
     }

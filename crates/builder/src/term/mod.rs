@@ -16,7 +16,6 @@ use crate::{
     outbox::Outbox,
     pending::Pending,
     pool::{Fit, Pool, Ticket},
-    redo::{RedoStart, patience},
 };
 use alloy_primitives::B256;
 use flotilla_protocol::{Epoch, Overload, Places, Refusal, SlotEnv};
@@ -69,13 +68,7 @@ impl Run {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) -> Self {
-        let redo = head.owed_redo().map(|redo| RedoStart {
-            suspects: trusted.map_or(0, |trusted| head.redo_left().saturating_sub(trusted)),
-            is_thorough: head.redo_casualties > 1,
-            patience: (head.redo_since + patience(head.redo_left())).saturating_duration_since(now),
-            cursor: head.redo_cursor,
-            redo,
-        });
+        let redo = head.redo_start(trusted, now);
         let budget = Budget::after(head.tip.record());
         // A slot that another builder may have filled ends now, so that nobody waits for room.
         let may_continue = budget.is_ample(&head.params, head.tip.record());

@@ -55,14 +55,13 @@ fn known_k17_a_redo_of_calls_that_cost_what_they_did_ends_within_its_allowance()
 
 #[test]
 #[should_panic(expected = "K32:")]
-fn known_k32_a_successor_serves_strangers_however_long_its_survey_takes() {
+fn known_k32_a_takeover_just_after_a_reorg_serves_strangers_however_long_the_survey_takes() {
     let (mut bench, send) = (Bench { commits: true, ..Bench::new() }, sign(0, 0, address(2), 1));
     bench.reorg(1);
-    bench.wait(5);
     bench.take_over();
     bench.submit([&send]);
     bench.run_for(2.0);
-    assert_eq!(bench.executed, [send.hash], "K32: nothing passes until this builder has surveyed the redo");
+    assert_eq!(bench.executed, [send.hash], "K32: nothing passes until the redo is surveyed");
 }
 
 #[test]
