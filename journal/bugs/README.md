@@ -184,7 +184,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N163: the manual's proof checker threw on a repeated key](N163-proof-with-a-repeated-key.md)
 - [N180: after a vouch, a later change of leader made a reorg](N180-vouch-reorgs-again.md)
 - [N164: a trial with no time limit could hold up a redo for good](N164-trial-with-no-limit.md)
-- [N165: a builder that loses one shard and its standbys keeps its epoch (open)](N165-one-shard-and-standby.md)
+- [N165, N199 and N218: a builder that could not ask its standbys kept its epoch](N165-one-shard-and-standby.md)
 - [N166: a nonce that a delegated account's CREATE had made next waited 5 s](N166-nonce-used-by-create.md)
 - [N167: suspended calls took all client memory, and evicted a connection](N167-suspended-calls-evict.md)
 - [N168: an estimate called a valid `run` reverted if its gas depended on the price](N168-estimate-and-gas-price.md)
@@ -195,8 +195,13 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N181: `restore` put back a voter's log from before an earlier restore](N181-log-from-before-a-restore.md)
 - [N182: `restore` brought back slots that a reorg had dropped](N182-restore-undoes-a-reorg.md)
 - [N183: after `restore --force`, old blocks came from a history that was given up](N183-given-up-records-before-a-gap.md)
-- [N190: with full disks a lone builder retakes its epoch again and again (open)](N190-epoch-loop.md)
-- [N191: with syncs of 800 ms or more an election takes over 10 s (open)](N191-slow-election.md)
+- [N190: with full disks a lone builder retook its epoch again and again](N190-epoch-loop.md)
+- [N191: with syncs of 800 ms or more an election took over 10 s](N191-slow-election.md)
+- [N194: after a vouch, a change of leader could still make a reorg](N194-vouch-seen-in-part.md)
+- [N195 and K28: revoked keys worked again after a restore (fixed in part)](N195-revocations-after-a-restore.md)
+- [N208: with two verifiers, a late verdict stalled a dispute for good](N208-late-share-stalls-a-dispute.md)
+- [N99: a builder that reached only the log's leader kept its epoch for over 3 s](N99-builder-reaches-only-the-leader.md)
+- [K12: two wrong voter clocks moved time ahead for good (fixed in part)](K12-two-wrong-clocks.md)
 - [N216: one unanswered upload on each log node stopped archiving for an hour](N216-unanswered-upload.md)
 - [N217: `verify --gateway` called an honest record invalid after a reorg](N217-verify-across-a-reorg.md)
 - [N192: a chain node's start deleted the last copy of final slots](N192-start-deletes-last-copy.md)

@@ -16,16 +16,17 @@ struct Links {
     cut: watch::Sender<Vec<(&'static str, &'static str)>>,
 }
 
+const HOUR_MS: u64 = 3_600_000;
 const NODES: [&str; 5] = ["builder-0", "builder-1", "gateway-0", "chain-0", "chain-1"];
 
 impl Links {
     async fn start() -> Self {
-        Self::with_added(None).await
+        Self::new(None, HOUR_MS).await
     }
 
     /// The others' configs lack the `added` node.
-    async fn with_added(added: Option<&str>) -> Self {
-        let params = Params { chains: 2, slot_ms: 3_600_000, ..Params::default() };
+    async fn new(added: Option<&str>, slot_ms: u64) -> Self {
+        let params = Params { chains: 2, slot_ms, max_unfinal_slots: 1024, ..Params::default() };
         let mut nodes = [specs(Role::Chain, 2), specs(Role::Builder, 2), specs(Role::Gateway, 1)].concat();
         for (node, chain) in nodes.iter_mut().zip(params.all_chains().iter()) {
             node.shards = Shard::all(chain, 0).collect();
@@ -132,6 +133,14 @@ async fn so_does_one_that_reached_only_the_log_when_it_took_over() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn and_one_whose_seals_show_the_log_that_it_is_alive() {
+    let links = Links::new(None, 200).await;
+    let [builder, standby] = links.roles().await;
+    links.cut.send_replace(vec![("gateway-0", builder), (builder, standby), (standby, builder)]);
+    links.lease_when(|lease| lease.holder.as_deref() == Some(standby)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn but_the_epoch_does_not_go_round_when_the_standby_has_lost_it_too() {
     let links = Links::start().await;
     let [a, b] = links.roles().await;
@@ -151,7 +160,7 @@ async fn but_the_epoch_does_not_go_round_when_the_standby_has_lost_it_too() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_builder_that_was_added_later_relieves_another_and_keeps_its_epoch() {
     let [old, added, ..] = NODES;
-    let links = Links::with_added(Some(added)).await;
+    let links = Links::new(Some(added), HOUR_MS).await;
     if links.roles().await[0] == added {
         links.cut.send_replace(vec![(added, "chain-0")]);
         links.lease_when(|lease| lease.holder.as_deref() == Some(old)).await;
