@@ -214,3 +214,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N233: records and cached blocks were counted only once they were made](N233-records-and-cached-blocks.md)
 - [N234: an estimate ran on after its request had ended](N234-estimate-outlives-its-request.md)
 - [N235: many long cold walks at once all timed out](N235-walks-starve-each-other.md)
+- [N242: with no archive, `restore` needed ten times the history on every machine](N242-every-voters-log-on-every-machine.md)

@@ -128,6 +128,15 @@ impl Site {
             }
         }
         assert!(lines.iter().all(|line| *line == lines[0]), "{lines:#?}");
+        for (voter, host) in self
+            .nodes()
+            .iter()
+            .filter(|node| node.voter)
+            .flat_map(|voter| hosts.iter().map(move |host| (voter, host)))
+        {
+            let has_log = self.dir_on(host).join("data").join(&voter.name).exists();
+            assert_eq!(has_log, *host == voter.host, "{} on {host}", voter.name);
+        }
         self.start_the_rest();
     }
 }

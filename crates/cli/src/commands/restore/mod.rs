@@ -33,7 +33,7 @@ use url::Url;
 pub struct Args {
     #[command(flatten)]
     dir: ClusterDir,
-    /// Restore only this node [default: every node, in DIR/data]
+    /// Restore only this node [default: every node whose key or data is in DIR]
     #[arg(long)]
     name: Option<String>,
     /// Where that node stores its data [default: DIR/data/NAME]
@@ -53,7 +53,7 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
         Some(name) => {
             vec![cluster.node(name).with_context(|| format!("the config has no node named {name:?}"))?]
         }
-        None => cluster.nodes.iter().collect(),
+        None => nodes_here(&dir, &cluster),
     };
     local::check_stopped(&dir, &cluster).context("stop every node first")?;
     let _locks =
@@ -152,6 +152,15 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
         .context("cannot write a voter's log")?;
     report(&history, sealed, transactions, id, has_every_disk);
     Ok(())
+}
+
+/// With no archive a voter's log is as large as the history, so other machines' voters must get none here. A directory
+/// with no node's key could be any machine's.
+fn nodes_here<'a>(dir: &ClusterDir, cluster: &'a Cluster) -> Vec<&'a NodeSpec> {
+    let has_keys = cluster.nodes.iter().any(|node| dir.holds_key_of(&node.name));
+    let is_here =
+        |node: &&NodeSpec| !has_keys || dir.holds_key_of(&node.name) || dir.data(&node.name).exists();
+    cluster.nodes.iter().filter(is_here).collect()
 }
 
 fn has_one_machine(cluster: &Cluster) -> bool {
