@@ -70,6 +70,9 @@ pub(crate) enum Failure {
     /// The log or its archive is.
     #[error("{0}")]
     Log(String),
+    /// What the archive has is missing or wrong, and another try would find the same.
+    #[error("{0}")]
+    Unusable(String),
     #[error("shards/{} in the archive is missing or damaged", .0.object())]
     LostChunk(Chunk),
     #[error("they need {} MiB of disk, and {} are free", needed >> 20, free >> 20)]
@@ -80,7 +83,10 @@ pub(crate) enum Failure {
 
 impl From<flotilla_log::LogError> for Failure {
     fn from(error: flotilla_log::LogError) -> Self {
-        Self::Log(error.to_string())
+        match error {
+            flotilla_log::LogError::ObjectLost(_) => Self::Unusable(error.to_string()),
+            _ => Self::Log(error.to_string()),
+        }
     }
 }
 

@@ -112,7 +112,7 @@ impl Snapshot {
     pub async fn read(log: &LogClient, shard: Shard, name: &str) -> Result<Self, Failure> {
         let bytes = get(log, format!("{}/{name}", snapshot_folder(shard))).await?;
         Self::decode(shard, &bytes)
-            .ok_or_else(|| Failure::Log(format!("{name} is not a snapshot of {shard}")))
+            .ok_or_else(|| Failure::Unusable(format!("{name} is not a snapshot of {shard}")))
     }
 
     pub fn decode(shard: Shard, bytes: &[u8]) -> Option<Self> {
@@ -224,6 +224,6 @@ impl Supply for Reader<'_> {
     }
 
     fn blame(&self, shard: Shard, cause: Error) -> Failure {
-        Failure::Log(format!("the snapshot of {shard} at slot {} is wrong: {cause}", self.snapshot.slot))
+        Failure::Unusable(format!("the snapshot of {shard} at slot {} is wrong: {cause}", self.snapshot.slot))
     }
 }

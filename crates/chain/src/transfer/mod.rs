@@ -161,12 +161,11 @@ impl<'a> Job<'a> {
     async fn restore(&self, shard: Shard, finalized: Slot) -> Result<Option<Ledger>, Failure> {
         for source in snapshot::snapshot_sources(shard) {
             let mut failed = Vec::new();
-            // While the archive is out of reach the listing fails too, so only a bad snapshot is passed over.
             while let Some(name) = snapshot::newest(self.log, source, &failed).await? {
                 match self.read_snapshot(shard, source, &name, finalized).await {
                     Ok(ledger) => return Ok(Some(ledger)),
-                    Err(failure @ Failure::NoRoom { .. }) => return Err(failure),
-                    Err(failure) => failure.report("cannot use a snapshot")?,
+                    Err(failure @ Failure::Unusable(_)) => failure.report("cannot use a snapshot")?,
+                    Err(failure) => return Err(failure),
                 }
                 failed.push(name);
             }

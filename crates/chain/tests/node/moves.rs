@@ -331,6 +331,25 @@ async fn with_every_copy_lost_a_node_starts_from_the_newest_snapshot_that_has_th
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_that_cannot_be_read_for_a_while_is_waited_for() {
+    let mut rig = Rig::with_snapshots().await;
+    // Snapshots are listed, but a folder that is a link to itself fails every read of their leaves.
+    let snapshot = rig.snapshots(all_shards()[0]).remove(0);
+    let state = snapshot.ancestors().find(|folder| folder.ends_with("shards")).unwrap().join("state");
+    let aside = state.with_extension("aside");
+    fs::rename(&state, &aside).unwrap();
+    std::os::unix::fs::symlink(&state, &state).unwrap();
+
+    // Building this genesis could not lead to the right roots.
+    rig.launch("whole", Filled(0));
+    sleep(Duration::from_secs(3)).await;
+    fs::remove_file(&state).unwrap();
+    fs::rename(aside, state).unwrap();
+    rig.advance_until_holds("whole", &all_shards()).await;
+    rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_snapshot_of_another_history_is_passed_over_and_one_that_names_none_is_used() {
     let mut rig = Rig::with_snapshots().await;
     // The right state and another index, as a history that a restore gave up can leave.
