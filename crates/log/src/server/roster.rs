@@ -94,6 +94,11 @@ impl Roster {
         self.stores.insert(name, (Instant::now(), has_room));
     }
 
+    /// Whether it has reported lately. This fails before it counts as dead.
+    pub fn hears_store(&self, name: &str) -> bool {
+        self.stores.get(name).map_or(self.since, |(heard, _)| *heard).elapsed() <= ROLE_TIMEOUT
+    }
+
     /// Whether it is alive, and whether it has room.
     pub fn store(&self, name: &str) -> (bool, bool) {
         let (heard, has_room) = self.stores.get(name).copied().unwrap_or((self.since, true));

@@ -162,7 +162,7 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
             _ = timeout(IDLE_POLL, voter.leading.subscribe().wait_for(|leading| *leading)).await;
             let answer = voter.lead(|roster, _| roster.hear(&caller));
             if let (Err(NotLeader), Some(role)) = (answer, caller.role) {
-                voter.offer_to_lead(&caller.name, role);
+                voter.seekers.note(caller.name, role);
             }
             answer
         })

@@ -5,17 +5,17 @@ use super::{
     attendance::{self, Attendance},
     feed::Feed,
     guard::Guard,
-    raft::{self, LEAD_EXPIRY, Machine, Raft, Rejoin, Wal},
+    raft::{self, LEAD_EXPIRY, Machine, Raft, Rejoin, Seekers, Wal},
     roster::Roster,
     store::Store,
     trust::Trust,
 };
-use crate::{LogClient, disk::Hangs, ledger::Ledger, messages::NotLeader};
+use crate::{LogClient, client::Safety, disk::Hangs, ledger::Ledger, messages::NotLeader};
 use flotilla_net::{Node, Peer};
 use flotilla_protocol::{Placement, cluster::Role};
 use futures::{
     FutureExt,
-    future::{join, try_join4},
+    future::{join, try_join5},
 };
 use openraft::{Instant as _, ReadPolicy, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
@@ -44,6 +44,7 @@ pub(super) struct Voter {
     pub raft: OnceLock<Raft>,
     /// Kept only while this voter leads.
     roster: Mutex<Option<Roster>>,
+    pub seekers: Seekers,
     last_term_led: AtomicU64,
     /// It acts as leader only while this is sure.
     pub trust: Arc<Trust>,
@@ -84,6 +85,7 @@ impl Voter {
             peers,
             raft: OnceLock::new(),
             roster: Mutex::default(),
+            seekers: Seekers::default(),
             last_term_led: 0.into(),
             trust,
             leading: watch::Sender::new(false),
@@ -108,7 +110,8 @@ impl Voter {
     ) -> Result<(), Error> {
         self.rejoin.prepare().await?;
         let voters = raft::Voters::new(self.peers.clone(), log.clone(), self.hangs.clone());
-        let raft = StopOnDrop(raft::start(self.id, voters, self.wal.clone(), machine, &host.tuning).await?);
+        let raft =
+            StopOnDrop(raft::start(self.id, voters.clone(), self.wal.clone(), machine, &host.tuning).await?);
         let raft = self.raft.get_or_init(|| raft.0.clone());
         let catch_up = async {
             self.rejoin.catch_up().await;
@@ -118,7 +121,9 @@ impl Voter {
         };
         let guard = Guard::new(&node, &self, &host).run();
         let share = join(self.rejoin.share_clearings(), self.rejoin.waive_settled_branches(&log)).map(Ok);
-        try_join4(catch_up, share, guard, self.watch_lead(raft)).await.map(drop)
+        let safety = Safety::of(&node.cluster);
+        let hand_over = raft::hand_over_when_unreachable(&self, raft, &voters, &log, safety).map(Ok);
+        try_join5(catch_up, share, guard, hand_over, self.watch_lead(raft)).await.map(drop)
     }
 
     async fn watch_lead(&self, raft: &Raft) -> Result<(), Error> {
@@ -177,15 +182,8 @@ impl Voter {
         self.feed.read(|ledger| ledger.placement().unwrap_or(&self.placement).clone())
     }
 
-    /// This node has looked for the leader here for a while, so it may be unable to reach it.
-    pub fn offer_to_lead(&self, name: &str, role: Role) {
-        let leader = self.raft.get().and_then(|raft| raft.metrics().borrow_watched().current_leader);
-        let leader =
-            leader.filter(|leader| *leader != self.id).and_then(|leader| self.peers.get(leader as usize));
-        let is_fit = self.trust.get().is_sure() && !self.hangs.any();
-        if let Some(leader) = leader.filter(|_| role != Role::Log && is_fit) {
-            raft::offer(leader.clone(), self.id, name.into(), role);
-        }
+    pub fn is_fit_to_lead(&self) -> bool {
+        self.trust.get().is_sure() && !self.hangs.any()
     }
 
     pub fn leading_raft(&self) -> Result<&Raft, NotLeader> {

@@ -10,6 +10,7 @@ mod bodies;
 mod dice;
 mod disk;
 mod doubt;
+mod handover;
 mod network;
 mod oracle;
 mod rejoin;

@@ -27,6 +27,8 @@ pub struct Weather {
     pub late: f64,
     /// Pairs of sender and receiver.
     pub cuts: BTreeSet<(Name, Name)>,
+    /// Pairs of caller and callee. Calls the other way, and their answers, pass.
+    pub undialled: BTreeSet<(Name, Name)>,
     /// Messages to or from these wait.
     pub paused: BTreeSet<Name>,
     /// A node's calls of one method, which are all lost.
@@ -119,7 +121,8 @@ impl Link {
     async fn round_trip(&self, method: &'static str, request: Bytes) -> Option<Result<Bytes, CallError>> {
         let (net, from, to) = (&self.net, &self.from.name, &self.to);
         let is_muted = net.weather.lock().muted == Some((from.clone(), method));
-        (!is_muted && net.cross(from, to).await).then_some(())?;
+        let is_undialled = net.weather.lock().undialled.contains(&(from.clone(), to.clone()));
+        (!is_muted && !is_undialled && net.cross(from, to).await).then_some(())?;
         let life = net.life(to);
         let router = net.hosts.lock().routers.get(to).cloned();
         let answer = match router {

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod ballot;
+mod handover;
 mod machine;
 mod network;
 mod rejoin;
@@ -10,8 +11,9 @@ mod rejoin_tests;
 mod wal;
 
 pub(super) use backoff::allow_elections;
+pub(super) use handover::{Seekers, hand_over_when_unreachable};
 pub(super) use machine::Machine;
-pub(super) use network::{Voters, offer, routes};
+pub(super) use network::{Voters, routes};
 pub(super) use rejoin::Rejoin;
 pub(super) use wal::{Replay, Wal};
 

@@ -4,12 +4,13 @@ use super::{
     LogId, Raft, Snapshot, SnapshotMeta, Types, Vote,
     backoff::GetLag,
     ballot::Ballots,
+    handover::GetSeekers,
     rejoin::{Boot, GetEntries, GetStanding},
 };
 use crate::{LogClient, disk::Hangs, server::Voter};
 use bytes::Bytes;
 use flotilla_net::{Caller, Peer, Router};
-use flotilla_protocol::{cluster::Role, request, rpc::Request};
+use flotilla_protocol::{request, rpc::Request};
 use futures::{
     Stream, StreamExt,
     future::BoxFuture,
@@ -52,18 +53,9 @@ request!(Canvass, "raft.vote", Option<(VoteResponse<Types>, Boot)>);
 struct Install(Vote, SnapshotMeta, Bytes);
 request!(Install, "raft.snapshot", Option<SnapshotResponse<Types>>);
 
-/// A voter hears this node. A leader that hears none that can do its work hands over to that voter.
-#[derive(Serialize, Deserialize)]
-struct Offer(u64, String, Role);
-request!(Offer, "raft.offer", Option<()>);
-
 #[derive(Serialize, Deserialize)]
 struct Transfer(TransferLeaderRequest<Types>);
 request!(Transfer, "raft.transfer", Option<TransferLeaderResponse<Types>>);
-
-pub(in crate::server) fn offer(leader: Peer, own_id: u64, name: String, role: Role) {
-    tokio::spawn(async move { leader.call(&Offer(own_id, name, role), TIMEOUT).await });
-}
 
 /// Answers other voters, and nobody else.
 pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
@@ -86,11 +78,8 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
         let install = raft.install_full_snapshot(vote, Snapshot { meta, snapshot });
         voter.rejoin.admit(vote, install).await.ok()?.ok()
     });
-    let router = route(router, voter, |voter, raft, Offer(heir, name, role)| async move {
-        let placement = voter.placement();
-        voter.lead(|roster, _| roster.misses(&name, role, &placement)).ok().filter(|misses| *misses)?;
-        tracing::warn!(name, heir, "no node that does this one's work reaches this leader, which hands over");
-        raft.trigger().transfer_leader(heir).await.ok()
+    let router = route(router, voter, |voter, _, GetSeekers| async move {
+        voter.is_fit_to_lead().then(|| voter.seekers.current())
     });
     let router = route(router, voter, |voter, raft, Transfer(request)| async move {
         voter.rejoin.admit(*request.from_leader(), raft.handle_transfer_leader(request)).await.ok()?.ok()
@@ -125,6 +114,7 @@ where
     })
 }
 
+#[derive(Clone)]
 pub(in crate::server) struct Voters {
     peers: Vec<Peer>,
     log: LogClient,
@@ -136,15 +126,19 @@ impl Voters {
     pub fn new(peers: Vec<Peer>, log: LogClient, hangs: Hangs) -> Self {
         Self { ballots: Ballots::new(peers.clone()).into(), peers, log, hangs }
     }
+
+    pub(super) fn link(&self, target: u64) -> Link {
+        let peer = self.peers[target as usize].clone();
+        let (log, ballots, hangs) = (self.log.clone(), self.ballots.clone(), self.hangs.clone());
+        Link { target, peer, has_moved: false, log, ballots, hangs }
+    }
 }
 
 impl RaftNetworkFactory<Types> for Voters {
     type Network = Link;
 
     async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Link {
-        let peer = self.peers[target as usize].clone();
-        let (log, ballots, hangs) = (self.log.clone(), self.ballots.clone(), self.hangs.clone());
-        Link { target, peer, has_moved: false, log, ballots, hangs }
+        self.link(target)
     }
 }
 
@@ -160,7 +154,7 @@ pub(in crate::server) struct Link {
 }
 
 impl Link {
-    async fn call<T, R>(&mut self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
+    pub(super) async fn call<T, R>(&mut self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
     where
         R: Request<Response = Option<T>>,
     {

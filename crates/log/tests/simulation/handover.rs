@@ -1,0 +1,48 @@
+//! Leaders that can call others, but cannot be called.
+
+use crate::{for_seeds, network::Name, seeds, world::World};
+use std::time::Duration;
+use tokio::time::sleep;
+
+fn hands_over_once_if_closed_to(is_shut_out: fn(&Name) -> bool) {
+    for_seeds(seeds(0..12), async |dice| {
+        let mut world = World::new(dice.clone(), dice.pick(&[3, 5]), 0);
+        world.oracle.lock().careful = true;
+        let old = Name::from(world.wait_for("a final slot", |status| status.finalized > 0).await.leader);
+        let callers = world.names().into_iter().filter(|name| *name != old && is_shut_out(name));
+        world.net.weather.lock().undialled.extend(callers.map(|caller| (caller, old.clone())));
+        sleep(Duration::from_secs(4)).await;
+        let new = world.wait_for("the leader", |_| true).await;
+        assert_ne!(*new.leader, *old);
+        let later = world.wait_for("finality", |status| {
+            assert_eq!(status.leader, new.leader);
+            status.finalized > new.sealed + 10
+        });
+        later.await;
+        world.settle().await;
+    });
+}
+
+#[test]
+fn a_leader_that_no_node_can_call_hands_over() {
+    hands_over_once_if_closed_to(|_| true);
+}
+
+#[test]
+fn a_leader_that_no_log_node_can_report_to_hands_over() {
+    hands_over_once_if_closed_to(|name| name.starts_with("log"));
+}
+
+#[test]
+fn a_leader_stays_while_enough_log_nodes_can_report() {
+    for_seeds(seeds(0..4), async |dice| {
+        let world = World::new(dice.clone(), dice.pick(&[3, 5]), 0);
+        let leader = Name::from(world.wait_for("a final slot", |status| status.finalized > 0).await.leader);
+        let one = world.names().into_iter().find(|name| name.starts_with("log") && *name != leader);
+        world.net.weather.lock().undialled.insert((one.unwrap(), leader.clone()));
+        for _ in 0..10 {
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(*world.wait_for("the leader", |_| true).await.leader, *leader);
+        }
+    });
+}

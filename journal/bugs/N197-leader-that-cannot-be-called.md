@@ -1,0 +1,15 @@
+# N197 and N198: a leader that could call out but not be called stopped the network
+
+**Found by** a model tester of the core. A voter that had moved to a new address won an election before the other nodes knew the address, and nothing was served (N197). A firewall rule did the same.
+If only the other log nodes could not call it, it counted them dead, and every send was refused as `halted` (N198).
+
+**Cause.** Raft needs only the connections that a leader opens. [N87](N87-leader-cut-from-a-role.md)'s handover began with a follower calling the leader, and left out the log's own nodes.
+
+**Fix.** The leader asks each follower, four times a second, who has been looking for it there. It hands over to the one that hears most of those that it misses. A log node is missed if those that
+do report are too few for a body's copies, by the rule that the builder uses. This replaces the follower's offer.
+
+**Not changed.** If every voter lacks some role, the lead moves every 2 s. Each role then gets a turn, where a leader that stayed would stop one for good.
+
+**Tests.** In `crates/log/tests/simulation/handover.rs`. The two that expect a handover failed without the fix.
+
+**Cost.** Four small calls a second to each follower. Up to 2.5 s of the stall remain.
