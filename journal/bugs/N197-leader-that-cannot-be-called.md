@@ -10,6 +10,6 @@ do report are too few for a body's copies, by the rule that the builder uses. Th
 
 **Not changed.** If every voter lacks some role, the lead moves every 2 s. Each role then gets a turn, where a leader that stayed would stop one for good.
 
-**Tests.** In `crates/log/tests/simulation/handover.rs`. The two that expect a handover failed without the fix.
+**Tests.** In `crates/log/tests/simulation/handover.rs`. The two that expect a handover failed without the fix. The finder's three scripts now pass.
 
 **Cost.** Four small calls a second to each follower. Up to 2.5 s of the stall remain.

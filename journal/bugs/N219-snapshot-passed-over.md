@@ -6,6 +6,6 @@
 
 **Fix.** Only an object that is missing, damaged or wrong does. After any other failure the whole job is tried again.
 
-**Test.** `a_snapshot_that_cannot_be_read_for_a_while_is_waited_for` in `crates/chain/tests/node/moves.rs` failed without the fix.
+**Test.** `a_snapshot_that_cannot_be_read_for_a_while_is_waited_for` in `crates/chain/tests/node/moves.rs` failed without the fix. The finder's script now passes.
 
 **Cost.** An object that can never be read keeps the node waiting, with the cause in its log, until the operator removes that object.

@@ -215,3 +215,6 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N234: an estimate ran on after its request had ended](N234-estimate-outlives-its-request.md)
 - [N235: many long cold walks at once all timed out](N235-walks-starve-each-other.md)
 - [N242: with no archive, `restore` needed ten times the history on every machine](N242-every-voters-log-on-every-machine.md)
+- [N197 and N198: a leader that could call out but not be called stopped the network](N197-leader-that-cannot-be-called.md)
+- [N219: a few seconds of archive errors made a chain node replay from genesis](N219-snapshot-passed-over.md)
+- [N243: the manual's cure for a move to new rules did not work for a dead voter](N243-dead-voter-and-new-rules.md)
