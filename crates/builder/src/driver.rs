@@ -130,7 +130,10 @@ impl Driver {
 
     fn perform(&mut self) {
         let standing = self.sequencer.standing(Instant::now());
-        self.ready.set(standing.lease.is_some());
+        // Only on a change, so that a reason for not being ready stays.
+        if self.ready.get() != standing.lease.is_some() {
+            self.ready.set(standing.lease.is_some());
+        }
         self.standing.send_replace(standing);
         self.window.send_replace(self.sequencer.window());
         for effect in self.sequencer.take_effects() {

@@ -8,7 +8,7 @@ use crate::{
     sequencer::{Input, Standing},
 };
 use flotilla_log::{Follower, LogClient, LogError, Select, TimeError, Timekeeper};
-use flotilla_net::Directory;
+use flotilla_net::{Directory, Ready};
 use flotilla_protocol::{Epoch, Event, Lease, LogIndex, UnknownRules, cluster::Role};
 use futures::{
     FutureExt, StreamExt,
@@ -44,11 +44,13 @@ pub struct Following {
 
 impl Following {
     /// Ends only if the network has moved to rules that this release lacks.
-    pub async fn run(self) -> UnknownRules {
+    pub async fn run(self, ready: &Ready) -> UnknownRules {
         let (mut keeper, sequencer) = (self.log.timekeeper(), self.sequencer.clone());
-        while tell_time(&mut keeper, &sequencer).await.is_err() {
+        while let Err(error) = tell_time(&mut keeper, &sequencer).await {
+            ready.lacks(error.to_string());
             sleep(CHECK_INTERVAL).await;
         }
+        ready.set(false);
         let keep_time = async {
             loop {
                 sleep(CLOCK_INTERVAL).await;

@@ -190,7 +190,7 @@ pub async fn run_tuned(node: Node, command: Option<TrialCommand>, tuning: Tuning
 
     tokio::select! {
         served = node.serve(router) => Ok(served?),
-        unknown = following.run() => Err(unknown.into()),
+        unknown = following.run(&node.ready) => Err(unknown.into()),
         other = followed.other_history() => Err(other.into()),
         never = relief.watch(stored.clone()) => match never {},
         () = report_progress(shards, stored) => unreachable!("it never ends"),

@@ -173,3 +173,23 @@ async fn two_wrong_voters_neither_move_nor_stop_the_timestamp() {
         rig.assert_time_passes().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_builder_that_cannot_know_the_time_waits_and_says_why() {
+    let log = TestLog::start(Params::default(), specs(Role::Builder, 1)).await;
+    for voter in &VOTERS[..2] {
+        skew(&log, voter, YEAR).await;
+    }
+    let node = log.nodes.node("builder-0");
+    let ready = node.ready.clone();
+    tokio::spawn(crate::run(node));
+    let explains = async {
+        while !ready.reason().is_some_and(|reason| reason.contains("log-0 has")) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(PATIENCE, explains).await.expect("its reason");
+    assert_eq!(log.operator().status().await.unwrap().lease.epoch, 0);
+    skew(&log, "log-0", 0).await;
+    timeout(PATIENCE, ready.wait()).await.expect("it follows the log");
+}
