@@ -168,6 +168,11 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N151: a drained chain node that was switched off stopped every cold start](N151-drained-node-stops-log.md)
 - [N152: `restore` printed the same line everywhere, but the voters refused each other](N152-restore-with-unequal-configs.md)
 - [N153: chain machines restored without an archive that was added later](N153-restore-misses-added-archive.md)
+- [N170: `eth_call`s with large outputs took a gateway past 8 GiB](N170-uncounted-call-outputs.md)
+- [N171: batches of `eth_feeHistory` took 3.3 GiB, and made sends late](N171-fee-history.md)
+- [N172: stock Ponder could not backfill a busy contract](N172-ponder-cannot-narrow.md)
+- [N173: a silent new connection was kept for 120 s](N173-silent-connection.md)
+- [N174: `eth_getLogs` times out on a slow archive (open)](N174-logs-from-a-slow-archive.md)
 - [N220: a restarted gateway did not announce the resend of a dropped transaction](N220-resend-not-announced.md)
 - [N221: a payment passed the redo of its contract's deployment](N221-payment-passes-deployment.md)
 - [N156: a call on one chain made another's block untraceable](N156-block-trace-blinded.md)

@@ -86,6 +86,9 @@ pub enum RpcError {
     /// The error object that a full gateway gave.
     #[error("{0}")]
     Relayed(Box<Json>),
+    /// Another of these, as its code and its error object.
+    #[error("{1}")]
+    Rendered(i32, Box<Json>),
 }
 
 impl RpcError {
@@ -114,7 +117,7 @@ impl RpcError {
             Self::OutcomeUnknown { .. } => 4,
             Self::NotReady(_) => 5,
             Self::NonceGap { .. } => 6,
-            Self::Simulation(code, _) => *code,
+            Self::Simulation(code, _) | Self::Rendered(code, _) => *code,
             Self::Parse => -32700,
             Self::InvalidRequest(_) | Self::NoChain => -32600,
             Self::MethodNotFound(_) => -32601,
@@ -131,9 +134,19 @@ impl RpcError {
         }
     }
 
-    pub fn to_json(&self) -> Json {
-        let data = match self {
-            Self::Relayed(object) => return Json::clone(object),
+    /// Renders it now, if that can take long.
+    pub fn rendered(self) -> Self {
+        match self {
+            Self::Reverted(_) => Self::Rendered(self.code(), self.into_json().into()),
+            short => short,
+        }
+    }
+
+    pub fn into_json(self) -> Json {
+        if let Self::Relayed(object) | Self::Rendered(_, object) = self {
+            return *object;
+        }
+        let data = match &self {
             Self::Reverted(output) => Some(Data::Output(output)),
             Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) | Self::NonceUntold { hash, .. } => {
                 Some(Data::Hash(hash))

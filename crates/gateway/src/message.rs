@@ -108,7 +108,7 @@ impl<'a> Call<'a> {
 pub fn reply(id: &RawValue, result: Result<Json, RpcError>) -> Json {
     let (field, json) = match result {
         Ok(json) => (r#","result":"#, json),
-        Err(error) => (r#","error":"#, error.to_json()),
+        Err(error) => (r#","error":"#, error.into_json()),
     };
     json.enclosed(&[REPLY_START, id.get(), field], "}")
 }

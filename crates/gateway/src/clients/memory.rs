@@ -4,7 +4,7 @@
 //! Eviction is for what waiting cannot bound, such as many connections that each hold a little.
 
 use super::{CURRENT, Connection, Delivery, Holdings, Open, evict};
-use crate::{error::RpcError, limits, render::Json};
+use crate::{error::RpcError, limits, methods::Reply, render::Json};
 use bytes::Bytes;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -63,6 +63,14 @@ impl Unsent {
     }
 }
 
+pub fn size_of_reply(reply: &Reply) -> usize {
+    match reply {
+        Ok(json) => json.len(),
+        Err(RpcError::Rendered(_, object)) => object.len(),
+        Err(_) => 0,
+    }
+}
+
 /// Counts memory against the current [scope](Connection::scope) until that ends.
 pub fn hold(bytes: usize) -> Result<(), RpcError> {
     CURRENT.with(|charge| charge.borrow_mut().try_grow(bytes))
@@ -87,6 +95,18 @@ impl Connection {
     pub fn outgoing<T>(&self, bytes: usize, reply: T) -> Outgoing<T> {
         self.0.holdings.unwritten.fetch_add(bytes, Relaxed);
         Outgoing { reply, _unwritten: Unwritten(self.charge(bytes)) }
+    }
+
+    /// Counts what a worker has just made, until its request takes it. Workers can outrun the threads that do that.
+    /// It is refused like a [charge that cannot grow](Charge::try_grow).
+    pub fn hand_over<T>(&self, bytes: usize, made: T) -> Result<Outgoing<T>, RpcError> {
+        self.make_room(2 * bytes).then(|| self.outgoing(bytes, made)).ok_or(RpcError::OVERLOADED)
+    }
+
+    /// Likewise for a reply. An error that may be long is rendered here too.
+    pub fn hand_over_reply(&self, reply: Reply) -> Result<Outgoing<Reply>, RpcError> {
+        let reply = reply.map_err(RpcError::rendered);
+        self.hand_over(size_of_reply(&reply), reply)
     }
 
     pub fn send(&self, message: Json) -> Unsent {

@@ -11,7 +11,7 @@ mod tcp;
 mod tests;
 
 pub use delivery::Delivery;
-pub use memory::{Charge, Outgoing, Push, Unsent, hold};
+pub use memory::{Charge, Outgoing, Push, Unsent, hold, size_of_reply};
 pub use push_out::{ClientId, heaviest};
 pub use tcp::Tcp;
 
@@ -153,7 +153,7 @@ impl Connection {
         ClientId { connection: self.0.request.load(Relaxed), ..self.0.id }
     }
 
-    /// Limits the jobs that it has with the workers, and so the replies that it can have made but not yet counted.
+    /// Limits the jobs that it has with the workers.
     pub fn jobs(&self) -> &Semaphore {
         &self.0.jobs
     }

@@ -1,9 +1,9 @@
 //! Blocks, transactions, receipts and fee history.
 
-use super::{Api, Reply};
+use super::{Api, Reply, logs::HEADER_BYTES};
 use crate::{
     block::{Block, Placed, PlacedPart, Stage},
-    clients::{Charge, Connection},
+    clients::{Charge, Connection, hold},
     error::RpcError,
     limits,
     message::Params,
@@ -14,18 +14,38 @@ use alloy_primitives::{B256, TxHash, U64};
 use flotilla_protocol::{Chain, EntryKind, EntryOutline, Totals};
 use flotilla_view::SizedCache;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde_json::json;
+use serde::Serialize;
 use std::sync::Arc;
 
 const MOST_PERCENTILES: usize = 100;
-const HEADERS_FETCHED_AT_ONCE: usize = 32;
+/// A fee history fetches its headers in this many rounds at most.
+const HEADER_ROUNDS: u64 = 16;
 
 /// Sealed blocks as JSON, by hash, whether the state root is known, and how much is shown. Wallets ask for the
 /// latest block before every send, and a busy one takes milliseconds.
 pub type Rendered = SizedCache<(B256, bool, Contents), Arc<Json>>;
 
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct FeeHistory<'a> {
+    oldest_block: U64,
+    base_fee_per_gas: Vec<U64>,
+    gas_used_ratio: Vec<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reward: Option<Vec<&'a [U64]>>,
+}
+
 fn copy_of(cached: &Json, charge: &mut Charge) -> Reply {
     charge.try_grow(cached.len()).map(|()| cached.clone())
+}
+
+pub(super) fn fee_history_count(params: &Params) -> Result<u64, RpcError> {
+    Ok(params.required::<U64>(0)?.to::<u64>().min(limits::FEE_HISTORY_BLOCKS))
+}
+
+/// How many headers a fee history of `count` blocks fetches at once. It counts as that many reads.
+pub(super) fn headers_at_once(count: u64) -> u32 {
+    count.div_ceil(HEADER_ROUNDS).max(1) as u32
 }
 
 impl Api {
@@ -59,7 +79,7 @@ impl Api {
             // It is shared unless it was too large for the cache.
             Arc::try_unwrap(json).or_else(|json| copy_of(&json, &mut charge))
         };
-        self.workers.run(render).await
+        self.workers.reply(render).await
     }
 
     pub(super) async fn block_receipts(&self, chain: Chain, params: &Params<'_>) -> Reply {
@@ -76,7 +96,7 @@ impl Api {
             })?;
             Ok(receipts.finish())
         };
-        self.workers.run(render).await
+        self.workers.reply(render).await
     }
 
     pub(super) async fn count_in_block(
@@ -101,7 +121,7 @@ impl Api {
             let found = part.transpose()?.and_then(|part| part.select(is_it).next()).transpose()?;
             Ok(Json::of(&found.as_ref().map(render::placed_transaction)))
         };
-        self.workers.run(find).await
+        self.workers.reply(find).await
     }
 
     async fn executed(&self, chain: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
@@ -142,7 +162,7 @@ impl Api {
 
     /// The base fee never changes. Order is first come, first served, so the reward worth paying is zero.
     pub(super) async fn fee_history(&self, chain: Chain, params: &Params<'_>) -> Reply {
-        let (count, newest) = (params.required::<U64>(0)?.to::<u64>(), params.required(1)?);
+        let (count, newest) = (fee_history_count(params)?, params.required(1)?);
         let percentiles: Vec<f64> = params.or_default(2)?;
         if percentiles.len() > MOST_PERCENTILES
             || !percentiles.is_sorted()
@@ -155,7 +175,7 @@ impl Api {
         if newest > self.mirror.slot_of(BlockNumberOrTag::Pending)? {
             return Err(RpcError::invalid_params("request beyond head block"));
         }
-        let count = count.min(limits::FEE_HISTORY_BLOCKS).min(newest + 1);
+        let count = count.min(newest + 1);
         let oldest = newest + 1 - count;
         let network = &self.mirror.params;
         let ratio = |slot| async move {
@@ -163,16 +183,20 @@ impl Api {
             let header = header.ok_or(RpcError::Superseded)?;
             Ok::<_, RpcError>(header.totals(chain).gas_used as f64 / network.slot_gas_limit as f64)
         };
-        let ratios = stream::iter(oldest..=newest).map(ratio).buffered(HEADERS_FETCHED_AT_ONCE);
+        let at_once = headers_at_once(count) as usize;
+        hold(at_once * HEADER_BYTES)?;
+        let ratios = stream::iter(oldest..=newest).map(ratio).buffered(at_once);
         let ratios: Vec<f64> = ratios.try_collect().await?;
-        let mut history = json!({
-            "oldestBlock": U64::from(oldest),
-            "baseFeePerGas": vec![U64::from(network.base_fee); ratios.len() + 1],
-            "gasUsedRatio": ratios,
-        });
-        if !percentiles.is_empty() {
-            history["reward"] = json!(vec![vec![U64::ZERO; percentiles.len()]; ratios.len()]);
-        }
-        Ok(Json::of(&history))
+        let base_fee = U64::from(network.base_fee);
+        let render = move || {
+            let rewards = vec![U64::ZERO; percentiles.len()];
+            Ok(Json::of(&FeeHistory {
+                oldest_block: U64::from(oldest),
+                base_fee_per_gas: vec![base_fee; ratios.len() + 1],
+                reward: (!rewards.is_empty()).then(|| vec![&rewards[..]; ratios.len()]),
+                gas_used_ratio: ratios,
+            }))
+        };
+        self.workers.reply(render).await
     }
 }

@@ -4,7 +4,7 @@ pub(super) mod overrides;
 pub(super) mod suspend;
 
 use super::{Api, Reply};
-use crate::{error::RpcError, limits, message::Params, mirror::State, render::Json};
+use crate::{clients::Connection, error::RpcError, limits, message::Params, mirror::State, render::Json};
 use alloy_primitives::{Bytes, TxKind, U64};
 use alloy_rpc_types_eth::TransactionRequest;
 use flotilla_machine::{Env, Error, Estimate, Machine, Status, Unsigned};
@@ -22,34 +22,38 @@ const ROUNDS_BEFORE_SUSPENDING: usize = 16;
 impl Api {
     pub(super) async fn call(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let (call, env, state) = self.prepare(chain, params, overrides(params)?).await?;
-        let outcome = self.simulate(state, move |machine, state| machine.call(&env, state, &call)).await?;
-        match outcome.status {
-            Status::Success => Ok(Json::of(&outcome.executed.output)),
-            status => Err(failure(status, outcome.executed.output)),
-        }
+        let attempt = move |machine: &mut Machine, state: &mut State| {
+            machine.call(&env, state, &call).map(|outcome| match outcome.status {
+                Status::Success => Ok(Json::long_data(&outcome.executed.output)),
+                status => Err(failure(status, outcome.executed.output)),
+            })
+        };
+        self.simulate(state, attempt).await
     }
 
     pub(super) async fn estimate_gas(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let (call, env, state) = self.prepare(chain, params, overrides(params)?).await?;
-        match self.simulate(state, move |machine, state| machine.estimate_gas(&env, state, &call)).await? {
+        let show = |estimate| match estimate {
             Estimate::Gas(gas) => Ok(Json::quantity(gas)),
             Estimate::Fails { status, allowance, .. } if status.to_string() == "out of gas" => {
                 Err(RpcError::Execution(format!("gas required exceeds allowance ({allowance})")))
             }
             Estimate::Fails { status, output, .. } => Err(failure(status, output)),
-        }
+        };
+        self.simulate(state, move |machine, state| machine.estimate_gas(&env, state, &call).map(show)).await
     }
 
     pub(super) async fn create_access_list(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let (call, env, state) = self.prepare(chain, params, overrides(params)?).await?;
-        let create =
-            move |machine: &mut Machine, state: &mut State| machine.create_access_list(&env, state, &call);
-        let (list, outcome) = self.simulate(state, create).await?;
-        let mut result = json!({ "accessList": list, "gasUsed": U64::from(outcome.executed.gas_used) });
-        if outcome.status != Status::Success {
-            result["error"] = json!(outcome.status.to_string());
-        }
-        Ok(Json::of(&result))
+        let create = move |machine: &mut Machine, state: &mut State| {
+            let (list, outcome) = machine.create_access_list(&env, state, &call)?;
+            let mut result = json!({ "accessList": list, "gasUsed": U64::from(outcome.executed.gas_used) });
+            if outcome.status != Status::Success {
+                result["error"] = json!(outcome.status.to_string());
+            }
+            Ok(Ok(Json::of(&result)))
+        };
+        self.simulate(state, create).await
     }
 
     /// Reads the first two arguments that all these methods share: the call and the block.
@@ -78,12 +82,17 @@ impl Api {
         Ok(env)
     }
 
-    pub(super) async fn simulate<T: Send + 'static>(
+    /// The attempt that succeeds makes the reply, which is counted from then on.
+    pub(super) async fn simulate(
         &self,
         state: State,
-        attempt: impl FnMut(&mut Machine, &mut State) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, RpcError> {
-        Ok(self.run_until_complete(state, attempt).await?.0)
+        mut attempt: impl FnMut(&mut Machine, &mut State) -> Result<Reply, Error> + Send + 'static,
+    ) -> Reply {
+        let connection = Connection::current();
+        let counted = move |machine: &mut Machine, state: &mut State| {
+            attempt(machine, state).map(|reply| connection.hand_over_reply(reply))
+        };
+        self.run_until_complete(state, counted).await?.0?.reply
     }
 
     /// Runs `attempt` on a worker, fetching the keys that it misses, until it misses none or its request ends.
@@ -109,12 +118,17 @@ impl Api {
     ) -> Result<(T, State), RpcError> {
         let (mut job, mut spent) = ((state, attempt), Duration::ZERO);
         for round in 0..limits::FETCH_ROUNDS {
+            let mut charge = Connection::current().charge(0);
             let run = move |machine: &mut Machine| {
                 let started = Instant::now();
-                (job.1(machine, &mut job.0), started.elapsed(), job)
+                let result = job.1(machine, &mut job.0);
+                if let Err(Error::Missing(keys)) = &result {
+                    charge.try_grow(size_of_val(&keys[..]))?;
+                }
+                Ok::<_, RpcError>((result, started.elapsed(), job, charge))
             };
-            let (result, running);
-            (result, running, job) = self.workers.execute(run).await?;
+            let (result, running, _charge);
+            (result, running, job, _charge) = self.workers.execute(run).await??;
             let keys = match result {
                 Ok(value) => return Ok((value, job.0)),
                 Err(Error::Missing(keys)) => keys,

@@ -123,28 +123,33 @@ impl Api {
         let (shards, accesses) = (self.mirror.shards(), Accesses::reading(&keys));
         let prove = async |shard: Shard| {
             let witness = shards.prove(&Prove { shard, slot, keys: keys.clone() }).await?;
-            let read = flotilla_trie::verify(shard, &witness, &accesses).map_err(RpcError::unavailable)?;
-            Ok::<_, RpcError>((Bytes::from(witness), read))
+            hold(witness.len()).map(|()| (shard, Bytes::from(witness)))
         };
-        let (proof, read): (Vec<_>, Vec<_>) =
-            try_join_all(shards.of_chain(chain).map(prove)).await?.into_iter().unzip();
-        if combine(&Vec::from_iter(read.iter().map(|read| read.before))) != root {
-            return Err(RpcError::unavailable("a chain node gave a false proof"));
-        }
+        let witnesses = try_join_all(shards.of_chain(chain).map(prove)).await?;
+        let check = move || {
+            let verify =
+                |(shard, witness): &(Shard, Bytes)| flotilla_trie::verify(*shard, witness, &accesses);
+            let read =
+                witnesses.iter().map(verify).collect::<Result<Vec<_>, _>>().map_err(RpcError::unavailable)?;
+            if combine(&Vec::from_iter(read.iter().map(|read| read.before))) != root {
+                return Err(RpcError::unavailable("a chain node gave a false proof"));
+            }
 
-        let values: HashMap<_, _> = read.into_iter().flat_map(|read| read.old).collect();
-        let account = values[&Key::Account(address)].as_account();
-        let item = |word: &U256| json!({ "key": B256::from(*word), "value": values[&Key::Storage(address, *word)].as_word() });
-        Ok(Json::of(&json!({
-            "address": address,
-            "balance": account.balance,
-            "nonce": U64::from(account.nonce),
-            "codeHash": account.evm_code_hash(),
-            "storage": Vec::from_iter(words.iter().map(item)),
-            "slot": U64::from(slot),
-            "stateRoot": root,
-            "proof": proof,
-        })))
+            let values: HashMap<_, _> = read.into_iter().flat_map(|read| read.old).collect();
+            let account = values[&Key::Account(address)].as_account();
+            let item = |word: &U256| json!({ "key": B256::from(*word), "value": values[&Key::Storage(address, *word)].as_word() });
+            Ok(Json::of(&json!({
+                "address": address,
+                "balance": account.balance,
+                "nonce": U64::from(account.nonce),
+                "codeHash": account.evm_code_hash(),
+                "storage": Vec::from_iter(words.iter().map(item)),
+                "slot": U64::from(slot),
+                "stateRoot": root,
+                "proof": Vec::from_iter(witnesses.iter().map(|(_, witness)| witness)),
+            })))
+        };
+        self.workers.reply(check).await
     }
 
     /// Chain nodes prove only what they have stored, so a verified slot must become final first.

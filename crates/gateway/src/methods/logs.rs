@@ -21,7 +21,7 @@ use std::pin::pin;
 pub type Fetched = SizedCache<(Chain, Slot), Option<Block>>;
 
 /// An upper estimate of the header that a block holds.
-const HEADER_BYTES: usize = 32 << 10;
+pub(super) const HEADER_BYTES: usize = 32 << 10;
 
 /// Each end is `latest` unless it is given.
 pub(super) fn ends(filter: &Filter) -> Result<(BlockNumberOrTag, BlockNumberOrTag), RpcError> {
@@ -109,8 +109,9 @@ impl Api {
             let bytes = items.list.iter().map(|item| item.len() + 1).sum::<usize>();
             if logs.bytes() + bytes > most {
                 let most = most >> 20;
+                // Ponder halves its range only on words that it knows, such as the last four.
                 return Err(RpcError::Limit(format!(
-                    "query returned more than {most} MiB of logs: narrow it"
+                    "query returned more than {most} MiB of logs: narrow it (query exceeds max results)"
                 )));
             }
             hold(bytes)?;

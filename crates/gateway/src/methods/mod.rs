@@ -52,7 +52,7 @@ const FETCHED_BYTES: u64 = 64 << 20;
 
 static SEND: LazyLock<Finder> = LazyLock::new(|| Finder::new("eth_sendRawTransaction"));
 
-type Reply = Result<Json, RpcError>;
+pub type Reply = Result<Json, RpcError>;
 
 pub struct Api {
     mirror: Arc<Mirror>,

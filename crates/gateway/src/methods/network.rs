@@ -92,7 +92,7 @@ impl Api {
                     )?;
                     Ok(Json::long_data(&codec::encode(&record)))
                 };
-                self.workers.run(encode).await
+                self.workers.reply(encode).await
             }
         }
     }

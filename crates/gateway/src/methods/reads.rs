@@ -1,8 +1,14 @@
 //! Every method that only reads: which does what, and the bounds that they share.
 
-use super::{Api, Client, Origin, Polling, Reply, accounts::Lookup, pending::Amendment, watch::Watch};
+use super::{
+    Api, Client, Origin, Polling, Reply,
+    accounts::Lookup,
+    blocks::{fee_history_count, headers_at_once},
+    pending::Amendment,
+    watch::Watch,
+};
 use crate::{
-    clients::{Delivery, hold},
+    clients::{Delivery, hold, size_of_reply},
     error::RpcError,
     limits,
     message::{Params, parsed_bytes},
@@ -25,7 +31,7 @@ pub(super) const REDO_WAIT: Duration = Duration::from_secs(8);
 const REDO_CHECK: Duration = Duration::from_millis(50);
 
 /// How many simple reads a method counts as, going by the memory that it can take.
-fn weight(method: &str) -> u32 {
+fn weight(method: &str, params: Option<&str>) -> u32 {
     match method {
         "flotilla_getRecord" | "debug_traceTransaction" => 256,
         "flotilla_getWitness" | "flotilla_getGenesis" | "flotilla_getProof" => 256,
@@ -36,6 +42,9 @@ fn weight(method: &str) -> u32 {
         "eth_getBlockByNumber" | "eth_getBlockByHash" => 8,
         "eth_getTransactionByBlockNumberAndIndex" | "eth_getTransactionByBlockHashAndIndex" => 8,
         "eth_call" => 2,
+        "eth_feeHistory" => {
+            Params::parse(params).and_then(|asked| fee_history_count(&asked)).map_or(1, headers_at_once)
+        }
         _ => 1,
     }
 }
@@ -78,14 +87,6 @@ fn needs_no_frames(method: &str) -> bool {
             | "eth_maxPriorityFeePerGas"
             | "net_version"
     )
-}
-
-fn size_of_reply(reply: &Reply) -> usize {
-    match reply {
-        Ok(json) => json.len(),
-        Err(RpcError::Reverted(output)) => 2 * output.len(),
-        Err(_) => 0,
-    }
 }
 
 impl Client {
@@ -226,7 +227,7 @@ impl Client {
         polling: Polling,
     ) -> Reply {
         self.connection.room_for_replies().await;
-        let (_own_turn, turn) = self.reads.take(&self.api.reads, weight(method)).await?;
+        let (_own_turn, turn) = self.reads.take(&self.api.reads, weight(method, params)).await?;
         let (api, method, params) = (self.api.clone(), method.to_owned(), params.map(String::from));
         let read = async move {
             // The copy, and what is parsed from it.

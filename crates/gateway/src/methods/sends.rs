@@ -228,7 +228,7 @@ mod tests {
 
     #[test]
     fn a_refusal_for_load_says_when_to_retry_and_why() {
-        let error = RpcError::overloaded(flotilla_protocol::Overload::GatewayBehind).to_json();
+        let error = RpcError::overloaded(flotilla_protocol::Overload::GatewayBehind).into_json();
         let error: serde_json::Value = serde_json::from_str(&error.to_string()).unwrap();
         assert_eq!(error["data"], serde_json::json!({"retryAfterMs": 200, "reason": "gateway_behind"}));
     }

@@ -10,7 +10,13 @@ use super::{
         unsigned,
     },
 };
-use crate::{clients::hold, error::RpcError, message::Params, mirror::State, render::Json};
+use crate::{
+    clients::{Connection, hold},
+    error::RpcError,
+    message::Params,
+    mirror::State,
+    render::Json,
+};
 use alloy_consensus::{Header, Signed, TxEip1559, TxEnvelope, transaction::Recovered};
 use alloy_eips::BlockId;
 use alloy_primitives::{B256, Signature, U64, U256, keccak256};
@@ -18,13 +24,13 @@ use alloy_rpc_types_eth::{Transaction, TransactionRequest, state::StateOverride}
 use flotilla_machine::{Env, Error, Machine, Outcome, Status, Unsigned};
 use flotilla_protocol::{Chain, Log, Refusal, TX_GAS_CAP};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 use std::{collections::BTreeMap, sync::Arc};
 
 const MOST_BLOCKS: u64 = 256;
 const MOST_CALLS: usize = 1_024;
 const MOST_GAS: u64 = 16 * TX_GAS_CAP;
-/// What one log or call takes as a JSON tree, apart from its data.
+/// What one block, log or call takes as a JSON tree, apart from its data.
 const ITEM_BYTES: usize = 4 << 10;
 
 #[derive(Deserialize)]
@@ -57,6 +63,11 @@ struct Ran {
     call: Unsigned,
     nonce: u64,
     outcome: Outcome,
+}
+
+struct MadeUp {
+    header: alloy_rpc_types_eth::Header,
+    ran: Vec<Ran>,
 }
 
 impl Api {
@@ -92,7 +103,7 @@ impl Api {
             };
             while env.slot + 1 < number {
                 advance(&mut env);
-                blocks.push(render(&env, &mut hashes, &[], false));
+                blocks.push(MadeUp::new(&env, &mut hashes, Vec::new())?);
             }
             if block.time.is_some_and(|time| time <= env.timestamp) {
                 return Err(RpcError::Simulation(-38021, "block timestamps must increase".into()));
@@ -116,9 +127,12 @@ impl Api {
                     .ok_or_else(|| beyond_limit(MOST_GAS, "gas"))?;
                 ran.push(one);
             }
-            blocks.push(render(&env, &mut hashes, &ran, request.return_full_transactions));
+            blocks.push(MadeUp::new(&env, &mut hashes, ran)?);
         }
-        self.workers.run(move || Ok(Json::of(&blocks))).await
+        let in_full = request.return_full_transactions;
+        self.workers
+            .run(move || Ok(Json::array(blocks.into_iter().map(|block| render(block, in_full)))))
+            .await
     }
 
     async fn simulate_call(
@@ -153,16 +167,22 @@ impl Api {
             outcome.executed.logs = transfers::with_logs(root);
             Ok(outcome)
         };
-        let attempt = move |machine: &mut Machine, state: &mut State| match run(machine, state) {
-            Err(Error::Refused(refusal)) => Ok(Err(refusal)),
-            result => result.inspect(|outcome| state.commit(&outcome.access)).map(Ok),
+        let connection = Connection::current();
+        let attempt = move |machine: &mut Machine, state: &mut State| {
+            let mut outcome = match run(machine, state) {
+                Err(Error::Refused(refusal)) => return Ok(Err(refused(refusal))),
+                result => result?,
+            };
+            state.commit(&outcome.access);
+            let written = size_of_val(&std::mem::take(&mut outcome.access.touches)[..]);
+            outcome.executed.journal = Vec::new();
+            let logs = outcome.executed.logs.iter().map(|(_, log)| ITEM_BYTES + 5 * log.data.len());
+            let bytes = ITEM_BYTES + written + 9 * outcome.executed.output.len() + logs.sum::<usize>();
+            Ok(connection.hand_over(bytes, (outcome, bytes)))
         };
-        let (outcome, state) = self.run_until_complete(state, attempt).await?;
-        let mut outcome = outcome.map_err(refused)?;
-        let written = size_of_val(&std::mem::take(&mut outcome.access.touches)[..]);
-        outcome.executed.journal = Vec::new();
-        let logs = outcome.executed.logs.iter().map(|(_, log)| ITEM_BYTES + 5 * log.data.len());
-        hold(ITEM_BYTES + written + 9 * outcome.executed.output.len() + logs.sum::<usize>())?;
+        let (made, state) = self.run_until_complete(state, attempt).await?;
+        let (outcome, bytes) = { made? }.reply;
+        hold(bytes)?;
         Ok((Ran { call, nonce, outcome }, state))
     }
 }
@@ -183,23 +203,30 @@ fn refused(refusal: Refusal) -> RpcError {
     RpcError::Simulation(code, refusal.to_string())
 }
 
-/// One block, after those with these `hashes`, to which it adds its own.
-fn render(env: &Env, hashes: &mut Vec<B256>, ran: &[Ran], in_full: bool) -> Value {
-    let header = alloy_rpc_types_eth::Header::new(Header {
-        parent_hash: hashes[hashes.len() - 1],
-        number: env.slot,
-        timestamp: env.timestamp,
-        beneficiary: env.coinbase,
-        mix_hash: env.prevrandao,
-        gas_limit: env.gas_limit,
-        gas_used: ran.iter().map(|ran| ran.outcome.executed.gas_used).sum(),
-        base_fee_per_gas: Some(env.base_fee),
-        ..Header::default()
-    });
-    hashes.push(header.hash);
+impl MadeUp {
+    /// One block, after those with these `hashes`, to which it adds its own.
+    fn new(env: &Env, hashes: &mut Vec<B256>, ran: Vec<Ran>) -> Result<Self, RpcError> {
+        hold(ITEM_BYTES)?;
+        let header = alloy_rpc_types_eth::Header::new(Header {
+            parent_hash: hashes[hashes.len() - 1],
+            number: env.slot,
+            timestamp: env.timestamp,
+            beneficiary: env.coinbase,
+            mix_hash: env.prevrandao,
+            gas_limit: env.gas_limit,
+            gas_used: ran.iter().map(|ran| ran.outcome.executed.gas_used).sum(),
+            base_fee_per_gas: Some(env.base_fee),
+            ..Header::default()
+        });
+        hashes.push(header.hash);
+        Ok(Self { header, ran })
+    }
+}
+
+fn render(MadeUp { header, ran }: MadeUp, in_full: bool) -> Json {
     let (mut transactions, mut calls, mut log_counts) =
         (Vec::new(), Vec::new(), BTreeMap::<Chain, u64>::new());
-    for (index, ran) in (0u64..).zip(ran) {
+    for (index, ran) in (0u64..).zip(&ran) {
         let tx_hash = keccak256([header.hash.as_slice(), &index.to_be_bytes()].concat());
         transactions.push(if in_full {
             json!(ran.transaction(tx_hash, &header, index))
@@ -216,8 +243,8 @@ fn render(env: &Env, hashes: &mut Vec<B256>, ran: &[Ran], in_full: bool) -> Valu
                 "data": data,
                 "chainId": U64::from(chain.id()),
                 "blockHash": header.hash,
-                "blockNumber": U64::from(env.slot),
-                "blockTimestamp": U64::from(env.timestamp),
+                "blockNumber": U64::from(header.number),
+                "blockTimestamp": U64::from(header.timestamp),
                 "transactionHash": tx_hash,
                 "transactionIndex": U64::from(index),
                 "logIndex": U64::from(*count),
@@ -240,7 +267,7 @@ fn render(env: &Env, hashes: &mut Vec<B256>, ran: &[Ran], in_full: bool) -> Valu
     }
     let mut block = json!(header);
     (block["transactions"], block["calls"], block["uncles"]) = (transactions.into(), calls.into(), json!([]));
-    block
+    Json::of(&block)
 }
 
 impl Ran {

@@ -89,7 +89,7 @@ impl Api {
         let trace = self.simulate(state, move |machine, state| {
             Ok(tree::render(&machine.trace_call(&env, state, &call)?.1, tracing.config, &BTreeMap::new()))
         });
-        tracing.in_time(trace).await?
+        tracing.in_time(trace).await
     }
 
     pub(super) async fn trace_transaction(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {

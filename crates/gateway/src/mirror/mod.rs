@@ -35,8 +35,8 @@ use revised::Revised;
 use std::sync::Arc;
 use tokio::sync::{broadcast, watch};
 
-/// Headers of final slots, at about 20 KB each.
-const CACHED_HEADERS: usize = 512;
+/// Headers of final slots, at about 20 KB each. The longest fee history must fit, or each would fetch them all.
+const CACHED_HEADERS: usize = 2 * crate::limits::FEE_HISTORY_BLOCKS as usize;
 /// Hashes of final transactions, at about 50 bytes each.
 const SHOWN_FINAL: usize = 1 << 16;
 const UNREAD_REORGS: usize = 64;

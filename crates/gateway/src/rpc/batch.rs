@@ -77,11 +77,13 @@ pub async fn answer(
     }
     let (mut bytes, mut kind, mut deliveries, mut turn_began) =
         ([0; 2], Kind::Other, Vec::new(), Instant::now());
-    while let Some((index, result, call, delivery, _turn)) = running.next().await {
+    loop {
+        // It yields only here, where every reply that it has taken is counted.
         if turn_began.elapsed() > TURN {
             tokio::task::yield_now().await;
             turn_began = Instant::now();
         }
+        let Some((index, result, call, delivery, _turn)) = running.next().await else { break };
         kind = if Client::is_send(&call) { Kind::Receipt } else { kind };
         let (Some(id), class) = (call.id, Class::of(&call)) else { continue };
         let (bytes, is_full) = (&mut bytes[room_of(class)], &is_full[room_of(class)]);

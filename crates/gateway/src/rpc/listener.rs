@@ -53,11 +53,11 @@ pub async fn serve(mut listener: TcpListener, clients: Arc<Clients>, router: Rou
     }
 }
 
-async fn converse(stream: TcpStream, connection: &Connection, router: Router) -> io::Result<()> {
+pub(super) async fn converse(stream: TcpStream, connection: &Connection, router: Router) -> io::Result<()> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_notsent_lowat(limits::UNSENT_BYTES)?;
     SockRef::from(&stream).set_tcp_user_timeout(Some(limits::WRITE_STALL))?;
-    timeout(limits::FIRST_BYTE_WAIT, stream.readable()).await??;
+    timeout(limits::FIRST_BYTE_WAIT, first_byte(&stream)).await??;
     let stream = Tcp::new(stream, Some(connection.charge(limits::CONNECTION_BYTES)));
     let extensions = (Extension(connection.clone()), Extension(Links::default()), Extension(stream.clone()));
     let service = TowerToHyperService::new(extensions.layer(router));
@@ -73,7 +73,12 @@ async fn converse(stream: TcpStream, connection: &Connection, router: Router) ->
     served.map_err(io::Error::other)
 }
 
-async fn refuse(mut stream: TcpStream) -> io::Result<u64> {
+/// Also ends if the client closes. Readiness would not do: tokio marks a new socket as readable.
+async fn first_byte(stream: &TcpStream) -> io::Result<usize> {
+    stream.peek(&mut [0]).await
+}
+
+pub(super) async fn refuse(mut stream: TcpStream) -> io::Result<u64> {
     let body = rejection(RpcError::overloaded(Overload::Connections));
     let response = format!(
         "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\nretry-after: 1\r\n\
@@ -81,7 +86,7 @@ async fn refuse(mut stream: TcpStream) -> io::Result<u64> {
         body.len()
     );
     // Some clients take a response that comes before their request for a broken connection.
-    stream.readable().await?;
+    first_byte(&stream).await?;
     stream.write_all(response.as_bytes()).await?;
     stream.shutdown().await?;
     // Closing with the request unread would reset the connection, and the response could be lost.

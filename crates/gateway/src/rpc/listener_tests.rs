@@ -88,8 +88,25 @@ async fn unfinished_headers_count_as_memory() {
 
 #[tokio::test(start_paused = true)]
 async fn a_silent_connection_is_closed() {
-    let stream = TcpStream::connect(serve()).await.unwrap();
-    assert_eq!(response(stream).await, "");
+    let (ours, theirs) = accepted().await;
+    let (connection, started) = (two_places().admit(Ipv4Addr::LOCALHOST.into()).unwrap(), Instant::now());
+    assert!(listener::converse(ours, &connection, Router::new()).await.is_err());
+    assert_eq!(started.elapsed(), limits::FIRST_BYTE_WAIT);
+    assert_eq!(response(theirs).await, "");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_does_not_come_before_the_request() {
+    let (ours, theirs) = accepted().await;
+    assert!(timeout(limits::REFUSAL_LINGER, listener::refuse(ours)).await.is_err());
+    assert_eq!(response(theirs).await, "");
+}
+
+/// The gateway's end of a new connection, and the client's.
+async fn accepted() -> (TcpStream, TcpStream) {
+    let listener = listener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).unwrap();
+    let theirs = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    (listener.accept().await.unwrap().0, theirs)
 }
 
 /// The gateway's end of a socket on which it is asked nothing, and the client's.

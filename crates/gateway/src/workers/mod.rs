@@ -2,7 +2,7 @@
 
 mod fair;
 
-use crate::{clients::Connection, error::RpcError};
+use crate::{clients::Connection, error::RpcError, methods::Reply};
 use fair::FairJobs;
 use flotilla_machine::Machine;
 use futures::FutureExt;
@@ -52,6 +52,13 @@ impl Workers {
         Ok(Self { jobs, wake })
     }
 
+    /// Makes a reply, which is counted from then on.
+    pub async fn reply(&self, render: impl FnOnce() -> Reply + Send + 'static) -> Reply {
+        let connection = Connection::current();
+        self.run(move || connection.hand_over_reply(render())).await?.reply
+    }
+
+    /// The result must be small, or carry its own charge, or be [held](crate::clients::hold) already.
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> Result<T, RpcError> + Send + 'static,
@@ -82,6 +89,35 @@ impl Workers {
                 Ok(value) => return Ok(value),
                 Err(not_run) => work = not_run,
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{limits, render::Json};
+    use std::pin::pin;
+
+    #[tokio::test]
+    async fn a_reply_counts_until_its_request_takes_it() {
+        let (workers, clients) = (Workers::start(1).unwrap(), crate::rpc::clients());
+        let connection = clients.admit([10, 0, 0, 1].into()).unwrap();
+        let data = || vec![0; limits::UNWRITTEN_BYTES / 2];
+        for made in [Ok(Json::long_data(&data())), Err(RpcError::Reverted(data().into()))] {
+            let (start, started) = flume::bounded(1);
+            let render = move || started.recv().map(|()| made).unwrap();
+            let mut reply = pin!(connection.scope(workers.reply(render)));
+            assert!(reply.as_mut().now_or_never().is_none());
+            // A connection's jobs run in order, and it has one thread here.
+            let (end, ended) = flume::bounded(1);
+            workers.jobs.lock().push(connection.id(), Box::new(move |_| _ = end.send(())));
+            start.send(()).unwrap();
+            ended.recv().unwrap();
+
+            assert!(!connection.has_room_for_replies());
+            assert!(matches!(reply.await, Ok(_) | Err(RpcError::Rendered(3, _))));
+            assert!(connection.has_room_for_replies());
         }
     }
 }

@@ -1,0 +1,65 @@
+// Known issues with an archive on S3.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { buffer } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
+import { toHex } from "viem";
+import { known } from "./known.mjs";
+import { useOwnCluster } from "./tools/cluster.mjs";
+
+/** @type {Map<string, Buffer>} */
+const objects = new Map();
+let delayMs = 0;
+const s3 = createServer(async (request, response) => {
+  const { pathname, searchParams } = new URL(request.url ?? "", "http://s3");
+  const [body, found] = [await buffer(request).catch(() => undefined), objects.get(pathname)];
+  /** @param {number} status @param {Buffer} bytes */
+  const reply = (status, bytes = Buffer.alloc(0), headers = {}) =>
+    void response.writeHead(status, { etag: '"1"', "last-modified": new Date(0).toUTCString(), "content-length": bytes.length, ...headers }).end(bytes);
+  if (!body) return;
+  if (request.method === "PUT") return found && request.headers["if-none-match"] ? reply(412) : (objects.set(pathname, body), reply(200));
+  if (request.method === "POST") {
+    const keys = Array.from(body.toString().matchAll(/<Key>(.*?)<\/Key>/g), ([, key]) => key);
+    keys.forEach((key) => objects.delete(`/bucket/${key}`));
+    return reply(200, Buffer.from(`<DeleteResult>${keys.map((key) => `<Deleted><Key>${key}</Key></Deleted>`).join("")}</DeleteResult>`));
+  }
+  if (searchParams.has("list-type")) return reply(200, Buffer.from("<ListBucketResult></ListBucketResult>"));
+  await sleep(delayMs);
+  if (!found) return reply(404);
+  const range = /bytes=(\d+)-(\d+)/.exec(request.headers.range ?? "");
+  if (!range) return reply(200, found);
+  const [from, to] = [Number(range[1]), Math.min(Number(range[2]), found.length - 1)];
+  reply(206, found.subarray(from, to + 1), { "content-range": `bytes ${from}-${to}/${found.length}` });
+}).on("connection", (socket) => socket.unref());
+await once(s3.listen(0, "127.0.0.1").unref(), "listening");
+
+Object.assign(process.env, { AWS_ACCESS_KEY_ID: "none", AWS_SECRET_ACCESS_KEY: "none" });
+const endpoint = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (s3.address()).port}`;
+await useOwnCluster("--chains", "2", "--chain-nodes", "2", "--slot-ms", "100", "--archive", `s3://bucket/net?endpoint=${endpoint}&region=us-east-1`);
+const { ask, eventually, httpUrl, newUser, reached, rpc } = await import("./support.mjs");
+const { restart, skip } = await import("./tools/operator.mjs");
+
+if (!skip) {
+  known("N174", "a log query of a few hundred empty blocks is answered from a slow archive", async (t) => {
+    const { sign } = await newUser(1);
+    const config = `${process.env.FLOTILLA_DIR}/config.toml`;
+    writeFileSync(config, readFileSync(config, "utf8").replaceAll('role = "chain"\n', 'role = "chain"\nblocks_mib = 1\n'));
+    for (const node of ["chain-0", "chain-1"]) t.after(await restart(node));
+    for (let slot = 20n; slot <= 300n; slot += 20n) await reached("finalized", slot);
+    // These push the earlier blocks out of the chain nodes, and out of the log's segments of 64 MiB.
+    for (let nonce = 0; nonce < 1_300; ) {
+      const signed = await Promise.all(Array.from({ length: 10 }, () => sign(nonce++, { gas: 5_200_000n, data: toHex(randomBytes(125_000)) })));
+      await Promise.all(signed.map((raw) => eventually(async () => (await ask(httpUrl(1), "eth_sendRawTransactionSync", raw)).result)));
+    }
+    await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 60n);
+    delayMs = 200;
+    const { result, error } = await ask(httpUrl(2), "eth_getLogs", { fromBlock: "0x1", toBlock: toHex(300) });
+    assert.ok(result || error?.code === -32002, error?.message);
+    assert.ok(result, `N174: ${error?.message}`);
+  });
+}
