@@ -223,3 +223,6 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N197 and N198: a leader that could call out but not be called stopped the network](N197-leader-that-cannot-be-called.md)
 - [N219: a few seconds of archive errors made a chain node replay from genesis](N219-snapshot-passed-over.md)
 - [N243: the manual's cure for a move to new rules did not work for a dead voter](N243-dead-voter-and-new-rules.md)
+- [N244: a write whose mount went made the archive's folder in the bare mount point](N244-mount-goes-during-a-write.md)
+- [N245: a node that reached no holder of some shard grew without bound](N245-view-grows-without-a-shard.md)
+- [N246: a change of shards waited for more state than the node kept](N246-change-waits-for-another-window.md)

@@ -23,6 +23,7 @@ pub struct Stored {
     pub(crate) record: RecordHash,
     /// A shard that came lately cannot be read as far back.
     pub oldest_readable: Slot,
+    pub(crate) read_window: u64,
     pub(crate) oldest_witnessed: Slot,
     /// In ascending order.
     pub(crate) shards: Vec<Shard>,
@@ -132,7 +133,12 @@ impl Stored {
             )
         };
         let bytes = self.states.values().map(|state| state.size().bytes).sum();
-        Holding { slot: self.slot, shards: self.shards.iter().map(oldest).collect(), bytes }
+        Holding {
+            slot: self.slot,
+            shards: self.shards.iter().map(oldest).collect(),
+            read_window: self.read_window,
+            bytes,
+        }
     }
 
     /// Removes the files and rows of tablets that are not the node's. No shard may be on its way in.

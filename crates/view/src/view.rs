@@ -15,6 +15,9 @@ use std::{io, ops::RangeInclusive};
 /// The horizon stays this many slots behind what shards can serve. That leaves time for reads in flight,
 /// and lets a copy that lags a little answer too.
 const HORIZON_MARGIN: Slot = 1;
+/// Shards that lag this far behind the final slot, or are out of reach, no longer hold the horizon back. Their keys cannot
+/// be fetched until they catch up.
+const MAX_HORIZON_LAG: Slot = 32;
 /// What some 600 transactions write, and fetch. Less is not worth the risk of waiting for a helper that has no core.
 const PARALLEL_WRITES: usize = 3_000;
 const PARALLEL_FILLS: usize = 1_200;
@@ -36,7 +39,7 @@ pub struct At<'a> {
 
 impl View {
     /// A view at genesis. The limit covers cached keys. Writes since the horizon come on top, and the
-    /// log's limit on unfinal slots bounds those.
+    /// log's limit on unfinal slots and `MAX_HORIZON_LAG` bound those.
     pub fn new(cache_mib: u64) -> Self {
         let table = Table::new((cache_mib as usize).saturating_mul(1 << 20));
         Self { table, layers: Layers::new(), head: 0, final_slot: 0 }
@@ -142,6 +145,9 @@ impl View {
     pub fn finalize(&mut self, slot: Slot) {
         assert!(slot < self.head().slot(), "only a sealed slot can be final");
         self.final_slot = self.final_slot.max(slot);
+        if self.horizon() + MAX_HORIZON_LAG < slot {
+            self.advance_horizon(slot - MAX_HORIZON_LAG);
+        }
     }
 
     /// Undoes everything after `to`, reopening its slot. Refuses to touch a final slot.
@@ -175,7 +181,11 @@ impl View {
 
     /// Notes that every shard can serve `slot`, so that keys written long enough ago may be evicted.
     pub fn release(&mut self, slot: Slot) {
-        self.layers.advance_horizon(slot.min(self.final_slot).saturating_sub(HORIZON_MARGIN));
+        self.advance_horizon(slot.min(self.final_slot).saturating_sub(HORIZON_MARGIN));
+    }
+
+    fn advance_horizon(&mut self, slot: Slot) {
+        self.layers.advance_horizon(slot);
         self.table.stripes.iter_mut().for_each(|stripe| stripe.advance_horizon(self.layers.horizon_stamp()));
     }
 

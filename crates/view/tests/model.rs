@@ -266,6 +266,22 @@ fn a_key_with_thousands_of_versions_reads_right_at_each_across_a_rewind_and_a_re
 }
 
 #[test]
+fn a_view_that_hears_from_no_shard_lets_old_writes_go() {
+    let mut view = View::new(0);
+    let mut keys_after = |slots: std::ops::Range<usize>| {
+        for slot in slots {
+            write(&mut view, (slot * 500..(slot + 1) * 500).map(|number| (number, 1)));
+            seal_and_finalize(&mut view, 1);
+        }
+        view.keys()
+    };
+    let (earlier, later) = (keys_after(0..200), keys_after(200..600));
+    assert!(later < earlier * 3 / 2, "{earlier} keys grew to {later}");
+    assert_eq!(view.window(view.head()), Ok(600 - 32..=600));
+    assert_eq!((read(&view, 0), read(&view, 568 * 500)), (None, Some(word(1))));
+}
+
+#[test]
 fn a_census_follows_writes_evictions_and_a_restart() {
     let mut view = View::new(0);
     let census = view.census();

@@ -199,6 +199,7 @@ impl Ledger {
             slot: self.head.slot,
             record: self.head.record,
             oldest_readable: self.head.slot.saturating_sub(self.settings.read_window).max(oldest_table),
+            read_window: self.settings.read_window,
             oldest_witnessed: oldest_witnessed.unwrap_or(self.head.slot + 1),
             shards: self.head.shards.clone(),
             roots: self.tablets.iter().map(|tablet| (tablet.shard, tablet.final_roots())).collect(),

@@ -439,7 +439,8 @@ async fn an_earlier_releases_index_is_rebuilt_before_it_answers_only_if_it_reach
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_keeps_a_shard_whose_new_holder_is_behind_it() {
     let (all, mut rig) = (all_shards(), Rig::started(&["whole", "left"], 8).await);
-    let stale = Holding { slot: 1, shards: all.iter().map(|&shard| (shard, 0)).collect(), bytes: 0 };
+    let stale =
+        Holding { slot: 1, shards: all.iter().map(|&shard| (shard, 0)).collect(), read_window: 32, bytes: 0 };
     let (right, answer) =
         (rig.log.nodes.node("right"), move |GetHolding| std::future::ready(Ok(stale.clone())));
     let stand_in = tokio::spawn(async move { right.serve(flotilla_net::Router::new().route(answer)).await });

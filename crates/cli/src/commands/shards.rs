@@ -8,12 +8,10 @@ use crate::{
     operator::Operator,
 };
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_chain::READ_WINDOW;
 use flotilla_log::{LogClient, LogError};
 use flotilla_net::control::Probe;
 use flotilla_protocol::{
     Chain, FINALITY_DEPTH, Holder, Placement, Shard, Slot,
-    cluster::Cluster,
     rpc::shard::{GetHolding, Holding},
 };
 use futures::future::{join_all, try_join_all};
@@ -86,6 +84,7 @@ pub async fn run(Args { dir, change }: Args) -> Result<()> {
     {
         bail!("config.toml lacks {}, which holds shards: use the newest copy of the directory", unknown.name);
     }
+    let has_nothing_to_finish = matches!(change, Change::Finish) && placement.is_settled();
     let begun = match change {
         Change::Finish => placement,
         Change::Cancel => {
@@ -111,7 +110,12 @@ pub async fn run(Args { dir, change }: Args) -> Result<()> {
     placement.impose_on(&mut cluster);
     dir.save_config(&cluster)?;
     wait_for_splits(&operator, &log, &placement, true).await?;
-    println!("done: {} nodes hold the shards, and config.toml says which", placement.holders.len());
+    let outcome = if has_nothing_to_finish {
+        "no change is under way. The last one has ended, was called off, or was discarded by a restore"
+    } else {
+        "done"
+    };
+    println!("{outcome}: {} nodes hold the shards, and config.toml says which", placement.holders.len());
     super::plan::print_zones(&cluster.nodes);
     Ok(())
 }
@@ -166,8 +170,7 @@ async fn finish(operator: &Operator, log: &LogClient, begun: Placement) -> Resul
             if placement.is_settled() || placement.version != begun.version {
                 return Ok(Ok(placement));
             }
-            let awaited =
-                awaited(&operator.cluster, &placement, &holdings(operator, &placement).await, finalized);
+            let awaited = awaited(&placement, &holdings(operator, &placement).await, finalized);
             if awaited.is_empty() {
                 place(log, placement.arrived()).await?;
             }
@@ -214,21 +217,15 @@ fn is_served(placement: &Placement, holdings: &[Option<Holding>]) -> bool {
 }
 
 /// The nodes that cannot yet serve all of their targets, and why.
-fn awaited(
-    cluster: &Cluster,
-    placement: &Placement,
-    holdings: &[Option<Holding>],
-    finalized: Slot,
-) -> Vec<String> {
+fn awaited(placement: &Placement, holdings: &[Option<Holding>], finalized: Slot) -> Vec<String> {
     // No read window can fill while nothing becomes final.
     let is_moving = is_served(placement, holdings);
-    let obstacle = |holder: &Holder, holding: &Option<Holding>, shard: Shard| {
+    let obstacle = |holding: &Option<Holding>, shard: Shard| {
         let Some(holding) = holding else { return Some("does not answer") };
-        let window = cluster.node(&holder.name).and_then(|node| node.state_slots).unwrap_or(READ_WINDOW);
         match holding.shards.iter().find(|(held, _)| *held == shard) {
             None => Some("is copying"),
             Some(_) if holding.slot + FINALITY_DEPTH < finalized => Some("is catching up"),
-            Some(&(_, oldest)) if oldest > holding.slot.saturating_sub(window) && is_moving => {
+            Some(&(_, oldest)) if oldest > holding.slot.saturating_sub(holding.read_window) && is_moving => {
                 Some("is filling its read window")
             }
             Some(_) => None,
@@ -236,7 +233,7 @@ fn awaited(
     };
     let first = |(holder, holding): (&Holder, _)| {
         gains(holder)
-            .find_map(|shard| obstacle(holder, holding, shard))
+            .find_map(|shard| obstacle(holding, shard))
             .map(|why| format!("{}, which {why}", holder.name))
     };
     placement.holders.iter().zip(holdings).filter_map(first).collect()
@@ -308,19 +305,20 @@ mod tests {
         let [a, b] = [1, 2].map(|chain| Shard::of_block(Chain::new(chain).unwrap(), 0, 0));
         let mut nodes = specs(Role::Chain, 4);
         for (node, shards) in nodes.iter_mut().zip([vec![a, b], vec![a], vec![b], vec![]]) {
-            (node.shards, node.state_slots) = (shards, state_slots);
+            node.shards = shards;
         }
         let cluster = cluster(Params { chains: 2, ..Params::default() }, nodes);
         let mut placement = Placement::of(&cluster);
         placement.holders[3].target = std::mem::take(&mut placement.holders[0].target);
-        let holding = |shards| Some(Holding { slot: 200, shards, bytes: 0 });
+        let read_window = state_slots.unwrap_or(flotilla_chain::READ_WINDOW);
+        let holding = |shards| Some(Holding { slot: 200, shards, read_window, bytes: 0 });
         let holdings = [
             None,
             holding(vec![(a, 0)]).filter(|_| is_chain_1_up),
             holding(vec![(b, 0)]),
             holding(vec![(a, oldest), (b, oldest)]),
         ];
-        !awaited(&cluster, &placement, &holdings, 200).is_empty()
+        !awaited(&placement, &holdings, 200).is_empty()
     }
 
     #[test]

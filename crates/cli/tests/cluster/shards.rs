@@ -65,6 +65,23 @@ fn start(cluster: &Cluster, node: &str) -> Restarted {
 }
 
 #[test]
+fn a_change_goes_by_each_nodes_own_state_slots_and_finish_claims_none_that_it_did_not_see() {
+    let cluster =
+        Cluster::up(&["--chains", "2", "--slot-ms", "200", "--chain-nodes", "3", "--state-slots", "32"]);
+    assert!(shards(&cluster, 0, "finish").contains("no change is under way"));
+    let config = cluster.dir.path().join("config.toml");
+    let text = fs::read_to_string(&config).unwrap();
+    assert!(text.contains("state_slots = 32"));
+    fs::write(&config, text.replace("state_slots = 32", "state_slots = 1000000")).unwrap();
+    until("the nodes have let old state go", || (slot(&cluster, "final_slot") > 34).then_some(()));
+    assert!(!held_by(&cluster, "chain-0").is_empty());
+
+    let mut draining = Restarted(cluster.command(&["shards", "drain", "chain-0"]).spawn().unwrap());
+    assert!(until("the change ends", || draining.0.try_wait().unwrap()).success());
+    assert!(held_by(&cluster, "chain-0").is_empty());
+}
+
+#[test]
 fn chain_nodes_come_and_go_and_a_chain_splits_under_load_and_kills() {
     let mut cluster = Cluster::up(&["--workload", EVERY_KIND, "--slot-ms", "200", "--chain-nodes", "3"]);
     let (config, machines) = (cluster.dir.path().join("config.toml"), cluster.dir.path().join("more.toml"));

@@ -42,8 +42,10 @@ impl Archiver<'_> {
         let record = self.log.read_record(slot, header.hash(), self.node.cluster.params.all_chains()).await?;
         if duties.archived > 0 {
             self.archive.check_mounted().await?;
+        } else {
+            self.archive.make_folder().await?;
         }
-        let write = tokio::time::timeout(self.patience(&header, duties), self.archive.write(info, record));
+        let write = tokio::time::timeout(self.patience(&header, duties), self.archive.add(info, record));
         write.await.or(Err(ArchiveError::Silent))??;
         self.confirm(&header, duties).await?;
         self.log.propose(Command::Archived(slot)).await?;

@@ -130,7 +130,7 @@ impl Mender {
                 self.copy_on_chain_nodes(&holders, slot, hash).await.ok_or(Failure::NoCopy)?
             }
         };
-        self.archive.write(info, record).await?;
+        self.archive.add(info, record).await?;
         tracing::warn!(slot, "the archive lacked a record, which has been written again");
         Ok(())
     }

@@ -219,6 +219,8 @@ pub struct Holding {
     pub slot: Slot,
     /// Each with the oldest slot at which it can be read.
     pub shards: Vec<(Shard, Slot)>,
+    /// How many slots of state before its newest it is set to keep.
+    pub read_window: u64,
     /// Roughly the size of its state.
     pub bytes: u64,
 }

@@ -46,6 +46,8 @@ pub enum ArchiveError {
     NotMounted(PathBuf),
     #[error("the archive failed: {0}")]
     Store(#[from] object_store::Error),
+    #[error("a write to the archive's directory failed: {0}")]
+    Write(#[from] std::io::Error),
     #[error("the archive does not answer")]
     Silent,
     #[error("this node does not see what the writer wrote, so one of them lacks the archive's mount")]
@@ -124,8 +126,13 @@ impl Archive {
 
     /// `record` must have all its chains. If the slot has an object, that stays, and must be the same record.
     pub async fn write(&self, info: SlotInfo, record: Record) -> Result<(), ArchiveError> {
+        self.make_folder().await?;
+        self.add(info, record).await
+    }
+
+    /// The same, but it fails if a directory lacks the network's folder.
+    pub(super) async fn add(&self, info: SlotInfo, record: Record) -> Result<(), ArchiveError> {
         let (archive, slot, hash) = (self.clone(), info.header.slot(), info.header.hash());
-        self.check_directory().await?;
         self.run(async move {
             // Looking first spares an upload, and protects objects on a server that ignores conditions.
             let exists = archive.store.head(&archive.path(slot)).await.is_ok();
@@ -139,6 +146,13 @@ impl Archive {
 
     /// False if the object exists.
     async fn create(&self, path: &Path, contents: PutPayload) -> Result<bool, ArchiveError> {
+        let inside = path.prefix_match(&self.prefix).into_iter().flatten();
+        let (inside, pieces) = (Vec::from_iter(inside.map(|part| part.as_ref().into())), contents.clone());
+        if let Some(is_new) =
+            self.on_volume(move |volume, folder| volume.create(folder, &inside, &pieces)).await?
+        {
+            return Ok(is_new);
+        }
         match self
             .store_for(contents.content_length() as u64)
             .put_opts(path, contents, PutMode::Create.into())

@@ -3,7 +3,7 @@
 //! Two machines that lack it can each have their own copy of an object. So a writer also leaves a token, a file with a
 //! random name, and a reader's word counts only if it sees that. S3 needs none, since its URL names one place.
 
-use super::{Archive, ArchiveError};
+use super::{Archive, ArchiveError, volume::Volume};
 use crate::messages::Token;
 use object_store::{ObjectStoreExt, PutPayload, path::Path};
 use std::time::Duration;
@@ -33,19 +33,30 @@ impl Archive {
         }
     }
 
+    /// Makes a blocking call with the name of the network's folder, if the archive is a directory.
+    pub(super) async fn on_volume<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Volume, &str) -> Result<T, ArchiveError> + Send + 'static,
+    ) -> Result<Option<T>, ArchiveError> {
+        let Some((volume, folder)) = self.volume.clone().zip(self.prefix.filename().map(String::from)) else {
+            return Ok(None);
+        };
+        let calling = async { tokio::task::spawn_blocking(move || call(&volume, &folder)).await };
+        self.in_turn(calling).await?.map_err(object_store::Error::from)?.map(Some)
+    }
+
     pub(super) async fn check_directory(&self) -> Result<(), ArchiveError> {
-        let Some(volume) = self.volume.clone() else { return Ok(()) };
-        let checking = async { tokio::task::spawn_blocking(move || volume.resolve()).await };
-        self.in_turn(checking).await?.map_err(object_store::Error::from)?.map(drop)
+        self.on_volume(|volume, _| volume.resolve()).await.map(drop)
+    }
+
+    /// For a network's first records, and for a restore.
+    pub(in crate::server) async fn make_folder(&self) -> Result<(), ArchiveError> {
+        self.on_volume(Volume::make_folder).await.map(drop)
     }
 
     /// A network's first records make its folder. After those, a directory without it may be a bare mount point.
     pub(in crate::server) async fn check_mounted(&self) -> Result<(), ArchiveError> {
-        let Some((volume, folder)) = self.volume.clone().zip(self.prefix.filename().map(String::from)) else {
-            return Ok(());
-        };
-        let checking = async { tokio::task::spawn_blocking(move || volume.require_folder(&folder)).await };
-        self.in_turn(checking).await?.map_err(object_store::Error::from)?
+        self.on_volume(Volume::require_folder).await.map(drop)
     }
 
     fn token(&self, token: u128) -> Path {
@@ -56,8 +67,7 @@ impl Archive {
     pub(in crate::server) async fn leave_token(&self) -> Result<Token, ArchiveError> {
         let Some(token) = self.volume.as_ref().map(|_| rand::random()) else { return Ok(None) };
         self.check_mounted().await?;
-        let (store, path) = (self.store.clone(), self.token(token));
-        self.in_turn(async move { store.put(&path, PutPayload::new()).await }).await??;
+        self.create(&self.token(token), PutPayload::new()).await?;
         Ok(Some(token))
     }
 

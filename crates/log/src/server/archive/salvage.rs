@@ -17,7 +17,7 @@ impl Archive {
         number: u64,
         value: &impl Serialize,
     ) -> Result<String, ArchiveError> {
-        self.check_directory().await?;
+        self.make_folder().await?;
         let bytes = codec::encode(value);
         let name = format!("{number:012}-{:x}", codec::hash_bytes(&bytes));
         self.create(&self.salvage(folder).join(&*name), bytes.into()).await.map(|_| name)

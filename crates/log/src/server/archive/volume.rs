@@ -1,9 +1,15 @@
 //! What is mounted at an archive's directory. The kernel's table of mounts answers even while that hangs.
 
 use super::ArchiveError;
+use object_store::PutPayload;
 use parking_lot::Mutex;
+use rustix::{
+    fs::{AtFlags, Mode, OFlags, linkat, mkdirat, openat, unlinkat},
+    io::Errno,
+};
 use std::{
-    fs::{self, File},
+    fs::{self, File, Metadata},
+    io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -70,6 +76,34 @@ fn declared_point(fstab: &Path, path: &Path) -> Option<PathBuf> {
         .max_by_key(|point| point.iter().count())
 }
 
+fn open_folder(parent: &File, name: &str) -> io::Result<File> {
+    Ok(openat(parent, name, OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
+fn open_or_make_folder(parent: &File, name: &str) -> io::Result<File> {
+    open_folder(parent, name).or_else(|_| match mkdirat(parent, name, Mode::from_raw_mode(0o777)) {
+        Ok(()) | Err(Errno::EXIST) => parent.sync_all().and_then(|()| open_folder(parent, name)),
+        Err(error) => Err(error.into()),
+    })
+}
+
+/// The file appears whole or not at all. False if it exists.
+fn create_file(folder: &File, name: &str, contents: &PutPayload) -> io::Result<bool> {
+    // Listings leave out a name that ends in `#` and digits.
+    let staged = format!("{name}#{}", rand::random::<u64>());
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    let mut file = File::from(openat(folder, &staged, flags, Mode::from_raw_mode(0o666))?);
+    let written = contents.iter().try_for_each(|piece| file.write_all(piece)).and_then(|()| file.sync_all());
+    drop(file);
+    let linked = written.and_then(|()| match linkat(folder, &staged, folder, name, AtFlags::empty()) {
+        Ok(()) => folder.sync_all().map(|()| true),
+        Err(Errno::EXIST) => Ok(false),
+        Err(error) => Err(error.into()),
+    });
+    _ = unlinkat(folder, &staged, AtFlags::empty());
+    linked
+}
+
 impl Volume {
     pub fn new(directory: PathBuf, table: PathBuf, fstab: PathBuf) -> Self {
         let (mount, turns) = (mount_of(&table, &directory), Semaphore::new(CALLS_AT_ONCE).into());
@@ -120,26 +154,43 @@ impl Volume {
     pub fn require_folder(&self, name: &str) -> Result<(), ArchiveError> {
         let absent = |_| ArchiveError::NoDirectory(self.directory.clone());
         let resolved = self.resolve()?;
-        let identity = || fs::metadata(&resolved).map(|found| (found.dev(), found.ino())).map_err(absent);
-        let (before, folder) = (identity()?, resolved.join(name));
-        if !folder.is_dir() {
-            let is_mounted =
-                mount_of(&self.table, &resolved).is_some_and(|it| it.is_whole && it.point == resolved);
-            let was_home = self.state.lock().home == Some(before);
-            let make = || fs::create_dir(&folder).and_then(|()| File::open(&resolved)?.sync_all());
-            if (is_mounted || was_home) && make().is_ok() {
+        let identity = |found: io::Result<Metadata>| found.map(|it| (it.dev(), it.ino())).map_err(absent);
+        let (directory, folder) = (File::open(&resolved).map_err(absent)?, resolved.join(name));
+        let opened = identity(directory.metadata())?;
+        if open_folder(&directory, name).is_err() {
+            let is_mounted = mount_of(&self.table, &resolved)
+                .is_some_and(|it| it.is_whole && it.point == resolved)
+                && identity(fs::metadata(&resolved))? == opened;
+            let was_home = self.state.lock().home == Some(opened);
+            if (is_mounted || was_home) && open_or_make_folder(&directory, name).is_ok() {
                 tracing::warn!(folder = %folder.display(), "the archive is empty, and is written again");
-            } else if !folder.is_dir() {
+            } else {
                 return Err(ArchiveError::NoDirectory(self.directory.join(name)));
             }
         }
-        let home = (identity()? == before).then_some(before);
         let state = &mut *self.state.lock();
-        state.home = home;
+        state.home = Some(opened);
         if state.resolved != resolved {
             (state.mount, state.resolved) = (mount_of(&self.table, &resolved), resolved);
         }
         Ok(())
+    }
+
+    /// Blocks. Makes a missing folder, whatever is mounted.
+    pub fn make_folder(&self, name: &str) -> Result<(), ArchiveError> {
+        let made = File::open(self.resolve()?).and_then(|directory| open_or_make_folder(&directory, name));
+        Ok(made.map(drop)?)
+    }
+
+    /// Blocks. Creates the file at `path` in `folder`, which must exist. False if the file does.
+    ///
+    /// Each step starts from the open folder, so a mount that goes meanwhile takes the write with it. By path, the rest
+    /// would land in the bare mount point.
+    pub fn create(&self, folder: &str, path: &[String], contents: &PutPayload) -> Result<bool, ArchiveError> {
+        let (name, parents) = path.split_last().ok_or(io::Error::from(io::ErrorKind::InvalidFilename))?;
+        let folder = File::open(self.resolve()?.join(folder))?;
+        let parent = parents.iter().try_fold(folder, |parent, name| open_or_make_folder(&parent, name))?;
+        Ok(create_file(&parent, name, contents)?)
     }
 }
 
@@ -198,6 +249,30 @@ mod tests {
         }
         mount(&table, 2, "/", &dir);
         archive.slots().await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_write_whose_mount_goes_after_the_check_leaves_nothing_in_the_mount_point() {
+        let dir = TempDir::new().unwrap();
+        let (point, away) = (dir.path().join("archive"), dir.path().join("away"));
+        let archive =
+            Archive::open(&format!("file://{}", point.display()), None, &Params::default()).unwrap();
+        let object = archive.prefix.clone().join("shards").join("state");
+        fs::create_dir_all(point.join(archive.prefix.filename().unwrap())).unwrap();
+        archive.check_mounted().await.unwrap();
+
+        fs::rename(&point, &away).unwrap();
+        assert!(archive.create(&object, "lost".into()).await.is_err() && !point.exists());
+        fs::create_dir(&point).unwrap();
+        assert!(archive.create(&object, "lost".into()).await.is_err());
+        assert_eq!(fs::read_dir(&point).unwrap().count(), 0);
+
+        fs::rename(&away, &point).unwrap();
+        assert!(archive.create(&object, "first".into()).await.unwrap());
+        assert!(!archive.create(&object, "second".into()).await.unwrap());
+        assert_eq!(archive.get_object("state", None).await.unwrap().unwrap(), "first");
+        let shards = point.join(archive.prefix.filename().unwrap()).join("shards");
+        assert_eq!(fs::read_dir(shards).unwrap().count(), 1);
     }
 
     #[tokio::test(start_paused = true)]
