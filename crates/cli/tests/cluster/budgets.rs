@@ -75,19 +75,20 @@ fn outcome(gateway: &Gateway, signed: &Signed) -> [Value; 2] {
 }
 
 /// On a starved machine a long call outlasts its deadline, waiting for the engine or for verifiers, and must be refused.
-/// A refusal for any other reason, or before that deadline, fails the test.
+/// It is then sent once more. Any other refusal, or one before that deadline, fails the test.
 fn send_heavy(client: &Http, heavy: &Signed) -> Value {
     const DEADLINE: Duration = Duration::from_millis(600);
-    let first_sent = Instant::now();
-    let is_late = |reason: &Value| {
-        (reason == "execution" || reason == "verification") && first_sent.elapsed() >= DEADLINE
-    };
-    until("a heavy transaction has its receipt", || {
-        match client.call(Some(HOME), "eth_sendRawTransactionSync", json!([heavy.raw])) {
-            Err(RpcFailure::Answered(refusal)) if is_late(&refusal.data["reason"]) => None,
-            answer => Some(answer.unwrap()),
+    let (send, sent) =
+        (|| client.call(Some(HOME), "eth_sendRawTransactionSync", json!([heavy.raw])), Instant::now());
+    let is_late =
+        |reason: &Value| (reason == "execution" || reason == "verification") && sent.elapsed() >= DEADLINE;
+    match send() {
+        Err(RpcFailure::Answered(refusal)) if is_late(&refusal.data["reason"]) => {
+            std::thread::sleep(Duration::from_millis(refusal.data["retryAfterMs"].as_u64().unwrap()));
+            send().unwrap()
         }
-    })
+        answer => answer.unwrap(),
+    }
 }
 
 /// `FLOTILLA_SEED` chooses another order and other data.

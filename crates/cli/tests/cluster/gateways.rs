@@ -2,7 +2,7 @@
 
 use crate::{
     CHAINS, SWAP_ON,
-    harness::{Cluster, Gateway, Restarted, exits, slot_of, until},
+    harness::{Cluster, Gateway, Node, Restarted, exits, slot_of, until},
     trade,
 };
 use flotilla_load::{
@@ -12,7 +12,6 @@ use flotilla_load::{
     traffic::{Signed, Unsigned},
 };
 use flotilla_protocol::Chain;
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -78,26 +77,31 @@ fn a_pending_nonce_waits_for_a_redo_only_if_that_may_use_it() {
 #[test]
 fn a_pending_nonce_counts_a_sync_send_that_timed_out() {
     let cluster = Cluster::up(&["--gateways", "3", "--chains", "7"]);
-    let builders = Vec::from_iter(cluster.nodes().into_iter().filter(|node| node.role == "builder"));
-    let signal = |signal| {
-        builders.iter().for_each(|node| kill_process(Pid::from_raw(node.pid).unwrap(), signal).unwrap());
-    };
-    for (user, gateway) in [(0, 0), (1, 2)] {
-        let (http, mut nonces) = (Http::new(&cluster.url(gateway), Duration::from_secs(60)), 0..);
+    // Gateway 0 has the accounts from now on, and no builder does.
+    (0..10).for_each(|user| assert_eq!(pending_nonce(&cluster, 0, user), "0x0"));
+    // `None` if the send was no longer held, since a gateway may refuse it.
+    let while_paused = |role: &str, gateway, user: usize, nonce: u64| {
+        let nodes = Vec::from_iter(cluster.nodes().into_iter().filter(|node| node.role == role));
+        let (http, signed) =
+            (Http::new(&cluster.url(gateway), Duration::from_secs(60)), payment(user, nonce, 1, 1));
         let call = |method, params| http.call::<Value>(Some(SWAP_ON), method, params).ok();
-        // A gateway may refuse the send, if it has missed the builders for long enough.
-        let (counted, signed_with) = until("a send waits for the builders", || {
-            let nonce = nonces.next()?;
-            let signed = payment(user, nonce, 1, 1);
-            signal(Signal::STOP);
-            call("eth_sendRawTransactionSync", json!([signed.raw, 100]));
-            let counted = call("eth_getTransactionCount", json!([dev_accounts()[user].address, "pending"]));
-            let held = call("eth_getTransactionByHash", json!([signed.hash]));
-            signal(Signal::CONT);
-            until("it has a receipt", || cluster.gateway(gateway).offer(&signed));
-            held.filter(|held| !held.is_null() && held["blockNumber"].is_null()).map(|_| (counted, nonce))
-        });
-        assert_eq!(counted, Some(json!(format!("{:#x}", signed_with + 1))), "gateway {gateway}");
+        nodes.iter().for_each(Node::suspend);
+        call("eth_sendRawTransactionSync", json!([signed.raw, 100]));
+        let counted = call("eth_getTransactionCount", json!([dev_accounts()[user].address, "pending"]));
+        let held = call("eth_getTransactionByHash", json!([signed.hash]));
+        nodes.iter().for_each(Node::resume);
+        until("it has a receipt", || cluster.gateway(gateway).offer(&signed));
+        held.filter(|held| !held.is_null() && held["blockNumber"].is_null()).map(|_| {
+            assert_eq!(counted, Some(json!(format!("{:#x}", nonce + 1))), "gateway {gateway}, {role}")
+        })
+    };
+    for (gateway, first) in [(0, 0), (2, 5)] {
+        (first..first + 5)
+            .find_map(|user| while_paused("chain", gateway, user, 0))
+            .expect("it waits for its keys");
+        (1..=5)
+            .find_map(|nonce| while_paused("builder", gateway, first, nonce))
+            .expect("it waits for a builder");
     }
 }
 
@@ -287,11 +291,8 @@ fn a_refusal_is_definite_after_a_takeover_except_for_a_resend_that_found_the_tra
 fn a_gateway_that_was_paused_through_a_reorg_gives_no_revoked_receipt() {
     let cluster = Cluster::up(&["--gateways", "3", "--chains", "7", "--slot-ms", "60000"]);
     let other = cluster.gateway(0);
-    // Sends may be refused while an earlier redo lasts.
-    let through_other = |signed: &Signed| until("it has a receipt", || other.offer(signed));
     for (user, paused) in [(0, 1), (1, 2)] {
-        let pid = Pid::from_raw(cluster.node(&format!("gateway-{paused}")).pid).unwrap();
-        let signal = |signal| kill_process(pid, signal).unwrap();
+        let node = cluster.node(&format!("gateway-{paused}"));
         let http = Http::new(&cluster.url(paused), Duration::from_secs(60));
         let through_a_reorg = |nonce| {
             let [first, second] = [nonce, nonce + 1].map(|nonce| payment(user, nonce, 2, 1));
@@ -300,20 +301,18 @@ fn a_gateway_that_was_paused_through_a_reorg_gives_no_revoked_receipt() {
             let (revoked, answer) = std::thread::scope(|threads| {
                 let waiting = threads.spawn(|| until("the waiting send has a receipt", send));
                 cluster.gateway(paused).reaches("pending", &second);
-                signal(Signal::STOP);
-                through_other(&first);
-                let revoked = through_other(&second);
+                node.suspend();
+                other.send(&first);
+                let revoked = other.send(&second);
                 exits(0, &mut cluster.command(&["reorg", "--depth", "0"]));
-                signal(Signal::CONT);
+                node.resume();
                 (revoked, waiting.join().unwrap())
             });
             // If its slot was sealed first, the reorg has missed it.
             let standing = other.receipt(SWAP_ON, &second);
-            (standing["blockHash"] != revoked["blockHash"]).then_some((revoked, answer, standing))
+            assert_eq!(answer, standing, "gateway {paused}");
+            standing["blockHash"] != revoked["blockHash"]
         };
-        let (revoked, answer, standing) =
-            [0, 2].into_iter().find_map(through_a_reorg).expect("a reorg revokes it");
-        assert_ne!(answer["blockHash"], revoked["blockHash"], "gateway {paused}");
-        assert_eq!(answer, standing);
+        assert!([0, 2].into_iter().any(through_a_reorg), "no reorg revoked it");
     }
 }

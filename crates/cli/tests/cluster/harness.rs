@@ -180,11 +180,29 @@ impl Node {
         kill_process(Pid::from_raw(self.pid).unwrap(), Signal::KILL).unwrap();
     }
 
+    /// On busy cores, threads run on for tens of milliseconds after the signal is sent.
+    pub fn suspend(&self) {
+        kill_process(Pid::from_raw(self.pid).unwrap(), Signal::STOP).unwrap();
+        let is_stopped = |thread: std::fs::DirEntry| {
+            std::fs::read_to_string(thread.path().join("status")).map_or(true, |it| it.contains("State:\tT"))
+        };
+        until("every thread has stopped", || {
+            std::fs::read_dir(format!("/proc/{}/task", self.pid))
+                .unwrap()
+                .flatten()
+                .all(is_stopped)
+                .then_some(())
+        });
+    }
+
+    pub fn resume(&self) {
+        kill_process(Pid::from_raw(self.pid).unwrap(), Signal::CONT).unwrap();
+    }
+
     pub fn pause(&self, time: Duration) {
-        let signal = |signal| kill_process(Pid::from_raw(self.pid).unwrap(), signal).unwrap();
-        signal(Signal::STOP);
+        self.suspend();
         std::thread::sleep(time);
-        signal(Signal::CONT);
+        self.resume();
     }
 
     pub fn restart(&self) -> Child {

@@ -50,19 +50,15 @@ fn its_answers_are_those_of_a_full_gateway() {
 #[test]
 fn a_false_receipt_from_the_builder_is_revoked() {
     let cluster = cluster(&["--fault-injection", "--slot-ms", "2000"]);
-    let (sending, mut nonces) = (cluster.gateway(2), 0..);
-    // If the armed builder loses its place first, its successor tells the truth, and is armed in turn.
-    until("a builder has lied", || {
-        cluster.arm(cluster.status()["active_builder"].as_str()?, Misbehave::WrongReceipt);
-        let signed = payment(0, nonces.next()?, 1, 1);
-        // A rejection that overtakes the receipt gives code 4.
-        let given = until("it has a receipt", || sending.offer(&signed));
+    let (sending, signed) = (cluster.gateway(2), payment(0, 1, 1, 1));
+    sending.send(&payment(0, 0, 1, 1));
+    cluster.arm(cluster.status()["active_builder"].as_str().unwrap(), Misbehave::WrongReceipt);
+    let given = sending.send(&signed);
 
-        let status = sending.reaches("final", &signed);
-        assert_eq!(sending.receipt(SWAP_ON, &signed)["gasUsed"], "0x5208");
-        assert!(given["gasUsed"] == "0x5208" || status["revisions"] != 0, "it stands: {given}");
-        (status["revisions"] != 0).then_some(())
-    });
+    let status = sending.reaches("final", &signed);
+    assert_eq!(sending.receipt(SWAP_ON, &signed)["gasUsed"], "0x5208");
+    assert!(given["gasUsed"] == "0x5208" || status["revisions"] != 0, "it stands: {given}");
+    assert_ne!(status["revisions"], 0, "the builder has not lied");
 }
 
 #[test]
