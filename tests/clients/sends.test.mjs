@@ -33,6 +33,8 @@ const letGo = (gateway, raw) => eventually(async () => (await ask(urlAt(gateway,
 const nextNonce = (gateway, address) => ask(urlAt(gateway, 1), "eth_getTransactionCount", address, "pending");
 /** @param {number} gateway @param {import("viem").Hex} raw */
 const receiptOf = (gateway, raw) => eventually(async () => (await sendSync(gateway, raw)).result);
+/** A new user, once the builders serve again. */
+const nextUser = () => eventually(() => newUser(1).catch(() => undefined));
 
 test("stock clients do not reuse the nonce of a send that was refused after its hash, until its status is asked", { skip }, async (t) => {
   for (const gateway of [0, 2]) {
@@ -66,6 +68,30 @@ test("nor is a nonce given out after code 4 and a refusal, until a resend has it
   }));
 });
 
+test("nor is the nonce of a send that a reorg dropped after its hash, until its status is asked", { skip }, async () => {
+  const value = parseEther("0.6");
+  /** Says whether the reorg came before the sends were final. @param {number} gateway */
+  const check = async (gateway) => {
+    const { address, sign } = await nextUser();
+    const [first, dropped, rival] = [await sign(0), await sign(1, { value }), await sign(0, { value })];
+    // The rival runs first, so the reorg must leave its funds.
+    await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
+    await receiptOf(gateway, first);
+    await eventually(async () => (await ask(urlAt(gateway, 1), "eth_sendRawTransaction", dropped)).result || (await status(1, dropped)).state !== "unknown");
+    await eventually(() => rpc(1, "eth_getTransactionReceipt", keccak256(dropped)));
+    if (!(await reorg(4, rival).catch(() => false))) return false;
+    const state = await eventually(async () => (await status(1, dropped))?.state.match(/dropped|final/)?.[0]);
+    if (state === "final") return false;
+
+    const held = await eventually(() => nextNonce(gateway, address).then((reply) => (reply.error?.code === -32002 ? undefined : reply)));
+    assert.equal(held?.error?.data, keccak256(dropped));
+    assert.equal((await status(gateway, dropped)).state, "dropped");
+    assert.equal((await nextNonce(gateway, address)).result, "0x1");
+    return true;
+  };
+  for (const gateway of [0, 2]) await eventually(() => check(gateway));
+});
+
 test("with no builder, a dropped transaction is not already known, and an old resend is not refused", { skip }, async () => {
   const [alice, bob, prober] = [await newUser(1), await newUser(1), await newUser(1)];
   const old = await bob.sign(0);
@@ -89,9 +115,6 @@ test("with no builder, a dropped transaction is not already known, and an old re
   });
   assert.equal((await rpc(1, "flotilla_getTransactionStatus", keccak256(dropped))).state, "dropped");
 });
-
-/** A new user, once the builders serve again. */
-const nextUser = () => eventually(() => newUser(1).catch(() => undefined));
 
 test("a pending nonce counts a waiting send's authorization only if its sender signed it", { skip }, async () => {
   const [own, sponsor, other] = [await nextUser(), await nextUser(), await nextUser()];
@@ -122,6 +145,25 @@ test("a pending nonce waits for a sponsor's send that carries its authorization,
     assert.equal((await nextNonce(gateway, address)).result, "0x1");
     if (held?.state !== "pending") return false;
     assert.match(error?.message ?? "it answered", new RegExp(`${keccak256(due)} may use it`));
+    return true;
+  };
+  for (const gateway of [0, 2]) await eventually(() => check(gateway));
+});
+
+test("it also waits if the sponsor has an earlier send in flight", { skip }, async () => {
+  /** Says whether the gateway held the sends throughout. @param {number} gateway */
+  const check = async (gateway) => {
+    const [{ account, address }, sponsor] = [await nextUser(), await nextUser()];
+    const authorizationList = [await account.signAuthorization({ chainId: chainId(1), address: sponsor.address, nonce: 0 })];
+    const [first, carrier] = [await sponsor.sign(0), await sponsor.sign(1, { authorizationList })];
+    const [{ error }, ...held] = await paused("builder", async () => {
+      for (const raw of [first, carrier]) await ask(urlAt(gateway, 1), "eth_sendRawTransaction", raw);
+      return [await nextNonce(gateway, address), await status(gateway, first), await status(gateway, carrier)];
+    });
+    for (const raw of [first, carrier]) await receiptOf(gateway, raw);
+    assert.equal((await nextNonce(gateway, address)).result, "0x1");
+    if (held.some((it) => it?.state !== "pending")) return false;
+    assert.match(error?.message ?? "it answered", new RegExp(`${keccak256(carrier)} may use it`));
     return true;
   };
   for (const gateway of [0, 2]) await eventually(() => check(gateway));

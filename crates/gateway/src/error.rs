@@ -77,7 +77,7 @@ pub enum RpcError {
     #[error("unavailable: the next nonce is not known yet: an authorization in transaction {0} may use it")]
     NonceCarried(TxHash),
     #[error(
-        "transaction {hash} has the next nonce, {nonce}, and was refused or given up after it was accepted: \
+        "transaction {hash} has the next nonce, {nonce}, and was refused, dropped or given up after it was accepted: \
          send it again, or ask flotilla_getTransactionStatus for it to free the nonce"
     )]
     NonceUntold { nonce: u64, hash: TxHash },

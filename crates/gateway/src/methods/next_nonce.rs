@@ -1,13 +1,16 @@
 //! The `pending` nonce: the next one to sign, given what this gateway holds or has lately given up.
 
 use super::{Client, Polling, Reply, reads::REDO_WAIT};
-use crate::{error::RpcError, message::Params, send::Nonce};
+use crate::{error::RpcError, message::Params, render::Json, send::Nonce};
 use alloy_eips::BlockId;
 use alloy_primitives::{Address, TxHash, U64};
 use flotilla_protocol::Chain;
-use tokio::time::{Instant, timeout_at};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout_at};
 
 pub const METHOD: &str = "eth_getTransactionCount";
+/// How often a sponsor's nonce is read while its send waits behind its earlier ones.
+const SPONSOR_CHECK: Duration = Duration::from_millis(100);
 
 /// The account that [`METHOD`] asks about, if it does so at `pending`.
 pub fn next_nonce_of(params: &Params) -> Option<Address> {
@@ -32,16 +35,38 @@ impl Client {
         }
         loop {
             let reply = self.read(Some(home), METHOD, params, polling).await?;
-            let nonce = reply.start().trim_matches('"').parse::<U64>().map_err(RpcError::unavailable)?.to();
+            let nonce = nonce_in(&reply)?;
             if carriers.iter().all(|(carried, _)| *carried != nonce) {
+                if sender.upstream.is_some() {
+                    // The full gateway may have seen a drop that this one has yet to.
+                    self.api.mirror.catch_up().await?;
+                }
                 let untold = sender.untold(Nonce { home, signer, nonce });
                 return untold.map_or(Ok(reply), |hash| Err(RpcError::NonceUntold { nonce, hash }));
             }
             for (_, hash) in carriers.extract_if(.., |(carried, _)| *carried == nonce) {
-                timeout_at(deadline, sender.await_outcome(&hash))
+                timeout_at(deadline, Box::pin(self.await_carrier(hash, polling)))
                     .await
-                    .or(Err(RpcError::NonceCarried(hash)))?;
+                    .or(Err(RpcError::NonceCarried(hash)))??;
             }
         }
     }
+
+    /// Waits while the transaction is pending, unless there is a gap in its sender's nonces before it.
+    async fn await_carrier(&self, hash: TxHash, polling: Polling) -> Result<(), RpcError> {
+        let sender = &self.api.sender;
+        loop {
+            sender.await_outcome(&hash).await;
+            let Some((_, Nonce { home, signer, nonce })) = sender.get(&hash) else { return Ok(()) };
+            let params = format!(r#"["{signer}","pending"]"#);
+            if nonce_in(&self.read(Some(home), METHOD, Some(&params), polling).await?)? <= nonce {
+                return Ok(());
+            }
+            sleep(SPONSOR_CHECK).await;
+        }
+    }
+}
+
+fn nonce_in(reply: &Json) -> Result<u64, RpcError> {
+    Ok(reply.start().trim_matches('"').parse::<U64>().map_err(RpcError::unavailable)?.to())
 }

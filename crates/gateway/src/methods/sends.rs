@@ -112,7 +112,7 @@ impl Api {
         is_backlogged: bool,
     ) -> Result<impl Future<Output = Result<Placed, Failure>> + use<'a>, Failure> {
         let Sent { outcome, is_repeat } =
-            self.sender.send(transaction, is_backlogged).map_err(Failure::Refused)?;
+            self.sender.send(transaction, is_backlogged, false).map_err(Failure::Refused)?;
         let outcome = outcome.unwrap_or_else(|_| Outcome::Unknown("the gateway is stopping".into()));
         Ok(outcome.then(move |outcome| match outcome {
             Outcome::Executed(entry) => ready(Ok(*entry)).right_future(),
@@ -140,7 +140,7 @@ impl Api {
                 return Err(RpcError::AlreadyKnown);
             }
         }
-        let mut sent = self.sender.send(transaction, false).map_err(Failure::Refused).map_err(fail)?;
+        let mut sent = self.sender.send(transaction, false, true).map_err(Failure::Refused).map_err(fail)?;
         let early = async {
             if !sent.is_repeat {
                 self.found_early(connection, hash).await;

@@ -21,7 +21,7 @@ use crate::{
     ledger::{Inherited, Ledger},
 };
 use alloy_primitives::TxHash;
-use flotilla_log::LogClient;
+use flotilla_log::{LogClient, ledger::restored_through};
 use flotilla_protocol::{
     Chain, Event, ExtendError, Frame, Lease, LogIndex, Outline, Params, RecordHeader, Redo, Reorg, Slot,
     rpc::shard::Location,
@@ -68,6 +68,13 @@ struct Head {
     ledger: Ledger,
     lease: Lease,
     caught_up: bool,
+}
+
+impl Head {
+    /// Clients may have been told that the slots which a restore brought back are final, so they must be so here first.
+    fn may_answer(&self) -> bool {
+        self.caught_up && self.ledger.heights().finalized >= restored_through(&self.lease)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -140,6 +147,7 @@ impl Mirror {
         let mut evicted = Vec::new();
         let mut view = self.view.write();
         let mut head = self.head.write();
+        let was_closed = !head.may_answer();
         view.observe(event);
         match event {
             Event::Start { base, open } => {
@@ -162,9 +170,10 @@ impl Mirror {
             Event::RedoneAhead(places) => head.ledger.expect_ahead(places.clone()),
             Event::Heartbeat | Event::Frame(_) => {}
         }
+        let has_opened = was_closed && head.may_answer();
         drop((head, view));
         drop(evicted);
-        if matches!(event, Event::CaughtUp { .. } | Event::Sealed { .. } | Event::Reorg(_)) {
+        if has_opened || matches!(event, Event::CaughtUp { .. } | Event::Sealed { .. } | Event::Reorg(_)) {
             self.sealed.send_replace(());
             self.executed.send_replace(());
         }
@@ -172,7 +181,7 @@ impl Mirror {
 
     /// Publishes that the event at `index` is fully applied.
     pub fn reached(&self, index: LogIndex) {
-        if self.head.read().caught_up {
+        if self.head.read().may_answer() {
             self.position.set(Some(index));
         }
     }
@@ -188,8 +197,13 @@ impl Mirror {
 
     /// The follower waits for this guard, so hold it only to copy things out.
     pub fn ledger(&self) -> Result<MappedRwLockReadGuard<'_, Ledger>, RpcError> {
-        RwLockReadGuard::try_map(self.head.read(), |head| head.caught_up.then_some(&head.ledger))
+        RwLockReadGuard::try_map(self.head.read(), |head| head.may_answer().then_some(&head.ledger))
             .map_err(|_| behind())
+    }
+
+    /// Whether the events are live ones, and not a replay after a `Start`.
+    pub fn has_caught_up(&self) -> bool {
+        self.head.read().caught_up
     }
 
     pub fn lease(&self) -> Lease {
@@ -215,5 +229,45 @@ impl Mirror {
 
     pub fn watch_reorgs(&self) -> broadcast::Receiver<Upheaval> {
         self.reorgs.subscribe()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_net::testing::{TestCluster, spec};
+    use flotilla_protocol::{Shard, Tip, cluster::Role};
+    use flotilla_view::{Shards, Vetter};
+    use futures::FutureExt;
+
+    #[tokio::test]
+    async fn it_answers_nothing_until_it_has_applied_the_finality_of_restored_slots() {
+        let mut chain = spec("chain", Role::Chain);
+        let params = Params { chains: 1, ..Params::default() };
+        chain.shards = params.all_chains().iter().flat_map(|chain| Shard::all(chain, 0)).collect();
+        let cluster = TestCluster::new(
+            params.clone(),
+            vec![spec("gateway", Role::Gateway), spec("log", Role::Log), chain],
+        );
+        let node = cluster.node("gateway");
+        let log = LogClient::new(&node.net, node.cluster.clone());
+        let view = SharedView::new(Shards::following(&node.net, log.placements(), Vetter::default()), 1);
+        let base = Arc::new(RecordHeader::genesis(&params));
+        let mut tip = Tip::open(base.child(0, 1), params.chains);
+        let mirror = Mirror::new(params, log, view, 0);
+        let answers_after = |index, event| {
+            mirror.observe(&event);
+            mirror.reached(index);
+            [mirror.ledger().is_ok(), mirror.reach(0).now_or_never().is_some()]
+        };
+        answers_after(0, Event::Start { base, open: tip.env().clone() });
+        for _ in 0..2 {
+            answers_after(0, Event::Sealed { record: tip.seal(1).into(), next: tip.env().clone() });
+        }
+        let lease = Lease { epoch: 2 << 24, holder: None };
+        assert_eq!(restored_through(&lease), 2);
+        assert_eq!(answers_after(1, Event::CaughtUp { lease, redo: None, redo_cursor: 0 }), [false; 2]);
+        assert_eq!(answers_after(2, Event::Final { slot: 1 }), [false; 2]);
+        assert_eq!(answers_after(3, Event::Final { slot: 2 }), [true; 2]);
     }
 }

@@ -121,7 +121,13 @@ impl Sender {
 
     /// Takes in a transaction whose signer is not yet known. An error means that this send had no effect.
     /// `is_backlogged` says that the connection has no room for its receipt.
-    pub fn send(self: &Arc<Self>, transaction: Transaction, is_backlogged: bool) -> Result<Sent, RpcError> {
+    /// `wants_hash` says that the sender is given only the hash, even if it executes at once.
+    pub fn send(
+        self: &Arc<Self>,
+        transaction: Transaction,
+        is_backlogged: bool,
+        wants_hash: bool,
+    ) -> Result<Sent, RpcError> {
         let (hash, marks) = (transaction.hash, Marks::of(&transaction));
         let mut pending = self.pending();
         // A pending transaction may execute, so a repeat of it joins it and is never turned away.
@@ -138,6 +144,9 @@ impl Sender {
             return Err(RpcError::overloaded(Overload::GatewayBehind));
         }
         let outcome = pending.admit(transaction, &marks, Instant::now()).map_err(RpcError::overloaded)?;
+        if wants_hash {
+            pending.note_wants_hash(&hash);
+        }
         let recoverer = Recoverer::enlist(self, &mut pending);
         drop(pending);
         recoverer.into_iter().for_each(Recoverer::start);
@@ -156,6 +165,10 @@ impl Sender {
         self.silent_sweeps.store(0, Relaxed);
         let (mut pending, now) = (self.pending(), Instant::now());
         let waiters: Vec<_> = receipts.iter().map(|receipt| pending.executed(&receipt.hash(), now)).collect();
+        parts
+            .iter()
+            .flat_map(|part| &part.outline.dropped)
+            .for_each(|hash| pending.untold.dropped(*hash, now));
         drop(pending);
         self.unconfirmed.add(waiters.into_iter().zip(receipts).collect());
     }
@@ -164,7 +177,7 @@ impl Sender {
     pub fn observe(&self, event: &Event) {
         self.silent_sweeps.store(0, Relaxed);
         let lease = match event {
-            Event::Epoch(_) if self.mirror.ledger().is_err() => return,
+            Event::Epoch(_) if !self.mirror.has_caught_up() => return,
             Event::CaughtUp { lease, .. } | Event::Epoch(lease) => lease.clone(),
             _ => return,
         };
@@ -303,9 +316,9 @@ impl Sender {
         self.pending().untold.with_nonce(nonce)
     }
 
-    /// Notes that a client was told that the transaction is no longer pending.
+    /// Notes that a client was told that the transaction has not run, and is no longer pending.
     pub fn note_told(&self, hash: &TxHash) {
-        self.pending().untold.remove(hash);
+        self.pending().untold.told(hash);
     }
 
     pub fn pending_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {

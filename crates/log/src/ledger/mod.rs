@@ -13,6 +13,7 @@ mod review;
 
 pub use command::*;
 pub(crate) use restore::RESTORE_STRIDE;
+pub use restore::restored_through;
 pub use review::Unverified;
 
 use flotilla_net::Revocations;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 pub(crate) const RESTORE_STRIDE: u64 = 1 << 24;
 
 /// The newest slot that the last restore brought back, or 0. Clients may have been told that it is final.
-pub(super) fn restored_through(lease: &Lease) -> Slot {
+pub fn restored_through(lease: &Lease) -> Slot {
     lease.epoch / RESTORE_STRIDE
 }
 

@@ -17,6 +17,9 @@ impl Pending {
     pub fn executed(&mut self, hash: &TxHash, now: Instant) -> Waiters {
         let Some(waiting) = self.remove(hash, true) else { return Waiters::default() };
         self.note_known(hash);
+        if waiting.wants_hash || !waiting.waiters.would_all_hear() {
+            self.untold.executed(hash, waiting.nonce);
+        }
         self.longest_wait = self.longest_wait.max(now - waiting.since);
         waiting.waiters
     }
@@ -150,7 +153,7 @@ impl Pending {
     }
 }
 
-fn prefix(hash: &TxHash) -> B64 {
+pub(super) fn prefix(hash: &TxHash) -> B64 {
     B64::from_slice(&hash[..8])
 }
 

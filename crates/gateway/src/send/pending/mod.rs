@@ -109,6 +109,8 @@ struct Waiting {
     deferrals: u8,
     /// When its sender was first told the hash.
     acknowledged: Option<Instant>,
+    /// It came by `eth_sendRawTransaction`, which gives no receipt.
+    wants_hash: bool,
     /// Its nonce has been found ahead of its sender's.
     is_early: bool,
     waiters: Waiters,
@@ -191,6 +193,7 @@ impl Pending {
             may_be_in_history: false,
             deferrals: 0,
             acknowledged: None,
+            wants_hash: false,
             is_early: false,
             waiters,
         };
@@ -350,6 +353,10 @@ impl Pending {
         }
     }
 
+    pub fn note_wants_hash(&mut self, hash: &TxHash) {
+        self.waiting.get_mut(hash).into_iter().for_each(|waiting| waiting.wants_hash = true);
+    }
+
     pub fn note_early(&mut self, hash: &TxHash) {
         self.waiting.get_mut(hash).into_iter().for_each(|waiting| waiting.is_early = true);
     }
@@ -372,7 +379,7 @@ impl Pending {
         self.waiting.get(hash).is_some_and(|waiting| waiting.stage == Stage::Recovering)
     }
 
-    /// Whether it is here, and not known to wait for an earlier nonce.
+    /// Whether it is here, and has not been found ahead of its sender's nonce.
     pub fn is_due(&self, hash: &TxHash) -> bool {
         self.waiting.get(hash).is_some_and(|waiting| !waiting.is_early)
     }
