@@ -10,6 +10,6 @@ ahead of the `Final` events behind it.
 
 **Fix.** The gateway answers from its ledger, and publishes its position, only while its own final slot has reached the newest restored one.
 
-**Test.** `it_answers_nothing_until_it_has_applied_the_finality_of_restored_slots`.
+**Test.** `it_answers_nothing_until_it_has_applied_the_finality_of_restored_slots` fails without the fix.
 
 **Cost.** One comparison for each use of the ledger.

@@ -3,6 +3,7 @@
 **Found by** a model tester of the fixes to sends.
 
 **How it showed.** A wallet paid and waited for 8 confirmations. A reorg took its funds, so the payment was dropped. Its next, equal payment got the same `pending` nonce, and so had the same bytes. Both waits succeeded.
+viem did the same for different payees, if the drop came before its next poll.
 
 **Cause.** [N231](N231-nonce-freed-unseen.md)'s guard covered only sends that ended without executing. The gateway forgot a send's nonce once it executed.
 

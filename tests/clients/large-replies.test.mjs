@@ -8,9 +8,10 @@ import { Agent, request } from "node:http";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { toHex } from "viem";
+import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
-await useOwnCluster("--chains", "2", "--slot-ms", "5000");
+await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "5000");
 const { ask, eventually, newUser, reached } = await import("./support.mjs");
 const { skip, urlAt } = await import("./tools/operator.mjs");
 
@@ -44,3 +45,20 @@ test("a record or a cached block that there is no memory for is refused", { skip
     }
   }
 });
+
+if (!skip) {
+  known("N250", "a gateway that only sends closes no connection for a large block", async (t) => {
+    const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "eth_getBlockByNumber", params: [await largeBlock(), true] });
+    const agent = new Agent();
+    t.after(() => agent.destroy());
+    // It cannot hold this much, so it must refuse one or drop others.
+    for (let unread = 0; unread < 3 * 2 ** 30; ) {
+      const sent = request(urlAt(2, 1), { method: "POST", agent }).on("error", () => {});
+      const [response] = await once(sent.end(body), "response").catch(() => assert.fail("N250: it closed one unanswered"));
+      const bytes = Number(response.on("error", () => {}).headers["content-length"]);
+      if (bytes < 1_000 && /** @type {any} */ (await json(response)).error?.code === -32005) return;
+      unread += bytes;
+    }
+    assert.fail("N250: it refused none");
+  });
+}

@@ -123,4 +123,15 @@ mod tests {
         };
         connection.scope(check).await;
     }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "N239:")]
+    async fn known_n239_one_clients_walks_leave_room_for_anothers() {
+        let (clients, suspended) = (crate::rpc::clients(), Suspended::default());
+        let [busy, other] = [1, 2].map(|host| clients.admit([10, 0, 0, host].into()).unwrap());
+        let room = || suspended.room(Duration::from_secs(1));
+        let rooms = busy.scope(async { Vec::from_iter(iter::from_fn(|| room().now_or_never()?)) }).await;
+        assert!(!rooms.is_empty());
+        assert!(other.scope(room()).await.is_some(), "N239: it waited, and got none");
+    }
 }
