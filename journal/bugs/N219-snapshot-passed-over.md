@@ -4,8 +4,10 @@
 
 **Cause.** Any failure passed a snapshot over for good. The code assumed that an outage fails the listing too.
 
-**Fix.** Only an object that is missing, damaged or wrong does. After any other failure the whole job is tried again.
+**Fix.** An object that is missing, damaged or wrong does so at once. For other failures a job has 30 more tries, a second apart.
+
+**Failed attempt.** Trying for ever. A model tester of the fixes made one object fail at every read, and the shard was never rebuilt. `a_snapshot_that_can_never_be_read_is_passed_over` covers that.
 
 **Test.** `a_snapshot_that_cannot_be_read_for_a_while_is_waited_for` in `crates/chain/tests/node/moves.rs` failed without the fix. The finder's script now passes.
 
-**Cost.** An object that can never be read keeps the node waiting, with the cause in its log, until the operator removes that object.
+**Cost.** An object that can never be read delays a rebuild by 30 s. A longer outage of only those reads still leads to a replay.

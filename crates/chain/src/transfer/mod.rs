@@ -43,6 +43,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// How long a [`Pin`] lasts unless it is repeated.
 const PIN_LAPSE: Duration = Duration::from_secs(60);
+/// How often a job reads snapshots again, a second apart, before it takes a failing one for lost.
+const SNAPSHOT_RETRIES: u32 = 30;
 const RECORDS_AT_ONCE: usize = 4;
 
 /// Keeps a readable slot readable. Answers with roughly how large each of the shards is.
@@ -105,9 +107,9 @@ impl<'a> Job<'a> {
         }
         let mut rest = self.missing.clone();
         rest.retain(|shard| !pieces.iter().any(|piece: &Ledger| piece.shards().contains(shard)));
-        let mut from_genesis = Vec::new();
+        let (mut from_genesis, mut retries) = (Vec::new(), SNAPSHOT_RETRIES);
         for shard in rest {
-            match if finalized > 0 { self.restore(shard, finalized).await? } else { None } {
+            match if finalized > 0 { self.restore(shard, finalized, &mut retries).await? } else { None } {
                 Some(piece) => pieces.push(piece),
                 None => from_genesis.push(shard),
             }
@@ -158,16 +160,28 @@ impl<'a> Job<'a> {
     }
 
     /// From the newest snapshot that proves right, if there is one.
-    async fn restore(&self, shard: Shard, finalized: Slot) -> Result<Option<Ledger>, Failure> {
+    async fn restore(
+        &self,
+        shard: Shard,
+        finalized: Slot,
+        retries: &mut u32,
+    ) -> Result<Option<Ledger>, Failure> {
         for source in snapshot::snapshot_sources(shard) {
             let mut failed = Vec::new();
             while let Some(name) = snapshot::newest(self.log, source, &failed).await? {
-                match self.read_snapshot(shard, source, &name, finalized).await {
+                let failure = match self.read_snapshot(shard, source, &name, finalized).await {
                     Ok(ledger) => return Ok(Some(ledger)),
-                    Err(failure @ Failure::Unusable(_)) => failure.report("cannot use a snapshot")?,
-                    Err(failure) => return Err(failure),
+                    Err(failure @ Failure::NoRoom { .. }) => return Err(failure),
+                    Err(failure) => failure,
+                };
+                let is_lost = matches!(failure, Failure::Unusable(_)) || *retries == 0;
+                failure.report("cannot use a snapshot")?;
+                if is_lost {
+                    failed.push(name);
+                } else {
+                    *retries -= 1;
+                    tokio::time::sleep(Duration::from_secs(1)).await;
                 }
-                failed.push(name);
             }
         }
         Ok(None)

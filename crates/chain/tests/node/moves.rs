@@ -330,15 +330,29 @@ async fn with_every_copy_lost_a_node_starts_from_the_newest_snapshot_that_has_th
     rig.expect_everything().await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_snapshot_that_cannot_be_read_for_a_while_is_waited_for() {
-    let mut rig = Rig::with_snapshots().await;
-    // Snapshots are listed, but a folder that is a link to itself fails every read of their leaves.
+/// Snapshots are listed, but a folder that is a link to itself fails every read. Gives that, and where its files are.
+fn make_leaves_unreadable(rig: &Rig) -> (std::path::PathBuf, std::path::PathBuf) {
     let snapshot = rig.snapshots(all_shards()[0]).remove(0);
     let state = snapshot.ancestors().find(|folder| folder.ends_with("shards")).unwrap().join("state");
     let aside = state.with_extension("aside");
     fs::rename(&state, &aside).unwrap();
     std::os::unix::fs::symlink(&state, &state).unwrap();
+    (state, aside)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_that_can_never_be_read_is_passed_over() {
+    let mut rig = Rig::with_snapshots().await;
+    make_leaves_unreadable(&rig);
+    rig.start("whole", GENESIS).await;
+    rig.advance(2).await;
+    rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_that_cannot_be_read_for_a_while_is_waited_for() {
+    let mut rig = Rig::with_snapshots().await;
+    let (state, aside) = make_leaves_unreadable(&rig);
 
     // Building this genesis could not lead to the right roots.
     rig.launch("whole", Filled(0));
