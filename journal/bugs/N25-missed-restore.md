@@ -19,3 +19,5 @@ the node is trusted for the reader's life, since readers stop at a restore. Rela
 
 **Cost.** A gateway hashes each old block that it reads. A reader asks for the log's status once. If the log was never restored or vouched for, that is all. Otherwise each node is compared once, and for some slots after a
 restore, or after a reorg just before the reader started, each read takes a second round trip.
+
+**A regression.** An empty store names slot 0 with a zero hash, which counted as another history, so emptied chain nodes waited 20 s for each other. A model tester of the fixes found it. Such a node is now believed so far.

@@ -29,6 +29,10 @@ use tokio::{
 
 /// How long a request waits for a slot that is about to be stored.
 const SLOT_WAIT: Duration = Duration::from_secs(1);
+/// After a stall many slots become final at once, and a gateway keeps only the newest. So a lookup waits for this many,
+/// and for nearly as long as its caller does.
+const BURST_SLOTS: Slot = 64;
+const BURST_WAIT: Duration = Duration::from_millis(2500);
 /// How long a request waits for a record that is about to be applied.
 const RECORD_WAIT: Duration = Duration::from_secs(3);
 /// A large read is split, so that the disk works on several of its keys at once.
@@ -170,7 +174,8 @@ impl Service {
         if sought.len() > Locate::MOST {
             return Err(ShardError::TooLarge);
         }
-        let stored = self.reaching(sought.iter().map(|one| one.through).max().unwrap_or(0)).await?;
+        let stored =
+            self.reaching_for_lookup(sought.iter().map(|one| one.through).max().unwrap_or(0)).await?;
         for Sought { chain, hash, .. } in &sought {
             stored.state_of(*chain, hash).ok_or(ShardError::NotHeld)?;
         }
@@ -187,7 +192,7 @@ impl Service {
 
     async fn parts(self, request: Parts) -> Reply<Page> {
         let Parts { chain, slot, frames } = request.clone();
-        let stored = self.reaching(slot).await?;
+        let stored = self.reaching_for_lookup(slot).await?;
         let stores = |shard: &&Shard| **shard == Shard::of_block(chain, shard.bits, slot);
         let shard = *stored.shards.iter().find(stores).ok_or(ShardError::NotHeld)?;
         match self.on_disk(Lane::Bulk, move || blocks::read(&stored.dir, &request).map(Ok)).await? {
@@ -204,10 +209,18 @@ impl Service {
 
     /// The store, once it has `slot`. Finality reaches every node at once, so callers are often just ahead.
     async fn reaching(&self, slot: Slot) -> Reply<Arc<Stored>> {
-        if self.newest()?.slot + 1 == slot {
+        self.reaching_within(slot, 1, SLOT_WAIT).await
+    }
+
+    async fn reaching_for_lookup(&self, slot: Slot) -> Reply<Arc<Stored>> {
+        self.reaching_within(slot, BURST_SLOTS, BURST_WAIT).await
+    }
+
+    async fn reaching_within(&self, slot: Slot, slots: Slot, wait: Duration) -> Reply<Arc<Stored>> {
+        if (1..=slots).contains(&slot.saturating_sub(self.newest()?.slot)) {
             let reached =
                 |stored: &Option<Arc<Stored>>| stored.as_ref().is_some_and(|stored| stored.slot >= slot);
-            _ = timeout(SLOT_WAIT, self.published.clone().wait_for(reached)).await;
+            _ = timeout(wait, self.published.clone().wait_for(reached)).await;
         }
         self.newest()
             .and_then(|stored| if stored.slot >= slot { Ok(stored) } else { Err(ShardError::Behind) })

@@ -146,6 +146,10 @@ async fn compare(
     slot: Slot,
     record: RecordHash,
 ) -> Result<Trust, Distrust> {
+    // An empty store has no history.
+    if (slot, record) == (0, RecordHash::ZERO) {
+        return Ok(Trust::SoFar);
+    }
     let header = log.final_header(slot).await.map_err(unknown)?;
     let header = header.filter(|header| header.hash() == record).ok_or(Distrust::OtherHistory(slot))?;
     Ok(if header.env.branch >= branch { Trust::Lasting } else { Trust::SoFar })

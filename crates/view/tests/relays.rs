@@ -54,6 +54,8 @@ enum Fault {
     AtTheFork,
     /// It has missed a restore, and answers from the history that was given up.
     GivenUp,
+    /// Its store has no record yet.
+    Empty,
 }
 
 #[derive(Clone, Copy)]
@@ -238,7 +240,12 @@ impl Rig {
                 .route(move |request: Read| std::future::ready(owner.read(id, shard, request)))
                 .route(move |GetFinalSlot| {
                     let record = teller.final_record(id);
-                    std::future::ready((record.slot(), record.hash()))
+                    let is_empty = teller.fault(id) == Fault::Empty;
+                    std::future::ready(if is_empty {
+                        Default::default()
+                    } else {
+                        (record.slot(), record.hash())
+                    })
                 })
                 .route(async |_: Parts| Ok(Page::default()))
                 .route(move |_: Progress| std::future::ready(Ok(final_slot(id))));
@@ -547,8 +554,10 @@ async fn a_node_is_checked_after_each_answer_until_it_has_a_record_of_the_restor
     let log = RestoredLog::default();
     let rig = Rig::vetted(1, 1, |_| Vetter::new(log.clone()));
     let is_believed = async || rig.read(keys(0..1)).await.failed.is_empty();
-    rig.set(0, Fault::AtTheFork);
-    assert!(is_believed().await);
+    for fault in [Fault::Empty, Fault::AtTheFork] {
+        rig.set(0, fault);
+        assert!(is_believed().await);
+    }
     rig.set(0, Fault::GivenUp);
     assert!(!is_believed().await);
 

@@ -295,7 +295,12 @@ async fn refuses_what_it_cannot_answer() {
     assert_eq!(read(0, vec![(held, key(1)); MAX_READ_KEYS + 1]).await, ShardError::TooLarge);
     assert_eq!(read(0, vec![(held, Key::Code(Default::default())); 1000]).await, ShardError::TooLarge);
     assert_eq!(read(2, Vec::new()).await, ShardError::Behind);
+    let asked = std::time::Instant::now();
     assert_eq!(rig.ask("left", Parts::of(held, 5, None)).await, Err(ShardError::Behind));
+    assert!(
+        asked.elapsed() >= Duration::from_secs(2),
+        "a lookup waits for a burst of final slots to be stored"
+    );
     assert_eq!(rig.ask("left", rig.witness(all_shards()[4], 0)).await, Err(ShardError::NotHeld));
 }
 

@@ -162,7 +162,7 @@ async fn a_node_joins_a_running_log_and_stands_in_for_a_dead_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_voter_with_a_new_address_is_ready_before_the_leader_restarts() {
+async fn a_voter_with_a_new_address_is_ready_and_votes_before_the_others_restart() {
     let (mut log, mut builder) = with_slots(3, 2).await;
     futures::future::join_all(LOGS.map(|node| log.ready(node))).await;
     let moved = usize::from(log.leader().await == LOGS[0]);
@@ -171,6 +171,12 @@ async fn a_voter_with_a_new_address_is_ready_before_the_leader_restarts() {
     log.start_node(LOGS[moved]);
     tokio::time::timeout(Duration::from_secs(60), log.ready(LOGS[moved])).await.expect("it is ready");
     builder.slot(1).await;
+
+    // The third learns the address from its reports, and is then the only voter that the builder can call.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let leader = builder.log.status().await.unwrap().leader;
+    log.stop_node(&leader).await;
+    eventually("a leader that can be called", async || builder.log.status().await.ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

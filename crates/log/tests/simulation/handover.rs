@@ -46,3 +46,25 @@ fn a_leader_stays_while_enough_log_nodes_can_report() {
         }
     });
 }
+
+#[test]
+fn a_leader_tries_another_heir_after_one_that_cannot_be_elected() {
+    for_seeds(seeds(0..12), async |dice| {
+        let world = World::new(dice.clone(), 3, 0);
+        let old = Name::from(world.wait_for("a final slot", |status| status.finalized > 0).await.leader);
+        let voters = Vec::from_iter(world.names().into_iter().filter(|name| name.starts_with("log")));
+        let unfit = dice.pick(&Vec::from_iter(voters.iter().filter(|name| **name != old))).clone();
+        let builders = world.names().into_iter().filter(|name| name.starts_with("builder"));
+        let calls =
+            voters.iter().filter(|voter| **voter != unfit).map(|voter| (unfit.clone(), voter.clone()));
+        world
+            .net
+            .weather
+            .lock()
+            .undialled
+            .extend(calls.chain(builders.map(|builder| (builder, old.clone()))));
+        sleep(Duration::from_secs(8)).await;
+        let leader = Name::from(world.wait_for("the leader", |_| true).await.leader);
+        assert!(leader != old && leader != unfit, "{leader}");
+    });
+}

@@ -71,7 +71,11 @@ fn declared_point(fstab: &Path, path: &Path) -> Option<PathBuf> {
     let points =
         entries.filter_map(|line| Some(PathBuf::from(line.split_whitespace().nth(1)?.replace(r"\040", " "))));
     // A container or chroot need not show its root as a mount.
+    // Resolving a point may wait for its server, so only those that share a name with `path` are.
+    let is_related =
+        |point: &Path| point.file_name().is_some_and(|name| path.iter().any(|part| part == name));
     points
+        .map(|point| is_related(&point).then(|| point.canonicalize().ok()).flatten().unwrap_or(point))
         .filter(|point| point.parent().is_some() && path.starts_with(point))
         .max_by_key(|point| point.iter().count())
 }
@@ -247,6 +251,12 @@ mod tests {
         for refused in [archive.slots().await.map(drop), written, archive.check_mounted().await] {
             assert!(matches!(&refused, Err(ArchiveError::NotMounted(bare)) if *bare == point), "{refused:?}");
         }
+        let links = TempDir::new().unwrap();
+        std::os::unix::fs::symlink(point.parent().unwrap(), links.path().join("mnt")).unwrap();
+        let linked = links.path().join("mnt").join(point.file_name().unwrap());
+        fs::write(&fstab, format!("nas:/records {} nfs\n", linked.display())).unwrap();
+        assert!(matches!(archive.slots().await, Err(ArchiveError::NotMounted(_))));
+
         mount(&table, 2, "/", &dir);
         archive.slots().await.unwrap();
     }

@@ -6,9 +6,9 @@
 
 use super::{
     Vote,
+    addresses::Addresses,
     rejoin::{ASK_TIMEOUT, Boot, GetStanding},
 };
-use flotilla_net::Peer;
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
@@ -16,8 +16,7 @@ use tokio::sync::watch;
 
 /// One voter's campaigns, of which only the newest is kept.
 pub(super) struct Ballots {
-    /// By voter id, this voter included.
-    voters: Vec<Peer>,
+    voters: Arc<Addresses>,
     newest: Mutex<Option<Arc<Ballot>>>,
 }
 
@@ -28,7 +27,7 @@ struct Ballot {
 }
 
 impl Ballots {
-    pub fn new(voters: Vec<Peer>) -> Self {
+    pub fn new(voters: Arc<Addresses>) -> Self {
         Self { voters, newest: Mutex::default() }
     }
 
@@ -40,7 +39,7 @@ impl Ballots {
             givers.insert(giver, boot);
             givers.clone()
         };
-        let needed = self.voters.len() / 2;
+        let needed = self.voters.count() / 2;
         let count = async {
             if givers.len() >= needed {
                 let asking: FuturesUnordered<_> =
@@ -69,7 +68,7 @@ impl Ballots {
     }
 
     async fn is_still_in(&self, voter: u64, boot: Boot) -> bool {
-        let standing = self.voters[voter as usize].call(&GetStanding::default(), ASK_TIMEOUT).await;
+        let standing = self.voters.call(voter, &GetStanding::default(), ASK_TIMEOUT).await;
         standing.is_ok_and(|standing| standing.boot == boot)
     }
 }

@@ -46,14 +46,14 @@ pub(in crate::server) async fn hand_over_when_unreachable(
     safety: Safety,
 ) -> ! {
     let others = (0..).zip(&voter.peers).filter(|(_, peer)| peer.name() != voter.name());
-    let mut links = Vec::from_iter(others.map(|(id, _)| (id, voters.link(id))));
+    // An heir may be unable to win, or may hand back. So the one that was tried last goes last.
+    let mut heirs = Vec::from_iter(others.map(|(id, _)| id));
     loop {
         sleep(ASK_INTERVAL).await;
         if !*voter.leading.borrow() {
             continue;
         }
-        let answers =
-            links.iter_mut().map(async |(id, link)| (*id, link.call(GetSeekers, ASK_INTERVAL).await));
+        let answers = heirs.iter().map(async |&id| voters.link(id).call(GetSeekers, ASK_INTERVAL).await);
         let (answers, placement, stores) = (join_all(answers).await, voter.placement(), log.0.stores.all());
         let heir = voter.lead(|roster, _| {
             let has_stores = safety.is_met(&stores, |store| roster.hears_store(&store.address.name));
@@ -61,14 +61,14 @@ pub(in crate::server) async fn hand_over_when_unreachable(
                 Role::Log => !has_stores && !roster.hears_store(name),
                 role => roster.misses(name, *role, &placement),
             };
-            let missed = |(id, seekers): (u64, Result<Vec<_>, _>)| {
-                Some((id, Vec::from_iter(seekers.ok()?.into_iter().filter(is_missed))))
+            let missed = |(place, seekers): (usize, Result<Vec<_>, _>)| {
+                Some((place, seekers.ok()?.into_iter().find(is_missed)?))
             };
-            answers.into_iter().filter_map(missed).max_by_key(|(_, missed)| missed.len())
+            answers.into_iter().enumerate().find_map(missed)
         });
-        if let Ok(Some((heir, missed))) = heir
-            && let Some((name, _)) = missed.first()
-        {
+        if let Ok(Some((place, (name, _)))) = heir {
+            let heir = heirs.remove(place);
+            heirs.push(heir);
             tracing::warn!(
                 name,
                 heir,

@@ -1,5 +1,6 @@
 //! openraft, fitted to the ledger, the journal and the transport.
 
+mod addresses;
 mod backoff;
 mod ballot;
 mod handover;

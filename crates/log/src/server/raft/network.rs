@@ -2,6 +2,7 @@
 
 use super::{
     LogId, Raft, Snapshot, SnapshotMeta, Types, Vote,
+    addresses::Addresses,
     backoff::GetLag,
     ballot::Ballots,
     handover::GetSeekers,
@@ -116,21 +117,19 @@ where
 
 #[derive(Clone)]
 pub(in crate::server) struct Voters {
-    peers: Vec<Peer>,
-    log: LogClient,
+    addresses: Arc<Addresses>,
     ballots: Arc<Ballots>,
     hangs: Hangs,
 }
 
 impl Voters {
     pub fn new(peers: Vec<Peer>, log: LogClient, hangs: Hangs) -> Self {
-        Self { ballots: Ballots::new(peers.clone()).into(), peers, log, hangs }
+        let addresses = Arc::new(Addresses::new(peers, log));
+        Self { ballots: Ballots::new(addresses.clone()).into(), addresses, hangs }
     }
 
     pub(super) fn link(&self, target: u64) -> Link {
-        let peer = self.peers[target as usize].clone();
-        let (log, ballots, hangs) = (self.log.clone(), self.ballots.clone(), self.hangs.clone());
-        Link { target, peer, has_moved: false, log, ballots, hangs }
+        Link { target, voters: self.clone() }
     }
 }
 
@@ -144,28 +143,19 @@ impl RaftNetworkFactory<Types> for Voters {
 
 pub(in crate::server) struct Link {
     target: u64,
-    /// By the config that this node started with.
-    peer: Peer,
-    /// Whether to call the address that the voter last reported instead. Each failure tries the other.
-    has_moved: bool,
-    log: LogClient,
-    ballots: Arc<Ballots>,
-    hangs: Hangs,
+    voters: Voters,
 }
 
 impl Link {
-    pub(super) async fn call<T, R>(&mut self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
+    pub(super) async fn call<T, R>(&self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
     where
         R: Request<Response = Option<T>>,
     {
         // Heartbeats need no disk, and would keep this voter in office.
-        if self.hangs.any() {
+        if self.voters.hangs.any() {
             return Err(Unreachable::from_string("this voter's disk hangs"));
         }
-        let stores = self.log.0.stores.all();
-        let reported = stores.get(self.target as usize).filter(|_| self.has_moved);
-        let answer = reported.map_or(&self.peer, |store| &store.peer).call(&request, timeout).await;
-        self.has_moved ^= answer.is_err();
+        let answer = self.voters.addresses.call(self.target, &request, timeout).await;
         let answer = answer.map_err(|error| Unreachable::new(&error))?;
         answer.ok_or_else(|| Unreachable::from_string("the voter is not taking part"))
     }
@@ -217,7 +207,7 @@ impl RaftNetworkV2<Types> for Link {
         let vote = request.vote;
         let (response, boot) = self.call(Canvass { request, binding: true }, VOTE_TIMEOUT).await?;
         if response.vote_granted {
-            let confirming = timeout(TIMEOUT, self.ballots.confirm(vote, self.target, boot));
+            let confirming = timeout(TIMEOUT, self.voters.ballots.confirm(vote, self.target, boot));
             confirming.await.map_err(|late| Unreachable::new(&late))?;
         }
         Ok(response)

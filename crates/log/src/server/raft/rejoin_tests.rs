@@ -1,5 +1,6 @@
 use super::{
     Vote,
+    addresses::Addresses,
     ballot::Ballots,
     rejoin::{Standing, newest_term_of},
 };
@@ -45,7 +46,9 @@ async fn counted(confirming: impl Future) -> bool {
 #[tokio::test(start_paused = true)]
 async fn a_vote_from_before_its_givers_restart_elects_nobody() {
     let network = Network::simulated(Caller::operator(), Arc::new(Running));
-    let ballots = Ballots::new(specs(Role::Log, 5).iter().map(|voter| network.peer(voter)).collect());
+    let cluster = flotilla_net::testing::cluster(Default::default(), specs(Role::Log, 5));
+    let peers = cluster.nodes.iter().map(|voter| network.peer(voter)).collect();
+    let ballots = Ballots::new(Addresses::new(peers, crate::LogClient::new(&network, cluster.into())).into());
     let grant = |term, giver, boot| ballots.confirm(Vote::new(term, 0), giver, boot);
 
     assert!(!counted(grant(1, 1, 1)).await, "two votes of five");
