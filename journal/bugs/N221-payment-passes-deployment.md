@@ -7,7 +7,7 @@ contract never credited them. That could happen to a new payment, or to a revoke
 
 **Fix.** The survey also lists the accounts that the abandoned frames wrote and left with code. While such an account has no code and its frame is owed, the engine is told that it is not in memory.
 So whatever reaches it waits, by any path and on any chain. That covers proxies and EIP-7702 delegations. A redo's own deployments must see their accounts, so a frame that is out of order first runs with nothing hidden.
-If it did more with such an account than give it code, it runs again with all hidden, and what missed one is redone in order. A redo now keeps its order until its survey is done.
+If it did more with such an account than give it code, it runs again with all hidden, and what missed one is redone in order. That caused [N222](N222-unrelated-deployments-held.md), which replaced this rule. A redo now keeps its order until its survey is done.
 
 | Option | Why not |
 |---|---|
@@ -18,5 +18,5 @@ If it did more with such an account than give it code, it runs again with all hi
 
 **Cost.** One branch for each read by the engine, and the survey decodes writes. In a redo, a lookup for each account that has no code.
 
-**Left.** If the deployment is dropped, or fails on the new branch, a later payment meets no code, as after any chain's reorg. A call with no value can still meet no code if a second transaction creates the same account later
-in the same frame. Other revoked writes, such as a contract's initialization, can be passed (K11).
+**Left.** If the deployment is dropped, or fails on the new branch, a later payment meets no code, as after any chain's reorg. [N223](N223-factory-address.md) and [N224](N224-changed-delegate.md) have further cases.
+Other revoked writes, such as a contract's initialization, can be passed (K11).

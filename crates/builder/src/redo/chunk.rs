@@ -55,6 +55,8 @@ pub(super) struct Item {
     /// What its abandoned frame listed as dropped, if it has that frame's first place. The new branch says so
     /// again, once, in the frame that deals with this item.
     pub listed: Vec<(Chain, TxHash)>,
+    /// An account that it reached, and that an earlier frame has yet to create.
+    pub awaits: Option<ChainKey>,
 }
 
 impl Item {

@@ -8,6 +8,7 @@ use alloy_primitives::Address;
 use flotilla_protocol::Chain;
 use foldhash::HashMap;
 use smallvec::SmallVec;
+use std::ops::Range;
 
 /// One sender's transactions in a redo, or some of them.
 #[derive(Clone, Copy, Debug)]
@@ -26,13 +27,21 @@ impl Claim {
     }
 }
 
+/// Where the old branch wrote an account and left it with code.
+#[derive(Clone, Debug)]
+pub struct Creation {
+    /// The places of the first frame that did. A frame does not say which of its transactions wrote what.
+    pub frame: Range<u64>,
+    /// A cursor by which all such frames are dealt with.
+    pub until: u64,
+}
+
 #[derive(Default)]
 pub struct Claims {
     signers: HashMap<Address, SmallVec<[(Chain, Claim); 1]>>,
     /// The cursor at which the last claim ends.
     end: u64,
-    /// The accounts that the old branch wrote and left with code, each with a cursor by which those writes are dealt with.
-    contracts: HashMap<(Chain, Address), u64>,
+    contracts: HashMap<(Chain, Address), Creation>,
 }
 
 impl Claims {
@@ -61,15 +70,18 @@ impl Claims {
         }
     }
 
-    pub fn expect_code(&mut self, contracts: Vec<((Chain, Address), u64)>) {
-        for (contract, until) in contracts {
-            self.contracts.entry(contract).and_modify(|known| *known = until.max(*known)).or_insert(until);
+    pub fn expect_code(&mut self, contracts: Vec<((Chain, Address), Range<u64>)>) {
+        for (contract, frame) in contracts {
+            let known = self.contracts.entry(contract).or_insert(Creation { frame: frame.clone(), until: 0 });
+            known.until = known.until.max(frame.end);
+            if (frame.start, known.frame.end) < (known.frame.start, frame.end) {
+                known.frame = frame;
+            }
         }
     }
 
-    /// The cursor by which the redo may give this account code.
-    pub fn code_by(&self, chain: Chain, address: Address) -> Option<u64> {
-        self.contracts.get(&(chain, address)).copied()
+    pub fn creation(&self, chain: Chain, address: Address) -> Option<&Creation> {
+        self.contracts.get(&(chain, address))
     }
 
     /// The cursor that a new transaction waits for. One with authorizations waits for every claim, because finding

@@ -8,6 +8,7 @@ use flotilla_engine::Order;
 use flotilla_protocol::Chain;
 use flotilla_view::ChainKey;
 use foldhash::{HashMap, HashSet};
+use std::{collections::BTreeSet, ops::Range};
 
 /// One pass retries transactions that missed about this many keys.
 const RETRIED_KEYS: usize = 1 << 15;
@@ -17,15 +18,23 @@ const RETRIED_KEYS: usize = 1 << 15;
 pub(super) struct Pass {
     pub items: Vec<Item>,
     signers: HashSet<Address>,
-    pub first_place: Option<u64>,
+    places: BTreeSet<u64>,
     retried_keys: usize,
 }
 
 impl Pass {
     pub fn add(&mut self, item: Item) {
         self.signers.extend(item.signers());
-        self.first_place = Some(self.first_place.map_or(item.place, |first| first.min(item.place)));
+        self.places.insert(item.place);
         self.items.push(item);
+    }
+
+    pub fn first_place(&self) -> Option<u64> {
+        self.places.first().copied()
+    }
+
+    pub fn has_any(&self, places: Range<u64>) -> bool {
+        self.places.range(places).next().is_some()
     }
 
     pub fn holds_back(&mut self, item: &Item, is_wanted: impl Fn(&ChainKey) -> bool) -> bool {

@@ -18,7 +18,7 @@ use flotilla_engine::{LeftOut, Order, Outcome};
 use flotilla_protocol::{Batch, FRAME_DROPPED, Places, RedoSource, Refusal, Transaction};
 use flotilla_view::ChainKey;
 use foldhash::HashSet;
-use std::{collections::VecDeque, hint::black_box, sync::Arc, time::Instant};
+use std::{collections::VecDeque, hint::black_box, ops::Range, sync::Arc, time::Instant};
 
 /// The most transactions, and signed bytes, that are offered for one frame. A large frame costs every node
 /// less for each transaction, and nobody is waiting for any one of these.
@@ -72,6 +72,19 @@ pub struct Offer {
     items: Vec<Item>,
 }
 
+impl Offer {
+    /// The place of each of its transactions.
+    pub(super) fn places(&self) -> Vec<u64> {
+        self.items.iter().filter(|item| item.transaction.is_some()).map(|item| item.place).collect()
+    }
+
+    /// Notes the account that the transaction at a place waits for.
+    pub(super) fn note_awaited(&mut self, place: u64, account: ChainKey) {
+        let index = self.items.partition_point(|item| item.place < place);
+        self.items[index].awaits = Some(account);
+    }
+}
+
 pub struct Settled {
     pub batch: Batch,
     /// How many places it deals with, and those of them beyond the cursor.
@@ -104,13 +117,17 @@ impl RedoQueue {
 
     /// The first place that is still owed, whether or not the log has committed those before it.
     pub fn cursor(&self) -> u64 {
-        self.pass.first_place.map_or(self.next_place(), |first| first.min(self.next_place()))
+        self.pass.first_place().map_or(self.next_place(), |first| first.min(self.next_place()))
     }
 
     /// Every place before this one is dealt with, or has stepped out.
     pub fn next_place(&self) -> u64 {
         let unloaded = if self.loaded < self.owed { self.loaded_to } else { self.total };
         self.coming.front().map_or(unloaded, |next| next.place)
+    }
+
+    pub(super) fn has_stepped_out(&self, places: Range<u64>) -> bool {
+        self.pass.has_any(places)
     }
 
     pub fn is_finished(&self) -> bool {
@@ -216,13 +233,15 @@ impl RedoQueue {
         costly.for_each(|(effort, _)| effort.prove_costly(self.moment));
     }
 
-    /// The next transactions before the place `end`. `is_wanted` says whether a key is on its way.
+    /// The next transactions before the place `end`. `is_wanted` says whether a key is on its way, and `created_in`
+    /// which places may yet give an account its code.
     pub fn offer(
         &mut self,
         phase: Phase,
         end: u64,
         now: Instant,
         is_wanted: impl Fn(&ChainKey) -> bool,
+        created_in: impl Fn(&ChainKey) -> Option<Range<u64>>,
     ) -> Offer {
         let seeks_invalid = self.pass.items.is_empty() && std::mem::take(&mut self.has_met_invalid);
         let may_step_out = !self.is_in_order(phase, now) && !seeks_invalid;
@@ -236,7 +255,9 @@ impl RedoQueue {
         while items.len() < most
             && let Some(item) = self.coming.pop_front_if(|next| next.place < end)
         {
-            if may_step_out && self.pass.holds_back(&item, &is_wanted) {
+            let awaits =
+                item.awaits.as_ref().and_then(&created_in).is_some_and(|frame| self.pass.has_any(frame));
+            if may_step_out && (awaits || self.pass.holds_back(&item, &is_wanted)) {
                 self.step_out(item);
                 continue;
             }
@@ -278,7 +299,7 @@ impl RedoQueue {
                 }
                 (Some(transaction), Some(verdict)) => {
                     let is_oldest =
-                        stayed.is_empty() && self.pass.first_place.is_none_or(|first| item.place < first);
+                        stayed.is_empty() && self.pass.first_place().is_none_or(|first| item.place < first);
                     if !is_final(&verdict, is_oldest) {
                         self.has_met_invalid |= offer.may_step_out && !verdict.will_return();
                         let is_turn = waiting.insert(transaction.signer) && has_turn;

@@ -5,12 +5,14 @@ use crate::{digest, pending::Sender};
 use alloy_primitives::{Address, Bytes};
 use flotilla_protocol::{Chain, SurveyedPart, Transaction, authorizations};
 use flotilla_signatures::{addresses, recover_keys};
+use std::ops::Range;
 
 /// Each item has the cursor by which its source is dealt with.
 #[derive(Default)]
 pub struct Survey {
     pub claims: Vec<(Sender, Claim)>,
-    pub contracts: Vec<((Chain, Address), u64)>,
+    /// With the places of the frame that wrote each.
+    pub contracts: Vec<((Chain, Address), Range<u64>)>,
     /// Finding out who signed authorizations can be nearly all of the work, so the caller shares that out.
     pub sponsored: Vec<Sponsored>,
 }
@@ -25,7 +27,8 @@ pub struct Sponsored {
 impl Survey {
     pub fn of(sources: &[Source]) -> Self {
         let mut survey = Self::default();
-        for Source { start, content } in sources.chunk_by(Source::shares_frame).flat_map(<[_]>::last) {
+        for run in sources.chunk_by(Source::shares_frame) {
+            let Source { start, content } = &run[run.len() - 1];
             match content {
                 Content::Competing(raw) => {
                     let claim =
@@ -33,19 +36,25 @@ impl Survey {
                     survey.claims.extend(Transaction::recover(raw.clone()).map(claim))
                 }
                 Content::Abandoned(frame, places) => {
-                    let until = start + places.end - places.start;
-                    digest::surveyed(frame).into_iter().for_each(|part| survey.add(part, until));
+                    let places = run[0].start.min(start.saturating_sub(places.start))
+                        ..start + places.end - places.start;
+                    digest::surveyed(frame).into_iter().for_each(|part| survey.add(part, &places));
                 }
             }
         }
         survey
     }
 
-    fn add(&mut self, SurveyedPart { chain, senders, sponsored, contracts }: SurveyedPart, until: u64) {
+    fn add(
+        &mut self,
+        SurveyedPart { chain, senders, sponsored, contracts }: SurveyedPart,
+        places: &Range<u64>,
+    ) {
+        let until = places.end;
         self.claims.extend(
             senders.into_iter().map(|(signer, nonce, _)| Claim::of((chain, signer), nonce, false, until)),
         );
-        self.contracts.extend(contracts.into_iter().map(|address| ((chain, address), until)));
+        self.contracts.extend(contracts.into_iter().map(|address| ((chain, address), places.clone())));
         self.sponsored.extend(sponsored.into_iter().map(|raw| Sponsored { home: chain, raw, until }));
     }
 

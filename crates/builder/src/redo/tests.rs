@@ -414,7 +414,7 @@ fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
     queue.extend(chunk, u64::MAX);
     let (mut listed, now) = (0, Instant::now());
     while !queue.is_finished() {
-        let offer = queue.offer(Phase::InOrder, u64::MAX, now, |_| false);
+        let offer = queue.offer(Phase::InOrder, u64::MAX, now, |_| false, |_| None);
         let part =
             queue.settle(offer, Default::default(), now, &mut Vec::new()).batch.into_parts(0).remove(0);
         listed += part.encode().1.decode().unwrap().dropped.len();

@@ -3,69 +3,117 @@
 //! A call to an account with no code succeeds, and leaves its value there. So one that passed a revoked deployment, or
 //! the opening of a proxy, would have a receipt for what it never did. A hidden account makes it wait, as a cold one does.
 
-use super::Claims;
+use super::{Claims, RedoQueue, claims::Creation, queue::Offer};
 use flotilla_engine::{LeftOut, Outcome};
-use flotilla_protocol::{Batch, Chain, Key, Overload, StateReader, Value};
+use flotilla_protocol::{Chain, Key, Overload, StateReader, Value};
 use flotilla_view::{ChainKey, View};
-use std::time::Duration;
+use foldhash::HashSet;
+use std::{ops::Range, time::Duration};
 
+/// Hiding an account can hold up the creation of another. After so many runs of one offer, all are hidden.
+const MOST_RUNS: usize = 8;
+
+#[derive(Clone, Copy)]
 pub struct Veil<'a> {
-    pub view: &'a View,
+    view: &'a View,
     /// With the first place that is owed. Without them it hides nothing.
-    pub redo: Option<(&'a Claims, u64)>,
+    redo: Option<(&'a Claims, u64)>,
+    /// It hides no others.
+    only: Option<&'a HashSet<ChainKey>>,
 }
 
-impl Veil<'_> {
+impl<'a> Veil<'a> {
+    pub fn new(view: &'a View, redo: Option<(&'a Claims, u64)>) -> Self {
+        Self { view, redo, only: None }
+    }
+
     /// If it hides any of these keys, the cursor by which it no longer will.
     pub fn hides_until(&self, keys: &[ChainKey]) -> Option<u64> {
-        self.redo?;
-        keys.iter().filter_map(|(chain, key)| self.until(*chain, key, &self.view.get(*chain, key)?)).max()
+        keys.iter().filter_map(|key| Some(self.hidden(key)?.until)).max()
     }
 
-    fn until(&self, chain: Chain, key: &Key, value: &Value) -> Option<u64> {
-        let ((claims, cursor), Key::Account(address)) = (self.redo?, key) else { return None };
-        value
-            .as_account()
-            .code_hash
-            .is_none()
-            .then(|| claims.code_by(chain, *address))?
-            .filter(|until| cursor < *until)
+    /// If it hides this account, the places of the frame that created it.
+    pub fn created_in(&self, key: &ChainKey) -> Option<Range<u64>> {
+        Some(self.hidden(key)?.frame.clone())
     }
 
-    /// Whether a batch that saw the hidden accounts did more with one than give it its code.
-    pub fn is_breached_by(&self, batch: &Batch) -> bool {
-        batch.changes.iter().any(|(&chain, changes)| {
-            let hidden =
-                |key: &Key| self.view.get(chain, key).filter(|value| self.until(chain, key, value).is_some());
-            let is_misused = |(key, after): &(Key, Value)| {
-                hidden(key).is_some_and(|before| {
-                    let (before, after) = (before.as_account(), after.as_account());
-                    after.code_hash.is_none() || after.balance != before.balance
-                })
-            };
-            changes.reads.iter().any(|key| hidden(key).is_some()) || changes.writes.iter().any(is_misused)
-        })
+    fn hidden(&self, key: &ChainKey) -> Option<&'a Creation> {
+        let ((claims, cursor), (chain, Key::Account(address))) = (self.redo?, key) else { return None };
+        let creation = claims.creation(*chain, *address).filter(|it| cursor < it.until)?;
+        let has_code = self.view.get(*chain, &key.1)?.as_account().code_hash.is_some();
+        (!has_code && self.only.is_none_or(|only| only.contains(key))).then_some(creation)
     }
 
-    /// No fetch would help those that missed a hidden account. A redo tries what is refused like this again, in order.
-    pub fn defer(&self, outcome: &mut Outcome) {
-        for (_, verdict) in &mut outcome.left_out {
-            if matches!(verdict, LeftOut::Missing(keys) if self.hides_until(keys).is_some()) {
-                *verdict = LeftOut::Refused(Overload::RedoStalled.retry_in(Duration::ZERO));
+    /// Executes a redo's own offer. Deployments must see their accounts, so it hides only those that a run reached too soon.
+    pub fn execute(
+        &self,
+        queue: &RedoQueue,
+        offer: &mut Offer,
+        mut execute: impl FnMut(&Veil, &Offer) -> Outcome,
+    ) -> Outcome {
+        let mut outcome = execute(&Self::new(self.view, None), offer);
+        if !offer.may_step_out {
+            return outcome;
+        }
+        let (places, mut hidden) = (offer.places(), HashSet::default());
+        for runs in 1..=MOST_RUNS {
+            let early = self.reached_early(queue, &places, &outcome);
+            if early.is_empty() {
+                break;
+            }
+            hidden.extend(early);
+            let veil = Veil { only: (runs < MOST_RUNS).then_some(&hidden), ..*self };
+            let before = std::mem::replace(&mut outcome, execute(&veil, offer)).left_out;
+            for (index, verdict) in &mut outcome.left_out {
+                let LeftOut::Missing(keys) = verdict else { continue };
+                let Some((key, creation)) = keys.iter().find_map(|key| Some((*key, veil.hidden(key)?)))
+                else {
+                    continue;
+                };
+                if creation.frame.end <= places[*index] {
+                    offer.note_awaited(places[*index], key);
+                }
+                // No fetch would help with that account, but its creator may need other keys.
+                *verdict = match before.binary_search_by_key(index, |it| it.0).map(|at| &before[at].1) {
+                    Ok(cold @ LeftOut::Missing(_)) => cold.clone(),
+                    _ => LeftOut::Refused(Overload::RedoStalled.retry_in(Duration::ZERO)),
+                };
             }
         }
+        outcome
+    }
+
+    /// The hidden accounts that a batch reached, though it may have passed their creation. `places` are the offer's.
+    fn reached_early(&self, queue: &RedoQueue, places: &[u64], outcome: &Outcome) -> Vec<ChainKey> {
+        let left_out = Vec::from_iter(outcome.left_out.iter().map(|(index, _)| places[*index]));
+        let count = |sorted: &[u64], range: &Range<u64>| {
+            sorted.partition_point(|it| *it < range.end) - sorted.partition_point(|it| *it < range.start)
+        };
+        let is_passed = |range: Range<u64>| count(&left_out, &range) > 0 || queue.has_stepped_out(range);
+        let is_early = |key: &ChainKey, after: Option<&Value>| {
+            let Some(Creation { frame, until }) = self.hidden(key) else { return false };
+            if after.is_some_and(|after| after.as_account().code_hash.is_some()) {
+                // A transaction of another frame has taken the address.
+                count(places, frame) == count(&left_out, frame) && is_passed(frame.clone())
+            } else {
+                is_passed(frame.start..*until)
+            }
+        };
+        let reached = outcome.batch.changes.iter().flat_map(|(&chain, changes)| {
+            let reads = changes.reads.iter().map(move |key| ((chain, *key), None));
+            reads.chain(changes.writes.iter().map(move |(key, after)| ((chain, *key), Some(after))))
+        });
+        reached.filter(|(key, after)| is_early(key, *after)).map(|(key, _)| key).collect()
     }
 }
 
 impl StateReader for Veil<'_> {
     #[inline]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        let value = self.view.get(chain, key);
-        if self.redo.is_none() {
-            value
-        } else {
-            value.filter(|value| self.until(chain, key, value).is_none())
+        if self.redo.is_some() && self.hidden(&(chain, *key)).is_some() {
+            return None;
         }
+        self.view.get(chain, key)
     }
 
     fn prefetch(&self, keys: &[ChainKey]) {

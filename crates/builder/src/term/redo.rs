@@ -105,7 +105,7 @@ impl Term {
 
     /// The state as whatever passes the redo may see it.
     pub(super) fn veil<'a>(&'a self, view: &'a View) -> Veil<'a> {
-        Veil { view, redo: self.run.redo.as_ref().map(|redo| (self.pool.claims(), redo.queue.cursor())) }
+        Veil::new(view, self.run.redo.as_ref().map(|redo| (self.pool.claims(), redo.queue.cursor())))
     }
 
     pub fn redo_loaded(&mut self, head: &mut Head, mut chunk: Chunk, now: Instant) {
@@ -191,21 +191,16 @@ impl Term {
         let phase = redo.phase();
         let Redoing { queue, times, retry_at, moved_at, failing, .. } = redo;
         queue.prepare(phase, now, |trials| burn_over(head, env, trials));
-        let veil = Veil { view: &head.view, redo: Some((self.pool.claims(), queue.cursor())) };
-        let offer = queue.offer(phase, times.end_of(env.timestamp), now, |key| head.cold.is_wanted(key));
+        let veil = Veil::new(&head.view, Some((self.pool.claims(), queue.cursor())));
+        let (end, is_wanted) = (times.end_of(env.timestamp), |key: &_| head.cold.is_wanted(key));
+        let mut offer = queue.offer(phase, end, now, is_wanted, |key| veil.created_in(key));
         let limits = Limits { order: offer.order, ..limits };
-        let mut execute = |state: &Veil| {
+        let outcome = veil.execute(queue, &mut offer, |state, offer| {
             let mut outcome =
                 executor.execute(state, env, &offer.transactions, limits, queue.after_invalid_record);
             refuse_orphans(&head.view, &offer.transactions, &mut outcome);
-            state.defer(&mut outcome);
             outcome
-        };
-        // The deployments themselves must see their accounts.
-        let mut outcome = execute(&Veil { redo: None, ..veil });
-        if offer.may_step_out && veil.is_breached_by(&outcome.batch) {
-            outcome = execute(&veil);
-        }
+        });
         let (load, mut garbage) = (outcome.load, Vec::new());
         let Settled { batch, places, ahead, missing, holds } =
             queue.settle(offer, outcome, now, &mut garbage);

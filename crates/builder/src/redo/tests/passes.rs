@@ -27,6 +27,16 @@ const BURNER: Address = Address::repeat_byte(0xc3);
 static BURN: LazyLock<Bytes> = LazyLock::new(|| {
     [&hex!("5b5a620aae60105f5733")[..], &hex!("8054015f5260205f20").repeat(40)].concat().into()
 });
+/// Creates a contract whose code is [`STOP`], at an address that follows from its nonce.
+const FACTORY: Address = Address::repeat_byte(0xc4);
+const MAKE: Bytes = bytes!("6360015ff35f526004601c5ff0");
+const STOP: Bytes = bytes!("00");
+/// A user whose account delegates to one with no code.
+const DELEGATOR: u8 = 252;
+static DELEGATING: LazyLock<Address> = LazyLock::new(|| address(DELEGATOR));
+const DELEGATION: Bytes = bytes!("ef0100" "0808080808080808080808080808080808080808");
+/// What [`sign_sponsored`] changes that to.
+const SPONSORED: Bytes = bytes!("ef0100" "0707070707070707070707070707070707070707");
 /// The user with no coin.
 const PAYEE: u8 = 4;
 
@@ -37,12 +47,16 @@ fn state(key: &Key) -> Value {
         Key::Account(READER) => Value::account(contract(&READ)),
         Key::Account(LOTTERY) => Value::account(contract(&DRAW)),
         Key::Account(BURNER) => Value::account(contract(&BURN)),
+        Key::Account(FACTORY) => Value::account(contract(&MAKE)),
+        Key::Account(who) if who == *DELEGATING => Value::account(contract(&DELEGATION)),
         Key::Account(who) if who == address(PAYEE) => Value::Absent,
         Key::Account(_) => rich(),
-        Key::Code(hash) => [CHASE, READ, DRAW, BURN.clone()]
-            .into_iter()
-            .find(|it| keccak256(it) == hash)
-            .map_or(Value::Absent, Value::Code),
+        Key::Code(hash) => Value::Code(
+            [CHASE, READ, DRAW, BURN.clone(), MAKE, STOP, DELEGATION, SPONSORED]
+                .into_iter()
+                .find(|it| keccak256(it) == hash)
+                .unwrap(),
+        ),
         Key::Storage(CHASER | READER | LOTTERY | BURNER, slot) => Value::Word(slot | U256::ONE),
         Key::Storage(..) => Value::Absent,
     }
