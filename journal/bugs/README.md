@@ -175,6 +175,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N174: `eth_getLogs` times out on a slow archive (open)](N174-logs-from-a-slow-archive.md)
 - [N220: a restarted gateway did not announce the resend of a dropped transaction](N220-resend-not-announced.md)
 - [N221: a payment passed the redo of its contract's deployment](N221-payment-passes-deployment.md)
+- [N222: the fix for N221 held up unrelated deployments](N222-unrelated-deployments-held.md)
+- [N223: a redo gave a factory's address to another owner](N223-factory-address.md)
+- [N224: calls pass a revoked change of delegate, or a proxy's first `open`](N224-changed-delegate.md)
 - [N156: a call on one chain made another's block untraceable](N156-block-trace-blinded.md)
 - [N230: some methods ignored surplus arguments](N230-surplus-arguments.md)
 - [N154: the manual's way back from an upgrade did not work for `up`](N154-way-back.md)
