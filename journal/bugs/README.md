@@ -232,5 +232,5 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N236: after a restore a gateway briefly called a final payment not final](N236-answers-before-restored-finality.md)
 - [N237: ethers confirmed two payments for one, if a reorg dropped the first](N237-dropped-send-frees-its-nonce.md)
 - [N238: the `pending` nonce ignored an authorization if its sponsor had an earlier send in flight](N238-sponsor-with-an-earlier-send.md)
-- [N239: one client's long cold walks slow another's call (open)](N239-one-client-takes-every-room.md)
+- [N239: one client's long cold walks slow another's call (fixed in part)](N239-one-client-takes-every-room.md)
 - [N250: a gateway that only sends closes connections for large replies (open)](N250-relayed-replies-evict.md)

@@ -70,6 +70,8 @@ pub const CONCURRENT_READS: usize = 16_384;
 pub const CLIENT_READS: usize = 1_024;
 /// Those of them that may be with the workers at once.
 pub const CLIENT_JOBS: usize = 16;
+/// How many of its calls may be suspended at once. There is memory for fifteen, so some is left for other connections.
+pub const CLIENT_SUSPENDED: usize = 12;
 /// Searches of the history that one connection's sends may have under way.
 pub const CLIENT_LOOKUPS: usize = 512;
 pub const READ_TIMEOUT: Duration = Duration::from_secs(20);

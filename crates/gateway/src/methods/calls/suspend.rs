@@ -15,7 +15,10 @@ use flotilla_view::ChainKey;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use std::{panic::resume_unwind, sync::Arc, thread, time::Duration};
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::{Notify, OwnedSemaphorePermit},
+    time::timeout,
+};
 
 /// What such a call counts as: a machine, and the memory of all the frames that the gas cap can buy.
 const BYTES: usize = 32 << 20;
@@ -25,27 +28,31 @@ const BYTES: usize = 32 << 20;
 pub struct Suspended(Arc<Notify>);
 
 pub struct Room {
-    charge: Charge,
+    held: Option<(Charge, OwnedSemaphorePermit)>,
     ended: Arc<Notify>,
 }
 
 impl Suspended {
-    /// If other suspended calls have the spare memory, a call waits for one to end, but no longer than it has `spent`
-    /// running. If all such calls went on at full speed, they would leave the suspended ones no turns.
+    /// If other suspended calls have the spare memory or its connection's share, a call waits for one to end, but no
+    /// longer than it has `spent` running. If all such calls went on at full speed, they would leave the suspended ones no turns.
     pub async fn room(&self, spent: Duration) -> Option<Room> {
-        let spare = || Connection::current().charge_if_spare(BYTES);
-        let mut charge = spare();
-        if charge.is_none() && Arc::strong_count(&self.0) > 1 {
+        let connection = Connection::current();
+        let spare = || {
+            let share = connection.suspended().try_acquire_owned().ok()?;
+            Some((connection.charge_if_spare(BYTES)?, share))
+        };
+        let mut held = spare();
+        if held.is_none() && Arc::strong_count(&self.0) > 1 {
             _ = timeout(spent, self.0.notified()).await;
-            charge = spare();
+            held = spare();
         }
-        Some(Room { charge: charge?, ended: self.0.clone() })
+        Some(Room { held: Some(held?), ended: self.0.clone() })
     }
 }
 
 impl Drop for Room {
     fn drop(&mut self) {
-        self.charge.resize(0);
+        self.held = None;
         self.ended.notify_one();
     }
 }
@@ -124,14 +131,26 @@ mod tests {
         connection.scope(check).await;
     }
 
+    /// Whether another address gets a room once this many connections have taken all that they can.
+    async fn has_room_beside(connections: usize) -> bool {
+        let (clients, suspended) = (crate::rpc::clients(), Suspended::default());
+        let connect = |host| clients.admit([10, 0, 0, host].into()).unwrap();
+        let (room, mut rooms) = (|| suspended.room(Duration::from_secs(1)), Vec::new());
+        for _ in 0..connections {
+            connect(1).scope(async { rooms.extend(iter::from_fn(|| room().now_or_never()?)) }).await;
+        }
+        assert!(!rooms.is_empty());
+        connect(2).scope(room()).await.is_some()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_connections_walks_leave_room_for_anothers() {
+        assert!(has_room_beside(1).await);
+    }
+
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "N239:")]
-    async fn known_n239_one_clients_walks_leave_room_for_anothers() {
-        let (clients, suspended) = (crate::rpc::clients(), Suspended::default());
-        let [busy, other] = [1, 2].map(|host| clients.admit([10, 0, 0, host].into()).unwrap());
-        let room = || suspended.room(Duration::from_secs(1));
-        let rooms = busy.scope(async { Vec::from_iter(iter::from_fn(|| room().now_or_never()?)) }).await;
-        assert!(!rooms.is_empty());
-        assert!(other.scope(room()).await.is_some(), "N239: it waited, and got none");
+    async fn known_n239_two_connections_walks_leave_room_for_anothers() {
+        assert!(has_room_beside(2).await, "N239: it waited, and got none");
     }
 }
