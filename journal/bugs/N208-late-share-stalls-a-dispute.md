@@ -5,6 +5,6 @@
 **Cause.** The ledger took any post of every chain for a replay of the whole record. A verifier's share can be every chain, and proves nothing about how they fit together.
 Arriving after the dispute began, it marked that verifier as having judged, so a second opinion never came.
 
-**Fix.** Shares go in a command of their own, `Share`. Old entries apply as before.
+**Fix.** Shares go in a command of their own, `Share`. Old entries apply as before, so a dispute that is stuck at the upgrade needs a reorg by hand, as the changelog says.
 
 **Test.** `a_late_share_of_every_chain_is_no_opinion_of_the_whole_record`. **Cost.** In a dispute, a verifier that had every chain replays the record once more.

@@ -210,6 +210,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N208: with two verifiers, a late verdict stalled a dispute for good](N208-late-share-stalls-a-dispute.md)
 - [N99: a builder that reached only the log's leader kept its epoch for over 3 s](N99-builder-reaches-only-the-leader.md)
 - [K12: two wrong voter clocks moved time ahead for good (fixed in part)](K12-two-wrong-clocks.md)
+- [N209: one wrong clock kept timestamps stale with no limit](N209-one-clock-holds-time-back.md)
+- [N210: a restored log forgot a revocation that late chain nodes remembered](N210-revocations-from-late-chain-nodes.md)
+- [N211: a chain node could not be copied while its index was doubted](N211-doubted-index-blocks-a-copy.md)
 - [N216: one unanswered upload on each log node stopped archiving for an hour](N216-unanswered-upload.md)
 - [N217: `verify --gateway` called an honest record invalid after a reorg](N217-verify-across-a-reorg.md)
 - [N192: a chain node's start deleted the last copy of final slots](N192-start-deletes-last-copy.md)

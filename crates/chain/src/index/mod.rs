@@ -52,7 +52,7 @@ impl Manifest {
         self.runs.iter().flatten().flat_map(|run| &run.0)
     }
 
-    /// Fails if it must not be used or passed on.
+    /// Fails if it must not be used.
     pub fn check_trusted(&self) -> Result<(), ShardError> {
         let cause = "its old index may be from before a restore, and is being rebuilt from the records";
         if self.is_doubted { Err(ShardError::Failed(cause.into())) } else { Ok(()) }

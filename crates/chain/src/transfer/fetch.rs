@@ -84,7 +84,9 @@ impl Job<'_> {
         let (started, slot, mut manifests) = (Instant::now(), sources.slot, BTreeMap::new());
         tracing::info!(slot, sources = ?sources.names(), "copying shards");
         for (&shard, copies) in &sources.shards {
-            manifests.insert(shard, copies.persist(|| copies.ask_any(GetManifest(shard))).await?);
+            let (mut manifest, is_doubted) = copies.persist(|| copies.ask_any(GetManifest(shard))).await?;
+            manifest.is_doubted = is_doubted;
+            manifests.insert(shard, manifest);
         }
         let ledger = self.load(sources, Some(sources), slot, manifests).await?;
         tracing::info!(slot, seconds = started.elapsed().as_secs_f64(), "copied every shard");

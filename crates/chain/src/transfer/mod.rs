@@ -68,10 +68,10 @@ struct Slice {
 }
 request!(Slice, "chain.slice", Reply<Piece>);
 
-/// Asks which objects in the archive have a shard's old index.
+/// Asks which objects in the archive have a shard's old index, and whether that is doubted.
 #[derive(Serialize, Deserialize)]
 struct GetManifest(Shard);
-request!(GetManifest, "chain.manifest", Reply<Manifest>);
+request!(GetManifest, "chain.manifest", Reply<(Manifest, bool)>);
 
 pub struct Job<'a> {
     keeper: &'a Keeper,

@@ -33,7 +33,8 @@ pub fn add_routes(router: Router, service: Service, alarm: Alarm) -> Router {
         .route(move |GetManifest(shard)| {
             let manifest = |stored: Arc<Stored>| {
                 let manifest = stored.history.manifest(shard).within(shard);
-                stored.tablets(shard, stored.slot).and(manifest.check_trusted()).map(|()| manifest)
+                let is_doubted = manifest.is_doubted;
+                stored.tablets(shard, stored.slot).map(|_| (manifest, is_doubted))
             };
             std::future::ready(indexed.newest().and_then(manifest))
         })

@@ -451,6 +451,30 @@ async fn an_earlier_releases_index_is_rebuilt_before_it_answers_only_if_it_reach
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_index_is_doubted_is_copied_with_the_doubt() {
+    let mut rig = Rig::with(None, Some(4)).await;
+    rig.advance(6).await;
+    rig.restore_log().await;
+    rig.start("whole", GENESIS).await;
+    rig.stop_once_indexed().await;
+    rig.age_manifests("whole", true);
+    // So the index is never rebuilt, and only `whole` has the state.
+    fs::remove_file(rig.archived().join(format!("{:012}.record", 1))).unwrap();
+    for snapshot in all_shards().into_iter().flat_map(|shard| rig.snapshots(shard)) {
+        fs::remove_file(snapshot).unwrap();
+    }
+    rig.start("whole", GENESIS).await;
+    for _ in 0..2 {
+        rig.start("left", Filled(0)).await;
+        let last = rig.wait_for_final("left").await;
+        let unknown = Locate(vec![Sought::new(all_shards()[0].chain, Default::default(), last)]);
+        let refusal = rig.ask("left", unknown).await.unwrap_err().to_string();
+        assert!(refusal.contains("before a restore"), "{refusal}");
+        rig.stop("left").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_keeps_a_shard_whose_new_holder_is_behind_it() {
     let (all, mut rig) = (all_shards(), Rig::started(&["whole", "left"], 8).await);
     let stale =

@@ -1,7 +1,8 @@
 //! Which clocks to believe. No I/O.
 //!
 //! Timestamps never go back, so a jump ahead would last. A clock is *sound* while it has agreed with the network's
-//! time and has not been set since, as its own node's monotonic clock shows. Sound clocks outvote any number of others.
+//! time and has not been set since, as its own node's monotonic clock shows. Sound clocks on two machines
+//! outvote any number of others. One alone does not: it may be the only clock that has not been corrected.
 
 use flotilla_net::ClockReading;
 use std::{
@@ -17,8 +18,6 @@ const AGREEMENT_MS: i64 = AGREEMENT.as_millis() as i64;
 pub(super) struct Sample {
     pub name: String,
     pub machine: String,
-    /// Whether that is the machine which judges.
-    pub is_local: bool,
     pub reading: ClockReading,
 }
 
@@ -43,24 +42,25 @@ pub(super) struct Clocks(BTreeMap<String, Past>);
 impl Clocks {
     /// The time by the voters' clocks and this node's, unless they leave a doubt.
     pub fn judge(&self, samples: &[Sample], has_every_voter: bool) -> Option<Duration> {
+        let are_unanimous = |time: &Duration| samples.iter().all(|sample| sample.agrees_with(*time));
         if self.0.is_empty() {
-            let are_unanimous = |time: &Duration| samples.iter().all(|sample| sample.agrees_with(*time));
             return majority(samples).filter(|time| has_every_voter && are_unanimous(time));
         }
-        let sound = Vec::from_iter(samples.iter().filter(|sample| self.is_sound(sample)));
-        // A paused machine's clocks all stop, so it may have slept through the others' restarts.
-        let restarted = samples.iter().filter(|sample| !sample.is_local && self.past(sample).is_none());
-        let may_have_slept = sound.iter().all(|sample| sample.is_local) && restarted.count() > 1;
-        majority(sound).filter(|_| !may_have_slept)
+        let backers = |time: Duration| machines(samples.iter().filter(|sample| sample.agrees_with(time)));
+        self.sound_time(samples).filter(|time| are_unanimous(time) || backers(*time) > 1)
     }
 
-    /// The time by every clock that can be heard: that of most machines, unless all of those were set ahead of another.
-    pub fn judge_afresh(&self, samples: &[Sample]) -> Option<Duration> {
-        let time = majority(samples)?;
-        let (backers, others): (Vec<_>, Vec<_>) = samples.iter().partition(|sample| sample.agrees_with(time));
-        let is_leap = backers.iter().all(|sample| self.stepped_ms(sample) > AGREEMENT_MS)
-            && others.iter().any(|sample| sample.reading.now < time);
-        (!is_leap).then_some(time)
+    /// The time by every clock that can be heard: that of most machines, or else of the sound clocks.
+    /// Machines that were set ahead of another count only if they are at least half of `all_machines`.
+    pub fn judge_afresh(&self, samples: &[Sample], all_machines: usize) -> Option<Duration> {
+        let is_doubtful_leap = |time: Duration| {
+            let (backers, others): (Vec<_>, Vec<_>) =
+                samples.iter().partition(|sample| sample.agrees_with(time));
+            backers.iter().all(|sample| self.stepped_ms(sample) > AGREEMENT_MS)
+                && others.iter().any(|sample| sample.reading.now < time)
+                && 2 * machines(backers) < all_machines
+        };
+        majority(samples).filter(|time| !is_doubtful_leap(*time)).or_else(|| self.sound_time(samples))
     }
 
     /// Remembers which clocks agree with the `time` that was taken.
@@ -84,6 +84,10 @@ impl Clocks {
         }
     }
 
+    fn sound_time(&self, samples: &[Sample]) -> Option<Duration> {
+        majority(samples.iter().filter(|sample| self.is_sound(sample)))
+    }
+
     fn past(&self, sample: &Sample) -> Option<Past> {
         self.0.get(&sample.name).copied().filter(|past| past.started == sample.reading.started)
     }
@@ -97,6 +101,10 @@ impl Clocks {
         self.past(sample).is_some_and(|past| past.agreed)
             && self.stepped_ms(sample).saturating_abs() <= AGREEMENT_MS
     }
+}
+
+fn machines<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> usize {
+    BTreeSet::from_iter(samples.into_iter().map(|sample| &sample.machine)).len()
 }
 
 /// The median of the machines' clocks, if most of them agree with it.
@@ -144,12 +152,15 @@ mod tests {
         Clock { error, stepped: 0, run: 1 }
     }
 
-    /// How wrong the time is that gets taken. Each clock has a machine. Three are voters', and the first is local.
+    /// How wrong the time is that gets taken. Each clock has a machine. Three are voters', and all answer.
     fn error(clocks: &mut Clocks, shown: &[Clock]) -> Option<i64> {
+        error_among(clocks, shown, shown.len())
+    }
+
+    fn error_among(clocks: &mut Clocks, shown: &[Clock], machines: usize) -> Option<i64> {
         let sample = |(place, clock): (usize, &Clock)| Sample {
             name: place.to_string(),
             machine: place.to_string(),
-            is_local: place == 0,
             reading: ClockReading {
                 now: Duration::from_secs((NOW + clock.error) as u64),
                 started: Duration::from_secs(clock.run),
@@ -157,7 +168,7 @@ mod tests {
             },
         };
         let samples = Vec::from_iter(shown.iter().enumerate().map(sample));
-        let time = clocks.judge(&samples[..3], true).or_else(|| clocks.judge_afresh(&samples))?;
+        let time = clocks.judge(&samples[..3], true).or_else(|| clocks.judge_afresh(&samples, machines))?;
         clocks.note(&samples[..3], time);
         Some(time.as_secs() as i64 - NOW)
     }
@@ -169,9 +180,9 @@ mod tests {
     }
 
     #[test]
-    fn one_sound_clock_outvotes_two_that_were_set_even_once_their_nodes_restart() {
+    fn two_right_machines_outvote_two_voters_that_were_set_even_once_their_nodes_restart() {
         for (sound, off) in (0..3).flat_map(|sound| [(sound, DAY), (sound, -DAY)]) {
-            let (mut clocks, mut shown) = (running(), [set(off); 3]);
+            let (mut clocks, mut shown) = (running(), [set(off), set(off), set(off), RIGHT]);
             shown[sound] = RIGHT;
             for next in [1, 2] {
                 assert_eq!(error(&mut clocks, &shown), Some(0));
@@ -184,15 +195,33 @@ mod tests {
     #[test]
     fn small_steps_add_up() {
         let mut clocks = running();
-        let errors = [1, 2, 3, 4, 5].map(|off| error(&mut clocks, &[RIGHT, set(off), set(off)]).unwrap());
+        let errors =
+            [1, 2, 3, 4, 5].map(|off| error(&mut clocks, &[RIGHT, set(off), set(off), RIGHT]).unwrap());
         assert_eq!(errors, [1, 2, 0, 0, 0]);
     }
 
     #[test]
-    fn time_jumps_only_once_every_clock_has() {
-        let mut clocks = running();
-        assert_eq!(error(&mut clocks, &[set(DAY), set(DAY), set(DAY), RIGHT]), None);
-        assert_eq!(error(&mut clocks, &[set(DAY); 4]), Some(DAY));
+    fn one_clock_does_not_hold_back_the_correction_of_all_others() {
+        for (machines, wrong) in (3..6).flat_map(|machines| (0..machines).map(move |wrong| (machines, wrong)))
+        {
+            for step in [30, -30] {
+                let mut shown = vec![set(step); machines];
+                shown[wrong] = RIGHT;
+                for mut clocks in [running(), Clocks::default()] {
+                    // The second time, a further machine is down.
+                    for all in [machines, machines + 1] {
+                        assert_eq!(error_among(&mut clocks, &shown, all), Some(step));
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn two_machines_that_were_set_ahead_gain_nothing_from_the_silence_of_others() {
+        let shown = [RIGHT, set(DAY), set(DAY)];
+        assert_eq!(error_among(&mut running(), &shown, 5), Some(0));
+        assert_eq!(error_among(&mut Clocks::default(), &shown, 5), None);
     }
 
     #[test]
@@ -211,7 +240,14 @@ mod tests {
             assert_eq!(at_start(&[wrong, wrong, RIGHT, RIGHT]), None);
             assert_eq!(at_start(&[wrong, wrong, RIGHT, RIGHT, RIGHT]), Some(0));
         }
-        assert_eq!(at_start(&[set(DAY), set(DAY), RIGHT]), None);
+    }
+
+    /// It sees the same if two slow clocks are corrected, and the third is not.
+    #[test]
+    #[should_panic(expected = "K12:")]
+    fn known_k12_two_of_three_machines_that_are_set_ahead_do_not_move_time() {
+        let taken = error(&mut running(), &[RIGHT, set(DAY), set(DAY)]);
+        assert_ne!(taken, Some(DAY), "K12: time moves a day ahead");
     }
 
     /// It sees the same after a stop of a day, if one clock has stood still.

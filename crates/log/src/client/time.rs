@@ -51,8 +51,10 @@ impl Timekeeper {
             Some(time) => time,
             None => {
                 let others = self.read(|node| !node.voter && node.name != self.net.name(), asked).await?;
-                let Some(time) = self.clocks.judge_afresh(&[&samples[..], &others].concat()) else {
-                    let error = TimeError::Disputed(clocks::describe(&[samples, others].concat()));
+                let heard = [&samples[..], &others].concat();
+                let machines = BTreeSet::from_iter(self.cluster.nodes.iter().map(|node| self.machine(node)));
+                let Some(time) = self.clocks.judge_afresh(&heard, machines.len()) else {
+                    let error = TimeError::Disputed(clocks::describe(&heard));
                     tracing::warn!("{error}");
                     sleep(TIMEOUT).await;
                     return Err(error);
@@ -71,16 +73,14 @@ impl Timekeeper {
         wanted: impl Fn(&NodeSpec) -> bool,
         origin: Instant,
     ) -> Result<Vec<Sample>, TimeError> {
-        let (asked, own) = (Instant::now(), self.cluster.node(self.net.name()));
+        let asked = Instant::now();
         let read = async |node: &NodeSpec| {
             let mut reading = match node.name == self.net.name() {
                 true => self.net.clock.read(),
                 false => self.net.peer(node).call(&InspectClock, TIMEOUT).await.ok()?,
             };
             reading.now = reading.now.saturating_sub(origin.elapsed());
-            let machine = self.machine(node);
-            let is_local = own.is_some_and(|own| self.machine(own) == machine);
-            Some(Sample { name: node.name.clone(), machine: machine.into(), is_local, reading })
+            Some(Sample { name: node.name.clone(), machine: self.machine(node).into(), reading })
         };
         let samples = join_all(self.cluster.nodes.iter().filter(|node| wanted(node)).map(read)).await;
         // A node that was paused meanwhile cannot tell how old its answers are.

@@ -107,8 +107,9 @@ impl<'a> Guard<'a> {
             let (newest, revoked) = self.ask_chain_node(holder).await;
             heard.send_modify(|heard| {
                 // A restored log has forgotten them. One node's word could shut every other out.
-                let seconds = if holders.len() == 1 { slice::from_ref(&revoked) } else { &heard.revocations };
-                for second in seconds.iter().filter(|_| !doubts.is_empty()) {
+                let is_sole = holders.len() == 1 && !doubts.is_empty();
+                let seconds = if is_sole { slice::from_ref(&revoked) } else { &heard.revocations };
+                for second in seconds {
                     self.node.net.revoked.add(&revoked.common(second));
                 }
                 heard.revocations.push(revoked);

@@ -4,4 +4,5 @@ mod archive;
 mod basics;
 mod faults;
 mod lineage;
+mod revocations;
 mod support;
