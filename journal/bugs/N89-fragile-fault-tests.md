@@ -19,3 +19,5 @@ Timed alternately on a quiet machine, the old core served 97, 91, 87, 97 and 87%
 to run on for up to 78 ms after `SIGSTOP`, which is time to give the receipt before the reorg. `Node::suspend` now waits until every thread has stopped.
 
 **`heavy_transactions_of_every_kind…` failed on starved cores,** where a long call rightly meets its deadline. It resends such a call once. A first change resent without limit, and a model checker of the tests refused that.
+
+**"A proof gives the values and the root of its own slot" failed on a busy machine.** Three tests before it rebuild state from genesis, and together outlasted the 48 slots that are kept. It now runs before them.

@@ -50,6 +50,28 @@ test("`verify --gateway` replays a slot, whole or on one chain", { skip }, async
   }
 });
 
+// Before the rebuilds, which can outlast the state that is kept.
+test("a proof gives the values and the root of its own slot", async () => {
+  await reached("safe", second);
+  for (const [slot, count] of [[second, "0x4"], [first, "0x2"]]) {
+    const proof = await rpc(2, "flotilla_getProof", far, ["0x0", "0x5"], slot);
+    assert.deepEqual(proof.storage.map((/** @type {any} */ item) => item.value), [count, "0x0"]);
+    assert.deepEqual(openProof(proof), { stateRoot: proof.stateRoot, values: [count, "0x0"] });
+    assert.equal(proof.nonce, "0x1");
+    assert.equal(proof.stateRoot, (await rpc(2, "eth_getBlockByNumber", slot, false)).stateRoot);
+  }
+  const twice = await rpc(2, "flotilla_getProof", far, ["0x0", "0x1", "0x0"], first);
+  assert.deepEqual(openProof(twice), { stateRoot: twice.stateRoot, values: ["0x2", "0x0", "0x2"] });
+  // Among so many, some absent keys end at the leaf of one that is present.
+  for (let round = 0; round < 40; round++) {
+    const keys = Array.from({ length: 64 }, (_, place) => toHex(place === round ? 0 : 64 * round + place + 1));
+    const proof = await rpc(2, "flotilla_getProof", far, keys, first);
+    assert.deepEqual(openProof(proof), { stateRoot: proof.stateRoot, values: keys.map((key) => (key === "0x0" ? "0x2" : "0x0")) });
+  }
+  assert.equal((await failure(2, "flotilla_getProof", far, Array(65).fill("0x0"), first)).code, -32602);
+  assert.match((await failure(2, "flotilla_getProof", far, [], "pending")).message, /not verified yet/);
+});
+
 test("it rebuilds witnesses that the network no longer has", { skip }, async (t) => {
   const pruned = { error: { code: -32000, message: "witnesses are kept from slot 9999" } };
   const { stdout, stderr } = await verify(await tampering(t, (method, reply) => (method === "flotilla_getWitness" ? pruned : reply)));
@@ -98,25 +120,4 @@ test("block 0 has the root from which slot 1 started", async () => {
   const { stateRoot } = await rpc(2, "eth_getBlockByNumber", "0x0", false);
   assert.notEqual(stateRoot, zeroHash);
   assert.equal(stateRoot, (await rpc(2, "flotilla_getSlot", "0x1")).blocks[1].parentStateRoot);
-});
-
-test("a proof gives the values and the root of its own slot", async () => {
-  await reached("safe", second);
-  for (const [slot, count] of [[second, "0x4"], [first, "0x2"]]) {
-    const proof = await rpc(2, "flotilla_getProof", far, ["0x0", "0x5"], slot);
-    assert.deepEqual(proof.storage.map((/** @type {any} */ item) => item.value), [count, "0x0"]);
-    assert.deepEqual(openProof(proof), { stateRoot: proof.stateRoot, values: [count, "0x0"] });
-    assert.equal(proof.nonce, "0x1");
-    assert.equal(proof.stateRoot, (await rpc(2, "eth_getBlockByNumber", slot, false)).stateRoot);
-  }
-  const twice = await rpc(2, "flotilla_getProof", far, ["0x0", "0x1", "0x0"], first);
-  assert.deepEqual(openProof(twice), { stateRoot: twice.stateRoot, values: ["0x2", "0x0", "0x2"] });
-  // Among so many, some absent keys end at the leaf of one that is present.
-  for (let round = 0; round < 40; round++) {
-    const keys = Array.from({ length: 64 }, (_, place) => toHex(place === round ? 0 : 64 * round + place + 1));
-    const proof = await rpc(2, "flotilla_getProof", far, keys, first);
-    assert.deepEqual(openProof(proof), { stateRoot: proof.stateRoot, values: keys.map((key) => (key === "0x0" ? "0x2" : "0x0")) });
-  }
-  assert.equal((await failure(2, "flotilla_getProof", far, Array(65).fill("0x0"), first)).code, -32602);
-  assert.match((await failure(2, "flotilla_getProof", far, [], "pending")).message, /not verified yet/);
 });
