@@ -237,3 +237,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N238: the `pending` nonce ignored an authorization if its sponsor had an earlier send in flight](N238-sponsor-with-an-earlier-send.md)
 - [N239: one client's long cold walks slow another's call (fixed in part)](N239-one-client-takes-every-room.md)
 - [N250: a gateway that only sends closes connections for large replies (open)](N250-relayed-replies-evict.md)
+- [N256: lookups failed just after many slots became final at once](N256-lookups-after-a-burst.md)

@@ -43,8 +43,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// How long a [`Pin`] lasts unless it is repeated.
 const PIN_LAPSE: Duration = Duration::from_secs(60);
-/// How often a job reads snapshots again, a second apart, before it takes a failing one for lost.
-const SNAPSHOT_RETRIES: u32 = 30;
+/// How often a job reads snapshots again, two seconds apart, before it takes a failing one for lost.
+const SNAPSHOT_RETRIES: u32 = 12;
 const RECORDS_AT_ONCE: usize = 4;
 
 /// Keeps a readable slot readable. Answers with roughly how large each of the shards is.
@@ -180,7 +180,7 @@ impl<'a> Job<'a> {
                     failed.push(name);
                 } else {
                     *retries -= 1;
-                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    tokio::time::sleep(Duration::from_secs(2)).await;
                 }
             }
         }
