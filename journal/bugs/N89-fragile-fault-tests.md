@@ -14,6 +14,7 @@ scheduling groups, which `nice` does not affect. A cpuset of its own needs root.
 **It then failed once in CI on its own,** serving 46% of its estimate where it needs 50%. The cause is not proved. A profile on a busy machine showed a fifth of the gateway's time in disk interrupts:
 `--gateway-cores` took the last core, which gets all of them there, and the kernel counts them as the running thread's. It now takes cores from the middle. The test's limits are unchanged, and it prints its figure.
 Timed alternately on a quiet machine, the old core served 97, 91, 87, 97 and 87%, and the new one 112, 95, 97, 90 and 118%. So the failure did not repeat, and a second guess, that refusals had become costly, is wrong.
+Beside other clusters that shared the new core it served 51%. Refusals come first and their number is fixed, so whatever the gateway loses of its core is taken from what it serves. It still needs that core to itself.
 
 **`a_gateway_that_was_paused_through_a_reorg…` once got a revoked receipt,** in 27 runs on busy cores. By reading, every path asks the log after the receipt has come. A gateway's threads were measured
 to run on for up to 78 ms after `SIGSTOP`, which is time to give the receipt before the reorg. `Node::suspend` now waits until every thread has stopped.
