@@ -16,3 +16,4 @@ Nothing on the machine tells that from a plain directory. Once the mount is ther
 **Tests.** `nodes_that_each_have_a_copy_under_a_bare_mount_point_do_not_confirm_one_another` and `a_mount_point_that_fstab_lists_is_neither_read_nor_written_while_it_is_bare`. Each write to a directory makes and removes one empty file.
 
 A model tester of the fixes listed the mount through a symbolic link, which the check missed. Entries are now resolved if their last name is in the path. The test for `fstab` has that case, and failed without the fix.
+A second tester showed that it still misses a mount point that is itself a link with another name. The names could be compared with the configured path too.
