@@ -8,7 +8,7 @@ viem did the same for different payees, if the drop came before its next poll.
 **Cause.** [N231](N231-nonce-freed-unseen.md)'s guard covered only sends that ended without executing. The gateway forgot a send's nonce once it executed.
 
 **Fix.** The gateway keeps the nonces of executed sends that it answered with a hash or code 4. A frame that lists one as dropped puts it under N231's guard.
-Only a status of `dropped`, `refused` or `unknown` lifts the guard. A gateway that only sends catches up with the log before it gives a `pending` nonce.
+Only a status of `dropped`, `refused` or `unknown` lifts the guard. [N251](N251-drop-missed-when-far-behind.md) changed how a drop is noticed.
 
 **Not chosen.** Guarding every dropped nonce on every gateway. That would stop senders who have had a receipt and track it, and would decode abandoned parts during a redo.
 

@@ -13,6 +13,8 @@ pub struct FrameCursor {
     branch: Branch,
     /// How many of its frames lie behind.
     frames: u32,
+    /// The ledger's, when it was made.
+    restarts: u32,
 }
 
 /// Some chains' parts of one frame.
@@ -25,27 +27,30 @@ pub struct FrameStep {
     pub revising: Option<Arc<Revising>>,
 }
 
-/// The ledger no longer holds the cursor's slot.
+/// The ledger no longer holds the cursor's slot, or has started again.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Lost;
 
 impl FrameCursor {
-    fn new(env: &SlotEnv, frames: usize) -> Self {
-        Self { slot: env.slot, branch: env.branch, frames: frames as u32 }
-    }
-
     fn is_in(&self, env: &SlotEnv) -> bool {
         (self.slot, self.branch) == (env.slot, env.branch)
     }
 }
 
 impl Ledger {
+    fn cursor(&self, env: &SlotEnv, frames: usize) -> FrameCursor {
+        FrameCursor { slot: env.slot, branch: env.branch, frames: frames as u32, restarts: self.restarts }
+    }
+
     pub fn frames_end(&self) -> FrameCursor {
-        FrameCursor::new(self.open_env(), self.open.frames.len())
+        self.cursor(self.open_env(), self.open.frames.len())
     }
 
     /// Moves over the next frame to report, which may have no part on `chains`. `None` at the end.
     pub fn next_frame(&self, cursor: &mut FrameCursor, chains: ChainSet) -> Result<Option<FrameStep>, Lost> {
+        if cursor.restarts != self.restarts {
+            return Err(Lost);
+        }
         let step = |held: &HeldSlot, frame, removed| {
             let parts =
                 chains.iter().filter_map(|chain| Some((held.block(chain), held.part(chain, frame)?.clone())));
@@ -63,7 +68,7 @@ impl Ledger {
                     return step(held, cursor.frames - 1, false);
                 }
                 let Some((next, _)) = self.current(cursor.slot + 1) else { return Ok(None) };
-                *cursor = FrameCursor::new(next, 0);
+                *cursor = self.cursor(next, 0);
                 continue;
             }
             let gone =
@@ -74,10 +79,10 @@ impl Ledger {
             }
             let parent = gone.header.record.env.parent;
             *cursor = match self.current(cursor.slot).filter(|(env, _)| env.parent == parent) {
-                Some((sibling, _)) => FrameCursor::new(sibling, 0),
+                Some((sibling, _)) => self.cursor(sibling, 0),
                 None => {
                     let parent = self.abandoned.iter().find(|gone| gone.header.hash == parent).ok_or(Lost)?;
-                    FrameCursor::new(&parent.header.record.env, parent.held.frames.len())
+                    self.cursor(&parent.header.record.env, parent.held.frames.len())
                 }
             };
         }

@@ -52,6 +52,8 @@ pub struct Ledger {
     unusual: revising::Unusual,
     /// What final slots may take, and what abandoned slots may.
     budget_bytes: usize,
+    /// How often it has [started again](Self::restart).
+    restarts: u32,
 }
 
 struct Abandoned {
@@ -94,7 +96,13 @@ impl Ledger {
             owed: None,
             unusual: Default::default(),
             budget_bytes,
+            restarts: 0,
         }
+    }
+
+    /// Forgets everything. No frame cursor goes on, since reorgs may have been skipped, and what they revoked.
+    pub fn restart(&mut self, base: Arc<RecordHeader>, open: SlotEnv) {
+        *self = Self { restarts: self.restarts + 1, ..Self::new(base, open, self.budget_bytes) };
     }
 
     /// Takes up a redo that began before this ledger did and is not finished.

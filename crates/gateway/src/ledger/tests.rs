@@ -303,3 +303,14 @@ fn a_chain_is_told_when_a_redone_transaction_no_longer_reaches_it() {
         assert_eq!(last_word(&story), (false, lost));
     }
 }
+
+#[test]
+fn no_frame_cursor_outlasts_a_new_start_even_in_a_slot_that_is_still_held() {
+    let mut story = Story::new(0);
+    let (mut cursor, chains) = (story.ledger.frames_end(), ChainSet::first(2));
+    let (base, open) = (story.ledger.base.record.clone(), story.ledger.open_env().clone());
+    assert!(story.ledger.next_frame(&mut cursor, chains).is_ok());
+    story.ledger.restart(base, open);
+    assert!(story.ledger.next_frame(&mut cursor, chains).is_err());
+    assert!(story.ledger.next_frame(&mut story.ledger.frames_end(), chains).is_ok());
+}

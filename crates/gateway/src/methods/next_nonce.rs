@@ -33,15 +33,21 @@ impl Client {
         if !carriers.is_empty() {
             charge.try_grow(carriers.capacity() * size_of::<(u64, TxHash)>())?;
         }
+        // A nonce that a send had used before the next read.
+        let mut used = None;
         loop {
             let reply = self.read(Some(home), METHOD, params, polling).await?;
             let nonce = nonce_in(&reply)?;
             if carriers.iter().all(|(carried, _)| *carried != nonce) {
-                if sender.upstream.is_some() {
-                    // The full gateway may have seen a drop that this one has yet to.
-                    self.api.mirror.catch_up().await?;
+                let next = Nonce { home, signer, nonce };
+                if let Some(hash) = sender.executed_with(next) {
+                    // It may have executed after the read.
+                    if used.replace((next, hash)) != Some((next, hash)) {
+                        continue;
+                    }
+                    sender.note_dropped(hash, next);
                 }
-                let untold = sender.untold(Nonce { home, signer, nonce });
+                let untold = sender.untold(next);
                 return untold.map_or(Ok(reply), |hash| Err(RpcError::NonceUntold { nonce, hash }));
             }
             for (_, hash) in carriers.extract_if(.., |(carried, _)| *carried == nonce) {

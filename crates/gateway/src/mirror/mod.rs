@@ -48,7 +48,6 @@ pub struct Mirror {
     /// The view changes slot only while this is locked for writing, so the two agree on which is open.
     /// Whoever needs both locks takes the view's first, so that receipts never wait for that one.
     head: RwLock<Head>,
-    slot_bytes: usize,
     position: Arc<Position>,
     /// Marked changed when the sealed slots do.
     sealed: watch::Sender<()>,
@@ -98,7 +97,6 @@ impl Mirror {
             log,
             view,
             head: RwLock::new(Head { ledger, lease: Lease::default(), caught_up: false }),
-            slot_bytes,
             sealed: watch::Sender::new(()),
             executed: watch::Sender::new(()),
             reorgs: broadcast::Sender::new(UNREAD_REORGS),
@@ -151,7 +149,7 @@ impl Mirror {
         view.observe(event);
         match event {
             Event::Start { base, open } => {
-                head.ledger = Ledger::new(base.clone(), open.clone(), self.slot_bytes);
+                head.ledger.restart(base.clone(), open.clone());
                 head.caught_up = false;
                 self.position.set(None);
                 _ = self.reorgs.send(Upheaval::Gap);

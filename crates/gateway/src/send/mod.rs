@@ -22,12 +22,19 @@ mod recover;
 pub use outcome::Outcome;
 pub use pending::Nonce;
 
-use crate::{block::PlacedPart, error::RpcError, limits, mirror::Mirror, upstream::Upstream};
+use crate::{
+    block::{Placed, PlacedPart},
+    error::RpcError,
+    limits,
+    mirror::Mirror,
+    upstream::Upstream,
+};
+use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
 use confirm::Unconfirmed;
 use flotilla_lanes::Tuning;
 use flotilla_net::{Directory, Node};
-use flotilla_protocol::{Chain, Event, Lease, Overload, Refusal, Transaction};
+use flotilla_protocol::{Chain, Event, Lease, Overload, Refusal, Transaction, TxContext};
 use label::Marks;
 use lag::Lag;
 use parking_lot::Mutex;
@@ -165,10 +172,6 @@ impl Sender {
         self.silent_sweeps.store(0, Relaxed);
         let (mut pending, now) = (self.pending(), Instant::now());
         let waiters: Vec<_> = receipts.iter().map(|receipt| pending.executed(&receipt.hash(), now)).collect();
-        parts
-            .iter()
-            .flat_map(|part| &part.outline.dropped)
-            .for_each(|hash| pending.untold.dropped(*hash, now));
         drop(pending);
         self.unconfirmed.add(waiters.into_iter().zip(receipts).collect());
     }
@@ -215,7 +218,13 @@ impl Sender {
     }
 
     async fn confirm(self: Arc<Self>) -> Infallible {
-        self.unconfirmed.release(|| async { Some(self.mirror.log().status().await.ok()?.branch) }).await
+        let ask = || async { Some(self.mirror.log().status().await.ok()?.branch) };
+        let note_unheard = |receipt: &Placed| {
+            let Some(envelope) = receipt.envelope() else { return };
+            let TxContext { hash, home, signer, .. } = receipt.entry().context;
+            self.pending().untold.executed(&hash, Nonce { home, signer, nonce: envelope.nonce() });
+        };
+        self.unconfirmed.release(ask, note_unheard).await
     }
 
     async fn sweep(self: Arc<Self>) -> Infallible {
@@ -314,6 +323,16 @@ impl Sender {
     /// A transaction with this nonce that has ended, and whose sender has only its hash or code 4.
     pub fn untold(&self, nonce: Nonce) -> Option<TxHash> {
         self.pending().untold.with_nonce(nonce)
+    }
+
+    /// A transaction that used this nonce, and whose sender has only its hash or code 4.
+    pub fn executed_with(&self, nonce: Nonce) -> Option<TxHash> {
+        self.pending().untold.executed_with(nonce)
+    }
+
+    /// Notes that the nonce was found free after [`Self::executed_with`] gave this hash.
+    pub fn note_dropped(&self, hash: TxHash, nonce: Nonce) {
+        self.pending().untold.dropped(hash, nonce, Instant::now());
     }
 
     /// Notes that a client was told that the transaction has not run, and is no longer pending.

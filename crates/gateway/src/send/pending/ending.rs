@@ -89,9 +89,14 @@ impl Pending {
                 self.refused.insert(*hash, (waiting.nonce.home, refusal.clone()));
                 true
             }
-            outcome => {
+            Outcome::Executed(_) | Outcome::ExecutedEarlier(_) => {
                 self.note_known(hash);
-                matches!(outcome, Outcome::Unknown(_))
+                self.untold.executed(hash, waiting.nonce);
+                false
+            }
+            Outcome::Unknown(_) => {
+                self.note_known(hash);
+                true
             }
         };
         if is_untold && waiting.stage != Stage::Recovering {

@@ -41,7 +41,7 @@ const KNOWN_TRANSACTIONS: usize = 900_000;
 const KEPT_REFUSALS: usize = 50_000;
 
 /// A place in one sender's order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Nonce {
     pub home: Chain,
     pub signer: Address,

@@ -1,5 +1,6 @@
 use super::{Marks, Nonce, Outcome, Pending, ending::ACKNOWLEDGED_NONCE_WAIT};
 use crate::{
+    block::PlacedPart,
     fixtures::{HOME, SIGNER, Story, TARGET, call, crossing, transaction},
     limits,
 };
@@ -180,6 +181,34 @@ fn an_end_that_its_sender_does_not_hear_keeps_the_nonce_for_a_while() {
         assert_eq!(pending.untold.with_nonce(nonce), is_kept.then(|| hash(0)));
         pending.sweep(Instant::now() + 2 * limits::UNTOLD_LIFETIME);
         assert_eq!(pending.untold.with_nonce(nonce), None);
+    }
+}
+
+#[test]
+fn an_executed_send_is_remembered_by_its_nonce_even_if_only_the_history_showed_it() {
+    let nonce = Nonce { home: HOME, signer: SIGNER, nonce: 0 };
+    for (was_skipped, is_told) in [(false, false), (false, true), (true, false), (true, true)] {
+        let ((mut pending, _waiter), now) = (forwarded(1), Instant::now());
+        pending.note_wants_hash(&hash(0));
+        if was_skipped {
+            let parts = Story::new(0).execute(vec![crossing(0, true)]);
+            let receipt = PlacedPart::receipts(&parts, |_| true).remove(0);
+            pending.conclude(&hash(0), Outcome::ExecutedEarlier(receipt.into()));
+        } else {
+            drop(pending.executed(&hash(0), now));
+        }
+        let later = now + 2 * limits::UNTOLD_LIFETIME;
+        pending.sweep(later);
+        assert_eq!(pending.untold.executed_with(nonce), Some(hash(0)));
+        assert_eq!(pending.untold.with_nonce(nonce), None);
+
+        if is_told {
+            pending.untold.told(&hash(0));
+        }
+        pending.untold.dropped(hash(0), nonce, later);
+        assert_eq!(pending.untold.with_nonce(nonce), (!is_told).then(|| hash(0)));
+        pending.sweep(later + 2 * limits::UNTOLD_LIFETIME);
+        assert_eq!([pending.untold.with_nonce(nonce), pending.untold.executed_with(nonce)], [None; 2]);
     }
 }
 

@@ -1,19 +1,21 @@
 //! Sends that have ended without running, or that a reorg has dropped, while their senders have only a hash or code 4.
 //!
 //! Such a sender still waits for a receipt. If it signs its next transaction with the same nonce, stock clients take
-//! that one's receipt for both.
+//! that one's receipt for both. A drop shows in that the nonce is the next one again, even if its frame was skipped.
 
 use super::{KEPT_REFUSALS, Nonce, Recent, ending::prefix};
 use crate::limits::UNTOLD_LIFETIME;
 use alloy_primitives::{B64, TxHash, map::B256Map};
 use std::{collections::BTreeSet, time::Instant};
 
-/// How many executed sends are remembered at least, in case a reorg drops them: 10 MiB.
+/// How many executed sends are remembered at least, in case a reorg drops them: 19 MiB.
 const KEPT_EXECUTED: usize = 100_000;
 
 pub struct Untold {
-    /// By the start of its hash, each send that executed and was not answered with its receipt.
-    executed: Recent<B64, Nonce>,
+    /// Each send that executed and was not answered with its receipt.
+    executed: Recent<Nonce, TxHash>,
+    /// The starts of their hashes, until they are found dropped.
+    watched: Recent<B64, ()>,
     by_hash: B256Map<(Nonce, Instant)>,
     by_nonce: BTreeSet<(Nonce, TxHash)>,
     by_age: BTreeSet<(Instant, TxHash)>,
@@ -21,26 +23,38 @@ pub struct Untold {
 
 impl Default for Untold {
     fn default() -> Self {
-        let executed = Recent::new(KEPT_EXECUTED);
-        Self { executed, by_hash: B256Map::default(), by_nonce: BTreeSet::new(), by_age: BTreeSet::new() }
+        let (executed, watched) = (Recent::new(KEPT_EXECUTED), Recent::new(KEPT_EXECUTED));
+        Self {
+            executed,
+            watched,
+            by_hash: B256Map::default(),
+            by_nonce: BTreeSet::new(),
+            by_age: BTreeSet::new(),
+        }
     }
 }
 
 impl Untold {
     pub fn executed(&mut self, hash: &TxHash, nonce: Nonce) {
-        self.executed.insert(prefix(hash), nonce);
+        self.executed.insert(nonce, *hash);
+        self.watched.insert(prefix(hash), ());
     }
 
-    /// A frame lists it as dropped. If a copy of it has executed, its nonce is used, and so is never asked about.
-    pub fn dropped(&mut self, hash: TxHash, now: Instant) {
-        if let Some(&nonce) = self.executed.get(&prefix(&hash)) {
+    /// The send that used this nonce, unless its drop is known.
+    pub fn executed_with(&self, nonce: Nonce) -> Option<TxHash> {
+        self.executed.get(&nonce).copied().filter(|hash| self.watched.get(&prefix(hash)).is_some())
+    }
+
+    /// The nonce was found free after [`Self::executed_with`] gave this hash.
+    pub fn dropped(&mut self, hash: TxHash, nonce: Nonce, now: Instant) {
+        if self.executed_with(nonce) == Some(hash) {
+            self.watched.remove(&prefix(&hash));
             self.insert(hash, nonce, now);
         }
     }
 
-    /// A client may be told of a drop before [`Self::dropped`] is.
     pub fn told(&mut self, hash: &TxHash) {
-        self.executed.remove(&prefix(hash));
+        self.watched.remove(&prefix(hash));
         self.remove(hash);
     }
 
