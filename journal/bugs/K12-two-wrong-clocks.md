@@ -3,7 +3,7 @@
 **Found by** a model's reading of the code. Timestamps were the median of three voters' clocks, and never go back.
 
 **Fix.** Each node tells how far its wall clock has been set against its monotonic one. A builder believes the clocks that have agreed with the network's time and were not set since, its own included,
-so two machines with those outvote any number of others. With fewer, as at its start, it asks every node and takes the time of most machines. If there is no such time, or under half of all machines were set ahead to it,
+so two machines with those outvote any number of others. With fewer, as at its start, it asks every node and takes the time of over half of all machines ([N257](N257-half-of-the-clocks.md)). If there is no such time,
 a running builder counts on and a starting one waits.
 
 **Failed attempt.** At first one such clock was enough. That caused [N209](N209-one-clock-holds-time-back.md). A model tester of the fixes also got past it on three machines, by pausing the right one or restarting a builder.

@@ -8,7 +8,7 @@
 
 **Impossible.** On three machines, two clocks that are corrected forward look just like two that are set wrong. That one clock may be wrong is a promise, so the median wins there, as in 0.2.0.
 
-**Left.** Such a correction waits while fewer than half of all machines answer with it.
+**Left.** Such a correction waits while no more than half of all machines answer with it. [N257](N257-half-of-the-clocks.md) made the rule that strict.
 
 **Test.** `one_clock_does_not_hold_back_the_correction_of_all_others`. It replaces `time_jumps_only_once_every_clock_has`, which demanded the bug. Two other tests in `client/clocks.rs` got a fourth machine.
 

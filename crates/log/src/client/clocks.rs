@@ -25,6 +25,12 @@ impl Sample {
     fn agrees_with(&self, time: Duration) -> bool {
         self.reading.now.abs_diff(time) <= AGREEMENT
     }
+
+    /// Whether it would agree, had it not been set since its node started.
+    fn kept(&self, time: Duration) -> bool {
+        let unset_ms = self.reading.now.as_millis() as i128 - i128::from(self.reading.stepped_ms);
+        unset_ms.abs_diff(time.as_millis() as i128) <= AGREEMENT.as_millis()
+    }
 }
 
 /// What is known of one run of a node.
@@ -44,23 +50,17 @@ impl Clocks {
     pub fn judge(&self, samples: &[Sample], has_every_voter: bool) -> Option<Duration> {
         let are_unanimous = |time: &Duration| samples.iter().all(|sample| sample.agrees_with(*time));
         if self.0.is_empty() {
-            return majority(samples).filter(|time| has_every_voter && are_unanimous(time));
+            return undisputed(samples).filter(|time| has_every_voter && are_unanimous(time));
         }
         let backers = |time: Duration| machines(samples.iter().filter(|sample| sample.agrees_with(time)));
         self.sound_time(samples).filter(|time| are_unanimous(time) || backers(*time) > 1)
     }
 
-    /// The time by every clock that can be heard: that of most machines, or else of the sound clocks.
-    /// Machines that were set ahead of another count only if they are at least half of `all_machines`.
+    /// The time by every clock that can be heard: that of most of `all_machines`, so that silence sways nothing.
+    /// Failing that, it is that of the sound clocks, or at a start one that nothing casts doubt on.
     pub fn judge_afresh(&self, samples: &[Sample], all_machines: usize) -> Option<Duration> {
-        let is_doubtful_leap = |time: Duration| {
-            let (backers, others): (Vec<_>, Vec<_>) =
-                samples.iter().partition(|sample| sample.agrees_with(time));
-            backers.iter().all(|sample| self.stepped_ms(sample) > AGREEMENT_MS)
-                && others.iter().any(|sample| sample.reading.now < time)
-                && 2 * machines(backers) < all_machines
-        };
-        majority(samples).filter(|time| !is_doubtful_leap(*time)).or_else(|| self.sound_time(samples))
+        majority(samples, all_machines)
+            .or_else(|| if self.0.is_empty() { undisputed(samples) } else { self.sound_time(samples) })
     }
 
     /// Remembers which clocks agree with the `time` that was taken.
@@ -85,7 +85,8 @@ impl Clocks {
     }
 
     fn sound_time(&self, samples: &[Sample]) -> Option<Duration> {
-        majority(samples.iter().filter(|sample| self.is_sound(sample)))
+        let sound = || samples.iter().filter(|sample| self.is_sound(sample));
+        majority(sound(), machines(sound()))
     }
 
     fn past(&self, sample: &Sample) -> Option<Past> {
@@ -107,13 +108,22 @@ fn machines<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> usize {
     BTreeSet::from_iter(samples.into_iter().map(|sample| &sample.machine)).len()
 }
 
-/// The median of the machines' clocks, if most of them agree with it.
-fn majority<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> Option<Duration> {
+/// The time of most machines that answer, if each of the others was set away from it, and not all were set.
+fn undisputed(samples: &[Sample]) -> Option<Duration> {
+    let stepped = samples.iter().filter(|sample| sample.reading.stepped_ms.saturating_abs() > AGREEMENT_MS);
+    let heard = machines(samples);
+    let time = majority(samples, heard).filter(|_| machines(stepped) < heard)?;
+    let witnesses = samples.iter().filter(|sample| sample.agrees_with(time) || sample.kept(time));
+    (machines(witnesses) == heard).then_some(time)
+}
+
+/// The median of the machines' clocks, if over half of `electorate` agree with it.
+fn majority<'a>(samples: impl IntoIterator<Item = &'a Sample>, electorate: usize) -> Option<Duration> {
     let mut machines = BTreeSet::new();
     let mut votes = Vec::from_iter(samples.into_iter().filter(|sample| machines.insert(&sample.machine)));
     votes.sort_unstable_by_key(|sample| sample.reading.now);
     let median = votes.get(votes.len().checked_sub(1)? / 2)?.reading.now;
-    (2 * votes.iter().filter(|sample| sample.agrees_with(median)).count() > votes.len()).then_some(median)
+    (2 * votes.iter().filter(|sample| sample.agrees_with(median)).count() > electorate).then_some(median)
 }
 
 /// Names one node for each time that is shown.
@@ -152,22 +162,25 @@ mod tests {
         Clock { error, stepped: 0, run: 1 }
     }
 
+    fn sample(node: &str, machine: usize, clock: Clock) -> Sample {
+        Sample {
+            name: format!("{node}-{machine}"),
+            machine: machine.to_string(),
+            reading: ClockReading {
+                now: Duration::from_secs((NOW + clock.error) as u64),
+                started: Duration::from_secs(clock.run),
+                stepped_ms: 1000 * clock.stepped,
+            },
+        }
+    }
+
     /// How wrong the time is that gets taken. Each clock has a machine. Three are voters', and all answer.
     fn error(clocks: &mut Clocks, shown: &[Clock]) -> Option<i64> {
         error_among(clocks, shown, shown.len())
     }
 
     fn error_among(clocks: &mut Clocks, shown: &[Clock], machines: usize) -> Option<i64> {
-        let sample = |(place, clock): (usize, &Clock)| Sample {
-            name: place.to_string(),
-            machine: place.to_string(),
-            reading: ClockReading {
-                now: Duration::from_secs((NOW + clock.error) as u64),
-                started: Duration::from_secs(clock.run),
-                stepped_ms: 1000 * clock.stepped,
-            },
-        };
-        let samples = Vec::from_iter(shown.iter().enumerate().map(sample));
+        let samples = Vec::from_iter(shown.iter().enumerate().map(|(place, it)| sample("main", place, *it)));
         let time = clocks.judge(&samples[..3], true).or_else(|| clocks.judge_afresh(&samples, machines))?;
         clocks.note(&samples[..3], time);
         Some(time.as_secs() as i64 - NOW)
@@ -208,10 +221,7 @@ mod tests {
                 let mut shown = vec![set(step); machines];
                 shown[wrong] = RIGHT;
                 for mut clocks in [running(), Clocks::default()] {
-                    // The second time, a further machine is down.
-                    for all in [machines, machines + 1] {
-                        assert_eq!(error_among(&mut clocks, &shown, all), Some(step));
-                    }
+                    assert_eq!(error(&mut clocks, &shown), Some(step));
                 }
             }
         }
@@ -239,6 +249,137 @@ mod tests {
             assert_eq!(at_start(&[wrong, RIGHT, RIGHT]), Some(0));
             assert_eq!(at_start(&[wrong, wrong, RIGHT, RIGHT]), None);
             assert_eq!(at_start(&[wrong, wrong, RIGHT, RIGHT, RIGHT]), Some(0));
+        }
+    }
+
+    /// What has become of a machine with two nodes, since all clocks agreed. One that has moved was set wrong, or
+    /// else was corrected: nobody can tell which.
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Machine {
+        Silent,
+        Kept,
+        KeptAndRestarted,
+        Moved,
+        MovedAndOneNodeRestarted,
+        MovedAndRestarted,
+    }
+
+    #[derive(Debug)]
+    struct Case {
+        machines: Vec<Machine>,
+        /// They are on the first machines.
+        voters: usize,
+        /// Its machine.
+        builder: usize,
+        is_starting: bool,
+        step: i64,
+    }
+
+    impl Case {
+        /// Each in which the builder's machine answers, and two voters do.
+        fn all() -> impl Iterator<Item = Self> {
+            use Machine::*;
+            let states = [Silent, Kept, KeptAndRestarted, Moved, MovedAndOneNodeRestarted, MovedAndRestarted];
+            let clusters =
+                [(3, 3), (4, 3), (5, 3), (5, 5), (6, 3)].into_iter().flat_map(move |(size, voters)| {
+                    let machines =
+                        move |n| Vec::from_iter((0..size).map(|at| states[n / 6usize.pow(at) % 6]));
+                    (0..6usize.pow(size)).map(move |n| (machines(n), voters))
+                });
+            let cases = clusters.flat_map(|(machines, voters)| {
+                (0..8).map(move |bits| Self {
+                    builder: [0, machines.len() - 1][bits & 1],
+                    is_starting: bits & 2 > 0,
+                    step: [DAY, -DAY][bits / 4],
+                    machines: machines.clone(),
+                    voters,
+                })
+            });
+            cases.filter(|case| case.machines[case.builder] != Silent && case.heard_voters() >= 2)
+        }
+
+        fn heard_voters(&self) -> usize {
+            self.machines[..self.voters].iter().filter(|it| **it != Machine::Silent).count()
+        }
+
+        /// By how much the time moves that the builder takes.
+        fn read(&self, clocks: &mut Clocks, machines: &[Machine]) -> Option<i64> {
+            let (mut first, mut others) = (Vec::new(), Vec::new());
+            for (place, machine) in machines.iter().enumerate() {
+                let (moved, fresh) = (set(self.step), restarted(self.step));
+                let [main, gateway] = match machine {
+                    Machine::Silent => continue,
+                    Machine::Kept => [RIGHT; 2],
+                    Machine::KeptAndRestarted => [restarted(0); 2],
+                    Machine::Moved => [moved; 2],
+                    Machine::MovedAndOneNodeRestarted => [moved, fresh],
+                    Machine::MovedAndRestarted => [fresh; 2],
+                };
+                if place < self.voters { &mut first } else { &mut others }.push(sample("main", place, main));
+                others.push(sample("gateway", place, gateway));
+                if place == self.builder {
+                    let own = if self.is_starting { restarted(main.error) } else { set(main.error) };
+                    first.push(sample("builder", place, own));
+                }
+            }
+            let has_every_voter = !machines[..self.voters].contains(&Machine::Silent);
+            let afresh = || clocks.judge_afresh(&[&first[..], &others].concat(), machines.len());
+            let time = clocks.judge(&first, has_every_voter).or_else(afresh)?;
+            clocks.note(&first, time);
+            Some(time.as_secs() as i64 - NOW)
+        }
+
+        /// With `None`, a builder that starts waits, and a running one counts on from the old time.
+        fn allowed(&self) -> Vec<Option<i64>> {
+            use Machine::*;
+            let all = self.machines.len();
+            let count = |states: &[Machine], is_counted: &dyn Fn(usize) -> bool| {
+                (0..all).filter(|at| is_counted(*at) && states.contains(&self.machines[*at])).count()
+            };
+            let keeping = [Kept, KeptAndRestarted];
+            let moving = [Moved, MovedAndOneNodeRestarted, MovedAndRestarted];
+            let (kept, moved) = (count(&keeping, &|_| true), count(&moving, &|_| true));
+            let is_first = |at| at < self.voters || at == self.builder;
+            let (kept_first, moved_first) = (count(&keeping, &is_first), count(&moving, &is_first));
+            let (old, new) = (Some(0), Some(self.step));
+            if !self.is_starting {
+                return match 2 * moved > all {
+                    true if kept_first <= 1 => vec![new],
+                    true => vec![old, new],
+                    false if keeping.contains(&self.machines[self.builder]) => vec![old],
+                    false => vec![old, None],
+                };
+            }
+            let has_every_voter = self.heard_voters() == self.voters;
+            // K12: it sees the same as after a long stop with no wrong clock.
+            let is_blind = (kept == 0 && self.machines.contains(&MovedAndRestarted))
+                || (has_every_voter
+                    && kept_first == 0
+                    && self.machines[..self.voters].contains(&MovedAndRestarted));
+            vec![if moved == 0 || (has_every_voter && moved_first == 0) {
+                old
+            } else if is_blind || 2 * moved > all {
+                new
+            } else {
+                old.filter(|_| {
+                    2 * kept > all || (kept > moved && !self.machines.contains(&MovedAndRestarted))
+                })
+            }]
+        }
+    }
+
+    #[test]
+    fn time_moves_only_with_most_of_all_machines_whichever_are_silent_or_restarted() {
+        for case in Case::all() {
+            let (mut clocks, calm) = (Clocks::default(), vec![Machine::Kept; case.machines.len()]);
+            if !case.is_starting {
+                assert_eq!(case.read(&mut clocks, &calm), Some(0));
+            }
+            let taken = case.read(&mut clocks, &case.machines);
+            assert!(case.allowed().contains(&taken), "{taken:?} in {case:?}");
+            let next = case.read(&mut clocks, &case.machines);
+            assert!(next == taken || (taken, next) == (Some(0), None), "then {next:?} in {case:?}");
+            assert_eq!(case.read(&mut clocks, &calm), Some(0), "once all is well, after {case:?}");
         }
     }
 
