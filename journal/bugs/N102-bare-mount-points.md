@@ -15,5 +15,6 @@ Nothing on the machine tells that from a plain directory. Once the mount is ther
 
 **Tests.** `nodes_that_each_have_a_copy_under_a_bare_mount_point_do_not_confirm_one_another` and `a_mount_point_that_fstab_lists_is_neither_read_nor_written_while_it_is_bare`. Each write to a directory makes and removes one empty file.
 
-A model tester of the fixes listed the mount through a symbolic link, which the check missed. Entries are now resolved if their last name is in the path. The test for `fstab` has that case, and failed without the fix.
-A second tester showed that it still misses a mount point that is itself a link with another name. The names could be compared with the configured path too.
+A model tester of the fixes listed the mount through a symbolic link, which the check missed. Resolving only entries whose last name is in the path still missed a link with another name, as a second tester showed.
+Now the links in every entry are followed, except into a mount that the archive's path does not pass through, since that may hang. Both cases have tests that failed without their fix, and the second tester's script now passes.
+The cost is a `readlink` for each part of each entry, at each use of the directory.

@@ -11,7 +11,7 @@ use std::{
     fs::{self, File, Metadata},
     io::{self, Write},
     os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -21,6 +21,7 @@ pub(super) const MOUNT_TABLE: &str = "/proc/self/mountinfo";
 pub(super) const FSTAB: &str = "/etc/fstab";
 /// Each takes one of the threads that the node's own disk needs too.
 const CALLS_AT_ONCE: usize = 64;
+const NESTED_LINKS: u8 = 8;
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Volume {
@@ -51,33 +52,39 @@ struct Mount {
     is_whole: bool,
 }
 
-/// The mount that has `path`.
-fn mount_of(table: &Path, path: &Path) -> Option<Mount> {
+fn mounts(table: &Path) -> Vec<Mount> {
     let parse = |line: &str| {
         let [id, _, _, root, point, ..] = Vec::from_iter(line.split(' '))[..] else { return None };
         Some(Mount { id: id.into(), point: point.replace(r"\040", " ").into(), is_whole: root == "/" })
     };
-    let table = fs::read(table).ok()?;
-    let table = String::from_utf8_lossy(&table);
-    let around = table.lines().filter_map(parse).filter(|mount| path.starts_with(&mount.point));
+    String::from_utf8_lossy(&fs::read(table).unwrap_or_default()).lines().filter_map(parse).collect()
+}
+
+/// The mount that has `path`.
+fn mount_of(table: &Path, path: &Path) -> Option<Mount> {
+    let around = mounts(table).into_iter().filter(|mount| path.starts_with(&mount.point));
     around.max_by_key(|mount| mount.point.as_os_str().len())
 }
 
-/// The innermost mount point around `path` that `fstab` lists.
-fn declared_point(fstab: &Path, path: &Path) -> Option<PathBuf> {
-    let fstab = fs::read(fstab).ok()?;
+fn declared_points(fstab: &Path) -> Vec<PathBuf> {
+    let fstab = fs::read(fstab).unwrap_or_default();
     let fstab = String::from_utf8_lossy(&fstab);
     let entries = fstab.lines().filter(|line| !line.trim_start().starts_with('#'));
     let points =
         entries.filter_map(|line| Some(PathBuf::from(line.split_whitespace().nth(1)?.replace(r"\040", " "))));
-    // A container or chroot need not show its root as a mount.
-    // Resolving a point may wait for its server, so only those that share a name with `path` are.
-    let is_related =
-        |point: &Path| point.file_name().is_some_and(|name| path.iter().any(|part| part == name));
-    points
-        .map(|point| is_related(&point).then(|| point.canonicalize().ok()).flatten().unwrap_or(point))
-        .filter(|point| point.parent().is_some() && path.starts_with(point))
-        .max_by_key(|point| point.iter().count())
+    points.filter(|point| point.is_absolute()).collect()
+}
+
+/// Where `path` leads from `start`, through at most `depth` nested links. `None` if the way enters one of `avoided`.
+fn follow_links(start: PathBuf, path: &Path, avoided: &[PathBuf], depth: u8) -> Option<PathBuf> {
+    path.components().try_fold(start, |at, part| match at.join(part) {
+        _ if part == Component::ParentDir => Some(at.parent().unwrap_or(&at).into()),
+        next if avoided.contains(&next) => None,
+        next => match next.read_link() {
+            Ok(target) => follow_links(at, &target, avoided, depth.checked_sub(1)?),
+            Err(_) => Some(next),
+        },
+    })
 }
 
 fn open_folder(parent: &File, name: &str) -> io::Result<File> {
@@ -147,10 +154,27 @@ impl Volume {
         let is_bare = |point: &PathBuf| {
             mount_of(&self.table, &resolved).is_some_and(|mount| !mount.point.starts_with(point))
         };
-        match declared_point(&self.fstab, &resolved).filter(is_bare) {
+        match self.declared_point(&resolved).filter(is_bare) {
             Some(point) => Err(ArchiveError::NotMounted(point)),
             None => Ok(resolved),
         }
+    }
+
+    /// The innermost mount point around the `resolved` directory that `fstab` lists, under any name.
+    fn declared_point(&self, resolved: &Path) -> Option<PathBuf> {
+        let is_on_the_way =
+            |point: &PathBuf| resolved.starts_with(point) || self.directory.starts_with(point);
+        let mounted = mounts(&self.table).into_iter().map(|mount| mount.point);
+        // A look into another mount may wait for its server, so it is taken only for a point with a name in the path.
+        let others = Vec::from_iter(mounted.filter(|point| !is_on_the_way(point)));
+        let follow = |point: PathBuf| {
+            let is_related = resolved.iter().any(|part| Some(part) == point.file_name());
+            follow_links(PathBuf::new(), &point, if is_related { &[] } else { &others }, NESTED_LINKS)
+        };
+        let points = declared_points(&self.fstab).into_iter().filter_map(follow);
+        // A container or chroot need not show its root as a mount.
+        let around = points.filter(|point| point.parent().is_some() && resolved.starts_with(point));
+        around.max_by_key(|point| point.iter().count())
     }
 
     /// Blocks. Makes a missing folder only if the directory is no bare mount point: it is the very one that had the
@@ -259,6 +283,25 @@ mod tests {
 
         mount(&table, 2, "/", &dir);
         archive.slots().await.unwrap();
+    }
+
+    #[test]
+    fn a_listed_mount_point_is_found_through_a_link_with_another_name() {
+        let (_, dir, table) = archive();
+        let (point, links) = (dir.path().canonicalize().unwrap(), TempDir::new().unwrap());
+        let [listed, alias, fstab] = ["records", "alias", "fstab"].map(|name| links.path().join(name));
+        fs::create_dir(point.join("inner")).unwrap();
+        std::os::unix::fs::symlink(&point, &listed).unwrap();
+        std::os::unix::fs::symlink("records/inner", &alias).unwrap();
+        fs::write(&fstab, format!("nas:/records {} nfs\n", listed.display())).unwrap();
+        let volumes = [listed.join("inner"), listed, alias, point.clone()]
+            .map(|directory| Volume::new(directory, table.path().into(), fstab.clone()));
+        for volume in &volumes {
+            let refused = volume.resolve();
+            assert!(matches!(&refused, Err(ArchiveError::NotMounted(bare)) if *bare == point), "{refused:?}");
+        }
+        mount(&table, 2, "/", &dir);
+        assert!(volumes.iter().all(|volume| volume.resolve().is_ok()));
     }
 
     #[tokio::test]
