@@ -238,5 +238,5 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N239: one client's long cold walks slow another's call (fixed in part)](N239-one-client-takes-every-room.md)
 - [N250: a gateway that only sends closes connections for large replies (open)](N250-relayed-replies-evict.md)
 - [N256: lookups failed just after many slots became final at once](N256-lookups-after-a-burst.md)
-- [N251: a gateway that falls far behind frees a dropped send's nonce (open)](N251-drop-missed-when-far-behind.md)
-- [N257: two wrong clocks of four or five move time ahead while others are silent (open)](N257-half-of-the-clocks.md)
+- [N251, N280 to N282: a gateway that fell far behind freed a dropped send's nonce](N251-drop-missed-when-far-behind.md)
+- [N257: two wrong clocks of four or five moved time ahead while others were silent](N257-half-of-the-clocks.md)
