@@ -13,7 +13,7 @@ use flotilla_load::history::{
     self, Answer, Asked, Class, FaultNote, Finality, Head, Item, Micros, NEVER, Outcome, Overload, Places,
     Plan, ProbeRead, Query, Reader, Receipt, ReorgNotice, Resend, SendId, Sent, StateRead, StatusPoll, Wait,
 };
-use flotilla_protocol::{Chain, ChainSet, Key, Slot};
+use flotilla_protocol::{Branch, Chain, ChainSet, Key, Slot};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, path::Path};
 
@@ -79,6 +79,8 @@ pub struct History {
     pub heads: Vec<Head>,
     pub finalities: Vec<Finality>,
     pub reorgs: Vec<ReorgNotice>,
+    /// Those that the notices named.
+    pub branches: Vec<Branch>,
     /// Each with the index of its send.
     pub statuses: Vec<(usize, StatusPoll)>,
     pub probes: Vec<(usize, ProbeRead)>,
@@ -126,6 +128,7 @@ impl Loader<'_> {
             Item::Head(head) => self.history.heads.push(head),
             Item::Finality(finality) => self.history.finalities.push(finality),
             Item::Reorg(notice) => self.history.reorgs.push(notice),
+            Item::Branch(branch) => self.history.branches.push(branch),
             Item::Read(read) => self.history.reads.push(read),
             Item::Fault(fault) => self.history.faults.push(fault),
             Item::End { .. } => ended = true,
@@ -350,7 +353,7 @@ fn widen(mut item: Item, error: Micros) -> Item {
             earlier(start);
             later(end);
         }
-        Item::End { .. } | Item::Heavy(_) | Item::Redone { .. } => {}
+        Item::End { .. } | Item::Heavy(_) | Item::Redone { .. } | Item::Branch(_) => {}
     }
     item
 }

@@ -7,6 +7,7 @@ use super::{
 use crate::{findings::report, ledger::Point};
 use flotilla_load::history::Micros;
 use flotilla_protocol::{Branch, Slot};
+use std::collections::BTreeSet;
 
 /// Reorgs raise the branch by one each. A vouch is one reorg that raises it by at least this.
 const LEAP: Branch = 1 << 24;
@@ -44,16 +45,14 @@ impl Forks {
         let first_head = history.heads.iter().map(|head| head.branch).min();
         let at_start =
             first_head.or(ledger.record(history.first_slot).map(|record| record.branch)).unwrap_or(0);
-        let (mut previous, mut begun) = (at_start, 0);
-        for &Fork { slot, branch, known_by, .. } in self.0.iter().filter(|fork| fork.branch > at_start) {
-            let rise = branch.saturating_sub(std::mem::replace(&mut previous, branch));
-            begun += if rise < LEAP { rise } else { 1 };
-            if !history.covers(slot + 1) {
-                continue;
-            }
-            let caused =
-                history.faults.iter().filter(|fault| fault.reorgs && fault.start <= known_by).count();
-            if begun > caused as u64 {
+        let mut seen = BTreeSet::from([at_start]);
+        seen.extend(history.heads.iter().map(|head| head.branch).chain(history.branches.iter().copied()));
+        seen.extend(self.0.iter().map(|fork| fork.branch));
+        for fork in self.0.iter().filter(|fork| fork.branch > at_start && history.covers(fork.slot + 1)) {
+            let Fork { slot, branch, known_by, .. } = *fork;
+            let causes = history.faults.iter().filter(|fault| fault.reorgs && fault.start <= known_by);
+            let (caused, vouches) = (causes.clone().count(), causes.filter(|it| it.kind == "vouch").count());
+            if reorgs_through(seen.range(at_start..=branch).copied(), vouches) > caused as u64 {
                 report!(
                     tally,
                     BranchWithoutReorg,
@@ -72,4 +71,15 @@ impl Forks {
         }
         tally.compared("reorgs", self.0.len());
     }
+}
+
+/// The fewest reorgs that pass through these ascending branches, if so many of them may be vouches.
+fn reorgs_through(branches: impl Iterator<Item = Branch> + Clone, mut vouches: usize) -> u64 {
+    let rises = branches.clone().zip(branches.skip(1)).map(|(from, to)| to - from);
+    let reorgs = rises.map(|rise| {
+        let is_vouch = rise >= LEAP && vouches > 0;
+        vouches -= usize::from(is_vouch);
+        if is_vouch { 1 } else { rise }
+    });
+    reorgs.sum()
 }

@@ -226,19 +226,38 @@ fn a_receipt_that_changes_with_no_reorg() {
 
 #[test]
 fn a_vouchs_branch_counts_as_one_reorg() {
-    let vouched = |is_marked: bool| {
+    let leapt = |kind| {
         then(|run| {
-            run.reorg_by(run.network.clone(), 1 << 51);
-            let mark = run.items.iter().rposition(|item| matches!(item, Item::Fault(_))).unwrap();
-            if !is_marked {
-                run.items.remove(mark);
-            }
+            run.reorg_by(run.network.clone(), 1 << 51, kind);
             run.seal(2);
             run.reorg(run.network.clone());
         })
     };
-    assert_finds(&vouched(true), &[]);
-    assert_finds(&vouched(false), &[BranchWithoutReorg]);
+    assert_finds(&leapt("vouch"), &[]);
+    assert_finds(&leapt("kill"), &[BranchWithoutReorg]);
+    assert_finds(&leapt("reorg"), &[BranchWithoutReorg]);
+}
+
+#[test]
+fn a_vouch_hides_no_reorg_that_shares_its_fork() {
+    for (kind, expected) in [("reorg", &[][..]), ("kill", &[BranchWithoutReorg])] {
+        let (vouch, other) = ((1 << 51, "vouch"), (1, kind));
+        for (steps, only_a_notice) in
+            [([vouch, other], false), ([other, vouch], false), ([vouch, other], true)]
+        {
+            let findings = then(|run| {
+                run.seal(1);
+                for (rise, kind) in steps {
+                    run.reorg_by(run.network.clone(), rise, kind);
+                    if only_a_notice {
+                        let Some(Item::Head(head)) = run.items.pop() else { unreachable!() };
+                        run.items.push(Item::Branch(head.branch));
+                    }
+                }
+            });
+            assert_finds(&findings, expected);
+        }
+    }
 }
 
 #[test]

@@ -196,7 +196,7 @@ impl Run {
     }
 
     pub fn fault(&mut self, kind: &str, target: &str) {
-        let (start, applied, reorgs) = (self.tick(), self.tick(), kind == "reorg");
+        let (start, applied, reorgs) = (self.tick(), self.tick(), matches!(kind, "reorg" | "vouch"));
         let (kind, target, node) = (kind.to_owned(), target.to_owned(), target.to_owned());
         self.items.push(Item::Fault(FaultNote { kind, target, node, start, applied, undone: None, reorgs }));
     }
@@ -210,16 +210,16 @@ impl Run {
 
     /// Goes back to a copy of the network that was taken when a slot had just opened.
     pub fn reorg(&mut self, fork: Network) {
-        self.reorg_by(fork, 1);
+        self.reorg_by(fork, 1, "reorg");
     }
 
-    /// The same, with a branch that is so much higher.
-    pub fn reorg_by(&mut self, fork: Network, rise: u64) {
+    /// The same, with a branch that is so much higher and a fault of this kind.
+    pub fn reorg_by(&mut self, fork: Network, rise: u64, kind: &str) {
         let dropped =
             self.network.sealed[fork.sealed.len()..].iter().map(|slot| slot.record.header.hash()).collect();
         self.network = fork;
         self.network.header().env.branch += rise;
-        self.fault("reorg", "");
+        self.fault(kind, "");
         let notice =
             ReorgNotice { at: self.tick(), gateway: 0, fork: self.network.sealed.len() as Slot, dropped };
         self.items.push(Item::Reorg(notice));

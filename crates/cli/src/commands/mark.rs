@@ -23,7 +23,7 @@ struct FaultFile {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct OutsideFault {
-    /// Any name. A `reorg` explains revoked receipts.
+    /// Any name. A `reorg` or a `vouch` explains revoked receipts.
     kind: String,
     /// As in a workload file. `check` expects a takeover after a fault on the `builder`.
     #[serde(default)]
@@ -61,7 +61,7 @@ impl OutsideFault {
             start: since_origin(start)?,
             applied: since_origin(applied)?,
             undone: undone.map(since_origin).transpose()?,
-            reorgs: kind == "reorg",
+            reorgs: matches!(kind.as_str(), "reorg" | "vouch"),
             kind,
             target,
             node,

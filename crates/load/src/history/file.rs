@@ -17,8 +17,8 @@ use std::{
 use zstd::bulk::{Compressor, Decompressor};
 
 const MAGIC: &[u8; 8] = b"FLOTHIST";
-const VERSION: u8 = 4;
-/// Version 4 only added kinds of item.
+const VERSION: u8 = 5;
+/// Later versions only added kinds of item.
 const OLDEST_VERSION: u8 = 3;
 const EXTENSION: &str = "history";
 const MAX_BLOCK_BYTES: usize = 64 << 20;

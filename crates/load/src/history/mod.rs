@@ -68,6 +68,8 @@ pub enum Item {
         began: Micros,
         at: Micros,
     },
+    /// A reorg's notice named this as the branch that it began.
+    Branch(Branch),
 }
 
 pub const HEAVY_GAS: u64 = 1_000_000;
@@ -314,6 +316,6 @@ pub struct FaultNote {
     pub start: Micros,
     pub applied: Micros,
     pub undone: Option<Micros>,
-    /// Whether it may cause a reorg: an operator's, or the log's answer to an invalid record.
+    /// Whether it may cause a reorg: an operator's, a vouch's, or the log's answer to an invalid record.
     pub reorgs: bool,
 }

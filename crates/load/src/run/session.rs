@@ -269,6 +269,7 @@ impl Session {
         self.unsettled.reorged(event.branch.to(), fork);
         if self.records_reorgs {
             self.items.push(Item::Reorg(ReorgNotice { at, gateway, fork, dropped: event.dropped }));
+            self.items.push(Item::Branch(event.branch.to()));
         }
         self.settle(at, gateway);
     }
