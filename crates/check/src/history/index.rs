@@ -10,8 +10,9 @@ use crate::{
 };
 use alloy_primitives::{TxHash, map::HashMap};
 use flotilla_load::history::{
-    self, Answer, Asked, Class, FaultNote, Finality, Head, Item, Micros, NEVER, Outcome, Overload, Places,
-    Plan, ProbeRead, Query, Reader, Receipt, ReorgNotice, Resend, SendId, Sent, StateRead, StatusPoll, Wait,
+    self, Answer, Asked, Class, FaultNote, Finality, Head, InDoubt, Item, Micros, NEVER, Outcome, Overload,
+    Places, Plan, ProbeRead, Query, Reader, Receipt, ReorgNotice, Resend, SendId, Sent, StateRead,
+    StatusPoll, Wait,
 };
 use flotilla_protocol::{Branch, Chain, ChainSet, Key, Slot};
 use rayon::prelude::*;
@@ -89,6 +90,8 @@ pub struct History {
     pub refusals: Vec<(u32, Micros)>,
     /// Each attempt whose client was told that it was dropped, and when.
     pub drops: Vec<(usize, Micros)>,
+    /// By attempt.
+    pub in_doubt: HashMap<usize, InDoubt>,
     pub reads: Vec<StateRead>,
     pub faults: Vec<FaultNote>,
     /// Every generator's file is here, to its end.
@@ -124,6 +127,10 @@ impl Loader<'_> {
             Item::Answer(answer) => match places.get(answer.id) {
                 Some(attempt) => self.add_answer(attempt, answer),
                 None => unknown = unknown.or(Some(answer.id)),
+            },
+            Item::InDoubt(doubt) => match places.get(doubt.id) {
+                Some(attempt) => _ = self.history.in_doubt.insert(attempt, doubt),
+                None => unknown = unknown.or(Some(doubt.id)),
             },
             Item::Head(head) => self.history.heads.push(head),
             Item::Finality(finality) => self.history.finalities.push(finality),
@@ -201,14 +208,18 @@ impl Loader<'_> {
     fn add_answer(&mut self, attempt: usize, Answer { at, outcome, .. }: Answer) {
         let Self { history, ledger, tally, .. } = self;
         let Attempt { send: index, wait } = &mut history.attempts[attempt];
+        let is_first = !wait.answered;
         wait.answer(at, &outcome);
         let (index, sent) = (*index as usize, wait.sent);
         let send = &mut history.sends[index];
         if let Outcome::Refused(cause) = &outcome
             && let Some(overload) = Overload::parse(cause)
         {
-            let time = at.saturating_sub(sent).try_into().unwrap_or(u32::MAX);
-            history.overload_refusals.entry(sent - sent % SECOND).or_default().push(time);
+            // After an earlier answer, the time since the send is not that of one refusal.
+            if is_first {
+                let time = at.saturating_sub(sent).try_into().unwrap_or(u32::MAX);
+                history.overload_refusals.entry(sent - sent % SECOND).or_default().push(time);
+            }
             if overload.retry_after_ms.is_none() {
                 report!(tally, NoRetryTime, "{}: {cause}", send.hash);
             }
@@ -352,6 +363,10 @@ fn widen(mut item: Item, error: Micros) -> Item {
         | Item::Fault(FaultNote { start, applied: end, .. }) => {
             earlier(start);
             later(end);
+        }
+        Item::InDoubt(InDoubt { since, last: Asked { start, end, .. }, .. }) => {
+            earlier(start);
+            [since, end].into_iter().for_each(later);
         }
         Item::End { .. } | Item::Heavy(_) | Item::Redone { .. } | Item::Branch(_) => {}
     }

@@ -1,27 +1,67 @@
 //! Whether every send had a receipt or a definite refusal in time. Promise 8.
 
-use super::{Case, SECOND, index::Attempt};
+use super::{
+    Case, SECOND,
+    index::{Attempt, Send},
+};
 use crate::findings::{Coverage, OUTCOME_RULE, Rigour, report};
-use flotilla_load::history::{Class, Micros, NEVER, Wait};
+use flotilla_load::history::{Class, InDoubt, Micros, NEVER, Wait};
 use rayon::prelude::*;
 
 const LIMIT: Micros = SECOND;
 const LIMIT_NEAR_A_FAULT: Micros = 10 * SECOND;
 
 pub fn check(case: Case<'_>) {
-    let attempts = &case.history.attempts;
-    let gaps_closed = Wait::gaps_closed(attempts, |attempt| &attempt.wait);
-    let rigours = attempts.par_iter().zip(gaps_closed).map(|(attempt, closed)| judge(case, attempt, closed));
-    case.tally.judged(OUTCOME_RULE, rigours.map(|rigour| Coverage::of(rigour, 1)).sum());
+    let Case { history, tally, .. } = case;
+    let gaps_closed = Wait::gaps_closed(&history.attempts, |attempt| &attempt.wait);
+    let rigours = gaps_closed.into_par_iter().enumerate().map(|(place, closed)| judge(case, place, closed));
+    tally.judged(OUTCOME_RULE, rigours.map(|rigour| Coverage::of(rigour, 1)).sum());
+    let in_doubt = history.in_doubt.keys().filter(|place| excused_doubt(case, **place).is_some()).count();
+    if in_doubt > 0 {
+        tally.skip(format!(
+            "a definite outcome for {in_doubt} sends in doubt, of which a fault lost an attempt"
+        ));
+    }
 }
 
-fn judge(case: Case<'_>, Attempt { send, wait }: &Attempt, gap_closed: Micros) -> Rigour {
-    let Case { history, tally, conditions, .. } = case;
+/// Nobody can refuse an attempt that was lost in a fault. If it ran, though, its sender was due the receipt.
+fn excused_doubt(Case { history, conditions, .. }: Case<'_>, place: usize) -> Option<&InDoubt> {
+    let Attempt { send, wait } = &history.attempts[place];
     let send = &history.sends[*send as usize];
+    history.in_doubt.get(&place).filter(|doubt| {
+        let ran_untold = send.fate().is_some() && send.receipted().is_none();
+        wait.outcome == NEVER
+            && !ran_untold
+            && conditions.is_disturbed(&(doubt.since..doubt.since.saturating_add(1)))
+    })
+}
+
+fn judge(case: Case<'_>, place: usize, gap_closed: Micros) -> Rigour {
+    let Attempt { send, wait } = &case.history.attempts[place];
+    let send = &case.history.sends[*send as usize];
     // What a fault hands to the log, or sends to stop a builder, expects no answer.
     if wait.withheld || (send.class == Class::Probe && !wait.answered) {
         return Rigour::Unjudged;
     }
+    let time = |sent, outcome| time(case, send, Timed { sent, outcome, answered: wait.answered }, gap_closed);
+    match excused_doubt(case, place) {
+        Some(InDoubt { since, last, .. }) => {
+            time(wait.sent, *since);
+            time(last.start, last.end)
+        }
+        None => time(wait.sent, wait.outcome),
+    }
+}
+
+/// A whole [`Wait`], or one attempt of a send in doubt.
+struct Timed {
+    sent: Micros,
+    outcome: Micros,
+    answered: bool,
+}
+
+fn time(case: Case<'_>, send: &Send, wait: Timed, gap_closed: Micros) -> Rigour {
+    let Case { history, tally, conditions, .. } = case;
     // Its clock starts once no earlier nonce is missing. If that never came, any answer will do.
     let start = match gap_closed > wait.sent && wait.answered {
         true if gap_closed >= wait.outcome || wait.outcome == NEVER => return Rigour::Unjudged,

@@ -116,3 +116,55 @@ fn a_run_that_judges_nothing_does_not_pass() {
     let never_back = answered_after(60 * SECOND, |run| run.fault("power_loss", "all"));
     assert_eq!(never_back.verdict(), Err(Failure::NothingJudged));
 }
+
+/// A send that waits `first`, is lost with its connection, and is given up after a last refusal that takes `last`.
+fn in_doubt(first: Micros, last: Micros, is_fault: bool, executes: bool) -> Findings {
+    let mut run = Run::new();
+    let (id, transaction) = run.send(0, Cross);
+    if is_fault {
+        run.kill("gateway", 60 * SECOND);
+    }
+    run.now += first;
+    run.answer(id, Outcome::Unknown("the connection was lost".into()));
+    let since = run.now;
+    run.now += 10 * SECOND;
+    let last = Asked { gateway: 1, start: run.now, end: run.now + last };
+    run.now = last.end;
+    run.items.push(Item::InDoubt(InDoubt { id, since, last }));
+    run.answer(id, Outcome::Unknown(OVERLOADED.into()));
+    if executes {
+        run.execute(&transaction);
+    }
+    run.transact(1, Cross);
+    run.judge()
+}
+
+#[test]
+fn a_send_stays_in_doubt_only_if_a_fault_lost_it_and_its_attempts_were_timely() {
+    let excused = in_doubt(9 * SECOND, 9 * SECOND, true, false);
+    assert_finds(&excused, &[]);
+    assert!(excused.skipped.iter().any(|what| what.contains("1 sends in doubt")), "{excused}");
+    assert_finds(&in_doubt(11 * SECOND, 0, true, false), &[SlowOutcome]);
+    assert_finds(&in_doubt(0, 11 * SECOND, true, false), &[SlowOutcome]);
+    assert_finds(&in_doubt(0, 0, false, false), &[SilentlyDropped]);
+    assert_finds(&in_doubt(0, 0, true, true), &[SlowOutcome]);
+}
+
+#[test]
+fn a_refusal_that_ends_a_doubt_is_timed_and_binding() {
+    for (wait, executes, expected) in
+        [(9, false, &[][..]), (11, false, &[SlowOutcome]), (9, true, &[RefusedExecuted])]
+    {
+        let mut run = Run::new();
+        let (id, transaction) = run.send(0, Cross);
+        run.fault("partition", "gateway");
+        run.answer(id, Outcome::Unknown("the gateway went silent".into()));
+        run.now += wait * SECOND;
+        run.answer(id, Outcome::Refused(OVERLOADED.into()));
+        if executes {
+            run.execute(&transaction);
+        }
+        run.transact(1, Cross);
+        assert_finds(&run.judge(), expected);
+    }
+}

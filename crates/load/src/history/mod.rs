@@ -4,7 +4,8 @@
 //! several machines, copy their files into one directory. Times count from an origin that all files of a
 //! run share, and a [`SendId`] is unique across them.
 //!
-//! Items are in no particular order, except that a [`Sent`] precedes every [`Answer`] to it, and its [`Item::Heavy`].
+//! Items are in no particular order, except that a [`Sent`] precedes every [`Answer`] to it, its [`Item::Heavy`] and its
+//! [`InDoubt`].
 
 mod file;
 mod overload;
@@ -70,6 +71,7 @@ pub enum Item {
     },
     /// A reorg's notice named this as the branch that it began.
     Branch(Branch),
+    InDoubt(InDoubt),
 }
 
 pub const HEAVY_GAS: u64 = 1_000_000;
@@ -137,9 +139,9 @@ pub struct Answer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Receipt(Receipt),
-    /// Refused, and no earlier attempt had an unknown end: it must never execute.
+    /// Every attempt has been refused: it must never execute.
     Refused(String),
-    /// One attempt timed out, lost its connection, or was refused after such an attempt. It may execute.
+    /// One attempt timed out, lost its connection, or was refused while another had no outcome. It may execute.
     Unknown(String),
     /// The client learned that the newest receipt that it holds is on an abandoned branch.
     Revoked,
@@ -152,6 +154,15 @@ impl Outcome {
     pub fn says_nonce_is_used(&self) -> bool {
         matches!(self, Self::Refused(cause) | Self::Unknown(cause) if cause.starts_with("nonce too low"))
     }
+}
+
+/// The generator gave up on a send: an attempt was lost with its connection, and every other was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InDoubt {
+    pub id: SendId,
+    /// When it first stopped waiting for an attempt.
+    pub since: Micros,
+    pub last: Asked,
 }
 
 /// A send's bytes went again to a gateway that had just given their status.

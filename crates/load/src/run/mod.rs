@@ -3,6 +3,7 @@
 //! Each lane of the traffic has a thread, with one WebSocket to each gateway. It sends every transaction when
 //! it is due, whatever became of the earlier ones. Other threads watch finality and sample reads.
 
+mod attempts;
 mod costs;
 mod gateways;
 mod lane;

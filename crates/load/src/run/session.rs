@@ -1,17 +1,20 @@
 //! One lane's transactions, from the first send to a final outcome. It does no I/O but queueing requests.
 //!
-//! An attempt with an unknown end is sent again, as the same bytes. After that no refusal is taken as definite,
-//! because the earlier attempt may still execute.
+//! An attempt with an unknown end is sent again, as the same bytes. A refusal is definite only once every gateway that
+//! had the transaction has refused it, and never if an attempt was lost with its connection.
 
 use super::{
     Shared,
+    attempts::{Attempts, Owes},
     gateways::Gateways,
     link::LinkEvent,
     receipts::{Seeker, Sought, Tracked, Unsettled},
     wire::{Answered, Receipted, ReorgEvent, Reply, ReplyError, TxStatus, WireReceipt, refusal_or_doubt},
 };
 use crate::{
-    history::{Answer, GatewayId, HEAVY_GAS, Item, Micros, Outcome, ReorgNotice, SendId, TxState},
+    history::{
+        Answer, Asked, GatewayId, HEAVY_GAS, InDoubt, Item, Micros, Outcome, ReorgNotice, SendId, TxState,
+    },
     traffic::{Generated, Lane},
 };
 use alloy_primitives::{Bytes, hex, map::HashMap};
@@ -25,7 +28,7 @@ use std::{
 /// Past this many unanswered sends, a lane records further ones as unanswered without sending them.
 const MAX_IN_FLIGHT: usize = 1 << 20;
 const RETRY_DELAY: Micros = 200_000;
-/// For how long a transaction in doubt is sent again when it is refused.
+/// For how long a transaction with a lost attempt is sent again when it is refused.
 const DOUBT_PATIENCE: Micros = 10_000_000;
 /// Every so many misses, a revoked transaction's status is asked for, in case it was dropped.
 const MISSES_PER_STATUS: u32 = 4;
@@ -41,10 +44,7 @@ const SUBSCRIBE: u64 = 1 << 2 | OWN;
 struct InFlight {
     tracked: Tracked,
     raw: Bytes,
-    /// `None` while it waits to be sent again.
-    gateway: Option<GatewayId>,
-    /// When an attempt last had an unknown end.
-    doubted: Option<Micros>,
+    attempts: Attempts,
 }
 
 pub struct Session {
@@ -91,19 +91,27 @@ impl Session {
             self.answer(id, now, 0, Outcome::Unknown(crate::history::NOT_SENT.into()));
             return self.lane.release_nonce(tracked.account, tracked.nonce);
         }
-        self.in_flight.insert(id, InFlight { tracked, raw: signed.raw, gateway: None, doubted: None });
+        self.in_flight.insert(id, InFlight { tracked, raw: signed.raw, attempts: Attempts::default() });
         self.attempt(now, id);
     }
 
     fn attempt(&mut self, now: Micros, id: SendId) {
         let Some(send) = self.in_flight.get_mut(&id) else { return };
         let (raw, gateways) = (hex::encode_prefixed(&send.raw), &self.gateways);
+        // A gateway has one request at a time, so that its reply is known to be its last word.
         let ask = |gateway: &GatewayId| {
-            gateways.ask(*gateway, id << 2 | SEND, "eth_sendRawTransactionSync", format_args!(r#""{raw}""#))
+            send.attempts.owed_by(*gateway) == Some(Owes::Reply)
+                || gateways.ask(
+                    *gateway,
+                    id << 2 | SEND,
+                    "eth_sendRawTransactionSync",
+                    format_args!(r#""{raw}""#),
+                )
         };
-        send.gateway = gateways.route(send.tracked.account.0).filter(ask);
-        if send.gateway.is_none() {
-            self.retries.push_back((now + RETRY_DELAY, id));
+        let holder = send.attempts.holders().find(|gateway| gateways.answers(*gateway));
+        match holder.or_else(|| gateways.route(send.tracked.account.0)).filter(ask) {
+            Some(gateway) => send.attempts.begin(now, gateway),
+            None => self.retries.push_back((now + RETRY_DELAY, id)),
         }
     }
 
@@ -151,6 +159,7 @@ impl Session {
                 self.gateways.set_link(gateway, None);
                 self.unsubscribed.retain(|other| *other != gateway);
                 self.leave(now, gateway, "the connection was lost");
+                self.in_flight.values_mut().for_each(|send| send.attempts.lose(gateway));
             }
             LinkEvent::Reply(at, text) => match serde_json::from_str::<Receipted>(&text) {
                 Ok(Receipted { id: request, result }) if request & 3 == SEND => {
@@ -209,38 +218,49 @@ impl Session {
     }
 
     fn failed(&mut self, at: Micros, gateway: GatewayId, id: SendId, error: ReplyError) {
-        let Some(send) = self.in_flight.get_mut(&id).filter(|send| send.gateway == Some(gateway)) else {
+        let Some(InFlight { tracked, attempts, .. }) = self.in_flight.get_mut(&id) else { return };
+        if attempts.owed_by(gateway).is_none() {
             return;
-        };
-        send.gateway = None;
-        let (tracked, answered) = (send.tracked, refusal_or_doubt(&error));
-        match answered {
-            Answered::Doubt => send.doubted = Some(at),
-            Answered::NotReady => {
-                self.gateways.distrust(gateway);
-                if !self.gateways.answers(gateway) && self.gateways.any_answers() {
-                    return self.attempt(at, id);
-                }
-            }
-            Answered::NonceUsed { .. } | Answered::Refused => {}
         }
-        let in_doubt = send.doubted.is_some();
+        let (tracked, answered, was_awaited) = (*tracked, refusal_or_doubt(&error), attempts.is_at(gateway));
+        if answered == Answered::Doubt {
+            attempts.hold(gateway);
+            if was_awaited {
+                attempts.leave(at);
+            }
+        } else {
+            attempts.close(gateway);
+        }
+        if answered == Answered::NotReady && was_awaited {
+            self.gateways.distrust(gateway);
+            if !self.gateways.answers(gateway) && self.gateways.any_answers() {
+                return self.attempt(at, id);
+            }
+        }
+        let is_definite = attempts.is_owed_nothing() && !attempts.is_lost;
+        let overdue = attempts.doubted.filter(|doubted| doubted.last + DOUBT_PATIENCE <= at);
+        let given_up = overdue.filter(|_| attempts.is_owed_nothing() && attempts.is_lost).map(|doubted| {
+            InDoubt { id, since: doubted.first, last: Asked { gateway, start: attempts.began, end: at } }
+        });
         if let Answered::NonceUsed { next } = answered {
             self.lane.skip_nonces(tracked.account, next);
             // Had this very transaction used the nonce, the gateway would have given its receipt.
             self.in_flight.remove(&id);
-        } else if send.doubted.is_some_and(|doubted| at < doubted + DOUBT_PATIENCE) {
-            self.retries.push_back((at + RETRY_DELAY, id));
-        } else {
+        } else if !is_definite && !was_awaited {
+            return;
+        } else if is_definite || given_up.is_some() {
+            self.items.extend(given_up.map(Item::InDoubt));
             self.lane.release_nonce(tracked.account, tracked.nonce);
             self.in_flight.remove(&id);
+        } else {
+            self.retries.push_back((at + RETRY_DELAY, id));
         }
-        self.shared.progress.refused.fetch_add((!in_doubt).into(), Relaxed);
+        self.shared.progress.refused.fetch_add(is_definite.into(), Relaxed);
         self.answer(
             id,
             at,
             gateway,
-            if in_doubt { Outcome::Unknown } else { Outcome::Refused }(error.cause()),
+            if is_definite { Outcome::Refused } else { Outcome::Unknown }(error.cause()),
         );
     }
 
@@ -290,8 +310,8 @@ impl Session {
     fn leave(&mut self, now: Micros, gateway: GatewayId, cause: &str) {
         self.seeker.leave(gateway);
         let mut moved = Vec::new();
-        for send in self.in_flight.values_mut().filter(|send| send.gateway == Some(gateway)) {
-            send.doubted = Some(now);
+        for send in self.in_flight.values_mut().filter(|send| send.attempts.is_at(gateway)) {
+            send.attempts.leave(now);
             moved.push(send.tracked.id);
         }
         moved.sort_unstable();

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Population, Traffic, Workload,
-    history::{Answer, GatewayId, Header, Item, Micros, Outcome, Overload, SendId, Writer},
+    history::{Answer, Asked, GatewayId, Header, InDoubt, Item, Micros, Outcome, Overload, SendId, Writer},
 };
 use alloy_primitives::B256;
 use flotilla_protocol::Chain;
@@ -106,6 +106,13 @@ impl Script {
     fn wait(&mut self, time: Micros) {
         self.now += time;
         self.session.pursue(self.now);
+    }
+
+    /// Lets the other gateway fall silent.
+    fn hear_only(&mut self, gateway: GatewayId) {
+        self.wait(2 * SECOND);
+        self.deliver(gateway, json!({"id": 3, "result": {}}));
+        self.session.tend(self.now);
     }
 
     /// The kinds of answer that the history has for one send.
@@ -242,13 +249,65 @@ fn a_send_in_doubt_that_is_refused_for_long_enough_is_given_up_but_never_called_
     let mut script = Script::new();
     let (_, first) = script.send();
     script.fail(&first, 4, "it may yet execute");
+    script.session.handle(script.now, first.gateway, LinkEvent::Down);
     for _ in 0..2 {
         script.wait(6 * SECOND);
         let again = script.only(SEND);
+        script.now += 5;
         script.fail(&again, 6, "nonce too high: next nonce 0, tx nonce 1");
     }
     assert!(script.session.is_settled());
     assert_eq!(script.outcomes(0), ["unknown"; 3]);
+    let last = Asked { gateway: 1 - first.gateway, start: script.now - 5, end: script.now };
+    assert!(script.session.items.contains(&Item::InDoubt(InDoubt { id: 0, since: 1, last })));
+}
+
+#[test]
+fn a_refusal_is_definite_once_a_silent_gateway_has_refused_too_however_late() {
+    let mut script = Script::new();
+    let (_, first) = script.send();
+    script.hear_only(1 - first.gateway);
+    for _ in 0..3 {
+        let again = script.only(SEND);
+        script.fail(&again, -32005, "overloaded: retry in 200 ms");
+        script.wait(6 * SECOND);
+    }
+    let last = script.only(SEND);
+    script.fail(&last, -32005, "overloaded: retry in 200 ms");
+    assert!(!script.session.is_settled());
+    script.fail(&first, -32005, "overloaded: retry in 200 ms");
+    assert_eq!(script.outcomes(0), [&["unknown"; 5][..], &["refused"]].concat());
+    assert_eq!(script.send().0, 0);
+}
+
+#[test]
+fn a_gateway_that_owes_a_reply_is_not_asked_twice() {
+    let mut script = Script::new();
+    let (_, first) = script.send();
+    script.hear_only(1 - first.gateway);
+    let second = script.only(SEND);
+    script.hear_only(first.gateway);
+    assert!(script.requests(SEND).is_empty());
+    script.fail(&second, -32005, "overloaded: retry in 200 ms");
+    assert_eq!(script.outcomes(0), ["unknown"; 2]);
+    script.fail(&first, -32005, "overloaded: retry in 200 ms");
+    assert_eq!(script.outcomes(0), ["unknown", "unknown", "refused"]);
+}
+
+#[test]
+fn a_gateway_that_gave_code_4_is_sent_the_transaction_until_it_has_an_outcome() {
+    let mut script = Script::new();
+    let (_, first) = script.send();
+    script.hear_only(1 - first.gateway);
+    let second = script.only(SEND);
+    script.fail(&second, 4, "it may yet execute");
+    script.deliver(first.gateway, json!({"id": 3, "result": {}}));
+    script.fail(&first, -32005, "overloaded: retry in 200 ms");
+    script.wait(SECOND);
+    let third = script.only(SEND);
+    assert_eq!(third.gateway, second.gateway, "though the sender's own answers again");
+    script.fail(&third, -32005, "overloaded: retry in 200 ms");
+    assert_eq!(script.outcomes(0), ["unknown", "unknown", "refused"]);
 }
 
 #[test]
