@@ -240,3 +240,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N256: lookups failed just after many slots became final at once](N256-lookups-after-a-burst.md)
 - [N251, N280 to N282: a gateway that fell far behind freed a dropped send's nonce](N251-drop-missed-when-far-behind.md)
 - [N257: two wrong clocks of four or five moved time ahead while others were silent](N257-half-of-the-clocks.md)
+- [K34: sends with no definite outcome after a gateway's partition](K34-generator-discarded-an-answer.md)
