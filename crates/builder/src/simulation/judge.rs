@@ -1,6 +1,7 @@
 //! Checks a whole run from the log's events.
 
 use super::{
+    REDO_GRACE,
     clients::{self, Clients},
     log::{Log, open},
     params,
@@ -30,7 +31,8 @@ pub fn check(log: &Log, clients: &Clients) -> Times {
 }
 
 /// Returns the last branch. On the way it checks that each frame of a redo keeps the old order, and that nothing passes
-/// its own signer or the competing transactions. In the end the branch must count every revoked receipt once.
+/// its own signer or the competing transactions. No revoked one passes any other until the redo has had its grace under
+/// one builder. In the end the branch must count every revoked receipt once.
 fn follow(log: &Log) -> (Vec<(SlotEnv, &Frame)>, Times) {
     let mut env = RecordHeader::genesis(&params()).child(0, 0);
     let mut branch = Vec::<(SlotEnv, &Frame)>::new();
@@ -40,7 +42,11 @@ fn follow(log: &Log) -> (Vec<(SlotEnv, &Frame)>, Times) {
     let (mut owed, mut ahead) = (BTreeMap::<u64, Option<TxHash>>::new(), Vec::new());
     let (mut competing, mut ran_at, mut times) = (0, HashMap::new(), Times::default());
     let hashes = |frame: &Frame| open(frame).1.into_iter().map(|entry| entry.context.hash);
-    for (_, event) in &log.events {
+    let mut on_schedule_until = log.began;
+    for ((_, event), &at) in log.events.iter().zip(&log.committed) {
+        if let Event::Reorg(_) | Event::Epoch(_) = event {
+            on_schedule_until = at + REDO_GRACE;
+        }
         match event {
             Event::Sealed { next, .. } => env = next.clone(),
             Event::Reorg(reorg) => {
@@ -72,6 +78,11 @@ fn follow(log: &Log) -> (Vec<(SlotEnv, &Frame)>, Times) {
                 );
                 let dealt = Vec::from_iter(
                     places.iter().map(|place| (*place, owed.remove(place).expect("it is owed"))),
+                );
+                let has_passed = places.last().is_some_and(|last| owed.range(..last).next().is_some());
+                assert!(
+                    !has_passed || at > on_schedule_until,
+                    "a redo that was on schedule gave up its order"
                 );
                 let mut rest = dealt.iter();
                 for entry in open(frame).1 {

@@ -26,6 +26,9 @@ pub struct Wire {
 pub struct Log {
     pub ledger: Ledger,
     pub events: Vec<(LogIndex, Event)>,
+    /// When each of those was committed.
+    pub committed: Vec<Instant>,
+    pub now: Instant,
     pub bodies: HashMap<FrameHash, Arc<Frame>>,
     pub wires: Vec<Wire>,
     /// When the lease's holder was last heard.
@@ -59,6 +62,8 @@ impl Log {
         Self {
             ledger: Ledger::genesis(params(), vec![store]),
             events: Vec::new(),
+            committed: Vec::new(),
+            now,
             bodies: HashMap::new(),
             wires: Vec::new(),
             heard: now,
@@ -175,6 +180,7 @@ impl Log {
                 _ => {}
             }
             self.events.push((index, event));
+            self.committed.push(self.now);
         }
         for listing in effects.finals {
             let mut state = self.finals[self.finals.len() - 1].clone();

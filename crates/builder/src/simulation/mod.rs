@@ -23,6 +23,8 @@ use std::{
 const TICK: Duration = Duration::from_millis(5);
 const TICKS_WITH_FAULTS: u32 = 3_000;
 const TICKS_TO_SETTLE: u32 = 4_000;
+/// Slow shards last only seconds here, and must be enough to make a redo give up its order.
+const REDO_GRACE: Duration = Duration::from_secs(1);
 const BUILDERS: [&str; 2] = ["builder-0", "builder-1"];
 
 /// How often each race was met, so that the test fails if it stops meeting one.
@@ -55,6 +57,7 @@ fn simulate(seed: u64) -> Log {
     let mut verifiers_return = now;
     for tick in 0..TICKS_WITH_FAULTS + TICKS_TO_SETTLE {
         now += TICK;
+        log.now = now;
         if tick < TICKS_WITH_FAULTS {
             clients.create(&mut rng);
             // Faults come in bursts during a redo, which is otherwise too short to be hit.

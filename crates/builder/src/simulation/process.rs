@@ -63,8 +63,7 @@ impl Process {
             run: None,
             fetches: Vec::new(),
         };
-        // Slow shards last only seconds here, and must be enough to make a redo give up its order.
-        process.sequencer.set_redo_grace(Duration::from_secs(1));
+        process.sequencer.set_redo_grace(super::REDO_GRACE);
         process.sequencer.handle(Input::Time(Clock { time: Duration::ZERO, read_at: log.began }), now);
         process.subscribe(log);
         process
