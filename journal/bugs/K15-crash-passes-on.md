@@ -19,4 +19,6 @@ and `a_redo_that_has_outlived_two_builders_is_tried_thoroughly`.
 **Cost.** Each batch waits for one round trip to the standbys, 4 ms at most. A standby keeps about 15 MB at 40,000 tx/s. After a takeover, a resend of what was refused in those seconds has a trial too.
 
 **Left.** A lone builder has nobody to tell, so it dies once more, and the second gateway then names the culprit (`known_k15_…`). In a redo, one successor can still die before the thorough trial.
-A culprit that needs what new work wrote after the child copied it, or more time than that, still gets through (`known_k16_…`). Closing that means that nothing passes a redo on trial, which breaks promise 10.
+A culprit that needs what new work wrote after the child copied it, or more time than that, still gets through (`known_k16_…`). Letting nothing pass a redo on trial would break promise 10.
+Doubling the trial's time with each epoch, up to 24 s, was written and taken out: builders that are restarted more often than that would never end a redo with one such call, as in N164.
+Not tried: running each offer in the child just before the builder does, with the state kept still between the two. That would close both gaps.

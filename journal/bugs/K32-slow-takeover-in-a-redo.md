@@ -4,14 +4,20 @@
 
 **Cause.** Nothing passes a redo until its signers are surveyed. The survey recovered each authorization by itself, on one thread for each 1,024 transactions, and a successor started it again.
 
-**Fix.** The survey first collects the transactions that carry authorizations, and then recovers those in batches on all cores. The redo's loader recovers in batches too.
-On six cores that were fully busy, the first receipt came after 0.87 s, where it had taken 2.23 s.
-A standby now also surveys each redo as it hears of it, and its first run takes the result. With that the receipt came after 0.46 s. Each figure is from one run.
+**Fix.** The survey recovers no authorization. Executing one reads its signer's account, even if it has no effect, so every account that its part lists waits for that frame.
+A part with authorizations now lists all accounts that it read, even those that its slot has listed. A standby also surveys each redo as it hears of it.
 
-**Rejected.** Taking authorities from the accounts that the frames wrote needs no signatures, but misses an authorization that had no effect and may have one now.
+| Option | Why not |
+|---|---|
+| Recover in batches on all cores | The first fix. It took the first receipt from 2.23 s to 0.87 s, but still grew by a recovery for each authorization. |
+| Only the accounts that the frames wrote | It misses an authorization that had no effect, and may have one now. |
+| Name the authorities in the frame | A new format, for what the listed reads already say. |
 
-**Cost.** Each standby reads the abandoned frames from the log once, at every reorg.
+**Tests.** `a_survey_takes_authorities_from_the_accounts_that_a_part_lists_and_recovers_no_signature` failed before, and `the_signer_of_an_authorization_that_had_no_effect_waits_though_its_slot_had_read_its_account`
+fails if a part leaves such reads out. The first case, with 36,000 authorizations on four busy cores, gave 0.48 s. The first fix gave 0.43 s with 40,000, so that case is too small to tell them apart.
 
-**Tests.** `a_standby_surveys_the_newest_redo_before_it_takes_over`. `the_signer_of_a_revoked_authorization_waits_for_it` holds the new survey to the old one's result. No test times it.
+**Cost.** Whoever was paid or read in a part with authorizations waits for its frame, as a sender does. Such a part repeats some reads, and every frame's transactions are looked at once more before it is encoded.
+Each standby reads the abandoned frames from the log at every reorg.
 
-**Left.** The survey still takes longer the more authorizations there are, about eight times as long without AVX-512 IFMA, and nothing passes until it ends (`known_k32_…`).
+**Left.** The abandoned frames must still be read before anything passes, and that grows with their bytes (`known_k32_…`). Nothing else says whose transactions are owed.
+A frame that an earlier release built may leave out the read. So if a reorg reaches back past an upgrade, a signer can pass an authorization of its own that had no effect there.

@@ -11,4 +11,4 @@ The offer runs again with only those accounts hidden. That may hold up further c
 **Tests.** `a_deployment_and_a_payment_to_it_pass_a_strangers_costly_call` and `a_payment_that_waits_for_a_deployment_holds_up_no_other_deployment`. On a cluster the vault's users were redone in 1.5 s and the wallets in 1.8 s, with nothing dropped.
 
 **Cost.** Only in a redo that has given up its order: up to eight reruns of an offer, where there was one. The balance check that caused this also caught a payment between two `open`s of one proxy.
-If the first `open` shared its frame with a transaction in the same batch, that is now part of [N223](N223-factory-address.md).
+[N223](N223-factory-address.md) has the rule that replaced this one, and closed that gap.

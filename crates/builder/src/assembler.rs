@@ -6,8 +6,8 @@
 use crate::faults::Faults;
 use alloy_primitives::B256;
 use flotilla_protocol::{
-    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Part, PartInfo, Position, Rules,
-    SlotEnv, Tip,
+    Batch, Chain, ChainSet, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Part, PartInfo, Position,
+    Rules, SlotEnv, Tip,
 };
 use foldhash::HashSet;
 use std::{
@@ -23,6 +23,8 @@ use std::{
 const ENTRIES_PER_THREAD: usize = 300;
 
 /// Numbers a slot's frames, and lists each key that is read only once in the slot.
+///
+/// A part with EIP-7702 authorizations lists all of its accounts even so: that is how a redo's survey finds their signers.
 pub struct Lister {
     frame: u32,
     listed: HashSet<(Chain, Key)>,
@@ -61,8 +63,12 @@ impl Lister {
     }
 
     pub fn draft(&mut self, mut batch: Batch) -> Draft {
+        let transactions = batch.transactions.iter().map(|included| &included.transaction);
+        let sponsored =
+            ChainSet::from_iter(transactions.filter(|it| it.envelope.is_eip7702()).map(|it| it.home));
         for (chain, changes) in &mut batch.changes {
-            changes.reads.retain(|key| self.listed.insert((*chain, *key)));
+            let may_have_signed = |key: &Key| sponsored.contains(*chain) && matches!(key, Key::Account(_));
+            changes.reads.retain(|key| self.listed.insert((*chain, *key)) || may_have_signed(key));
         }
         self.frame += 1;
         Draft { batch, frame: self.frame - 1 }

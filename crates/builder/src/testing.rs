@@ -3,7 +3,7 @@
 use crate::pending::{Pending, Session};
 use alloy_consensus::{SignableTransaction, Signed, TxEip1559, TxEip7702, TxEnvelope};
 use alloy_eips::{Encodable2718, eip7702::Authorization};
-use alloy_primitives::{Address, B256, Signature, TxKind, U256, bytes};
+use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, bytes};
 use flotilla_protocol::{Chain, Params, Transaction};
 use secp256k1::{Message, SecretKey, ecdsa::RecoverableSignature};
 use std::{sync::Arc, time::Instant};
@@ -39,6 +39,11 @@ pub fn sign_creation(user: u8, nonce: u64) -> Arc<Transaction> {
     seal(user, TxEip1559 { to: TxKind::Create, input: bytes!("60015ff3"), ..usual })
 }
 
+pub fn sign_call(user: u8, nonce: u64, to: Address, input: Bytes) -> Arc<Transaction> {
+    let usual = sign(user, nonce, to, 0).envelope.as_eip1559().unwrap().tx().clone();
+    seal(user, TxEip1559 { input, ..usual })
+}
+
 /// A payment to nobody, on another chain than the user's own.
 pub fn sign_abroad(user: u8, nonce: u64) -> Arc<Transaction> {
     let usual = sign(user, nonce, Address::ZERO, 0).envelope.as_eip1559().unwrap().tx().clone();
@@ -47,7 +52,17 @@ pub fn sign_abroad(user: u8, nonce: u64) -> Arc<Transaction> {
 
 /// Carries `authority`'s EIP-7702 authorization, for its nonce 0.
 pub fn sign_sponsored(user: u8, nonce: u64, authority: u8) -> Arc<Transaction> {
-    let authorization = Authorization { chain_id: U256::ZERO, address: Address::repeat_byte(7), nonce: 0 };
+    sign_delegating(user, nonce, (authority, 0), Address::repeat_byte(7))
+}
+
+/// Carries an authority's authorization of `address`, for that nonce of the authority's.
+pub fn sign_delegating(
+    user: u8,
+    nonce: u64,
+    (authority, its_nonce): (u8, u64),
+    address: Address,
+) -> Arc<Transaction> {
+    let authorization = Authorization { chain_id: U256::ZERO, address, nonce: its_nonce };
     let signature = signature(authority, authorization.signature_hash());
     let unsigned = TxEip7702 {
         chain_id: home(user).id(),

@@ -3,12 +3,12 @@
 //! Most of a full decode goes on hashes that the part leaves out, and on results that a reorg has made void.
 
 use crate::{
-    Chain, Changes, EncodedPart, Key, Value,
+    Account, Chain, ChainSet, Changes, EncodedPart, Key,
     codec::DecodeError,
     packing::{Reader, Table, decompress},
     recover_signer,
 };
-use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
+use alloy_consensus::{TxEnvelope, TxType};
 use alloy_eips::{Decodable2718, eip7702::SignedAuthorization};
 use alloy_primitives::{Address, B256, Bytes, Signature, TxHash};
 use alloy_rlp::{Decodable, EMPTY_STRING_CODE, Header};
@@ -26,6 +26,7 @@ pub struct SignedPart {
 pub struct SignedEntry {
     pub rank: u32,
     pub signer: Address,
+    pub declared: ChainSet,
     pub raw: Bytes,
     pub gas_used: u64,
     pub revisions: u16,
@@ -42,8 +43,10 @@ pub struct SurveyedPart {
     pub senders: Vec<SenderEntry>,
     /// Those of them that carry EIP-7702 authorizations.
     pub sponsored: Vec<Bytes>,
-    /// The accounts that it writes and leaves with code.
-    pub contracts: Vec<Address>,
+    /// The accounts that it writes, as it leaves them.
+    pub written: Vec<(Address, Account)>,
+    /// If it has authorizations, the other accounts that it lists.
+    pub read: Vec<Address>,
 }
 
 impl EncodedPart {
@@ -61,17 +64,14 @@ impl EncodedPart {
         let (table, rest) = Table::read(&packed)?;
         let mut reader = table.reader(rest);
         reader.skim(Reader::reads)?;
-        let contracts = Vec::from_iter(reader.writes()?.into_iter().filter_map(|write| match write {
-            (Key::Account(address), Value::Account(account)) => account.code_hash.and(Some(address)),
-            _ => None,
-        }));
+        let account = |key| if let Key::Account(address) = key { Some(address) } else { None };
+        let writes = reader.writes()?.into_iter();
+        let written = writes.filter_map(|(key, value)| Some((account(key)?, value.as_account()))).collect();
         let mut sponsored = Vec::new();
-        Ok(SurveyedPart {
-            chain: table.chain,
-            senders: reader.senders(&mut sponsored)?,
-            sponsored,
-            contracts,
-        })
+        let senders = reader.senders(&mut sponsored)?;
+        let reads = if sponsored.is_empty() { Vec::new() } else { table.reader(rest).reads()? };
+        let read = reads.into_iter().filter_map(account).collect();
+        Ok(SurveyedPart { chain: table.chain, senders, sponsored, written, read })
     }
 
     /// The signer and nonce of each transaction whose home this chain is, and of each EIP-7702 authorization in those.
@@ -86,13 +86,22 @@ pub(crate) fn has_authorizations(raw: &[u8]) -> bool {
     raw.first() == Some(&(TxType::Eip7702 as u8))
 }
 
+fn authorization_list(raw: &[u8]) -> Vec<SignedAuthorization> {
+    match has_authorizations(raw).then(|| TxEnvelope::decode_2718_exact(raw)) {
+        Some(Ok(TxEnvelope::Eip7702(signed))) => signed.strip_signature().authorization_list,
+        _ => Vec::new(),
+    }
+}
+
 /// The signature of each of a transaction's authorizations, with the hash that it signs, and its nonce.
 pub fn authorizations(raw: &[u8]) -> Vec<((Signature, B256), u64)> {
-    let Some(Ok(envelope)) = has_authorizations(raw).then(|| TxEnvelope::decode_2718_exact(raw)) else {
-        return Vec::new();
-    };
     let signed = |it: &SignedAuthorization| Some(((it.signature().ok()?, it.signature_hash()), it.nonce));
-    envelope.authorization_list().into_iter().flatten().filter_map(signed).collect()
+    authorization_list(raw).iter().filter_map(signed).collect()
+}
+
+/// Whether one of a transaction's authorizations would leave its signer with no code.
+pub fn clears_delegation(raw: &[u8]) -> bool {
+    authorization_list(raw).iter().any(|it| it.address.is_zero())
 }
 
 /// Who signed a transaction's authorizations.

@@ -1,12 +1,18 @@
 //! A redo's transactions, as they come out of its sources. No I/O.
 
-use super::{effort::Effort, survey::authorities};
+use super::effort::Effort;
 use crate::digest;
 use alloy_primitives::{Address, Bytes, TxHash, keccak256};
-use flotilla_protocol::{Chain, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction};
-use flotilla_signatures::recover_signers_checked;
+use flotilla_protocol::{
+    Chain, ChainSet, Frame, FrameHash, RedoSource, SignedEntry, SignedPart, Transaction, authorizations,
+};
+use flotilla_signatures::{addresses, recover_keys, recover_signers_checked};
 use flotilla_view::ChainKey;
 use std::{ops::Range, sync::Arc};
+
+/// A transaction that used less gas created nothing and delegated nothing. It pays 21,000 for itself and at least 25,000
+/// for a contract, a proxy or an authorization, and at most a fifth is refunded.
+const LEAST_CREATION_GAS: u64 = (21_000 + 25_000) * 4 / 5;
 
 /// One of a redo's sources, at hand.
 pub struct Source {
@@ -55,8 +61,10 @@ pub(super) struct Item {
     /// What its abandoned frame listed as dropped, if it has that frame's first place. The new branch says so
     /// again, once, in the frame that deals with this item.
     pub listed: Vec<(Chain, TxHash)>,
-    /// An account that it reached, and that an earlier frame has yet to create.
-    pub awaits: Option<ChainKey>,
+    /// The chains on which it may have created an account, or changed one's code, on the old branch.
+    pub creates_on: ChainSet,
+    /// An account that was [hidden](super::veil) from it, and the place of the transaction that may change that.
+    pub awaits: Option<(ChainKey, u64)>,
 }
 
 impl Item {
@@ -106,7 +114,7 @@ impl Chunk {
             chunk.items.iter().map(|item| item.transaction.as_ref().map_or(&[][..], |it| &it.raw)),
         );
         for (item, found) in chunk.items.iter_mut().zip(found) {
-            item.authorities.extend(found.into_iter().map(|(signer, _)| signer));
+            item.authorities = found;
         }
         chunk
     }
@@ -120,16 +128,19 @@ impl Chunk {
             homes.extend(transactions.into_iter().map(|entry| (chain, entry)));
         }
         homes.sort_unstable_by_key(|(home, entry)| (entry.rank, *home));
-        let item = |place, (home, SignedEntry { raw, signer, gas_used, revisions, .. }): &(_, _)| {
-            let transaction = Transaction::with_signer(raw.clone(), *signer).ok();
-            let hash = transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
-            Item {
-                revoked: Some((*home, hash)),
-                revisions: revisions.saturating_add(1),
-                effort: Effort::after_using(*gas_used),
-                ..Item::new(place, transaction)
-            }
-        };
+        let item =
+            |place, (home, SignedEntry { raw, signer, declared, gas_used, revisions, .. }): &(_, _)| {
+                let transaction = Transaction::with_signer(raw.clone(), *signer).ok();
+                let hash =
+                    transaction.as_ref().map_or_else(|| keccak256(raw), |transaction| transaction.hash);
+                Item {
+                    revoked: Some((*home, hash)),
+                    revisions: revisions.saturating_add(1),
+                    effort: Effort::after_using(*gas_used),
+                    creates_on: if *gas_used < LEAST_CREATION_GAS { ChainSet::default() } else { *declared },
+                    ..Item::new(place, transaction)
+                }
+            };
         for Source { start, content } in sources {
             let Content::Abandoned(_, ranks) = content else { continue };
             for (place, rank) in (*start..).zip(ranks.clone()) {
@@ -175,4 +186,12 @@ impl Chunk {
             });
         }
     }
+}
+
+/// For each transaction, who signed its authorizations. All are recovered as one batch.
+fn authorities<'a>(transactions: impl Iterator<Item = &'a [u8]>) -> Vec<Vec<Address>> {
+    let lists = Vec::from_iter(transactions.map(authorizations));
+    let signed = Vec::from_iter(lists.iter().flatten().map(|(signed, _)| *signed));
+    let mut signers = addresses(&recover_keys(&signed)).into_iter();
+    lists.iter().map(|list| signers.by_ref().take(list.len()).flatten().collect()).collect()
 }

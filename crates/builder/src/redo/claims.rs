@@ -16,7 +16,7 @@ pub struct Claim {
     /// A cursor by which all are dealt with.
     pub until: u64,
     pub highest_nonce: u64,
-    /// One is an authorization.
+    /// One may be an authorization.
     pub delegates: bool,
 }
 
@@ -27,13 +27,13 @@ impl Claim {
     }
 }
 
-/// Where the old branch wrote an account and left it with code.
+/// An abandoned frame that left an account with a new nonce. An account's nonce rises whenever its code changes, and
+/// whenever it creates another.
 #[derive(Clone, Debug)]
-pub struct Creation {
-    /// The places of the first frame that did. A frame does not say which of its transactions wrote what.
+pub struct Change {
+    /// The frame's places. It does not say which of its transactions wrote what.
     pub frame: Range<u64>,
-    /// A cursor by which all such frames are dealt with.
-    pub until: u64,
+    pub nonce: u64,
 }
 
 #[derive(Default)]
@@ -41,7 +41,8 @@ pub struct Claims {
     signers: HashMap<Address, SmallVec<[(Chain, Claim); 1]>>,
     /// The cursor at which the last claim ends.
     end: u64,
-    contracts: HashMap<(Chain, Address), Creation>,
+    /// Of the accounts that have code, or may have lost it. Each one's are in order.
+    changes: HashMap<(Chain, Address), SmallVec<[Change; 1]>>,
 }
 
 impl Claims {
@@ -70,18 +71,20 @@ impl Claims {
         }
     }
 
-    pub fn expect_code(&mut self, contracts: Vec<((Chain, Address), Range<u64>)>) {
-        for (contract, frame) in contracts {
-            let known = self.contracts.entry(contract).or_insert(Creation { frame: frame.clone(), until: 0 });
-            known.until = known.until.max(frame.end);
-            if (frame.start, known.frame.end) < (known.frame.start, frame.end) {
-                known.frame = frame;
+    pub fn expect_changes(&mut self, changes: Vec<((Chain, Address), Change)>) {
+        for (account, change) in changes {
+            let known = self.changes.entry(account).or_default();
+            match known.last_mut().filter(|last| last.nonce == change.nonce) {
+                // What was redone out of order leaves one frame as many sources.
+                Some(last) if change.frame.start < last.frame.end => last.frame.end = change.frame.end,
+                Some(_) => {}
+                None => known.push(change),
             }
         }
     }
 
-    pub fn creation(&self, chain: Chain, address: Address) -> Option<&Creation> {
-        self.contracts.get(&(chain, address))
+    pub fn changes(&self, chain: Chain, address: Address) -> Option<&[Change]> {
+        self.changes.get(&(chain, address)).map(SmallVec::as_slice)
     }
 
     /// The cursor that a new transaction waits for. One with authorizations waits for every claim, because finding

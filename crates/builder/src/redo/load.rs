@@ -1,9 +1,6 @@
 //! Reads a redo's abandoned frames back from the log.
 
-use super::{
-    Chunk, Claims, RedoStart, Source, frame_of,
-    survey::{Sponsored, Survey},
-};
+use super::{Chunk, Claims, RedoStart, Source, frame_of, survey::Survey};
 use crate::{
     offload::offload,
     trial::{Court, Hearing, Ruling, Sitting},
@@ -23,8 +20,6 @@ use tokio::{sync::mpsc, time::sleep};
 const GROUP: u64 = 1024;
 /// How many groups are fetched and decoded at once.
 const LOADING: usize = 6;
-/// Authorizations are shared out by about this many bytes, which hold 700.
-const SHARE_BYTES: usize = 64 << 10;
 /// A survey makes room for up to this many at once.
 const USUAL_SENDERS: u64 = 400_000;
 const RELOAD_PAUSE: Duration = Duration::from_millis(100);
@@ -72,16 +67,9 @@ impl Loader {
         sleep(start.patience).await;
         let mut all = Claims::default();
         all.reserve((start.redo.transactions() - start.cursor).min(USUAL_SENDERS) as usize);
-        let (mut groups, mut sponsored) =
-            (pin!(self.read(&start, |sources| Survey::of(&sources))), Vec::new());
+        let mut groups = pin!(self.read(&start, |sources| Survey::of(&sources)));
         while let Some(group) = groups.next().await {
-            sponsored.extend(group.enter(&mut all));
-        }
-        let recover = |share: Vec<_>| offload(move || Sponsored::claims(&share));
-        let mut shares =
-            stream::iter(shares(sponsored)).map(recover).buffer_unordered(rayon::current_num_threads());
-        while let Some(claims) = shares.next().await {
-            all.extend(claims);
+            group.enter(&mut all);
         }
         all
     }
@@ -117,21 +105,6 @@ impl Loader {
             sleep(RELOAD_PAUSE).await;
         }
     }
-}
-
-fn shares(sponsored: Vec<Sponsored>) -> Vec<Vec<Sponsored>> {
-    let (mut shares, mut bytes) = (Vec::<Vec<_>>::new(), 0);
-    for transaction in sponsored {
-        bytes += transaction.bytes();
-        match shares.last_mut().filter(|_| bytes <= SHARE_BYTES) {
-            Some(share) => share.push(transaction),
-            None => {
-                bytes = transaction.bytes();
-                shares.push(vec![transaction]);
-            }
-        }
-    }
-    shares
 }
 
 /// Executes a chunk in a child, and returns the transactions that stop it. A builder that cannot start a child

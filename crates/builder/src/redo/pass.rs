@@ -19,13 +19,29 @@ pub(super) struct Pass {
     pub items: Vec<Item>,
     signers: HashSet<Address>,
     places: BTreeSet<u64>,
+    pub creators: Creators,
     retried_keys: usize,
+}
+
+/// The places of transactions that may have created accounts, or changed their code, chain by chain.
+#[derive(Default)]
+pub(super) struct Creators(BTreeSet<(Chain, u64)>);
+
+impl Creators {
+    pub fn add(&mut self, item: &Item) {
+        self.0.extend(item.creates_on.iter().map(|chain| (chain, item.place)));
+    }
+
+    pub fn first(&self, chain: Chain, places: &Range<u64>) -> Option<u64> {
+        self.0.range((chain, places.start)..(chain, places.end)).next().map(|(_, place)| *place)
+    }
 }
 
 impl Pass {
     pub fn add(&mut self, item: Item) {
         self.signers.extend(item.signers());
         self.places.insert(item.place);
+        self.creators.add(&item);
         self.items.push(item);
     }
 
@@ -33,8 +49,8 @@ impl Pass {
         self.places.first().copied()
     }
 
-    pub fn has_any(&self, places: Range<u64>) -> bool {
-        self.places.range(places).next().is_some()
+    pub fn has(&self, place: u64) -> bool {
+        self.places.contains(&place)
     }
 
     pub fn holds_back(&mut self, item: &Item, is_wanted: impl Fn(&ChainKey) -> bool) -> bool {

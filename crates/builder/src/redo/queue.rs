@@ -8,7 +8,7 @@ use super::{
     Chunk, RedoStart,
     chunk::Item,
     effort::Moment,
-    pass::{Pass, Signers},
+    pass::{Creators, Pass, Signers},
     schedule::Phase,
     solo::Solo,
 };
@@ -73,15 +73,9 @@ pub struct Offer {
 }
 
 impl Offer {
-    /// The place of each of its transactions.
-    pub(super) fn places(&self) -> Vec<u64> {
-        self.items.iter().filter(|item| item.transaction.is_some()).map(|item| item.place).collect()
-    }
-
-    /// Notes the account that the transaction at a place waits for.
-    pub(super) fn note_awaited(&mut self, place: u64, account: ChainKey) {
-        let index = self.items.partition_point(|item| item.place < place);
-        self.items[index].awaits = Some(account);
+    /// The item of each of its transactions.
+    pub(super) fn offered(&mut self) -> Vec<&mut Item> {
+        self.items.iter_mut().filter(|item| item.transaction.is_some()).collect()
     }
 }
 
@@ -126,8 +120,9 @@ impl RedoQueue {
         self.coming.front().map_or(unloaded, |next| next.place)
     }
 
-    pub(super) fn has_stepped_out(&self, places: Range<u64>) -> bool {
-        self.pass.has_any(places)
+    /// Those that have stepped out.
+    pub(super) fn creators(&self) -> &Creators {
+        &self.pass.creators
     }
 
     pub fn is_finished(&self) -> bool {
@@ -234,11 +229,11 @@ impl RedoQueue {
     }
 
     /// The next transactions before the place `end`. `is_wanted` says whether a key is on its way, and `created_in`
-    /// which places may yet give an account its code.
+    /// which places may yet change a hidden account.
     pub fn offer(
         &mut self,
         phase: Phase,
-        end: u64,
+        mut end: u64,
         now: Instant,
         is_wanted: impl Fn(&ChainKey) -> bool,
         created_in: impl Fn(&ChainKey) -> Option<Range<u64>>,
@@ -253,11 +248,12 @@ impl RedoQueue {
 
         let (mut items, mut signers, mut hashes, mut bytes) = (Vec::new(), Signers::default(), 0, 0);
         while items.len() < most
-            && let Some(item) = self.coming.pop_front_if(|next| next.place < end)
+            && let Some(mut item) = self.coming.pop_front_if(|next| next.place < end)
         {
-            let awaits =
-                item.awaits.as_ref().and_then(&created_in).is_some_and(|frame| self.pass.has_any(frame));
-            if may_step_out && (awaits || self.pass.holds_back(&item, &is_wanted)) {
+            item.awaits.take_if(|(key, place)| created_in(key).is_none_or(|places| !places.contains(place)));
+            let awaited = item.awaits.map(|(_, place)| place);
+            let is_behind = awaited.is_some_and(|place| place < item.place && self.pass.has(place));
+            if may_step_out && (is_behind || self.pass.holds_back(&item, &is_wanted)) {
                 self.step_out(item);
                 continue;
             }
@@ -269,6 +265,8 @@ impl RedoQueue {
                 self.coming.push_front(item);
                 break;
             }
+            // An account is hidden from a whole offer, so one that was held for a later transaction goes without that.
+            end = awaited.filter(|place| *place > item.place).map_or(end, |place| end.min(place));
             items.push(item);
         }
         let transactions = items.iter().filter_map(|item| item.transaction.clone()).collect();

@@ -1,27 +1,22 @@
 //! What a redo's sources say of who and what must wait for it. No I/O.
+//!
+//! It recovers no authorization's signature, since nothing passes the redo until it ends. Executing one reads its
+//! signer's account, even if it has no effect. So every account that its part lists is taken to have signed.
 
-use super::{Claims, Source, chunk::Content, claims::Claim};
+use super::{
+    Claims, Source,
+    chunk::Content,
+    claims::{Change, Claim},
+};
 use crate::{digest, pending::Sender};
-use alloy_primitives::{Address, Bytes};
-use flotilla_protocol::{Chain, SurveyedPart, Transaction, authorizations};
-use flotilla_signatures::{addresses, recover_keys};
+use alloy_primitives::Address;
+use flotilla_protocol::{Chain, SurveyedPart, Transaction, clears_delegation};
 use std::ops::Range;
 
-/// Each item has the cursor by which its source is dealt with.
 #[derive(Default)]
 pub struct Survey {
-    pub claims: Vec<(Sender, Claim)>,
-    /// With the places of the frame that wrote each.
-    pub contracts: Vec<((Chain, Address), Range<u64>)>,
-    /// Finding out who signed authorizations can be nearly all of the work, so the caller shares that out.
-    pub sponsored: Vec<Sponsored>,
-}
-
-/// A transaction that carries EIP-7702 authorizations.
-pub struct Sponsored {
-    home: Chain,
-    raw: Bytes,
-    until: u64,
+    claims: Vec<(Sender, Claim)>,
+    changes: Vec<((Chain, Address), Change)>,
 }
 
 impl Survey {
@@ -45,57 +40,32 @@ impl Survey {
         survey
     }
 
-    fn add(
-        &mut self,
-        SurveyedPart { chain, senders, sponsored, contracts }: SurveyedPart,
-        places: &Range<u64>,
-    ) {
-        let until = places.end;
-        self.claims.extend(
-            senders.into_iter().map(|(signer, nonce, _)| Claim::of((chain, signer), nonce, false, until)),
+    fn add(&mut self, part: SurveyedPart, frame: &Range<u64>) {
+        let SurveyedPart { chain, senders, sponsored, written, read } = part;
+        let claim = |signer, nonce, delegates| Claim::of((chain, signer), nonce, delegates, frame.end);
+        self.claims.extend(senders.into_iter().map(|(signer, nonce, _)| claim(signer, nonce, false)));
+        if !sponsored.is_empty() {
+            let listed = written.iter().map(|(address, _)| *address).chain(read);
+            self.claims.extend(listed.map(|address| claim(address, Some(0), true)));
+        }
+        let may_lose_code = sponsored.iter().any(|raw| clears_delegation(raw));
+        let changed = written.into_iter().filter(|(_, account)| may_lose_code || account.code_hash.is_some());
+        self.changes.extend(
+            changed.map(|(address, it)| ((chain, address), Change { frame: frame.clone(), nonce: it.nonce })),
         );
-        self.contracts.extend(contracts.into_iter().map(|address| ((chain, address), places.clone())));
-        self.sponsored.extend(sponsored.into_iter().map(|raw| Sponsored { home: chain, raw, until }));
     }
 
-    /// Adds it to `all`, and gives back what is left to do.
-    pub fn enter(self, all: &mut Claims) -> Vec<Sponsored> {
+    /// Adds it to `all`, which has the surveys of the sources before its own.
+    pub fn enter(self, all: &mut Claims) {
         all.extend(self.claims);
-        all.expect_code(self.contracts);
-        self.sponsored
+        all.expect_changes(self.changes);
     }
 
     /// A whole survey, on this thread.
     #[cfg(test)]
     pub fn claims(sources: &[Source]) -> Claims {
         let mut all = Claims::default();
-        let sponsored = Self::of(sources).enter(&mut all);
-        all.extend(Sponsored::claims(&sponsored));
+        Self::of(sources).enter(&mut all);
         all
     }
-}
-
-impl Sponsored {
-    pub fn bytes(&self) -> usize {
-        self.raw.len()
-    }
-
-    /// One for each authorization.
-    pub fn claims(sponsored: &[Self]) -> Vec<(Sender, Claim)> {
-        let found = sponsored.iter().zip(authorities(sponsored.iter().map(|it| &it.raw[..])));
-        let claims = found.flat_map(|(Self { home, until, .. }, signers)| {
-            signers.into_iter().map(|(signer, nonce)| Claim::of((*home, signer), Some(nonce), true, *until))
-        });
-        claims.collect()
-    }
-}
-
-/// For each transaction, who signed its authorizations and for which nonces. All are recovered as one batch.
-pub(super) fn authorities<'a>(transactions: impl Iterator<Item = &'a [u8]>) -> Vec<Vec<(Address, u64)>> {
-    let lists = Vec::from_iter(transactions.map(authorizations));
-    let signed = Vec::from_iter(lists.iter().flatten().map(|(signed, _)| *signed));
-    let mut signers = addresses(&recover_keys(&signed)).into_iter();
-    let of_list =
-        |list: Vec<_>| list.into_iter().filter_map(|(_, nonce)| Some((signers.next()??, nonce))).collect();
-    lists.into_iter().map(of_list).collect()
 }

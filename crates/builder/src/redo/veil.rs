@@ -1,14 +1,19 @@
-//! Hides the accounts that a redo has yet to give their code. No I/O.
+//! Hides the accounts that a redo has yet to create, to delegate, or to create others from. No I/O.
 //!
-//! A call to an account with no code succeeds, and leaves its value there. So one that passed a revoked deployment, or
-//! the opening of a proxy, would have a receipt for what it never did. A hidden account makes it wait, as a cold one does.
+//! A call to an account with no code succeeds, and leaves its value there, and a factory gives its next address to
+//! whoever comes first. So what passed such a change would have a receipt for what it never did, or another's account.
+//! Each of them raises a nonce, so an account is hidden while its nonce is below one that an owed frame left it with.
+//! That makes a transaction wait, as a cold account does.
 
-use super::{Claims, RedoQueue, claims::Creation, queue::Offer};
+use super::{Claims, RedoQueue, chunk::Item, claims::Change, pass::Creators, queue::Offer};
 use flotilla_engine::{LeftOut, Outcome};
-use flotilla_protocol::{Chain, Key, Overload, StateReader, Value};
+use flotilla_protocol::{Chain, Key, Overload, Refusal, StateReader, Transaction, Value};
 use flotilla_view::{ChainKey, View};
-use foldhash::HashSet;
+use foldhash::HashMap;
 use std::{ops::Range, time::Duration};
+
+/// Hidden accounts, each with the first place that may change it and that a batch passed.
+type Passed = HashMap<ChainKey, u64>;
 
 /// Hiding an account can hold up the creation of another. After so many runs of one offer, all are hidden.
 const MOST_RUNS: usize = 8;
@@ -19,7 +24,7 @@ pub struct Veil<'a> {
     /// With the first place that is owed. Without them it hides nothing.
     redo: Option<(&'a Claims, u64)>,
     /// It hides no others.
-    only: Option<&'a HashSet<ChainKey>>,
+    only: Option<&'a Passed>,
 }
 
 impl<'a> Veil<'a> {
@@ -29,19 +34,28 @@ impl<'a> Veil<'a> {
 
     /// If it hides any of these keys, the cursor by which it no longer will.
     pub fn hides_until(&self, keys: &[ChainKey]) -> Option<u64> {
-        keys.iter().filter_map(|key| Some(self.hidden(key)?.until)).max()
+        keys.iter().filter_map(|key| Some(self.created_in(key)?.end)).max()
     }
 
-    /// If it hides this account, the places of the frame that created it.
+    /// If it hides this account, the places that may yet change it.
     pub fn created_in(&self, key: &ChainKey) -> Option<Range<u64>> {
-        Some(self.hidden(key)?.frame.clone())
+        let mut owed = self.owed(key)?;
+        let first = owed.next()?;
+        Some(first.frame.start..owed.next_back().unwrap_or(first).frame.end)
     }
 
-    fn hidden(&self, key: &ChainKey) -> Option<&'a Creation> {
+    fn hides(&self, key: &ChainKey) -> bool {
+        self.owed(key).is_some_and(|mut owed| owed.next().is_some())
+    }
+
+    /// The changes for which it hides an account, in order.
+    fn owed(&self, key: &ChainKey) -> Option<impl DoubleEndedIterator<Item = &'a Change>> {
         let ((claims, cursor), (chain, Key::Account(address))) = (self.redo?, key) else { return None };
-        let creation = claims.creation(*chain, *address).filter(|it| cursor < it.until)?;
-        let has_code = self.view.get(*chain, &key.1)?.as_account().code_hash.is_some();
-        (!has_code && self.only.is_none_or(|only| only.contains(key))).then_some(creation)
+        let changes =
+            claims.changes(*chain, *address).filter(|_| self.only.is_none_or(|it| it.contains_key(key)))?;
+        let nonce = self.view.get(*chain, &key.1)?.as_account().nonce;
+        let coming = &changes[changes.partition_point(|it| it.frame.end <= cursor)..];
+        Some(coming.iter().filter(move |it| it.nonce > nonce))
     }
 
     /// Executes a redo's own offer. Deployments must see their accounts, so it hides only those that a run reached too soon.
@@ -55,25 +69,26 @@ impl<'a> Veil<'a> {
         if !offer.may_step_out {
             return outcome;
         }
-        let (places, mut hidden) = (offer.places(), HashSet::default());
+        let mut hidden = Passed::default();
         for runs in 1..=MOST_RUNS {
-            let early = self.reached_early(queue, &places, &outcome);
+            let early = self.reached_early(queue, &offer.offered(), &outcome);
             if early.is_empty() {
                 break;
             }
             hidden.extend(early);
             let veil = Veil { only: (runs < MOST_RUNS).then_some(&hidden), ..*self };
             let before = std::mem::replace(&mut outcome, execute(&veil, offer)).left_out;
+            let mut items = offer.offered();
             for (index, verdict) in &mut outcome.left_out {
                 let LeftOut::Missing(keys) = verdict else { continue };
-                let Some((key, creation)) = keys.iter().find_map(|key| Some((*key, veil.hidden(key)?)))
-                else {
+                let Some(key) = keys.iter().find(|key| veil.hides(key)) else { continue };
+                if let Some(refusal) = items[*index].transaction.as_ref().and_then(|it| self.spent_nonce(it))
+                {
+                    *verdict = LeftOut::Refused(refusal);
                     continue;
-                };
-                if creation.frame.end <= places[*index] {
-                    offer.note_awaited(places[*index], key);
                 }
-                // No fetch would help with that account, but its creator may need other keys.
+                items[*index].awaits = hidden.get(key).map(|place| (*key, *place));
+                // No fetch would help with that account, but it may need other keys.
                 *verdict = match before.binary_search_by_key(index, |it| it.0).map(|at| &before[at].1) {
                     Ok(cold @ LeftOut::Missing(_)) => cold.clone(),
                     _ => LeftOut::Refused(Overload::RedoStalled.retry_in(Duration::ZERO)),
@@ -83,34 +98,34 @@ impl<'a> Veil<'a> {
         outcome
     }
 
-    /// The hidden accounts that a batch reached, though it may have passed their creation. `places` are the offer's.
-    fn reached_early(&self, queue: &RedoQueue, places: &[u64], outcome: &Outcome) -> Vec<ChainKey> {
-        let left_out = Vec::from_iter(outcome.left_out.iter().map(|(index, _)| places[*index]));
-        let count = |sorted: &[u64], range: &Range<u64>| {
-            sorted.partition_point(|it| *it < range.end) - sorted.partition_point(|it| *it < range.start)
+    /// The engine may report a missing key before it looks at the nonce, and no wait brings a nonce back.
+    fn spent_nonce(&self, transaction: &Transaction) -> Option<Refusal> {
+        let expected = self.view.get(transaction.home, &Key::Account(transaction.signer))?.as_account().nonce;
+        (transaction.nonce() < expected).then(|| Refusal::NonceTooLow { expected, got: transaction.nonce() })
+    }
+
+    /// The accounts that a batch reached, though it passed a transaction that may have changed them. `items` are the offer's.
+    fn reached_early(&self, queue: &RedoQueue, items: &[&mut Item], outcome: &Outcome) -> Passed {
+        let is_included = |index: &usize| outcome.left_out.binary_search_by_key(index, |it| it.0).is_err();
+        let Some(last) = (0..items.len()).rfind(is_included) else { return Passed::default() };
+        let mut left_out = Creators::default();
+        outcome.left_out.iter().for_each(|(index, _)| left_out.add(items[*index]));
+        let first_passed = |key: ChainKey| {
+            let in_frame = |it: &Change| {
+                [&left_out, queue.creators()].iter().filter_map(|all| all.first(key.0, &it.frame)).min()
+            };
+            Some((key, self.owed(&key)?.find_map(in_frame).filter(|place| *place < items[last].place)?))
         };
-        let is_passed = |range: Range<u64>| count(&left_out, &range) > 0 || queue.has_stepped_out(range);
-        let is_early = |key: &ChainKey, after: Option<&Value>| {
-            let Some(Creation { frame, until }) = self.hidden(key) else { return false };
-            if after.is_some_and(|after| after.as_account().code_hash.is_some()) {
-                // A transaction of another frame has taken the address.
-                count(places, frame) == count(&left_out, frame) && is_passed(frame.clone())
-            } else {
-                is_passed(frame.start..*until)
-            }
-        };
-        let reached = outcome.batch.changes.iter().flat_map(|(&chain, changes)| {
-            let reads = changes.reads.iter().map(move |key| ((chain, *key), None));
-            reads.chain(changes.writes.iter().map(move |(key, after)| ((chain, *key), Some(after))))
-        });
-        reached.filter(|(key, after)| is_early(key, *after)).map(|(key, _)| key).collect()
+        let reached =
+            outcome.batch.changes.iter().flat_map(|(chain, it)| it.keys().map(|key| (*chain, *key)));
+        reached.filter_map(first_passed).collect()
     }
 }
 
 impl StateReader for Veil<'_> {
     #[inline]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        if self.redo.is_some() && self.hidden(&(chain, *key)).is_some() {
+        if self.redo.is_some() && self.hides(&(chain, *key)) {
             return None;
         }
         self.view.get(chain, key)

@@ -48,7 +48,9 @@ fn state(key: &Key) -> Value {
         Key::Account(LOTTERY) => Value::account(contract(&DRAW)),
         Key::Account(BURNER) => Value::account(contract(&BURN)),
         Key::Account(FACTORY) => Value::account(contract(&MAKE)),
-        Key::Account(who) if who == *DELEGATING => Value::account(contract(&DELEGATION)),
+        Key::Account(who) if who == *DELEGATING => {
+            Value::account(Account { balance: rich().as_account().balance, ..contract(&DELEGATION) })
+        }
         Key::Account(who) if who == address(PAYEE) => Value::Absent,
         Key::Account(_) => rich(),
         Key::Code(hash) => Value::Code(
