@@ -240,4 +240,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N256: lookups failed just after many slots became final at once](N256-lookups-after-a-burst.md)
 - [N251, N280 to N282: a gateway that fell far behind freed a dropped send's nonce](N251-drop-missed-when-far-behind.md)
 - [N257: two wrong clocks of four or five moved time ahead while others were silent](N257-half-of-the-clocks.md)
+- [N265: long competing transactions take a takeover past 2 s (open)](N265-competing-calls-delay-a-takeover.md)
+- [N266: a redo held an invalid transaction behind a hidden account](N266-spent-nonce-held.md)
 - [K34: sends with no definite outcome after a gateway's partition](K34-generator-discarded-an-answer.md)
+- [K64: the builder's simulation let signers pass each other in any redo (fixed in part)](K64-judge-allowed-passing.md)
