@@ -8,11 +8,11 @@ viem did the same for different payees, if the drop came before its next poll.
 **Cause.** [N231](N231-nonce-freed-unseen.md)'s guard covered only sends that ended without executing. The gateway forgot a send's nonce once it executed.
 
 **Fix.** The gateway keeps the nonces of executed sends that it answered with a hash or code 4. A frame that lists one as dropped puts it under N231's guard.
-Only a status of `dropped`, `refused` or `unknown` lifts the guard. [N251](N251-drop-missed-when-far-behind.md) changed how a drop is noticed.
+[N251](N251-drop-missed-when-far-behind.md) changed how a drop is noticed.
 
 **Not chosen.** Guarding every dropped nonce on every gateway. That would stop senders who have had a receipt and track it, and would decode abandoned parts during a redo.
 
-**What is left.** It is in one gateway's memory, for the last 100,000 such sends ([K13](K13-forgotten-sends.md)). A sync send that got its receipt is not guarded.
+**What is left.** It is in one gateway's memory, for the last 100,000 such sends ([K13](K13-forgotten-sends.md)). A sync send that got its receipt is not guarded, which "known issue N237" shows.
 
 **Test.** `sends.test.mjs`: "nor is the nonce of a send that a reorg dropped…" failed before the fix.
 

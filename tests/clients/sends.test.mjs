@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { JsonRpcProvider, Wallet } from "ethers";
 import { http, keccak256, parseEther } from "viem";
 import WebSocket from "ws";
+import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "700");
@@ -33,10 +34,12 @@ const letGo = (gateway, raw) => eventually(async () => (await ask(urlAt(gateway,
 const nextNonce = (gateway, address) => ask(urlAt(gateway, 1), "eth_getTransactionCount", address, "pending");
 /** @param {number} gateway @param {import("viem").Hex} raw */
 const receiptOf = (gateway, raw) => eventually(async () => (await sendSync(gateway, raw)).result);
+/** @param {number} gateway @param {import("viem").Hex} raw */
+const refusedForFunds = (gateway, raw) => eventually(async () => (await sendSync(gateway, raw)).error?.message.includes("insufficient funds"));
 /** A new user, once the builders serve again. */
 const nextUser = () => eventually(() => newUser(1).catch(() => undefined));
 
-test("stock clients do not reuse the nonce of a send that was refused after its hash, until its status is asked", { skip }, async (t) => {
+test("stock clients do not reuse the nonce of a send that was refused after its hash, whoever asks its status", { skip }, async (t) => {
   for (const gateway of [0, 2]) {
     const { account, address, key, sign } = await newUser(1);
     const unaffordable = await sign(1, { value: parseEther("2") });
@@ -50,6 +53,8 @@ test("stock clients do not reuse the nonce of a send that was refused after its 
       await assert.rejects(async () => wallet.sendTransaction({ to: address }), new RegExp(`${keccak256(unaffordable)} has the next nonce`));
     }
     assert.equal((await status(gateway, unaffordable)).state, "refused");
+    assert.equal((await nextNonce(gateway, address)).error?.data, keccak256(unaffordable));
+    await refusedForFunds(gateway, unaffordable);
     assert.equal((await nextNonce(gateway, address)).result, "0x1");
   }
 });
@@ -68,7 +73,7 @@ test("nor is a nonce given out after code 4 and a refusal, until a resend has it
   }));
 });
 
-test("nor is the nonce of a send that a reorg dropped after its hash, until its status is asked", { skip }, async () => {
+test("nor is the nonce of a send that a reorg dropped after its hash, until it is sent again", { skip }, async () => {
   const value = parseEther("0.6");
   /** Says whether the reorg came before the sends were final. @param {number} gateway */
   const check = async (gateway) => {
@@ -86,11 +91,30 @@ test("nor is the nonce of a send that a reorg dropped after its hash, until its 
     const held = await eventually(() => nextNonce(gateway, address).then((reply) => (reply.error?.code === -32002 ? undefined : reply)));
     assert.equal(held?.error?.data, keccak256(dropped));
     assert.equal((await status(gateway, dropped)).state, "dropped");
+    assert.equal((await nextNonce(gateway, address)).error?.data, keccak256(dropped));
+    await refusedForFunds(gateway, dropped);
     assert.equal((await nextNonce(gateway, address)).result, "0x1");
     return true;
   };
   for (const gateway of [0, 2]) await eventually(() => check(gateway));
 });
+
+if (!skip) {
+  known("N237", "nor is the nonce of a sync send that a reorg dropped after its receipt", async () => {
+    const value = parseEther("0.6");
+    const address = await eventually(async () => {
+      const { address, sign } = await nextUser();
+      const [first, dropped, rival] = [await sign(0), await sign(1, { value }), await sign(0, { value })];
+      await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
+      for (const raw of [first, dropped]) await receiptOf(0, raw);
+      if (!(await reorg(4, rival).catch(() => false))) return undefined;
+      const state = await eventually(async () => (await status(1, dropped))?.state.match(/dropped|final/)?.[0]);
+      return state === "dropped" ? address : undefined;
+    });
+    const reply = await eventually(() => nextNonce(0, address).then((reply) => (reply.error?.code === -32002 ? undefined : reply)));
+    assert.notEqual(reply.result, "0x1", "N237: it is given out");
+  });
+}
 
 test("with no builder, a dropped transaction is not already known, and an old resend is not refused", { skip }, async () => {
   const [alice, bob, prober] = [await newUser(1), await newUser(1), await newUser(1)];

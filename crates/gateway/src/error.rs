@@ -78,7 +78,7 @@ pub enum RpcError {
     NonceCarried(TxHash),
     #[error(
         "transaction {hash} has the next nonce, {nonce}, and was refused, dropped or given up after it was accepted: \
-         send it again, or ask flotilla_getTransactionStatus for it to free the nonce"
+         send it again, or stop waiting for it and sign with that nonce"
     )]
     NonceUntold { nonce: u64, hash: TxHash },
     #[error("internal error: {0}")]

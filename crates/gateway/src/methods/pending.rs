@@ -98,11 +98,6 @@ impl Amendment {
     }
 }
 
-/// Whether the log's status says that the transaction has no receipt, and that no redo will give it one.
-pub(super) fn has_not_run(status: &Json) -> bool {
-    matches!(value(status)["state"].as_str(), Some("unknown" | "dropped"))
-}
-
 /// Sets `fields` in a status that has one of these states.
 fn restate(result: Json, states: &[&str], fields: Value) -> Json {
     match (value(&result), fields) {

@@ -4,7 +4,7 @@ use super::{
     Api, Client, Origin, Polling, Reply,
     accounts::Lookup,
     blocks::{fee_history_count, headers_at_once},
-    pending::{Amendment, has_not_run},
+    pending::Amendment,
     watch::Watch,
 };
 use crate::{
@@ -120,10 +120,6 @@ impl Client {
                 result
             }
         };
-        let is_pending = matches!(amendment, Some(Amendment::Pending(_)));
-        if method == "flotilla_getTransactionStatus" && !is_relayed && !is_pending && has_not_run(&result) {
-            self.api.sender.note_told(&Params::parse(params)?.required(0)?);
-        }
         Ok(match amendment {
             Some(amendment) => {
                 if result.is_null() {

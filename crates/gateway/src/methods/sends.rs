@@ -69,8 +69,11 @@ impl Api {
             move |_| Err(Failure::Unknown(format!("it was not processed within {} ms", wait.as_millis())));
         Ok(timeout(wait, entry).then(move |entry| match entry.unwrap_or_else(late) {
             Ok(entry) => self
-                .render_receipt(connection, entry)
-                .map_err(move |error| fail(not_found_out(error)))
+                .render_receipt(connection, entry.clone())
+                .map_err(move |error| {
+                    self.sender.note_unheard(&entry);
+                    fail(not_found_out(error))
+                })
                 .left_future(),
             Err(failure) => ready(Err(fail(failure))).right_future(),
         }))

@@ -219,12 +219,7 @@ impl Sender {
 
     async fn confirm(self: Arc<Self>) -> Infallible {
         let ask = || async { Some(self.mirror.log().status().await.ok()?.branch) };
-        let note_unheard = |receipt: &Placed| {
-            let Some(envelope) = receipt.envelope() else { return };
-            let TxContext { hash, home, signer, .. } = receipt.entry().context;
-            self.pending().untold.executed(&hash, Nonce { home, signer, nonce: envelope.nonce() });
-        };
-        self.unconfirmed.release(ask, note_unheard).await
+        self.unconfirmed.release(ask, |receipt| self.note_unheard(receipt)).await
     }
 
     async fn sweep(self: Arc<Self>) -> Infallible {
@@ -325,6 +320,13 @@ impl Sender {
         self.pending().untold.with_nonce(nonce)
     }
 
+    /// Notes that a request may get code 4 in place of this receipt.
+    pub fn note_unheard(&self, receipt: &Placed) {
+        let Some(envelope) = receipt.envelope() else { return };
+        let TxContext { hash, home, signer, .. } = receipt.entry().context;
+        self.pending().untold.executed(&hash, Nonce { home, signer, nonce: envelope.nonce() });
+    }
+
     /// A transaction that used this nonce, and whose sender has only its hash or code 4.
     pub fn executed_with(&self, nonce: Nonce) -> Option<TxHash> {
         self.pending().untold.executed_with(nonce)
@@ -335,7 +337,7 @@ impl Sender {
         self.pending().untold.dropped(hash, nonce, Instant::now());
     }
 
-    /// Notes that a client was told that the transaction has not run, and is no longer pending.
+    /// Notes that a send of the transaction was told that it is invalid.
     pub fn note_told(&self, hash: &TxHash) {
         self.pending().untold.told(hash);
     }
