@@ -1,4 +1,4 @@
-// A large reply is counted before it is made, so a full gateway refuses it and closes no connection.
+// A large reply is counted before it is made or relayed, so a gateway refuses it and closes no connection.
 // @ts-check
 
 import assert from "node:assert/strict";
@@ -8,7 +8,6 @@ import { Agent, request } from "node:http";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { toHex } from "viem";
-import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--gateways", "3", "--slot-ms", "5000");
@@ -30,9 +29,11 @@ async function largeBlock() {
   return number;
 }
 
-test("a record or a cached block that there is no memory for is refused", { skip }, async (t) => {
+test("a record, a cached block or a relayed one that there is no memory for is refused", { skip }, async (t) => {
   const number = await largeBlock();
-  const reads = [{ method: "flotilla_getRecord", params: [number] }, { method: "eth_getBlockByNumber", params: [number, true] }];
+  const block = { method: "eth_getBlockByNumber", params: [number, true] };
+  // The third gateway only sends.
+  const reads = [{ method: "flotilla_getRecord", params: [number] }, block, block];
   for (const [gateway, read] of reads.entries()) {
     const agent = new Agent();
     t.after(() => agent.destroy());
@@ -41,24 +42,8 @@ test("a record or a cached block that there is no memory for is refused", { skip
       const [response] = await once(sent.end(JSON.stringify({ jsonrpc: "2.0", id: 1, ...read })), "response");
       const bytes = Number(response.on("error", () => {}).headers["content-length"]);
       if (bytes < 1_000 && /** @type {any} */ (await json(response)).error.code === -32005) break;
-      assert.ok((unread += bytes) < 8 * 2 ** 30, `${read.method} is never refused`);
+      assert.ok((unread += bytes) < (gateway === 2 ? 3 : 8) * 2 ** 30, `gateway ${gateway} never refuses ${read.method}`);
     }
+    agent.destroy();
   }
 });
-
-if (!skip) {
-  known("N250", "a gateway that only sends closes no connection for a large block", async (t) => {
-    const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method: "eth_getBlockByNumber", params: [await largeBlock(), true] });
-    const agent = new Agent();
-    t.after(() => agent.destroy());
-    // It cannot hold this much, so it must refuse one or drop others.
-    for (let unread = 0; unread < 3 * 2 ** 30; ) {
-      const sent = request(urlAt(2, 1), { method: "POST", agent }).on("error", () => {});
-      const [response] = await once(sent.end(body), "response").catch(() => assert.fail("N250: it closed one unanswered"));
-      const bytes = Number(response.on("error", () => {}).headers["content-length"]);
-      if (bytes < 1_000 && /** @type {any} */ (await json(response)).error?.code === -32005) return;
-      unread += bytes;
-    }
-    assert.fail("N250: it refused none");
-  });
-}

@@ -137,11 +137,15 @@ pub enum Relayed {
 
 impl Relayed {
     /// [`reply`] wrote it, so only its start need be read.
+    /// The id of the reply that starts so.
+    pub fn id_in(start: &str) -> Option<u64> {
+        start.strip_prefix(REPLY_START)?.split_once(',')?.0.parse().ok()
+    }
+
     pub fn parse(text: Json) -> Self {
         let envelope = |start: &str| {
-            let (id, rest) = start.strip_prefix(REPLY_START)?.split_once(',')?;
-            let (field, rest) = rest.split_once(':')?;
-            Some((id.parse().ok()?, field == r#""result""#, start.len() - rest.len()))
+            let (field, rest) = start.strip_prefix(REPLY_START)?.split_once(',')?.1.split_once(':')?;
+            Some((Self::id_in(start)?, field == r#""result""#, start.len() - rest.len()))
         };
         match envelope(text.start()) {
             Some((id, true, start)) => Self::Reply { id, result: Ok(text.unwrapped(start)) },

@@ -76,6 +76,8 @@ struct Writer {
     socket: WebSocketStream<Box<dyn Stream>>,
     /// What is left of a reply in fragments. No other may come between those.
     rest: Unsent,
+    /// Whether a reply in fragments follows a pong that gives its length.
+    tells_lengths: bool,
 }
 
 impl Wire {
@@ -90,12 +92,15 @@ impl Wire {
             .read_buffer_size(READ_BUFFER_BYTES);
         let socket =
             WebSocketStream::from_raw_socket(Box::new(stream) as _, Role::Server, Some(config)).await;
-        let (writer, pings) = (Writer { socket, rest: Unsent::default() }, every(limits::PING_INTERVAL));
+        let (writer, pings) =
+            (Writer { socket, rest: Unsent::default(), tells_lengths: false }, every(limits::PING_INTERVAL));
         Self { writer, backlog: Backlog::new(), pushed: 0, pongs: 0, pings, quiet: 0, beats: None }
     }
 
     /// Has it write pongs unasked, which show the other end that it is there even while it reads no requests.
-    pub fn with_beats(self) -> Self {
+    /// Some also tell it the length of the next message.
+    pub fn with_beats(mut self) -> Self {
+        self.writer.tells_lengths = true;
         Self { beats: Some(every(limits::TUNNEL_BEAT)), ..self }
     }
 
@@ -185,6 +190,10 @@ impl Writer {
         match out {
             Out::Control(message) => self.socket.start_send_unpin(message),
             Out::Text(text) => {
+                if self.tells_lengths && text.len() > FRAGMENT_BYTES {
+                    let length = (text.len() as u64).to_be_bytes().to_vec();
+                    self.socket.start_send_unpin(Message::Frame(Frame::pong(length)))?;
+                }
                 self.rest = text;
                 self.send_fragment(Data::Text)
             }

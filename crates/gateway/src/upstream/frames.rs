@@ -1,6 +1,6 @@
 //! The client's end of a WebSocket in a tunnel. The library's would gather a long reply in one buffer, uncounted.
 
-use crate::{clients::Charge, limits, render::Json};
+use crate::{clients::Charge, error::RpcError, limits, render::Json};
 use std::io;
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
@@ -13,6 +13,8 @@ use tokio_tungstenite::tungstenite::protocol::frame::{
 
 pub enum Incoming {
     Text(Json),
+    /// The first fragment of a message that there was no room for.
+    Skipped(Json, RpcError),
     Ping,
     Close,
 }
@@ -35,34 +37,56 @@ fn frame(opcode: OpCode, payload: &[u8]) -> Vec<u8> {
     frame
 }
 
-/// Reads a gateway's next message, and counts it as it comes. A gateway ends each fragment on a whole character.
+/// Reads a gateway's next message. A gateway ends each fragment on a whole character, and tells the length of a long
+/// message first. One that does not fit is skipped, if its first fragment shows that it `may_be_skipped`.
 ///
 /// It fails if even the beats stop, since nothing else tells of a connection that was lost on the way.
-pub async fn read(stream: &mut (impl AsyncRead + Unpin), charge: &mut Charge) -> io::Result<Incoming> {
-    let mut pieces = Vec::new();
+pub async fn read(
+    stream: &mut (impl AsyncRead + Unpin),
+    charge: &mut Charge,
+    may_be_skipped: impl Fn(&str) -> bool,
+) -> io::Result<Incoming> {
+    let (mut pieces, mut bytes, mut refusal) = (Vec::new(), 0, None);
     loop {
-        let (first, payload) = timeout(limits::FEED_STALL, read_frame(stream, charge)).await??;
+        let (first, payload) = timeout(limits::FEED_STALL, read_frame(stream)).await??;
         match OpCode::from(first & 0x0f) {
-            OpCode::Data(_) => pieces.push(String::from_utf8(payload).map_err(io::Error::other)?),
-            OpCode::Control(Control::Pong) => continue,
+            OpCode::Data(_) if refusal.is_some() && !pieces.is_empty() => {}
+            OpCode::Data(_) => {
+                let piece = String::from_utf8(payload).map_err(io::Error::other)?;
+                refusal.take_if(|_| !may_be_skipped(&piece));
+                bytes += piece.len();
+                pieces.push(piece);
+                if refusal.is_none() {
+                    charge.resize(charge.bytes().max(bytes));
+                }
+            }
+            OpCode::Control(Control::Pong) => {
+                if let Ok(length) = payload.try_into().map(u64::from_be_bytes) {
+                    refusal = charge.try_grow(length as usize).err();
+                }
+                continue;
+            }
             OpCode::Control(Control::Ping) => return Ok(Incoming::Ping),
             OpCode::Control(_) => return Ok(Incoming::Close),
         }
         if first & 0x80 != 0 {
-            return Ok(Incoming::Text(Json::from_pieces(pieces)));
+            let text = Json::from_pieces(pieces);
+            return Ok(match refusal {
+                Some(refusal) => Incoming::Skipped(text, refusal),
+                None => Incoming::Text(text),
+            });
         }
     }
 }
 
-/// Its first byte, and its payload.
-async fn read_frame(stream: &mut (impl AsyncRead + Unpin), charge: &mut Charge) -> io::Result<(u8, Vec<u8>)> {
+/// Its first byte, and its payload. That is a fragment at most, which counts among a tunnel's buffers.
+async fn read_frame(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(u8, Vec<u8>)> {
     let [first, second] = stream.read_u16().await?.to_be_bytes();
     let length = match second {
         126 => stream.read_u16().await?.into(),
         127 => stream.read_u64().await? as usize,
         length => length.into(),
     };
-    charge.resize(charge.bytes() + length);
     let mut payload = vec![0; length];
     stream.read_exact(&mut payload).await?;
     Ok((first, payload))
@@ -81,10 +105,10 @@ mod tests {
         let (mut wire, mut charge) = (Wire::open(ours, &connection).await.with_beats(), connection.charge(0));
         let served = poll_fn(|cx| if wire.write(cx).is_ok() { Poll::Pending } else { Poll::Ready(()) });
         tokio::select! {
-            _ = read(&mut theirs, &mut charge) => panic!("an idle tunnel was given up"),
+            _ = read(&mut theirs, &mut charge, |_| true) => panic!("an idle tunnel was given up"),
             served = timeout(10 * limits::FEED_STALL, served) => assert!(served.is_err()),
         }
-        let silence = timeout(2 * limits::FEED_STALL, read(&mut theirs, &mut charge)).await;
+        let silence = timeout(2 * limits::FEED_STALL, read(&mut theirs, &mut charge, |_| true)).await;
         assert!(silence.is_ok_and(|read| read.is_err()), "a silent tunnel was kept");
     }
 }

@@ -46,6 +46,8 @@ struct Request {
     /// For the frame, and its copy on the way out.
     _charge: Charge,
     subscribes: bool,
+    /// Its reply cannot be asked for again.
+    moves_filter: bool,
     answer: oneshot::Sender<Option<Answer>>,
 }
 
@@ -73,6 +75,12 @@ pub struct Call<'a> {
     pub params: Option<&'a str>,
 }
 
+impl Call<'_> {
+    fn moves_filter(&self) -> bool {
+        self.method == "eth_getFilterChanges"
+    }
+}
+
 impl Links {
     /// A read that is cut off is asked again, of another full gateway if need be.
     pub async fn ask(&self, upstream: &Arc<Upstream>, call: Call<'_>) -> Result<Json, RpcError> {
@@ -81,7 +89,7 @@ impl Links {
             match self.send(upstream, &call).await {
                 Ok(Some(answer)) => return answer.reply,
                 // The poll may have moved its filter on, so another would skip those changes without a word.
-                Ok(None) if call.method == "eth_getFilterChanges" => return Err(RpcError::UnknownFilter),
+                Ok(None) if call.moves_filter() => return Err(RpcError::UnknownFilter),
                 Ok(None) | Err(_) => {}
             }
             if first_failure.get_or_insert_with(Instant::now).elapsed() > limits::CATCH_UP_TIMEOUT {
@@ -118,7 +126,14 @@ impl Link {
         let (id, (answer, answered)) = (self.next_id, oneshot::channel());
         let frame = frames::text(message::relay(id, call.chain, call.method, call.params).as_bytes());
         let (_charge, subscribes) = (call.connection.charge(2 * frame.len()), call.method == "eth_subscribe");
-        _ = self.requests.send(Request { id, frame, _charge, subscribes, answer });
+        _ = self.requests.send(Request {
+            id,
+            frame,
+            _charge,
+            subscribes,
+            moves_filter: call.moves_filter(),
+            answer,
+        });
         answered
     }
 }
@@ -172,24 +187,36 @@ impl Conversation {
         let (mut tunnel, mut charge) = (BufReader::new(tunnel), self.connection.charge(0));
         loop {
             self.connection.room_for_replies().await;
-            let incoming = frames::read(&mut tunnel, &mut charge).await?;
+            let incoming = frames::read(&mut tunnel, &mut charge, |start| self.may_be_refused(start)).await?;
             charge.resize(0);
             match incoming {
                 Incoming::Text(text) => self.deliver(text).await,
+                Incoming::Skipped(start, refusal) => {
+                    Relayed::id_in(start.start())
+                        .into_iter()
+                        .for_each(|id| self.answer(id, 0, Err(refusal.clone())));
+                }
                 Incoming::Ping => _ = pings.try_send(()),
                 Incoming::Close => return Ok(()),
             }
         }
     }
 
+    fn may_be_refused(&self, start: &str) -> bool {
+        let unanswered = &self.state.lock().unanswered;
+        Relayed::id_in(start).and_then(|id| unanswered.get(&id)).is_some_and(|request| !request.moves_filter)
+    }
+
+    fn answer(&self, id: u64, bytes: usize, result: Result<Json, RpcError>) {
+        let Some(request) = self.state.lock().unanswered.remove(&id) else { return };
+        self.state.lock().has_subscribed |= request.subscribes && result.is_ok();
+        _ = request.answer.send(Some(self.connection.outgoing(bytes, result)));
+    }
+
     async fn deliver(&self, text: Json) {
         let bytes = text.len();
         match Relayed::parse(text) {
-            Relayed::Reply { id, result } => {
-                let Some(request) = self.state.lock().unanswered.remove(&id) else { return };
-                self.state.lock().has_subscribed |= request.subscribes && result.is_ok();
-                _ = request.answer.send(Some(self.connection.outgoing(bytes, result)));
-            }
+            Relayed::Reply { id, result } => self.answer(id, bytes, result),
             Relayed::Notification(text) => {
                 if let Some(pushes) = &self.pushes {
                     _ = pushes.send(Push::Notification(self.connection.send(text))).await;
