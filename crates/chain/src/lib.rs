@@ -156,7 +156,7 @@ async fn work(keeper: Keeper, disk: Option<ChainDisk>, publisher: follow::Publis
     tokio::select! {
         stopped = serve(ledger, &keeper, publisher, caught_up) => stopped,
         Err(failure) = archivist::note_archive(&keeper.log, StoreDir::of(&keeper.settings.data_dir)) => Err(failure),
-        never = readiness::report(&keeper.node, keeper.placements.clone(), keeper.published.clone(), progress) => match never {},
+        never = readiness::report(&keeper.node, &keeper.log, keeper.placements.clone(), keeper.published.clone(), progress) => match never {},
     }
 }
 

@@ -1,18 +1,39 @@
 //! A node is ready when its shards' other copies may be taken away.
 
 use crate::service::Published;
+use flotilla_log::{LogClient, Status};
 use flotilla_net::Node;
 use flotilla_protocol::Placement;
 use std::{convert::Infallible, sync::Arc};
 use tokio::sync::watch;
 
-/// Keeps the node's flag true while it has caught up with every shard that readers ask it for. A node with no shards
+/// Keeps the node's flag true while it keeps up with every shard that readers ask it for. A node with no shards
 /// follows nothing, and is ready unless some are on their way.
 pub async fn report(
+    node: &Node,
+    log: &LogClient,
+    placements: watch::Receiver<Arc<Placement>>,
+    published: Published,
+    caught_up: watch::Receiver<bool>,
+) -> Infallible {
+    let (is_behind, stores) = (watch::Sender::new(false), published.clone());
+    let reach = |Status { finalized, .. }| {
+        let mut stores = stores.clone();
+        async move { drop(stores.wait_for(|it| it.as_ref().is_none_or(|it| it.slot >= finalized)).await) }
+    };
+    tokio::select! {
+        biased;
+        never = tell(node, placements, published, caught_up, is_behind.subscribe()) => never,
+        never = log.watch_lag(&is_behind, reach) => never,
+    }
+}
+
+async fn tell(
     node: &Node,
     mut placements: watch::Receiver<Arc<Placement>>,
     mut published: Published,
     mut caught_up: watch::Receiver<bool>,
+    mut is_behind: watch::Receiver<bool>,
 ) -> Infallible {
     loop {
         let held = published.borrow_and_update().as_ref().map(|stored| stored.shards.clone());
@@ -22,6 +43,9 @@ pub async fn report(
         match held.as_ref().map(|held| (held, served.iter().find(|shard| !held.contains(shard)))) {
             None => node.ready.set(false),
             Some((_, Some(shard))) => node.ready.lacks(format!("it does not have {shard} yet")),
+            Some((held, None)) if !held.is_empty() && *is_behind.borrow_and_update() => {
+                node.ready.lacks("it has lost touch with the log, or fallen behind it")
+            }
             Some((held, None)) => {
                 node.ready.set(if held.is_empty() { target.is_empty() } else { is_caught_up })
             }
@@ -30,6 +54,7 @@ pub async fn report(
             Ok(()) = placements.changed() => {}
             Ok(()) = published.changed() => {}
             Ok(()) = caught_up.changed() => {}
+            Ok(()) = is_behind.changed() => {}
             else => std::future::pending().await,
         }
     }

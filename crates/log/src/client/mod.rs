@@ -35,11 +35,14 @@ use flotilla_protocol::{
     cluster::{Cluster, Role},
 };
 use futures::future::{BoxFuture, FutureExt, Shared, join};
-use std::{sync::Arc, time::Duration};
-use tokio::sync::{Semaphore, SetOnce};
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::sync::{Semaphore, SetOnce, watch};
 
 /// With one, a caller would wait for the rest of a round trip before its own began.
 const READS_AT_ONCE: usize = 4;
+/// A node that takes longer than this to hear where the log is, and to get there, is not ready.
+const LONGEST_LAG: Duration = Duration::from_secs(10);
+const LAG_CHECK_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LogError {
@@ -148,6 +151,26 @@ impl LogClient {
     pub async fn committed(&self) -> Result<LogIndex, LogError> {
         let shared = self.0.next_read.lock().get_or_insert_with(|| self.queue_read()).clone();
         tokio::time::timeout(leader::GIVE_UP_AFTER, shared).await.unwrap_or(Err(LogError::Unavailable))
+    }
+
+    /// Keeps `is_behind` true while this node does not get to where the log is in time. `reach` waits until it has.
+    pub async fn watch_lag<Reached: Future>(
+        &self,
+        is_behind: &watch::Sender<bool>,
+        reach: impl Fn(Status) -> Reached,
+    ) -> Infallible {
+        loop {
+            let check = async {
+                loop {
+                    tokio::time::sleep(LAG_CHECK_PAUSE).await;
+                    if let Ok(status) = self.status().await {
+                        return drop(reach(status).await);
+                    }
+                }
+            };
+            let is_late = tokio::time::timeout(LONGEST_LAG, check).await.is_err();
+            is_behind.send_if_modified(|was| std::mem::replace(was, is_late) != is_late);
+        }
     }
 
     /// Only its own task takes a turn. Callers that queued for one would wake one by one.

@@ -7,20 +7,20 @@
 //! another node's to make is checked again until that [confirms](super::debts) it.
 //!
 //! A node is ready once those audits have covered all that was committed before it started. Then another may go.
+//! It stays so only while it keeps up with the leader.
 
 use super::{
-    ArchiveError, Error,
+    ArchiveError, Error, Voter,
     archiver::{Archiver, Failure},
     debts::{Debt, Debts},
     routes::Shelves,
-    trust::Trust,
 };
 use crate::{
     COPIES, LogClient, LogError,
     body::Body,
     client::{Safety, ask_for_body},
     disk::Hangs,
-    ledger::{FrameRef, Listing, StoreId},
+    ledger::{FrameRef, Ledger, Listing, Status, StoreId},
     messages::{Duties, Found, HasBodies, ListUnfinal, Lookup, Report},
 };
 use flotilla_net::Node;
@@ -51,8 +51,8 @@ pub(super) struct Keeper {
     shelves: Arc<Shelves>,
     safety: Safety,
     duties: watch::Sender<Option<Arc<Duties>>>,
-    /// A voter's.
-    trust: Option<Arc<Trust>>,
+    voter: Option<Arc<Voter>>,
+    is_behind: watch::Sender<bool>,
     hangs: Hangs,
     /// The node has its share of the final slots up to this one.
     audited: watch::Sender<Slot>,
@@ -69,14 +69,15 @@ enum Refill {
 }
 
 impl Keeper {
-    pub fn new(node: Node, shelves: Arc<Shelves>, trust: Option<Arc<Trust>>, hangs: Hangs) -> Self {
+    pub fn new(node: Node, shelves: Arc<Shelves>, voter: Option<Arc<Voter>>, hangs: Hangs) -> Self {
         Self {
             safety: Safety::of(&node.cluster),
             node,
             log: shelves.log.clone(),
             shelves,
             duties: watch::Sender::new(None),
-            trust,
+            voter,
+            is_behind: watch::Sender::new(false),
             hangs,
             audited: watch::Sender::new(0),
             refill: watch::Sender::new(Refill::Unknown),
@@ -86,13 +87,24 @@ impl Keeper {
     pub async fn run(self) -> Result<(), Error> {
         let (unfinal, history) = (self.audit_unfinal(), self.audit_history());
         let upkeep = try_join5(self.report(), unfinal, history, self.archive(), self.trim());
-        try_join(upkeep, self.tell_readiness()).await.map(drop)
+        tokio::select! {
+            biased;
+            ended = try_join(upkeep, self.tell_readiness()) => ended.map(drop),
+            never = self.log.watch_lag(&self.is_behind, |status| self.reach(status)) => match never {},
+        }
+    }
+
+    /// Waits while this node is a voter that has applied less.
+    async fn reach(&self, status: Status) {
+        while self.voter.as_ref().is_some_and(|voter| voter.feed.read(Ledger::index) < status.index) {
+            sleep(REPORT_INTERVAL).await;
+        }
     }
 
     async fn tell_readiness(&self) -> Result<(), Error> {
         let (mut refill, mut audited) = (self.refill.subscribe(), self.audited.subscribe());
-        let (mut belief, ready) = (self.trust.as_deref().map(Trust::watch), &self.node.ready);
-        let mut hangs = self.hangs.watch();
+        let (mut belief, ready) = (self.voter.as_ref().map(|voter| voter.trust.watch()), &self.node.ready);
+        let (mut hangs, mut is_behind) = (self.hangs.watch(), self.is_behind.subscribe());
         loop {
             let (stage, reached) = (*refill.borrow_and_update(), *audited.borrow_and_update());
             let room = if self.shelves.store.has_room() { "" } else { ", and its disk is nearly full" };
@@ -109,6 +121,9 @@ impl Keeper {
                     ));
                 }
                 Refill::Final { .. } => drop(self.refill.send_replace(Refill::Done)),
+                Refill::Done if *is_behind.borrow_and_update() => {
+                    ready.lacks("it has lost touch with the log's leader, or fallen behind it")
+                }
                 Refill::Done => ready.set(true),
             }
             tokio::select! {
@@ -117,6 +132,7 @@ impl Keeper {
                 _ = refill.changed() => {}
                 _ = audited.changed() => {}
                 _ = hangs.changed() => {}
+                _ = is_behind.changed() => {}
             }
         }
     }

@@ -177,18 +177,18 @@ where
     });
     let mut router = routes::of_store(Router::new(), shelves.clone());
     let mut tasks = JoinSet::new();
-    let mut trust = None;
+    let mut own_voter = None;
     if let Some((voter, running)) =
         Voter::open(node, &host, store, shelves.log.clone(), hangs.clone(), Halt(halt)).await?
     {
-        trust = Some(voter.trust.clone());
+        own_voter = Some(voter.clone());
         router = routes::of_voter(raft::routes(router, &voter), voter, shelves.clone());
         tasks.spawn(running);
         if let Some(archive) = host.archive.clone() {
             tasks.spawn(mender::Mender { node: node.clone(), log: shelves.log.clone(), archive }.run());
         }
     }
-    tasks.spawn(Keeper::new(node.clone(), shelves, trust, hangs).run());
+    tasks.spawn(Keeper::new(node.clone(), shelves, own_voter, hangs).run());
     let ended = tokio::select! {
         biased;
         Some(error) = halted.recv() => Err(error),

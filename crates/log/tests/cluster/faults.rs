@@ -7,7 +7,7 @@ use flotilla_log::{
 };
 use flotilla_net::{
     Revocations, Router,
-    control::Isolate,
+    control::{Isolate, Probe},
     testing::{TestCluster, specs},
 };
 use flotilla_protocol::{Event, Frame, Holder, Placement, Shard, cluster::Role};
@@ -423,4 +423,20 @@ async fn a_panic_in_the_task_that_writes_bodies_stops_the_node() {
     builder.appender.frame(frame).await.unwrap();
     let ended = tokio::time::timeout(Duration::from_secs(60), running).await.expect("its end").unwrap();
     assert!(matches!(ended, Err(Error::Task(_))), "{ended:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_is_not_ready_while_it_is_cut_off_from_the_others() {
+    let (log, _builder) = with_slots(3, 1).await;
+    futures::future::join_all(LOGS.map(|node| log.ready(node))).await;
+    let peer = log.nodes.operator().peer(log.nodes.cluster.node(LOGS[0]).unwrap());
+    for node in &LOGS[1..] {
+        isolate(&log, node, 600).await;
+    }
+    let probe = async || peer.call(&Probe, Duration::from_secs(5)).await.ok();
+    eventually("its doubt", async || probe().await.filter(|health| !health.ready)).await;
+    for node in &LOGS[1..] {
+        isolate(&log, node, 0).await;
+    }
+    eventually("its return", async || probe().await.filter(|health| health.ready)).await;
 }

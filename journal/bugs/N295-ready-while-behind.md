@@ -1,0 +1,13 @@
+# N295: a chain or log node that was cut off or far behind stayed ready
+
+**Found by** two model testers, of the core and of the operator's tools. After 40 s every node was ready. Taking the next one away on that word, as the manual says, stopped the network.
+
+**Cause.** Both roles judged readiness only at their start.
+
+**Fix.** Every second such a node asks the log's leader where the log is, and waits to get there: a voter to its index, and a chain node to its final slot. If that takes over 10 s, it is not ready until it succeeds again.
+
+**Left.** A log node that returns is ready before it has fetched the bodies that it missed. A chain node's lag does not show while finality stands still. A gateway that refuses sends as `gateway_behind` stays ready.
+
+**Tests.** `a_voter_is_not_ready_while_it_is_cut_off_…` and `a_node_is_not_ready_while_it_is_cut_off_from_the_log`. They were not run without the fix. The core tester's script now passes for both roles.
+
+**Cost.** One request a second from each such node. While the log has no leader for over 10 s, none of them is ready.
