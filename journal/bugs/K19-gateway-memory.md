@@ -21,6 +21,6 @@ Each is one run of a development build on a busy machine, from about 65 MiB.
 For the logs, sockets and bodies, purging after 100 ms left peaks of 1,517 to 1,695 MiB, reclaiming pages as they are freed 1,549 to 1,717, and no huge pages 1,371 to 1,542.
 So none was kept. Nodes keep freed memory on purpose, since faulting it in again delays receipts. A lower count would refuse the sixteen large queries that are served today.
 
-**Tests.** `memory.test.mjs`: "arguments count as…" and "batches that there is no memory for…". `unfinished_headers_count_as_memory`. "Known issue K19" shows what is left.
+**Tests.** `memory.test.mjs`: "arguments count as…" and "batches that there is no memory for…". `unfinished_headers_count_as_memory`. `floods.test.mjs` holds the overrides and the bodies to 2 GiB: they take about 1,400 MiB, and on 0.2.0 the overrides take 2,730. "Known issue K19" shows what is left.
 
 **Cost.** A sum under the connection's lock at each read, and two scans of each read's arguments.

@@ -6,6 +6,6 @@
 
 **Fix.** The doubt goes with the manifest. The copy stores it, refuses lookups by hash, and rebuilds the index as its source does.
 
-**Left.** No snapshot of a shard is taken until its index is rebuilt, which needs every record.
+**Left.** No snapshot of a shard is taken until its index is rebuilt, which needs every record. `known_n211_…` shows it.
 
 **Test.** `a_node_whose_index_is_doubted_is_copied_with_the_doubt`. **Cost.** None.

@@ -13,4 +13,4 @@ The check likewise makes the folder only in the directory that it has identified
 
 **Test.** `a_write_whose_mount_goes_after_the_check_…`.
 
-**Cost.** None known. A folder that 0.2.0 left in a bare mount point is still taken for the archive, unless [`/etc/fstab` lists the mount](N102-bare-mount-points.md).
+**Cost.** None known. A folder that 0.2.0 left in a bare mount point is still taken for the archive, unless [`/etc/fstab` lists the mount](N102-bare-mount-points.md). `known_n244_…` shows it.

@@ -41,6 +41,18 @@ test("a trace shows SELFDESTRUCT, no address for a failed CREATE, and the logs t
   assert.ok((await trace({})).every((frame) => !frame.logs));
 });
 
+/**
+ * A frame on another chain stays, as an empty call of the system contract, only if it leads to this one.
+ * @param {number} chain @param {any} frame @returns {any}
+ */
+function shareOf(chain, { calls = [], ...frame }) {
+  const kept = calls.map((/** @type {any} */ call) => shareOf(chain, call)).filter(Boolean);
+  const nested = kept.length > 0 && { calls: kept };
+  if (Number(frame.chainId) === chainId(chain)) return { ...frame, ...nested };
+  const { gas, gasUsed, error } = frame;
+  return nested && { type: "CALL", chainId: toHex(chainId(chain)), from: SYSTEM, to: SYSTEM, value: "0x0", gas, gasUsed, input: "0x", ...(error && { error }), ...nested };
+}
+
 test("a block's trace is its chain's share of each transaction it lists, with logs as in each chain's receipts", async () => {
   const [near, far] = [await newCounter(1), await newCounter(2)];
   const [crossing, local] = [await newUser(1), await newUser(2)];
@@ -60,11 +72,9 @@ test("a block's trace is its chain's share of each transaction it lists, with lo
     const [traces, receipts] = await Promise.all([rpc(chain, "debug_traceBlockByNumber", block, options), rpc(chain, "eth_getBlockReceipts", block)]);
     assert.equal(traces.length, receipts.length);
     for (const [index, { transactionHash: txHash, logs, blockHash }] of receipts.entries()) {
-      const [share, whole] = [flatten(traces[index].result), flatten(await rpc(chain, "debug_traceTransaction", txHash, options))];
-      const alone = (/** @type {any} */ frame) => ({ ...frame, calls: undefined });
-      const ranHere = whole.filter((frame) => Number(frame.chainId) === chainId(chain));
-      assert.deepEqual([traces[index].txHash, share.filter((frame) => frame.from !== SYSTEM).map(alone)], [txHash, ranHere.map(alone)]);
-      const traced = share.flatMap((frame) => frame.logs ?? []);
+      const whole = await rpc(chain, "debug_traceTransaction", txHash, options);
+      assert.deepEqual(traces[index], { txHash, result: shareOf(chain, whole) });
+      const traced = flatten(traces[index].result).flatMap((frame) => frame.logs ?? []);
       // A frame's later logs come after those of its calls.
       traced.sort((a, b) => a.index - b.index);
       assert.deepEqual(traced.map((log) => [log.index, log.data]), logs.map((/** @type {any} */ log) => [log.logIndex, log.data]));

@@ -81,13 +81,13 @@ fn of_many_small_entries_logs_or_calls() {
 }
 
 fn of_many_keys_or_much_code() {
-    let words = Vec::from_iter((0..500_000).map(|number| Key::Storage(Address::ZERO, U256::from(number))));
+    let words = Vec::from_iter((0..1_000_000).map(|number| Key::Storage(Address::ZERO, U256::from(number))));
     let code = Vec::from_iter((0..2_000).map(|number| Key::Code(U256::from(number).into())));
     let state = words.iter().map(|key| (*key, Value::word(key.path().into())));
     let state: MemoryState =
         state.chain(code.iter().map(|key| (*key, Value::Code(vec![1; 24 << 10].into())))).collect();
     // Hash tables have just doubled at this many, and few keys of a large state have long proofs.
-    let (many, few) = (&words[..(1 << 17) / 8 * 7 + 1], &words[..(1 << 13) / 8 * 7 + 1]);
+    let (many, few) = (&words[..(1 << 18) / 8 * 7 + 1], &words[..(1 << 14) / 8 * 7 + 1]);
     for (keys, writing) in [(many, false), (many, true), (few, true), (&code[..], false)] {
         let export = record(&state, keys, writing);
         let allowed =

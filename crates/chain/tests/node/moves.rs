@@ -7,6 +7,7 @@ use flotilla_log::{
     ledger::Listing,
     server::restore::{NewLog, NewVoter},
 };
+use flotilla_net::control::Isolate;
 
 const SPLIT: Chain = CHAINS[1].0;
 
@@ -450,20 +451,37 @@ async fn an_earlier_releases_index_is_rebuilt_before_it_answers_only_if_it_reach
     assert_eq!(rig.refusals_of_lookups().await, 0);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_whose_index_is_doubted_is_copied_with_the_doubt() {
+/// Only `whole` runs and has the state. Its index is doubted, and cannot be rebuilt.
+async fn with_a_lasting_doubt() -> Rig {
     let mut rig = Rig::with(None, Some(4)).await;
     rig.advance(6).await;
     rig.restore_log().await;
     rig.start("whole", GENESIS).await;
     rig.stop_once_indexed().await;
     rig.age_manifests("whole", true);
-    // So the index is never rebuilt, and only `whole` has the state.
     fs::remove_file(rig.archived().join(format!("{:012}.record", 1))).unwrap();
     for snapshot in all_shards().into_iter().flat_map(|shard| rig.snapshots(shard)) {
         fs::remove_file(snapshot).unwrap();
     }
     rig.start("whole", GENESIS).await;
+    rig
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N211:")]
+async fn known_n211_a_shard_gets_a_snapshot_while_its_index_is_doubted() {
+    let mut rig = with_a_lasting_doubt().await;
+    for _ in 0..8 {
+        rig.advance(4).await;
+        rig.wait_for_final("whole").await;
+        sleep(Duration::from_millis(500)).await;
+    }
+    assert!(all_shards().into_iter().any(|shard| !rig.snapshots(shard).is_empty()), "N211: none is taken");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_index_is_doubted_is_copied_with_the_doubt() {
+    let mut rig = with_a_lasting_doubt().await;
     for _ in 0..2 {
         rig.start("left", Filled(0)).await;
         let last = rig.wait_for_final("left").await;
@@ -498,6 +516,23 @@ async fn a_node_is_not_ready_while_it_lacks_a_shard_that_readers_ask_it_for() {
     let (_, ready) = &rig.running["left"];
     tokio::time::timeout(PATIENCE, ready.wait()).await.unwrap();
     assert_eq!(rig.holds("left").await, all);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_is_not_ready_while_it_is_cut_off_from_the_log() {
+    let rig = Rig::started(&["whole"], 2).await;
+    let peer = rig.log.nodes.operator().peer(rig.log.nodes.cluster.node("whole").unwrap());
+    let isolate = async |duration| assert!(peer.call(&Isolate { duration }, PATIENCE).await.unwrap());
+    let (_, ready) = &rig.running["whole"];
+    isolate(10 * PATIENCE).await;
+    let doubts = async {
+        while !ready.reason().is_some_and(|reason| reason.contains("lost touch")) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, doubts).await.expect("it stayed ready");
+    isolate(Duration::ZERO).await;
+    tokio::time::timeout(PATIENCE, ready.wait()).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -552,3 +552,25 @@ async fn known_n102_a_new_log_on_one_machine_archives_nothing_under_a_bare_mount
     let mut builder = Builder::take_over(log.client("builder-0")).await;
     assert_eq!(archive_slots(&log, &mut builder, 6).await, 0, "N102: it is taken for a plain directory");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N244:")]
+async fn known_n244_a_folder_that_an_earlier_release_left_in_a_bare_mount_point_is_not_written() {
+    let dir = tempfile::tempdir().unwrap();
+    let [mount, bare, away] = ["mount", "bare", "away"].map(|name| dir.path().join(name));
+    std::fs::create_dir(&mount).unwrap();
+    let mut log = stopped_with_archive(&mount, config(3));
+    let folder = format!("{:x}", RecordHeader::genesis(&log.nodes.cluster.params).hash());
+    std::fs::create_dir_all(bare.join(&folder)).unwrap();
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    archive_slots(&log, &mut builder, 6).await;
+    std::fs::rename(&mount, away).unwrap();
+    std::fs::rename(bare, &mount).unwrap();
+    archive_slots(&log, &mut builder, 4).await;
+    assert_eq!(
+        std::fs::read_dir(mount.join(folder)).unwrap().count(),
+        0,
+        "N244: it is taken for the archive"
+    );
+}

@@ -89,3 +89,31 @@ impl Archive {
         Self { bulk: store.clone(), store, root, prefix, volume: None, own_thread: false }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{super::BULK_BYTES, *};
+    use std::{pin::pin, time::Duration};
+    use tokio::{io::AsyncReadExt, net::TcpListener, time};
+
+    /// `restore` sets no limit of its own.
+    #[tokio::test]
+    #[should_panic(expected = "N216:")]
+    async fn known_n216_a_large_read_that_is_never_answered_ends_within_ten_minutes() {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("s3://bucket?endpoint=http://{}&region=none", server.local_addr().unwrap());
+        let keys = S3Keys { id: "none".into(), secret: "none".into(), token: None };
+        let archive = Archive::open(&url, Some(keys), &Params::default()).unwrap();
+        let mut read = pin!(archive.read_range(1, 0..2 * BULK_BYTES));
+        let asked = async {
+            let (mut socket, _) = server.accept().await.unwrap();
+            socket.read_u8().await.map(|_| socket).unwrap()
+        };
+        let _unanswered = tokio::select! {
+            socket = asked => socket,
+            ended = &mut read => panic!("it never asked: {ended:?}"),
+        };
+        time::pause();
+        assert!(time::timeout(Duration::from_secs(600), read).await.is_ok(), "N216: it waits for an hour");
+    }
+}
