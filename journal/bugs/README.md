@@ -236,7 +236,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N237: ethers confirmed two payments for one, if a reorg dropped the first](N237-dropped-send-frees-its-nonce.md)
 - [N238: the `pending` nonce ignored an authorization if its sponsor had an earlier send in flight](N238-sponsor-with-an-earlier-send.md)
 - [N239: one client's long cold walks slow another's call (fixed in part)](N239-one-client-takes-every-room.md)
-- [N250: a gateway that only sends closes connections for large replies (open)](N250-relayed-replies-evict.md)
+- [N250: a gateway that only sends closed connections for large replies](N250-relayed-replies-evict.md)
 - [N256: lookups failed just after many slots became final at once](N256-lookups-after-a-burst.md)
 - [N251, N280 to N282: a gateway that fell far behind freed a dropped send's nonce](N251-drop-missed-when-far-behind.md)
 - [N257: two wrong clocks of four or five moved time ahead while others were silent](N257-half-of-the-clocks.md)
@@ -244,3 +244,6 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N266: a redo held an invalid transaction behind a hidden account](N266-spent-nonce-held.md)
 - [K34: sends with no definite outcome after a gateway's partition](K34-generator-discarded-an-answer.md)
 - [K64: the builder's simulation let signers pass each other in any redo (fixed in part)](K64-judge-allowed-passing.md)
+- [K63: tests that were loosened since 0.1.0](K63-loosened-tests.md)
+- [N293, N294: a late code 4, or anyone's status query, freed a dropped send's nonce](N294-strangers-free-a-nonce.md)
+- [N295: a chain or log node that was cut off or far behind stayed ready](N295-ready-while-behind.md)
