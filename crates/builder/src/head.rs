@@ -45,6 +45,8 @@ pub struct Head {
     pub redo_casualties: u32,
     /// When new transactions began to wait for a redo.
     pub redo_since: Instant,
+    /// When it last saw a reorg.
+    pub reorged_at: Option<Instant>,
     /// How long any redo may take before it is overdue.
     pub redo_grace: Duration,
 }
@@ -70,6 +72,7 @@ impl Head {
             redo_untouched: 0,
             redo_casualties: 0,
             redo_since: now,
+            reorged_at: None,
             redo_grace: GRACE,
         }
     }
@@ -93,7 +96,10 @@ impl Head {
         let was_redoing = self.redo.is_some();
         match event {
             Event::Start { open, .. } => self.branch(open, None, now),
-            Event::Reorg(reorg) => self.branch(&reorg.open, Some(&reorg.redo), now),
+            Event::Reorg(reorg) => {
+                self.reorged_at = Some(now);
+                self.branch(&reorg.open, Some(&reorg.redo), now)
+            }
             Event::CaughtUp { redo, redo_cursor, .. } => {
                 let placed = redo.iter().flat_map(|redo| redo.placed());
                 let done = placed.filter(|(_, source)| matches!(source, RedoSource::Done(_)));

@@ -13,6 +13,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// How often the refusals that a redo holds are looked at. There may be very many.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+
 /// A frame's hash, or the seed of the slot that a seal opens. The publisher sets it before it appends.
 pub type StepId = Arc<OnceLock<B256>>;
 
@@ -35,6 +38,7 @@ pub struct Outbox {
     queue: VecDeque<(u64, TxHash)>,
     /// The places whose steps are confirmed, but whose refusals a redo may yet prove wrong.
     held: Vec<(u64, TxHash)>,
+    next_review: Option<Instant>,
 }
 
 impl Outbox {
@@ -108,9 +112,12 @@ impl Outbox {
         released
     }
 
-    /// Has the next [`Self::release`] look at the held refusals again.
-    pub fn review_held(&mut self) {
-        self.held.drain(..).rev().for_each(|place| self.queue.push_front(place));
+    /// If that is due, has the next [`Self::release`] look at the held refusals again.
+    pub fn review_held(&mut self, now: Instant) {
+        if self.next_review.is_none_or(|next| now >= next) {
+            self.next_review = Some(now + REVIEW_INTERVAL);
+            self.held.drain(..).rev().for_each(|place| self.queue.push_front(place));
+        }
     }
 
     /// Gives up on the unconfirmed steps, and returns their transactions.

@@ -32,10 +32,10 @@ pub struct Pending {
     /// Who must be told of a refusal.
     pub sessions: SmallVec<[Session; 2]>,
     pub arrived: Instant,
-    /// What its deadlines count from: when it reached the gateway, or when its sender's earlier ones did.
+    /// What its deadline counts from: when it reached the gateway, or when its sender's earlier ones did.
     pub since: Instant,
-    /// It has waited out a redo and now goes first in its line, so a refusal would be no quicker than a receipt.
-    pub is_spared: bool,
+    /// The engine has run it off to the side.
+    pub is_long: bool,
     /// Its number in the pool's order of arrival.
     pub place: u64,
     pub fetch_rounds: u8,
@@ -58,7 +58,7 @@ impl Pending {
             sessions: smallvec::smallvec![session],
             arrived,
             since: arrived,
-            is_spared: false,
+            is_long: false,
             place: 0,
             fetch_rounds: 0,
             is_set_aside: false,

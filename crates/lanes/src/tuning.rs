@@ -6,10 +6,10 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     pub calm: Patience,
-    /// During a takeover, a redo or a stall of the log, and for `recovery` after it. The backlog then is no overload.
+    /// During a takeover, a redo's first seconds or a stall of the log, and for `recovery` after it. The backlog then is no overload.
     pub recovering: Patience,
     pub recovery: Duration,
-    /// The last deadline, whatever a transaction waits for: a redo, cold state or its turn.
+    /// How long a suspect may wait for its trial, and a send that has its hash may be offered again.
     pub longest_wait: Duration,
     /// The wait that a window holds its line to.
     pub target_wait: Duration,
@@ -33,7 +33,7 @@ pub struct Tuning {
 pub struct Patience {
     /// A line that would keep a newcomer waiting longer than this is overloaded.
     pub overload: Duration,
-    /// A transaction that still waits for its turn this long after it reached the gateway is refused.
+    /// A transaction that still waits this long after it reached the gateway is refused, unless for an earlier nonce.
     pub deadline: Duration,
 }
 

@@ -6,7 +6,7 @@ use alloy_primitives::{Address, U160};
 use flotilla_engine::LeftOut;
 use flotilla_lanes::Windows;
 use flotilla_protocol::{
-    Overload, Transaction,
+    Key, Overload, Transaction,
     rpc::builder::{Backlog, Lane},
 };
 
@@ -24,17 +24,37 @@ struct Source {
     cost: Duration,
     /// The engine gives it a third of a frame.
     is_serial: bool,
+    /// How often each misses a key, which then takes a frame to come.
+    cold_rounds: u8,
 }
 
 /// Takes half of the builder's time.
-const PAYMENTS: Source =
-    Source { per_frame: 200, lanes: 100, gas: 100_000, cost: Duration::from_micros(25), is_serial: false };
+const PAYMENTS: Source = Source {
+    per_frame: 200,
+    lanes: 100,
+    gas: 100_000,
+    cost: Duration::from_micros(25),
+    is_serial: false,
+    cold_rounds: 0,
+};
 /// Would take one and a half builders.
-const SWAPS: Source =
-    Source { per_frame: 600, lanes: 1, gas: 400_000, cost: Duration::from_micros(25), is_serial: false };
+const SWAPS: Source = Source {
+    per_frame: 600,
+    lanes: 1,
+    gas: 400_000,
+    cost: Duration::from_micros(25),
+    is_serial: false,
+    cold_rounds: 0,
+};
 /// Brings little gas, and would take eight times its share.
-const TANGLE: Source =
-    Source { per_frame: 26, lanes: 1, gas: 30_000, cost: Duration::from_millis(1), is_serial: true };
+const TANGLE: Source = Source {
+    per_frame: 26,
+    lanes: 1,
+    gas: 30_000,
+    cost: Duration::from_millis(1),
+    is_serial: true,
+    cold_rounds: 0,
+};
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Tally {
@@ -55,6 +75,9 @@ struct Rig {
     submitted: VecDeque<Vec<Pending>>,
     answers: VecDeque<Vec<(Pending, bool)>>,
     report: Backlog,
+    /// Who waits for keys, and how often each transaction has missed one.
+    waiters: Vec<Ticket>,
+    misses: HashMap<Address, u8>,
     /// The window of each transaction in flight.
     places: HashMap<Address, LineId>,
     served_by_gateway: [usize; GATEWAYS],
@@ -78,6 +101,8 @@ impl Rig {
             submitted: [Vec::new()].into(),
             answers: (0..commit_frames).map(|_| Vec::new()).collect(),
             report: Backlog::default(),
+            waiters: Vec::new(),
+            misses: HashMap::default(),
             places: HashMap::default(),
             served_by_gateway: [0; GATEWAYS],
             template: Transaction::clone(&sign(1, 0, Address::ZERO, 0)),
@@ -148,10 +173,24 @@ impl Rig {
                     .push((place, LeftOut::Throttled { chain: transaction.home, contract: Address::ZERO }));
             } else {
                 spent[number] += sources[number].cost;
+                if sources[number].cold_rounds > 0
+                    && let misses = self.misses.entry(transaction.signer).or_default()
+                    && *misses < sources[number].cold_rounds
+                {
+                    *misses += 1;
+                    left_out.push((
+                        place,
+                        LeftOut::Missing(vec![(transaction.home, Key::Account(Address::ZERO))]),
+                    ));
+                }
             }
         }
-        let included = self.pool.settle(offer, left_out, self.now).included.into_iter().map(|it| (it, true));
-        let answers: Vec<_> = included.chain(late.into_iter().map(|it| (it, false))).collect();
+        let settled = self.pool.settle(offer, left_out, self.now);
+        let waiters = settled.missing.into_iter().map(|(ticket, _)| ticket).collect();
+        std::mem::replace(&mut self.waiters, waiters).into_iter().for_each(|ticket| self.pool.answer(ticket));
+        let late = late.into_iter().flat_map(|it| it.1).chain(settled.shed.into_iter().flat_map(|it| it.1));
+        let included = settled.included.into_iter().map(|it| (it, true));
+        let answers: Vec<_> = included.chain(late.map(|it| (it, false))).collect();
         for (pending, was_served) in &answers {
             let tally = &mut tallies[usize::from(pending.transaction.signer[0])];
             *(if *was_served { &mut tally.served } else { &mut tally.late }) += 1;
@@ -198,7 +237,7 @@ fn a_large_lane_that_keeps_up_is_not_taken_for_a_storm() {
     let (mut rig, sources) = (Rig::new(), [PAYMENTS, popular, SWAPS, TANGLE]);
     // Until the storms are known to be overloaded, it takes turns with them whenever it has fallen behind.
     let [_, at_first, ..] = rig.run(SECOND, sources);
-    assert!(at_first.refused == 0 && at_first.longest_wait <= 8 * FRAME, "{at_first:?}");
+    assert_unharmed_at_onset(at_first);
     let [payments, popular, ..] = rig.run(4 * SECOND, sources);
     assert_unharmed(payments);
     assert_unharmed(popular);
@@ -243,6 +282,19 @@ fn every_outcome_comes_by_the_deadline_and_capacity_is_used_from_the_first_frame
 }
 
 #[test]
+fn a_chase_that_can_end_by_the_deadline_is_served_and_any_other_is_refused_by_then() {
+    for gas in [100_000, 1_500_000] {
+        let chase = |cold_rounds| Source { per_frame: 1, gas, cold_rounds, ..PAYMENTS };
+        let mut rig = Rig::new();
+        let [payments, brief, endless] = rig.run(5 * SECOND, [PAYMENTS, chase(25), chase(50)]);
+        assert_unharmed(payments);
+        assert!(brief.served > 4 * SECOND && brief.refused + brief.late == 0, "{brief:?}");
+        assert!(endless.late > 4 * SECOND && endless.served == 0, "{endless:?}");
+        assert!(endless.longest_wait <= rig.tuning.calm.deadline + FRAME, "{endless:?}");
+    }
+}
+
+#[test]
 fn at_three_times_capacity_all_kinds_are_served_promptly_and_service_then_recovers() {
     let mut rig = Rig::new();
     let calm = [PAYMENTS, Source { per_frame: 100, ..SWAPS }];
@@ -261,8 +313,14 @@ fn at_three_times_capacity_all_kinds_are_served_promptly_and_service_then_recove
 #[test]
 fn a_cheap_lane_keeps_its_rate_among_many_costly_ones_and_their_backlog_is_short() {
     let (mut rig, hot) = (Rig::new(), Source { per_frame: 20, ..SWAPS });
-    let costly =
-        Source { per_frame: 32, lanes: 12, gas: 500_000, cost: Duration::from_millis(2), is_serial: false };
+    let costly = Source {
+        per_frame: 32,
+        lanes: 12,
+        gas: 500_000,
+        cost: Duration::from_millis(2),
+        is_serial: false,
+        cold_rounds: 0,
+    };
     rig.run(5 * SECOND, [hot, costly]);
     let [hot, costly] = rig.run(2 * SECOND, [hot, costly]);
     assert!(hot.served >= 2 * SECOND * 18 && costly.served >= 2 * SECOND * 4, "{hot:?} {costly:?}");
@@ -275,14 +333,20 @@ fn traffic_that_needs_four_fifths_of_the_builder_recovers_from_a_backlog_during_
     rig.run(2 * SECOND, [payments, SWAPS]);
     let [burst, _] = rig.run(1, [Source { per_frame: 3_000, ..payments }, SWAPS]);
     let [draining, _] = rig.run(3 * SECOND, [payments, SWAPS]);
-    assert_eq!(burst.refused + draining.refused, 0);
+    assert_eq!(burst.refused + burst.late + draining.refused + draining.late, 0);
     assert_unharmed(rig.run(SECOND, [payments, SWAPS])[0]);
 }
 
 #[test]
 fn long_calls_on_many_contracts_are_refused_alone() {
-    let long =
-        Source { per_frame: 10, lanes: 64, gas: 2_000_000, cost: Duration::from_millis(2), is_serial: false };
+    let long = Source {
+        per_frame: 10,
+        lanes: 64,
+        gas: 2_000_000,
+        cost: Duration::from_millis(2),
+        is_serial: false,
+        cold_rounds: 0,
+    };
     let mut rig = Rig::new();
     assert_unharmed_at_onset(rig.run(2 * SECOND, [PAYMENTS, long])[0]);
     let [payments, long] = rig.run(3 * SECOND, [PAYMENTS, long]);

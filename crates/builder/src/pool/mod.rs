@@ -13,6 +13,7 @@ mod offer;
 #[cfg(test)]
 mod tests;
 
+pub use late::Delay;
 pub use offer::{FRAME_TRANSACTIONS, MAX_FETCH_ROUNDS};
 
 use crate::pending::{Pending, Sender};
@@ -40,11 +41,13 @@ pub struct Ticket {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Wait {
     Turn(LineId),
-    /// For this many keys.
-    Keys(usize),
+    /// For this many keys, since then.
+    Keys(usize, Instant),
     /// With the bytes that the queue takes.
     Nonce(usize),
     Redo,
+    /// Its turn came after its deadline.
+    Refusal,
 }
 
 struct Queue {
@@ -71,10 +74,10 @@ pub struct Pool {
     /// They count the transactions that wait only for their turn.
     pub lines: Lines<Senders>,
     /// When to stop waiting for a missing nonce.
-    deadlines: BinaryHeap<Reverse<(Instant, Ticket)>>,
+    nonce_waits: BinaryHeap<Reverse<(Instant, Ticket)>>,
     claimed: claims::Claimed,
     early: early::Early,
-    overdue: late::Overdue,
+    deadline: late::Deadline,
     /// Emptied queues. The allocator would give memory that another core has just freed.
     spare: Vec<VecDeque<Pending>>,
     tickets: u64,
@@ -95,10 +98,10 @@ impl Pool {
         Self {
             queues: HashMap::default(),
             lines: Lines::new(tuning),
-            deadlines: BinaryHeap::new(),
+            nonce_waits: BinaryHeap::new(),
             claimed: Default::default(),
             early: Default::default(),
-            overdue: Default::default(),
+            deadline: Default::default(),
             spare: Vec::new(),
             tickets: 0,
             arrivals: 0,
@@ -185,8 +188,8 @@ impl Pool {
     pub fn answer(&mut self, ticket: Ticket) {
         let queue = self.queues.get_mut(&ticket.sender).filter(|queue| queue.ticket == ticket.number);
         match queue.map(|queue| &mut queue.wait) {
-            Some(Wait::Keys(1)) => self.resume(ticket),
-            Some(Wait::Keys(left)) => *left -= 1,
+            Some(Wait::Keys(1, _)) => self.resume(ticket),
+            Some(Wait::Keys(left, _)) => *left -= 1,
             _ => {}
         }
     }
@@ -211,8 +214,8 @@ impl Pool {
             self.queues.shrink_to(2 * self.queues.len().max(FRAME_TRANSACTIONS));
         }
         // One more turn decides, because a redo or an authorization may have closed the gap meanwhile.
-        while let Some(&Reverse((_, ticket))) = self.deadlines.peek().filter(|first| first.0.0 <= now) {
-            self.deadlines.pop();
+        while let Some(&Reverse((_, ticket))) = self.nonce_waits.peek().filter(|first| first.0.0 <= now) {
+            self.nonce_waits.pop();
             if let Some(queue) = self.queues.get_mut(&ticket.sender).filter(|it| it.ticket == ticket.number) {
                 queue.transactions[0].postpone(now);
             }
@@ -248,7 +251,7 @@ impl Pool {
         match queue.wait {
             Wait::Turn(line) => self.lines.leave(line, queue.transactions.len()),
             Wait::Nonce(bytes) => self.early.remove(ticket.sender, bytes),
-            Wait::Keys(_) | Wait::Redo => {}
+            Wait::Keys(..) | Wait::Redo | Wait::Refusal => {}
         }
         Some(queue.transactions)
     }

@@ -53,6 +53,8 @@ struct Turn {
 pub struct Settled {
     pub included: Vec<Pending>,
     pub refused: Vec<(Pending, Refusal)>,
+    /// Those refused for load, each sender's from the first of them on.
+    pub shed: Vec<(Overload, VecDeque<Pending>)>,
     /// Each ticket waits for one [answer](Pool::answer) for each key.
     pub missing: Vec<(Ticket, Vec<ChainKey>)>,
     /// Keys for transactions that wait behind another of their sender's.
@@ -177,7 +179,9 @@ impl Pool {
                 let refusal = match verdict {
                     None => None,
                     Some(LeftOut::Panicked) => Some(Refusal::Poisonous),
-                    Some(LeftOut::Refused(refusal)) if !matches!(refusal, Refusal::NonceTooHigh { .. }) => {
+                    Some(LeftOut::Refused(refusal))
+                        if !matches!(refusal, Refusal::NonceTooHigh { .. } | Refusal::Overloaded { .. }) =>
+                    {
                         Some(refusal)
                     }
                     Some(verdict) => {
@@ -192,7 +196,9 @@ impl Pool {
                 let pending = turn.queue.remove(kept).expect("it was offered from this queue");
                 self.forget(&pending);
                 if let Some(next) = turn.queue.get_mut(kept) {
-                    next.postpone(pending.since);
+                    // It could not begin while a long call ran. In a storm it would only have queued.
+                    let was_held_up = pending.is_long && !self.lines.is_storm(turn.line);
+                    next.postpone(if was_held_up { now } else { pending.since });
                 }
                 match refusal {
                     None => settled.included.push(pending),
@@ -200,6 +206,9 @@ impl Pool {
                 }
             }
             start += turn.offered;
+            if obstacle == Some(LeftOut::Running) {
+                turn.queue[0].is_long = true;
+            }
             // Long calls that queue for the engine's other threads are a backlog too, though one alone is not.
             let is_underway = obstacle == Some(LeftOut::Running)
                 && (self.lines.turn(turn.line).underway == 0 || now < turn.queue[0].arrived + USUAL_RUN);
@@ -257,18 +266,13 @@ impl Pool {
             }
             Some(LeftOut::Missing(keys)) if !keys.is_empty() => {
                 queue[0].fetch_rounds = queue[0].fetch_rounds.saturating_add(1);
-                let exhausted =
-                    queue[0].fetch_rounds > MAX_FETCH_ROUNDS || self.overdue.is_chasing(&queue[0]);
-                let ticket = self.seat(sender, queue, Wait::Keys(keys.len()));
-                if exhausted {
-                    let evicted = self.evict(ticket).into_iter();
-                    settled.refused.extend(
-                        evicted.map(|pending| (pending, Overload::ColdReads.retry_in(Duration::ZERO))),
-                    );
+                if queue[0].fetch_rounds > MAX_FETCH_ROUNDS {
+                    self.shed(queue, Overload::ColdReads, settled);
                 } else {
-                    settled.missing.push((ticket, keys));
+                    settled.missing.push((self.seat(sender, queue, Wait::Keys(keys.len(), now)), keys));
                 }
             }
+            Some(LeftOut::Refused(Refusal::Overloaded { reason, .. })) => self.shed(queue, reason, settled),
             Some(LeftOut::Refused(Refusal::NonceTooHigh { expected, .. })) => {
                 self.await_nonce(sender, queue, expected, now, &mut settled.refused);
             }
@@ -277,6 +281,11 @@ impl Pool {
                 line.resumed.push_front(ticket);
             }
         }
+    }
+
+    fn shed(&mut self, queue: VecDeque<Pending>, reason: Overload, settled: &mut Settled) {
+        queue.iter().for_each(|pending| self.forget(pending));
+        settled.shed.push((reason, queue));
     }
 
     /// Takes back one sender's evicted transactions, which wait for nonce `expected`. Returns those that have waited
@@ -317,7 +326,7 @@ impl Pool {
             let bytes = waiting.iter().map(Pending::bytes).sum();
             let ticket = self.seat(sender, waiting, Wait::Nonce(bytes));
             self.early.add(sender, bytes);
-            self.deadlines.push(Reverse((first, ticket)));
+            self.nonce_waits.push(Reverse((first, ticket)));
         }
     }
 }

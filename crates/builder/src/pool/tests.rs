@@ -1,8 +1,9 @@
 use super::*;
-use crate::{admission::Admission, testing::pending};
+use crate::{admission::Admission, redo::Claims, testing::pending};
 use alloy_primitives::Address;
 use flotilla_engine::LeftOut;
-use flotilla_protocol::{Account, Chain, Key, Refusal, Transaction, Value, rpc::builder::Lane};
+use flotilla_protocol::{Account, Chain, Key, Overload, Refusal, Transaction, Value, rpc::builder::Lane};
+use rand::{distr::weighted::WeightedIndex, prelude::*};
 use std::sync::Arc;
 
 const MS: Duration = Duration::from_millis(1);
@@ -60,8 +61,16 @@ fn a_busy_lane_that_keeps_up_keeps_its_place_and_no_sender_gains_by_an_earlier_t
     expect(&turn(&mut pool, now, |_| None).included, &sent);
 }
 
+fn late(pool: &mut Pool, cutoff: Instant, now: Instant) -> Vec<Pending> {
+    pool.evict_late(cutoff, now).into_iter().flat_map(|(_, late)| late).collect()
+}
+
+fn missing() -> LeftOut {
+    LeftOut::Missing(vec![(Chain::new(1).unwrap(), Key::Account(Address::ZERO))])
+}
+
 #[test]
-fn a_deadline_runs_only_in_a_congested_line_and_not_while_a_nonce_is_missing() {
+fn a_deadline_runs_in_any_line_but_not_while_a_nonce_is_missing() {
     let start = Instant::now();
     let mut pool = fill([(2, 1)], start);
     turn(&mut pool, start, gap);
@@ -69,22 +78,18 @@ fn a_deadline_runs_only_in_a_congested_line_and_not_while_a_nonce_is_missing() {
         .into_iter()
         .for_each(|(user, nonce)| pool.insert(pending(user, nonce, 0, start)).unwrap());
     let now = start + 1000 * MS;
-    assert!(pool.evict_late(start, now).is_empty());
+    expect(&late(&mut pool, start, now), &[(1, 0), (1, 1)]);
     pool.insert(pending(2, 0, 0, now)).unwrap();
-    let has_room = |tx: &Transaction| tx.nonce() == 0 && tx.signer == crate::testing::address(2);
-    for frame in 0..30 {
-        turn(&mut pool, now + frame * 10 * MS, |tx| (!has_room(tx)).then_some(LeftOut::NoRoom));
-    }
-    expect(&pool.evict_late(start, now + 300 * MS), &[(1, 0), (1, 1)]);
-    expect(&pool.evict_late(now, now + 310 * MS), &[(2, 1)]);
+    turn(&mut pool, now, |tx| (tx.nonce() > 0).then_some(LeftOut::NoRoom));
+    expect(&late(&mut pool, start, now + 300 * MS), &[]);
+    expect(&late(&mut pool, now, now + 310 * MS), &[(2, 1)]);
 }
 
 #[test]
 fn a_deadline_finds_those_behind_younger_senders_or_waiting_for_keys_or_in_a_new_line() {
     let start = Instant::now();
     let (mut pool, mut now) = (fill([(1, 0), (2, 0)], start), start + 300 * MS);
-    let missing = LeftOut::Missing(vec![(Chain::new(1).unwrap(), Key::Account(Address::ZERO))]);
-    let waiters = turn(&mut pool, now, |_| Some(missing.clone())).missing;
+    let waiters = turn(&mut pool, now, |_| Some(missing())).missing;
     (10..110).for_each(|user| pool.insert(pending(user, 0, 0, now)).unwrap());
     for _ in 0..30 {
         now += 10 * MS;
@@ -96,48 +101,129 @@ fn a_deadline_finds_those_behind_younger_senders_or_waiting_for_keys_or_in_a_new
     pool.lines.separate(moved.lane);
     pool.insert(moved).unwrap();
 
-    expect(&pool.evict_late(start, now), &[(1, 0), (2, 0), (3, 0)]);
+    expect(&late(&mut pool, start, now), &[(1, 0), (2, 0), (3, 0)]);
     assert_eq!((pool.len(), pool.runnable()), (100, 100));
 }
 
 #[test]
-fn a_wait_for_a_redo_ends_early_if_the_redo_is_too_slow_and_is_bounded_if_it_slows_down() {
+fn a_wait_for_a_redo_ends_at_the_deadline_however_near_the_redo_is() {
     let start = Instant::now();
     let mut pool = fill([(1, 1), (2, 1), (3, 1)], start);
     let claims =
-        [(1, 300), (2, 600), (3, 5_000)].map(|(user, until)| (pending(user, 0, 0, start).sender(), until));
-    pool.claim(crate::redo::Claims::of_first_nonces(claims.into_iter()), 0);
+        [(1, 300), (2, 301), (3, 5_000)].map(|(user, until)| (pending(user, 0, 0, start).sender(), until));
+    pool.claim(Claims::of_first_nonces(claims.into_iter()), 0);
     assert!(turn(&mut pool, start, |_| None).included.is_empty());
-    let mut late_at = |ms: u32, cursor| {
-        pool.redo_reached(cursor);
-        let mut late = pool.evict_late_claimed(2_000 * MS, 8_000 * MS, start + ms * MS);
-        late.extend(pool.evict_overdue(8_000 * MS, start + ms * MS).unwrap());
-        late
-    };
-    expect(&late_at(0, 0), &[]);
-    expect(&late_at(2_000, 200), &[(3, 1)]);
-    expect(&late_at(7_800, 400), &[]);
-    expect(&turn(&mut pool, start, |_| None).included, &[(1, 1)]);
-    expect(&pool.evict_overdue(8_000 * MS, start + 8_000 * MS).unwrap(), &[(2, 1)]);
+    expect(&late(&mut pool, start - MS, start + 1_699 * MS), &[]);
+    pool.redo_reached(300);
+    expect(&late(&mut pool, start, start + 1_700 * MS), &[]);
+    expect(&turn(&mut pool, start + 1_700 * MS, |_| None).included, &[]);
+    let late = pool.evict_late(start, start + 1_710 * MS);
+    assert!(late.iter().map(|(delay, _)| *delay).eq([Delay::Redo, Delay::Redo, Delay::Turn]), "{late:?}");
 }
 
 #[test]
-fn a_chase_of_cold_keys_ends_at_the_first_deadline_unless_it_is_brief_or_a_long_calls() {
-    let now = Instant::now();
-    let rounds_until_refused = |(cutoff, gas_limit)| {
-        let (mut pool, mut chaser) = (Pool::default(), pending(1, 0, 0, now));
-        chaser.gas_limit = gas_limit;
-        pool.insert(chaser).unwrap();
-        pool.evict_late(cutoff, now);
-        let missing = LeftOut::Missing(vec![(Chain::new(1).unwrap(), Key::Account(Address::ZERO))]);
-        let answer = |_: &_| {
-            let waiter = turn(&mut pool, now, |_| Some(missing.clone())).missing.pop();
-            waiter.map(|(ticket, _)| pool.answer(ticket)).is_some()
+fn a_chase_of_cold_keys_ends_at_the_deadline_or_its_last_round_whatever_its_gas() {
+    for gas_limit in [100_000, 2_000_000] {
+        let chase = |rounds| {
+            let (mut pool, now) = (Pool::default(), Instant::now());
+            let mut chaser = pending(1, 0, 0, now);
+            chaser.gas_limit = gas_limit;
+            pool.insert(chaser).unwrap();
+            let (mut waiters, mut shed) = (Vec::new(), Vec::new());
+            for _ in 0..rounds {
+                waiters.drain(..).for_each(|(ticket, _)| pool.answer(ticket));
+                offer::Settled { missing: waiters, shed, .. } = turn(&mut pool, now, |_| Some(missing()));
+            }
+            (shed.pop().map(|(reason, _)| reason), pool.evict_late(now, now).pop().map(|(delay, _)| delay))
         };
-        (0..1000).take_while(answer).count()
+        assert_eq!(chase(1), (None, Some(Delay::Shard)));
+        assert_eq!(chase(MAX_FETCH_ROUNDS), (None, Some(Delay::Chase)));
+        assert_eq!(chase(MAX_FETCH_ROUNDS + 1), (Some(Overload::ColdReads), None));
+    }
+}
+
+#[test]
+fn a_later_nonce_has_its_own_time_after_a_long_call_and_is_refused_with_it() {
+    let start = Instant::now();
+    let (mut pool, ended) = (fill([(1, 0), (1, 1), (1, 2)], start), start + 500 * MS);
+    let first_is = |nonce, verdict: Option<LeftOut>| {
+        move |tx: &Transaction| if tx.nonce() == nonce { verdict.clone() } else { gap(tx) }
     };
-    let (cases, most) = ([(now - MS, 100_000), (now, 100_000), (now, 2_000_000)], MAX_FETCH_ROUNDS.into());
-    assert_eq!(cases.map(rounds_until_refused), [most, 8, most]);
+    turn(&mut pool, start, first_is(0, Some(LeftOut::Running)));
+    let settled = turn(&mut pool, ended, |tx| (tx.nonce() > 0).then_some(LeftOut::Running));
+    expect(&settled.included, &[(1, 0)]);
+    expect(&late(&mut pool, ended - MS, ended + 599 * MS), &[]);
+
+    let overloaded = LeftOut::Refused(Overload::Execution.retry_in(MS));
+    let (reason, shed) = turn(&mut pool, ended + 599 * MS, first_is(1, Some(overloaded))).shed.remove(0);
+    expect(&Vec::from(shed), &[(1, 1), (1, 2)]);
+    assert_eq!((reason, pool.len(), pool.bytes()), (Overload::Execution, 0, 0));
+}
+
+/// Each user has one transaction, so its clock is simply the time since it came. The deadline swings, as near a fault.
+#[test]
+fn whatever_the_verdicts_and_the_clock_nothing_is_offered_after_its_deadline_and_the_next_sweep_takes_it() {
+    let template = crate::testing::sign(1, 1, Address::ZERO, 0);
+    let signer = |number: u64| Address::from(alloy_primitives::U160::from(number));
+    let verdicts = [
+        None,
+        Some(LeftOut::NoRoom),
+        Some(LeftOut::Running),
+        Some(LeftOut::Throttled { chain: template.home, contract: Address::ZERO }),
+        Some(LeftOut::Refused(Overload::Execution.retry_in(MS))),
+        Some(missing()),
+    ];
+    let (mut offered, mut refused) = (0, 0);
+    for seed in 0..200 {
+        let (mut random, mut pool, mut now) = (StdRng::seed_from_u64(seed), Pool::default(), Instant::now());
+        let (mut waiting, mut waiters, mut sent, mut cursor) = (HashMap::default(), Vec::new(), 0, 0);
+        let claims =
+            (0..200).step_by(5).map(|user| ((template.home, signer(user)), random.random_range(1..300)));
+        pool.claim(Claims::of_first_nonces(claims), 0);
+        let odds = verdicts.each_ref().map(|_| random.random_range(1..10u32).pow(3));
+        let odds = WeightedIndex::new(odds).unwrap();
+        for _ in 0..200 {
+            let step = MS * *[1, 1, 10, 10, 50, 400].choose(&mut random).unwrap();
+            now += step;
+            for _ in 0..random.random_range(0..3) {
+                let transaction = Transaction { signer: signer(sent), ..Transaction::clone(&template) };
+                let mut pending = Pending::new(transaction.into(), 0, now - random.random_range(0..700) * MS);
+                pending.lane = Lane(random.random_range(0..4));
+                pending.gas_limit = *[21_000, 16_000_000].choose(&mut random).unwrap();
+                waiting.insert(signer(sent), pending.since);
+                pool.insert(pending).unwrap();
+                sent += 1;
+            }
+            cursor += random.random_range(0..3);
+            pool.redo_reached(cursor);
+            waiters.extract_if(.., |_| random.random_bool(0.3)).for_each(|(ticket, _)| pool.answer(ticket));
+
+            let cutoff = now - MS * if random.random_bool(0.2) { 1_700 } else { 600 };
+            for pending in late(&mut pool, cutoff, now) {
+                let since = waiting.remove(&pending.sender().1).unwrap();
+                assert!(since + 600 * MS <= now, "seed {seed}: refused early");
+                refused += 1;
+            }
+            assert!(
+                step < 10 * MS || waiting.values().all(|since| *since > cutoff),
+                "seed {seed}: not swept"
+            );
+            pool.expire(now);
+            let offer = pool.offer(random.random_range(1..40_000_000));
+            assert!(offer.transactions.iter().all(|it| waiting[&it.signer] > cutoff), "seed {seed}: offered");
+            offered += offer.transactions.len();
+            let left_out = (0..offer.transactions.len())
+                .filter_map(|place| Some((place, verdicts[random.sample(&odds)].clone()?)));
+            let left_out = left_out.collect();
+            let settled = pool.settle(offer, left_out, now);
+            waiters.extend(settled.missing);
+            for pending in settled.included.into_iter().chain(settled.shed.into_iter().flat_map(|it| it.1)) {
+                waiting.remove(&pending.sender().1).unwrap();
+            }
+            assert_eq!(pool.len(), waiting.len());
+        }
+    }
+    assert!(offered > 10_000 && refused > 10_000, "{offered} offered, {refused} refused");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 /// The longest that a transaction's first solo lasts. Each further one may last twice as long, so that slow shards
 /// cannot keep a redo from ending.
 const FIRST: Duration = Duration::from_millis(400);
-/// That makes 6.4 s. A send waits through a solo, and must be served before its last deadline of 8 s.
+/// That makes 6.4 s. Sends that cannot wait that long are refused meanwhile.
 const MOST_DOUBLINGS: u32 = 4;
 
 #[derive(Default)]

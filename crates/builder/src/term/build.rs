@@ -6,7 +6,7 @@ use crate::{
     executor::Executor,
     head::Head,
     pending::Pending,
-    pool::FRAME_TRANSACTIONS,
+    pool::{Delay, FRAME_TRANSACTIONS},
     read_ahead::Crowd,
     stage::Stage,
 };
@@ -31,6 +31,8 @@ const MAX_OVERDUE: usize = 8;
 const OVERDUE: Duration = Duration::from_millis(200);
 /// A log that confirms nothing for this long has stalled, as in an election.
 const LOG_STALL: Duration = Duration::from_millis(400);
+/// A redo counts as a fault for this long after its reorg. With the recovery, that ends inside promise 8's 10 s.
+const REORG_FAULT: Duration = Duration::from_secs(6);
 /// One included transaction in this many has its wait recorded.
 const SAMPLE_EVERY: usize = 61;
 
@@ -73,7 +75,9 @@ impl Term {
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
-        if self.run.redo.is_some() || self.outbox.silence(now) >= LOG_STALL {
+        let follows_reorg =
+            self.run.redo.is_some() && head.reorged_at.is_some_and(|at| now < at + REORG_FAULT);
+        if follows_reorg || self.outbox.silence(now) >= LOG_STALL {
             self.gauge.disturb(now);
         }
         self.give_up_waits(head, now);
@@ -108,25 +112,27 @@ impl Term {
             let evicted = self.pool.evict_all();
             self.shed(evicted, Overload::LogFull);
         }
-        let deadline = self.gauge.deadline(now);
-        if let Some(cutoff) = now.checked_sub(deadline) {
-            let evicted = self.pool.evict_late(cutoff, now);
-            self.shed(evicted, if head.pace.is_on() { Overload::Verification } else { Overload::Execution });
-        }
-        let evicted = self.pool.evict_late_claimed(deadline, self.gauge.tuning.longest_wait, now);
-        self.shed_for_redo(head, evicted, now);
-        if let Some(evicted) = self.pool.evict_overdue(self.gauge.tuning.longest_wait, now) {
-            let (cold, rest): (Vec<_>, _) = evicted.into_iter().partition(|pending| pending.fetch_rounds > 0);
-            self.shed(cold, Overload::ShardUnavailable);
-            if head.redo.is_some() {
-                self.shed_for_redo(head, rest, now);
-            } else {
-                self.shed(rest, Overload::Execution);
-            }
-            self.outbox.review_held();
+        if let Some(cutoff) = now.checked_sub(self.gauge.deadline(now)) {
+            self.refuse_late(head, cutoff, now);
         }
         let evicted = self.pool.evict_early_excess(|pending| pending.may_be_funded(&head.view));
         self.shed(evicted, Overload::EarlyNonces);
+    }
+
+    /// The reason is whatever kept each waiting.
+    fn refuse_late(&mut self, head: &Head, cutoff: Instant, now: Instant) {
+        let is_blocked = self.run.redo.as_ref().is_some_and(|redo| !redo.lets_others_pass(now));
+        for (delay, late) in self.pool.evict_late(cutoff, now) {
+            match delay {
+                Delay::Redo => self.shed_for_redo(head, late, now),
+                Delay::Chase => self.shed(late, Overload::ColdReads),
+                Delay::Shard => self.shed(late, Overload::ShardUnavailable),
+                Delay::Turn if is_blocked => self.shed_for_redo(head, late, now),
+                Delay::Turn if self.is_closed(head) => self.shed(late, Overload::LogFull),
+                Delay::Turn if head.pace.is_on() => self.shed(late, Overload::Verification),
+                Delay::Turn => self.shed(late, Overload::Execution),
+            }
+        }
     }
 
     pub fn report(&self) {
@@ -219,7 +225,8 @@ impl Term {
         } else {
             head.view.apply_while(changes(&batch), settle)
         };
-        let dealt_with = settled.included.len() + settled.refused.len() + settled.missing.len();
+        let dealt_with =
+            settled.included.len() + settled.refused.len() + settled.shed.len() + settled.missing.len();
         metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
 
         for pending in settled.included.iter().step_by(SAMPLE_EVERY) {
@@ -236,6 +243,7 @@ impl Term {
         for (pending, refusal) in settled.refused {
             self.outbox.refuse(pending, refusal);
         }
+        settled.shed.into_iter().for_each(|(reason, evicted)| self.shed(evicted, reason));
         for (waiter, keys) in settled.missing {
             if let Some(until) = self.veil(&head.view).hides_until(&keys) {
                 self.pool.await_redo(waiter, until);

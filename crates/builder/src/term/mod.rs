@@ -132,11 +132,12 @@ impl Term {
     pub fn submit(
         &mut self,
         head: &mut Head,
-        transactions: Vec<Pending>,
+        mut transactions: Vec<Pending>,
         keys: Option<Fetched>,
         now: Instant,
     ) {
         self.gauge.submitted(&transactions, now);
+        transactions.iter_mut().for_each(|pending| self.gauge.excuse(pending, now));
         let (closed, gas_limit) = (self.is_closed(head), head.params.slot_gas_limit);
         let consider =
             || transactions.into_iter().for_each(|pending| self.consider(pending, closed, gas_limit));

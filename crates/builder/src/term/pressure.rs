@@ -26,13 +26,21 @@ impl Gauge {
         Self { tuning, recovers_at: now, first_backlog: None, intake: (Duration::ZERO, now), reported: None }
     }
 
-    /// Notes a takeover, a redo or a stall of the log. The backlog that it leaves is given time to drain.
+    /// Notes a takeover, a reorg or a stall of the log. The backlog that it leaves is given time to drain.
     pub fn disturb(&mut self, now: Instant) {
         self.recovers_at = now + self.tuning.recovery;
     }
 
     pub fn deadline(&self, now: Instant) -> Duration {
         self.tuning.patience(now < self.recovers_at).deadline
+    }
+
+    /// One that comes after even the longer deadline was held up by a fault: a takeover, its trial or a cut link. A
+    /// refusal would be late too, so its clock starts here.
+    pub fn excuse(&self, pending: &mut Pending, now: Instant) {
+        if pending.since + self.tuning.recovering.deadline <= now {
+            pending.postpone(now);
+        }
     }
 
     pub fn submitted(&mut self, batch: &[Pending], now: Instant) {

@@ -124,7 +124,12 @@ impl Term {
 
     /// Refuses what has waited too long for the redo, given sender by sender. A nonce that would be early even after
     /// the redo waits for the gap instead, as at any other time.
-    pub(super) fn shed_for_redo(&mut self, head: &Head, evicted: Vec<Pending>, now: Instant) {
+    pub(super) fn shed_for_redo(
+        &mut self,
+        head: &Head,
+        evicted: impl IntoIterator<Item = Pending>,
+        now: Instant,
+    ) {
         let is_foreseen = self.run.redo.as_ref().is_some_and(Redoing::may_be_passed);
         let mut evicted = evicted.into_iter().peekable();
         while let Some(first) = evicted.peek() {
@@ -146,7 +151,7 @@ impl Term {
     }
 
     /// A refusal for load need not wait for the redo, once its transaction is known not to be in it. Any other may
-    /// rest on what the redo has yet to write, so it becomes one for load if the redo stalls, or at its last deadline.
+    /// rest on what the redo has yet to write, so it becomes one for load if the redo stalls, or at its deadline.
     /// After an invalid record the survey may have a false signer, but gateways know revoked transactions by hash and
     /// never call one refused.
     pub(super) fn release_during_redo(&mut self, head: &Head, now: Instant) -> Vec<(Pending, Refusal)> {
@@ -158,8 +163,9 @@ impl Term {
                 && redo.may_be_passed()
                 && nonce_after_redo(head, claims, pending).is_some_and(|next| pending.nonce > next)
         };
-        let may_wait =
-            |pending: &Pending| !is_stalled && now < pending.since + self.gauge.tuning.longest_wait;
+        let deadline = self.gauge.deadline(now);
+        let may_wait = |pending: &Pending| !is_stalled && now < pending.since + deadline;
+        self.outbox.review_held(now);
         let mut released = self.outbox.release(|pending, refusal| {
             (may_wait(pending) && !is_for_load(refusal) && !stays_early(pending, refusal))
                 || (claims.may_include(pending) && claims.until(pending) > head.redo_cursor)

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use flotilla_load::{
     Population, Workload, dev_accounts,
     keys::Signer,
-    run::Http,
+    run::{Http, RpcFailure},
     traffic::{Trade, cross_swap},
     workload::Pool,
 };
@@ -20,6 +20,7 @@ const WORKLOAD: &str = include_str!("demo.toml");
 const SWAP_ON: Chain = Chain::new(7).unwrap();
 const SETTLE_ON: Chain = Chain::new(12).unwrap();
 const FEE_ON: Chain = Chain::new(40).unwrap();
+const RESEND_FOR: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -98,7 +99,18 @@ fn swap_settle_and_pay(gateway: &Http) -> Result<Slot> {
     let signed = unsigned.sign(dev_accounts()[0], 0, &mut Signer::new("demo"));
 
     let sent = Instant::now();
-    let receipt: Receipt = gateway.call(Some(SWAP_ON), "eth_sendRawTransactionSync", json!([signed.raw]))?;
+    let receipt: Receipt = loop {
+        match gateway.call(Some(SWAP_ON), "eth_sendRawTransactionSync", json!([signed.raw])) {
+            // A busy machine may not fetch its keys by the deadline.
+            Err(RpcFailure::Answered(refusal))
+                if let Some(ms) = refusal.data["retryAfterMs"].as_u64()
+                    && sent.elapsed() < RESEND_FOR =>
+            {
+                std::thread::sleep(Duration::from_millis(ms))
+            }
+            answer => break answer?,
+        }
+    };
     let Receipt { transaction_hash: hash, block_number: slot, gas_used, status } = receipt;
     ensure!(status == U64::ONE, "{hash} reverted");
     println!("   {hash} has a durable receipt after {:.0?}: slot {slot}, {gas_used} gas", sent.elapsed());

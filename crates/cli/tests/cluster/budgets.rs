@@ -6,7 +6,7 @@ pub mod asm;
 #[path = "../../../engine/tests/engine/heavy.rs"]
 mod heavy;
 
-use crate::harness::{Cluster, Gateway, Node, exits, flotilla, slot_of, until};
+use crate::harness::{Cluster, Gateway, Node, despite_deadlines, exits, flotilla, slot_of, until};
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
@@ -14,7 +14,7 @@ use asm::*;
 use flotilla_load::{
     dev_accounts,
     keys::Signer,
-    run::{Http, RpcFailure},
+    run::Http,
     traffic::{Signed, Unsigned},
 };
 use flotilla_protocol::{Chain, ChainSet, TX_GAS_CAP};
@@ -74,23 +74,6 @@ fn outcome(gateway: &Gateway, signed: &Signed) -> [Value; 2] {
     [status["slot"].clone(), status["revisions"].clone()]
 }
 
-/// On a starved machine a long call outlasts its deadline, waiting for the engine or for verifiers, and must be refused.
-/// It is then sent once more. Any other refusal, or one before that deadline, fails the test.
-fn send_heavy(client: &Http, heavy: &Signed) -> Value {
-    const DEADLINE: Duration = Duration::from_millis(600);
-    let (send, sent) =
-        (|| client.call(Some(HOME), "eth_sendRawTransactionSync", json!([heavy.raw])), Instant::now());
-    let is_late =
-        |reason: &Value| (reason == "execution" || reason == "verification") && sent.elapsed() >= DEADLINE;
-    match send() {
-        Err(RpcFailure::Answered(refusal)) if is_late(&refusal.data["reason"]) => {
-            std::thread::sleep(Duration::from_millis(refusal.data["retryAfterMs"].as_u64().unwrap()));
-            send().unwrap()
-        }
-        answer => answer.unwrap(),
-    }
-}
-
 /// `FLOTILLA_SEED` chooses another order and other data.
 #[test]
 fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody_a_receipt() {
@@ -112,7 +95,9 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
         let (heavy, payment) =
             (at_the_cap(0, nonce, |tx| kind.shape(tx, FAR, rng)), Unsigned::transfer(HOME, payee, 1));
         let payment = payment.sign(dev_accounts()[1], nonce, signer);
-        let receipt = send_heavy(&client, &heavy);
+        let receipt =
+            despite_deadlines(|| client.call(Some(HOME), "eth_sendRawTransactionSync", json!([heavy.raw])))
+                .unwrap();
         assert_eq!(receipt["status"] == "0x1", *kind != Kind::RevertData, "{kind:?}");
         first_slot.get_or_insert(slot_of(&receipt));
         gateway.send(&payment);
@@ -179,7 +164,7 @@ fn spins_dropped_of(count: u64, is_held: bool) -> usize {
     let held_from = is_held.then(|| slot_of(&gateway.send(&holder)));
     let spins = Vec::from_iter((0..count).map(|nonce| call(1, nonce, spinner)));
     for spin in &spins[..spins.len() - 1] {
-        gateway.call(HOME, "eth_sendRawTransaction", json!([spin.raw]));
+        gateway.submit(spin);
     }
     let sent = [call(1, count - 1, spinner), call(0, 0, chaser), call(2, 0, steady), payment];
     let slots = sent.each_ref().map(|signed| slot_of(&gateway.send(signed)));

@@ -207,7 +207,7 @@ fn early_nonces_outlast_the_builders_wait_and_a_late_refusal_shows() {
     let gateway = cluster.gateway(0);
     let (early, unaffordable) = (payment(0, 1, 1, 1), payment(0, 2, 1, u128::MAX));
     for signed in [&early, &unaffordable] {
-        assert_eq!(gateway.call(SWAP_ON, "eth_sendRawTransaction", json!([signed.raw])), json!(signed.hash));
+        assert_eq!(gateway.submit(signed), json!(signed.hash));
     }
     std::thread::sleep(Duration::from_secs(6));
     assert_eq!(
@@ -265,6 +265,8 @@ fn a_refusal_is_definite_after_a_takeover_except_for_a_resend_that_found_the_tra
     // No builder can read the sender's account.
     cluster.nodes().iter().filter(|node| node.role == "chain").for_each(|node| node.kill());
     let builder = cluster.node(cluster.status()["active_builder"].as_str().unwrap());
+    // So it stays pending past the deadline.
+    builder.suspend();
     let url = cluster.url(0);
     let code = || {
         let http = Http::new(&url, Duration::from_secs(60));

@@ -241,6 +241,25 @@ fn successful(signed: &Signed, answer: Result<Value, RpcFailure>) -> Value {
     receipt
 }
 
+/// If a busy machine makes a send outlast its deadline, the builder must refuse it. It is then sent again, as the refusal
+/// advises, up to three times. Any other refusal stands, as does one before that deadline.
+pub fn despite_deadlines(send: impl Fn() -> Result<Value, RpcFailure>) -> Result<Value, RpcFailure> {
+    const DEADLINE: Duration = Duration::from_millis(600);
+    const WAITS: [&str; 5] = ["execution", "verification", "cold_reads", "shard_unavailable", "redo_stalled"];
+    for _ in 0..3 {
+        let sent = Instant::now();
+        match send() {
+            Err(RpcFailure::Answered(refusal))
+                if sent.elapsed() >= DEADLINE && WAITS.iter().any(|wait| refusal.data["reason"] == *wait) =>
+            {
+                std::thread::sleep(Duration::from_millis(refusal.data["retryAfterMs"].as_u64().unwrap()))
+            }
+            answer => return answer,
+        }
+    }
+    send()
+}
+
 pub struct Gateway(Http);
 
 impl Gateway {
@@ -266,15 +285,20 @@ impl Gateway {
         successful(signed, self.try_send(signed))
     }
 
-    /// The same for a test that is not about refusals. A swap's cold keys take over eight rounds to fetch. If a busy
-    /// machine makes those outlast its deadline, the builder must refuse it, and one resend goes on from there.
+    /// The same for a test that is not about refusals.
     pub fn send(&self, signed: &Signed) -> Value {
-        match self.try_send(signed) {
-            Err(RpcFailure::Answered(refusal)) if refusal.data["reason"] == "cold_reads" => {
-                self.send_once(signed)
-            }
-            answer => successful(signed, answer),
-        }
+        successful(signed, Ok(self.outcome(signed)))
+    }
+
+    /// Its receipt, whether or not it succeeds.
+    pub fn outcome(&self, signed: &Signed) -> Value {
+        despite_deadlines(|| self.try_send(signed)).unwrap_or_else(|error| panic!("{}: {error}", signed.hash))
+    }
+
+    /// Sends it as a wallet does, and gives the hash.
+    pub fn submit(&self, signed: &Signed) -> Value {
+        let send = || self.0.call(Some(signed.home), "eth_sendRawTransaction", json!([signed.raw]));
+        despite_deadlines(send).unwrap_or_else(|error| panic!("eth_sendRawTransaction: {error}"))
     }
 
     fn try_send(&self, signed: &Signed) -> Result<Value, RpcFailure> {

@@ -10,7 +10,6 @@ use flotilla_load::{
     traffic::{Signed, Unsigned},
 };
 use flotilla_protocol::{TX_GAS_CAP, cluster};
-use serde_json::json;
 use std::fs;
 
 /// Verifiers judge a block's size by its gas, and an invalid opcode uses all of that at no cost.
@@ -18,7 +17,7 @@ fn burn(gateway: &Gateway, account: usize, nonce: u64) -> Signed {
     let signer = &mut Signer::new((account, nonce));
     let signed =
         Unsigned::create(SWAP_ON, vec![0xfe], TX_GAS_CAP).sign(dev_accounts()[account], nonce, signer);
-    gateway.call(SWAP_ON, "eth_sendRawTransactionSync", json!([signed.raw]));
+    gateway.outcome(&signed);
     signed
 }
 

@@ -67,7 +67,7 @@ fn it_adds_what_it_holds_to_a_full_gateways_answers() {
     let (gateway, early, sender) = (cluster.gateway(2), payment(0, 1, 1, 1), dev_accounts()[0].address);
     let unaffordable = payment(0, 2, 1, u128::MAX);
     for signed in [&early, &unaffordable] {
-        assert_eq!(gateway.call(SWAP_ON, "eth_sendRawTransaction", json!([signed.raw])), json!(signed.hash));
+        assert_eq!(gateway.submit(signed), json!(signed.hash));
     }
     gateway.reaches("pending", &early);
     assert_eq!(gateway.call(SWAP_ON, "eth_getTransactionByHash", json!([early.hash]))["nonce"], "0x1");

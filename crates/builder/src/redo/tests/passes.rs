@@ -2,6 +2,7 @@
 
 mod deployments;
 mod known;
+mod refusals;
 mod solos;
 
 use super::*;
@@ -180,6 +181,11 @@ fn an_authorization_and_its_signers_transactions_do_not_pass_each_other() {
 
 fn draws(count: u8) -> Vec<(Arc<Transaction>, u64)> {
     (10..10 + count).map(|user| (call(user, 0, LOTTERY), 50_000)).collect()
+}
+
+/// Three from each of 240 users.
+fn many_draws() -> Vec<(Arc<Transaction>, u64)> {
+    (0..3).flat_map(|nonce| (10..250).map(move |user| (call(user, nonce, LOTTERY), 50_000))).collect()
 }
 
 #[test]

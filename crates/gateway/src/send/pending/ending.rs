@@ -3,7 +3,7 @@
 //! The current builder's refusal is definite. The gateway has read every frame of the earlier ones, or else searches the
 //! history first, so it knows that none of them executed the transaction.
 
-use super::{Nonce, Outcome, Pending, Stage, Waiters, Waiting};
+use super::{Nonce, Outcome, Pending, Stage, Waiters, Waiting, all_of};
 use crate::{limits, send::SWEEP_INTERVAL};
 use alloy_primitives::{B64, TxHash};
 use flotilla_lanes::Tuning;
@@ -27,14 +27,15 @@ impl Pending {
     /// Takes a builder's refusal. Returns the nonce if this very transaction may have used it: the caller must
     /// then search the history, and call [`Self::settle`].
     pub fn refused(&mut self, epoch: Epoch, hash: TxHash, refusal: Refusal, now: Instant) -> Option<Nonce> {
-        let Tuning { longest_wait, calm, .. } = self.flow.tuning;
+        let Tuning { longest_wait, recovering, .. } = self.flow.tuning;
+        let is_behind = self.follows_another(&hash);
         let waiting = self.at_stage(epoch, &hash, Stage::Forwarded)?;
         waiting.is_early |= matches!(refusal, Refusal::NonceTooHigh { .. });
         let awaits_gap = waiting.is_early
             && waiting.acknowledged.is_some_and(|since| now < since + ACKNOWLEDGED_NONCE_WAIT);
-        // Only the wait for an earlier nonce starts the clock again.
-        let offered = if waiting.is_early { now } else { waiting.offered };
-        let has_time = now + SWEEP_INTERVAL + calm.deadline <= offered + longest_wait;
+        let has_time = |start| now + SWEEP_INTERVAL + recovering.deadline <= start + longest_wait;
+        // A sender's queue may take longer than a few deadlines, so only its first uses them up.
+        let is_free = is_behind && has_time(waiting.since);
         match refusal {
             Refusal::NonceTooHigh { .. } if awaits_gap => {
                 (waiting.stage, waiting.deferrals, waiting.offered) = (Stage::Queued, 0, now);
@@ -49,11 +50,12 @@ impl Pending {
             Refusal::Overloaded { reason, .. }
                 if waiting.acknowledged.is_some()
                     && reason != Overload::EarlyNonces
-                    && waiting.deferrals < limits::DEFERRALS
-                    && has_time =>
+                    && (is_free || waiting.deferrals < limits::DEFERRALS)
+                    && (waiting.is_early || has_time(waiting.since)) =>
             {
-                waiting.deferrals += 1;
-                (waiting.stage, waiting.offered) = (Stage::Deferred, offered);
+                waiting.deferrals += u8::from(!is_free);
+                // With its old clock the builder would give it no turn.
+                (waiting.stage, waiting.offered) = (Stage::Deferred, now);
                 self.deferred.push(hash);
             }
             _ if waiting.may_be_in_history
@@ -72,6 +74,16 @@ impl Pending {
         if self.at_stage(epoch, &hash, Stage::Suspended).is_some() {
             self.conclude(&hash, outcome);
         }
+    }
+
+    /// Whether its sender has the hash, and an earlier nonce that is pending here.
+    fn follows_another(&self, hash: &TxHash) -> bool {
+        self.waiting.get(hash).filter(|it| it.acknowledged.is_some()).is_some_and(
+            |Waiting { nonce, .. }| {
+                let first = self.by_nonce.range(all_of(nonce.home, nonce.signer)).next();
+                first.is_some_and(|(first, _)| first < nonce)
+            },
+        )
     }
 
     fn at_stage(&mut self, epoch: Epoch, hash: &TxHash, stage: Stage) -> Option<&mut Waiting> {

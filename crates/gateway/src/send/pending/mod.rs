@@ -100,7 +100,7 @@ struct Waiting {
     stage: Stage,
     since: Instant,
     deadline: Instant,
-    /// What the builder's deadlines count from: `since`, or when the gateway offered its early nonce again.
+    /// What the builder's deadlines count from: `since`, or when the gateway offered it again.
     offered: Instant,
     /// The last epoch in which it was forwarded.
     forwarded_in: Option<Epoch>,

@@ -89,10 +89,25 @@ fn overload_is_retried_a_few_times_once_the_hash_was_given() {
         pending.refused(2, hash(0), OVERLOADED, later);
         assert!(pending.take_batch(2, 1, later).is_empty());
         pending.sweep(later);
-        assert_eq!(pending.take_batch(2, 1, later)[0].waited_ms, 1_000, "its clock runs on");
+        assert_eq!(pending.take_batch(2, 1, later)[0].waited_ms, 0, "it has a new deadline");
     }
     pending.refused(2, hash(0), OVERLOADED, later);
     assert_eq!(pending.refusal(&hash(0)), Some((HOME, OVERLOADED)));
+}
+
+#[test]
+fn behind_a_pending_nonce_it_is_retried_for_as_long_as_that_can_end_in_time() {
+    let (mut pending, start) = (Pending::default(), Instant::now());
+    let _outcomes = [0, 1].map(|nonce| queue(&mut pending, nonce, start));
+    pending.acknowledge(&hash(1), start);
+    let refused_at = (0..100).find(|second| {
+        let now = start + Duration::from_secs(*second);
+        assert!(pending.take_batch(0, usize::MAX, now).iter().any(|it| it.hash == hash(1)));
+        pending.refused(0, hash(1), OVERLOADED, now);
+        pending.sweep(now);
+        pending.refusal(&hash(1)).is_some()
+    });
+    assert_eq!(refused_at, Some(7));
 }
 
 #[test]

@@ -2,11 +2,6 @@
 
 use super::*;
 
-/// Three from each of 240 users.
-fn many_draws() -> Vec<(Arc<Transaction>, u64)> {
-    (0..3).flat_map(|nonce| (10..250).map(move |user| (call(user, nonce, LOTTERY), 50_000))).collect()
-}
-
 #[test]
 #[should_panic(expected = "K6:")]
 fn known_k6_a_redo_drops_nothing_that_is_valid() {
@@ -75,16 +70,6 @@ fn known_k33_a_redo_of_720_calls_that_steer_each_others_keys_ends_in_ten_seconds
 }
 
 #[test]
-#[should_panic(expected = "K36:")]
-fn known_k36_a_refusal_in_a_redo_comes_in_two_seconds() {
-    // Only the redo could pay for it.
-    let (mut bench, send) = (redo(&many_draws()), sign(PAYEE, 0, address(2), 1));
-    let seconds = bench.seconds_to_answer(&send);
-    assert!(matches!(bench.refusals[..], [Refusal::Overloaded { .. }]), "{:?}", bench.refusals);
-    assert!(seconds <= 2.1, "K36: it came after {seconds} s");
-}
-
-#[test]
 #[should_panic(expected = "K37:")]
 fn known_k37_a_resend_of_a_revoked_transaction_has_its_outcome_in_ten_seconds() {
     let owed = many_draws();
@@ -103,20 +88,22 @@ fn known_k41_k47_one_contended_contract_serves_a_hundred_calls_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "K45:")]
-fn known_k45_with_a_silent_shard_a_refusal_comes_in_two_seconds() {
+#[should_panic(expected = "K40:")]
+fn known_k40_k45_a_refusal_for_state_that_does_not_come_takes_a_tenth_of_a_second() {
     let mut bench = Bench { unreadable: Some(Key::Account(address(0))), ..idle() };
     let seconds = bench.seconds_to_answer(&sign(0, 0, address(2), 1));
     assert!(matches!(bench.refusals[..], [Refusal::Overloaded { .. }]), "{:?}", bench.refusals);
-    assert!(seconds <= 2.1, "K45: it came after {seconds} s");
+    assert!(seconds <= 0.1, "K40: it came after {seconds} s");
 }
 
 #[test]
-#[should_panic(expected = "N78:")]
-fn known_n78_a_refusal_for_cold_reads_ends_the_wait_of_the_next_nonce() {
-    let mut bench = idle();
-    bench.seconds_to_answer(&call(10, 0, CHASER));
-    assert!(matches!(bench.refusals[0], Refusal::Overloaded { reason: Overload::ColdReads, .. }));
-    let seconds = bench.seconds_to_answer(&sign(10, 1, address(2), 1));
-    assert!(seconds <= 1.0, "N78: its outcome came after {seconds} s");
+#[should_panic(expected = "K44:")]
+fn known_k38_k44_a_send_has_its_outcome_in_a_second_however_slow_the_log_is() {
+    let mut bench = Bench { commits: false, ..idle() };
+    let [first, unfunded] = [0, PAYEE].map(|user| sign(user, 0, address(2), 1));
+    bench.submit([&first]);
+    bench.submit([&unfunded]);
+    bench.run_for(1.0);
+    assert_eq!(bench.executed, [first.hash]);
+    assert_eq!(bench.refused, [unfunded.hash], "K44: its refusal rests on a frame that is not committed");
 }

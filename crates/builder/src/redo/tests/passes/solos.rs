@@ -13,6 +13,8 @@ struct Contest {
     age: Duration,
     /// The paid draw that has no receipt yet, and when it was first sent.
     send: (Arc<Transaction>, Instant),
+    /// When it was last sent.
+    offered: Instant,
 }
 
 impl Contest {
@@ -25,7 +27,15 @@ impl Contest {
         bench.unreadable = None;
         bench.sequencer.handle(Input::FetchFailed(vec![(home(10), Key::Account(address(10)))]), bench.now);
         let send = (first, bench.now);
-        Self { bench, owed: owed[0].0.hash, round, reads: VecDeque::new(), age: Duration::ZERO, send }
+        Self {
+            offered: bench.now,
+            bench,
+            owed: owed[0].0.hash,
+            round,
+            reads: VecDeque::new(),
+            age: Duration::ZERO,
+            send,
+        }
     }
 
     /// Lets a tenth of a second pass, and gives how long the present send has waited for its receipt.
@@ -35,11 +45,12 @@ impl Contest {
         if has_receipt {
             *send = (sign(0, send.0.nonce() + 1, LOTTERY, 1), bench.now);
         }
-        // A gateway that has given out a send's hash offers it again after a refusal for load.
         if has_receipt || bench.refused.pop().is_some() {
             let transactions = vec![Pending::new(send.0.clone(), 0, bench.now)];
             bench.sequencer.handle(Input::Submitted { epoch: 1, transactions }, bench.now);
+            self.offered = bench.now;
         }
+        assert!(bench.now - self.offered < Duration::from_secs(2), "a send has no outcome");
         for _ in 0..10 {
             bench.now += Duration::from_millis(10);
             bench.sequencer.handle(Input::Time(Clock { time: self.age, read_at: bench.now }), bench.now);
@@ -74,13 +85,14 @@ impl Contest {
 }
 
 #[test]
-fn a_send_has_its_receipt_in_time_through_the_longest_solo_and_nothing_is_dropped() {
+fn resends_get_through_after_the_longest_solo_and_nothing_is_dropped() {
     // No solo is long enough for eight such rounds.
     let mut contest = Contest::new(Duration::from_secs(2));
     let longest = contest.run_for(400);
     assert!(!contest.bench.is_redone());
     assert!((6.0..7.0).contains(&longest.as_secs_f64()), "a send waited {longest:?}");
-    assert!(contest.bench.refusals.is_empty(), "{:?}", contest.bench.refusals);
+    let stalled = Overload::RedoStalled.retry_in(Duration::from_secs(1));
+    assert!(contest.bench.refusals.iter().all(|it| *it == stalled), "{:?}", contest.bench.refusals);
 
     contest.round = Duration::from_millis(500);
     contest.run_for(40);

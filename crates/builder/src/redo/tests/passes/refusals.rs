@@ -1,0 +1,59 @@
+//! When refusals come. Time is the bench's own, and a round of cold reads takes 10 ms.
+
+use super::*;
+
+#[test]
+fn a_refusal_in_a_redo_comes_in_two_seconds() {
+    // Only the redo could pay for it.
+    let (mut bench, send) = (redo(&many_draws()), sign(PAYEE, 0, address(2), 1));
+    let seconds = bench.seconds_to_answer(&send);
+    assert!(matches!(bench.refusals[..], [Refusal::Overloaded { .. }]), "{:?}", bench.refusals);
+    assert!(seconds <= 2.1, "it came after {seconds} s");
+}
+
+#[test]
+fn with_a_silent_shard_a_refusal_comes_in_a_second() {
+    let mut bench = Bench { unreadable: Some(Key::Account(address(0))), ..idle() };
+    let seconds = bench.seconds_to_answer(&sign(0, 0, address(2), 1));
+    assert!(
+        matches!(bench.refusals[..], [Refusal::Overloaded { reason: Overload::ShardUnavailable, .. }]),
+        "{:?}",
+        bench.refusals
+    );
+    assert!(seconds <= 1.0, "it came after {seconds} s");
+}
+
+#[test]
+fn a_refusal_for_cold_reads_ends_the_wait_of_the_next_nonce() {
+    let mut bench = idle();
+    bench.seconds_to_answer(&call(10, 0, CHASER));
+    assert!(matches!(bench.refusals[0], Refusal::Overloaded { reason: Overload::ColdReads, .. }));
+    let seconds = bench.seconds_to_answer(&sign(10, 1, address(2), 1));
+    assert!(seconds <= 1.0, "its outcome came after {seconds} s");
+}
+
+#[test]
+fn ten_seconds_after_its_reorg_a_redo_delays_no_outcome_past_a_second() {
+    let mut bench = redo(&many_draws());
+    bench.run_for(9.0);
+    // The first waits behind its signer's revoked ones, and only the redo could pay for the second.
+    for send in [sign(249, 3, address(2), 1), sign(PAYEE, 0, address(2), 1)] {
+        let seconds = bench.seconds_to_answer(&send);
+        assert!(seconds <= 1.0 && !bench.is_redone(), "its outcome came after {seconds} s");
+    }
+    assert_eq!(bench.refusals, vec![Overload::RedoStalled.retry_in(Duration::from_secs(1)); 2]);
+}
+
+#[test]
+fn a_send_that_comes_late_is_refused_unless_a_fault_has_made_a_refusal_late_too() {
+    let mut bench = idle();
+    for (user, ms, is_served) in [(0, 400, true), (2, 600, false), (6, 1_690, false), (8, 1_700, true)] {
+        let send = sign(user, 0, address(2), 1);
+        let transactions = vec![Pending::new(send.clone(), 0, bench.now - Duration::from_millis(ms))];
+        bench.handle(Input::Submitted { epoch: 1, transactions });
+        assert_eq!(
+            [&bench.executed, &bench.refused].map(|it| it.contains(&send.hash)),
+            [is_served, !is_served]
+        );
+    }
+}
