@@ -21,6 +21,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K24: a call that takes longer than a slot was always refused (fixed in part)](K24-longer-than-a-slot.md)
 - [K26: keys with no coin evicted a funded sender's early nonces](K26-unfunded-early-nonces.md)
 - [K32: a takeover in a redo took up to 3.9 s (fixed in part)](K32-slow-takeover-in-a-redo.md)
+- [K33, K35 to K41 and K43 to K45: outcomes came late (fixed in part)](K33-late-outcomes.md)
 - [N1: an emptied log node was ready at once](N1-ready-before-refilled.md)
 - [N2: a copied directory wrote into its original's archive](N2-copied-directory.md)
 - [N3: a redo ran an authorization before its signer's transaction](N3-authorization-overtakes.md)
