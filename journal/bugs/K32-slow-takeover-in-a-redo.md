@@ -14,10 +14,10 @@ A part with authorizations now lists all accounts that it read, even those that 
 | Name the authorities in the frame | A new format, for what the listed reads already say. |
 
 **Tests.** `a_survey_takes_authorities_from_the_accounts_that_a_part_lists_and_recovers_no_signature` failed before, and `the_signer_of_an_authorization_that_had_no_effect_waits_though_its_slot_had_read_its_account`
-fails if a part leaves such reads out. The first case, with 36,000 authorizations on four busy cores, gave 0.48 s. The first fix gave 0.43 s with 40,000, so that case is too small to tell them apart.
+fails if a part leaves such reads out. `a_redo_may_have_old_frames_only_if_it_began_under_old_rules` covers the exception below. The first case, with 36,000 authorizations on four busy cores, gave 0.48 s. The first fix gave 0.43 s with 40,000, so that case is too small to tell them apart.
 
 **Cost.** Whoever was paid or read in a part with authorizations waits for its frame, as a sender does. Such a part repeats some reads, and every frame's transactions are looked at once more before it is encoded.
 Each standby reads the abandoned frames from the log at every reorg.
 
 **Left.** The abandoned frames must still be read before anything passes, and that grows with their bytes (`known_k32_…`). Nothing else says whose transactions are owed.
-A frame that an earlier release built may leave out the read. So if a reorg reaches back past an upgrade, a signer can pass an authorization of its own that had no effect there.
+A frame that an earlier release built may leave out the read. So signatures are still recovered, on all cores, if the reorg forks before rules 3, or if the builder starts during the redo on a network that began before them.

@@ -7,8 +7,8 @@ use crate::{
 };
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
-    Chain, Changes, Event, FrameHeader, LogIndex, Params, Places, RecordHeader, Redo, RedoSource, SlotEnv,
-    Tip,
+    Chain, Changes, Event, FrameHeader, LogIndex, Params, Places, RecordHeader, Redo, RedoSource, Rules,
+    SlotEnv, Tip,
 };
 use flotilla_view::View;
 use std::{
@@ -43,6 +43,8 @@ pub struct Head {
     pub redo_untouched: u64,
     /// How many builders are known to have stopped during the redo. One that starts during it counts itself.
     pub redo_casualties: u32,
+    /// Whether the redo may have frames from before rules 3, which earlier releases cannot build under.
+    redo_may_be_old: bool,
     /// When new transactions began to wait for a redo.
     pub redo_since: Instant,
     /// When it last saw a reorg.
@@ -71,6 +73,7 @@ impl Head {
             redo_reached: 0,
             redo_untouched: 0,
             redo_casualties: 0,
+            redo_may_be_old: false,
             redo_since: now,
             reorged_at: None,
             redo_grace: GRACE,
@@ -123,6 +126,13 @@ impl Head {
             Event::Verified { slot, .. } => return self.pace.verified(*slot, now),
             Event::Epoch(_) | Event::Heartbeat | Event::Final { .. } => return,
         }
+        self.redo_may_be_old &= was_redoing;
+        self.redo_may_be_old |= match event {
+            Event::Reorg(reorg) => reorg.fork.env.rules < Rules::V3,
+            // It may have begun under any rules that the network has had.
+            Event::CaughtUp { .. } => self.params.rules < Rules::V3,
+            _ => false,
+        };
         self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
         if !was_redoing {
             self.redo_since = now;
@@ -138,6 +148,7 @@ impl Head {
     pub fn redo_start(&self, trusted: Option<u64>, now: Instant) -> Option<RedoStart> {
         self.owed_redo().map(|redo| RedoStart {
             suspects: trusted.map_or(0, |trusted| self.redo_left().saturating_sub(trusted)),
+            may_be_old: self.redo_may_be_old,
             is_thorough: self.redo_casualties > 1,
             patience: (self.redo_since + patience(self.redo_left())).saturating_duration_since(now),
             cursor: self.redo_cursor,

@@ -189,7 +189,7 @@ impl Chunk {
 }
 
 /// For each transaction, who signed its authorizations. All are recovered as one batch.
-fn authorities<'a>(transactions: impl Iterator<Item = &'a [u8]>) -> Vec<Vec<Address>> {
+pub(super) fn authorities<'a>(transactions: impl Iterator<Item = &'a [u8]>) -> Vec<Vec<Address>> {
     let lists = Vec::from_iter(transactions.map(authorizations));
     let signed = Vec::from_iter(lists.iter().flatten().map(|(signed, _)| *signed));
     let mut signers = addresses(&recover_keys(&signed)).into_iter();

@@ -67,7 +67,8 @@ impl Loader {
         sleep(start.patience).await;
         let mut all = Claims::default();
         all.reserve((start.redo.transactions() - start.cursor).min(USUAL_SENDERS) as usize);
-        let mut groups = pin!(self.read(&start, |sources| Survey::of(&sources)));
+        let may_be_old = start.may_be_old;
+        let mut groups = pin!(self.read(&start, move |sources| Survey::of(&sources, may_be_old)));
         while let Some(group) = groups.next().await {
             group.enter(&mut all);
         }

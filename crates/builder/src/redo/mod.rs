@@ -55,6 +55,8 @@ pub struct RedoStart {
     pub suspects: u64,
     /// Whether the redo has outlived two builders, so that its trial gets more time.
     pub is_thorough: bool,
+    /// Whether an earlier release may have built some of its frames. Those need not list who signed an authorization.
+    pub may_be_old: bool,
     /// How much longer all new transactions wait.
     pub patience: Duration,
 }

@@ -2,25 +2,29 @@
 //!
 //! It recovers no authorization's signature, since nothing passes the redo until it ends. Executing one reads its
 //! signer's account, even if it has no effect. So every account that its part lists is taken to have signed.
+//! Only the frames of earlier releases, which may leave that read out, have their signatures recovered too.
 
 use super::{
     Claims, Source,
-    chunk::Content,
+    chunk::{Content, authorities},
     claims::{Change, Claim},
 };
 use crate::{digest, pending::Sender};
-use alloy_primitives::Address;
+use alloy_primitives::{Address, Bytes};
 use flotilla_protocol::{Chain, SurveyedPart, Transaction, clears_delegation};
+use rayon::prelude::*;
 use std::ops::Range;
 
 #[derive(Default)]
 pub struct Survey {
     claims: Vec<(Sender, Claim)>,
     changes: Vec<((Chain, Address), Change)>,
+    /// The transactions with authorizations, each with its home and the cursor by which it is dealt with.
+    sponsored: Vec<(Bytes, Chain, u64)>,
 }
 
 impl Survey {
-    pub fn of(sources: &[Source]) -> Self {
+    pub fn of(sources: &[Source], may_be_old: bool) -> Self {
         let mut survey = Self::default();
         for run in sources.chunk_by(Source::shares_frame) {
             let Source { start, content } = &run[run.len() - 1];
@@ -36,6 +40,14 @@ impl Survey {
                     digest::surveyed(frame).into_iter().for_each(|part| survey.add(part, &places));
                 }
             }
+        }
+        let sponsored = std::mem::take(&mut survey.sponsored);
+        if may_be_old {
+            survey.claims.par_extend(
+                sponsored
+                    .par_chunks(sponsored.len().div_ceil(rayon::current_num_threads()).max(1))
+                    .flat_map_iter(recover),
+            );
         }
         survey
     }
@@ -53,6 +65,7 @@ impl Survey {
         self.changes.extend(
             changed.map(|(address, it)| ((chain, address), Change { frame: frame.clone(), nonce: it.nonce })),
         );
+        self.sponsored.extend(sponsored.into_iter().map(|raw| (raw, chain, frame.end)));
     }
 
     /// Adds it to `all`, which has the surveys of the sources before its own.
@@ -65,7 +78,16 @@ impl Survey {
     #[cfg(test)]
     pub fn claims(sources: &[Source]) -> Claims {
         let mut all = Claims::default();
-        Self::of(sources).enter(&mut all);
+        Self::of(sources, false).enter(&mut all);
         all
     }
+}
+
+/// A claim for the signer of each authorization.
+fn recover(sponsored: &[(Bytes, Chain, u64)]) -> Vec<(Sender, Claim)> {
+    let found = sponsored.iter().zip(authorities(sponsored.iter().map(|(raw, ..)| &raw[..])));
+    let claims = found.flat_map(|(&(_, home, until), signers)| {
+        signers.into_iter().map(move |signer| Claim::of((home, signer), Some(0), true, until))
+    });
+    claims.collect()
 }

@@ -16,7 +16,7 @@ use crate::{
 use alloy_primitives::{B256, Bytes, TxHash, U256};
 use flotilla_protocol::{
     Account, ChainSet, Entry, EntryKind, Event, FRAME_DROPPED, Frame, Key, Lease, Overload, Params, Part,
-    RecordHeader, Redo, RedoSource, Refusal, Reorg, Transaction, TxContext, Value,
+    RecordHeader, Redo, RedoSource, Refusal, Reorg, Rules, Transaction, TxContext, Value,
 };
 use flotilla_view::{ChainKey, Fetched};
 use std::{
@@ -328,6 +328,41 @@ fn sends_are_refused_while_a_competing_transaction_waits_for_a_dead_shard() {
 }
 
 #[test]
+#[should_panic(expected = "N265:")]
+fn known_n265_a_takeover_serves_strangers_however_long_the_competing_transactions_take() {
+    let [rival, bystander, payee] = USERS;
+    let (first, send) = (sign(rival, 0, address(payee), 1), sign(bystander, 0, address(payee), 1));
+
+    let mut bench = Bench::new();
+    bench.reorg_with(RedoSource::Competing(first.raw.clone()));
+    bench.take_over();
+    // It is loaded only once its trial has ended.
+    bench.survey(&first);
+    bench.submit([&send]);
+    bench.wait(2);
+    assert_eq!(bench.executed, [send.hash], "N265: nothing passes a competing transaction");
+}
+
+#[test]
+fn a_redo_may_have_old_frames_only_if_it_began_under_old_rules() {
+    let may_be_old = |bench: &Bench| bench.start.as_ref().unwrap().may_be_old;
+    let mut bench = Bench::new();
+    bench.take_over();
+    bench.reorg(1);
+    assert!(!may_be_old(&bench));
+
+    let fork = Arc::new(RecordHeader::genesis(&Params { rules: Rules::V2, ..Params::default() }));
+    let redo = bench.start.as_ref().unwrap().redo.clone();
+    bench.follow(Event::Reorg(Reorg { open: fork.child(5, 0), fork, dropped: Vec::new(), redo }.into()));
+    assert!(may_be_old(&bench));
+    bench.reorg(2);
+    assert!(may_be_old(&bench), "a further reorg keeps what was owed");
+    bench.reorg(0);
+    bench.reorg(1);
+    assert!(!may_be_old(&bench));
+}
+
+#[test]
 fn whatever_waits_for_a_stalled_redo_is_refused_and_the_rest_is_served() {
     let [payer, bystander, payee] = USERS;
     let (owed, next) = (sign(payer, 0, address(payee), PLENTY), sign(payer, 1, address(payee), 1));
@@ -406,6 +441,7 @@ fn a_frame_lists_no_more_dropped_transactions_than_its_part_can_hold() {
         cursor: 0,
         suspects: 0,
         is_thorough: false,
+        may_be_old: false,
         patience: Duration::ZERO,
     });
     let mut chunk = Chunk::default();

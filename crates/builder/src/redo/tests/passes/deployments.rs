@@ -258,14 +258,17 @@ fn a_survey_takes_authorities_from_the_accounts_that_a_part_lists_and_recovers_n
     let sources = old_branch(&[&[sign(0, 0, address(6), 1)], &[sign_sponsored(2, 0, 0)]]);
     let Content::Abandoned(frame, _) = &sources[1].content else { unreachable!() };
     let mut part = frame.body[0].decode().unwrap();
-    let waits = |part: &Part| {
+    let waits = |part: &Part, may_be_old| {
         let frame = Arc::new(Frame { body: vec![part.encode().1], ..Frame::clone(frame) });
-        let claims = Survey::claims(&[Source { start: 0, content: Content::Abandoned(frame, 0..1) }]);
+        let (source, mut claims) =
+            (Source { start: 0, content: Content::Abandoned(frame, 0..1) }, Default::default());
+        Survey::of(&[source], may_be_old).enter(&mut claims);
         [0, 6].map(|user| claims.until(&Pending::new(sign(user, 1, address(8), 1), 0, Instant::now())) > 0)
     };
-    assert_eq!(waits(&part), [true, false]);
+    assert_eq!(waits(&part, false), [true, false]);
     part.changes.reads.retain(|key| *key != Key::Account(address(0)));
-    assert_eq!(waits(&part), [false, false]);
+    assert_eq!(waits(&part, false), [false, false]);
+    assert_eq!(waits(&part, true), [true, false], "an earlier release may have left that read out");
 }
 
 #[test]
