@@ -75,7 +75,11 @@ fn it_adds_what_it_holds_to_a_full_gateways_answers() {
 
     cluster.gateway(1).send(&payment(0, 0, 1, 1));
     gateway.reaches("refused", &unaffordable);
-    assert_eq!(gateway.call(SWAP_ON, "eth_getTransactionCount", json!([sender, "pending"])), "0x2");
+    let http = Http::new(&cluster.url(2), Duration::from_secs(60));
+    let next =
+        || http.call::<Value>(Some(SWAP_ON), "eth_getTransactionCount", json!([sender, "pending"])).ok();
+    assert_eq!(next(), None, "only a resend frees its nonce");
+    until("its nonce is free", || gateway.offer(&unaffordable).or_else(next).filter(|nonce| nonce == "0x2"));
 }
 
 #[test]
