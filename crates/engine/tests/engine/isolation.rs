@@ -29,10 +29,14 @@ fn until_spent(start: Asm, round: Asm) -> Asm {
 }
 
 fn duel() -> Duel {
+    duel_stepping(STEP)
+}
+
+fn duel_stepping(step: Duration) -> Duel {
     let mut duel = Duel::new();
     let params = Params { chains: CHAINS.len() as u8, base_fee: 7, ..Params::default() };
     duel.parallel =
-        Engine::parallel(params, Options::new(NonZeroUsize::MIN)).unwrap().with_clock(Clock::stepping(STEP));
+        Engine::parallel(params, Options::new(NonZeroUsize::MIN)).unwrap().with_clock(Clock::stepping(step));
     let start = asm().ops(&[PUSH0, BLOCKHASH, POP]).load(0).ops(&[PUSH0, MSTORE]);
     let round = asm().push(32).ops(&[PUSH0, KECCAK256, PUSH0, MSTORE]);
     duel.install(HOME, GRINDER, &until_spent(start, round).ops(&[PUSH0, MLOAD]).save(0).0, 0);
@@ -155,8 +159,12 @@ fn an_engine_that_is_held_up_by_a_long_transaction_has_a_pulse() {
 
 /// Each key is the hash of the last key and its value.
 fn chaser() -> Asm {
+    chaser_from(PUSH0)
+}
+
+fn chaser_from(first_key: u8) -> Asm {
     let round = asm().ops(&[DUP1, SLOAD, ADD, PUSH0, MSTORE]).push(32).ops(&[PUSH0, KECCAK256]);
-    until_spent(asm().ops(&[PUSH0]), round)
+    until_spent(asm().ops(&[first_key]), round)
 }
 
 #[test]
@@ -234,14 +242,15 @@ fn mints_whose_cold_keys_follow_a_counter_share_one_round_of_fetching() {
 
 /// Their runs each wait for a key at every step, so that they go on for as many calls as the test likes.
 #[test]
-fn long_transactions_that_get_no_thread_are_refused() {
+fn in_a_redo_that_may_be_passed_long_transactions_that_get_no_thread_are_refused() {
     let duel = &mut duel();
     duel.install(HOME, OTHER, &chaser().0, 0);
     let offer = Vec::from_iter((0..4).map(|sender| send(duel, sender, OTHER, TX_GAS_CAP)));
     let is_refused =
         |(_, why): &(usize, LeftOut)| matches!(why, LeftOut::Refused(Refusal::Overloaded { .. }));
+    let limits = Limits { order: Order::BySigner, ..FREE };
     let refused =
-        (0..600).map(|_| frame(duel, &offer, FREE)).find(|left_out| left_out.iter().any(is_refused));
+        (0..600).map(|_| frame(duel, &offer, limits)).find(|left_out| left_out.iter().any(is_refused));
     assert_eq!(refused.expect("three wait behind the first")[0], (0, LeftOut::Running));
 }
 
@@ -316,17 +325,68 @@ fn known_k24_a_transaction_that_reads_its_slot_and_takes_longer_executes() {
     assert_eq!(end_across_slots(&mut duel(), GRINDER), None, "K24: each seal threw its result away");
 }
 
+/// The builder's deadline is the only one for new transactions.
 #[test]
-#[should_panic(expected = "K42:")]
-fn known_k42_an_idle_engine_refuses_none_of_sixteen_long_calls() {
+fn an_idle_engine_refuses_none_of_sixteen_long_calls() {
     let duel = &mut duel();
     duel.install(HOME, OTHER, &chaser().0, 0);
     let mut offer = Vec::from_iter((0..16).map(|sender| send(duel, sender, OTHER, TX_GAS_CAP)));
     while !offer.is_empty() {
         let left_out = frame(duel, &offer, FREE);
-        let is_shed = |(_, why): &(_, _)| matches!(why, LeftOut::Refused(Refusal::Overloaded { .. }));
-        assert!(!left_out.iter().any(is_shed), "K42: {left_out:?}");
         assert!(left_out.iter().all(|(_, why)| why.will_return()), "{left_out:?}");
         offer = left_out.iter().map(|(index, _)| offer[*index].clone()).collect();
     }
+}
+
+/// One key in 32 of [`OTHER`]'s is cold until it has been fetched.
+struct Patchy<'a>(Cold<'a>);
+
+impl StateReader for Patchy<'_> {
+    fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        let is_warm = matches!(key, Key::Storage(_, slot) if slot.byte(0) >= 8);
+        if is_warm { self.0.0.get(chain, key) } else { self.0.get(chain, key) }
+    }
+}
+
+/// If they took turns, all would end together, and a deadline would get them all.
+#[test]
+fn long_calls_that_need_several_runs_finish_oldest_first() {
+    let duel = &mut duel();
+    duel.install(HOME, OTHER, &chaser_from(CALLER).0, 0);
+    let mut offer = Vec::from_iter((0..16).map(|sender| send(duel, sender, OTHER, 2_000_000)));
+    let (mut fetched, mut waiting) = (HashSet::new(), Vec::new());
+    while !offer.is_empty() {
+        let state = Patchy(Cold(&duel.state, &fetched));
+        let mut left_out = duel.parallel.execute(&state, &duel.slot, &offer, FREE).left_out;
+        duel.parallel.wait_for_background();
+        // Those that come back with their keys join the line at its end.
+        left_out.sort_by_key(|(_, why)| matches!(why, LeftOut::Missing(_)));
+        offer = left_out.iter().map(|(index, _)| offer[*index].clone()).collect();
+        waiting.push((fetched.len(), offer.len()));
+        for (_, why) in left_out {
+            assert!(why.will_return(), "{why:?}");
+            if let LeftOut::Missing(keys) = why {
+                fetched.extend(keys);
+            }
+        }
+    }
+    let (_, halfway) = waiting.iter().find(|(keys, _)| *keys >= fetched.len() * 2 / 3).unwrap();
+    assert!(*halfway <= 10, "{halfway} of 16 wait when two thirds of the work is done");
+}
+
+#[test]
+fn long_calls_that_are_no_longer_offered_give_up_their_places_and_a_resend_collects_a_result() {
+    // So coarse a clock lets each call answer just one of a run's questions.
+    let duel = &mut duel_stepping(10 * STEP);
+    duel.install(HOME, OTHER, &chaser_from(CALLER).0, 0);
+    let [begun, queued, newer] = [0, 1, 2].map(|sender| send(duel, sender, OTHER, 300_000));
+    for refused in [&begun, &queued] {
+        assert_eq!(frame(duel, std::slice::from_ref(refused), FREE), [(0, LeftOut::Running)]);
+    }
+    let mut calls = |long: Arc<Transaction>| {
+        (1..1000).find(|_| frame(duel, std::slice::from_ref(&long), FREE).is_empty()).unwrap()
+    };
+    calls(newer);
+    assert_eq!(calls(begun), 1);
+    assert!(calls(queued) > 100, "it ran while nobody wanted it");
 }

@@ -17,7 +17,7 @@ use flotilla_protocol::{Chain, Key, Overload, StateReader, Transaction};
 use foldhash::{HashMap, HashSet};
 use reservation::Reservation;
 use std::{io, sync::Arc, time::Duration};
-use threads::{Copies, Finished, Threads};
+use threads::{Copies, Finished, Job, Threads};
 
 const MAX_TRANSACTIONS: usize = 4096;
 /// A call spends one part in this many of its time limit on answering runs' questions.
@@ -26,17 +26,20 @@ const ANSWERING_SHARE: u32 = 10;
 /// takes the committer instead.
 const MAX_RUNS: u32 = 4;
 const MAX_WASTED: Duration = Duration::from_secs(3);
-/// Unless the order is strict, one is also refused once it has waited this long for a thread, or has been aside for this
-/// long and needs another run.
+/// In order by signer, one is also refused once it has waited this long for a thread, or has been aside for this long
+/// and needs another run. In free order the caller has a deadline of its own.
 const MAX_WAIT_FOR_THREAD: Duration = Duration::from_millis(600);
 const MAX_STAY: Duration = Duration::from_secs(5);
 const OVERLOADED: LeftOut = LeftOut::Refused(Overload::Execution.retry_in(Duration::from_secs(1)));
 /// A transaction that is not offered for this long is forgotten. That outlasts a wait for its keys.
 const ABANDONED_AFTER: Duration = Duration::from_secs(5);
-/// It loses its reservation much sooner.
-const RESERVATION_LAPSES_AFTER: Duration = Duration::from_millis(200);
+/// It loses its reservation, and its place in the threads' queue, much sooner. A run that has begun goes on, so that a
+/// resend finds its result.
+const LAPSES_AFTER: Duration = Duration::from_millis(200);
 
 struct Entry {
+    /// Its place in order of admission.
+    number: u64,
     admitted: Duration,
     /// When its last run was given to the threads.
     given: Duration,
@@ -67,6 +70,7 @@ pub enum Progress {
 pub struct Aside {
     threads: Threads,
     entries: HashMap<TxHash, Entry>,
+    admissions: u64,
     pub reservation: Reservation,
     /// Those of the current call.
     limits: Limits,
@@ -78,6 +82,7 @@ impl Aside {
         Ok(Self {
             threads: Threads::start(threads.max(2))?,
             entries: HashMap::default(),
+            admissions: 0,
             reservation: Reservation::default(),
             limits: Limits::NONE,
             now: Duration::ZERO,
@@ -108,9 +113,17 @@ impl Aside {
             }
         }
         let is_offered = |entry: &Entry, within| self.now < entry.offered + within;
+        for (hash, entry) in &mut self.entries {
+            if matches!(entry.stage, Stage::Running)
+                && !is_offered(entry, LAPSES_AFTER)
+                && let Some(copies) = self.threads.withdraw(*hash)
+            {
+                (entry.stage, entry.runs) = (Stage::Ready(copies.into_keys().collect()), entry.runs - 1);
+            }
+        }
         self.entries.retain(|_, entry| is_offered(entry, ABANDONED_AFTER));
         if let Some(holder) = self.reservation.holder()
-            && !self.entries.get(&holder).is_some_and(|entry| is_offered(entry, RESERVATION_LAPSES_AFTER))
+            && !self.entries.get(&holder).is_some_and(|entry| is_offered(entry, LAPSES_AFTER))
         {
             self.reservation.release(holder, self.now);
         }
@@ -131,7 +144,9 @@ impl Aside {
                 entry.stage = stage;
             }
             None => {
+                self.admissions += 1;
                 let entry = Entry {
+                    number: self.admissions,
                     admitted: self.now,
                     given: self.now,
                     offered: self.now,
@@ -206,22 +221,24 @@ impl Aside {
         let Some(entry) = self.entries.get_mut(&hash) else { return throttled };
         entry.offered = self.now;
         let is_overdue =
-            |since: Duration, most| self.limits.order != Order::Strict && self.now > since + most;
+            |since: Duration, most| self.limits.order == Order::BySigner && self.now > since + most;
         let Stage::Ready(keys) = &entry.stage else {
-            let gives_up = is_overdue(entry.given, MAX_WAIT_FOR_THREAD) && self.threads.withdraw(hash);
+            let gives_up =
+                is_overdue(entry.given, MAX_WAIT_FOR_THREAD) && self.threads.withdraw(hash).is_some();
             return if gives_up { OVERLOADED } else { LeftOut::Running };
         };
         if is_overdue(entry.admitted, MAX_STAY) {
             return OVERLOADED;
         }
-        if !self.threads.has_room(&(chain, contract))
+        if !self.threads.has_room(&(chain, contract), entry.runs > 0)
             || (entry.is_contended && !self.reservation.take(hash, keys, self.now))
         {
             return throttled;
         }
         match copy(state, keys) {
             Ok(copies) => {
-                self.threads.give(plain, transaction.clone(), copies);
+                self.threads
+                    .give(plain, Job { number: entry.number, transaction: transaction.clone(), copies });
                 (entry.stage, entry.runs, entry.given) = (Stage::Running, entry.runs + 1, self.now);
                 LeftOut::Running
             }

@@ -24,11 +24,19 @@ use std::{
 
 /// How long a call waits for a run's next question. That covers waking its thread.
 const NEXT_QUESTION: Duration = Duration::from_micros(200);
-/// How many jobs one contract may have for each thread, and all together.
+/// How many jobs one contract may have for each thread, and all together. It may have twice as many once transactions
+/// come back for another run, so that newer ones do not shut those out.
 const JOBS_PER_CONTRACT: usize = 4;
 const JOBS_IN_ALL: usize = 32;
 
 pub type Copies = HashMap<(Chain, Key), Value>;
+
+pub struct Job {
+    /// Lower numbers go first. If transactions that need several runs took turns, all would miss their deadlines together.
+    pub number: u64,
+    pub transaction: Arc<Transaction>,
+    pub copies: Copies,
+}
 
 pub struct Finished {
     pub hash: TxHash,
@@ -57,7 +65,7 @@ enum Report {
 struct Queue {
     /// Those of the latest call, so that a job which has waited does not start in a past slot.
     setting: Option<(Env, Clock)>,
-    jobs: Vec<(Arc<Transaction>, Copies)>,
+    jobs: Vec<Job>,
     running: HashMap<Contract, usize>,
     is_closed: bool,
 }
@@ -65,8 +73,11 @@ struct Queue {
 impl Queue {
     /// The oldest job of a contract with the fewest running. No contract gets more than `most` threads.
     fn next(&self, most: usize) -> Option<usize> {
-        let running = |at: &usize| self.running.get(&target(&self.jobs[*at].0)).copied().unwrap_or(0);
-        (0..self.jobs.len()).filter(|at| running(at) < most).min_by_key(running)
+        let running =
+            |at: &usize| self.running.get(&target(&self.jobs[*at].transaction)).copied().unwrap_or(0);
+        (0..self.jobs.len())
+            .filter(|at| running(at) < most)
+            .min_by_key(|at| (running(at), self.jobs[*at].number))
     }
 }
 
@@ -94,24 +105,26 @@ impl Threads {
         Ok(Self { count, queue, reports, questions: Vec::new(), outstanding, finished: Vec::new() })
     }
 
-    pub fn has_room(&self, contract: &Contract) -> bool {
-        self.outstanding.get(contract).is_none_or(|jobs| *jobs < JOBS_PER_CONTRACT * self.count)
+    pub fn has_room(&self, contract: &Contract, has_run: bool) -> bool {
+        let most = JOBS_PER_CONTRACT * self.count * if has_run { 2 } else { 1 };
+        self.outstanding.get(contract).is_none_or(|jobs| *jobs < most)
             && self.outstanding.values().sum::<usize>() < JOBS_IN_ALL * self.count
     }
 
-    pub fn give(&mut self, plain: Plain, transaction: Arc<Transaction>, copies: Copies) {
-        *self.outstanding.entry(target(&transaction)).or_default() += 1;
+    pub fn give(&mut self, plain: Plain, job: Job) {
+        *self.outstanding.entry(target(&job.transaction)).or_default() += 1;
         let mut queue = self.queue.0.lock();
         queue.setting = Some((plain.env.clone(), plain.clock.clone()));
-        queue.jobs.push((transaction, copies));
+        queue.jobs.push(job);
         self.queue.1.notify_one();
     }
 
-    /// Takes a job back unless it has started, and says whether it did.
-    pub fn withdraw(&mut self, hash: TxHash) -> bool {
+    /// Takes a job back unless it has started.
+    pub fn withdraw(&mut self, hash: TxHash) -> Option<Copies> {
         let jobs = &mut self.queue.0.lock().jobs;
-        let job = jobs.iter().position(|(transaction, _)| transaction.hash == hash).map(|at| jobs.remove(at));
-        job.inspect(|(transaction, _)| count_down(&mut self.outstanding, &target(transaction))).is_some()
+        let job = jobs.remove(jobs.iter().position(|job| job.transaction.hash == hash)?);
+        count_down(&mut self.outstanding, &target(&job.transaction));
+        Some(job.copies)
     }
 
     /// Takes in finished runs, and answers questions until they stop coming or `time` has passed.
@@ -187,7 +200,7 @@ fn work((queue, wake): &(Mutex<Queue>, Condvar), reporter: &Sender<Report>, most
             wake.wait(&mut held);
             continue;
         };
-        let (transaction, copies) = held.jobs.remove(at);
+        let Job { transaction, copies, .. } = held.jobs.remove(at);
         let (hash, contract) = (transaction.hash, target(&transaction));
         *held.running.entry(contract).or_default() += 1;
         if !held.jobs.is_empty() {
