@@ -185,7 +185,7 @@ pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>)
                 .await
         })
         .add(None, |voter, _, ListUnfinal(only)| async move {
-            voter.lead(|_, _| ())?;
+            voter.confirm_lead().await?;
             Ok(voter.feed.read(|ledger| {
                 ledger
                     .unfinal_frames()
@@ -270,6 +270,16 @@ async fn propose(voter: &Voter, caller: &Caller, command: Command) -> Result<Out
         return Ok(Err(rejection));
     }
     begin_branch(voter).await?;
+    let mut _turn = None;
+    if let Command::Revoke(revocations) = &command
+        && caller.is_operator()
+    {
+        // The operator has made sure of a quorum only without the keys that it knew to be revoked.
+        _turn = Some(voter.revoking.lock().await);
+        if !voter.read_confirmed(|ledger| revocations.covers(ledger.revocations())).await? {
+            return Ok(Err(Rejection::Invalid("another key has just been revoked".into())));
+        }
+    }
     write(voter, &caller.name, command).await
 }
 
@@ -299,6 +309,7 @@ async fn poll(voter: &Voter, pacer: &Pacer, caller: Caller, request: Poll) -> Re
     if !(voter.feed.read(is_ahead) && voter.read_confirmed(is_ahead).await?) {
         voter.feed.wait_for_notices(after.index, with_frames, request.hold()).await;
     }
+    voter.confirm_lead().await?;
     let epoch = voter.feed.read(|ledger| ledger.lease().epoch);
     let silence = (epoch, voter.lead(|roster, acked| roster.builder_silence(epoch, acked))?);
     let news = voter.feed.news(after, with_frames, silence);
@@ -402,7 +413,7 @@ async fn lookup(
     if with_frames && voter.lead(|_, _| ()).is_err() {
         voter.feed.wait_for_seal(slot, SEAL_DELAY).await;
     }
-    let is_leader = voter.lead(|_, _| ());
+    let is_leader = voter.confirm_lead().await;
     let (held, status) = voter.feed.read(|ledger| {
         let genesis = || Listing::new(RecordHeader::genesis(ledger.params()).into(), Vec::new());
         (

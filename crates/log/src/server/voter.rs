@@ -5,7 +5,7 @@ use super::{
     attendance::{self, Attendance},
     feed::Feed,
     guard::Guard,
-    raft::{self, LEAD_EXPIRY, Machine, Raft, Rejoin, Seekers, Wal},
+    raft::{self, LEAD_EXPIRY, Machine, Mandate, Raft, Rejoin, Seekers, Wal},
     roster::Roster,
     store::Store,
     trust::Trust,
@@ -17,7 +17,10 @@ use futures::{
     FutureExt,
     future::{join, try_join5},
 };
-use openraft::{Instant as _, ReadPolicy, async_runtime::WatchReceiver};
+use openraft::{
+    Instant as _, ReadPolicy, TokioInstant, async_runtime::WatchReceiver,
+    raft::linearizable_read::LinearizerOption,
+};
 use parking_lot::Mutex;
 use std::{
     sync::{
@@ -42,8 +45,11 @@ pub(super) struct Voter {
     pub rejoin: Rejoin,
     /// Set once it is safe to take part.
     pub raft: OnceLock<Raft>,
-    /// Kept only while this voter leads.
-    roster: Mutex<Option<Roster>>,
+    mandate: Mutex<Option<Mandate>>,
+    /// Kept only while this voter leads without a break, which is at least until the time beside it.
+    roster: Mutex<Option<(Roster, Instant)>>,
+    /// Held while an operator's revocation is checked and written.
+    pub revoking: tokio::sync::Mutex<()>,
     pub seekers: Seekers,
     last_term_led: AtomicU64,
     /// It acts as leader only while this is sure.
@@ -84,7 +90,9 @@ impl Voter {
             wal: wal.clone(),
             peers,
             raft: OnceLock::new(),
+            mandate: Mutex::default(),
             roster: Mutex::default(),
+            revoking: Default::default(),
             seekers: Seekers::default(),
             last_term_led: 0.into(),
             trust,
@@ -122,7 +130,8 @@ impl Voter {
         let guard = Guard::new(&node, &self, &host).run();
         let share = join(self.rejoin.share_clearings(), self.rejoin.waive_settled_branches(&log)).map(Ok);
         let safety = Safety::of(&node.cluster);
-        let hand_over = raft::hand_over_when_unreachable(&self, raft, &voters, &log, safety).map(Ok);
+        let unreachable = raft::hand_over_when_unreachable(&self, raft, &voters, &log, safety);
+        let hand_over = join(unreachable, raft::hand_over_when_far(&self, raft, &voters)).map(Ok);
         try_join5(catch_up, share, guard, hand_over, self.watch_lead(raft)).await.map(drop)
     }
 
@@ -146,36 +155,48 @@ impl Voter {
         self.peers[self.id as usize].name()
     }
 
-    /// If this voter leads, its term and when a quorum last followed it. Its ledger is then up to date, because
-    /// it has applied an entry of its own term.
-    fn mandate(&self) -> Option<(u64, Instant)> {
+    /// `None` unless this voter leads. Its ledger is then up to date, because it has applied an entry of its own term.
+    fn mandate(&self) -> Option<Mandate> {
+        let mut last = self.mandate.lock();
         let metrics = self.raft.get()?.metrics();
         let metrics = metrics.borrow_watched();
         let current = metrics.state.is_leader() && metrics.last_applied?.leader_id == metrics.vote.leader_id;
         let acked = match self.peers.len() {
-            1 => Instant::now(),
-            _ => Instant::now() - metrics.last_quorum_acked.as_ref()?.elapsed(),
+            1 => TokioInstant::now(),
+            _ => metrics.last_quorum_acked?.into_inner(),
         };
-        (current && acked.elapsed() < LEAD_EXPIRY).then_some((metrics.current_term, acked))
+        let mandate = Mandate::after(*last, metrics.current_term, acked);
+        *last = Some(mandate);
+        (current && Instant::now() < mandate.end()).then_some(mandate)
     }
 
     /// If this voter leads, runs `act` on the roster and the time at which a quorum last followed it.
     pub fn lead<T>(&self, act: impl FnOnce(&mut Roster, Instant) -> T) -> Result<T, NotLeader> {
         let mut roster = self.roster.lock();
         let mandate = self.mandate().filter(|_| self.trust.get().is_sure());
-        roster.take_if(|roster| mandate.is_none_or(|(term, _)| term != roster.term));
+        roster.take_if(|(roster, end)| {
+            Instant::now() >= *end || mandate.is_none_or(|it| it.term != roster.term)
+        });
         if self.leading.send_if_modified(|leading| std::mem::replace(leading, mandate.is_some()) != *leading)
         {
             tracing::info!(leading = mandate.is_some(), "leadership changed");
             metrics::gauge!("flotilla_log_leading").set(u8::from(mandate.is_some()));
         }
-        let (term, acked) = mandate.ok_or(NotLeader)?;
+        let mandate @ Mandate { term, acked, .. } = mandate.ok_or(NotLeader)?;
         let start = || {
             let just_elected = self.last_term_led.swap(term, Relaxed) != term;
             let epoch = self.feed.read(|ledger| ledger.lease().epoch);
             Roster::new(term, epoch, just_elected, &self.verifiers, Attendance::new(self.expected.clone()))
         };
-        Ok(act(roster.get_or_insert_with(start), acked))
+        let (roster, end) = roster.get_or_insert_with(|| (start(), mandate.end()));
+        *end = mandate.end();
+        Ok(act(roster, acked))
+    }
+
+    /// Makes sure that no other voter had been elected when this call began. That is free within the lease.
+    pub async fn confirm_lead(&self) -> Result<(), NotLeader> {
+        let is_leased = self.lead(|_, acked| acked.elapsed() < LEAD_EXPIRY)?;
+        if is_leased { Ok(()) } else { self.read_untrusted(|_| ()).await }
     }
 
     pub fn placement(&self) -> Arc<Placement> {
@@ -198,8 +219,9 @@ impl Voter {
 
     /// The same, even if the log may be behind its archive or its chain nodes.
     pub async fn read_untrusted<T>(&self, query: impl FnOnce(&Ledger) -> T) -> Result<T, NotLeader> {
-        let raft = self.mandate().and(self.raft.get()).ok_or(NotLeader)?;
-        raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| NotLeader)?;
+        let (mandate, raft) = self.mandate().zip(self.raft.get()).ok_or(NotLeader)?;
+        let read = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(mandate.length);
+        raft.ensure_linearizable(read).await.map_err(|_| NotLeader)?;
         Ok(self.feed.read(query))
     }
 }

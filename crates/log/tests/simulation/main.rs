@@ -16,6 +16,7 @@ mod oracle;
 mod rejoin;
 mod repair;
 mod replica;
+mod slow_links;
 mod storm;
 mod world;
 

@@ -27,6 +27,8 @@ pub struct Weather {
     pub late: f64,
     /// Pairs of sender and receiver.
     pub cuts: BTreeSet<(Name, Name)>,
+    /// How much longer each message takes, by sender and receiver.
+    pub slow: BTreeMap<(Name, Name), Duration>,
     /// Pairs of caller and callee. Calls the other way, and their answers, pass.
     pub undialled: BTreeSet<(Name, Name)>,
     /// Messages to or from these wait.
@@ -93,7 +95,8 @@ impl SimNet {
         let (lost, delay) = {
             let weather = self.weather.lock();
             let lost = self.dice.chance(weather.loss) || weather.cuts.contains(&(from.clone(), to.clone()));
-            (lost, self.dice.millis(if self.dice.chance(weather.late) { 3000 } else { 3 }))
+            let slow = weather.slow.get(&(from.clone(), to.clone())).copied().unwrap_or_default();
+            (lost, slow + self.dice.millis(if self.dice.chance(weather.late) { 3000 } else { 3 }))
         };
         sleep(delay + Duration::from_millis(1)).await;
         while [from, to].iter().any(|end| self.weather.lock().paused.contains(*end)) {

@@ -3,8 +3,10 @@
 mod addresses;
 mod backoff;
 mod ballot;
+mod distance;
 mod handover;
 mod machine;
+mod mandate;
 mod network;
 mod rejoin;
 #[cfg(test)]
@@ -12,8 +14,10 @@ mod rejoin_tests;
 mod wal;
 
 pub(super) use backoff::allow_elections;
+pub(super) use distance::hand_over_when_far;
 pub(super) use handover::{Seekers, hand_over_when_unreachable};
 pub(super) use machine::Machine;
+pub(super) use mandate::Mandate;
 pub(super) use network::{Voters, routes};
 pub(super) use rejoin::Rejoin;
 pub(super) use wal::{Replay, Wal};
@@ -39,7 +43,7 @@ const HEARTBEAT_MS: u64 = 50;
 const ELECTION_TIMEOUT_MS: u64 = 225;
 /// Each voter waits a little longer than the one before, which avoids split votes without randomness.
 const ELECTION_STAGGER_MS: u64 = 20;
-/// A leader that has not heard from a quorum for this long stops answering. No other can be elected sooner:
+/// The leader's lease. For this long after it sent what a quorum acknowledged, no other can be elected:
 /// openraft's followers refuse candidates for their `election_timeout_max`, which is longer on every voter.
 pub(super) const LEAD_EXPIRY: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS);
 

@@ -1,0 +1,68 @@
+//! Round trips between voters that are as long as the leader's lease, or longer.
+
+use crate::{dice::Dice, for_seeds, network::Name, seeds, world::World};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// A world in which the links that `is_slow` picks, given the leader and their ends, have this round trip.
+async fn slowed(dice: Dice, round_trip_ms: u64, is_slow: fn(&Name, [&Name; 2]) -> bool) -> World {
+    let world = World::new(dice.clone(), dice.pick(&[3, 5]), 0);
+    world.oracle.lock().careful = true;
+    let leader = Name::from(world.wait_for("a final slot", |status| status.finalized > 0).await.leader);
+    for (from, to) in world.disks.keys().flat_map(|from| world.disks.keys().map(move |to| (from, to))) {
+        if from != to && is_slow(&leader, [from, to]) {
+            let one_way = Duration::from_millis(round_trip_ms / 2);
+            world.net.weather.lock().slow.insert((from.clone(), to.clone()), one_way);
+        }
+    }
+    sleep(Duration::from_secs(7)).await;
+    world
+}
+
+/// Finality moves in every three seconds, under one builder, and its standby has a frame in the log within `takeover` of its death.
+async fn serves_and_fails_over(mut world: World, takeover: Duration) {
+    let lease = world.wait_for("the builder", |_| true).await.lease;
+    for _ in 0..5 {
+        let before = world.oracle.lock().finals.len();
+        sleep(Duration::from_secs(3)).await;
+        assert!(world.oracle.lock().finals.len() > before, "nothing became final");
+    }
+    assert_eq!(world.wait_for("the builder", |_| true).await.lease, lease, "a healthy builder was deposed");
+    let died = Instant::now();
+    world.cut_power(&lease.holder.unwrap().into());
+    world
+        .wait_for("a successor", |_| world.oracle.lock().first_frames.contains_key(&(lease.epoch + 1)))
+        .await;
+    let took = world.oracle.lock().first_frames[&(lease.epoch + 1)] - died;
+    assert!(took <= takeover, "{took:?}");
+    world.settle().await;
+}
+
+#[test]
+fn a_builder_is_succeeded_in_time_among_voters_in_distant_regions() {
+    for_seeds(seeds(0..6), async |dice| {
+        serves_and_fails_over(slowed(dice, 130, |_, _| true).await, Duration::from_secs(2)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "N285:")]
+fn known_n285_the_log_serves_when_every_round_trip_outlasts_the_lease() {
+    let served = for_seeds(0..1, async |dice| {
+        let world = slowed(dice, 300, |_, _| true).await;
+        let before = world.oracle.lock().newest;
+        sleep(Duration::from_secs(10)).await;
+        world.oracle.lock().newest > before
+    });
+    assert_eq!(served, [true], "N285: Raft takes no write without a lease");
+}
+
+#[test]
+fn the_log_serves_however_slow_the_links_of_its_leader() {
+    for round_trip_ms in [130, 200, 300, 450, 700, 950, 1500] {
+        for_seeds(seeds(0..4), async |dice| {
+            let world = slowed(dice, round_trip_ms, |leader, ends| ends.contains(&leader)).await;
+            serves_and_fails_over(world, Duration::from_secs(2)).await;
+        });
+    }
+}
