@@ -13,7 +13,7 @@ pub enum Error {
     #[error("cannot use {}: {source}", path.display())]
     Io { path: PathBuf, source: io::Error },
     #[error("the history database failed: {0}")]
-    Database(#[from] fjall::Error),
+    Database(#[source] fjall::Error),
     #[error("{0} is corrupt; empty this node's data directory and it will rebuild itself")]
     Corrupt(String),
     #[error("the data directory has format version {0}, which this release cannot read")]
@@ -45,6 +45,25 @@ pub enum Error {
 impl Error {
     pub(crate) fn corrupt(path: &Path) -> Self {
         Self::Corrupt(path.display().to_string())
+    }
+}
+
+impl From<fjall::Error> for Error {
+    /// Whatever is not a failure of the disk or a lock says that the database cannot decode its files.
+    fn from(error: fjall::Error) -> Self {
+        use fjall::{Error::*, LsmError};
+        let is_damage = match &error {
+            Io(cause) | Storage(LsmError::Io(cause)) => {
+                matches!(cause.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData)
+            }
+            Poisoned | KeyspaceDeleted | Locked => false,
+            _ => true,
+        };
+        if is_damage {
+            Self::Corrupt(format!("the history database ({error})"))
+        } else {
+            Self::Database(error)
+        }
     }
 }
 

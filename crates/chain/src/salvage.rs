@@ -52,22 +52,18 @@ impl ChainDisk {
         }))
     }
 
-    /// The blocks and headers of a store whose head is corrupt, and none of its state. A slot was final if it was
-    /// verified, and enough were sealed on top of it.
+    /// The blocks and headers of a store whose head is corrupt, and none of its state.
     pub fn headless(settings: &Settings) -> Self {
         let dir = StoreDir::of(&settings.data_dir);
-        let disk = Self { dir, slot: 0, record: RecordHash::ZERO, shards: Vec::new(), has_archive: false };
-        let if_final = |slot| {
-            let info = disk.header(slot).filter(|info| info.roots.is_some())?;
-            let child_of = |parent, slot| {
-                disk.header(slot).filter(|it| it.header.env.parent == parent).map(|it| it.header.hash())
-            };
-            (slot + 1..=slot + FINALITY_DEPTH).try_fold(info.header.hash(), child_of)?;
-            Some((slot, info.header.hash()))
-        };
-        let (slot, record) =
-            BTreeSet::from_iter(disk.slots()).into_iter().rev().find_map(if_final).unwrap_or_default();
-        Self { slot, record, ..disk }
+        Self { dir, slot: 0, record: RecordHash::ZERO, shards: Vec::new(), has_archive: false }
+    }
+
+    /// The newest final record after the head's. The head may be far behind, as damage can silently undo its writes.
+    pub fn later_final(&self) -> Option<SlotInfo> {
+        let later = BTreeSet::from_iter(self.slots().filter(|slot| *slot > self.slot));
+        let dirs = [self.dir.clone(), self.dir.leftovers()];
+        let if_final = |slot| dirs.iter().find_map(|dir| self.header_in(dir, slot).filter(|it| it.is_final));
+        later.into_iter().rev().find_map(if_final)
     }
 
     /// Those that it has blocks of, in no order and some twice. Some are not final.
@@ -76,7 +72,19 @@ impl ChainDisk {
     }
 
     pub fn header(&self, slot: Slot) -> Option<SlotInfo> {
-        records::read(&self.dir, slot, self.slot).ok().flatten()
+        self.header_in(&self.dir, slot)
+    }
+
+    /// A slot after the head was final if it was verified, and enough were sealed on top of it.
+    fn header_in(&self, dir: &StoreDir, slot: Slot) -> Option<SlotInfo> {
+        let read = |slot| records::read(dir, slot, self.slot).ok().flatten();
+        let child_of =
+            |parent, slot| read(slot).filter(|it| it.header.env.parent == parent).map(|it| it.header.hash());
+        let info = read(slot)?;
+        let is_final = info.is_final
+            || info.roots.is_some()
+                && (slot + 1..=slot + FINALITY_DEPTH).try_fold(info.header.hash(), child_of).is_some();
+        Some(SlotInfo { is_final, ..info })
     }
 
     /// Leaves out what is damaged, since another disk may have it.
@@ -90,7 +98,7 @@ impl ChainDisk {
 
     fn remains_in(&self, dir: &StoreDir, slot: Slot) -> Remains {
         let mut remains = Remains::default();
-        remains.headers.extend(records::read(dir, slot, self.slot).ok().flatten());
+        remains.headers.extend(self.header_in(dir, slot));
         remains.blocks = blocks::read_all(dir, slot).unwrap_or_default();
         if remains.headers.is_empty()
             && let Ok(Some((record, witnesses))) = witnesses::read_all(dir, slot)

@@ -712,6 +712,52 @@ fn the_blocks_beside_a_stores_corrupt_head_are_used() {
     });
 }
 
+fn in_histories(network: &Network, is_chosen: fn(&str) -> bool, damage: fn(&Path)) {
+    for node in CHAIN_NODES {
+        let files = fs::read_dir(network.path(&format!("data/{node}/store/history"))).unwrap();
+        let chosen =
+            Vec::from_iter(files.flatten().filter(|it| is_chosen(&it.file_name().to_string_lossy())));
+        assert!(!chosen.is_empty());
+        chosen.iter().for_each(|file| damage(&file.path()));
+    }
+}
+
+#[test]
+fn the_blocks_beside_a_corrupt_database_are_used() {
+    survives(&["--force"], |network| {
+        network.lose_voters();
+        let damage = |path: &Path| fs::write(path, "no version").unwrap();
+        in_histories(network, |name| name == "version", damage);
+    });
+}
+
+#[test]
+fn final_slots_stay_final_though_a_stores_head_has_silently_gone_back() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.go_on();
+    network.stop_once_archived();
+    let last = slot_of(&network.told[1].0);
+    network.unarchive_from(1);
+    network.lose_voters();
+    in_histories(
+        &network,
+        |name| name.ends_with(".jnl"),
+        |path| {
+            let mut bytes = fs::read(path).unwrap();
+            let used = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+            bytes[used / 2..].fill(0);
+            fs::write(path, bytes).unwrap();
+        },
+    );
+    let said = network.restore(0, &[]);
+    let restored =
+        said.split("restored to slot ").nth(1).and_then(|rest| rest.split(',').next()?.parse().ok());
+    assert!(restored >= Some(last), "{said}");
+    network.cluster.resume(&[]);
+    network.go_on();
+}
+
 fn pause_with_a_receipt_in_the_open_slot(cluster: &Cluster) -> (Signed, Value) {
     until("a slot is final", || (cluster.status()["final_slot"].as_u64()? > 1).then_some(()));
     // With the builder paused, the slot stays open unless it was sealed just before.

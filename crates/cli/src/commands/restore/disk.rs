@@ -116,6 +116,18 @@ impl<'a> Disk<'a> {
         (slot > 0).then(|| Claim { node: self.node.name.clone(), slot, record, env, shards })
     }
 
+    /// That claim, and one for a later slot that its headers show to be final. It has no state of that slot.
+    pub fn claims(&self) -> impl Iterator<Item = Claim> {
+        let later = if let Contents::Chain(store) = &self.contents { store.later_final() } else { None };
+        self.claim().into_iter().chain(later.map(|SlotInfo { header, .. }| Claim {
+            node: self.node.name.clone(),
+            slot: header.slot(),
+            record: header.hash(),
+            env: Some(header.env.clone()),
+            shards: Vec::new(),
+        }))
+    }
+
     pub fn shows_an_archive(&self) -> bool {
         matches!(&self.contents, Contents::Chain(store) if store.has_archive)
     }

@@ -76,7 +76,7 @@ impl<'a> Pool<'a> {
         pool.branches = current;
         pool.split_off_given_up().await?;
         let forgone = BTreeMap::<RecordHash, SlotEnv>::from_iter(take_all(archive, FORGONE).await?);
-        for claim in disks.iter().filter_map(Disk::claim).chain(take_all(archive, CLAIMS).await?) {
+        for claim in disks.iter().flat_map(Disk::claims).chain(take_all(archive, CLAIMS).await?) {
             if !matches!(claim.env.as_ref().or(forgone.get(&claim.record)), Some(env) if pool.is_given_up(env).await?)
             {
                 pool.claims.push(claim);
@@ -138,7 +138,7 @@ impl<'a> Pool<'a> {
     /// Leaves what each disk has as final, each voter's ledger, and the frames that redos need.
     pub async fn leave_claims(&mut self) -> Result<()> {
         self.leave_branches().await?;
-        for claim in self.disks.iter().filter_map(Disk::claim) {
+        for claim in self.disks.iter().flat_map(Disk::claims) {
             self.archive.leave(CLAIMS, claim.slot, &claim).await?;
         }
         for ledger in self.disks.iter().filter_map(Disk::last_ledger) {
