@@ -19,8 +19,10 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = read_text(path)?;
-    serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_str(&text))
-        .with_context(|| path.display().to_string())
+    let (mut json, name) = (serde_json::Deserializer::from_str(&text), || path.display().to_string());
+    let value = serde_path_to_error::deserialize(&mut json).with_context(name)?;
+    json.end().with_context(name)?;
+    Ok(value)
 }
 
 /// Replaces a file in one step and syncs it. Only its owner can read it, since some hold keys.

@@ -127,6 +127,10 @@ async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
 /// Logs to standard error: plain text on a terminal, and otherwise one JSON object a line.
 fn start_logging() {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A failed write, as to a full disk, would be reported with `eprintln!`, which then panics.
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .log_internal_errors(false)
+        .with_writer(std::io::stderr);
     if std::io::stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
 }

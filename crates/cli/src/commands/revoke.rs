@@ -34,6 +34,8 @@ pub async fn run(Args { name, dir, reissue }: Args) -> Result<()> {
     match log.revocations().await {
         Ok(known) => {
             revocations.merge(&known);
+            // So that a voter which has yet to stop does not count as ready.
+            operator.net.revoked.add(&known);
             check_quorum_without(&operator, &name).await?;
             // The key is made last, so that none is ever newer than the next revocation reaches.
             revocations.0.insert(listed.clone(), revocations.least(&listed) + 1);

@@ -167,6 +167,15 @@ fn a_supply_that_could_overflow_a_balance_is_refused() {
 }
 
 #[test]
+fn accounts_after_a_files_first_value_are_not_dropped_silently() {
+    let plan = Plan::new();
+    let line = |byte| json!({Address::repeat_byte(byte).to_string(): {"balance": "1"}});
+    fs::write(plan.path("alloc.json"), format!("{}\n{}\n", line(1), line(2))).unwrap();
+    let refusal = exits(1, &mut plan.first(&["--chains", "2", "--alloc", "alloc.json"]));
+    assert!(refusal.contains("alloc.json: trailing characters at line 2"), "{refusal}");
+}
+
+#[test]
 fn adding_nodes_changes_none_that_exists_and_reuses_no_name() {
     let plan = Plan::new();
     exits(0, &mut plan.first(&["--chains", "2"]));

@@ -2,7 +2,7 @@
 
 use crate::{
     gateways::payment,
-    harness::{Cluster, Restarted, exits, until, within},
+    harness::{Cluster, Restarted, exits, read_json, until, within},
 };
 use std::{fs, thread::sleep, time::Duration};
 
@@ -27,6 +27,25 @@ fn a_revoked_voter_gets_a_new_key_while_the_log_waits_for_it() {
     assert!(revoke(&["log-0", "--reissue"]));
 
     let _renewed = Restarted::once_stopped(&revoked);
+    await_service(&cluster, 0);
+}
+
+#[test]
+fn two_revocations_at_once_leave_a_quorum() {
+    let cluster = Cluster::up(&SMALL);
+    // Each command waits for this node, between reading the revocations and adding its own.
+    let silent = cluster.node("gateway-1");
+    silent.suspend();
+    let revoked = until("one is revoked", || {
+        let commands =
+            ["log-0", "log-1"].map(|name| (name, cluster.command(&["revoke", name]).spawn().unwrap()));
+        let done =
+            commands.into_iter().filter_map(|(name, mut it)| it.wait().unwrap().success().then_some(name));
+        Some(Vec::from_iter(done)).filter(|done| !done.is_empty())
+    });
+    silent.resume();
+    assert_eq!(revoked.len(), 1);
+    assert_eq!(read_json(&cluster.dir.path().join("revoked.json")), serde_json::json!({revoked[0]: 1}));
     await_service(&cluster, 0);
 }
 

@@ -256,3 +256,18 @@ fn a_network_moves_to_new_rules_only_once_its_last_node_is_upgraded() {
             .contains(&format!("version {NEWEST}"))
     );
 }
+
+#[test]
+fn a_node_serves_though_its_log_cannot_be_written() {
+    let cluster = Cluster::up(&["--chains", "2"]);
+    let node = cluster.node("gateway-1");
+    node.kill();
+    until("it has stopped", || (!node.is_running()).then_some(()));
+    let mut command = std::process::Command::new(&node.command[0]);
+    command.args(&node.command[1..]).env("RUST_LOG", "info").stderr(fs::File::create("/dev/full").unwrap());
+    let mut restarted = Restarted(command.spawn().unwrap());
+    until("it serves", || {
+        assert_eq!(restarted.0.try_wait().unwrap(), None);
+        cluster.gateway(1).answers().then_some(())
+    });
+}
