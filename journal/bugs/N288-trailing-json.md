@@ -1,0 +1,9 @@
+# N288: accounts after an `--alloc` file's first JSON value were dropped
+
+**Found by** a model tester of the operator's tools, with two files joined by `cat`, one object a line, and a brace too many. The later accounts had nothing, for good.
+
+**Cause.** `read_json` never asked the deserializer whether the text had ended. Every JSON file that the commands read goes through it.
+
+**Fix.** It asks, and names the file and line.
+
+**Test.** `accounts_after_a_files_first_value_are_not_dropped_silently`, which failed without the fix. **Cost.** None.
