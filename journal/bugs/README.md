@@ -248,3 +248,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K63: tests that were loosened since 0.1.0](K63-loosened-tests.md)
 - [N293, N294: a late code 4, or anyone's status query, freed a dropped send's nonce](N294-strangers-free-a-nonce.md)
 - [N295: a chain or log node that was cut off or far behind stayed ready](N295-ready-while-behind.md)
+- [K42 and K43: of sixteen long calls to an idle cluster, at most one ran (fixed in part)](K42-long-calls-take-turns.md)
+- [N285 and N286: slow links between voters stopped the log, or every takeover (fixed in part)](N285-far-leader.md)
+- [N287: a node panicked if its standard error could not be written](N287-unwritable-log.md)
+- [N288: accounts after an `--alloc` file's first JSON value were dropped](N288-trailing-json.md)
+- [N289: two `revoke` commands at once shut out two voters of three](N289-two-revocations.md)
+- [N296 and N297: `restore` gave up final records that a damaged chain disk had whole](N296-head-gone-back.md)
