@@ -27,6 +27,8 @@ The review's plan needed three additions:
 | `k41-steered-keys` | 9,754 | 0 | Refusals at the deadline in 8 seconds, as before. 94% are still refused. |
 
 **Cost.** Sends that a pause or a redo of 2 to 8 s used to serve late are refused, with a time to retry. In the `k36` case 8,223 were refused for the redo, against 5,011, and in `k40` 12,647 in all, against 10,680.
+Of `workloads/faults`, `poison-in-redo` had 413 and 931 of 20,000 refused, against 2, and `takeover-during-redo` 68 and 101, against 46. Most of the others had none.
+A cold start on a starved machine now refuses what it served late: `wide/relays` had 55 and 129 refused, against 0, and with 129 it failed `slow-refusal`.
 A call that runs for over 600 ms needs a resend (K43). The pool is swept every 5 ms, where it was every 100 unless congested.
 
 ## What cannot be met

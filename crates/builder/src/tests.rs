@@ -6,7 +6,7 @@ mod time;
 use crate::testing;
 use alloy_primitives::{Address, TxHash, U256};
 use flotilla_log::{Follower, Select, testing::TestLog};
-use flotilla_net::{Network, Peer, Router, testing::specs};
+use flotilla_net::{Network, Node, Peer, Router, testing::specs};
 use flotilla_protocol::{
     Account, Chain, Epoch, Event, Key, Lease, LogIndex, Params, Position, Refusal, Shard, SlotEnv,
     Transaction, Value,
@@ -49,6 +49,13 @@ fn payment(user: u8, nonce: u64) -> Arc<Transaction> {
     testing::sign(user, nonce, Address::repeat_byte(9), 1)
 }
 
+/// These tests never resend, so a busy machine must not cost them a send.
+async fn run(node: Node) -> Result<(), crate::Error> {
+    let mut tuning = flotilla_lanes::Tuning::default();
+    (tuning.calm.deadline, tuning.recovering.deadline) = (tuning.longest_wait, tuning.longest_wait);
+    crate::run_tuned(node, None, tuning).await
+}
+
 impl Rig {
     /// Every account is rich.
     async fn start(params: Params, builders: usize) -> Self {
@@ -78,8 +85,7 @@ impl Rig {
         });
         tokio::spawn(async move { chain.serve(router).await });
 
-        let start =
-            |spec: NodeSpec| (spec.name.clone(), tokio::spawn(crate::run(log.nodes.node(&spec.name))));
+        let start = |spec: NodeSpec| (spec.name.clone(), tokio::spawn(run(log.nodes.node(&spec.name))));
         let mut rig = Self {
             builders: specs(Role::Builder, builders).into_iter().map(start).collect(),
             shards_are_down,

@@ -38,7 +38,7 @@ impl Links {
                 Arc::make_mut(&mut node.cluster).nodes.retain(|spec| Some(&*spec.name) != added);
             }
             match node.spec.role {
-                Role::Builder => drop(tokio::spawn(crate::run(node))),
+                Role::Builder => drop(tokio::spawn(super::run(node))),
                 _ => drop(tokio::spawn(async move { node.serve(Router::new()).await })),
             }
         }

@@ -168,7 +168,7 @@ async fn two_wrong_voters_neither_move_nor_stop_the_timestamp() {
         let (builder, epoch) = (rig.builders.remove("builder-0").unwrap(), rig.lease.epoch);
         builder.abort();
         _ = builder.await;
-        tokio::spawn(crate::run(rig.log.nodes.node("builder-0")));
+        tokio::spawn(super::run(rig.log.nodes.node("builder-0")));
         rig.follow_until(|rig| rig.lease.epoch > epoch).await;
         rig.assert_time_passes().await;
     }
@@ -182,7 +182,7 @@ async fn a_builder_that_cannot_know_the_time_waits_and_says_why() {
     }
     let node = log.nodes.node("builder-0");
     let ready = node.ready.clone();
-    tokio::spawn(crate::run(node));
+    tokio::spawn(super::run(node));
     let explains = async {
         while !ready.reason().is_some_and(|reason| reason.contains("log-0 has")) {
             tokio::time::sleep(Duration::from_millis(20)).await;
