@@ -249,6 +249,9 @@ impl Loader<'_> {
                     history.changed.push(Received { send: index, at, receipt });
                 }
             }
+            Outcome::Unknown(cause) if cause == history::HASH_ONLY => {
+                tally.compared("plain sends' hashes", 1)
+            }
             Outcome::Unknown(cause) if cause != history::NOT_SENT => {}
             Outcome::Refused(_) | Outcome::Unknown(_) => send.unrefused = send.unrefused.saturating_sub(1),
             Outcome::Revoked => send.told_revoked = true,

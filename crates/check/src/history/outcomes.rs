@@ -64,7 +64,7 @@ fn time(case: Case<'_>, send: &Send, wait: Timed, gap_closed: Micros) -> Rigour 
     let Case { history, tally, conditions, .. } = case;
     // Its clock starts once no earlier nonce is missing. If that never came, any answer will do.
     let start = match gap_closed > wait.sent && wait.answered {
-        true if gap_closed >= wait.outcome || wait.outcome == NEVER => return Rigour::Unjudged,
+        true if gap_closed >= wait.outcome => return Rigour::Unjudged,
         true => gap_closed,
         false => wait.sent,
     };

@@ -168,3 +168,42 @@ fn a_refusal_that_ends_a_doubt_is_timed_and_binding() {
         assert_finds(&run.judge(), expected);
     }
 }
+
+#[test]
+fn a_hash_is_no_outcome() {
+    let refused = || Some(Outcome::Refused("after its hash, overloaded: execution".into()));
+    for (wait, outcome, executes, expected) in [
+        (9 * TENTH, refused(), false, &[][..]),
+        (11 * TENTH, refused(), false, &[SlowOutcome]),
+        (9 * TENTH, refused(), true, &[RefusedExecuted]),
+        (0, None, false, &[SilentlyDropped]),
+        (0, None, true, &[SlowOutcome]),
+    ] {
+        let mut run = Run::new();
+        let (id, transaction) = run.send(0, Cross);
+        run.answer(id, Outcome::Unknown(HASH_ONLY.into()));
+        run.now += wait;
+        outcome.into_iter().for_each(|outcome| run.answer(id, outcome));
+        if executes {
+            run.execute(&transaction);
+        }
+        run.transact(1, Cross);
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
+fn a_send_that_had_code_4_or_its_hash_behind_a_gap_is_due_an_outcome_once_that_closes() {
+    for (cause, closes) in
+        ["timeout", HASH_ONLY].into_iter().flat_map(|cause| [(cause, false), (cause, true)])
+    {
+        let mut run = Run::new();
+        let (first, _) = run.send(0, Cross);
+        let second = Signer(0).sign(TxEip1559 { nonce: 1, ..run.network.blank(Signer(0), chain(1)) });
+        let id = run.note_send(&second, Other);
+        run.answer(first, Outcome::Refused(OVERLOADED.into()));
+        run.answer(id, Outcome::Unknown(cause.into()));
+        run.transact(if closes { 0 } else { 1 }, Cross);
+        assert_finds(&run.judge(), if closes { &[SilentlyDropped] } else { &[] });
+    }
+}

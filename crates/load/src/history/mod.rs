@@ -178,6 +178,9 @@ pub struct Resend {
 /// The cause in an [`Outcome::Unknown`] for a transaction that the generator held back, and so cannot execute.
 pub const NOT_SENT: &str = "not sent: too many sends have no answer";
 
+/// The cause in an [`Outcome::Unknown`] for the hash that `eth_sendRawTransaction` gives, which is no outcome.
+pub const HASH_ONLY: &str = "it has its hash";
+
 /// The home chain's receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {

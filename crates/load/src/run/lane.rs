@@ -1,6 +1,10 @@
 //! A lane's thread: it keeps the schedule, and passes events between the links and the session.
 
-use super::{RunError, Shared, joined, link, probes::Prober, session::Session};
+use super::{
+    RunError, Shared, joined, link,
+    probes::Prober,
+    session::{Method, Session},
+};
 use crate::{
     history::{Item, Micros},
     traffic::Lane,
@@ -12,6 +16,8 @@ use tokio::{sync::mpsc, task::spawn_blocking, time::sleep_until};
 const BURST: usize = 256;
 const QUEUED_REPLIES: usize = 1 << 14;
 const MAX_UNWRITTEN_ITEMS: usize = 1 << 22;
+/// At most one send in so many is plain.
+const MIN_PLAIN_PERIOD: u64 = 11;
 const TEND_INTERVAL: Micros = 100_000;
 /// The longest sleep, which bounds the lateness of retries.
 const IDLE: Micros = 10_000;
@@ -45,7 +51,7 @@ async fn keep_schedule(
             send_due(shared, &mut session, now);
             while let Some(prober) = prober.as_mut().filter(|prober| prober.next_due <= now.min(end)) {
                 let probe = prober.next(shared, &mut session.lane);
-                session.send(now, probe);
+                session.send(now, probe, Method::Sync);
             }
         }
         session.pursue(now);
@@ -85,13 +91,16 @@ async fn keep_schedule(
 fn send_due(shared: &Shared, session: &mut Session, now: Micros) {
     // About twenty samples a second, from all lanes together.
     let sample_every = (shared.traffic.workload.peak_rate() as u64 / 20).max(1);
+    // As many are plain sends. The periods differ, so that only some of those are samples.
+    let plain_every = (sample_every + 1).max(MIN_PLAIN_PERIOD);
     let mut sent = 0;
     while sent < BURST && session.lane.next_due().is_some_and(|due| due <= now) {
         let Some(generated) = session.lane.next() else { break };
         if generated.id % sample_every == 0 {
             shared.samples.push(generated.id, &generated.signed);
         }
-        session.send(now, generated);
+        let method = if generated.id % plain_every == 0 { Method::Plain } else { Method::Sync };
+        session.send(now, generated, method);
         sent += 1;
     }
     shared.progress.sent.fetch_add(sent as u64, Relaxed);

@@ -13,11 +13,12 @@ use super::{
 };
 use crate::{
     history::{
-        Answer, Asked, GatewayId, HEAVY_GAS, InDoubt, Item, Micros, Outcome, ReorgNotice, SendId, TxState,
+        Answer, Asked, GatewayId, HASH_ONLY, HEAVY_GAS, InDoubt, Item, Micros, Outcome, ReorgNotice, SendId,
+        TxState,
     },
     traffic::{Generated, Lane},
 };
-use alloy_primitives::{Bytes, hex, map::HashMap};
+use alloy_primitives::{Bytes, TxHash, hex, map::HashMap};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, value::RawValue};
 use std::{
@@ -32,6 +33,9 @@ const RETRY_DELAY: Micros = 200_000;
 const DOUBT_PATIENCE: Micros = 10_000_000;
 /// Every so many misses, a revoked transaction's status is asked for, in case it was dropped.
 const MISSES_PER_STATUS: u32 = 4;
+/// How often a send that has its hash is asked after, and how often while an earlier nonce is missing.
+const POLL_DELAY: Micros = 50_000;
+const POLL_DELAY_BEHIND_A_GAP: Micros = 1_000_000;
 
 /// A request's id is a send's id with one of these in its low two bits.
 const SEND: u64 = 0;
@@ -41,10 +45,33 @@ const OWN: u64 = 3;
 const PING: u64 = OWN;
 const SUBSCRIBE: u64 = 1 << 2 | OWN;
 
+/// How a transaction is first sent. One in doubt is always sent again in sync.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Method {
+    Sync,
+    /// As a stock wallet does: `eth_sendRawTransaction`, and then asking by hash.
+    Plain,
+}
+
 struct InFlight {
     tracked: Tracked,
     raw: Bytes,
+    method: Method,
     attempts: Attempts,
+}
+
+impl InFlight {
+    /// A gateway keeps such a send for a minute.
+    fn waits_behind_a_gap(&self, lane: &Lane) -> bool {
+        self.attempts.polled().is_some() && lane.has_gap_before(self.tracked.account, self.tracked.nonce)
+    }
+}
+
+struct Poll {
+    id: SendId,
+    due: Micros,
+    /// When its gateway last had no outcome for it.
+    missed: Micros,
 }
 
 pub struct Session {
@@ -55,6 +82,7 @@ pub struct Session {
     gateways: Gateways,
     in_flight: HashMap<SendId, InFlight>,
     retries: VecDeque<(Micros, SendId)>,
+    polls: VecDeque<Poll>,
     unsettled: Unsettled,
     seeker: Seeker,
     records_reorgs: bool,
@@ -71,6 +99,7 @@ impl Session {
             shared,
             in_flight: HashMap::default(),
             retries: VecDeque::new(),
+            polls: VecDeque::new(),
             unsettled: Unsettled::default(),
             seeker: Seeker::default(),
             records_reorgs,
@@ -78,12 +107,19 @@ impl Session {
         }
     }
 
-    /// Whether every transaction so far has a lasting outcome.
+    /// Whether every transaction so far has a lasting outcome, or has its hash and cannot run unless more are sent.
     pub fn is_settled(&self) -> bool {
-        self.in_flight.is_empty() && self.unsettled.is_empty() && self.seeker.is_empty()
+        self.in_flight.values().all(|send| send.waits_behind_a_gap(&self.lane))
+            && self.unsettled.is_empty()
+            && self.seeker.is_empty()
     }
 
-    pub fn send(&mut self, now: Micros, Generated { id, scheduled, user, class, plan, signed }: Generated) {
+    pub fn send(
+        &mut self,
+        now: Micros,
+        Generated { id, scheduled, user, class, plan, signed }: Generated,
+        method: Method,
+    ) {
         self.items.push(signed.sent(id, class, plan, scheduled, now));
         self.items.extend((signed.gas_limit > HEAVY_GAS).then_some(Item::Heavy(id)));
         let tracked = Tracked { id, hash: signed.hash, account: (user, signed.home), nonce: signed.nonce };
@@ -91,22 +127,20 @@ impl Session {
             self.answer(id, now, 0, Outcome::Unknown(crate::history::NOT_SENT.into()));
             return self.lane.release_nonce(tracked.account, tracked.nonce);
         }
-        self.in_flight.insert(id, InFlight { tracked, raw: signed.raw, attempts: Attempts::default() });
+        self.in_flight
+            .insert(id, InFlight { tracked, raw: signed.raw, method, attempts: Attempts::default() });
         self.attempt(now, id);
     }
 
     fn attempt(&mut self, now: Micros, id: SendId) {
         let Some(send) = self.in_flight.get_mut(&id) else { return };
         let (raw, gateways) = (hex::encode_prefixed(&send.raw), &self.gateways);
+        let is_plain = send.method == Method::Plain && send.attempts.doubted.is_none();
+        let method = if is_plain { "eth_sendRawTransaction" } else { "eth_sendRawTransactionSync" };
         // A gateway has one request at a time, so that its reply is known to be its last word.
         let ask = |gateway: &GatewayId| {
             send.attempts.owed_by(*gateway) == Some(Owes::Reply)
-                || gateways.ask(
-                    *gateway,
-                    id << 2 | SEND,
-                    "eth_sendRawTransactionSync",
-                    format_args!(r#""{raw}""#),
-                )
+                || gateways.ask(*gateway, id << 2 | SEND, method, format_args!(r#""{raw}""#))
         };
         let holder = send.attempts.holders().find(|gateway| gateways.answers(*gateway));
         match holder.or_else(|| gateways.route(send.tracked.account.0)).filter(ask) {
@@ -120,17 +154,35 @@ impl Session {
         while let Some((_, id)) = self.retries.pop_front_if(|(due, _)| *due <= now) {
             self.attempt(now, id);
         }
+        while let Some(poll @ Poll { id, missed, .. }) = self.polls.pop_front_if(|poll| poll.due <= now) {
+            let is_early = |send: &InFlight| send.waits_behind_a_gap(&self.lane);
+            if now < missed + POLL_DELAY_BEHIND_A_GAP && self.in_flight.get(&id).is_some_and(is_early) {
+                self.polls.push_back(Poll { due: now + POLL_DELAY, ..poll });
+            } else {
+                self.poll(now, id, RECEIPT);
+            }
+        }
         let gateways = &self.gateways;
         self.seeker.poll(now, |Sought { tracked, misses, .. }| {
-            let (kind, method) = match (misses + 1) % MISSES_PER_STATUS {
-                0 => (STATUS, "flotilla_getTransactionStatus"),
-                _ => (RECEIPT, "eth_getTransactionReceipt"),
-            };
-            let ask = |gateway: &GatewayId| {
-                gateways.ask(*gateway, tracked.id << 2 | kind, method, format_args!(r#""{}""#, tracked.hash))
-            };
-            gateways.route(tracked.account.0).filter(ask)
+            let kind = if (misses + 1) % MISSES_PER_STATUS == 0 { STATUS } else { RECEIPT };
+            gateways.route(tracked.account.0).filter(|gateway| ask_after(gateways, *gateway, tracked, kind))
         });
+    }
+
+    /// Asks the gateway that gave a send its hash, unless the send has moved on.
+    fn poll(&mut self, now: Micros, id: SendId, kind: u64) {
+        let Some(send) = self.in_flight.get(&id) else { return };
+        if send
+            .attempts
+            .polled()
+            .is_some_and(|gateway| !ask_after(&self.gateways, gateway, &send.tracked, kind))
+        {
+            self.poll_later(now, id);
+        }
+    }
+
+    fn poll_later(&mut self, now: Micros, id: SendId) {
+        self.polls.push_back(Poll { id, due: now + POLL_DELAY, missed: now });
     }
 
     /// Checks on the gateways and on finality. Call it about ten times a second.
@@ -164,10 +216,7 @@ impl Session {
             LinkEvent::Reply(at, text) => match serde_json::from_str::<Receipted>(&text) {
                 Ok(Receipted { id: request, result }) if request & 3 == SEND => {
                     self.gateways.heard(gateway, at);
-                    if let Some(send) = self.in_flight.remove(&(request >> 2)) {
-                        self.shared.progress.receipts.fetch_add(1, Relaxed);
-                        self.received(at, gateway, send.tracked, &result);
-                    }
+                    self.executed(at, gateway, request >> 2, &result);
                 }
                 _ => match serde_json::from_str(&text) {
                     Ok(reply) => self.reply(at, gateway, reply),
@@ -183,22 +232,76 @@ impl Session {
             return self.reorged(at, gateway, notification.result);
         }
         let Some(request) = reply.id else { return };
-        if reply.error.is_none() && request != SUBSCRIBE {
+        let id = request >> 2;
+        if matches!(request & 3, RECEIPT | STATUS) && self.in_flight.contains_key(&id) {
+            return self.polled(at, gateway, id, request & 3, reply.result);
+        }
+        // A gateway gives a hash after a second, even if it reaches nobody.
+        if reply.error.is_none() && request != SUBSCRIBE && request & 3 != SEND {
             self.gateways.heard(gateway, at);
         }
-        let id = request >> 2;
         match (request & 3, reply.error) {
             (SEND, Some(error)) => self.failed(at, gateway, id, error),
-            (SEND, None) => self.failed(
-                at,
-                gateway,
-                id,
-                ReplyError { code: 0, message: "not a receipt".into(), data: Value::Null },
-            ),
+            (SEND, None) => self.acknowledged(at, gateway, id, reply.result),
             (OWN, Some(_)) if request == SUBSCRIBE => self.unsubscribed.push(gateway),
             (OWN, _) => {}
             (kind, _) => self.sought(at, gateway, id, kind, reply.result),
         }
+    }
+
+    /// A send's result that is no receipt.
+    fn acknowledged(&mut self, at: Micros, gateway: GatewayId, id: SendId, result: Option<&RawValue>) {
+        let Some(send) = self.in_flight.get_mut(&id) else { return };
+        if send.method == Method::Sync || parse::<TxHash>(result) != Some(send.tracked.hash) {
+            let error =
+                ReplyError { code: 0, message: "not a receipt, nor its hash".into(), data: Value::Null };
+            return self.failed(at, gateway, id, error);
+        }
+        send.attempts.hold(gateway);
+        self.answer(id, at, gateway, Outcome::Unknown(HASH_ONLY.into()));
+        self.poll(at, id, RECEIPT);
+    }
+
+    fn polled(&mut self, at: Micros, gateway: GatewayId, id: SendId, kind: u64, result: Option<&RawValue>) {
+        let InFlight { tracked, attempts, .. } = &self.in_flight[&id];
+        // After a resend, an earlier status says nothing of what the gateway holds.
+        if attempts.polled() != Some(gateway) {
+            return;
+        }
+        if kind == RECEIPT {
+            return match self.standing_receipt(result) {
+                Some(receipt) => self.executed(at, gateway, id, &receipt),
+                None => self.poll(at, id, STATUS),
+            };
+        }
+        match parse::<TxStatus>(result) {
+            Some(status) if status.state == TxState::Refused => {
+                self.failed(at, gateway, id, status.refusal())
+            }
+            Some(status) if status.state == TxState::Dropped => {
+                self.dropped(at, gateway, *tracked);
+                self.in_flight.remove(&id);
+            }
+            _ => self.poll_later(at, id),
+        }
+    }
+
+    fn executed(&mut self, at: Micros, gateway: GatewayId, id: SendId, receipt: &WireReceipt) {
+        if let Some(send) = self.in_flight.remove(&id) {
+            self.shared.progress.receipts.fetch_add(1, Relaxed);
+            self.received(at, gateway, send.tracked, receipt);
+        }
+    }
+
+    fn dropped(&mut self, at: Micros, gateway: GatewayId, tracked: Tracked) {
+        self.lane.release_nonce(tracked.account, tracked.nonce);
+        self.answer(tracked.id, at, gateway, Outcome::Dropped);
+    }
+
+    /// A gateway that has not seen a reorg yet gives the old receipt again.
+    fn standing_receipt(&self, result: Option<&RawValue>) -> Option<WireReceipt> {
+        parse::<WireReceipt>(result)
+            .filter(|wire| !self.unsettled.is_abandoned(wire.slot(), wire.branch.to()))
     }
 
     fn received(&mut self, at: Micros, gateway: GatewayId, tracked: Tracked, wire: &WireReceipt) {
@@ -268,17 +371,12 @@ impl Session {
         let Some(sought @ Sought { tracked, .. }) = self.seeker.answered(id) else { return };
         if kind == STATUS {
             match parse::<TxStatus>(result).map(|status| status.state) {
-                Some(TxState::Dropped) => {
-                    self.lane.release_nonce(tracked.account, tracked.nonce);
-                    self.answer(id, at, gateway, Outcome::Dropped);
-                }
+                Some(TxState::Dropped) => self.dropped(at, gateway, tracked),
                 _ => self.seeker.missed(at, sought),
             }
             return;
         }
-        // A gateway that has not seen the reorg yet gives the old receipt again.
-        let stands = |wire: &WireReceipt| !self.unsettled.is_abandoned(wire.slot(), wire.branch.to());
-        match parse::<WireReceipt>(result).filter(stands) {
+        match self.standing_receipt(result) {
             Some(receipt) => self.received(at, gateway, tracked, &receipt),
             None => self.seeker.missed(at, sought),
         }
@@ -324,6 +422,11 @@ impl Session {
     fn answer(&mut self, id: SendId, at: Micros, gateway: GatewayId, outcome: Outcome) {
         self.items.push(Item::Answer(Answer { id, at, gateway, outcome }));
     }
+}
+
+fn ask_after(gateways: &Gateways, gateway: GatewayId, tracked: &Tracked, kind: u64) -> bool {
+    let method = if kind == STATUS { "flotilla_getTransactionStatus" } else { "eth_getTransactionReceipt" };
+    gateways.ask(gateway, tracked.id << 2 | kind, method, format_args!(r#""{}""#, tracked.hash))
 }
 
 fn parse<T: DeserializeOwned>(result: Option<&RawValue>) -> Option<T> {

@@ -4,7 +4,7 @@ use super::{
     Shared,
     link::LinkEvent,
     receipts::{SEEK_WINDOW, Seeker, Tracked},
-    session::Session,
+    session::{Method, Session},
     shared::FinalSlot,
 };
 use crate::{
@@ -58,8 +58,26 @@ impl Script {
     fn send(&mut self) -> (u64, Request) {
         let generated = self.session.lane.next().unwrap();
         let nonce = generated.signed.nonce;
-        self.session.send(self.now, generated);
+        self.session.send(self.now, generated, Method::Sync);
         (nonce, self.only(SEND))
+    }
+
+    /// Sends the next transaction as a stock wallet does, and answers with its hash.
+    fn send_plain(&mut self) -> GatewayId {
+        let generated = self.session.lane.next().unwrap();
+        let hash = generated.signed.hash;
+        self.session.send(self.now, generated, Method::Plain);
+        let request = self.only("eth_sendRawTransaction");
+        self.answer(&request, json!(hash));
+        request.gateway
+    }
+
+    /// Answers one round of asking by hash, with no receipt and this status.
+    fn show(&mut self, state: &str, reason: Option<&str>) {
+        let request = self.only("eth_getTransactionReceipt");
+        self.answer(&request, Value::Null);
+        let request = self.only("flotilla_getTransactionStatus");
+        self.answer(&request, json!({"state": state, "chains": [], "revisions": 0, "reason": reason}));
     }
 
     fn requests(&mut self, method: &str) -> Vec<Request> {
@@ -343,4 +361,57 @@ fn a_refused_subscription_to_reorgs_is_asked_for_again() {
     script.answer(&again, json!("0x2"));
     script.session.tend(script.now);
     assert!(script.requests("eth_subscribe").is_empty());
+}
+
+#[test]
+fn a_hash_is_no_outcome_so_its_gateway_is_asked_until_there_is_one() {
+    for outcome in ["receipt", "refused", "dropped"] {
+        let mut script = Script::new();
+        script.send_plain();
+        for state in ["pending", "unknown"] {
+            script.show(state, None);
+            script.wait(SECOND / 20);
+            assert!(!script.session.is_settled());
+        }
+        if outcome == "receipt" {
+            let request = script.only("eth_getTransactionReceipt");
+            script.answer(&request, receipt(1, 0));
+        } else {
+            script.show(outcome, Some("overloaded: execution"));
+        }
+        assert_eq!(script.outcomes(0), ["unknown", outcome]);
+        assert_eq!(script.send().0, u64::from(outcome == "receipt"));
+    }
+}
+
+#[test]
+fn a_gateway_that_gave_a_hash_and_fell_silent_still_owes_the_outcome() {
+    let mut script = Script::new();
+    let holder = script.send_plain();
+    script.show("pending", None);
+    script.hear_only(1 - holder);
+    for gateway in [1 - holder, holder] {
+        let again = script.only(SEND);
+        assert_eq!(again.gateway, gateway);
+        script.fail(&again, -32005, "overloaded: retry in 200 ms");
+        script.deliver(holder, json!({"id": 3, "result": {}}));
+        script.wait(SECOND);
+    }
+    assert_eq!(script.outcomes(0), ["unknown", "unknown", "unknown", "refused"]);
+}
+
+#[test]
+fn a_hash_behind_a_refused_nonce_is_awaited_only_once_that_is_sent_again() {
+    let mut script = Script::new();
+    let (_, first) = script.send();
+    script.send_plain();
+    script.show("pending", None);
+    script.fail(&first, -32005, "overloaded: retry in 200 ms");
+    script.wait(SECOND / 2);
+    assert!(script.session.is_settled() && script.requests("eth_getTransactionReceipt").is_empty());
+    script.wait(SECOND / 2);
+    script.show("pending", None);
+    script.send();
+    script.wait(SECOND / 20);
+    script.show("pending", None);
 }

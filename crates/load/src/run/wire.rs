@@ -128,6 +128,17 @@ pub struct TxStatus {
     pub slot: Option<Slot>,
     pub chains: Vec<u64>,
     pub revisions: u16,
+    pub reason: Option<String>,
+}
+
+impl TxStatus {
+    /// The refusal that a `refused` status stands for. It has no time to retry, so it is not worded as one for load.
+    pub fn refusal(self) -> ReplyError {
+        let reason = self.reason.unwrap_or_default();
+        let message =
+            if Overload::parse(&reason).is_some() { format!("after its hash, {reason}") } else { reason };
+        ReplyError { code: -32000, message, data: Value::Null }
+    }
 }
 
 /// What an error says of one attempt to send.

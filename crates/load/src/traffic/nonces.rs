@@ -27,6 +27,10 @@ impl Nonces {
         self.released.insert((account, nonce));
     }
 
+    pub fn is_any_released_below(&self, account: Account, nonce: u64) -> bool {
+        self.released.range((account, 0)..(account, nonce)).next().is_some()
+    }
+
     pub fn skip_to(&mut self, account: Account, next: u64) {
         while self.take_released(account, next).is_some() {}
         let held = self.next_of(account);
