@@ -8,10 +8,13 @@ use crate::{
     findings::{Tally, report},
     ledger::{FateId, Ledger},
 };
-use alloy_primitives::{TxHash, map::HashMap};
+use alloy_primitives::{
+    TxHash,
+    map::{HashMap, HashSet},
+};
 use flotilla_load::history::{
-    self, Answer, Asked, Class, FaultNote, Finality, Head, InDoubt, Item, Micros, NEVER, Outcome, Overload,
-    Places, Plan, ProbeRead, Query, Reader, Receipt, ReorgNotice, Resend, SendId, Sent, StateRead,
+    self, Answer, Asked, Class, FaultNote, Finality, GatewayId, Head, InDoubt, Item, Micros, NEVER, Outcome,
+    Overload, Places, Plan, ProbeRead, Query, Reader, Receipt, ReorgNotice, Resend, SendId, Sent, StateRead,
     StatusPoll, Wait,
 };
 use flotilla_protocol::{Branch, Chain, ChainSet, Key, Slot};
@@ -86,8 +89,12 @@ pub struct History {
     pub statuses: Vec<(usize, StatusPoll)>,
     pub probes: Vec<(usize, ProbeRead)>,
     pub resends: Vec<(usize, Resend)>,
+    /// The ids of the sends of [`Class::Probe`].
+    pub probe_ids: Vec<(usize, SendId)>,
     /// When each send's client heard of a refusal, in order, even if an earlier attempt in doubt kept it from relying on that.
-    pub refusals: Vec<(u32, Micros)>,
+    pub refusals: Vec<(u32, Micros, GatewayId)>,
+    /// The sends that a gateway was left with, or answered with no outcome. It may have refused them unheard.
+    pub unheard: HashSet<(u32, GatewayId)>,
     /// Each attempt whose client was told that it was dropped, and when.
     pub drops: Vec<(usize, Micros)>,
     /// By attempt.
@@ -158,6 +165,9 @@ impl Loader<'_> {
                     let unrefused = &mut self.history.sends[index].unrefused;
                     *unrefused =
                         unrefused.saturating_add((!matches!(resend.outcome, Outcome::Refused(_))).into());
+                    if matches!(resend.outcome, Outcome::Unknown(_)) {
+                        self.history.unheard.insert((index as u32, resend.asked.gateway));
+                    }
                     self.history.resends.push((index, resend));
                 }
                 _ => {}
@@ -169,7 +179,7 @@ impl Loader<'_> {
     /// Returns its place among the attempts.
     fn add_send(&mut self, sent: &Sent, fate: Option<FateId>) -> usize {
         let (wait, sends) = (Wait::new(sent), &mut self.history.sends);
-        let Sent { hash, signer, home, declared, class, plan, scheduled, sent, .. } = *sent;
+        let Sent { id, hash, signer, home, declared, class, plan, scheduled, sent, .. } = *sent;
         let late = self.history.lateness.entry(sent - sent % SECOND).or_default();
         *late = sent.saturating_sub(scheduled).max(*late);
         let place = match fate {
@@ -199,13 +209,14 @@ impl Loader<'_> {
                 receipted,
             });
         }
+        self.history.probe_ids.extend((class == Class::Probe).then_some((*place as usize, id)));
         let send = &mut sends[*place as usize];
         (send.sent, send.unrefused) = (send.sent.min(sent), send.unrefused.saturating_add(1));
         self.history.attempts.push(Attempt { send: *place, wait });
         self.history.attempts.len() - 1
     }
 
-    fn add_answer(&mut self, attempt: usize, Answer { at, outcome, .. }: Answer) {
+    fn add_answer(&mut self, attempt: usize, Answer { at, gateway, outcome, .. }: Answer) {
         let Self { history, ledger, tally, .. } = self;
         let Attempt { send: index, wait } = &mut history.attempts[attempt];
         let is_first = !wait.answered;
@@ -227,7 +238,9 @@ impl Loader<'_> {
         if matches!(&outcome, Outcome::Refused(_))
             || matches!(&outcome, Outcome::Unknown(cause) if cause.starts_with("overloaded"))
         {
-            history.refusals.push((index as u32, at));
+            history.refusals.push((index as u32, at, gateway));
+        } else if matches!(outcome, Outcome::Unknown(_)) {
+            history.unheard.insert((index as u32, gateway));
         }
         // A definite refusal of that kind is `refused-executed`.
         if matches!(outcome, Outcome::Unknown(_)) && outcome.says_nonce_is_used() && send.fate().is_some() {
@@ -309,6 +322,7 @@ impl History {
         let this = &mut loader.history;
         this.complete = ended >= generators;
         this.refusals.par_sort_unstable();
+        this.statuses.par_sort_unstable_by_key(|(send, status)| (*send, status.asked.end));
         this.changed.par_sort_unstable_by_key(|received| (received.send, received.at));
         this.last_slot = this.heads.iter().map(|head| head.sealed).fold(this.last_slot, Slot::max);
         loader.check_all_were_sent();

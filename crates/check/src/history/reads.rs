@@ -1,4 +1,4 @@
-//! Each read against the states that it could have seen: promises 2, 3, 5 and 15.
+//! Each read against the states that it could have seen: promises 3, 5 and 15.
 //!
 //! A read at `latest` must match a point no earlier than the last receipt given before it started, and
 //! before the first transaction sent after it ended. A read at `finalized` is bounded in the same way by
@@ -7,7 +7,6 @@
 use super::{
     Case,
     clock::{Clock, Floor},
-    index::Send,
     index::key_of,
     reorgs::Forks,
 };
@@ -34,8 +33,6 @@ struct Window {
 
 pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks) {
     let Case { history, ledger, tally, .. } = case;
-    check_probes_are_whole(case, forks);
-
     let probes =
         history.probes.iter().map(|(send, probe)| Read::Probe(case.fate(&history.sends[*send]), probe));
     let reads = history.reads.iter().map(Read::State).chain(probes);
@@ -73,51 +70,6 @@ pub fn check(case: Case<'_>, clock: &Clock, forks: &Forks) {
             "the values of {unjudged} reads that may be of an abandoned branch or an unfinal slot"
         ));
     }
-}
-
-fn check_probes_are_whole(case: Case<'_>, forks: &Forks) {
-    let Case { history, tally, .. } = case;
-    let mut excused = 0;
-    for (send, probe) in &history.probes {
-        let Send { hash, declared, .. } = &history.sends[*send];
-        let (is_torn, is_half) =
-            (!probe.total.is_zero(), !probe.marked.is_empty() && probe.marked != *declared);
-        if (is_torn || is_half) && may_see_a_planted_half(case, forks, probe) {
-            excused += 1;
-            continue;
-        }
-        if is_torn {
-            report!(tally, TornSnapshot, "{probe:?}");
-        }
-        if is_half {
-            report!(tally, HalfApplied, "{hash} writes {declared:?}, and shows on {:?}", probe.marked);
-        }
-    }
-    if excused > 0 {
-        tally.skip(format!("{excused} probes that saw half a call while a builder's planted fault stood"));
-    }
-}
-
-/// A builder that is told to publish half a call may pick a probe. That shows in state that is not final, until the
-/// next reorg. An operator's reorg that began first, and that clients had yet to see, does not count as that.
-fn may_see_a_planted_half(case: Case<'_>, forks: &Forks, ProbeRead { asked, level, .. }: &ProbeRead) -> bool {
-    let planted =
-        case.history.faults.iter().filter(|fault| fault.kind == "half_call" && fault.start <= asked.end);
-    let next_fork = |time| forks.still_to_come(time).next().map(|fork| fork.slot);
-    let mut ending = planted.flat_map(|lie| {
-        let mut reorgs = case.history.faults.iter().filter(|fault| fault.kind == "reorg");
-        let is_raced =
-            reorgs.any(|reorg| reorg.start <= lie.start && next_fork(reorg.start) == next_fork(lie.start));
-        forks.still_to_come(lie.start).take(1 + usize::from(is_raced))
-    });
-    ending.any(|fork| {
-        let is_abandoned = match *level {
-            Level::Latest => true,
-            Level::Slot(slot) => slot > fork.slot,
-            Level::Finalized => false,
-        };
-        is_abandoned && asked.start <= fork.known_by
-    })
 }
 
 impl Read<'_> {

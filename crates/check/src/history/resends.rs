@@ -1,6 +1,6 @@
 //! What gateways answered when they were sent a transaction that they knew. Promises 7 and 8.
 
-use super::{Case, SECOND, index::History};
+use super::{Case, SECOND, index::History, reorgs::Forks};
 use crate::findings::report;
 use flotilla_load::history::{Asked, Micros, Outcome, Resend, TxState};
 
@@ -9,7 +9,7 @@ const IN_FLIGHT: Micros = SECOND / 10;
 /// Two answers that arrive this close together come from one decision.
 const TOGETHER: Micros = SECOND / 50;
 
-pub fn check(case: Case<'_>) {
+pub fn check(case: Case<'_>, forks: &Forks) {
     let Case { history, ledger, tally, .. } = case;
     for (index, Resend { asked, known_as, outcome, .. }) in &history.resends {
         let send = &history.sends[*index];
@@ -36,16 +36,43 @@ pub fn check(case: Case<'_>) {
                     "{hash}, sent again, was given {receipt:?}, and ends as {fate:?}"
                 );
             }
+            Outcome::Receipt(receipt)
+                if ledger
+                    .block_hash(send.home, receipt.slot)
+                    .is_some_and(|last| last != receipt.block_hash)
+                    && !forks.still_to_come(asked.start).any(|fork| fork.slot < receipt.slot) =>
+            {
+                report!(
+                    tally,
+                    ReceiptChanged,
+                    "{hash}, sent again, was given {receipt:?}, which was already revoked"
+                );
+            }
             _ => {}
         }
     }
     tally.compared("resends", history.resends.len());
 }
 
-/// A resend that waited, and then got the same refusal as the first send, had found the transaction pending.
+/// Whether the copy that the gateway had shown as pending may have been refused before the resend came. A resend that
+/// waited, and then got the same refusal as the first send, had found the transaction pending.
 fn was_refused_before(history: &History, send: u32, resend: &Asked) -> bool {
     let heard_by = (resend.start + IN_FLIGHT).max(resend.end + TOGETHER);
-    let earlier = &history.refusals[..history.refusals.partition_point(|it| *it <= (send, heard_by))];
     let given_before = (resend.start + IN_FLIGHT).max(resend.end.saturating_sub(TOGETHER));
-    earlier.last().is_some_and(|&(refused, at)| refused == send && at <= given_before)
+    let heard = &history.refusals[..history.refusals.partition_point(|it| (it.0, it.1) <= (send, heard_by))];
+    let mut newest_first = heard.iter().rev().take_while(|(refused, ..)| *refused == send).peekable();
+    let shown = last_shown(history, send as usize, resend);
+    newest_first.peek().is_some_and(|(_, at, _)| *at <= given_before)
+        && (newest_first.any(|&(_, at, gateway)| gateway == resend.gateway && shown <= at)
+            || history.unheard.contains(&(send, resend.gateway)))
+}
+
+/// When the gateway was last asked for the status before this resend. Older histories need not have that.
+fn last_shown(history: &History, send: usize, resend: &Asked) -> Micros {
+    let end =
+        history.statuses.partition_point(|(of, status)| (*of, status.asked.end) <= (send, resend.start));
+    let earlier = history.statuses[..end].iter().rev().take_while(|(of, _)| *of == send);
+    let mut shown =
+        earlier.filter(|(_, it)| it.asked.gateway == resend.gateway && it.state == TxState::Pending);
+    shown.next().map_or(0, |(_, status)| status.asked.start)
 }

@@ -112,60 +112,6 @@ fn a_probe_that_sees_half_or_a_torn_sum() {
 }
 
 #[test]
-fn only_unfinal_state_may_show_a_planted_half_call_and_only_until_its_reorg() {
-    let tear = |run: &mut Run, level| {
-        run.probe(0, ChainSet::first(2), 5);
-        let Some(Item::Probe(probe)) = run.items.last_mut() else { unreachable!() };
-        probe.level = level;
-    };
-    // The read comes before the fault, before the reorg, or after both.
-    let judge = |kind, moment, level| {
-        then(|run| {
-            run.seal(1);
-            let fork = run.network.clone();
-            let (plant, undo) =
-                (|run: &mut Run| run.fault(kind, "builder"), |run: &mut Run| run.reorg(fork.clone()));
-            let read = |run: &mut Run| tear(run, level);
-            let mut steps: Vec<&dyn Fn(&mut Run)> = vec![&plant, &undo];
-            steps.insert(moment, &read);
-            steps.into_iter().for_each(|step| step(run));
-        })
-    };
-    assert_finds(&judge("half_call", 1, Level::Latest), &[]);
-    for (kind, moment, level) in [
-        ("half_call", 0, Level::Latest),
-        ("half_call", 2, Level::Latest),
-        ("half_call", 1, Level::Finalized),
-        ("half_call", 1, Level::Slot(7)),
-        ("wrong_write", 1, Level::Latest),
-    ] {
-        assert_finds(&judge(kind, moment, level), &[TornSnapshot]);
-    }
-}
-
-#[test]
-fn a_reorg_that_began_before_a_planted_half_call_does_not_end_it() {
-    // The call is planted before the first reorg, or before clients have seen that.
-    let judge = |is_raced: bool| {
-        then(|run| {
-            run.seal(1);
-            let fork = run.network.clone();
-            if is_raced {
-                run.fault("reorg", "");
-            }
-            run.fault("half_call", "builder");
-            run.reorg(fork);
-            run.seal(1);
-            let fork = run.network.clone();
-            run.probe(0, ChainSet::first(2), 5);
-            run.reorg(fork);
-        })
-    };
-    assert_finds(&judge(true), &[]);
-    assert_finds(&judge(false), &[TornSnapshot]);
-}
-
-#[test]
 fn a_value_that_the_key_did_not_hold() {
     assert_finds(&then(|run| run.read(Level::Latest, 9)), &[WrongRead]);
     assert_finds(&then(|run| run.read(Level::Slot(7), 3)), &[WrongRead]);
@@ -448,20 +394,6 @@ fn time_that_runs_backwards_is_counted_apart() {
         run.read(Level::Latest, 4);
     };
     assert_finds(&then(seen_and_then_unseen), &[StaleRead]);
-}
-
-#[test]
-#[should_panic(expected = "K60:")]
-fn known_k60_one_planted_half_call_excuses_only_one_torn_probe() {
-    let findings = then(|run| {
-        run.seal(1);
-        let fork = run.network.clone();
-        run.fault("half_call", "builder");
-        // Both were whole before the fault.
-        [0, 3].into_iter().for_each(|id| run.probe(id, ChainSet::first(1), 0));
-        run.reorg(fork);
-    });
-    assert!(findings.found.contains_key(&HalfApplied), "K60: {findings}");
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod histories;
 mod network;
 mod outcomes;
 mod overload;
+mod probes;
 mod programs;
 mod records;
 mod run;

@@ -216,3 +216,46 @@ fn a_resend_that_shared_a_pending_transactions_refusal_is_not_excused_by_any() {
         assert_finds(&run.judge(), if is_shared { &[KnownRefused] } else { &[] });
     }
 }
+
+#[test]
+fn a_resends_refusal_is_excused_only_by_that_gateways_own_since_it_showed_the_status() {
+    for (gateway, is_since, expected) in
+        [(0, true, &[][..]), (1, true, &[KnownRefused]), (0, false, &[KnownRefused])]
+    {
+        let mut run = Run::new();
+        let (id, transaction) = run.send(0, Cross);
+        if is_since {
+            run.status(id, TxState::Pending, None);
+        }
+        let (at, outcome) = (run.tick(), Outcome::Unknown(OVERLOADED.into()));
+        run.items.push(Item::Answer(Answer { id, at, gateway, outcome }));
+        if !is_since {
+            run.status(id, TxState::Pending, None);
+        }
+        resend(&mut run, id, TxState::Pending, Outcome::Refused(OVERLOADED.into()));
+        let receipt = run.execute(&transaction);
+        run.answer(id, receipt);
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
+fn a_resend_that_is_given_a_receipt_which_a_reorg_had_already_revoked() {
+    for (is_after, expected) in [(false, &[][..]), (true, &[ReceiptChanged])] {
+        let mut run = Run::new();
+        let fork = run.network.clone();
+        let (id, transaction) = run.send(0, Cross);
+        let old = run.execute(&transaction);
+        run.answer(id, old.clone());
+        resend(&mut run, id, TxState::Executed, old.clone());
+        run.reorg(fork);
+        if is_after {
+            resend(&mut run, id, TxState::Revoked, old);
+        }
+        run.network.revisions = 1;
+        run.answer(id, Outcome::Revoked);
+        let new = run.execute(&transaction);
+        run.answer(id, new);
+        assert_finds(&run.judge(), expected);
+    }
+}

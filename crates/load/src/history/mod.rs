@@ -318,6 +318,11 @@ pub struct ProbeRead {
     pub total: U256,
 }
 
+/// What a probe writes, and the amount that it moves. It differs between runs, which may share a cluster.
+pub fn probe_mark(origin_unix_us: u64, id: SendId) -> U256 {
+    U256::from(origin_unix_us) << 64 | U256::from(id)
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FaultNote {
     /// As in the workload file: `kill`, `pause`, `reorg` and so on.

@@ -35,7 +35,8 @@ pub fn sample(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
             }
             Err(failure) => Outcome::Unknown(failure.to_string()),
         };
-        observer.record(vec![Item::Resend(Resend { asked, id, known_as: status.state, outcome })])?;
+        let resend = Resend { asked, id, known_as: status.state, outcome };
+        observer.record(vec![Item::Status(status), Item::Resend(resend)])?;
     }
     observer.flush()
 }

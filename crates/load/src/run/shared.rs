@@ -115,9 +115,8 @@ impl Shared {
         1 << 56 | u64::from(self.header.generator) << 40 | self.extra_sends.fetch_add(1, Relaxed)
     }
 
-    /// What a probe writes. It differs between runs, which may share a cluster.
     pub fn probe_mark(&self, id: SendId) -> U256 {
-        U256::from(self.header.origin_unix_us) << 64 | U256::from(id)
+        crate::history::probe_mark(self.header.origin_unix_us, id)
     }
 
     pub(super) fn faults_are_over(&self) {

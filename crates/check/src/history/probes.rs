@@ -1,0 +1,131 @@
+//! Whether every probe was seen whole. Promises 2 and 5.
+//!
+//! A builder that is told to publish half a call empties one chain's part of one frame, which may hold probes. Only that
+//! is excused, and only in state that is not final, until the reorg that follows.
+
+use super::{
+    Case,
+    index::Send,
+    reorgs::{Fork, Forks},
+};
+use crate::findings::report;
+use alloy_primitives::U256;
+use flotilla_load::history::{FaultNote, Level, Micros, Plan, ProbeRead, probe_mark};
+use flotilla_protocol::Chain;
+
+/// A probe's read that saw half of it, or a sum that is not zero, with the index of its send.
+type Tear<'a> = &'a (usize, ProbeRead);
+
+pub fn check(case: Case<'_>, forks: &Forks) {
+    let Case { history, tally, .. } = case;
+    let is_tear = |tear: &Tear<'_>| is_half(case, tear) || !tear.1.total.is_zero();
+    let mut tears: Vec<Tear<'_>> = history.probes.iter().filter(is_tear).collect();
+    tears.sort_by_key(|(_, probe)| probe.asked.end);
+    let seen = tears.len();
+    for lie in history.faults.iter().filter(|fault| fault.kind == "half_call") {
+        let frames =
+            possible_ends(case, forks, lie).filter_map(|fork| FaultyFrame::new(case, lie, fork, &tears));
+        let unexplained =
+            frames.map(|frame| Vec::from_iter(tears.iter().copied().filter(|tear| !frame.explains(tear))));
+        tears = unexplained.min_by_key(Vec::len).unwrap_or(tears);
+    }
+    for tear @ (send, probe) in &tears {
+        let Send { hash, declared, .. } = &history.sends[*send];
+        if !probe.total.is_zero() {
+            report!(tally, TornSnapshot, "{probe:?}");
+        }
+        if is_half(case, tear) {
+            report!(tally, HalfApplied, "{hash} writes {declared:?}, and shows on {:?}", probe.marked);
+        }
+    }
+    if let excused @ 1.. = seen - tears.len() {
+        tally.skip(format!("{excused} probes that saw half a call while a builder's planted fault stood"));
+    }
+}
+
+fn is_half(case: Case<'_>, (send, probe): Tear<'_>) -> bool {
+    !probe.marked.is_empty() && probe.marked != case.history.sends[*send].declared
+}
+
+/// The chain that a probe lacks, if it shows on exactly all its others.
+fn lacking_chain(case: Case<'_>, (send, probe): Tear<'_>) -> Option<Chain> {
+    let declared = case.history.sends[*send].declared;
+    declared.iter().find(|lacking| declared.iter().filter(|chain| chain != lacking).eq(probe.marked.iter()))
+}
+
+/// The next reorg. An operator's that began first, and that clients had yet to see, may have come before the frame.
+fn possible_ends<'a>(
+    case: Case<'_>,
+    forks: &'a Forks,
+    lie: &FaultNote,
+) -> impl Iterator<Item = &'a Fork> + use<'a> {
+    let next_fork = |time| forks.still_to_come(time).next().map(|fork| fork.slot);
+    let mut reorgs = case.history.faults.iter().filter(|fault| fault.kind == "reorg");
+    let is_raced =
+        reorgs.any(|reorg| reorg.start <= lie.start && next_fork(reorg.start) == next_fork(lie.start));
+    forks.still_to_come(lie.start).take(1 + usize::from(is_raced))
+}
+
+/// What the history shows of the frame that a `half_call` hit, if this fork abandoned it.
+struct FaultyFrame<'a> {
+    case: Case<'a>,
+    lie: &'a FaultNote,
+    fork: &'a Fork,
+    first_seen: Micros,
+    /// The chain whose part is empty, if a read shows which.
+    chain: Option<Chain>,
+}
+
+impl<'a> FaultyFrame<'a> {
+    /// `None` if no read can have seen it. The tears are in order.
+    fn new(case: Case<'a>, lie: &'a FaultNote, fork: &'a Fork, tears: &[Tear<'_>]) -> Option<Self> {
+        let frame = Self { case, lie, fork, first_seen: 0, chain: None };
+        let mut sightings = tears.iter().filter(|(_, probe)| frame.is_visible_to(probe)).peekable();
+        let first_seen = sightings.peek()?.1.asked.end;
+        Some(Self { first_seen, chain: sightings.find_map(|tear| lacking_chain(case, tear)), ..frame })
+    }
+
+    fn is_visible_to(&self, ProbeRead { asked, level, .. }: &ProbeRead) -> bool {
+        let is_abandoned = match *level {
+            Level::Latest => true,
+            Level::Slot(slot) => slot > self.fork.slot,
+            Level::Finalized => false,
+        };
+        is_abandoned && self.lie.start <= asked.end && asked.start <= self.fork.known_by
+    }
+
+    fn explains(&self, tear @ (send, probe): Tear<'_>) -> bool {
+        let is_own_half =
+            || self.chain.is_some() && lacking_chain(self.case, tear) == self.chain && self.may_hold(*send);
+        self.is_visible_to(probe)
+            && (!is_half(self.case, tear) || is_own_half())
+            && (probe.total.is_zero() || self.may_lose(probe.total.wrapping_neg()))
+    }
+
+    /// Whether this probe can have called the emptied chain in this frame.
+    fn may_hold(&self, index: usize) -> bool {
+        let (Case { history, ledger, .. }, send) = (self.case, &self.case.history.sends[index]);
+        let is_new = history.first_receipt(index).is_none_or(|at| self.lie.start <= at);
+        // One that had a receipt before the fault is there only by a redo, and then lost two.
+        let was_abandoned = self.case.fate(send).is_none_or(|fate| {
+            self.fork.point <= fate.before && (is_new || ledger.revisions(&send.hash, fate) >= 2)
+        });
+        was_abandoned
+            && send.plan == Plan::Succeed
+            && send.sent <= self.first_seen
+            && self.chain.is_none_or(|chain| chain != send.home && send.declared.contains(chain))
+    }
+
+    /// Each probe moves its mark to each far chain. So this lies between the least and the most that some number can.
+    fn may_lose(&self, amount: U256) -> bool {
+        let history = self.case.history;
+        let held = history.probe_ids.iter().filter(|(send, _)| self.may_hold(*send));
+        let mut marks: Vec<_> = held.map(|(_, id)| probe_mark(history.origin_unix_us, *id)).collect();
+        marks.sort_unstable();
+        let (mut least, mut most) = (U256::ZERO, U256::ZERO);
+        marks.iter().zip(marks.iter().rev()).any(|(small, large)| {
+            (least, most) = (least + small, most + large);
+            (least..=most).contains(&amount)
+        })
+    }
+}
