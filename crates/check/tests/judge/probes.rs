@@ -6,7 +6,7 @@ use flotilla_check::{Findings, Violation::*};
 use flotilla_load::history::{Class::Probe, *};
 use flotilla_protocol::{ChainSet, Transaction};
 
-/// Probe 0 is in slot 1, which stays. Probe 1 is in slot 2, and had its receipt before the fault.
+/// Probe 0 is in slot 1, which is final. Probe 1 is in slot 7, and had its receipt before the fault.
 const KEPT: SendId = 0;
 const EARLIER: SendId = 1;
 /// These are sent before the first tear, and run after the fault.
@@ -34,11 +34,11 @@ fn around(kind: &str, moment: Moment, read: impl Fn(&mut Run)) -> Findings {
     let read_at = |run: &mut Run, now| (now == moment).then(|| read(run));
     let mut run = Run::new();
     run.transact(0, Probe);
-    run.seal(1);
+    run.seal(6);
     let fork = run.network.clone();
     let mut revoked = vec![run.transact(1, Probe), run.send(2, Probe), run.send(3, Probe)];
     read_at(&mut run, Moment::BeforeTheFault);
-    run.fault(kind, "builder");
+    run.fault(kind, "");
     for (id, transaction) in &mut revoked[1..] {
         let receipt = run.execute(transaction);
         run.answer(*id, receipt);
@@ -65,7 +65,7 @@ fn only_unfinal_state_may_show_a_planted_half_call_and_only_until_its_reorg() {
         ("half_call", Moment::BeforeTheFault, Level::Latest),
         ("half_call", Moment::AfterTheReorg, Level::Latest),
         ("half_call", Moment::During, Level::Finalized),
-        ("half_call", Moment::During, Level::Slot(1)),
+        ("half_call", Moment::During, Level::Slot(6)),
         ("wrong_write", Moment::During, Level::Latest),
     ] {
         assert_finds(&judge(kind, moment, level), &[TornSnapshot]);
@@ -109,7 +109,7 @@ fn a_reorg_that_began_before_a_planted_half_call_does_not_end_it_but_one_frame_i
         if is_raced {
             run.fault("reorg", "");
         }
-        run.fault("half_call", "builder");
+        run.fault("half_call", "");
         let (id, _) = run.send(1, Probe);
         if tears_both {
             see(&mut run, Level::Latest, id, &[1], &[]);

@@ -13,6 +13,7 @@ mod missed_restore;
 mod operations;
 mod procedures;
 mod recovery;
+mod resends;
 mod restore;
 mod segments;
 mod sending;

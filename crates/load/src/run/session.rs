@@ -16,7 +16,7 @@ use crate::{
         Answer, Asked, GatewayId, HASH_ONLY, HEAVY_GAS, InDoubt, Item, Micros, Outcome, ReorgNotice, SendId,
         TxState,
     },
-    traffic::{Generated, Lane},
+    traffic::{Account, Generated, Lane},
 };
 use alloy_primitives::{Bytes, TxHash, hex, map::HashMap};
 use serde::de::DeserializeOwned;
@@ -112,6 +112,11 @@ impl Session {
         self.in_flight.values().all(|send| send.waits_behind_a_gap(&self.lane))
             && self.unsettled.is_empty()
             && self.seeker.is_empty()
+    }
+
+    /// Whether a send of this account has no outcome yet. It looks at every send in flight.
+    pub fn awaits(&self, account: Account) -> bool {
+        self.in_flight.values().any(|send| send.tracked.account == account)
     }
 
     pub fn send(

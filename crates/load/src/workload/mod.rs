@@ -26,6 +26,10 @@ pub struct Workload {
     pub users: u32,
     /// Cold keys on each chain. Omitted: enough that `cold_share` never touches one twice.
     pub cold_keys: Option<u64>,
+    /// Plain sends may follow one of their sender's that has no outcome yet. That also judges early nonces, but under
+    /// overload their outcomes are known to be late (journal/bugs/N270-deferred-past-the-limit.md).
+    #[serde(default)]
+    pub early_plain_sends: bool,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
     #[serde(default, rename = "fault")]
