@@ -402,3 +402,13 @@ fn a_send_that_has_its_hash_is_refused_at_the_last_deadline() {
     pending.refused(1, hash(0), Overload::ShardUnavailable.retry_in(Duration::ZERO), due);
     assert!(pending.refusal(&hash(0)).is_some(), "its wait starts again");
 }
+
+#[test]
+#[should_panic(expected = "N270:")]
+fn known_n270_a_send_that_has_its_hash_ends_at_its_first_deadline() {
+    let ((mut pending, _), sent) = (forwarded(1), Instant::now());
+    pending.acknowledge(&hash(0), sent);
+    let due = sent + flotilla_lanes::Tuning::default().calm.deadline;
+    pending.refused(1, hash(0), Overload::Execution.retry_in(Duration::ZERO), due);
+    assert!(pending.refusal(&hash(0)).is_some(), "N270: it gets a second deadline, which ends after 1 s");
+}
