@@ -254,3 +254,6 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N288: accounts after an `--alloc` file's first JSON value were dropped](N288-trailing-json.md)
 - [N289: two `revoke` commands at once shut out two voters of three](N289-two-revocations.md)
 - [N296 and N297: `restore` gave up final records that a damaged chain disk had whole](N296-head-gone-back.md)
+- [K60, K61 and K62: `check` excused too much (fixed in part)](K60-excuses-in-check.md)
+- [N270: a send that has its hash can be deferred past 1 s (open)](N270-deferred-past-the-limit.md)
+- [N271: `check` never judged a stock wallet's send](N271-plain-sends-unjudged.md)
