@@ -50,8 +50,8 @@ pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> 
     let refusal = match failure {
         _ if (method, known) == (Method::Plain, Known::Executed) => return RpcError::AlreadyKnown,
         Failure::Unknown(cause) => return unknown(&cause),
-        // The gateway held it when this copy came, so only the first is told of a missed deadline.
-        Failure::JoinedRefused(refusal @ Refusal::Overloaded { .. }) => {
+        // The gateway held it when this copy came, so only the first is told that a wait ran out.
+        Failure::JoinedRefused(refusal @ (Refusal::Overloaded { .. } | Refusal::NonceTooHigh { .. })) => {
             return unknown(&format!("it was already pending, and that send was refused: {refusal}"));
         }
         Failure::JoinedRefused(refusal) => refusal.into(),
@@ -85,13 +85,18 @@ mod tests {
             (Overload::NoBuilder.retry_in(Duration::ZERO), Refusal::NonceTooHigh { expected: 0, got: 1 });
         let refused = |refusal: &Refusal| Failure::Refused(refusal.clone().into());
         // For a gateway that knows nothing, an earlier send, a revoked receipt and a standing one.
-        let table: [(&dyn Fn() -> Failure, _, _); 7] = [
+        let table: [(&dyn Fn() -> Failure, _, _); 8] = [
             (&|| refused(&load), [-32005, 4, 4, KNOWN], [-32005, 4, 4, 4]),
             (&|| Failure::Refused(RpcError::NotReady(TxHash::ZERO)), [5, 4, 4, KNOWN], [5, 4, 4, 4]),
             (&|| refused(&Refusal::NonceTaken), [-32000, -32000, 4, KNOWN], [-32000, -32000, 4, 4]),
             (&|| refused(&gap), [-32000, -32000, 4, KNOWN], [6, 6, 4, 4]),
             (&|| Failure::JoinedRefused(load.clone()), [4, 4, 4, KNOWN], [4; 4]),
-            (&|| Failure::JoinedRefused(gap.clone()), [-32000, -32000, 4, KNOWN], [6, 6, 4, 4]),
+            (&|| Failure::JoinedRefused(gap.clone()), [4, 4, 4, KNOWN], [4; 4]),
+            (
+                &|| Failure::JoinedRefused(Refusal::NonceTaken),
+                [-32000, -32000, 4, KNOWN],
+                [-32000, -32000, 4, 4],
+            ),
             (&|| Failure::Unknown("no full gateway answers".into()), [4, 4, 4, KNOWN], [4; 4]),
         ];
         for (failure, plain, sync) in table {
