@@ -13,9 +13,9 @@ use alloy_primitives::{
     map::{HashMap, HashSet},
 };
 use flotilla_load::history::{
-    self, Answer, Asked, Class, FaultNote, Finality, GatewayId, Head, InDoubt, Item, Micros, NEVER, Outcome,
-    Overload, Places, Plan, ProbeRead, Query, Reader, Receipt, ReorgNotice, Resend, SendId, Sent, StateRead,
-    StatusPoll, Wait,
+    self, Answer, Asked, Class, FaultNote, Finality, GatewayId, Head, InDoubt, Item, Lapse, Micros, NEVER,
+    Outcome, Overload, Places, Plan, ProbeRead, Query, Reader, Receipt, ReorgNotice, Resend, SendId, Sent,
+    StateRead, StatusPoll, Wait,
 };
 use flotilla_protocol::{Branch, Chain, ChainSet, Key, Slot};
 use rayon::prelude::*;
@@ -82,6 +82,7 @@ pub struct History {
     pub unvouched: Vec<FateId>,
     pub heads: Vec<Head>,
     pub finalities: Vec<Finality>,
+    pub lapses: Vec<Lapse>,
     pub reorgs: Vec<ReorgNotice>,
     /// Those that the notices named.
     pub branches: Vec<Branch>,
@@ -143,6 +144,7 @@ impl Loader<'_> {
             Item::Finality(finality) => self.history.finalities.push(finality),
             Item::Reorg(notice) => self.history.reorgs.push(notice),
             Item::Branch(branch) => self.history.branches.push(branch),
+            Item::Lapse(lapse) => self.history.lapses.push(lapse),
             Item::Read(read) => self.history.reads.push(read),
             Item::Fault(fault) => self.history.faults.push(fault),
             Item::End { .. } => ended = true,
@@ -370,7 +372,9 @@ fn widen(mut item: Item, error: Micros) -> Item {
     let later = |time: &mut Micros| *time = time.saturating_add(error);
     match &mut item {
         Item::Sent(Sent { sent: start, .. }) => earlier(start),
-        Item::Answer(Answer { at: end, .. }) | Item::Reorg(ReorgNotice { at: end, .. }) => later(end),
+        Item::Answer(Answer { at: end, .. })
+        | Item::Lapse(Lapse { at: end, .. })
+        | Item::Reorg(ReorgNotice { at: end, .. }) => later(end),
         Item::Head(Head { asked: Asked { start, end, .. }, .. })
         | Item::Finality(Finality { asked: Asked { start, end, .. }, .. })
         | Item::Status(StatusPoll { asked: Asked { start, end, .. }, .. })

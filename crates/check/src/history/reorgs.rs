@@ -1,11 +1,12 @@
 //! The reorgs that the final records show, and whether the history accounts for them.
 
 use super::{
-    Case,
+    Case, History,
     clock::{Clock, Floor},
+    service::WINDOW,
 };
 use crate::{findings::report, ledger::Point};
-use flotilla_load::history::Micros;
+use flotilla_load::history::{GatewayId, Lapse, Micros};
 use flotilla_protocol::{Branch, Slot};
 use std::collections::BTreeSet;
 
@@ -59,7 +60,7 @@ impl Forks {
                     "branch {branch} forks at slot {slot}; {caused} reorgs were caused"
                 );
             }
-            if !history.reorgs.iter().any(|notice| notice.fork == slot) {
+            if !history.reorgs.iter().any(|notice| notice.fork == slot) && !began_in_lapses(history, branch) {
                 report!(tally, RevocationHidden, "no subscriber heard of the reorg back to slot {slot}");
             }
         }
@@ -82,4 +83,18 @@ fn reorgs_through(branches: impl Iterator<Item = Branch> + Clone, mut vouches: u
         if is_vouch { 1 } else { rise }
     });
     reorgs.sum()
+}
+
+/// Whether faults had cut every gateway's subscription when this branch began, and each new socket then showed it.
+fn began_in_lapses(history: &History, branch: Branch) -> bool {
+    let covers = |lapse: &&Lapse| {
+        let mut causes = history.faults.iter().filter(|fault| !fault.reorgs);
+        lapse.before < branch
+            && branch <= lapse.after
+            && causes.any(|fault| {
+                fault.start <= lapse.at && fault.undone.is_none_or(|undone| lapse.at < undone + WINDOW)
+            })
+    };
+    let cut: BTreeSet<GatewayId> = history.lapses.iter().filter(covers).map(|lapse| lapse.gateway).collect();
+    !cut.is_empty() && history.heads.iter().all(|head| cut.contains(&head.asked.gateway))
 }

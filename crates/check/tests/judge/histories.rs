@@ -215,6 +215,31 @@ fn a_reorg_that_nobody_caused_or_heard_of() {
 }
 
 #[test]
+fn a_reorg_needs_no_notice_only_if_faults_had_cut_every_subscription() {
+    let hidden = &[RevocationHidden][..];
+    for (is_killed, lapses, expected) in [
+        (true, &[(0, 0, 1), (1, 0, 1)][..], &[][..]),
+        (false, &[(0, 0, 1), (1, 0, 1)], hidden),
+        (true, &[(0, 0, 1)], hidden),
+        (true, &[(0, 0, 1), (1, 1, 1)], hidden),
+        (true, &[(0, 0, 1), (1, 0, 0)], hidden),
+    ] {
+        let mut run = eventful_run();
+        run.items.retain(|item| !matches!(item, Item::Reorg(_)));
+        run.head();
+        let Some(Item::Head(head)) = run.items.last_mut() else { unreachable!() };
+        head.asked.gateway = 1;
+        let at = head.asked.end + SECOND;
+        if is_killed {
+            run.kill("gateway", SECOND);
+        }
+        let lapse = |&(gateway, before, after)| Item::Lapse(Lapse { gateway, at, before, after });
+        run.items.extend(lapses.iter().map(lapse));
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
 fn a_revoked_transaction_that_vanishes_or_hides_its_past() {
     for (redone, dropped, expected) in
         [(true, false, &[RevocationHidden][..]), (false, false, &[RevocationHidden]), (false, true, &[])]

@@ -72,6 +72,7 @@ pub enum Item {
     /// A reorg's notice named this as the branch that it began.
     Branch(Branch),
     InDoubt(InDoubt),
+    Lapse(Lapse),
 }
 
 pub const HEAVY_GAS: u64 = 1_000_000;
@@ -251,6 +252,16 @@ pub struct ReorgNotice {
     /// The newest slot that stays.
     pub fork: Slot,
     pub dropped: Vec<RecordHash>,
+}
+
+/// A subscription to reorgs was lost with its socket, and later made again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lapse {
+    pub gateway: GatewayId,
+    pub at: Micros,
+    /// The last branch that the old socket showed, and the first that the new one did once subscribed.
+    pub before: Branch,
+    pub after: Branch,
 }
 
 /// An answer to `flotilla_getTransactionStatus`.

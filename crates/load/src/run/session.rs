@@ -3,13 +3,17 @@
 //! An attempt with an unknown end is sent again, as the same bytes. A refusal is definite only once every gateway that
 //! had the transaction has refused it, and never if an attempt was lost with its connection.
 
+mod subscription;
+
 use super::{
     Shared,
     attempts::{Attempts, Owes},
     gateways::Gateways,
     link::LinkEvent,
     receipts::{Seeker, Sought, Tracked, Unsettled},
-    wire::{Answered, Receipted, ReorgEvent, Reply, ReplyError, TxStatus, WireReceipt, refusal_or_doubt},
+    wire::{
+        Answered, Receipted, ReorgEvent, Reply, ReplyError, Status, TxStatus, WireReceipt, refusal_or_doubt,
+    },
 };
 use crate::{
     history::{
@@ -25,6 +29,7 @@ use std::{
     collections::VecDeque,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
+use subscription::Subscription;
 
 /// Past this many unanswered sends, a lane records further ones as unanswered without sending them.
 const MAX_IN_FLIGHT: usize = 1 << 20;
@@ -88,6 +93,8 @@ pub struct Session {
     records_reorgs: bool,
     /// The connected gateways that refused the subscription to reorgs, as one does while it cannot reach the log.
     unsubscribed: Vec<GatewayId>,
+    /// By gateway.
+    subscriptions: Vec<Subscription>,
 }
 
 impl Session {
@@ -95,6 +102,7 @@ impl Session {
         Self {
             lane,
             items: Vec::new(),
+            subscriptions: vec![Subscription::default(); shared.header.gateways.len()],
             gateways: Gateways::new(shared.header.gateways.len()),
             shared,
             in_flight: HashMap::default(),
@@ -214,6 +222,7 @@ impl Session {
             }
             LinkEvent::Down => {
                 self.gateways.set_link(gateway, None);
+                self.subscriptions[usize::from(gateway)].lose(now);
                 self.unsubscribed.retain(|other| *other != gateway);
                 self.leave(now, gateway, "the connection was lost");
                 self.in_flight.values_mut().for_each(|send| send.attempts.lose(gateway));
@@ -249,6 +258,12 @@ impl Session {
             (SEND, Some(error)) => self.failed(at, gateway, id, error),
             (SEND, None) => self.acknowledged(at, gateway, id, reply.result),
             (OWN, Some(_)) if request == SUBSCRIBE => self.unsubscribed.push(gateway),
+            (OWN, None) if request == SUBSCRIBE => self.subscriptions[usize::from(gateway)].confirm(),
+            (OWN, None) if self.records_reorgs => {
+                let subscription = &mut self.subscriptions[usize::from(gateway)];
+                let lapse = parse(reply.result).and_then(|it: Status| subscription.show(gateway, it.branch));
+                self.items.extend(lapse.map(Item::Lapse));
+            }
             (OWN, _) => {}
             (kind, _) => self.sought(at, gateway, id, kind, reply.result),
         }
