@@ -37,9 +37,9 @@ of it. So 20,000 seeds would take about 80 core-hours, and were not run.
 |---|---|
 | A gateway called a transaction final, and then definitely refused it, once its slot had left memory. 3 of the first 120 seeds. | Fixed in e6ffd36 |
 | `load` never repeated a refused subscription, so `check` called a later reorg hidden. | Fixed in 7e3e98e |
-| `check` wants a notice even of a reorg that came before any client could subscribe again. | Open. The history does not record subscriptions. |
+| `check` wants a notice even of a reorg that came before any client could subscribe again. | Fixed: [N277](bugs/N277-reorg-between-subscriptions.md) |
 | `check` reported `known-refused` for a pending transaction that met its deadline while its sender was in doubt. | Fixed in bc627bf |
-| Under overload, a send in doubt stays so while its resends are refused for load, until `load` gives up. After two power cuts in a surge, 438 sends ended as `silently-dropped`, and the three examples were of this kind. | Open |
+| Under overload, a send in doubt stays so while its resends are refused for load, until `load` gives up. After two power cuts in a surge, 438 sends ended as `silently-dropped`, and the three examples were of this kind. | Fixed: [K34](bugs/K34-generator-discarded-an-answer.md) |
 | With a slowed builder or chain nodes and no fault, outcomes take up to 1.7 s. Near faults, refusals take up to 7.6 s where `check` allows 2.1. | Open |
 
 | Commit | Seeds | Failed |
@@ -51,7 +51,7 @@ of it. So 20,000 seeds would take about 80 core-hours, and were not run.
 | 5a60910 | Stopped early | 1: the false `known-refused` |
 | 5a60910, with bc627bf's change | 264 | 0. 11 had misses |
 
-Unheard reorgs count as misses from the third row on, and the send in doubt from the fourth.
+Unheard reorgs count as misses from the third row on, and the send in doubt from the fourth. Misses were [later abolished](bugs/K58-simulation-excused-breaches.md).
 
 ## Taking fixes out
 
@@ -79,7 +79,7 @@ no definite answer, and 1 a slow recovery. Two failed.
 
 - One was the judge's fault. It excuses a planted half call until the next reorg, and took an operator's reorg that had begun 11 ms earlier for that one. Verifiers had rejected the lie.
 - **One did not end, and we do not know why.** It had slowed chain nodes, ten kills and pauses, and nothing in its log after second 18. Samples of its stack showed every role at work,
-  and no single loop. It repeated on its own machine and passed on another, with another digest. So a seed also depends on the machine, which we had not known.
+  and no single loop. It repeated on its own machine and passed on another, with another digest. So a seed also depends on the machine, which we had not known ([why](bugs/K59-seeds-depended-on-the-machine.md)).
 
 ## What stays
 

@@ -5,8 +5,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
 
-/// How many examples of each violation are kept.
-const EXAMPLES: usize = 3;
+/// How many examples of each violation are kept by default.
+pub(crate) const EXAMPLES: usize = 3;
 const EXAMPLE_CHARS: usize = 2_000;
 /// The promise that goes beyond slot order, and so is reported apart.
 const REAL_TIME_PROMISE: u8 = 15;
@@ -227,15 +227,24 @@ impl fmt::Display for Findings {
 }
 
 /// Collects findings from any thread.
-#[derive(Default)]
-pub(crate) struct Tally(Mutex<Findings>);
+pub(crate) struct Tally(Mutex<Findings>, usize);
+
+impl Default for Tally {
+    fn default() -> Self {
+        Self::keeping(EXAMPLES)
+    }
+}
 
 impl Tally {
+    pub fn keeping(examples: usize) -> Self {
+        Self(Mutex::default(), examples)
+    }
+
     pub fn report(&self, violation: Violation, example: fmt::Arguments<'_>) {
         let mut findings = self.0.lock();
         let seen = findings.found.entry(violation).or_default();
         seen.count += 1;
-        if seen.examples.len() < EXAMPLES {
+        if seen.examples.len() < self.1 {
             seen.examples.push(example.to_string().chars().take(EXAMPLE_CHARS).collect());
         }
     }
@@ -270,7 +279,7 @@ impl Tally {
             let seen = findings.found.entry(violation).or_default();
             seen.count += count;
             seen.examples.extend(examples);
-            seen.examples.truncate(EXAMPLES);
+            seen.examples.truncate(self.1);
         }
     }
 

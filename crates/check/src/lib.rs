@@ -38,7 +38,7 @@ pub struct Evidence<'a> {
     pub source: &'a dyn Source,
 }
 
-/// How a check goes about its work. The findings do not depend on it.
+/// How a check goes about its work. The verdict does not depend on it.
 pub struct Method<'a> {
     /// The part of the replay that this process does. The one with the history adds the others' findings.
     pub share: Share,
@@ -48,6 +48,8 @@ pub struct Method<'a> {
     pub scratch: PathBuf,
     /// A slot is replayed in pieces of whole frames, each with at least this many transactions.
     pub piece_transactions: usize,
+    /// How many of each violation are kept.
+    pub examples: usize,
 }
 
 impl Default for Method<'_> {
@@ -57,6 +59,7 @@ impl Default for Method<'_> {
             follows: &|| false,
             scratch: std::env::temp_dir(),
             piece_transactions: 2_000,
+            examples: findings::EXAMPLES,
         }
     }
 }
@@ -88,7 +91,7 @@ pub fn check(
 ) -> Result<Findings, Error> {
     let pool =
         rayon::ThreadPoolBuilder::new().stack_size(evm::STACK_BYTES).build().expect("threads can be started");
-    let tally = findings::Tally::default();
+    let tally = findings::Tally::keeping(method.examples);
     let origins = pool.install(|| state::Origin::all(evidence));
     let mut ledger =
         evidence.history.map(|_| ledger::Ledger::new(evidence.params, &method.scratch)).transpose()?;

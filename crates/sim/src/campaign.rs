@@ -1,11 +1,12 @@
 //! The command line: runs many seeds side by side, and sums up.
 
 use super::{
+    known::Bug,
     os,
     run::{self, Summary},
 };
 use anyhow::{Context, Result, ensure};
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
 use std::{
     collections::BTreeMap,
@@ -17,6 +18,7 @@ use std::{
 
 /// Holds the seed, in the process that simulates it.
 const SEED_VARIABLE: &str = "FLOTILLA_SIM_SEED";
+const BUG_VARIABLE: &str = "FLOTILLA_SIM_BUG";
 /// On a file system in memory, the order of a directory and the hits of the page cache repeat.
 const SCRATCH: &str = "/dev/shm";
 
@@ -32,9 +34,9 @@ struct Args {
     /// How many seeds run at once [default: one for each core]
     #[arg(long, value_name = "N")]
     jobs: Option<usize>,
-    /// Also fail a seed that only misses a limit on rates or waits
-    #[arg(long)]
-    strict: bool,
+    /// Make every seed meet this open bug's condition
+    #[arg(long, value_name = "BUG")]
+    provoke: Option<Bug>,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>> {
@@ -46,15 +48,16 @@ fn seeds(text: &str) -> Result<Range<u64>> {
 
 pub fn main() -> Result<()> {
     if let Ok(seed) = std::env::var(SEED_VARIABLE) {
-        run::simulate(seed.parse()?);
+        let provoked = std::env::var(BUG_VARIABLE).ok().and_then(|bug| Bug::from_str(&bug, false).ok());
+        run::simulate(seed.parse()?, provoked);
     }
-    let Args { seeds, seconds, jobs, strict } = Args::parse();
+    let Args { seeds, seconds, jobs, provoke } = Args::parse();
     rayon::ThreadPoolBuilder::new().num_threads(jobs.unwrap_or(0)).build_global()?;
     let (started, is_alone) = (Instant::now(), seeds.clone().nth(1).is_none());
     let has_time = |_: &u64| seconds.is_none_or(|seconds| started.elapsed() < Duration::from_secs(seconds));
     let run = |seed| {
-        let summary = run_seed(seed, is_alone)?;
-        if is_alone || !summary.failures.is_empty() || !summary.misses.is_empty() {
+        let summary = run_seed(seed, provoke, is_alone)?;
+        if is_alone || !summary.failures.is_empty() || !summary.known.is_empty() {
             println!("seed {seed}: {summary}");
         }
         Ok((seed, summary))
@@ -62,28 +65,27 @@ pub fn main() -> Result<()> {
     let runs: BTreeMap<_, _> = seeds.take_while(has_time).par_bridge().map(run).collect::<Result<_>>()?;
 
     let mut reached = BTreeMap::<&str, u64>::new();
-    for event in runs.values().flat_map(|summary| summary.reached.iter().chain(summary.misses.keys())) {
+    for event in runs.values().flat_map(|summary| summary.reached.iter().chain(summary.known.keys())) {
         *reached.entry(event).or_default() += 1;
     }
     let reached: Vec<_> = reached.iter().map(|(event, count)| format!("{event} {count}")).collect();
     let (seconds, sent) = runs.values().fold((0, 0), |sum, run| (sum.0 + run.seconds, sum.1 + run.sent));
     println!("{} seeds, {seconds} simulated seconds, {sent} transactions", runs.len());
     println!("Seeds with: {}", reached.join(", "));
-    let has_failed =
-        |summary: &Summary| !summary.failures.is_empty() || (strict && !summary.misses.is_empty());
     let failed: Vec<_> =
-        runs.iter().filter(|(_, summary)| has_failed(summary)).map(|(seed, _)| seed).collect();
+        runs.iter().filter(|(_, summary)| !summary.failures.is_empty()).map(|(seed, _)| seed).collect();
     ensure!(!runs.is_empty(), "no seed was run");
     ensure!(failed.is_empty(), "failed seeds: {failed:?}");
     Ok(())
 }
 
-fn run_seed(seed: u64, shows_transcript: bool) -> Result<Summary> {
+fn run_seed(seed: u64, provoked: Option<Bug>, shows_transcript: bool) -> Result<Summary> {
     let dir = tempfile::Builder::new().prefix("flotilla-sim-").tempdir_in(SCRATCH)?;
     // By this name it is still there after a rebuild.
     let mut command = Command::new("/proc/self/exe");
     command.arg0("flotilla-sim").current_dir(dir.path()).env_clear().env(SEED_VARIABLE, seed.to_string());
     command.env("RAYON_NUM_THREADS", "2").env("TMPDIR", dir.path());
+    command.envs(provoked.map(|bug| (BUG_VARIABLE, bug.to_string())));
     os::prepare_child(&mut command);
     let Output { status, stdout, stderr } = command.output().context("cannot start a simulation")?;
     let transcript = String::from_utf8_lossy(&stderr);

@@ -1,6 +1,6 @@
 //! What must hold of the log at every moment, and of every node once the faults have stopped.
 
-use super::{run, world::World};
+use super::{os, run, world::World};
 use flotilla_log::{GetFinalSlot, Status};
 use flotilla_protocol::{FINALITY_DEPTH, cluster::Role};
 use std::time::Duration;
@@ -9,6 +9,8 @@ use tokio::time::{Instant, sleep};
 const INTERVAL: Duration = Duration::from_millis(100);
 /// How long a cluster with no fault may take to have every node at work.
 const RECOVERY: Duration = Duration::from_secs(30);
+/// In a whole run. A usual one takes 30 million, and a long one 100.
+const MOST_EFFORT: u64 = 600_000_000;
 
 /// Aborts the run at the first breach.
 pub async fn watch(world: &World) -> ! {
@@ -21,6 +23,19 @@ pub async fn watch(world: &World) -> ! {
             last = Some(now);
         }
         sleep(INTERVAL).await;
+    }
+}
+
+/// Aborts a run whose nodes spin, which would take too long to reach its end in simulated time.
+pub async fn bound_effort() -> ! {
+    let mut total = 0;
+    loop {
+        sleep(INTERVAL).await;
+        let hosts = os::take_effort();
+        total += hosts.iter().map(|(effort, _)| effort).sum::<u64>();
+        if total > MOST_EFFORT {
+            run::abort("livelock", format!("the work of the last {INTERVAL:?} was {hosts:?}"));
+        }
     }
 }
 

@@ -9,6 +9,7 @@ mod simulation {
     pub mod campaign;
     mod disk_image;
     mod invariants;
+    mod known;
     mod nemesis;
     mod operator;
     mod os;

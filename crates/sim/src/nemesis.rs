@@ -3,7 +3,7 @@
 use super::{
     disk_image,
     os::{self, Host},
-    scenario::{FAULTS, Random, pick},
+    scenario::{FAULTS, Random, SURGE, pick},
     world::{Member, World},
 };
 use anyhow::Result;
@@ -27,9 +27,13 @@ const FIRST_SEND_ID: u64 = 1 << 57;
 const FOLLOWING_TURNS: u64 = 17;
 /// A fault that needs the log's help is left out if it does not get that in time.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const LONGEST_FAULT: Duration = Duration::from_secs(5);
+
+/// Faults that begin together, a second into the surge, and last as long as any can.
+pub type Script = &'static [(Kind, Target)];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Kind {
+pub enum Kind {
     Kill,
     /// It only follows a reorg.
     KillBuilder,
@@ -82,7 +86,7 @@ impl Kind {
         }
     }
 
-    fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Self::Kill | Self::KillBuilder => "kill",
             Self::PowerLoss => "power_loss",
@@ -116,7 +120,12 @@ pub struct Nemesis<'a> {
 
 impl<'a> Nemesis<'a> {
     /// Gives what the history must say of the faults.
-    pub async fn run(world: &'a World, origin: Instant, mut random: Random) -> Result<Vec<Item>> {
+    pub async fn run(
+        world: &'a World,
+        origin: Instant,
+        mut random: Random,
+        script: Option<Script>,
+    ) -> Result<Vec<Item>> {
         // Each run has only some kinds, so that rare combinations come up (swarm testing).
         let mut kinds = Kind::ALL.to_vec();
         kinds.retain(|_| random.random_bool(0.4));
@@ -126,17 +135,22 @@ impl<'a> Nemesis<'a> {
             // Half of them land in the recovery from the one before.
             let is_close = random.random_bool(0.5) && at < FAULTS.end;
             at = if is_close { at + random.random::<f64>().powi(2) } else { random.random_range(FAULTS) };
-            plan.push((Duration::from_secs_f64(at), pick(&mut random, &kinds)));
+            plan.push((Duration::from_secs_f64(at), pick(&mut random, &kinds), None));
+        }
+        if let Some(script) = script {
+            let at = Duration::from_secs(SURGE.start + 1);
+            plan = script.iter().map(|&(kind, target)| (at, kind, Some(target))).collect();
         }
         let (broken, spent, history) = Default::default();
         let nemesis = Self { world, origin, random: random.into(), broken, spent, history };
-        try_join_all((0..).zip(plan).map(|(turn, (at, kind))| nemesis.inject(turn, at, kind))).await?;
+        try_join_all((0..).zip(plan).map(|(turn, (at, kind, to))| nemesis.inject(turn, at, kind, to)))
+            .await?;
         Ok(nemesis.history.into_inner())
     }
 
-    async fn inject(&self, turn: u64, at: Duration, kind: Kind) -> Result<()> {
+    async fn inject(&self, turn: u64, at: Duration, kind: Kind, scripted: Option<Target>) -> Result<()> {
         sleep_until(self.origin + at).await;
-        let victims = self.aim(kind).await;
+        let victims = self.aim(kind, scripted).await;
         if victims.is_empty() && kind != Kind::Reorg {
             return Ok(());
         }
@@ -156,7 +170,8 @@ impl<'a> Nemesis<'a> {
         let target = if is_mild { String::new() } else { target };
         let mut note =
             FaultNote { kind: kind.name().into(), target, node, start, applied: start, undone: None, reorgs };
-        let lasting = Duration::from_secs_f64(5.0 * self.random.lock().random::<f64>().powi(2));
+        let share = if scripted.is_some() { 1.0 } else { self.random.lock().random::<f64>().powi(2) };
+        let lasting = LONGEST_FAULT.mul_f64(share);
         try_join_all(victims.iter().map(|(member, _)| self.hit(kind, member, lasting))).await?;
         if kind == Kind::Reorg {
             self.reorg(turn).await;
@@ -172,14 +187,19 @@ impl<'a> Nemesis<'a> {
         // A redo is over too soon for a planned fault to hit it.
         if kind == Kind::Reorg && turn < 2 * FOLLOWING_TURNS && self.pick(&[true, false]) {
             let at = self.origin.elapsed() + Duration::from_millis(self.pick(&[0, 3, 10, 30]));
-            Box::pin(self.inject(turn + FOLLOWING_TURNS, at, self.pick(&[Kind::KillBuilder, Kind::Reorg])))
-                .await?;
+            Box::pin(self.inject(
+                turn + FOLLOWING_TURNS,
+                at,
+                self.pick(&[Kind::KillBuilder, Kind::Reorg]),
+                None,
+            ))
+            .await?;
         }
         Ok(())
     }
 
     /// Takes the fault's victims. The builder and the log's leader are the likeliest.
-    async fn aim(&self, kind: Kind) -> Vec<(&'a Member, Target)> {
+    async fn aim(&self, kind: Kind, scripted: Option<Target>) -> Vec<(&'a Member, Target)> {
         let status = timeout(CALL_TIMEOUT / 4, self.world.log.status()).await.ok().and_then(Result::ok);
         let (leader, builder) =
             status.map(|status| (Some(status.leader), status.lease.holder)).unwrap_or_default();
@@ -197,6 +217,7 @@ impl<'a> Nemesis<'a> {
         let mut victims: Vec<_> = whole.map(|member| (member, target_of(member))).collect();
         if kind != Kind::Blackout || !broken.is_empty() {
             let weight = |(member, target): &(&Member, Target)| match (kind, target) {
+                _ if scripted.is_some() => usize::from(scripted == Some(*target)),
                 (Kind::WrongWrite | Kind::HalfCall | Kind::KillBuilder, Target::Builder) => 1,
                 (Kind::WrongWrite | Kind::HalfCall | Kind::KillBuilder | Kind::Reorg | Kind::Blackout, _) => {
                     0

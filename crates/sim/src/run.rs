@@ -2,6 +2,7 @@
 
 use super::{
     invariants,
+    known::{Bug, Circumstances},
     nemesis::Nemesis,
     os::{self, Hardware},
     scenario::Scenario,
@@ -9,7 +10,7 @@ use super::{
     world::World,
 };
 use anyhow::{Result, anyhow};
-use flotilla_check::{Evidence, Failure, Findings, Gateways, Method, Occurrences, Violation};
+use flotilla_check::{Evidence, Failure, Findings, Gateways, Method, Occurrences};
 use flotilla_load::{
     Traffic,
     history::{self, Item, Writer},
@@ -42,10 +43,10 @@ const CLIENTS: Hardware = Hardware {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Summary {
-    /// Wrong answers, lost data, crashes and failures to recover, each with an example.
+    /// Broken promises, crashes and failures to recover, each with an example.
     pub failures: BTreeMap<String, String>,
-    /// Missed limits on rates and waits.
-    pub misses: BTreeMap<String, String>,
+    /// The breaches that an open [`Bug`] accounts for.
+    pub known: BTreeMap<String, String>,
     /// The faults and conditions that came up.
     pub reached: BTreeSet<String>,
     pub seconds: u64,
@@ -58,13 +59,13 @@ impl fmt::Display for Summary {
         let reached = Vec::from_iter(self.reached.iter().map(String::as_str)).join(", ");
         write!(f, "{} sent in {} s, digest {:016x} ({reached})", self.sent, self.seconds, self.digest)?;
         self.failures.iter().try_for_each(|(kind, example)| write!(f, "\n    FAILED {kind}: {example}"))?;
-        self.misses.iter().try_for_each(|(kind, example)| write!(f, "\n    missed {kind}: {example}"))
+        self.known.iter().try_for_each(|(kind, example)| write!(f, "\n    known {kind}: {example}"))
     }
 }
 
 /// Writes the [`Summary`] to standard output, and ends the process.
-pub fn simulate(seed: u64) -> ! {
-    let scenario = Scenario::draw(seed);
+pub fn simulate(seed: u64, provoked: Option<Bug>) -> ! {
+    let scenario = provoked.map_or_else(|| Scenario::draw(seed), |bug| bug.provoke(seed));
     os::boot(seed, scenario.wake, "clients", CLIENTS);
     transcript::start();
     std::panic::set_hook(Box::new(|panic| {
@@ -102,6 +103,7 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     tracing::info!(bottleneck = ?scenario.bottleneck, archive = scenario.has_archive, "{:?}", world.cluster.params);
     world.members.iter().for_each(|member| world.start(member));
     tokio::spawn(invariants::watch(world));
+    tokio::spawn(invariants::bound_effort());
     invariants::recovered(world).await.map_err(|lag| anyhow!("the cluster did not start: {lag}"))?;
 
     let traffic = Traffic::new(scenario.workload, world.population.clone())?;
@@ -109,7 +111,7 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     options.start_at = Some(SystemTime::now() + LEAD_TIME);
     let origin = Instant::now() + LEAD_TIME;
     scenario.bottleneck.map(|role| tokio::spawn(world.throttle(role, origin)));
-    let faults = Nemesis::run(world, origin, scenario.random);
+    let faults = Nemesis::run(world, origin, scenario.random, scenario.script);
     let load = async { Ok(flotilla_load::run::run(traffic, options, Default::default()).await?) };
     let changes = async {
         let Some(random) = scenario.operator else { return Ok(Vec::new()) };
@@ -129,20 +131,23 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     summary.reached.extend(scenario.bottleneck.map(|role| format!("slow {role}")));
     summary.reached.extend(report.refusal_reasons.keys().map(|reason| format!("refused for {reason}")));
     summary.reached.extend((report.revoked > 0).then(|| "revocations".into()));
-    let kinds = faults
-        .into_iter()
-        .filter_map(|item| if let Item::Fault(note) = item { Some(note.kind) } else { None });
-    summary.reached.extend(kinds.chain(changes));
+    let note = |item| if let Item::Fault(note) = item { Some(note) } else { None };
+    let notes: Vec<_> = faults.into_iter().filter_map(note).collect();
+    summary.reached.extend(notes.iter().map(|note| note.kind.clone()).chain(changes));
     if let Err(failure @ (Failure::Gaps | Failure::NothingJudged)) = findings.verdict() {
         summary.failures.insert("unjudged".into(), failure.to_string());
     }
-    for (violation, seen) in findings.found {
-        // A client gives up on a send that is in doubt once its resends have been refused for long enough.
-        let gave_up = violation == Violation::SilentlyDropped && scenario.bottleneck.is_some();
-        transcript::show_sends(&file, &seen.examples)?;
-        let is_miss = is_about_speed(violation) || gave_up || may_have_had_no_subscriber(world, &seen);
-        let list = if is_miss { &mut summary.misses } else { &mut summary.failures };
-        list.insert(violation.name().into(), format!("{} times, such as {}", seen.count, seen.examples[0]));
+    let circumstances = Circumstances { bottleneck: scenario.bottleneck, faults: &notes };
+    for (violation, Occurrences { count, examples }) in findings.found {
+        let bugs: Vec<_> = examples.iter().map(|example| circumstances.explain(violation, example)).collect();
+        let unexplained = bugs.iter().position(Option::is_none);
+        let example = &examples[unexplained.unwrap_or(0)];
+        transcript::show_sends(&file, example)?;
+        let (list, kind) = match bugs[0].filter(|_| unexplained.is_none()) {
+            Some(bug) => (&mut summary.known, format!("{bug} {}", violation.name())),
+            None => (&mut summary.failures, violation.name().into()),
+        };
+        list.insert(kind, format!("{count} times, such as {example}"));
     }
     Ok(summary)
 }
@@ -156,27 +161,9 @@ fn check(world: &World) -> Result<Findings> {
         cold: None,
         source: &Gateways::new(&world.cluster.gateway_urls(), None),
     };
-    Ok(flotilla_check::check(&evidence, &Method::default(), &mut |_, _| ())?)
-}
-
-fn is_about_speed(violation: Violation) -> bool {
-    use Violation::*;
-    matches!(
-        violation,
-        SlowOutcome
-            | SlowRefusal
-            | SlowTakeover
-            | CrossChainShed
-            | Collapsed
-            | NoRecovery
-            | Starved
-            | Delayed
-            | Backlog
-    )
-}
-
-/// `check` wants a notice of every reorg, but one can come before the clients have subscribed again anywhere.
-fn may_have_had_no_subscriber(world: &World, Occurrences { count, examples }: &Occurrences) -> bool {
-    let unheard = examples.iter().filter(|example| example.starts_with("no subscriber heard"));
-    unheard.count() as u64 == *count && world.has_restarted_every_gateway()
+    Ok(flotilla_check::check(
+        &evidence,
+        &Method { examples: usize::MAX, ..Method::default() },
+        &mut |_, _| (),
+    )?)
 }

@@ -1,6 +1,6 @@
 //! What a seed decides before the run: the cluster, its settings, its hardware and its workload.
 
-use super::os::Hardware;
+use super::{nemesis::Script, os::Hardware};
 use flotilla_load::Workload;
 use flotilla_log::server::Tuning;
 use flotilla_net::testing::specs;
@@ -38,12 +38,19 @@ pub struct Scenario {
     pub workload: Workload,
     /// The role whose machines are slowed during the surge.
     pub bottleneck: Option<Role>,
+    /// In place of the faults that the seed would draw.
+    pub script: Option<Script>,
     pub wake: Duration,
     pub random: Random,
 }
 
 impl Scenario {
     pub fn draw(seed: u64) -> Self {
+        Self::draw_with(seed, |drawn| drawn)
+    }
+
+    /// `bottleneck` may replace the one that was drawn.
+    pub fn draw_with(seed: u64, bottleneck: impl FnOnce(Option<Role>) -> Option<Role>) -> Self {
         let random = &mut Random::seed_from_u64(seed);
         let params = Params {
             chains: random.random_range(2..=4),
@@ -54,7 +61,7 @@ impl Scenario {
             ..Params::default()
         };
         let roles = [Role::Builder, Role::Gateway, Role::Verifier, Role::Chain];
-        let bottleneck = random.random_bool(0.25).then(|| pick(random, &roles));
+        let bottleneck = bottleneck(random.random_bool(0.25).then(|| pick(random, &roles)));
         let latency = Duration::from_micros(pick(random, &[50, 300, 2_000]));
         let hardware = |cores, random: &mut Random| Hardware {
             cores,
@@ -84,6 +91,7 @@ impl Scenario {
             workload: workload(seed, params.chains, bottleneck.is_some(), random),
             wake: Duration::from_micros(pick(random, &[5, 50, 500])),
             random: random.clone(),
+            script: None,
             bottleneck,
             params,
         }

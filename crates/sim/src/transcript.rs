@@ -21,12 +21,12 @@ pub fn start() {
     lines.with_target(false).with_writer(std::io::stderr).init();
 }
 
-/// Writes what clients were told of each transaction that the examples of a violation name.
-pub fn show_sends(history: &Path, examples: &[String]) -> Result<(), HistoryError> {
-    let (examples, mut named) = (examples.concat(), BTreeSet::new());
+/// Writes what clients were told of each transaction that an example of a violation names.
+pub fn show_sends(history: &Path, example: &str) -> Result<(), HistoryError> {
+    let mut named = BTreeSet::new();
     for item in Reader::open(history)?.items()? {
         let is_named = match &item {
-            Item::Sent(sent) => examples.contains(&sent.hash.to_string()) && named.insert(sent.id),
+            Item::Sent(sent) => example.contains(&sent.hash.to_string()) && named.insert(sent.id),
             Item::Answer(answer) => named.contains(&answer.id),
             Item::Resend(resend) => named.contains(&resend.id),
             _ => false,

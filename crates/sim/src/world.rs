@@ -40,8 +40,8 @@ pub struct Member {
     pub spec: NodeSpec,
     pub host: Host,
     pub disk: PathBuf,
-    /// The readiness of each of its processes, oldest first.
-    lives: Mutex<Vec<Ready>>,
+    /// That of its newest process.
+    ready: Mutex<Ready>,
 }
 
 impl World {
@@ -52,7 +52,7 @@ impl World {
         let members = scenario.nodes.iter().map(|(spec, hardware)| {
             let host = Host::add(&spec.name, hardware.clone());
             let spec = NodeSpec { host: host.ip().to_string(), ..spec.clone() };
-            Member { disk: Path::new("data").join(&spec.name), spec, host, lives: Mutex::default() }
+            Member { disk: Path::new("data").join(&spec.name), spec, host, ready: Mutex::default() }
         });
         let members: Vec<_> = members.collect();
         let params = Params { timestamp: UNIX_EPOCH.elapsed()?.as_secs(), ..scenario.params.clone() };
@@ -76,7 +76,7 @@ impl World {
     /// A node that stops by itself fails the run.
     pub fn start(&self, member: &Member) {
         let (spec, data_dir, ready) = (member.spec.clone(), member.disk.clone(), Ready::default());
-        member.lives.lock().push(ready.clone());
+        *member.ready.lock() = ready.clone();
         let (cluster, genesis, tuning) = (self.cluster.clone(), self.genesis.clone(), self.tunings.clone());
         let run = move || -> Result<()> {
             fs::create_dir_all(&data_dir)?;
@@ -103,19 +103,13 @@ impl World {
         for at in [SURGE.start, SURGE.end] {
             sleep_until(origin + Duration::from_secs(at)).await;
             for (host, other) in &mut speeds {
-                host.adjust(|hardware| std::mem::swap(&mut hardware.work_ns, other));
+                *other = host.replace_work_ns(*other);
             }
         }
     }
 
-    pub fn has_restarted_every_gateway(&self) -> bool {
-        let mut gateways = self.members.iter().filter(|member| member.spec.role == Role::Gateway);
-        gateways.all(|gateway| gateway.lives.lock().len() > 1)
-    }
-
     pub fn unready(&self) -> Vec<&str> {
-        let unready =
-            self.members.iter().filter(|member| !member.lives.lock().last().is_some_and(Ready::get));
+        let unready = self.members.iter().filter(|member| !member.ready.lock().get());
         unready.map(|member| member.spec.name.as_str()).collect()
     }
 }

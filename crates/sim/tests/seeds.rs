@@ -21,3 +21,24 @@ fn a_seed_repeats_its_run_exactly() {
     assert!(runs.iter().any(|[run, _]| run.contains("FAULT")));
     assert_ne!(runs[0][0], runs[1][0]);
 }
+
+/// Fails with the bug's id if any of a few seeds that provoke it shows this violation.
+fn assert_not_shown(bug: &str, violation: &str) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_flotilla-sim"));
+    let output = command.args(["0..4", "--provoke", bug]).output().unwrap();
+    let summary = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{summary}");
+    assert!(!summary.contains(&format!("known {bug} {violation}")), "{bug}: {summary}");
+}
+
+#[test]
+#[should_panic(expected = "K44:")]
+fn known_k44_a_slowed_builder_refuses_a_surge_promptly() {
+    assert_not_shown("K44", "slow-refusal");
+}
+
+#[test]
+#[should_panic(expected = "N275:")]
+fn known_n275_a_slowed_standby_takes_over_in_time() {
+    assert_not_shown("N275", "slow-takeover");
+}

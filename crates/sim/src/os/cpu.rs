@@ -4,7 +4,7 @@
 //! call and for bytes sent. A host's speed turns units into time, for which its threads share its cores. Computing
 //! that allocates nothing, such as a loop in the EVM, is free.
 
-use super::{Kernel, Nanos, kernel, scheduler};
+use super::{Host, Kernel, Nanos, kernel, scheduler};
 use std::{
     alloc::{GlobalAlloc, Layout, System},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -15,7 +15,9 @@ const BYTES_PER_UNIT: usize = 512;
 /// Larger allocations are mostly reserves that are never touched.
 const MOST_BYTES_CHARGED: usize = 32 << 10;
 /// A thread gives up its core after this long.
-pub const TIME_SLICE: Nanos = 1_000_000;
+const TIME_SLICE: Nanos = 1_000_000;
+/// A thread that owes this much waits before it reads a clock.
+pub const MOST_DEBT_ON_A_CLOCK: Nanos = 4 * TIME_SLICE;
 
 /// What the running thread has done since it was last asked.
 static WORK: AtomicU64 = AtomicU64::new(0);
@@ -55,10 +57,28 @@ unsafe impl GlobalAlloc for Metered {
     }
 }
 
+impl Host {
+    /// Sets the time of a unit of work, and gives the old one. Work that is under way goes on at the new speed.
+    pub fn replace_work_ns(self, new: Nanos) -> Nanos {
+        let old = self.adjust(|hardware| std::mem::replace(&mut hardware.work_ns, new));
+        kernel(|kernel| {
+            let process = kernel.machines[self.0].process;
+            for thread in kernel.threads.iter_mut().filter(|thread| thread.process == process) {
+                // Its clocks must not go back.
+                let unseen = thread.debt.saturating_sub(MOST_DEBT_ON_A_CLOCK);
+                thread.debt = thread.debt - unseen + unseen * new / old;
+            }
+        });
+        old
+    }
+}
+
 impl Kernel {
     /// The time for which the running thread has computed and not yet waited.
     pub(super) fn debt(&mut self) -> Nanos {
         let added = WORK.load(Relaxed) * self.hardware().work_ns;
+        let host = self.current_host();
+        self.machines[host.0].effort += 1 + WORK.load(Relaxed);
         WORK.store(0, Relaxed);
         let thread = &mut self.threads[self.current];
         thread.debt += added;

@@ -4,6 +4,7 @@ use libc::{c_int, c_void, dl_phdr_info, pthread_attr_t, pthread_t};
 use std::{
     arch::{asm, naked_asm},
     mem, ptr,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 pub type Main = extern "C" fn(*mut c_void) -> *mut c_void;
@@ -14,6 +15,9 @@ const PAGE: usize = 4096;
 const DONOR_STACK_BYTES: usize = 256 << 10;
 /// `rbp`, `rbx` and `r12` to `r15`.
 const SAVED_REGISTERS: usize = 6;
+
+/// Some hashers are seeded with a stack's address, so the real kernel does not choose it.
+static NEXT_STACK: AtomicUsize = AtomicUsize::new(1 << 44);
 
 pub struct Fiber {
     /// Also the base of its thread-local storage, which the `fs` register holds while it runs.
@@ -51,8 +55,9 @@ impl Fiber {
             assert_eq!(real_create()(&mut handle, &attributes, sleep_for_ever, ptr::null_mut()), 0);
             let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_STACK;
             let length = stack_bytes.next_multiple_of(PAGE) + PAGE;
-            let stack = libc::mmap(ptr::null_mut(), length, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0);
-            assert!(stack != libc::MAP_FAILED && libc::mprotect(stack, PAGE, libc::PROT_NONE) == 0);
+            let place = NEXT_STACK.fetch_add(length, Relaxed) as *mut c_void;
+            let stack = libc::mmap(place, length, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0);
+            assert!(stack == place && libc::mprotect(stack, PAGE, libc::PROT_NONE) == 0);
             Self { handle, stack_bytes, stack_top: stack as usize + length, stack_pointer: Box::new(0) }
         }
     }

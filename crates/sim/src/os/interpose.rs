@@ -147,6 +147,14 @@ unsafe extern "C" fn syscall(
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "C" fn sched_getaffinity(process: usize, bytes: usize, mask: *mut u8) -> c_int {
+    // The kernel fills only as much as it has.
+    unsafe { mask.write_bytes(0, bytes) };
+    let answer = unsafe { call(libc::SYS_sched_getaffinity, [process, bytes, mask as usize, 0, 0, 0]) };
+    with_errno(answer.map(|_| 0)) as c_int
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn clock_nanosleep(clock: usize, flags: usize, time: usize, left: usize) -> c_int {
     unsafe { call(libc::SYS_clock_nanosleep, [clock, flags, time, left, 0, 0]) }.err().unwrap_or(0)
 }

@@ -63,6 +63,8 @@ struct Machine {
     /// When each core, and the link, has finished what it was given.
     cores_free: Vec<Nanos>,
     link_free: Nanos,
+    /// See [`take_effort`].
+    effort: u64,
     process: usize,
     has_power: bool,
 }
@@ -135,6 +137,14 @@ pub fn traffic_digest() -> u64 {
     kernel(|kernel| kernel.traffic.finish())
 }
 
+/// Each host's units of work and calls to the kernel since this was last asked, most first. Real time goes by these.
+pub fn take_effort() -> Vec<(u64, Arc<str>)> {
+    let take = |machine: &mut Machine| (std::mem::take(&mut machine.effort), machine.name.clone());
+    let mut hosts: Vec<_> = kernel(|kernel| kernel.machines.iter_mut().map(take).collect());
+    hosts.sort_by(|one, other| other.cmp(one));
+    hosts
+}
+
 /// Holds up everything from the first host of each pair to the second, or lets it pass again.
 pub fn set_cut(pairs: &[(Host, Host)], is_cut: bool) {
     kernel(|kernel| {
@@ -149,7 +159,15 @@ impl Kernel {
         let (host, process) = (Host(self.machines.len()), self.processes.len());
         self.processes.push(Process::new(host));
         let (name, cores_free) = (name.into(), vec![0; hardware.cores]);
-        self.machines.push(Machine { name, hardware, cores_free, link_free: 0, process, has_power: true });
+        self.machines.push(Machine {
+            name,
+            hardware,
+            cores_free,
+            link_free: 0,
+            effort: 0,
+            process,
+            has_power: true,
+        });
         host
     }
 

@@ -10,6 +10,7 @@ use super::{
 use libc::*;
 use rand::Rng;
 use std::{
+    ffi::CStr,
     net::SocketAddrV4,
     slice::{from_raw_parts, from_raw_parts_mut},
 };
@@ -58,6 +59,13 @@ pub unsafe fn simulate(number: c_long, arguments: Arguments) -> Answer {
         SYS_epoll_create1 => return Ok(kernel(|kernel| kernel.open(Kind::Epoll(Default::default())))),
         SYS_poll => return descriptors::poll(unsafe { from_raw_parts_mut(a as *mut pollfd, b) }, millis(c)),
         SYS_fsync | SYS_fdatasync => return disk::sync(a as c_int),
+        SYS_sched_getaffinity => {
+            let mask = unsafe { from_raw_parts_mut(c as *mut u8, b) };
+            (0..kernel(|kernel| kernel.hardware().cores)).for_each(|core| mask[core / 8] |= 1 << (core % 8));
+        }
+        SYS_open if describes_the_machine(unsafe { CStr::from_ptr(a as *const c_char) }) => {
+            return Err(ENOENT);
+        }
         SYS_open => {
             let file = unsafe { real(number, arguments) }?;
             kernel(|kernel| kernel.disks.opened(file as c_int, kernel.current_process()));
@@ -143,6 +151,13 @@ unsafe fn on_descriptor(number: c_long, [descriptor, b, c, d, ..]: Arguments) ->
     }
 }
 
+/// Reading such a file, as the table of mounts, would take a time that depends on the real machine.
+fn describes_the_machine(path: &CStr) -> bool {
+    let is_under = |folder: &str| path.to_bytes().starts_with(folder.as_bytes());
+    // A backtrace needs the executable.
+    ["/proc/", "/sys/", "/etc/"].into_iter().any(is_under) && !std::thread::panicking()
+}
+
 /// What a thread has computed takes its time before the call takes effect.
 fn enter() {
     cpu::charge(cpu::SYSCALL_WORK);
@@ -151,7 +166,7 @@ fn enter() {
 
 /// It seldom switches threads, since callers hold locks that all hosts share, such as `parking_lot`'s own.
 fn read_clock(clock: clockid_t) -> timespec {
-    cpu::settle(4 * cpu::TIME_SLICE);
+    cpu::settle(cpu::MOST_DEBT_ON_A_CLOCK);
     let time = kernel(|kernel| {
         kernel.threads[kernel.current].debt += CLOCK_READ;
         let elapsed = kernel.now + kernel.debt();
