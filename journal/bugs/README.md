@@ -257,3 +257,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [K60, K61 and K62: `check` excused too much (fixed in part)](K60-excuses-in-check.md)
 - [N270: a send that has its hash can be deferred past 1 s (open)](N270-deferred-past-the-limit.md)
 - [N271: `check` never judged a stock wallet's send](N271-plain-sends-unjudged.md)
+- [K58: the simulation passed seeds that broke promises](K58-simulation-excused-breaches.md)
+- [K59 and K68: seeds depended on the machine, and one never ended (partly open)](K59-seeds-depended-on-the-machine.md)
+- [N275: a takeover among other faults, or on slowed machines, takes over 2 s (open)](N275-takeover-among-faults.md)
+- [N276: a resend of a pending early nonce was definitely refused](N276-joined-resend-refused.md)
+- [N277: `check` wanted a notice of a reorg that came while nobody was subscribed](N277-reorg-between-subscriptions.md)
