@@ -88,13 +88,15 @@ impl Unsigned {
     }
 
     /// With no more gas than the sender can pay for.
-    fn as_affordable_tx(&self, env: &Env, state: &dyn StateReader) -> Tx<'_> {
-        let tx = self.as_tx(env);
-        // If the sender is missing, or cannot even pay the value, running the call will say so.
-        let balance = state.get(self.chain, &Key::Account(self.from)).map(|value| value.as_account().balance);
-        let affordable =
-            balance.and_then(|balance| balance.checked_sub(self.value)?.checked_div(U256::from(tx.max_fee)));
-        Tx { gas_limit: affordable.map_or(tx.gas_limit, |gas| tx.gas_limit.min(gas.saturating_to())), ..tx }
+    fn as_affordable_tx(&self, env: &Env, state: &dyn StateReader) -> Result<Tx<'_>, Error> {
+        let (tx, key) = (self.as_tx(env), Key::Account(self.from));
+        if tx.max_fee == 0 {
+            return Ok(tx);
+        }
+        let sender = state.get(self.chain, &key).ok_or_else(|| Error::Missing(vec![(self.chain, key)]))?;
+        // If the sender cannot even pay the value, running the call will say so.
+        let Some(left) = sender.as_account().balance.checked_sub(self.value) else { return Ok(tx) };
+        Ok(Tx { gas_limit: tx.gas_limit.min((left / U256::from(tx.max_fee)).saturating_to()), ..tx })
     }
 }
 
@@ -154,7 +156,7 @@ impl Machine {
         state: &impl StateReader,
         call: &Unsigned,
     ) -> Result<Estimate, Error> {
-        let mut tx = call.as_affordable_tx(env, state);
+        let mut tx = call.as_affordable_tx(env, state)?;
         let outcome = match self.execute_sparing(env, state, &mut tx) {
             // The sender's balance is what cut the gas, so let the full amount name the real problem.
             Err(Error::Refused(Refusal::IntrinsicGas { .. })) => {
@@ -179,7 +181,7 @@ impl Machine {
         state: &impl StateReader,
         call: &Unsigned,
     ) -> Result<(AccessList, Outcome), Error> {
-        let affordable = call.as_affordable_tx(env, state);
+        let affordable = call.as_affordable_tx(env, state)?;
         let implied = Tx { access_list: &[], ..affordable }.declared(env);
         let mut list = call.access_list.clone().unwrap_or_default();
         let mut rounds_left = ACCESS_LIST_ROUNDS;

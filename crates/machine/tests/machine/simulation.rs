@@ -4,7 +4,8 @@ use crate::{asm::*, network::*};
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{B256, Bytes, U256};
 use flotilla_machine::{Error, Estimate, Status, Unsigned, proxy_of};
-use flotilla_protocol::{ChainSet, Refusal, SYSTEM_ADDRESS};
+use flotilla_protocol::{ChainSet, Key, Refusal, SYSTEM_ADDRESS};
+use std::cell::Cell;
 
 /// X on A calls Y on B, which calls Z on C.
 fn three_hops() -> (Network, Unsigned) {
@@ -45,6 +46,20 @@ fn a_free_call_needs_no_funds_but_value_and_offered_fees_do() {
             Err(Error::Refused(Refusal::InsufficientFunds { .. }))
         ));
     }
+}
+
+#[test]
+fn a_sender_that_is_not_in_memory_is_asked_for_although_it_arrives_meanwhile() {
+    let (Network { env, state, mut machine }, call) = three_hops();
+    let (call, sender) = (Unsigned { from: USER, max_fee_per_gas: 9, ..call }, Key::Account(USER));
+    let is_cached = Cell::new(false);
+    let filling = Reader(|chain, key: &Key| {
+        (*key != sender || is_cached.replace(true)).then(|| state.value(chain, key))
+    });
+    let missing = Some(Error::Missing(vec![(call.chain, sender)]));
+    assert_eq!(machine.estimate_gas(&env, &filling, &call).err(), missing);
+    is_cached.set(false);
+    assert_eq!(machine.create_access_list(&env, &filling, &call).err(), missing);
 }
 
 #[test]
