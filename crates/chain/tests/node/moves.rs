@@ -459,6 +459,8 @@ async fn with_a_lasting_doubt() -> Rig {
     rig.start("whole", GENESIS).await;
     rig.stop_once_indexed().await;
     rig.age_manifests("whole", true);
+    // With this header, the voters would write the record again.
+    fs::remove_file(rig.store("whole").join("records/1")).unwrap();
     fs::remove_file(rig.archived().join(format!("{:012}.record", 1))).unwrap();
     for snapshot in all_shards().into_iter().flat_map(|shard| rig.snapshots(shard)) {
         fs::remove_file(snapshot).unwrap();

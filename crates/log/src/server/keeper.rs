@@ -13,7 +13,9 @@ use super::{
     ArchiveError, Error, Voter,
     archiver::{Archiver, Failure},
     debts::{Debt, Debts},
+    mender::Mender,
     routes::Shelves,
+    trimmer::Trimmer,
 };
 use crate::{
     COPIES, LogClient, LogError,
@@ -178,10 +180,10 @@ impl Keeper {
     }
 
     async fn trim(&self) -> Result<(), Error> {
-        loop {
-            self.shelves.store.trim(self.fresh_duties().await.keep_from).await?;
-            self.shelves.store.measure_room().await?;
-        }
+        let mender = |archive| Mender { node: self.node.clone(), log: self.log.clone(), archive };
+        let trimmer =
+            Trimmer { store: &self.shelves.store, mender: self.shelves.archive.clone().map(mender) };
+        trimmer.run(|| self.fresh_duties()).await
     }
 
     /// Fetches this node's share of the unfinal frames. Gives a final slot that has all other committed frames.

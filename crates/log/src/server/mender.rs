@@ -1,8 +1,8 @@
-//! Makes sure that the archive has the records that the log counts as archived, and writes those that it lacks again.
+//! Makes sure that the archive has the records that the log counts as archived, and writes lost or damaged ones again.
 //!
 //! It may have been moved, or put back from a backup. The copies come from the log's disks or the chain nodes'.
 
-use super::{Archive, ArchiveError, Error};
+use super::{Archive, ArchiveError, Error, archive::BULK_TIMEOUT};
 use crate::{
     LogClient, LogError, SlotInfo,
     messages::{CheckArchived, GetFinalHeader},
@@ -12,18 +12,19 @@ use flotilla_protocol::{
     BlockSummary, Chain, EncodedPart, Holder, Record, RecordHash, Shard, Slot, rpc::shard::Parts,
 };
 use std::{collections::BTreeSet, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const ROUND: Duration = Duration::from_secs(1);
-/// In one round, of new slots and of old ones each.
-const PROBES: u64 = 32;
-/// How many slots a starting voter looks back. No node that has an archive keeps older copies.
-const LOOK_BACK: u64 = 1 << 16;
+/// How many newly archived slots a round probes.
+const NEW_PROBES: u64 = 32;
+/// How far back each sweep goes, and how many slots it probes in a round. Young records come up most often, since a busy
+/// network's copies soon expire. No node that has an archive keeps older copies than the last one reaches.
+const SWEEPS: [(u64, u64); 3] = [(1 << 8, 8), (1 << 12, 8), (1 << 16, 32)];
 const FAILURE_PAUSE: Duration = Duration::from_secs(3);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
-enum Failure {
+pub(super) enum Failure {
     #[error(transparent)]
     Log(#[from] LogError),
     #[error(transparent)]
@@ -34,11 +35,33 @@ enum Failure {
     NoCopy,
 }
 
-/// The slots after `oldest` and up to `newest` have been looked for.
-struct Searched {
-    oldest: Slot,
+/// How far the search has come.
+#[derive(Clone, Copy)]
+struct Sweeps {
+    /// Later slots have never been probed.
     newest: Slot,
-    missing: BTreeSet<Slot>,
+    /// Each sweep goes down from here, and begins again at its end.
+    next: [Slot; SWEEPS.len()],
+}
+
+impl Sweeps {
+    fn from(newest: Slot) -> Self {
+        Self { newest, next: [newest; SWEEPS.len()] }
+    }
+
+    /// The slots of one round. The newest so far is among them.
+    fn advance(&mut self, archived: Slot) -> BTreeSet<Slot> {
+        let from = self.newest.max(1);
+        self.newest = archived.clamp(self.newest, self.newest + NEW_PROBES);
+        let mut slots = BTreeSet::from_iter(from..=self.newest);
+        for (next, (depth, probes)) in self.next.iter_mut().zip(SWEEPS) {
+            let end = archived.saturating_sub(depth);
+            let top = if *next > end { *next } else { archived };
+            *next = top.saturating_sub(probes).max(end);
+            slots.extend(*next + 1..=top);
+        }
+        slots
+    }
 }
 
 /// Goes from the newest to the oldest, since a record vouches for its parent. One whose child is missing too may have a
@@ -70,48 +93,65 @@ pub(super) struct Mender {
 
 impl Mender {
     pub async fn run(self) -> Result<(), Error> {
-        let (mut searched, mut turn) = (None, Slot::MAX);
+        let (mut sweeps, mut missing, mut turn) = (None, BTreeSet::new(), Slot::MAX);
         loop {
             sleep(ROUND).await;
-            let Ok(status) = self.log.status().await else { continue };
-            let start =
-                Searched { oldest: status.archived, newest: status.archived, missing: BTreeSet::new() };
-            let searched = searched.get_or_insert(start);
-            if let Err(error) = self.search(searched, status.archived).await {
-                tracing::debug!(%error, "cannot look for archived records");
+            let Some(status) = self.log.status().await.ok().filter(|status| status.archived > 0) else {
+                continue;
+            };
+            let sweeps = sweeps.get_or_insert(Sweeps::from(status.archived));
+            if let Err(error) = self.search(sweeps, &mut missing, status.archived).await {
+                metrics::counter!("flotilla_log_archive_failures_total").increment(1);
+                tracing::error!(%error, "cannot look for archived records");
+                sleep(FAILURE_PAUSE).await;
                 continue;
             }
-            let (mender, missing) = (&self, searched.missing.len());
-            let mend = |slot| async move {
-                let Err(error) = mender.mend(slot).await else { return true };
-                metrics::counter!("flotilla_log_archive_failures_total").increment(1);
-                tracing::error!(slot, missing, %error, "the archive lacks a record");
-                false
-            };
-            mend_round(&mut searched.missing, &mut turn, mend).await;
-            if !searched.missing.is_empty() {
+            mend_round(&mut missing, &mut turn, |slot| self.ensure_whole(slot)).await;
+            if !missing.is_empty() {
                 sleep(FAILURE_PAUSE).await;
             }
         }
     }
 
-    async fn search(&self, searched: &mut Searched, archived: Slot) -> Result<(), ArchiveError> {
-        let Searched { oldest, newest, missing } = searched;
-        let (back_to, up_to) = (oldest.saturating_sub(PROBES), archived.clamp(*newest, *newest + PROBES));
-        let back_to = back_to.max(archived.saturating_sub(LOOK_BACK)).min(*oldest);
-        // The newest is looked for again. If it has gone, so may any.
-        let slots = BTreeSet::from_iter((back_to + 1..=*oldest).chain((*newest).max(1)..=up_to));
-        let present = BTreeSet::from_iter(self.archive.present(slots.iter().copied()).await?);
-        let has_gone = *newest > *oldest && !present.contains(newest) && !missing.contains(newest);
-        missing.extend(slots.difference(&present));
-        (*oldest, *newest) = (if has_gone { *newest } else { back_to }, up_to);
+    async fn search(
+        &self,
+        sweeps: &mut Sweeps,
+        missing: &mut BTreeSet<Slot>,
+        archived: Slot,
+    ) -> Result<(), ArchiveError> {
+        let mut advanced = *sweeps;
+        let slots = Vec::from_iter(advanced.advance(archived).difference(missing).copied());
+        let (count, mut failed) = (slots.len(), self.archive.probe_all(slots).await?);
+        // Then the fault is not with single records.
+        if failed.len() == count
+            && !failed.iter().any(|(_, error)| error.is_loss())
+            && let Some((_, error)) = failed.pop()
+        {
+            return Err(error);
+        }
+        // If the newest has gone, so may any.
+        if failed.iter().any(|(slot, error)| *slot == sweeps.newest && error.is_loss()) {
+            advanced = Sweeps::from(advanced.newest);
+        }
+        missing.extend(failed.iter().map(|(slot, _)| slot));
+        *sweeps = advanced;
         Ok(())
+    }
+
+    /// Reads all of an archived record, and writes it again if need be. False, and counted, if that fails.
+    pub async fn ensure_whole(&self, slot: Slot) -> bool {
+        let outcome = timeout(BULK_TIMEOUT, self.mend(slot)).await;
+        let Err(error) = outcome.unwrap_or(Err(ArchiveError::Silent.into())) else { return true };
+        metrics::counter!("flotilla_log_archive_failures_total").increment(1);
+        tracing::error!(slot, %error, "the archive lacks a record");
+        false
     }
 
     async fn mend(&self, slot: Slot) -> Result<(), Failure> {
         self.archive.check_mounted().await?;
-        if self.archive.hash_of(slot).await?.is_some() {
-            return Ok(());
+        match self.archive.check_whole(slot).await {
+            Err(error) if error.is_loss() => {}
+            found => return Ok(found.map(drop)?),
         }
         let hash = match self.log.header(slot).await {
             Ok(Some(info)) => info.header.hash(),
@@ -130,6 +170,13 @@ impl Mender {
                 self.copy_on_chain_nodes(&holders, slot, hash).await.ok_or(Failure::NoCopy)?
             }
         };
+        // Another node may have mended it meanwhile, or be about to.
+        if let Err(ArchiveError::Damaged { .. }) = self.archive.check(slot, hash).await {
+            match self.archive.set_aside(slot).await {
+                Err(error) if !error.is_not_found() => return Err(error.into()),
+                _ => tracing::warn!(slot, "a damaged record has been set aside in the archive"),
+            }
+        }
         self.archive.add(info, record).await?;
         tracing::warn!(slot, "the archive lacked a record, which has been written again");
         Ok(())
@@ -191,6 +238,18 @@ async fn block(peer: Peer, chain: Chain, slot: Slot, summary: &BlockSummary) -> 
 mod tests {
     use super::*;
     use std::{cell::RefCell, future::ready};
+
+    #[test]
+    fn every_slot_in_reach_is_probed_again_and_again_while_new_ones_come() {
+        let (mut sweeps, mut probed) = (Sweeps::from(100_000), vec![0; 110_000]);
+        for archived in 100_001..110_000 {
+            sweeps.advance(archived).into_iter().for_each(|slot| probed[slot as usize] = archived);
+        }
+        for (depth, probes) in SWEEPS {
+            let stalest = probed[110_000 - depth as usize..].iter().min().unwrap();
+            assert!(110_000 - stalest <= 2 * depth / probes, "{depth} slots back: {stalest}");
+        }
+    }
 
     #[tokio::test]
     async fn a_record_that_failed_is_tried_in_the_next_round_and_one_that_is_lost_holds_up_no_other() {

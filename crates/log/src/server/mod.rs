@@ -20,6 +20,7 @@ mod roster;
 mod routes;
 mod seals;
 mod store;
+mod trimmer;
 mod trust;
 mod voter;
 

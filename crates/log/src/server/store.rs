@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, HashMap},
     io,
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -43,15 +44,20 @@ pub(super) struct Store {
 #[derive(Default)]
 struct Index {
     places: HashMap<B256, Place>,
-    /// The newest slot in each segment.
-    segments: BTreeMap<u64, Slot>,
+    /// From the oldest to the newest slot in each segment.
+    segments: BTreeMap<u64, RangeInclusive<Slot>>,
 }
 
 impl Index {
     fn add(&mut self, label: Label, place: Place) {
         self.places.insert(label.key, place);
-        let newest = self.segments.entry(place.segment).or_default();
-        *newest = label.slot.max(*newest);
+        let slots = self.segments.entry(place.segment).or_insert(label.slot..=label.slot);
+        *slots = label.slot.min(*slots.start())..=label.slot.max(*slots.end());
+    }
+
+    /// The closed segments that have only slots before `keep_from`.
+    fn expired(&self, keep_from: Slot) -> impl Iterator<Item = (&u64, &RangeInclusive<Slot>)> {
+        self.segments.iter().rev().skip(1).rev().filter(move |(_, slots)| *slots.end() < keep_from)
     }
 }
 
@@ -233,18 +239,29 @@ impl Store {
         }
     }
 
-    /// Deletes what it can of the slots before `keep_from`.
-    pub async fn trim(&self, keep_from: Slot) -> io::Result<()> {
+    /// The slots of each segment that [`trim`](Self::trim) could delete.
+    pub fn expired(&self, keep_from: Slot) -> Vec<RangeInclusive<Slot>> {
+        self.index.lock().expired(keep_from).map(|(_, slots)| slots.clone()).collect()
+    }
+
+    /// Deletes the segments before `keep_from` whose slots `may_go`.
+    pub async fn trim(
+        &self,
+        keep_from: Slot,
+        may_go: impl Fn(&RangeInclusive<Slot>) -> bool,
+    ) -> io::Result<()> {
         let mut unwanted = Vec::new();
         {
             let index = &mut *self.index.lock();
-            let open = index.segments.last_key_value().map_or(0, |(&segment, _)| segment);
-            unwanted.extend(index.segments.extract_if(..open, |_, newest| *newest < keep_from));
+            unwanted.extend(
+                index.expired(keep_from).filter(|(_, slots)| may_go(slots)).map(|(&segment, _)| segment),
+            );
+            unwanted.iter().for_each(|segment| _ = index.segments.remove(segment));
             if !unwanted.is_empty() {
                 index.places.retain(|_, place| index.segments.contains_key(&place.segment));
             }
         }
-        for (segment, _) in unwanted {
+        for segment in unwanted {
             self.journal.remove(segment).await?;
         }
         Ok(())

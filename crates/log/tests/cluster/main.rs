@@ -4,5 +4,6 @@ mod archive;
 mod basics;
 mod faults;
 mod lineage;
+mod mending;
 mod revocations;
 mod support;

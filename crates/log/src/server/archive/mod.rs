@@ -2,7 +2,7 @@
 //!
 //! Each slot is one object, `<genesis hash>/<slot>.record`: the index's length and CRC-32 (`u32` each,
 //! little-endian), the encoded [`Index`], and then each chain's encoded list of parts. So one chain can be read
-//! alone. Readers check the parts against the record's hash. An object is created once and never replaced.
+//! alone. Readers check the parts against the record's hash. A whole object is never replaced.
 
 mod mount;
 mod objects;
@@ -69,8 +69,13 @@ pub enum ArchiveError {
 }
 
 impl ArchiveError {
-    fn is_not_found(&self) -> bool {
+    pub(super) fn is_not_found(&self) -> bool {
         matches!(self, Self::Store(object_store::Error::NotFound { .. }))
+    }
+
+    /// The archive answered, and has no whole record.
+    pub(super) fn is_loss(&self) -> bool {
+        self.is_not_found() || matches!(self, Self::Damaged { .. })
     }
 }
 

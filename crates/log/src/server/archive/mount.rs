@@ -10,6 +10,8 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 const TURN_WAIT: Duration = Duration::from_secs(5);
+/// For a call that moves next to no data.
+pub(super) const LOOK_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Archive {
     /// Makes a call that may never return. It keeps its turn for as long as its thread, though the caller gives up.
@@ -45,18 +47,25 @@ impl Archive {
         self.in_turn(calling).await?.map_err(object_store::Error::from)?.map(Some)
     }
 
+    async fn look<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Volume, &str) -> Result<T, ArchiveError> + Send + 'static,
+    ) -> Result<(), ArchiveError> {
+        timeout(LOOK_TIMEOUT, self.on_volume(call)).await.or(Err(ArchiveError::Silent))?.map(drop)
+    }
+
     pub(super) async fn check_directory(&self) -> Result<(), ArchiveError> {
-        self.on_volume(|volume, _| volume.resolve()).await.map(drop)
+        self.look(|volume, _| volume.resolve()).await
     }
 
     /// For a network's first records, and for a restore.
     pub(in crate::server) async fn make_folder(&self) -> Result<(), ArchiveError> {
-        self.on_volume(Volume::make_folder).await.map(drop)
+        self.look(Volume::make_folder).await
     }
 
     /// A network's first records make its folder. After those, a directory without it may be a bare mount point.
     pub(in crate::server) async fn check_mounted(&self) -> Result<(), ArchiveError> {
-        self.on_volume(Volume::require_folder).await.map(drop)
+        self.look(Volume::require_folder).await
     }
 
     fn token(&self, token: u128) -> Path {
@@ -67,7 +76,8 @@ impl Archive {
     pub(in crate::server) async fn leave_token(&self) -> Result<Token, ArchiveError> {
         let Some(token) = self.volume.as_ref().map(|_| rand::random()) else { return Ok(None) };
         self.check_mounted().await?;
-        self.create(&self.token(token), PutPayload::new()).await?;
+        let written = timeout(LOOK_TIMEOUT, self.create(&self.token(token), PutPayload::new())).await;
+        written.or(Err(ArchiveError::Silent))??;
         Ok(Some(token))
     }
 

@@ -1,6 +1,6 @@
 //! Finding out what an archive holds.
 
-use super::{ARCHIVE_AHEAD, Archive, ArchiveError};
+use super::{ARCHIVE_AHEAD, Archive, ArchiveError, BULK_BYTES, mount::LOOK_TIMEOUT};
 use crate::ledger::SlotInfo;
 use flotilla_protocol::{RecordHash, Slot};
 use futures::{
@@ -10,8 +10,10 @@ use futures::{
 };
 use object_store::{ObjectMeta, ObjectStoreExt};
 use std::{collections::BTreeSet, ops::RangeInclusive};
+use tokio::time::timeout;
 
 const PARALLEL_READS: usize = 8;
+const PARALLEL_PROBES: usize = 16;
 
 fn slot_of(object: &ObjectMeta) -> Option<Slot> {
     object.location.filename()?.strip_suffix(".record")?.parse().ok()
@@ -27,11 +29,38 @@ impl Archive {
         }
     }
 
-    /// Those of these slots that have an object, in order.
-    pub(in crate::server) async fn present(
+    /// Reads a slot's index, and the rest of a small record. Of a large one it reads only the last byte.
+    async fn probe(&self, slot: Slot) -> Result<(), ArchiveError> {
+        let (info, layout) = self.index(slot).await?;
+        match layout.last() {
+            Some((_, last)) if last.end > BULK_BYTES => {
+                self.read_range(slot, last.end - 1..last.end).await.map(drop)
+            }
+            _ => self.read_blocks(&info, &layout, |_, _| ()).await,
+        }
+    }
+
+    /// The slots whose probes fail, and why.
+    pub(in crate::server) async fn probe_all(
         &self,
-        slots: impl Iterator<Item = Slot>,
-    ) -> Result<Vec<Slot>, ArchiveError> {
+        slots: Vec<Slot>,
+    ) -> Result<Vec<(Slot, ArchiveError)>, ArchiveError> {
+        self.check_directory().await?;
+        let probe = |slot| async move {
+            let outcome = timeout(LOOK_TIMEOUT, self.probe(slot)).await;
+            Some((slot, outcome.unwrap_or(Err(ArchiveError::Silent)).err()?))
+        };
+        Ok(stream::iter(slots).map(probe).buffer_unordered(PARALLEL_PROBES).filter_map(ready).collect().await)
+    }
+
+    /// Reads all of a slot's object, and checks it against its own header.
+    pub(in crate::server) async fn check_whole(&self, slot: Slot) -> Result<SlotInfo, ArchiveError> {
+        let info = self.info(slot).await?;
+        self.check(slot, info.header.hash()).await.map(|()| info)
+    }
+
+    /// Those of these slots that have an object, in order.
+    async fn present(&self, slots: impl Iterator<Item = Slot>) -> Result<Vec<Slot>, ArchiveError> {
         self.check_directory().await?;
         let probe = |slot| async move {
             match self.store.head(&self.path(slot)).await {
@@ -83,11 +112,7 @@ impl Archive {
         slots: RangeInclusive<Slot>,
         progress: impl Fn(Slot),
     ) -> Result<Option<SlotInfo>, ArchiveError> {
-        let read = |slot| async move {
-            let info = self.info(slot).await?;
-            self.check(slot, info.header.hash()).await.map(|()| info)
-        };
-        let mut records = stream::iter(slots).map(read).buffered(PARALLEL_READS);
+        let mut records = stream::iter(slots).map(|slot| self.check_whole(slot)).buffered(PARALLEL_READS);
         let mut newest = None::<SlotInfo>;
         while let Some(info) = records.try_next().await? {
             let (slot, parent) = (info.header.slot(), info.header.env.parent);

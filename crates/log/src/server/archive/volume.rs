@@ -285,6 +285,22 @@ mod tests {
         archive.slots().await.unwrap();
     }
 
+    #[tokio::test]
+    async fn a_look_at_a_mount_that_hangs_fails() {
+        // Reading a pipe waits for as long as its other end is open.
+        let pipes = TempDir::new().unwrap();
+        let fstab = pipes.path().join("fstab");
+        assert!(std::process::Command::new("mkfifo").arg(&fstab).status().unwrap().success());
+        let (archive, _dir, _table) = archive_with_fstab(&fstab);
+        let look = tokio::spawn(async move { archive.check_mounted().await });
+        let _hung = tokio::task::spawn_blocking(move || File::create(fstab)).await.unwrap().unwrap();
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(60)).await;
+        tokio::time::resume();
+        let ended = tokio::time::timeout(Duration::from_secs(5), look).await;
+        assert!(matches!(ended, Ok(Ok(Err(ArchiveError::Silent)))), "{ended:?}");
+    }
+
     #[test]
     fn a_listed_mount_point_is_found_through_a_link_with_another_name() {
         let (_, dir, table) = archive();

@@ -1,0 +1,117 @@
+//! Deletes a node's copies of archived slots, but only if their records have just been read back whole.
+//!
+//! On a busy network the archiver's check is recent enough. Otherwise, and after a start, they are read again.
+
+use super::{Error, archive::ARCHIVE_AHEAD, mender::Mender, store::Store};
+use crate::messages::{CheckArchived, Duties};
+use flotilla_protocol::Slot;
+use futures::future::try_join;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::time::{Instant, sleep};
+
+/// How long the archiver's check of a record counts.
+const CHECK_LIFE: Duration = Duration::from_secs(30);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const FAILURE_PAUSE: Duration = Duration::from_secs(3);
+
+/// For each recent moment, the newest slot that the archiver can have checked by then.
+#[derive(Default)]
+struct Checks(VecDeque<(Instant, Slot)>);
+
+impl Checks {
+    /// Gives the newest slot whose check may be too old.
+    fn stale_through(&mut self, duties: &Duties) -> Slot {
+        self.0.push_back((Instant::now(), duties.finalized.min(duties.archived + ARCHIVE_AHEAD as u64)));
+        while self.0.front().is_some_and(|(at, _)| at.elapsed() > CHECK_LIFE) && self.0.len() > 1 {
+            self.0.pop_front();
+        }
+        self.0[0].1
+    }
+}
+
+pub(super) struct Trimmer<'a> {
+    pub store: &'a Store,
+    /// If there is an archive.
+    pub mender: Option<Mender>,
+}
+
+impl Trimmer<'_> {
+    /// Reading again runs apart, so a hung archive holds up only the segments that wait for it.
+    pub async fn run<F: Future<Output = Arc<Duties>>>(
+        &self,
+        fresh_duties: impl Fn() -> F,
+    ) -> Result<(), Error> {
+        let checks = Mutex::new(Checks::default());
+        let limits = || async {
+            let duties = fresh_duties().await;
+            (duties.keep_from, checks.lock().stale_through(&duties))
+        };
+        try_join(self.trim_fresh(&limits), self.trim_stale(&limits)).await.map(drop)
+    }
+
+    async fn trim_fresh<F: Future<Output = (Slot, Slot)>>(
+        &self,
+        limits: impl Fn() -> F,
+    ) -> Result<(), Error> {
+        loop {
+            let (keep_from, stale) = limits().await;
+            self.store.trim(keep_from, |slots| self.mender.is_none() || *slots.start() > stale).await?;
+            self.store.measure_room().await?;
+        }
+    }
+
+    async fn trim_stale<F: Future<Output = (Slot, Slot)>>(
+        &self,
+        limits: impl Fn() -> F,
+    ) -> Result<(), Error> {
+        let Some(mender) = &self.mender else { return Ok(()) };
+        let mut reader = mender
+            .log
+            .0
+            .stores
+            .all()
+            .iter()
+            .position(|store| store.peer.name() == mender.node.spec.name)
+            .unwrap_or(0);
+        let mut failed = BTreeSet::new();
+        loop {
+            let (keep_from, stale) = limits().await;
+            let earlier = std::mem::take(&mut failed);
+            'segments: for slots in self.store.expired(keep_from) {
+                if *slots.start() > stale {
+                    continue;
+                }
+                // One that has failed goes first, so the rest are not read in vain. Genesis has no record.
+                let suspects = Vec::from_iter(earlier.range(slots.clone()).copied());
+                for slot in suspects.into_iter().chain(*slots.start().max(&1)..=*slots.end()) {
+                    if !is_read_back(mender, &mut reader, slot).await && !mender.ensure_whole(slot).await {
+                        failed.insert(slot);
+                        continue 'segments;
+                    }
+                }
+                self.store.trim(keep_from, |others| *others == slots).await?;
+            }
+            if !failed.is_empty() {
+                sleep(FAILURE_PAUSE).await;
+            }
+        }
+    }
+}
+
+/// Whether some log node reads all of the record, since this one may lack the mount. `reader` stays with one that does.
+async fn is_read_back(mender: &Mender, reader: &mut usize, slot: Slot) -> bool {
+    let Ok(Some(info)) = mender.log.header(slot).await else { return false };
+    let (request, stores) = (CheckArchived(slot, info.header.hash(), None), mender.log.0.stores.all());
+    for _ in 0..stores.len() {
+        if let Ok(Ok(())) = stores[*reader % stores.len()].peer.call(&request, CALL_TIMEOUT).await {
+            return true;
+        }
+        *reader += 1;
+    }
+    false
+}
