@@ -70,6 +70,11 @@ impl ClusterDir {
         self.path.join("run").join(format!("{node}.pid"))
     }
 
+    /// Held by a command that is starting the nodes, until they hold their own.
+    pub fn start_lock(&self) -> PathBuf {
+        self.path.join("start.lock")
+    }
+
     /// Exists once this voter has seen the network leave genesis.
     pub fn started(&self, voter: &str) -> PathBuf {
         self.lock(voter).with_extension("started")

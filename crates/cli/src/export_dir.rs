@@ -22,14 +22,17 @@ pub fn write(dir: &Path, export: &Export) -> Result<()> {
     files::write_json(&dir.join(ROOTS), &export.trusted)
 }
 
-/// Reads the witness of `only` that chain, or else of all.
-pub fn read(dir: &Path, only: Option<Chain>) -> Result<Export> {
+pub fn read_roots(dir: &Path) -> Result<Trusted> {
     #[derive(Deserialize)]
     struct Versioned {
         version: u32,
     }
     Trusted::check_version(files::read_json::<Versioned>(&dir.join(ROOTS))?.version)?;
-    let trusted: Trusted = files::read_json(&dir.join(ROOTS))?;
+    files::read_json(&dir.join(ROOTS))
+}
+
+/// Reads the record, and the witness of `only` that chain, or else of all.
+pub fn read(dir: &Path, trusted: Trusted, only: Option<Chain>) -> Result<Export> {
     let chains = trusted.params.all_chains().iter().filter(|chain| only.is_none_or(|only| only == *chain));
     let witnesses =
         chains.map(|chain| Ok((chain, decode(&witness_path(dir, chain))?))).collect::<Result<_>>()?;

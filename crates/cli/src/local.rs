@@ -35,14 +35,21 @@ pub struct LocalCluster {
     dir: ClusterDir,
     cluster: Cluster,
     children: Vec<(String, Child)>,
+    start_lock: Option<File>,
 }
 
 impl LocalCluster {
     /// Starts every node and writes `cluster.json`. The nodes end with the calling thread, so call it on the main one.
-    pub fn start(dir: ClusterDir, cluster: Cluster, gateway_cores: Option<usize>) -> Result<Self> {
+    pub fn start(
+        dir: ClusterDir,
+        cluster: Cluster,
+        gateway_cores: Option<usize>,
+        start_lock: File,
+    ) -> Result<Self> {
         check_stopped(&dir, &cluster)?;
         cluster.nodes.iter().try_for_each(check_ports)?;
-        let mut local = Self { dir, cluster: cluster.clone(), children: Vec::new() };
+        let mut local =
+            Self { dir, cluster: cluster.clone(), children: Vec::new(), start_lock: Some(start_lock) };
         let all = sched_getaffinity(None)?;
         // From the middle: devices often interrupt the first or last core, and that counts as the gateway's CPU time.
         let cores = (0..CpuSet::MAX_CPU).filter(|core| all.is_set(*core));
@@ -106,6 +113,7 @@ impl LocalCluster {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+        self.start_lock = None;
         Ok(())
     }
 
@@ -173,6 +181,12 @@ pub fn check_stopped(dir: &ClusterDir, cluster: &Cluster) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Keeps other commands from creating or starting the cluster meanwhile.
+pub fn lock_start(dir: &ClusterDir) -> Result<File> {
+    node_lock::acquire(&dir.start_lock())
+        .with_context(|| format!("cannot start the cluster in {}", dir.path().display()))
 }
 
 fn check_ports(node: &NodeSpec) -> Result<()> {

@@ -24,7 +24,6 @@ use rustls::{
 use std::{
     fs,
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -217,12 +216,12 @@ fn write_missing(
     let authority_path = path_of(dir, AUTHORITY);
     if !authority_path.exists() && kept.is_empty() {
         fs::create_dir_all(dir).map_err(file_error(dir))?;
-        create(&authority_path, &new_authority()?.to_pem())?;
+        create(dir, AUTHORITY, &new_authority()?.to_pem())?;
     }
     let authority = Authority::load(dir, kept.iter().map(|holder| &*holder.name), &newcomer.name)?;
     for holder in &missing {
         let generation = revoked.least(&authority.listed_as(&holder.name));
-        create(&path_of(dir, &holder.name), &authority.reissue(holder, generation)?)?;
+        create(dir, &holder.name, &authority.reissue(holder, generation)?)?;
     }
     fs::File::open(dir).and_then(|dir| dir.sync_all()).map_err(file_error(dir))
 }
@@ -240,10 +239,16 @@ fn read(dir: &Path, name: &str) -> Result<String, KeyError> {
     fs::read_to_string(&path).map_err(file_error(&path))
 }
 
-fn create(path: &Path, contents: &str) -> Result<(), KeyError> {
-    let file = fs::File::options().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(contents.as_bytes()).and_then(|()| file.sync_all()))
-        .map_err(file_error(path))
+/// The file appears whole or not at all, and only its owner can read it.
+fn create(dir: &Path, name: &str, contents: &str) -> Result<(), KeyError> {
+    let path = path_of(dir, name);
+    let write = || {
+        let mut file = tempfile::NamedTempFile::new_in(dir)?;
+        file.write_all(contents.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(&path).map(drop).map_err(io::Error::from)
+    };
+    write().map_err(file_error(&path))
 }
 
 /// An identity's own certificate, and its authority's.

@@ -90,12 +90,13 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Creates the cluster unless the directory has one, and starts the nodes that are not revoked.
 pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cluster)> {
-    let resumes = dir.holds_cluster();
+    let (resumes, mut start_lock) = (dir.holds_cluster(), None);
     if !resumes {
         let state_slots = origin.state_slots.or((!origin.has_users()).then_some(DEVELOPMENT_STATE_SLOTS));
         let origin = Origin { dev_accounts: true, state_slots, ..origin.clone() };
         let blueprint = origin.blueprint()?;
         let nodes = size.lay_out(blueprint.chains, port.unwrap_or(DEFAULT_PORT))?;
+        start_lock = Some(local::lock_start(&dir)?);
         let archive = size.archive.clone().map_or_else(|| own_archive(&dir), Ok)?;
         blueprint.create(&dir, nodes, Some(archive))?;
     }
@@ -110,6 +111,7 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
         layout::assign_ports(&mut cluster.nodes, 0, port)?;
     }
     check_stands_alone(&dir, &cluster)?;
+    let start_lock = start_lock.map_or_else(|| local::lock_start(&dir), Ok)?;
     local::check_stopped(&dir, &cluster)?;
     dir.update_config(&cluster)?;
     for node in cluster.nodes.clone() {
@@ -125,7 +127,7 @@ pub fn start(Args { dir, port, origin, size }: Args) -> Result<(LocalCluster, Cl
         }
     }
     ensure!(!cluster.gateway_urls().is_empty(), "every gateway's key is revoked");
-    let local = LocalCluster::start(dir, cluster.clone(), size.gateway_cores.map(usize::from))?;
+    let local = LocalCluster::start(dir, cluster.clone(), size.gateway_cores.map(usize::from), start_lock)?;
     if resumes {
         eprintln!("resuming: the genesis and nodes are those that the cluster was made with");
     }

@@ -30,7 +30,8 @@ pub struct Args {
 
 fn read(export: &Path, chain: Option<Chain>) -> Result<Export> {
     ensure!(export.is_dir(), "{} is not a directory; `flotilla export` writes one", export.display());
-    export_dir::read(export, chain).map_err(verdict)
+    let trusted = export_dir::read_roots(export).context("not checked")?;
+    export_dir::read(export, trusted, chain).map_err(verdict)
 }
 
 /// A file that cannot be read, or that needs a newer release, says nothing about the record.

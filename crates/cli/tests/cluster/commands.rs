@@ -9,7 +9,13 @@ use alloy_primitives::{U256, address};
 use flotilla_protocol::{Chain, Record, Rules, codec};
 use rustix::process::Signal;
 use serde_json::json;
-use std::{collections::BTreeSet, fs, net::TcpListener, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    fs,
+    net::TcpListener,
+    process::{Command, Stdio},
+    sync::Arc,
+};
 
 #[test]
 fn the_demo_runs_the_main_job() {
@@ -54,6 +60,11 @@ fn an_export_verifies_offline_until_it_is_changed() {
         assert!(printed.starts_with("error: not checked: cannot read "), "{printed}");
     }
     let mut roots = read_json(&export.join("roots.json"));
+    for unreadable in [&b""[..], b"\xff\xfe{\0}\0"] {
+        fs::write(export.join("roots.json"), unreadable).unwrap();
+        let printed = verify(1, &["--chain", "12"]);
+        assert!(printed.starts_with("error: not checked: "), "{printed}");
+    }
     roots["roots"]["12"]["after"] = roots["roots"]["12"]["before"].clone();
     fs::write(export.join("roots.json"), roots.to_string()).unwrap();
     assert!(verify(1, &["--chain", "12"]).contains("chain 12: the record does not lead to the root"));
@@ -81,6 +92,29 @@ fn an_export_verifies_offline_until_it_is_changed() {
             "{printed}"
         );
     }
+}
+
+#[test]
+fn a_key_that_was_cut_short_is_not_kept_and_only_one_of_two_ups_starts() {
+    let mut cluster = Cluster::up(&["--chains", "1", "--chain-nodes", "2", "--gateways", "1"]);
+    assert!(cluster.stop());
+    let key = cluster.dir.path().join("keys/operator.pem");
+    fs::remove_file(&key).unwrap();
+    let (mut plan, mut cramped) = (cluster.command(&["plan", "--add"]), Command::new("sh"));
+    cramped
+        .args(["-c", "trap '' XFSZ; ulimit -f 0; exec \"$@\"", "-"])
+        .arg(plan.get_program())
+        .args(plan.get_args());
+    assert!(exits(1, &mut cramped).contains("operator.pem") && !key.exists());
+    exits(0, &mut plan);
+
+    let up = || cluster.command(&["up"]).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut ups = vec![up(), up()];
+    let second = until("one gives way", || ups.iter_mut().position(|up| up.try_wait().unwrap().is_some()));
+    let printed = String::from_utf8(ups.remove(second).wait_with_output().unwrap().stderr).unwrap();
+    until("the other serves", || cluster.gateway(0).answers().then_some(()));
+    ups[0].kill().and_then(|()| ups[0].wait()).unwrap();
+    assert!(printed.contains("already running"), "{printed}");
 }
 
 #[test]

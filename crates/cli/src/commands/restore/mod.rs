@@ -9,6 +9,7 @@ mod gather;
 mod history;
 mod lineage;
 mod need;
+mod owner;
 
 use crate::{cluster_dir::ClusterDir, local, node_lock};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -55,15 +56,18 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
         }
         None => nodes_here(&dir, &cluster),
     };
+    let data_of = |node: &NodeSpec| data_dir.clone().unwrap_or_else(|| dir.data(&node.name));
+    for node in &nodes {
+        let places = [dir.lock(&node.name), data_of(node), dir.path().into()];
+        owner::check(rustix::process::geteuid().as_raw(), &places)?;
+    }
     local::check_stopped(&dir, &cluster).context("stop every node first")?;
     let _locks =
         nodes.iter().map(|node| node_lock::acquire(&dir.lock(&node.name))).collect::<Result<Vec<_>>>()?;
     let has_every_disk = name.is_none() && has_one_machine(&cluster);
     let mut disks = Vec::new();
     for node in nodes {
-        disks.push(
-            Disk::read(&cluster, node, data_dir.clone().unwrap_or_else(|| dir.data(&node.name))).await?,
-        );
+        disks.push(Disk::read(&cluster, node, data_of(node)).await?);
     }
 
     if let Some(disk) =
