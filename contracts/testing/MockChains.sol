@@ -22,8 +22,10 @@ contract MockProxy {
 
 /// Stands in for the system contract. Tests use it through `TestChains`.
 contract MockChains {
+    uint256 private constant GAS_TO_RETURN = 5000;
+
     function callOn(uint256 chainId, address to, bytes calldata data) external payable returns (bytes memory) {
-        return _cross(msg.sender, chainId, to, data);
+        return forward(msg.sender, chainId, to, data);
     }
 
     function readOn(uint256 chainId, address to, bytes calldata data) external view returns (bytes memory) {
@@ -31,7 +33,15 @@ contract MockChains {
         return abi.decode(_passOn(success, output), (bytes));
     }
 
-    function forward(address caller, uint256 chainId, address to, bytes calldata data) external payable returns (bytes memory) {
+    /// Running out of gas undoes a move, apart from `block.chainid`. So the crossing has a frame of its own.
+    function forward(address caller, uint256 chainId, address to, bytes calldata data) public payable returns (bytes memory) {
+        (uint256 near, bytes memory crossing) = (World.current(), abi.encodeCall(this.cross, (caller, chainId, to, data)));
+        (bool success, bytes memory output) = address(this).call{value: msg.value, gas: gasleft() - GAS_TO_RETURN}(crossing);
+        if (!success) VM.chainId(near);
+        return abi.decode(_passOn(success, output), (bytes));
+    }
+
+    function cross(address caller, uint256 chainId, address to, bytes calldata data) external payable returns (bytes memory) {
         return _cross(caller, chainId, to, data);
     }
 
@@ -164,8 +174,9 @@ contract MockChains {
     function _isDirect() private view returns (bool) {
         // A contract in its constructor has no code either.
         (Cheats.CallerMode mode, address pranked,) = VM.readCallers();
-        bool isPranked = mode != Cheats.CallerMode.None && msg.sender == pranked && msg.sender.code.length == 0;
-        bool signs = isPranked || msg.sender == tx.origin || uint160(msg.sender) == World.get(World.Field.TestContract);
+        bool isSigner = (mode != Cheats.CallerMode.None && msg.sender == pranked) || msg.sender == tx.origin;
+        // A delegated account's own call cannot be told from its code's.
+        bool signs = (isSigner && msg.sender.code.length == 0) || uint160(msg.sender) == World.get(World.Field.TestContract);
         return signs && World.get(World.Field.Depth) == 0;
     }
 

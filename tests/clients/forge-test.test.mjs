@@ -7,11 +7,12 @@ import { randomBytes } from "node:crypto";
 import { cpSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { after, test } from "node:test";
 import { promisify } from "node:util";
 import { concat, encodeAbiParameters, encodeDeployData, getContractAddress, hexToBytes, maxUint256, parseAbiParameters, toHex, zeroAddress, zeroHash } from "viem";
 import { balances, call, chainIds, declaring, leg, packaged, read, send, system, twin } from "./contracts.mjs";
 import { binary } from "./foundry.mjs";
+import { known } from "./known.mjs";
 import { ask, compileFile, connect, httpUrl, newUser } from "./support.mjs";
 
 /** @import { Hex } from "viem" */
@@ -171,22 +172,30 @@ async function randomPrograms(count = 60) {
   await compareBalances(puppet);
 }
 
-test("forge test crosses chains, with a cluster's results on the examples and on random programs", async (t) => {
+const project = mkdtempSync(join(tmpdir(), "flotilla-forge-"));
+after(() => rmSync(project, { recursive: true }));
+for (const path of ["contracts", "examples/token", "tests/clients/forge"]) {
+  cpSync(join(import.meta.dirname, "../..", path), join(project, path), { recursive: true });
+}
+const settings = [
+  "[profile.default]",
+  `solc = ${JSON.stringify(join(import.meta.dirname, "solc.mjs"))}`,
+  'offline = true\nsrc = "examples"\ntest = "tests"\ngas_limit = "max"',
+  'fs_permissions = [{ access = "read", path = "steps.bin" }]',
+];
+writeFileSync(join(project, "foundry.toml"), settings.join("\n"));
+
+/** @param {string[]} flags */
+const forgeTest = (...flags) => promisify(execFile)(binary("forge"), ["test", ...flags], { cwd: project });
+
+test("forge test crosses chains, with a cluster's results on the examples and on random programs", async () => {
   for (const scenario of [flashLoan, token, swapSettleFee, randomPrograms]) await scenario();
 
-  const project = mkdtempSync(join(tmpdir(), "flotilla-forge-"));
-  t.after(() => rmSync(project, { recursive: true }));
-  for (const path of ["contracts", "examples/token", "tests/clients/forge"]) {
-    cpSync(join(import.meta.dirname, "../..", path), join(project, path), { recursive: true });
-  }
   writeFileSync(join(project, "steps.bin"), hexToBytes(encodeAbiParameters(STEPS, [steps])));
-  const settings = [
-    "[profile.default]",
-    `solc = ${JSON.stringify(join(import.meta.dirname, "solc.mjs"))}`,
-    'offline = true\nsrc = "examples"\ntest = "tests"\ngas_limit = "max"',
-    'fs_permissions = [{ access = "read", path = "steps.bin" }]',
-  ];
-  writeFileSync(join(project, "foundry.toml"), settings.join("\n"));
-  const { stdout } = await promisify(execFile)(binary("forge"), ["test"], { cwd: project }).catch((error) => assert.fail(error.stdout + error.stderr));
-  assert.match(stdout, /6 tests passed, 0 failed/);
+  const { stdout } = await forgeTest("--no-match-contract", "Known").catch((error) => assert.fail(error.stdout + error.stderr));
+  assert.match(stdout, /8 tests passed, 0 failed/);
+});
+
+known("N290", "a chain that an invariant test's handler selects stays selected", async () => {
+  await forgeTest("--match-contract", "Known").catch((error) => assert.fail(error.stdout.match(/N290:.*/)?.[0] ?? error.stdout + error.stderr));
 });

@@ -8,8 +8,10 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import { concat, size, toHex } from "viem";
+import { call, leg, system } from "./contracts.mjs";
 import { binary, startAnvil } from "./foundry.mjs";
-import { Counter, ask, chainId, httpUrl, newUser, reached } from "./support.mjs";
+import { known } from "./known.mjs";
+import { Counter, ask, chainId, eventually, httpUrl, newUser, reached } from "./support.mjs";
 
 const FACTORY = "0x4e59b44847b379578588920cA78FbF26c0B4956C";
 
@@ -44,6 +46,20 @@ test("cast deploys, estimates, sends, calls and reads", async () => {
   const logs = JSON.parse(await cast("logs", "--json", "--from-block", slot, "--address", counter, "Touched()"));
   assert.equal(logs[0].transactionHash, receipt.transactionHash);
   await assert.rejects(cast("call", counter, "add(uint256)", "13"), /unlucky/);
+});
+
+known("N305", "cast run replays a plain transfer that follows a transaction from another chain", async () => {
+  const [far, near] = [await newUser(1), await newUser(3)];
+  const payment = { to: near.address, value: 1n, gas: 300_000n };
+  const transfer = await eventually(async () => {
+    const guest = await far.client.sendTransactionSync({ ...call(system, "run", [leg(3, { to: near.address })]), gas: 300_000n });
+    const own = await near.client.sendTransactionSync(payment);
+    return own.blockNumber === guest.blockNumber ? own : undefined;
+  });
+  await reached("latest", transfer.blockNumber);
+  await cast("run", transfer.transactionHash).catch((error) => {
+    assert.fail(error.stderr.includes("exceeds the gas limit (0)") ? "N305: the other one is replayed with no gas" : error.stderr);
+  });
 });
 
 test("forge script simulates and broadcasts, with CREATE and CREATE2", async (t) => {

@@ -19,6 +19,12 @@ contract Early {
     }
 }
 
+contract Batch {
+    function declare() external returns (bool success) {
+        (success,) = address(Chains.SYSTEM).call(abi.encodeCall(Chains.SYSTEM.declare, (new uint256[](0))));
+    }
+}
+
 /// Who may call what must be a transaction's target.
 contract SignersTest {
     address private constant SIGNER = address(0xa11ce);
@@ -31,6 +37,12 @@ contract SignersTest {
         assert(new Early().wasRefused());
         VM.prank(SIGNER, SIGNER);
         assert(new Early().wasRefused());
+    }
+
+    function testASignersDelegatedCodeIsNone() external {
+        VM.etch(SIGNER, abi.encodePacked(hex"ef0100", new Batch()));
+        VM.prank(SIGNER, SIGNER);
+        assert(!Batch(SIGNER).declare());
     }
 
     function testAPrankedAccountIsOne() external {
