@@ -262,3 +262,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N275: a takeover among other faults, or on slowed machines, takes over 2 s (open)](N275-takeover-among-faults.md)
 - [N276: a resend of a pending early nonce was definitely refused](N276-joined-resend-refused.md)
 - [N277: `check` wanted a notice of a reorg that came while nobody was subscribed](N277-reorg-between-subscriptions.md)
+- [N298: a lost or cut archived record went unnoticed until its copies had expired](N298-archived-records-probed-once.md)
+- [N299: a hung archive mount stopped archiving with no alert](N299-hung-archive-counts-no-failure.md)
+- [N300: an estimate said "insufficient funds" for a sender that was not in memory](N300-estimate-takes-a-miss-for-no-limit.md)
+- [N301 to N304: four small faults of commands](N301-small-faults-of-commands.md)
+- [N290 to N292: the Foundry stand-in differed from a cluster (N290 is open)](N290-stand-in-differences.md)
+- [N305: `cast run` fails after a transaction from another chain (open)](N305-cast-run-after-a-guest.md)

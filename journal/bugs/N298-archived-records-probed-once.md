@@ -1,0 +1,23 @@
+# N298: a lost or cut archived record went unnoticed until its copies had expired
+
+**Found by** a model tester of operations. It deleted one archived record while the voters ran, and replaced the chain machines a minute later.
+A final receipt then failed for good. A record cut to 0 bytes was not noticed even after a restart.
+
+**Cause.** [N8's fix](N8-archive-lacks-archived-records.md) probed each slot once in a process, and only with `HEAD`. The log deleted its copies on a check of any age.
+
+**Fix.**
+
+- Each voter sweeps the last 256, 4,096 and 65,536 slots without end, in about 32 s, 9 minutes and 35 minutes. A probe reads a record of up to 256 KiB whole,
+  and of a larger one the checksummed index and the last byte.
+- A damaged record is set aside and written again, once a copy is in hand.
+- A log node deletes a segment only if its records were read back whole in the last 30 s, or it has just had each read again.
+
+**Limits.** Chain nodes let old blocks go by size, whatever the archive has. A record that is lost less than one sweep before the last copy goes, or later, needs the archive's own backup.
+So does a large record whose bytes change after the log has deleted its copies. Holding chain nodes' blocks until a whole read was not tried:
+each would have every record read again, and their disks would have no bound.
+
+**Tests.** Both in `crates/log/tests/cluster/mending.rs`, and `every_slot_in_reach_is_probed_again_and_again_while_new_ones_come`.
+`with_a_lasting_doubt` relied on a deleted record staying so, and now also deletes the chain node's header. The tests were not run without the fix. The tester's scripts now get the final receipt, and find cut records written again.
+
+**Cost.** Up to 50 probes of three reads each a second from every voter, for as long as it runs: at most 12.5 MiB/s. A log node whose segments take over 30 s to fill has their records read once more.
+It keeps a segment that has a record which is lost for good.
