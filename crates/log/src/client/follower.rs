@@ -11,17 +11,20 @@ use crate::{
     messages::{Cursor, Poll, Polled, Subscribe},
 };
 use flotilla_protocol::{Epoch, Event, Frame, LogIndex, RecordHeader, Slot, SlotEnv};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
-    sync::mpsc,
+    sync::{Semaphore, mpsc},
     time::{Instant, sleep},
 };
 
 const READY_EVENTS: usize = 64;
 const QUEUED_NOTICES: usize = 4096;
-const PARALLEL_FETCHES: usize = 32;
+/// Bodies on their way share these places. One takes a place for each [`PLACE_BYTES`], and up to a 32nd of them.
+/// A follower gets at most this many frames in a round trip, so it must be well over what a builder makes in one.
+const FETCH_PLACES: u32 = 256;
+const PLACE_BYTES: u64 = 128 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How long past its due time the leader's last answer still shows that there is a leader.
 const LEADER_GRACE: Duration = Duration::from_millis(200);
@@ -267,8 +270,9 @@ impl Feed {
                 Notice::Other(event) => Some((index, event, heard)),
             }
         };
-        let events = stream::poll_fn(|context| notices.poll_recv(context)).map(complete);
-        let mut events = events.buffered(PARALLEL_FETCHES);
+        let bytes = |(_, notice, _): &Queued| if let Notice::Frame(frame) = notice { frame.bytes } else { 0 };
+        let notices = stream::poll_fn(|context| notices.poll_recv(context));
+        let mut events = std::pin::pin!(fetch_ahead(notices, bytes, complete));
         while let Some(Some((index, event, heard))) = events.next().await {
             self.early.note_progress(heard);
             if let (Event::Frame(_), Some(heard)) = (&event, heard) {
@@ -313,6 +317,22 @@ impl Feed {
     }
 }
 
+/// Gives what `fetch` makes of each item, in order, with as many under way as have places.
+fn fetch_ahead<T, F: Future>(
+    items: impl Stream<Item = T>,
+    bytes: impl Fn(&T) -> u64,
+    fetch: impl Fn(T) -> F,
+) -> impl Stream<Item = F::Output> {
+    let places = Arc::new(Semaphore::new(FETCH_PLACES as usize));
+    // Places are taken in order, so that later items cannot hold those that the next one needs.
+    let placed = items.then(move |item| {
+        let count = bytes(&item).div_ceil(PLACE_BYTES).clamp(1, (FETCH_PLACES / 32).into());
+        places.clone().acquire_many_owned(count as u32).map(|held| (item, held))
+    });
+    let fetching = placed.map(move |(item, held)| fetch(item).map(|fetched| (fetched, held)));
+    fetching.buffered(FETCH_PLACES as usize).map(|(fetched, _held)| fetched)
+}
+
 pub(super) async fn persist<T, F: Future<Output = Result<T, LogError>>>(attempt: impl Fn() -> F) -> T {
     loop {
         match attempt().await {
@@ -320,5 +340,22 @@ pub(super) async fn persist<T, F: Future<Output = Result<T, LogError>>>(attempt:
             Err(error) => tracing::warn!(%error, "cannot follow the log; trying again"),
         }
         sleep(RETRY_PAUSE).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_far_follower_outruns_a_builders_small_frames_and_fetches_few_large_ones_at_once() {
+        const ROUND_TRIP: Duration = Duration::from_millis(250);
+        for (bytes, at_once) in [(1_000, 256), (8 << 20, 32)] {
+            let started = Instant::now();
+            let fetched =
+                fetch_ahead(stream::iter(0..1_024), |_| bytes, |nth| sleep(ROUND_TRIP).map(move |()| nth));
+            assert!(fetched.collect::<Vec<_>>().await.into_iter().eq(0..1_024));
+            assert_eq!(started.elapsed().as_millis() / ROUND_TRIP.as_millis(), 1_024 / at_once);
+        }
     }
 }
