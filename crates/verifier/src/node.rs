@@ -19,6 +19,9 @@ use std::{
 };
 use tokio::{sync::watch, task::JoinSet};
 
+/// A silent shard takes 20 s to show again, so this must be long enough to make up for that.
+const STUCK_MEMORY: Duration = Duration::from_secs(60);
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -82,6 +85,7 @@ async fn take_work(
     let peers: HashMap<&str, Peer> = verifiers.map(|spec| (&*spec.name, node.net.peer(spec))).collect();
     let mut jobs = HashMap::<RecordHash, Job>::new();
     let mut last: Option<Work> = None;
+    let mut stuck = Stuck::default();
     loop {
         let work = shared.sources.log.work(last.as_ref()).await;
         node.ready.set(work.is_ok());
@@ -101,7 +105,7 @@ async fn take_work(
         let place = work.verifiers.iter().position(|(name, _)| *name == node.spec.name);
         let cores: Vec<_> = work.verifiers.iter().map(|(_, cores)| *cores).collect();
         for record in records {
-            let idle = jobs.values().all(|job| job.tasks.is_empty());
+            let can_cover = stuck.can_cover(&jobs, Instant::now());
             let job = jobs.entry(record.hash).or_insert_with(Job::new);
             let task = if record.disputed {
                 // A whole replay is the last word, so it waits until it can check witnesses against known roots.
@@ -112,7 +116,7 @@ async fn take_work(
                 // Stuck shares move on every round.
                 let age = job.first_seen.elapsed();
                 let round = |own| assignment::round(&record.header, &cores, slot, own, age);
-                let rounds = if idle { round(job.own_time.unwrap_or_default()) } else { 0 };
+                let rounds = if can_cover { round(job.own_time.unwrap_or_default()) } else { 0 };
                 let share = |place, round| assignment::share(&record.header, place, &cores, round);
                 let mine = place.map(|place| share(place, 0).union(share(place, rounds))).unwrap_or_default();
                 let chains = mine.intersection(record.missing).difference(job.taken);
@@ -131,6 +135,21 @@ async fn take_work(
         }
         reporter.send_replace(records.first().map(|oldest| jobs[&oldest.hash].report(oldest)));
         last = Some(work);
+    }
+}
+
+/// When a verifier last lacked a shard. It is then never idle, and is not busy either.
+#[derive(Default)]
+struct Stuck(Option<Instant>);
+
+impl Stuck {
+    /// Whether this verifier may take on others' shares.
+    fn can_cover(&mut self, jobs: &HashMap<RecordHash, Job>, now: Instant) -> bool {
+        if jobs.values().any(|job| job.obstacles.lacks_a_shard()) {
+            self.0 = Some(now);
+        }
+        self.0.is_some_and(|since| now < since + STUCK_MEMORY)
+            || jobs.values().all(|job| job.tasks.is_empty())
     }
 }
 
@@ -182,5 +201,30 @@ impl Job {
                 (Task::Whole, Err(_)) => self.replaying_whole = false,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_protocol::{Chain, Shard, rpc::shard::ShardError};
+    use flotilla_view::FetchError::{NoCopy, Refused};
+
+    #[tokio::test]
+    async fn a_verifier_that_is_stuck_on_a_shard_covers_for_others_and_one_that_is_busy_does_not() {
+        let (mut job, chain) = (Job::new(), Chain::new(1).unwrap());
+        job.tasks.spawn(std::future::pending());
+        let (obstacles, shard) = (job.obstacles.clone(), Shard::of_block(chain, 0, 1));
+        let jobs = HashMap::from([(RecordHash::ZERO, job)]);
+        let (mut stuck, now) = (Stuck::default(), Instant::now());
+        assert!(!stuck.can_cover(&jobs, now));
+        obstacles
+            .note(&FetchError::Witness(shard, Refused { node: "chain-0".into(), error: ShardError::Behind }));
+        assert!(!stuck.can_cover(&jobs, now), "its witness is only late");
+        obstacles.note(&FetchError::Witness(shard, NoCopy(shard)));
+        assert!(stuck.can_cover(&jobs, now));
+        obstacles.clear(Some(chain));
+        assert!(stuck.can_cover(&jobs, now + STUCK_MEMORY / 2));
+        assert!(!stuck.can_cover(&jobs, now + STUCK_MEMORY));
     }
 }

@@ -32,12 +32,20 @@ pub struct Obstacle {
 
 /// One record's obstacles: at most one for each chain, and one for the log. Clones share them.
 #[derive(Clone, Default)]
-pub(crate) struct Obstacles(Arc<Mutex<BTreeMap<Option<Chain>, Obstacle>>>);
+pub(crate) struct Obstacles(Arc<Mutex<BTreeMap<Option<Chain>, Noted>>>);
+
+struct Noted {
+    obstacle: Obstacle,
+    /// It is a shard's, and more than lateness.
+    is_lasting: bool,
+}
 
 impl Obstacles {
     pub fn note(&self, error: &FetchError) {
         let shard = error.shard();
-        self.0.lock().insert(shard.map(|shard| shard.chain), Obstacle { shard, error: error.to_string() });
+        let obstacle = Obstacle { shard, error: error.to_string() };
+        let noted = Noted { obstacle, is_lasting: shard.is_some() && !error.is_early() };
+        self.0.lock().insert(shard.map(|shard| shard.chain), noted);
     }
 
     pub fn clear(&self, chain: Option<Chain>) {
@@ -45,6 +53,11 @@ impl Obstacles {
     }
 
     pub fn list(&self) -> Vec<Obstacle> {
-        self.0.lock().values().cloned().collect()
+        self.0.lock().values().map(|noted| noted.obstacle.clone()).collect()
+    }
+
+    /// Whether no copy of some shard gives a witness, and not because it has yet to reach the record.
+    pub fn lacks_a_shard(&self) -> bool {
+        self.0.lock().values().any(|noted| noted.is_lasting)
     }
 }

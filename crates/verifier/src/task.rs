@@ -19,6 +19,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
+    mem::take,
     ops::Range,
     sync::Arc,
     time::{Duration, Instant},
@@ -28,6 +29,8 @@ use std::{
 const BLOCKS_AT_ONCE: usize = 32;
 /// A segment is this fraction of a slot on one core: enough for a batch of signatures, and little to wait for.
 const SEGMENTS_IN_SLOT: u32 = 5;
+/// Verdicts are posted together, but wait no longer than this for the next. Its shard may be out of reach.
+const VERDICT_WAIT: Duration = Duration::from_secs(1);
 /// A helper has two slots for a segment, and at least this.
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -108,23 +111,42 @@ impl Case<'_> {
         let results = stream::iter(busiest_first).map(|chain| self.verify_chain(chain, signers.clone()));
         let mut results = results.buffer_unordered(BLOCKS_AT_ONCE);
         let (mut verdicts, mut claims, mut failure) = (Vec::new(), Vec::new(), None);
-        while let Some(result) = results.next().await {
-            match result {
-                Ok(Ok(Pending { verdict, claims: unchecked })) => {
-                    verdicts.push(verdict);
-                    claims.extend(unchecked);
+        let mut posts = stream::FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(posted) = posts.next() => if let Err(invalid) = posted? {
+                    return Ok(Err(invalid));
+                },
+                result = results.next() => match result {
+                    Some(Ok(Ok(Pending { verdict, claims: unchecked }))) => {
+                        verdicts.push(verdict);
+                        claims.extend(unchecked);
+                    }
+                    Some(Ok(Err(invalid))) => return Ok(Err(invalid)),
+                    Some(Err(error)) => failure = Some(error),
+                    None => break,
+                },
+                () = tokio::time::sleep(VERDICT_WAIT), if !verdicts.is_empty() => {
+                    posts.push(self.post(take(&mut verdicts), take(&mut claims)));
                 }
-                Ok(Err(invalid)) => return Ok(Err(invalid)),
-                Err(error) => failure = Some(error),
             }
         }
+        posts.extend((!verdicts.is_empty()).then(|| self.post(verdicts, claims)));
+        while let Some(finding) = posts.try_next().await? {
+            if finding.is_err() {
+                return Ok(finding);
+            }
+        }
+        failure.map_or(Ok(Ok(())), Err)
+    }
+
+    /// Gives the verdicts if their claims hold.
+    async fn post(&self, verdicts: Vec<Verdict>, claims: Vec<Claim>) -> Result<Finding<()>, FetchError> {
         if let Err(invalid) = self.sources.compute(move || check_claims(&claims)).await {
             return Ok(Err(invalid));
         }
-        if !verdicts.is_empty() {
-            self.sources.log.post_share(verdicts).await?;
-        }
-        failure.map_or(Ok(Ok(())), Err)
+        Ok(Ok(self.sources.log.post_share(verdicts).await?))
     }
 
     async fn verify_chain(
@@ -241,7 +263,7 @@ impl Case<'_> {
             let mut claims = check_signers(&mut block)?;
             // Fewer are cheaper to check together with other chains'.
             if claims.len() >= MOST_IN_BATCH {
-                check_claims(&std::mem::take(&mut claims))?;
+                check_claims(&take(&mut claims))?;
             }
             Ok((Links::of(&block.parts), claims, block))
         });
