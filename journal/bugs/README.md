@@ -268,3 +268,5 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N301 to N304: four small faults of commands](N301-small-faults-of-commands.md)
 - [N290 to N292: the Foundry stand-in differed from a cluster (N290 is open)](N290-stand-in-differences.md)
 - [N305: `cast run` fails after a transaction from another chain (open)](N305-cast-run-after-a-guest.md)
+- [N310: a follower that was far from the log could never catch up](N310-far-follower.md)
+- [N311: two verifiers that each lacked a different shard did not cover for each other](N311-crossed-verifiers.md)
