@@ -17,7 +17,7 @@ So does a large record whose bytes change after the log has deleted its copies. 
 each would have every record read again, and their disks would have no bound.
 
 **Tests.** Both in `crates/log/tests/cluster/mending.rs`, and `every_slot_in_reach_is_probed_again_and_again_while_new_ones_come`.
-`with_a_lasting_doubt` relied on a deleted record staying so, and now also deletes the chain node's header. The tests were not run without the fix. The tester's scripts now get the final receipt, and find cut records written again.
+`with_a_lasting_doubt` relied on a deleted record staying so, and now also deletes the chain node's header. Both of the first fail without the fix. The tester's scripts now get the final receipt, and find cut records written again.
 
-**Cost.** Up to 50 probes of three reads each a second from every voter, for as long as it runs: at most 12.5 MiB/s. A log node whose segments take over 30 s to fill has their records read once more.
+**Cost.** Up to 50 probes of three reads each a second from every voter, for as long as it runs: at most 12.5 MiB/s. On an idle cluster of 64 chains that took up to 2% of a core for each voter, in two runs of a debug build. A log node whose segments take over 30 s to fill has their records read once more.
 It keeps a segment that has a record which is lost for good.

@@ -7,6 +7,6 @@
 **Fix.** Every look at the directory, every token and every probe ends after 30 s. A search that fails is counted, so the count grows about twice a minute, however patient the writer has become.
 A rule on the gap between the final and archived slots was left out: it would fire for a network with no archive.
 
-**Test.** `a_look_at_a_mount_that_hangs_fails`. It was not run without the fix. On a cluster with a hung mount each voter counted four failures a minute, for the four minutes that it ran. Prometheus was not run again.
+**Test.** `a_look_at_a_mount_that_hangs_fails`. It fails without the fix. On a cluster with a hung mount each voter counted four failures a minute, for the four minutes that it ran. Prometheus was not run again.
 
 **Cost.** A mount that takes over 30 s to answer counts as failing.

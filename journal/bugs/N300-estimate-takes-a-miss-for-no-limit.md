@@ -7,6 +7,6 @@
 **Fix.** The miss is reported, so the account is fetched first. The other direct reads of state in the machine and the gateway pass a miss on.
 Those in the builder and the engine that go on without a value choose a guess or a wait, apart from one for keys that were written blind.
 
-**Test.** `a_sender_that_is_not_in_memory_is_asked_for_although_it_arrives_meanwhile`. It was not run without the fix. The tester's script now has no wrong estimate in 40,000, where it had about 30.
+**Test.** `a_sender_that_is_not_in_memory_is_asked_for_although_it_arrives_meanwhile`. It fails without the fix. The tester's script now has no wrong estimate in 40,000, where it had about 30.
 
 **Cost.** One more round of fetching for an estimate that offers a fee, if its sender is not in memory.
