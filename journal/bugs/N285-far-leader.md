@@ -16,3 +16,6 @@ Muting a leader that has no lease was also considered. It cannot tell slow links
 **Tests.** `crates/log/tests/simulation/slow_links.rs`. They failed without the fix.
 
 **Cost.** The leader calls each voter every 400 ms. Each poll reads the lease once more.
+
+**A test that was wrong.** With the new calls, seed 183 of the storms emptied one voter's disk while two had never had an entry. The log rightly waited for `vouch`. The test vouches for such a quorum, but looked for it only at the storm's end, when one had copied its peers' entries.
+It now looks when the disk is lost. The seed failed before that change and passes with it.

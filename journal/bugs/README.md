@@ -270,3 +270,6 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N305: `cast run` fails after a transaction from another chain (open)](N305-cast-run-after-a-guest.md)
 - [N310: a follower that was far from the log could never catch up](N310-far-follower.md)
 - [N311: two verifiers that each lacked a different shard did not cover for each other](N311-crossed-verifiers.md)
+- [N312: a paused gateway gave receipts that a reorg had revoked seconds before](N312-stale-confirmation.md)
+- [N313 to N315: a log leader that is badly placed, but alive, keeps its office (open)](N313-bad-links-to-the-leader.md)
+- [K66: CI left out every workload that is known to fail (fixed in part)](K66-workloads-left-out.md)

@@ -7,7 +7,10 @@ use crate::{block::Placed, limits};
 use flotilla_protocol::Branch;
 use parking_lot::Mutex;
 use std::convert::Infallible;
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
 
 /// One frame's receipts, each with the requests that wait for it.
 type Receipts = Vec<(Waiters, Placed)>;
@@ -40,7 +43,10 @@ impl Unconfirmed {
                 self.added.notified().await;
                 continue;
             }
+            let asked = Instant::now();
             let branch = timeout(limits::FOLLOWER_LAG, ask()).await.ok().flatten();
+            // After a pause, an answer that has lain in the socket beats the timeout.
+            let branch = branch.filter(|_| asked.elapsed() <= limits::FOLLOWER_LAG);
             // Waking all waiters at once lets each connection send its receipts in one write.
             for (waiters, receipt) in frames.into_iter().flatten() {
                 let stands = branch == Some(receipt.block().branch);
@@ -102,7 +108,14 @@ mod tests {
 
         drop(execute(3));
         answer.send(0).unwrap();
-        release.now_or_never();
+        (&mut release).now_or_never();
         assert_eq!(*unheard.lock(), [1, 2, 3]);
+
+        let mut paused = execute(4);
+        (&mut release).now_or_never();
+        answer.send(0).unwrap();
+        tokio::time::advance(2 * limits::FOLLOWER_LAG).await;
+        release.now_or_never();
+        assert!(matches!(paused.try_recv(), Ok(Outcome::ExecutedEarlier(_))), "the answer was stale");
     }
 }

@@ -66,3 +66,40 @@ fn the_log_serves_however_slow_the_links_of_its_leader() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "N313:")]
+fn known_n313_a_leader_that_is_far_from_every_gateway_hands_over() {
+    let has_moved = for_seeds(0..1, async |dice| {
+        let world = slowed(dice, 0, |_, _| false).await;
+        let leader = Name::from(world.wait_for("the leader", |_| true).await.leader);
+        world
+            .net
+            .weather
+            .lock()
+            .slow
+            .insert((leader.clone(), "gateway-0".into()), Duration::from_millis(900));
+        sleep(Duration::from_secs(10)).await;
+        *world.wait_for("the leader", |_| true).await.leader != *leader
+    });
+    assert_eq!(has_moved, [true], "N313: any request that arrives counts, however late its answer");
+}
+
+#[test]
+#[should_panic(expected = "N314:")]
+fn known_n314_a_standby_that_cannot_call_the_leader_takes_over_in_two_seconds() {
+    let took = for_seeds(0..1, async |dice| {
+        let mut world = slowed(dice, 0, |_, _| false).await;
+        let status = world.wait_for("the builder", |_| true).await;
+        let (builder, next) = (Name::from(status.lease.holder.unwrap()), status.lease.epoch + 1);
+        let standby = world.names().into_iter().find(|name| name.starts_with("builder") && *name != builder);
+        world.net.weather.lock().undialled.insert((standby.unwrap(), status.leader.into()));
+        sleep(Duration::from_secs(5)).await;
+        let died = Instant::now();
+        world.cut_power(&builder);
+        let first_frame = || world.oracle.lock().first_frames.range(next..).next().map(|(_, at)| *at);
+        world.wait_for("a successor", |_| first_frame().is_some()).await;
+        first_frame().unwrap() - died
+    });
+    assert!(took[0] <= Duration::from_secs(2), "N314: the leader hands over only once it misses builders");
+}

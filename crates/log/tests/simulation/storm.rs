@@ -10,7 +10,7 @@ const FAULTS: usize = 14;
 pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) {
     let (dice, names) = (world.dice.clone(), world.names());
     let logs: Vec<_> = world.disks.keys().cloned().collect();
-    let (unlucky, mut has_lost_a_disk) = (dice.pick(&logs), false);
+    let (unlucky, mut has_emptied_a_quorum) = (dice.pick(&logs), false);
     for _ in 0..FAULTS {
         let leader = tokio::time::timeout(dice.millis(30), world.operator.status()).await;
         let leader =
@@ -35,11 +35,11 @@ pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) {
             }
             4 => drop(backups.insert(unlucky.clone(), world.disks[&unlucky].lock().files.clone())),
             5 | 6 => {
-                has_lost_a_disk = true;
                 world.cut_power(&unlucky);
                 let old = backups.get(&unlucky).filter(|_| dice.chance(0.7));
                 world.oracle.lock().mark(if old.is_some() { "an old disk" } else { "a wiped disk" });
                 world.disks[&unlucky].lock().files = old.cloned().unwrap_or_default();
+                has_emptied_a_quorum |= is_a_quorum_empty(world);
                 if dice.chance(0.5) {
                     world.cut_power(&target);
                 }
@@ -73,16 +73,15 @@ pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) {
             names.iter().filter(|_| dice.chance(0.9)).for_each(|name| world.start(name));
         }
     }
-    if has_lost_a_disk {
+    if has_emptied_a_quorum {
         vouch_for_empty_disks(world).await;
     }
 }
 
 /// Voters that have been away since genesis look emptied too. If they and the unlucky one are a quorum, the log
-/// rightly waits for the operator.
-async fn vouch_for_empty_disks(world: &mut World) {
-    let cluster = world.cluster.clone();
-    let voters = Vec::from_iter(cluster.nodes.iter().filter(|node| node.voter));
+/// rightly waits for the operator, even once they have copied the others' entries.
+fn is_a_quorum_empty(world: &World) -> bool {
+    let voters = Vec::from_iter(world.cluster.nodes.iter().filter(|node| node.voter));
     let knows_a_builder = |name: &str| {
         let names_one = |bytes: &[u8]| String::from_utf8_lossy(bytes).contains("builder-");
         world.disks[name]
@@ -91,13 +90,14 @@ async fn vouch_for_empty_disks(world: &mut World) {
             .iter()
             .any(|(file, bytes)| file.starts_with("raft") && names_one(bytes))
     };
-    if voters.iter().filter(|voter| knows_a_builder(&voter.name)).count() > voters.len() / 2 {
-        return;
-    }
+    voters.iter().filter(|voter| knows_a_builder(&voter.name)).count() <= voters.len() / 2
+}
+
+async fn vouch_for_empty_disks(world: &mut World) {
     world.calm();
     world.names().iter().for_each(|name| world.start(name));
     sleep(Duration::from_secs(10)).await;
-    for voter in voters {
+    for voter in world.cluster.nodes.iter().filter(|node| node.voter) {
         if world.ready[voter.name.as_str()].reason().is_some_and(|why| why.contains("disks were emptied")) {
             world.vouch(&voter.name).await;
         }
