@@ -82,6 +82,11 @@ impl<'a> FaultyFrame<'a> {
         let frame = Self { case, lie, fork, first_seen: 0, chain: None };
         let mut sightings = tears.iter().filter(|(_, probe)| frame.is_visible_to(probe)).peekable();
         let first_seen = sightings.peek()?.1.asked.end;
+        // A second one before the reorg empties another part, and a sum may lack both.
+        let mut lies = case.history.faults.iter().filter(|fault| fault.kind == "half_call");
+        if lies.any(|other| lie.start < other.start && other.start <= fork.known_by) {
+            return Some(Self { first_seen: fork.known_by, ..frame });
+        }
         Some(Self { first_seen, chain: sightings.find_map(|tear| lacking_chain(case, tear)), ..frame })
     }
 
@@ -95,8 +100,9 @@ impl<'a> FaultyFrame<'a> {
     }
 
     fn explains(&self, tear @ (send, probe): Tear<'_>) -> bool {
-        let is_own_half =
-            || self.chain.is_some() && lacking_chain(self.case, tear) == self.chain && self.may_hold(*send);
+        let may_be_empty =
+            |chain| chain != self.case.history.sends[*send].home && self.chain.is_none_or(|it| it == chain);
+        let is_own_half = || lacking_chain(self.case, tear).is_some_and(may_be_empty) && self.may_hold(*send);
         self.is_visible_to(probe)
             && (!is_half(self.case, tear) || is_own_half())
             && (probe.total.is_zero() || self.may_lose(probe.total.wrapping_neg()))
