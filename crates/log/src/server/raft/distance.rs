@@ -13,6 +13,8 @@ use tokio::time::sleep;
 
 /// The longest round trip at which leases follow each other with no gap.
 const NEAR: Duration = Duration::from_millis(LEAD_EXPIRY.as_millis() as u64 / 2);
+/// A leader stays up to this round trip. It still serves, and callers may be unable to reach an heir.
+const FAR: Duration = Duration::from_millis(LEAD_EXPIRY.as_millis() as u64 * 4 / 5);
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// It looks for an heir after this many checks in a row.
 const CHECKS: u32 = 4;
@@ -24,9 +26,13 @@ pub(super) struct IsNear;
 request!(IsNear, "raft.near", Option<()>);
 
 pub(super) async fn is_near_a_quorum(voter: &Voter) -> bool {
+    reaches_a_quorum(voter, NEAR).await
+}
+
+async fn reaches_a_quorum(voter: &Voter, within: Duration) -> bool {
     let others = voter.peers.iter().filter(|peer| peer.name() != voter.name());
     let (calls, needed) =
-        (FuturesUnordered::from_iter(others.map(|peer| peer.call(&GetLag, NEAR))), voter.peers.len() / 2);
+        (FuturesUnordered::from_iter(others.map(|peer| peer.call(&GetLag, within))), voter.peers.len() / 2);
     calls.filter(|answer| ready(answer.is_ok())).take(needed).count().await == needed
 }
 
@@ -35,7 +41,7 @@ pub(in crate::server) async fn hand_over_when_far(voter: &Voter, raft: &Raft, vo
     loop {
         sleep(CHECK_INTERVAL).await;
         let leads = raft.metrics().borrow_watched().state.is_leader();
-        far = if leads && !is_near_a_quorum(voter).await { far + 1 } else { 0 };
+        far = if leads && !reaches_a_quorum(voter, FAR).await { far + 1 } else { 0 };
         if far < CHECKS {
             continue;
         }

@@ -25,7 +25,10 @@ impl Mandate {
         last.filter(|last| (last.term, last.sent) == (term, sent)).unwrap_or_else(|| {
             let (now, age) = (Instant::now(), sent.elapsed());
             let length = if age < LEAD_EXPIRY { LEAD_EXPIRY + 2 * age } else { Duration::ZERO };
-            Self { term, acked: now - age, sent, length }
+            // With five voters, one's answer can make another's older one the quorum's.
+            let earlier =
+                last.filter(|last| last.term == term).map(|last| last.end().duration_since(now - age));
+            Self { term, acked: now - age, sent, length: length.max(earlier.unwrap_or_default()) }
         })
     }
 
