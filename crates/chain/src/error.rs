@@ -49,12 +49,13 @@ impl Error {
 }
 
 impl From<fjall::Error> for Error {
-    /// Whatever is not a failure of the disk or a lock says that the database cannot decode its files.
+    /// Whatever is not a failure of the disk or a lock says that the database cannot find or decode its files.
     fn from(error: fjall::Error) -> Self {
         use fjall::{Error::*, LsmError};
         let is_damage = match &error {
             Io(cause) | Storage(LsmError::Io(cause)) => {
-                matches!(cause.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData)
+                use io::ErrorKind::*;
+                matches!(cause.kind(), UnexpectedEof | InvalidData | InvalidInput | NotFound | AlreadyExists)
             }
             Poisoned | KeyspaceDeleted | Locked => false,
             _ => true,

@@ -31,6 +31,8 @@ impl Pending {
         let is_behind = self.follows_another(&hash);
         let waiting = self.at_stage(epoch, &hash, Stage::Forwarded)?;
         waiting.is_early |= matches!(refusal, Refusal::NonceTooHigh { .. });
+        waiting.is_early |= waiting.acknowledged.is_some()
+            && matches!(refusal, Refusal::Overloaded { reason: Overload::EarlierNonceRefused, .. });
         let awaits_gap = waiting.is_early
             && waiting.acknowledged.is_some_and(|since| now < since + ACKNOWLEDGED_NONCE_WAIT);
         let has_time = |start| now + SWEEP_INTERVAL + recovering.deadline <= start + longest_wait;
@@ -42,8 +44,11 @@ impl Pending {
                 let (lane, gas_limit) = (waiting.lane, waiting.gas_limit);
                 self.outbox.push(lane, gas_limit, hash);
             }
-            // These say that nothing can run for now, so offering it again adds to no overload.
-            Refusal::Overloaded { reason: Overload::LogFull | Overload::RedoStalled, .. } if awaits_gap => {
+            // These say that it cannot run for now, so offering it again adds to no overload.
+            Refusal::Overloaded {
+                reason: Overload::LogFull | Overload::RedoStalled | Overload::EarlierNonceRefused,
+                ..
+            } if awaits_gap => {
                 (waiting.stage, waiting.offered) = (Stage::Deferred, now);
                 self.deferred.push(hash);
             }

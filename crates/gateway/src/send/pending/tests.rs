@@ -96,6 +96,20 @@ fn overload_is_retried_a_few_times_once_the_hash_was_given() {
 }
 
 #[test]
+fn with_its_hash_it_waits_for_the_resend_of_an_earlier_nonce_that_was_refused() {
+    let (mut pending, _) = forwarded(2);
+    let start = pending.waiting[&hash(0)].since;
+    pending.acknowledge(&hash(0), start);
+    let refused_at = (0..100).find(|second| {
+        let now = start + Duration::from_secs(*second);
+        pending.refused(2, hash(0), Overload::EarlierNonceRefused.retry_in(Duration::ZERO), now);
+        pending.sweep(now);
+        pending.take_batch(2, 1, now).is_empty()
+    });
+    assert!(refused_at >= Some(60), "{refused_at:?}");
+}
+
+#[test]
 fn behind_a_pending_nonce_it_is_retried_for_as_long_as_that_can_end_in_time() {
     let (mut pending, start) = (Pending::default(), Instant::now());
     let _outcomes = [0, 1].map(|nonce| queue(&mut pending, nonce, start));
