@@ -31,6 +31,9 @@ Of `workloads/faults`, `poison-in-redo` had 413 and 931 of 20,000 refused, again
 A cold start on a starved machine now refuses what it served late: `wide/relays` had 55 and 129 refused, against 0, and with 129 it failed `slow-refusal`.
 A call that runs for over 600 ms needs a resend (K43). The pool is swept every 5 ms, where it was every 100 unless congested.
 
+Timed alternately, d83d4f6 against 97b9237, three runs each on 32 cores, with no violations. `tidewater` at 40,000 refused 716, 0 and 0 before (the first on a busy host) and none after, with median p99s of 72 and 68 ms.
+`takeover-during-redo` refused none before, and 6, 8 and 9 after. `three-failures` at 20,000 had median p99s of 464 and 445 ms. All ranges of p50 and p99 overlap.
+
 ## What cannot be met
 
 | | Why | Expected failure |

@@ -11,3 +11,5 @@ Every error of the database counts as damage, except a lock's and the disk's own
 **Tests.** `final_slots_stay_final_though_a_stores_head_has_silently_gone_back` and `the_blocks_beside_a_corrupt_database_are_used`. Both failed without the fix.
 
 **Cost.** `restore` reads five headers for each slot past a head.
+
+**Left.** A model tester of the fix found 17 of 355 damages that `--force` still refused. Missing and empty files of the database now count as damage, with no test of their own. A flipped version in `store/prunings` is still believed; delete that file.
