@@ -273,5 +273,5 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N312: a paused gateway gave receipts that a reorg had revoked seconds before](N312-stale-confirmation.md)
 - [N313 to N315: a log leader that is badly placed, but alive, keeps its office (open)](N313-bad-links-to-the-leader.md)
 - [K66: CI left out every workload that is known to fail (fixed in part)](K66-workloads-left-out.md)
-- [N316: a send that had its hash was refused within a second of the nonce before it](N316-hashed-send-lost.md)
+- [N316: a send that had its hash was refused within a second of the nonce before it (fixed in part)](N316-hashed-send-lost.md)
 - [N317 to N322: what testers of the deadline, the redo and the log's leader left open](N317-costs-of-the-deadline.md)
