@@ -8,7 +8,7 @@ The queued runs of refused calls also went on, ahead of newer ones.
 **Fix.** A contract's runs go in order of first admission, and newer calls cannot fill its room. A run leaves the queue if its call has not been offered for 200 ms.
 For new transactions the engine has no deadline of its own any more, so a resend keeps its place and finds a finished result. That is how a call that takes longer than the deadline gets through (K43).
 
-**Left.** Sixteen such calls are more than a second's work, so "within 1 s" and "none refused" cannot both hold. Those that miss the deadline are refused definitely.
+**Left.** Sixteen such calls are more than a second's work, so "within 1 s" and "none refused" cannot both hold. Those that miss the deadline are refused definitely (`known_k42_…`).
 
 **Tests.** `long_calls_that_need_several_runs_finish_oldest_first` had 16 of 16 waiting after two thirds of the work without the fix.
 `an_idle_engine_refuses_none_of_sixteen_long_calls` and `long_calls_that_are_no_longer_offered_…` failed too. The test that a call with no thread is refused now runs in a redo's order, the only one that still refuses.

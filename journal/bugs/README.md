@@ -274,4 +274,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N313 to N315: a log leader that is badly placed, but alive, keeps its office (open)](N313-bad-links-to-the-leader.md)
 - [K66: CI left out every workload that is known to fail (fixed in part)](K66-workloads-left-out.md)
 - [N316: a send that had its hash was refused within a second of the nonce before it (fixed in part)](N316-hashed-send-lost.md)
-- [N317 to N322: what testers of the deadline, the redo and the log's leader left open](N317-costs-of-the-deadline.md)
+- [N317: a call of over 600 ms that read a busy word was refused at every resend (fixed in part)](N317-long-call-on-a-busy-word.md)
+- [N318: a new account's first send had no outcome until a slow redo ended](N318-first-send-waits-for-a-redo.md)
+- [N319: payments to a delegated account were refused while a redo owed it a send](N319-payments-to-a-delegated-account.md)
+- [N320 to N322: what testers of the deadline and the log's leader left open](N317-costs-of-the-deadline.md)
+- [N331: in a redo, a delegated account's `CREATE` took the nonce of its own revoked payment](N331-cheap-send-loses-its-nonce.md)

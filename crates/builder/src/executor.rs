@@ -6,6 +6,7 @@ use crate::{
     read_ahead::ReadAhead,
     stage::Stage,
 };
+use alloy_primitives::TxHash;
 use flotilla_engine::{Engine, Limits, Options, Outcome, Pulse, Scout, Stats};
 use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
 
@@ -61,6 +62,19 @@ impl Executor {
         }
     }
 
+    /// Runs long transactions aside, by a clock so coarse that each call answers one of their questions.
+    #[cfg(test)]
+    pub fn stepping(params: &Params) -> Self {
+        let fast = Engine::parallel(params.clone(), Options::new(NonZeroUsize::MIN)).unwrap();
+        let clock = flotilla_engine::Clock::stepping(Duration::from_millis(1));
+        Self { fast: fast.with_clock(clock), ..Self::serial(params) }
+    }
+
+    #[cfg(test)]
+    pub fn wait_for_background(&mut self) {
+        self.fast.wait_for_background();
+    }
+
     pub fn pulse(&self) -> Pulse {
         self.pulse.clone()
     }
@@ -71,6 +85,10 @@ impl Executor {
 
     pub fn will_schedule(&self, offered: usize) -> bool {
         self.fast.will_schedule(offered)
+    }
+
+    pub fn reserving(&self) -> Option<TxHash> {
+        self.fast.reserving()
     }
 
     pub fn report(&self) {

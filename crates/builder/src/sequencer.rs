@@ -142,6 +142,11 @@ impl Sequencer {
         self.head.redo_grace = grace;
     }
 
+    #[cfg(test)]
+    pub fn wait_for_engine(&mut self) {
+        self.executor.wait_for_background();
+    }
+
     pub fn standing(&self, now: Instant) -> Standing {
         Standing {
             lease: self.lease.clone(),

@@ -46,7 +46,11 @@ pub fn sign_call(user: u8, nonce: u64, to: Address, input: Bytes) -> Arc<Transac
 
 /// A payment to nobody, on another chain than the user's own.
 pub fn sign_abroad(user: u8, nonce: u64) -> Arc<Transaction> {
-    let usual = sign(user, nonce, Address::ZERO, 0).envelope.as_eip1559().unwrap().tx().clone();
+    sign_abroad_with_gas(user, nonce, Address::ZERO, 100_000)
+}
+
+pub fn sign_abroad_with_gas(user: u8, nonce: u64, to: Address, gas_limit: u64) -> Arc<Transaction> {
+    let usual = sign_with_gas(user, nonce, to, 0, gas_limit).envelope.as_eip1559().unwrap().tx().clone();
     seal(user, TxEip1559 { chain_id: home(user + 1).id(), ..usual })
 }
 

@@ -40,6 +40,7 @@ pub use outcome::{LeftOut, Limits, Order, Outcome};
 pub use plain::GasProbe;
 pub use scout::Scout;
 
+use alloy_primitives::TxHash;
 use flotilla_machine::{Env, Machine};
 use flotilla_protocol::{Params, SlotEnv, StateReader, Transaction};
 use parallel::Parallel;
@@ -130,6 +131,14 @@ impl Engine {
     /// then overlap best if they alternate.
     pub fn will_schedule(&self, offered: usize) -> bool {
         matches!(&self.kind, Kind::Parallel(parallel) if parallel.will_schedule(offered))
+    }
+
+    /// The long transaction that has its keys reserved. It loses them, and so its run, unless it is soon offered again.
+    pub fn reserving(&self) -> Option<TxHash> {
+        match &self.kind {
+            Kind::Serial(_) => None,
+            Kind::Parallel(parallel) => parallel.reserving(),
+        }
     }
 
     /// All zeros for a serial engine.

@@ -15,15 +15,20 @@ use std::ops::Range;
 pub struct Claim {
     /// A cursor by which all are dealt with.
     pub until: u64,
-    pub highest_nonce: u64,
+    /// Of its transactions. `None` if it has only authorizations.
+    pub highest_nonce: Option<u64>,
     /// One may be an authorization.
     pub delegates: bool,
 }
 
 impl Claim {
     /// Bytes that are no transaction may have no nonce.
-    pub fn of(sender: Sender, nonce: Option<u64>, delegates: bool, until: u64) -> (Sender, Self) {
-        (sender, Self { until, highest_nonce: nonce.unwrap_or(u64::MAX), delegates })
+    pub fn of_transaction(sender: Sender, nonce: Option<u64>, until: u64) -> (Sender, Self) {
+        (sender, Self { until, highest_nonce: Some(nonce.unwrap_or(u64::MAX)), delegates: false })
+    }
+
+    pub fn of_authorization(authority: Sender, until: u64) -> (Sender, Self) {
+        (authority, Self { until, highest_nonce: None, delegates: true })
     }
 }
 
@@ -34,6 +39,9 @@ pub struct Change {
     /// The frame's places. It does not say which of its transactions wrote what.
     pub frame: Range<u64>,
     pub nonce: u64,
+    /// The nonce that it had before the sends of its own that brought it to `nonce`. Those change no code, and take no
+    /// address from a factory. Zero if the redo's earlier frames had left it with that.
+    pub before_sends: u64,
 }
 
 #[derive(Default)]
@@ -49,7 +57,7 @@ impl Claims {
     /// Each sender's first transaction is in the redo, and is dealt with by that cursor.
     #[cfg(test)]
     pub fn of_first_nonces(senders: impl Iterator<Item = (Sender, u64)>) -> Self {
-        senders.map(|(sender, until)| (sender, Claim { until, highest_nonce: 0, delegates: false })).collect()
+        senders.map(|(sender, until)| Claim::of_transaction(sender, Some(0), until)).collect()
     }
 
     pub fn reserve(&mut self, signers: usize) {
@@ -72,8 +80,11 @@ impl Claims {
     }
 
     pub fn expect_changes(&mut self, changes: Vec<((Chain, Address), Change)>) {
-        for (account, change) in changes {
+        for (account, mut change) in changes {
             let known = self.changes.entry(account).or_default();
+            if known.last().is_some_and(|last| last.nonce == change.before_sends) {
+                change.before_sends = 0;
+            }
             match known.last_mut().filter(|last| last.nonce == change.nonce) {
                 // What was redone out of order leaves one frame as many sources.
                 Some(last) if change.frame.start < last.frame.end => last.frame.end = change.frame.end,
@@ -99,14 +110,14 @@ impl Claims {
     /// Whether the redo may have this very transaction.
     pub fn may_include(&self, pending: &Pending) -> bool {
         self.of(pending)
-            .any(|(home, claim)| *home == pending.sender().0 && pending.nonce <= claim.highest_nonce)
+            .any(|(home, claim)| *home == pending.sender().0 && Some(pending.nonce) <= claim.highest_nonce)
     }
 
     /// The nonce after the highest that the redo has for this sender, if it has any. Code that the redo delegates
     /// the account to may use any number more.
     pub fn next_nonce(&self, pending: &Pending) -> Option<u64> {
         let (_, claim) = self.of(pending).find(|(home, _)| *home == pending.sender().0)?;
-        Some(if claim.delegates { u64::MAX } else { claim.highest_nonce.saturating_add(1) })
+        Some(if claim.delegates { u64::MAX } else { claim.highest_nonce?.saturating_add(1) })
     }
 
     fn of(&self, pending: &Pending) -> impl Iterator<Item = &(Chain, Claim)> {

@@ -3,6 +3,7 @@
 //! Two transactions keep their order if one key signed both, or an authorization in either.
 
 use super::chunk::Item;
+use crate::pending::Sender;
 use alloy_primitives::Address;
 use flotilla_engine::Order;
 use flotilla_protocol::Chain;
@@ -23,18 +24,31 @@ pub(super) struct Pass {
     retried_keys: usize,
 }
 
-/// The places of transactions that may have created accounts, or changed their code, chain by chain.
+/// The places of transactions that may have raised an account's nonce.
 #[derive(Default)]
-pub(super) struct Creators(BTreeSet<(Chain, u64)>);
+pub(super) struct Creators {
+    /// Chain by chain, those that may have created any account, or changed its code.
+    anywhere: BTreeSet<(Chain, u64)>,
+    /// Each uses its sender's nonce however cheap it is, and the creations of a delegated account take the same nonces.
+    sends: BTreeSet<(Sender, u64)>,
+}
 
 impl Creators {
     pub fn add(&mut self, item: &Item) {
-        self.0.extend(item.creates_on.iter().map(|chain| (chain, item.place)));
+        self.anywhere.extend(item.creates_on.iter().map(|chain| (chain, item.place)));
+        self.sends.extend(item.transaction.as_ref().map(|it| ((it.home, it.signer), item.place)));
     }
 
-    pub fn first(&self, chain: Chain, places: &Range<u64>) -> Option<u64> {
-        self.0.range((chain, places.start)..(chain, places.end)).next().map(|(_, place)| *place)
+    pub fn first(&self, account: Sender, places: &Range<u64>) -> Option<u64> {
+        first_of(&self.anywhere, account.0, places)
+            .into_iter()
+            .chain(first_of(&self.sends, account, places))
+            .min()
     }
+}
+
+fn first_of<T: Copy + Ord>(all: &BTreeSet<(T, u64)>, of: T, places: &Range<u64>) -> Option<u64> {
+    all.range((of, places.start)..(of, places.end)).next().map(|(_, place)| *place)
 }
 
 impl Pass {

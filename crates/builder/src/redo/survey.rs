@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{digest, pending::Sender};
 use alloy_primitives::{Address, Bytes};
-use flotilla_protocol::{Chain, SurveyedPart, Transaction, clears_delegation};
+use flotilla_protocol::{Account, Chain, SurveyedPart, Transaction, clears_delegation};
 use rayon::prelude::*;
 use std::ops::Range;
 
@@ -30,8 +30,9 @@ impl Survey {
             let Source { start, content } = &run[run.len() - 1];
             match content {
                 Content::Competing(raw) => {
-                    let claim =
-                        |it: Transaction| Claim::of((it.home, it.signer), Some(it.nonce()), false, start + 1);
+                    let claim = |it: Transaction| {
+                        Claim::of_transaction((it.home, it.signer), Some(it.nonce()), start + 1)
+                    };
                     survey.claims.extend(Transaction::recover(raw.clone()).map(claim))
                 }
                 Content::Abandoned(frame, places) => {
@@ -53,18 +54,21 @@ impl Survey {
     }
 
     fn add(&mut self, part: SurveyedPart, frame: &Range<u64>) {
-        let SurveyedPart { chain, senders, sponsored, written, read } = part;
-        let claim = |signer, nonce, delegates| Claim::of((chain, signer), nonce, delegates, frame.end);
-        self.claims.extend(senders.into_iter().map(|(signer, nonce, _)| claim(signer, nonce, false)));
+        let SurveyedPart { chain, mut senders, sponsored, written, read } = part;
+        let claim = |&(signer, nonce, _): &_| Claim::of_transaction((chain, signer), nonce, frame.end);
+        self.claims.extend(senders.iter().map(claim));
         if !sponsored.is_empty() {
             let listed = written.iter().map(|(address, _)| *address).chain(read);
-            self.claims.extend(listed.map(|address| claim(address, Some(0), true)));
+            self.claims.extend(listed.map(|address| Claim::of_authorization((chain, address), frame.end)));
         }
         let may_lose_code = sponsored.iter().any(|raw| clears_delegation(raw));
         let changed = written.into_iter().filter(|(_, account)| may_lose_code || account.code_hash.is_some());
-        self.changes.extend(
-            changed.map(|(address, it)| ((chain, address), Change { frame: frame.clone(), nonce: it.nonce })),
-        );
+        senders.sort_unstable();
+        for (address, Account { nonce, .. }) in changed {
+            let was_sent = |used: &u64| senders.binary_search(&(address, Some(*used), false)).is_ok();
+            let before_sends = (0..nonce).rev().take_while(was_sent).last().unwrap_or(nonce);
+            self.changes.push(((chain, address), Change { frame: frame.clone(), nonce, before_sends }));
+        }
         self.sponsored.extend(sponsored.into_iter().map(|raw| (raw, chain, frame.end)));
     }
 
@@ -87,7 +91,7 @@ impl Survey {
 fn recover(sponsored: &[(Bytes, Chain, u64)]) -> Vec<(Sender, Claim)> {
     let found = sponsored.iter().zip(authorities(sponsored.iter().map(|(raw, ..)| &raw[..])));
     let claims = found.flat_map(|(&(_, home, until), signers)| {
-        signers.into_iter().map(move |signer| Claim::of((home, signer), Some(0), true, until))
+        signers.into_iter().map(move |signer| Claim::of_authorization((home, signer), until))
     });
     claims.collect()
 }

@@ -60,8 +60,12 @@ struct Bench {
 impl Bench {
     /// A standby that has caught up.
     fn new() -> Self {
+        Self::with(Executor::serial)
+    }
+
+    fn with(executor: fn(&Params) -> Executor) -> Self {
         let (params, now) = (Params { slot_ms: 3_600_000, ..Params::default() }, Instant::now());
-        let sequencer = Sequencer::new("this".into(), params.clone(), 1, Executor::serial(&params), now);
+        let sequencer = Sequencer::new("this".into(), params.clone(), 1, executor(&params), now);
         let mut bench = Self {
             sequencer,
             now,
@@ -118,6 +122,7 @@ impl Bench {
                 self.sequencer.handle(Input::Submitted { epoch: 1, transactions }, self.now);
             }
             self.sequencer.step(self.now);
+            self.sequencer.wait_for_engine();
             self.sequencer.fetch(self.now);
             self.sequencer.take_effects().into_iter().for_each(|effect| self.perform(effect));
         }

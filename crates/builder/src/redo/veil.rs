@@ -4,12 +4,15 @@
 //! whoever comes first. So what passed such a change would have a receipt for what it never did, or another's account.
 //! Each of them raises a nonce, so an account is hidden while its nonce is below one that an owed frame left it with.
 //! That makes a transaction wait, as a cold account does.
+//!
+//! A delegated account's own sends raise its nonce too. New work may reach one that is owed nothing else, unless its code
+//! would then use a nonce or coin that those sends need.
 
 use super::{Claims, RedoQueue, chunk::Item, claims::Change, pass::Creators, queue::Offer};
 use flotilla_engine::{LeftOut, Outcome};
 use flotilla_protocol::{Chain, Key, Overload, Refusal, StateReader, Transaction, Value};
 use flotilla_view::{ChainKey, View};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use std::{ops::Range, time::Duration};
 
 /// Hidden accounts, each with the first place that may change it and that a batch passed.
@@ -23,13 +26,21 @@ pub struct Veil<'a> {
     view: &'a View,
     /// With the first place that is owed. Without them it hides nothing.
     redo: Option<(&'a Claims, u64)>,
-    /// It hides no others.
-    only: Option<&'a Passed>,
+    scope: Scope<'a>,
+}
+
+/// Which of the accounts that are owed a nonce it hides.
+#[derive(Clone, Copy)]
+enum Scope<'a> {
+    All,
+    Only(&'a Passed),
+    /// These, and those that are owed more than their own sends.
+    ChangingAnd(&'a HashSet<ChainKey>),
 }
 
 impl<'a> Veil<'a> {
     pub fn new(view: &'a View, redo: Option<(&'a Claims, u64)>) -> Self {
-        Self { view, redo, only: None }
+        Self { view, redo, scope: Scope::All }
     }
 
     /// If it hides any of these keys, the cursor by which it no longer will.
@@ -51,11 +62,37 @@ impl<'a> Veil<'a> {
     /// The changes for which it hides an account, in order.
     fn owed(&self, key: &ChainKey) -> Option<impl DoubleEndedIterator<Item = &'a Change>> {
         let ((claims, cursor), (chain, Key::Account(address))) = (self.redo?, key) else { return None };
-        let changes =
-            claims.changes(*chain, *address).filter(|_| self.only.is_none_or(|it| it.contains_key(key)))?;
+        let changes = claims.changes(*chain, *address)?;
+        let counts_sends = match self.scope {
+            Scope::Only(these) if !these.contains_key(key) => return None,
+            Scope::ChangingAnd(these) => these.contains(key),
+            Scope::All | Scope::Only(_) => true,
+        };
         let nonce = self.view.get(*chain, &key.1)?.as_account().nonce;
         let coming = &changes[changes.partition_point(|it| it.frame.end <= cursor)..];
-        Some(coming.iter().filter(move |it| it.nonce > nonce))
+        Some(coming.iter().filter(move |it| nonce < if counts_sends { it.nonce } else { it.before_sends }))
+    }
+
+    /// Executes new transactions. If they take a nonce or coin from an account that is owed its sends, the result is
+    /// discarded. That account joins `drawn_on`, and so stays hidden.
+    pub fn pass(
+        &self,
+        drawn_on: &mut HashSet<ChainKey>,
+        mut execute: impl FnMut(&Veil) -> Outcome,
+    ) -> Outcome {
+        let outcome = execute(&Veil { scope: Scope::ChangingAnd(drawn_on), ..*self });
+        let mut is_harmless = true;
+        for (chain, changes) in &outcome.batch.changes {
+            for (key, value) in changes.writes.iter().filter(|(key, _)| self.hides(&(*chain, *key))) {
+                let (before, after) =
+                    (self.view.get(*chain, key).map(|it| it.as_account()), value.as_account());
+                if !before.is_some_and(|it| after.nonce == it.nonce && after.balance >= it.balance) {
+                    drawn_on.insert((*chain, *key));
+                    is_harmless = false;
+                }
+            }
+        }
+        if is_harmless { outcome } else { execute(self) }
     }
 
     /// Executes a redo's own offer. Deployments must see their accounts, so it hides only those that a run reached too soon.
@@ -76,7 +113,8 @@ impl<'a> Veil<'a> {
                 break;
             }
             hidden.extend(early);
-            let veil = Veil { only: (runs < MOST_RUNS).then_some(&hidden), ..*self };
+            let veil =
+                Veil { scope: if runs < MOST_RUNS { Scope::Only(&hidden) } else { Scope::All }, ..*self };
             let before = std::mem::replace(&mut outcome, execute(&veil, offer)).left_out;
             let mut items = offer.offered();
             for (index, verdict) in &mut outcome.left_out {
@@ -111,8 +149,12 @@ impl<'a> Veil<'a> {
         let mut left_out = Creators::default();
         outcome.left_out.iter().for_each(|(index, _)| left_out.add(items[*index]));
         let first_passed = |key: ChainKey| {
+            let (chain, Key::Account(address)) = key else { return None };
             let in_frame = |it: &Change| {
-                [&left_out, queue.creators()].iter().filter_map(|all| all.first(key.0, &it.frame)).min()
+                [&left_out, queue.creators()]
+                    .iter()
+                    .filter_map(|all| all.first((chain, address), &it.frame))
+                    .min()
             };
             Some((key, self.owed(&key)?.find_map(in_frame).filter(|place| *place < items[last].place)?))
         };

@@ -215,7 +215,9 @@ impl Term {
         if executor.will_schedule(offer.transactions.len()) {
             offer.interleave();
         }
-        let outcome = executor.execute(&self.veil(&head.view), env, &offer.transactions, limits, false);
+        let outcome = self
+            .pass_redo(&head.view, |state| executor.execute(state, env, &offer.transactions, limits, false));
+        self.reserving = executor.reserving();
         let crowds = Crowd::among(&offer.transactions, &outcome.left_out);
         effects.push(Effect::Free(Box::new(std::mem::take(&mut offer.transactions))));
         let Outcome { batch, left_out, load } = outcome;

@@ -17,7 +17,7 @@ use crate::{
     pending::Pending,
     pool::{Fit, Pool, Ticket},
 };
-use alloy_primitives::B256;
+use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::{Epoch, Overload, Places, Refusal, SlotEnv};
 use flotilla_view::Fetched;
 use pressure::Gauge;
@@ -28,6 +28,8 @@ use std::time::{Duration, Instant};
 const MAX_HELD_REFUSALS: usize = 1 << 17;
 /// What clients are told to wait when the pool has given up on their transactions.
 const SHED_RETRY: Duration = Duration::from_secs(1);
+/// The engine keeps a long call's keys still only while that is offered, so its resend must not wait.
+const RESERVING_RETRY: Duration = Duration::from_millis(10);
 
 pub struct Term {
     pub epoch: Epoch,
@@ -39,6 +41,8 @@ pub struct Term {
     /// If it took over during a redo: how many transactions at the end of that, or of any that replaces it, need
     /// no trial.
     trusted: Option<u64>,
+    /// The long call for which the engine last had keys reserved.
+    reserving: Option<TxHash>,
     /// False while the log's disks are nearly full.
     pub log_has_room: bool,
 }
@@ -115,6 +119,7 @@ impl Term {
             outbox: Outbox::default(),
             run: Run::start(epoch, head, trusted, now, effects),
             trusted,
+            reserving: None,
             log_has_room: true,
         }
     }
@@ -191,7 +196,9 @@ impl Term {
     fn shed(&mut self, evicted: impl IntoIterator<Item = Pending>, reason: Overload) {
         for pending in evicted {
             self.admission.note_shed(&pending);
-            self.outbox.refuse(pending, reason.retry_in(SHED_RETRY));
+            let is_reserving = self.reserving.is_some_and(|hash| hash == pending.transaction.hash);
+            self.outbox
+                .refuse(pending, reason.retry_in(if is_reserving { RESERVING_RETRY } else { SHED_RETRY }));
         }
     }
 

@@ -11,9 +11,10 @@ use crate::{
     pending::Pending,
     redo::{Chunk, Claims, Phase, RedoQueue, RedoStart, Schedule, Settled, Times, Veil, refuse_orphans},
 };
-use flotilla_engine::{GasProbe, Limits, Order};
+use flotilla_engine::{GasProbe, Limits, Order, Outcome};
 use flotilla_protocol::{Key, Overload, Refusal, SlotEnv, StateReader, Transaction};
 use flotilla_view::{ChainKey, View};
+use foldhash::HashSet;
 use rayon::prelude::*;
 use std::{
     collections::VecDeque,
@@ -40,6 +41,8 @@ pub struct Redoing {
     moved_at: Instant,
     /// The last key that it missed on a chain whose keys were failing.
     failing: Option<ChainKey>,
+    /// See [`Veil::pass`].
+    drawn_on: HashSet<ChainKey>,
 }
 
 impl Redoing {
@@ -53,6 +56,7 @@ impl Redoing {
             retry_at: None,
             moved_at: now,
             failing: None,
+            drawn_on: HashSet::default(),
         }
     }
 
@@ -103,7 +107,13 @@ impl Term {
         self.run.redo.as_ref().is_some_and(|redo| redo.queue.wants_more())
     }
 
-    /// The state as whatever passes the redo may see it.
+    /// Executes new transactions, on the state as whatever passes the redo may see it.
+    pub(super) fn pass_redo(&mut self, view: &View, mut execute: impl FnMut(&Veil) -> Outcome) -> Outcome {
+        let Some(redo) = &mut self.run.redo else { return execute(&Veil::new(view, None)) };
+        Veil::new(view, Some((self.pool.claims(), redo.queue.cursor()))).pass(&mut redo.drawn_on, execute)
+    }
+
+    /// It hides every account that one of those may have had to wait for.
     pub(super) fn veil<'a>(&'a self, view: &'a View) -> Veil<'a> {
         Veil::new(view, self.run.redo.as_ref().map(|redo| (self.pool.claims(), redo.queue.cursor())))
     }

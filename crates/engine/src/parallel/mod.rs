@@ -25,7 +25,7 @@ use crate::{
     roll::Roll,
     scout::Guide,
 };
-use alloy_primitives::Address;
+use alloy_primitives::{Address, TxHash};
 use aside::Aside;
 use call::{Call, Chunk};
 use commit::{Buffers, Committer, Notes};
@@ -130,6 +130,10 @@ impl Parallel {
                 }
             }
         }
+    }
+
+    pub fn reserving(&self) -> Option<TxHash> {
+        self.aside.reservation.holder()
     }
 
     pub fn will_schedule(&self, offered: usize) -> bool {

@@ -141,7 +141,7 @@ fn nor_while_the_redo_may_give_its_account_code() {
     let send = sign(payer, 3, address(payee), 1);
     let mut bench = builder();
     bench.reorg(REDO * 100);
-    let claim = Claim { until: REDO * 100, highest_nonce: 0, delegates: true };
+    let claim = Claim { until: REDO * 100, highest_nonce: None, delegates: true };
     let claims = [((home(payer), address(payer)), claim)].into_iter().collect();
     bench.handle(Input::Run(RunNews::Surveyed(claims)));
     bench.warm(payer);

@@ -1,7 +1,9 @@
 //! A redo whose transactions have turned costly, with a real sequencer and engine.
 
+mod delegated;
 mod deployments;
 mod known;
+mod long_calls;
 mod refusals;
 mod solos;
 

@@ -61,19 +61,23 @@ fn another_signers_deployment_still_passes_a_costly_call() {
     assert_eq!(bench.finish(&owed.map(|it| (it, 0))), [1, 0]);
 }
 
-/// What an old branch has written over [`state`].
-#[derive(Default)]
-struct Written(HashMap<ChainKey, Value>);
+/// What an old branch has written over a state.
+struct Written(HashMap<ChainKey, Value>, fn(&Key) -> Value);
 
 impl StateReader for Written {
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
-        Some(self.0.get(&(chain, *key)).cloned().unwrap_or_else(|| state(key)))
+        Some(self.0.get(&(chain, *key)).cloned().unwrap_or_else(|| self.1(key)))
     }
 }
 
 /// Builds these frames in one slot, after user 10 has used its first nonce. Their places start at 1.
 fn old_branch(frames: &[&[Arc<Transaction>]]) -> Vec<Source> {
-    let (params, mut written, mut end) = (Params::default(), Written::default(), 0);
+    old_branch_on(state, frames).split_off(1)
+}
+
+/// Place 0 is that use of user 10's first nonce.
+pub(super) fn old_branch_on(state: fn(&Key) -> Value, frames: &[&[Arc<Transaction>]]) -> Vec<Source> {
+    let (params, mut written, mut end) = (Params::default(), Written(HashMap::default(), state), 0);
     let env = RecordHeader::genesis(&params).child(0, 0);
     let tip = Tip::open(env.clone(), params.chains);
     let (mut engine, mut lister, mut linker) =
@@ -89,8 +93,7 @@ fn old_branch(frames: &[&[Arc<Transaction>]]) -> Vec<Source> {
         end += count;
         Source { start, content: Content::Abandoned(linker.frame(body, 0).into(), 0..count) }
     };
-    build(&[sign(10, 0, address(2), 1)]);
-    frames.iter().map(|frame| build(frame)).collect()
+    [&[sign(10, 0, address(2), 1)][..]].iter().chain(frames).map(|frame| build(frame)).collect()
 }
 
 /// Starts to redo these frames behind a call of user 10's that has turned costly. That call is place 0.
@@ -292,4 +295,19 @@ fn the_signer_of_a_revoked_authorization_waits_for_it() {
     assert!(bench.executed.is_empty());
     bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources))));
     assert_eq!(bench.executed, [sponsored.hash, own.hash]);
+}
+
+#[test]
+fn a_first_send_is_refused_in_time_though_its_account_shared_a_part_with_an_authorization() {
+    let frame = [sign(10, 1, address(PAYEE), PLENTY), sign_sponsored(2, 0, 6)];
+    let sources = Vec::from_iter(old_branch(&[&frame]).into_iter().map(|it| Source { start: 0, ..it }));
+    let (mut bench, first) = (idle(), sign(PAYEE, 0, address(8), 1));
+    bench.reorg(2);
+    bench.handle(Input::Run(RunNews::Surveyed(Survey::claims(&sources))));
+    // The sponsor's nonce is 0 too, and its transaction is owed.
+    bench.submit([&first, &frame[1]]);
+    bench.run_for(2.0);
+    assert_eq!(bench.refused, [first.hash]);
+    bench.run_for(10.0);
+    assert_eq!((bench.executed, bench.refused), (vec![], vec![first.hash]));
 }

@@ -1,0 +1,132 @@
+//! What may reach a delegated account while a redo owes that account's own sends.
+
+use super::{deployments::old_branch_on, *};
+use crate::testing::{sign_abroad_with_gas, sign_creation, sign_delegating};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+/// The delegate. A call with 2 wei creates a contract, and one with 3 gives the caller all the coin.
+const WALLET: Bytes = bytes!("34600214600f57" "34600314601557" "00" "5b5f5f5ff000" "5b5f5f5f5f47335af100");
+const PAYS: u64 = 1;
+const CREATES: u64 = 2;
+const DRAINS: u64 = 3;
+
+fn with_wallet(key: &Key) -> Value {
+    let code_hash = Some(keccak256(WALLET));
+    match *key {
+        Key::Account(who) if who == Address::repeat_byte(8) => {
+            Value::account(Account { code_hash, ..Account::default() })
+        }
+        Key::Code(hash) if Some(hash) == code_hash => Value::Code(WALLET),
+        _ => state(key),
+    }
+}
+
+fn own(nonce: u64) -> Arc<Transaction> {
+    sign(DELEGATOR, nonce, address(6), 1)
+}
+
+fn reach(user: u8, purpose: u64) -> Arc<Transaction> {
+    sign(user, 0, *DELEGATING, purpose)
+}
+
+/// Submits each of `new` while the frames are owed, and gives those that pass them. All that was owed must be redone.
+fn passing(frames: &[&[Arc<Transaction>]], new: &[&[Arc<Transaction>]]) -> Vec<usize> {
+    let (mut bench, sources) = (Bench { state: with_wallet, ..idle() }, old_branch_on(with_wallet, frames));
+    let owed = Vec::from_iter(frames.concat().into_iter().map(|it| (it, 0)));
+    bench.reorg(1 + owed.len() as u64);
+    bench.handle(Input::Run(RunNews::Surveyed(Survey::claims(&sources))));
+    for together in new {
+        let transactions = together.iter().map(|it| Pending::new(it.clone(), 0, bench.now)).collect();
+        bench.handle(Input::Submitted { epoch: 1, transactions });
+    }
+    let (new, passed) = (new.concat(), bench.executed.clone());
+    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&sources))));
+    assert!(bench.finish(&owed).into_iter().eq(0..owed.len()), "a revoked transaction was dropped");
+    assert!(new.iter().all(|it| bench.executed.contains(&it.hash)));
+    (0..new.len()).filter(|at| passed.contains(&new[*at].hash)).collect()
+}
+
+#[test]
+fn payments_to_a_delegated_account_pass_its_own_revoked_sends() {
+    let frames: &[&[_]] = &[&[own(0), own(1)], &[reach(2, PAYS)], &[own(2)]];
+    assert_eq!(passing(frames, &[&[reach(0, PAYS)], &[reach(8, PAYS)]]), [0, 1]);
+}
+
+#[test]
+fn a_call_that_would_take_their_nonce_or_their_coin_waits_and_others_do_not() {
+    for purpose in [CREATES, DRAINS] {
+        let new = [reach(0, purpose), sign(2, 0, address(6), 1)];
+        assert_eq!(passing(&[&[own(0)]], &[&new, &[reach(8, purpose)]]), [1]);
+    }
+}
+
+#[test]
+fn payments_still_wait_if_anything_but_its_sends_raised_its_nonce() {
+    let change = |nonce| sign_delegating(2, 0, (DELEGATOR, nonce), Address::repeat_byte(7));
+    let own_change = sign_delegating(DELEGATOR, 0, (DELEGATOR, 1), Address::repeat_byte(7));
+    let cases: [&[&[_]]; 6] = [
+        &[&[reach(2, CREATES), own(1)]],
+        &[&[own(0), reach(2, CREATES)]],
+        &[&[own(0)], &[reach(2, CREATES), own(2)]],
+        &[&[own(0), change(1), own(2)]],
+        &[&[own(0)], &[change(1)], &[own(2)]],
+        &[&[own_change, own(2)]],
+    ];
+    for (case, frames) in cases.into_iter().enumerate() {
+        assert!(passing(frames, &[&[reach(0, PAYS)]]).is_empty(), "case {case}");
+    }
+}
+
+/// Redoes the frames while the delegated account's sends wait behind its call on another chain, which has turned costly.
+/// That call is place 0.
+fn order_behind_its_costly_call(frames: &[&[Arc<Transaction>]]) -> Vec<usize> {
+    let costly = sign_abroad_with_gas(DELEGATOR, 0, CHASER, 1_000_000);
+    let mut sources = old_branch_on(with_wallet, frames);
+    sources[0] = source(&costly);
+    let owed = Vec::from_iter([costly].into_iter().chain(frames.concat()).map(|it| (it, 0)));
+    let (mut bench, mut chunk) = (Bench { state: with_wallet, ..idle() }, Chunk::of(&sources));
+    chunk.items[0].effort = Effort::after_using(22_000);
+    bench.reorg(owed.len() as u64);
+    bench.handle(Input::Run(RunNews::Surveyed(Survey::claims(&sources))));
+    bench.handle(Input::Run(RunNews::Redo(chunk)));
+    bench.finish(&owed)
+}
+
+#[test]
+fn a_revoked_call_takes_neither_the_nonce_nor_the_coin_of_a_cheap_send_that_waits() {
+    for purpose in [CREATES, DRAINS] {
+        let (call, stranger) = (reach(0, purpose), sign_creation(2, 0));
+        let together = order_behind_its_costly_call(&[&[own(0), call.clone(), stranger.clone()]]);
+        let apart = order_behind_its_costly_call(&[&[own(0)], &[call], &[stranger]]);
+        for order in [together, apart] {
+            assert_eq!(Vec::from_iter(order.into_iter().filter(|place| *place < 3)), [0, 1, 2]);
+        }
+    }
+}
+
+#[test]
+fn such_a_send_holds_up_no_strangers_deployment() {
+    assert_eq!(order_behind_its_costly_call(&[&[own(0), sign_creation(2, 0)]]), [2, 0, 1]);
+}
+
+#[test]
+fn whatever_waits_its_sends_and_its_creations_keep_their_nonces() {
+    for seed in 0..20 {
+        let (mut rng, mut old, mut with_nonces) = (StdRng::seed_from_u64(seed), Vec::new(), Vec::new());
+        for place in 1..=30 {
+            let (user, nonce, kind) =
+                (10 + 2 * place as u8, with_nonces.len() as u64, rng.random_range(0..5));
+            with_nonces.extend((kind < 2).then_some(place));
+            old.push(match kind {
+                0 => own(nonce),
+                1 => reach(user, CREATES),
+                2 => reach(user, PAYS),
+                3 => call(user, 0, LOTTERY),
+                _ => sign_creation(user, 0),
+            });
+        }
+        let order = order_behind_its_costly_call(&Vec::from_iter(old.chunks(rng.random_range(1..20))));
+        assert_eq!(order.len(), 31, "seed {seed}");
+        assert!(order.iter().filter(|place| with_nonces.contains(place)).eq(&with_nonces), "seed {seed}");
+    }
+}

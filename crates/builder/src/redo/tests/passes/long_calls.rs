@@ -1,0 +1,69 @@
+//! Long calls and their deadline, with an engine that runs them aside. Its clock counts work, and each of its calls
+//! answers one of a run's questions. So a run takes 10 ms for each key that it asks for.
+
+use super::*;
+
+/// A paid call adds one to slot 0. Any other burns its gas down to 4,000,000, and reads `KEYS` slots that follow from
+/// that one.
+const SCANNER: Address = Address::repeat_byte(0xc5);
+const SCAN: Bytes = bytes!("5f543415600d576001015f5500" "5b5a623d090010600d57" "60071b");
+/// Passes its value on to [`SCANNER`], so that the engine does not take the call for a long one.
+const RELAY: Address = Address::repeat_byte(0xc6);
+const PASS_ON: Bytes = bytes!("5f5f5f5f3473" "c5c5c5c5c5c5c5c5c5c5c5c5c5c5c5c5c5c5c5c5" "5af1");
+
+fn scanning<const KEYS: usize>(key: &Key) -> Value {
+    let scan = || Bytes::from([&SCAN[..], &hex!("600101805450").repeat(KEYS)].concat());
+    let contract = |code| Value::account(Account { code_hash: Some(keccak256(code)), ..Account::default() });
+    match *key {
+        Key::Account(SCANNER) => contract(scan()),
+        Key::Account(RELAY) => contract(PASS_ON),
+        Key::Code(hash) => Value::Code(if hash == keccak256(PASS_ON) { PASS_ON } else { scan() }),
+        _ => state(key),
+    }
+}
+
+/// The slots that follow from the first `counts` values of slot 0 are in memory.
+fn scanner(state: fn(&Key) -> Value, counts: u64) -> Bench {
+    let mut bench = Bench { commits: true, state, ..Bench::with(Executor::stepping) };
+    bench.take_over();
+    let keys = (0..counts << 7).map(|slot| (home(0), Key::Storage(SCANNER, U256::from(slot)))).collect();
+    bench.perform(Effect::Fetch { window: 0..=0, keys });
+    bench
+}
+
+#[test]
+fn a_call_that_outlasts_its_deadline_on_a_busy_word_executes_if_it_is_resent_as_advised() {
+    let (mut bench, long) = (scanner(scanning::<100>, 100), call(10, 0, SCANNER));
+    let (mut advice, mut resend_at) = (Vec::new(), Some(bench.now));
+    for _ in 0..100 {
+        if bench.executed.contains(&long.hash) {
+            return assert_eq!(advice[0], 1000, "its first run has no keys to lose");
+        }
+        let write = sign(0, bench.executed.len() as u64, RELAY, 1);
+        match resend_at.take_if(|at| *at < bench.now + Duration::from_millis(100)) {
+            Some(_) => bench.submit([&write, &long]),
+            None => bench.submit([&write]),
+        }
+        let refusal = bench.refused.drain(..).zip(bench.refusals.drain(..)).find(|it| it.0 == long.hash);
+        if let Some((_, Refusal::Overloaded { retry_after_ms, .. })) = refusal {
+            advice.push(retry_after_ms);
+            resend_at = Some(bench.now + Duration::from_millis(retry_after_ms.into()));
+        }
+    }
+    panic!("it was refused every time, with this advice: {advice:?}");
+}
+
+#[test]
+#[should_panic(expected = "K42:")]
+fn known_k42_an_idle_builder_refuses_none_of_sixteen_long_calls() {
+    let refused = |count: u8| {
+        let mut bench = scanner(scanning::<30>, 1);
+        let calls = (0..count).map(|user| Pending::new(call(10 + 2 * user, 0, SCANNER), 0, bench.now));
+        bench.handle(Input::Submitted { epoch: 1, transactions: calls.collect() });
+        bench.run_for(10.0);
+        assert_eq!(bench.executed.len() + bench.refused.len(), usize::from(count));
+        bench.refused.len()
+    };
+    assert_eq!(refused(1), 0, "one fits in its deadline");
+    assert_eq!(refused(16), 0, "K42: those that came together were refused");
+}
