@@ -5,7 +5,8 @@ use flotilla_protocol::{Chain, EncodedPart, MAX_CHAINS, Redo, RedoSource, Transa
 use foldhash::HashMap;
 use std::sync::OnceLock;
 
-/// Those of abandoned transactions, competing ones, and the authorizations in both. It may list some that are dealt with.
+/// Those of abandoned transactions, competing ones, and the authorizations in both, and those that an account's code
+/// used in an abandoned frame. It may list some that are dealt with.
 pub struct OwedNonces {
     parts: Vec<(Chain, EncodedPart)>,
     competing: Vec<Bytes>,
@@ -36,6 +37,9 @@ impl OwedNonces {
     /// What cannot be decoded cannot be redone either.
     fn read(&self, chain: Chain) -> HashMap<Address, u64> {
         let parts = self.parts.iter().filter(|(on, _)| *on == chain);
+        let written = parts.clone().flat_map(|(_, part)| part.decode_surveyed()).flat_map(|it| it.written);
+        let with_code = written.filter(|(_, account)| account.code_hash.is_some());
+        let created = with_code.map(|(address, account)| (address, account.nonce.checked_sub(1), false));
         let abandoned = parts.flat_map(|(_, part)| part.decode_senders()).flat_map(|(_, senders)| senders);
         let is_here = |raw: &&Bytes| {
             Transaction::with_signer((*raw).clone(), Address::ZERO).is_ok_and(|it| it.home == chain)
@@ -46,7 +50,7 @@ impl OwedNonces {
             .flat_map(|it| authorities(&it.raw).into_iter().chain([(it.signer, Some(it.nonce()), false)]));
         let mut highest = HashMap::default();
         for (signer, nonce) in
-            abandoned.chain(competing).filter_map(|(signer, nonce, _)| Some((signer, nonce?)))
+            abandoned.chain(created).chain(competing).filter_map(|(signer, nonce, _)| Some((signer, nonce?)))
         {
             highest.entry(signer).and_modify(|most| *most = nonce.max(*most)).or_insert(nonce);
         }

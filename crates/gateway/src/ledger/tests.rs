@@ -1,9 +1,10 @@
 use super::{Inherited, Losses};
 use crate::{
     block::Stage,
-    fixtures::{FAR, HOME, SIGNER, Story, crossing, transaction},
+    fixtures::{FAR, HOME, SIGNER, Story, TARGET, crossing, transaction},
 };
-use flotilla_protocol::{Batch, ChainSet, Included, RedoSource};
+use alloy_primitives::B256;
+use flotilla_protocol::{Account, Batch, ChainSet, Changes, Included, Key, RedoSource, Value};
 use std::sync::Arc;
 
 #[test]
@@ -153,6 +154,20 @@ fn nonces_are_owed_at_home_until_the_redo_ends_even_through_another_reorg() {
     story.redo_cursor = 2;
     story.execute(vec![crossing(1, true), crossing(2, false)]);
     assert!(story.ledger.owed_nonces().is_none());
+}
+
+#[test]
+fn a_nonce_that_an_accounts_code_used_is_owed_too() {
+    let mut story = Story::new(0);
+    let delegated = Account { nonce: 3, code_hash: Some(B256::repeat_byte(1)), ..Account::default() };
+    let changes =
+        Changes { reads: Vec::new(), writes: vec![(Key::Account(TARGET), Value::account(delegated))] };
+    let transactions = vec![crossing(0, true)];
+    story.publish(Batch { transactions, changes: [(HOME, changes)].into(), ..Batch::default() });
+    story.reorg(0);
+    let owed = story.ledger.owed_nonces().unwrap();
+    assert_eq!([2, 3].map(|nonce| owed.reaches(HOME, TARGET, nonce)), [true, false]);
+    assert!(!owed.reaches(FAR, TARGET, 2));
 }
 
 #[test]
