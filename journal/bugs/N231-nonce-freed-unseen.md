@@ -7,8 +7,8 @@ viem reported success for both, even to different payees, since it takes a repla
 
 **Cause.** The nonce was free as soon as the gateway let go of a send, though its sender had only a hash or code 4. Each answer was true, but no stock client asks for a status.
 
-**Fix.** The gateway remembers such a send. While it has the next nonce, the `pending` nonce fails with its hash. That ends when a resend is refused as invalid,
-when the nonce is used, or after five minutes. At first a status query ended it too ([N294](N294-strangers-free-a-nonce.md)). A hash is given only once the signer is known, so that the nonce is.
+**Fix.** The gateway remembers such a send. While it has the next nonce, the `pending` nonce fails with its hash. That ends
+when the nonce is used, or after five minutes. At first a status query or a refused resend ended it too ([N294](N294-strangers-free-a-nonce.md)). A hash is given only once the signer is known, so that the nonce is.
 
 **Rejected.** Counting the nonce leaves a gap, behind which every later send gets a hash and never runs. Offering the send until it runs feeds an overload, and does nothing for an invalid one.
 With no time limit, one refusal would stop an unattended wallet for good. Five minutes outlast viem's wait of three.

@@ -4,13 +4,15 @@
 
 **Cause.** [The guard](N231-nonce-freed-unseen.md) guessed what the sender knew. It took a waiting request for a delivered receipt, and any status query for the sender's.
 
-**Fix.** Only the answer to a send of the same bytes counts as telling its sender. A status query frees nothing. A receipt that may turn into code 4, because it was revoked, its request has gone or it could not be rendered, is remembered ([N251](N251-drop-missed-when-far-behind.md)).
+**Fix.** No answer frees the nonce: only its use does, or time. A receipt that may turn into code 4, because it was revoked, its request has gone or it could not be rendered, is remembered ([N251](N251-drop-missed-when-far-behind.md)).
+
+**A first fix** still freed it when a resend was refused as invalid. But anyone who has seen the bytes can resend them, such as the payee of a dropped payment.
 
 **Rejected.** Freeing for the sender's address or connection: a proxy, a pool or the exchange's own monitor shares those.
 Guarding sync sends that had their receipts too: programs that follow 0.2.0's manual would stop for five minutes after each drop, and at a full rate those sends would push out the others in seconds.
 
-**Left.** Someone else who sends the same bytes, and is told that they are invalid, frees the nonce. A receipt that is lost after the gateway has made it counts as given ([N237](N237-dropped-send-frees-its-nonce.md)).
+**Left.** A receipt that is lost after the gateway has made it counts as given ([N237](N237-dropped-send-frees-its-nonce.md)).
 
-**Tests.** Two in `sends.test.mjs` demanded that a status frees the nonce. They now demand that it does not, and that a refused resend does. `a_receipt_stands_only_if_…` has the late code 4. Both of the finder's scripts now pass.
+**Tests.** Three in `sends.test.mjs` demand that neither a status nor a refused resend frees the nonce. All three failed on a cluster with only the first fix. `a_receipt_stands_only_if_…` has the late code 4. Both of the finder's scripts passed with the first fix.
 
-**Cost.** A wallet that has read `dropped` or `refused`, and will not resend, must set the nonce that the error names, or wait five minutes.
+**Cost.** A wallet that has read `dropped` or `refused`, or whose resend is refused as invalid, must set the nonce that the error names, or wait five minutes.

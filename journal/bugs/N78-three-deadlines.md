@@ -11,6 +11,6 @@ The first fix let the clock run on between offers. Under [one deadline](K33-late
 Offers behind the sender's earlier pending nonce are not counted. A wallet gets those hashes at once, and would lose the tail of a queue that takes over three deadlines.
 
 **Tests.** `a_send_that_has_its_hash_is_refused_at_the_last_deadline` and `a_refusal_for_cold_reads_ends_the_wait_of_the_next_nonce` were expected failures.
-`behind_a_pending_nonce_it_is_retried_for_as_long_as_that_can_end_in_time` is new.
+[N316 and N320](N316-hashed-send-lost.md) lengthened the wait behind an earlier nonce, and have its tests.
 
 **Cost.** A send with a hash that waits for a redo is refused after 5.6 s, not 8, and its status says so.

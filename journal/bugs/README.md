@@ -200,6 +200,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N169: a gateway that could not reach the builder stayed ready](N169-ready-without-a-builder.md)
 - [N175: filters ended at random behind a proxy](N175-filters-end-behind-a-proxy.md)
 - [N176: the `pending` nonce was a used one for EIP-7702 accounts (fixed in part)](N176-pending-nonce-and-delegation.md)
+- [N334: in a redo, the `pending` nonce left out a revoked CREATE](N334-pending-nonce-and-a-revoked-create.md)
 - [N177: `pending` nonces that waited for a redo blocked other reads](N177-waiting-nonces-hold-turns.md)
 - [N181: `restore` put back a voter's log from before an earlier restore](N181-log-from-before-a-restore.md)
 - [N182: `restore` brought back slots that a reorg had dropped](N182-restore-undoes-a-reorg.md)
@@ -273,9 +274,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N312: a paused gateway gave receipts that a reorg had revoked seconds before](N312-stale-confirmation.md)
 - [N313 to N315: a log leader that is badly placed, but alive, keeps its office (open)](N313-bad-links-to-the-leader.md)
 - [K66: CI left out every workload that is known to fail (fixed in part)](K66-workloads-left-out.md)
-- [N316: a send that had its hash was refused within a second of the nonce before it (fixed in part)](N316-hashed-send-lost.md)
+- [N316, N320: a send that had its hash was refused while it waited for an earlier nonce](N316-hashed-send-lost.md)
 - [N317: a call of over 600 ms that read a busy word was refused at every resend (fixed in part)](N317-long-call-on-a-busy-word.md)
 - [N318: a new account's first send had no outcome until a slow redo ended](N318-first-send-waits-for-a-redo.md)
 - [N319: payments to a delegated account were refused while a redo owed it a send](N319-payments-to-a-delegated-account.md)
-- [N320 to N322: what testers of the deadline and the log's leader left open](N317-costs-of-the-deadline.md)
+- [N321, N322: what testers of the log's leader left open](N317-costs-of-the-deadline.md)
 - [N331: in a redo, a delegated account's `CREATE` took the nonce of its own revoked payment](N331-cheap-send-loses-its-nonce.md)

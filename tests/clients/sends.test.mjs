@@ -39,7 +39,7 @@ const refusedForFunds = (gateway, raw) => eventually(async () => (await sendSync
 /** A new user, once the builders serve again. */
 const nextUser = () => eventually(() => newUser(1).catch(() => undefined));
 
-test("stock clients do not reuse the nonce of a send that was refused after its hash, whoever asks its status", { skip }, async (t) => {
+test("stock clients do not reuse the nonce of a send that was refused after its hash, whoever asks its status or resends it", { skip }, async (t) => {
   for (const gateway of [0, 2]) {
     const { account, address, key, sign } = await newUser(1);
     const unaffordable = await sign(1, { value: parseEther("2") });
@@ -55,11 +55,13 @@ test("stock clients do not reuse the nonce of a send that was refused after its 
     assert.equal((await status(gateway, unaffordable)).state, "refused");
     assert.equal((await nextNonce(gateway, address)).error?.data, keccak256(unaffordable));
     await refusedForFunds(gateway, unaffordable);
-    assert.equal((await nextNonce(gateway, address)).result, "0x1");
+    assert.equal((await nextNonce(gateway, address)).error?.data, keccak256(unaffordable));
+    await receiptOf(gateway, await sign(1));
+    assert.equal((await nextNonce(gateway, address)).result, "0x2");
   }
 });
 
-test("nor is a nonce given out after code 4 and a refusal, until a resend has its outcome", { skip }, async () => {
+test("nor is a nonce given out after code 4 and a refusal, until a resend executes", { skip }, async () => {
   const users = [await newUser(1), await newUser(1)];
   await Promise.all(users.map(async ({ address, sign }, value) => {
     const early = await sign(1, { value: parseEther(`${2 * value}`) });
@@ -69,11 +71,12 @@ test("nor is a nonce given out after code 4 and a refusal, until a resend has it
     await receiptOf(0, await sign(0));
     assert.equal((await nextNonce(0, address)).error?.data, keccak256(early));
     await eventually(async () => sendSync(0, early).then(({ result, error }) => result ?? error?.message.includes("insufficient funds")));
-    assert.equal((await nextNonce(0, address)).result, value ? "0x1" : "0x2");
+    const { result, error } = await nextNonce(0, address);
+    assert.equal(result ?? error?.data, value ? keccak256(early) : "0x2");
   }));
 });
 
-test("nor is the nonce of a send that a reorg dropped after its hash, until it is sent again", { skip }, async () => {
+test("nor is the nonce of a send that a reorg dropped after its hash, until it is used", { skip }, async () => {
   const value = parseEther("0.6");
   /** Says whether the reorg came before the sends were final. @param {number} gateway */
   const check = async (gateway) => {
@@ -93,7 +96,9 @@ test("nor is the nonce of a send that a reorg dropped after its hash, until it i
     assert.equal((await status(gateway, dropped)).state, "dropped");
     assert.equal((await nextNonce(gateway, address)).error?.data, keccak256(dropped));
     await refusedForFunds(gateway, dropped);
-    assert.equal((await nextNonce(gateway, address)).result, "0x1");
+    assert.equal((await nextNonce(gateway, address)).error?.data, keccak256(dropped));
+    await receiptOf(gateway, await sign(1));
+    assert.equal((await nextNonce(gateway, address)).result, "0x2");
     return true;
   };
   for (const gateway of [0, 2]) await eventually(() => check(gateway));

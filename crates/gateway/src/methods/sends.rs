@@ -174,12 +174,7 @@ impl Api {
             ledger.executed(&hash).map(|_| executed).or_else(revoked)
         });
         let earlier = || if self.sender.may_have_executed(&hash) { Known::Earlier } else { Known::Nothing };
-        let answer = verdict(method, hash, failure, in_ledger.unwrap_or_else(earlier));
-        // A refusal for load speaks only for this send.
-        if matches!(answer, RpcError::Refused(_) | RpcError::NonceGap { .. }) && !answer.is_overload() {
-            self.sender.note_told(&hash);
-        }
-        answer
+        verdict(method, hash, failure, in_ledger.unwrap_or_else(earlier))
     }
 
     /// Returns only if the pending transaction's nonce is ahead of its sender's.

@@ -337,11 +337,6 @@ impl Sender {
         self.pending().untold.dropped(hash, nonce, Instant::now());
     }
 
-    /// Notes that a send of the transaction was told that it is invalid.
-    pub fn note_told(&self, hash: &TxHash) {
-        self.pending().untold.told(hash);
-    }
-
     pub fn pending_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
         self.pending().nonces(home, signer)
     }

@@ -16,7 +16,7 @@ pub const ACKNOWLEDGED_NONCE_WAIT: Duration = Duration::from_secs(60);
 impl Pending {
     pub fn executed(&mut self, hash: &TxHash, now: Instant) -> Waiters {
         let Some(waiting) = self.remove(hash, true) else { return Waiters::default() };
-        self.note_known(hash);
+        self.note_executed(hash, &waiting, now);
         if waiting.wants_hash || !waiting.waiters.would_all_hear() {
             self.untold.executed(hash, waiting.nonce);
         }
@@ -28,16 +28,23 @@ impl Pending {
     /// then search the history, and call [`Self::settle`].
     pub fn refused(&mut self, epoch: Epoch, hash: TxHash, refusal: Refusal, now: Instant) -> Option<Nonce> {
         let Tuning { longest_wait, recovering, .. } = self.flow.tuning;
-        let is_behind = self.follows_another(&hash);
+        let first = self.first_ahead_of(&hash);
+        let (is_behind, moved) = (first.is_some(), first.and_then(|first| first.due_since));
         let waiting = self.at_stage(epoch, &hash, Stage::Forwarded)?;
-        waiting.is_early |= matches!(refusal, Refusal::NonceTooHigh { .. });
-        waiting.is_early |= waiting.acknowledged.is_some()
-            && matches!(refusal, Refusal::Overloaded { reason: Overload::EarlierNonceRefused, .. });
-        let awaits_gap = waiting.is_early
-            && waiting.acknowledged.is_some_and(|since| now < since + ACKNOWLEDGED_NONCE_WAIT);
-        let has_time = |start| now + SWEEP_INTERVAL + recovering.deadline <= start + longest_wait;
-        // A sender's queue may take longer than a few deadlines, so only its first uses them up.
-        let is_free = is_behind && has_time(waiting.since);
+        if matches!(refusal, Refusal::NonceTooHigh { .. }) {
+            (waiting.is_early, waiting.due_since) = (true, None);
+        }
+        waiting.is_early |=
+            is_behind || matches!(refusal, Refusal::Overloaded { reason: Overload::EarlierNonceRefused, .. });
+        let is_recent = |since| now < since + ACKNOWLEDGED_NONCE_WAIT;
+        let awaits_gap = waiting.is_early && waiting.acknowledged.is_some_and(is_recent);
+        let has_time = now + SWEEP_INTERVAL + recovering.deadline <= waiting.since + longest_wait;
+        // Only a send whose turn has come uses up its offers.
+        let is_free = match refusal {
+            // One sender must not fill the gateway with what the builder has no room for.
+            Refusal::Overloaded { reason: Overload::SenderLimit, .. } => is_behind && has_time,
+            _ => waiting.due_since.is_none() && (awaits_gap || moved.is_some_and(is_recent)),
+        };
         match refusal {
             Refusal::NonceTooHigh { .. } if awaits_gap => {
                 (waiting.stage, waiting.deferrals, waiting.offered) = (Stage::Queued, 0, now);
@@ -56,7 +63,7 @@ impl Pending {
                 if waiting.acknowledged.is_some()
                     && reason != Overload::EarlyNonces
                     && (is_free || waiting.deferrals < limits::DEFERRALS)
-                    && (waiting.is_early || has_time(waiting.since)) =>
+                    && (waiting.is_early || has_time) =>
             {
                 waiting.deferrals += u8::from(!is_free);
                 // With its old clock the builder would give it no turn.
@@ -81,14 +88,25 @@ impl Pending {
         }
     }
 
-    /// Whether its sender has the hash, and an earlier nonce that is pending here.
-    fn follows_another(&self, hash: &TxHash) -> bool {
-        self.waiting.get(hash).filter(|it| it.acknowledged.is_some()).is_some_and(
-            |Waiting { nonce, .. }| {
-                let first = self.by_nonce.range(all_of(nonce.home, nonce.signer)).next();
-                first.is_some_and(|(first, _)| first < nonce)
-            },
-        )
+    /// Its sender's first pending transaction, if that has an earlier nonce.
+    fn first_ahead_of(&self, hash: &TxHash) -> Option<&Waiting> {
+        let Waiting { nonce, .. } = self.waiting.get(hash)?;
+        let (first, hash) = self.by_nonce.range(all_of(nonce.home, nonce.signer)).next()?;
+        self.waiting.get(hash).filter(|_| first < nonce)
+    }
+
+    /// Changes the pending transactions that can execute right after this one.
+    fn change_next(&mut self, ended: &Waiting, change: impl Fn(&mut Waiting)) {
+        let nonce = ended.nonce.nonce.saturating_add(1 + u64::from(ended.authorizations.own));
+        let next = Nonce { nonce, ..ended.nonce };
+        for (_, hash) in self.by_nonce.range((next, TxHash::ZERO)..=(next, TxHash::repeat_byte(u8::MAX))) {
+            self.waiting.get_mut(hash).into_iter().for_each(&change);
+        }
+    }
+
+    fn note_executed(&mut self, hash: &TxHash, executed: &Waiting, now: Instant) {
+        self.note_known(hash);
+        self.change_next(executed, |next| _ = next.due_since.get_or_insert(now));
     }
 
     fn at_stage(&mut self, epoch: Epoch, hash: &TxHash, stage: Stage) -> Option<&mut Waiting> {
@@ -97,6 +115,9 @@ impl Pending {
 
     pub fn conclude(&mut self, hash: &TxHash, outcome: Outcome) {
         let Some(waiting) = self.remove(hash, false) else { return };
+        if matches!(outcome, Outcome::Refused(Refusal::Overloaded { .. })) {
+            self.change_next(&waiting, |next| next.is_early = true);
+        }
         let is_untold = match &outcome {
             Outcome::Refused(_) if waiting.acknowledged.is_none() && waiting.waiters.would_all_hear() => {
                 false
@@ -107,7 +128,7 @@ impl Pending {
                 true
             }
             Outcome::Executed(_) | Outcome::ExecutedEarlier(_) => {
-                self.note_known(hash);
+                self.note_executed(hash, &waiting, Instant::now());
                 self.untold.executed(hash, waiting.nonce);
                 false
             }

@@ -113,6 +113,8 @@ struct Waiting {
     wants_hash: bool,
     /// Its nonce has been found ahead of its sender's.
     is_early: bool,
+    /// When this gateway saw the nonce before it execute.
+    due_since: Option<Instant>,
     waiters: Waiters,
 }
 
@@ -195,6 +197,7 @@ impl Pending {
             acknowledged: None,
             wants_hash: false,
             is_early: false,
+            due_since: None,
             waiters,
         };
         self.bytes += waiting.raw.len();

@@ -9,7 +9,10 @@ use flotilla_protocol::{
     Overload, Refusal,
     rpc::builder::{Backlog, Pressure},
 };
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 use tokio::sync::oneshot::{Receiver, error::TryRecvError};
 
 const OVERLOADED: Refusal = Refusal::Overloaded { retry_after_ms: 1, reason: Overload::PoolFull };
@@ -109,19 +112,74 @@ fn with_its_hash_it_waits_for_the_resend_of_an_earlier_nonce_that_was_refused() 
     assert!(refused_at >= Some(60), "{refused_at:?}");
 }
 
-#[test]
-fn behind_a_pending_nonce_it_is_retried_for_as_long_as_that_can_end_in_time() {
+/// Nonces from 0, which a builder has. Their sender has the hashes of all but the first.
+fn hashed_queue(length: u64) -> (Pending, Instant) {
     let (mut pending, start) = (Pending::default(), Instant::now());
-    let _outcomes = [0, 1].map(|nonce| queue(&mut pending, nonce, start));
-    pending.acknowledge(&hash(1), start);
-    let refused_at = (0..100).find(|second| {
-        let now = start + Duration::from_secs(*second);
-        assert!(pending.take_batch(0, usize::MAX, now).iter().any(|it| it.hash == hash(1)));
-        pending.refused(0, hash(1), OVERLOADED, now);
-        pending.sweep(now);
-        pending.refusal(&hash(1)).is_some()
-    });
-    assert_eq!(refused_at, Some(7));
+    (0..length).for_each(|nonce| drop(queue(&mut pending, nonce, start)));
+    (1..length).for_each(|nonce| pending.acknowledge(&hash(nonce), start));
+    pending.take_batch(0, usize::MAX, start);
+    (pending, start)
+}
+
+/// Refuses these nonces' offers, and has the gateway make its next ones.
+fn shed(pending: &mut Pending, nonces: Range<u64>, reason: Overload, now: Instant) {
+    nonces.for_each(|nonce| _ = pending.refused(0, hash(nonce), reason.retry_in(Duration::ZERO), now));
+    pending.sweep(now);
+    pending.take_batch(0, usize::MAX, now);
+}
+
+/// The second in which the last of these nonces ends, if they are refused in each.
+fn given_up_at(pending: &mut Pending, nonces: Range<u64>, reason: Overload, start: Instant) -> Option<u64> {
+    (0..100).find(|second| {
+        shed(pending, nonces.clone(), reason, start + Duration::from_secs(*second));
+        pending.refusal(&hash(nonces.end - 1)).is_some()
+    })
+}
+
+#[test]
+fn behind_a_refused_or_pending_nonce_refusals_for_load_are_free_for_a_minute() {
+    let last = ACKNOWLEDGED_NONCE_WAIT.as_secs() + u64::from(limits::DEFERRALS);
+    for reason in [Overload::ShardUnavailable, Overload::Execution, Overload::PoolFull] {
+        for nonces in [0..2, 0..3, 1..2] {
+            let (mut pending, start) = hashed_queue(3);
+            assert_eq!(given_up_at(&mut pending, nonces.clone(), reason, start), Some(last), "{nonces:?}");
+        }
+    }
+}
+
+#[test]
+fn a_sender_that_is_over_its_limits_gets_no_such_wait() {
+    for (reason, second) in [(Overload::EarlyNonces, 0), (Overload::SenderLimit, 9)] {
+        let (mut pending, start) = hashed_queue(2);
+        assert_eq!(given_up_at(&mut pending, 1..2, reason, start), Some(second));
+    }
+}
+
+#[test]
+fn once_the_nonce_before_it_has_executed_its_offers_count_unless_a_reorg_drops_that() {
+    for (is_dropped, wait) in [(false, Duration::ZERO), (true, ACKNOWLEDGED_NONCE_WAIT)] {
+        let (mut pending, start) = hashed_queue(2);
+        drop(pending.executed(&hash(0), start));
+        pending.note_early(&hash(1));
+        if is_dropped {
+            pending.refused(0, hash(1), Refusal::NonceTooHigh { expected: 0, got: 1 }, start);
+            pending.take_batch(0, 1, start);
+        }
+        let last = wait.as_secs() + u64::from(limits::DEFERRALS);
+        assert_eq!(given_up_at(&mut pending, 1..2, Overload::Execution, start), Some(last));
+    }
+}
+
+#[test]
+fn a_queue_that_moves_is_not_refused() {
+    let (mut pending, start) = hashed_queue(100);
+    for nonce in 0..100 {
+        let now = start + Duration::from_secs(nonce);
+        assert_eq!(pending.refusal(&hash(nonce)), None, "{nonce}");
+        drop(pending.executed(&hash(nonce), now));
+        shed(&mut pending, nonce + 1..100, Overload::ShardUnavailable, now);
+    }
+    assert_eq!(pending.len(), 0);
 }
 
 #[test]
@@ -216,7 +274,7 @@ fn an_end_that_its_sender_does_not_hear_keeps_the_nonce_for_a_while() {
 #[test]
 fn an_executed_send_is_remembered_by_its_nonce_even_if_only_the_history_showed_it() {
     let nonce = Nonce { home: HOME, signer: SIGNER, nonce: 0 };
-    for (was_skipped, is_told) in [(false, false), (false, true), (true, false), (true, true)] {
+    for was_skipped in [false, true] {
         let ((mut pending, _waiter), now) = (forwarded(1), Instant::now());
         pending.note_wants_hash(&hash(0));
         if was_skipped {
@@ -231,11 +289,8 @@ fn an_executed_send_is_remembered_by_its_nonce_even_if_only_the_history_showed_i
         assert_eq!(pending.untold.executed_with(nonce), Some(hash(0)));
         assert_eq!(pending.untold.with_nonce(nonce), None);
 
-        if is_told {
-            pending.untold.told(&hash(0));
-        }
         pending.untold.dropped(hash(0), nonce, later);
-        assert_eq!(pending.untold.with_nonce(nonce), (!is_told).then(|| hash(0)));
+        assert_eq!(pending.untold.with_nonce(nonce), Some(hash(0)));
         pending.sweep(later + 2 * limits::UNTOLD_LIFETIME);
         assert_eq!([pending.untold.with_nonce(nonce), pending.untold.executed_with(nonce)], [None; 2]);
     }

@@ -2,6 +2,8 @@
 //!
 //! Such a sender still waits for a receipt. If it signs its next transaction with the same nonce, stock clients take
 //! that one's receipt for both. A drop shows in that the nonce is the next one again, even if its frame was skipped.
+//!
+//! No answer frees the nonce: anyone may ask for the status or resend the bytes, so none shows that the sender knows.
 
 use super::{KEPT_REFUSALS, Nonce, Recent, ending::prefix};
 use crate::limits::UNTOLD_LIFETIME;
@@ -51,11 +53,6 @@ impl Untold {
             self.watched.remove(&prefix(&hash));
             self.insert(hash, nonce, now);
         }
-    }
-
-    pub fn told(&mut self, hash: &TxHash) {
-        self.watched.remove(&prefix(hash));
-        self.remove(hash);
     }
 
     pub fn insert(&mut self, hash: TxHash, nonce: Nonce, now: Instant) {
