@@ -11,7 +11,7 @@ A leader that is over 180 ms from a quorum for four checks hands over to a voter
 **Wrong guess.** The first attempt served on at any round trip, with no handover. Reads worked and no entry was ever written: openraft itself takes no write without a lease.
 Muting a leader that has no lease was also considered. It cannot tell slow links from a lost quorum, and would delay recovery from those.
 
-**Two mistakes in the first fix.** It handed over from 112 ms, and a model tester showed that a leader which still served then gave its office to a voter that no gateway reached. A second tester showed that this only moved the problem: at 190 ms that halt remains, where the old code had gaps of 4.4 s, and at 170 ms a takeover takes 2.1 s. The heir should be one that callers reach.
+**Two mistakes in the first fix.** It handed over from 112 ms, and a model tester showed that a leader which still served then gave its office to a voter that no gateway reached. A second tester showed that this only moved the problem: at 190 ms that halt remains, where the old code had gaps of 4.4 s, and at 170 ms a takeover takes 2.1 s. [N360](N360-heir-that-nobody-reaches.md) closed that halt.
 And 4 of 40 seeds took up to 10 s to succeed a builder. The guess that the log was full was wrong: with five voters, one's answer can make another's older one the quorum's, which ended the office early. It now never shrinks, and all 40 pass.
 
 **Left.** If no voter has a quorum within 225 ms and back, the log stops and says why (`known_n285_…`). The lease is the election timeout, so a longer one would take a leader's failover past what promise 10 allows.

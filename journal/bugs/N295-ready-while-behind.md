@@ -6,7 +6,7 @@
 
 **Fix.** Every second such a node asks the log's leader where the log is, and waits to get there: a voter to its index, and a chain node to its final slot. If that takes over 10 s, it is not ready until it succeeds again.
 
-**Left.** A log node that returns is ready before it has fetched the bodies that it missed. A chain node's lag does not show while finality stands still. A gateway that refuses sends as `gateway_behind` stays ready.
+**Left.** [N361](N361-ready-after-a-cut.md) closed the case of a log node that returns. A chain node's lag does not show while finality stands still. A gateway that refuses sends as `gateway_behind` stays ready.
 
 **Tests.** `a_voter_is_not_ready_while_it_is_cut_off_…` and `a_node_is_not_ready_while_it_is_cut_off_from_the_log`. They were not run without the fix. The core tester's script now passes for both roles.
 

@@ -12,4 +12,4 @@ Every error of the database counts as damage, except a lock's and the disk's own
 
 **Cost.** `restore` reads five headers for each slot past a head.
 
-**Left.** A model tester of the fix found 17 of 355 damages that `--force` still refused. Missing and empty files of the database now count as damage, with no test of their own. A flipped version in `store/prunings` is still believed; moving that file aside lets `restore --force` recover every final slot.
+**Left.** A model tester of the fix found 17 of 355 damages that `--force` still refused. Missing and empty files of the database now count as damage, with no test of their own. A flipped version in `store/prunings`, which no checksum covers, was taken for another release's. It now counts as damage if the store's head has a known version (`a_flipped_version_in_a_stores_count_is_damage`).

@@ -12,7 +12,7 @@ A final receipt then failed for good. A record cut to 0 bytes was not noticed ev
 - A damaged record is set aside and written again, once a copy is in hand.
 - A log node deletes a segment only if its records were read back whole in the last 30 s, or it has just had each read again.
 
-**Limits.** Chain nodes let old blocks go by size, whatever the archive has. A record that is lost less than one sweep before the last copy goes, or later, needs the archive's own backup.
+**Limits.** Chain nodes let old blocks go by size, whatever the archive has. A record that is lost less than one sweep before the last copy goes, or later, needs the archive's own backup (`known_n298_…`).
 So does a large record whose bytes change after the log has deleted its copies. Holding chain nodes' blocks until a whole read was not tried:
 each would have every record read again, and their disks would have no bound.
 

@@ -4,5 +4,5 @@
 
 | Id | What happened | Cause | To try |
 |---|---|---|---|
-| N321 | A handover to a voter 130 ms away never succeeded, though gateways reached only that one. | A near voter seems to stand before the heir has its votes. | Hold the others' elections back. |
-| N322 | All nodes were ready though nobody could call a chain node, or two followers could not reach each other. | Readiness looks only at a node's own link to the leader. | Have the leader call back, and ask voters about their peers. |
+| N321 | A handover to a voter 130 ms away never succeeded, though gateways reached only that one. | A near voter seems to stand before the heir has its votes. | [Fixed](N321-distant-heir.md). |
+| N322 | All nodes were ready though nobody could call a chain node, or two followers could not reach each other. | Readiness looks only at a node's own link to the leader. | Have the leader call back, and ask voters about their peers. `known_n322_…` shows it. |

@@ -273,6 +273,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N311: two verifiers that each lacked a different shard did not cover for each other](N311-crossed-verifiers.md)
 - [N312: a paused gateway gave receipts that a reorg had revoked seconds before](N312-stale-confirmation.md)
 - [N313 to N315: a log leader that is badly placed, but alive, keeps its office (open)](N313-bad-links-to-the-leader.md)
+- [N321: a handover to a distant voter never succeeded](N321-distant-heir.md)
+- [N360: a far leader handed over to a voter that its callers did not reach](N360-heir-that-nobody-reaches.md)
+- [N361: a log node that was cut off was ready without the bodies that it had missed](N361-ready-after-a-cut.md)
 - [K66: CI left out every workload that is known to fail (fixed in part)](K66-workloads-left-out.md)
 - [N316, N320: a send that had its hash was refused while it waited for an earlier nonce](N316-hashed-send-lost.md)
 - [N317: a call of over 600 ms that read a busy word was refused at every resend (fixed in part)](N317-long-call-on-a-busy-word.md)

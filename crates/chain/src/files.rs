@@ -73,8 +73,12 @@ impl StoreDir {
         self.0.join("history")
     }
 
+    pub fn prunings_file(&self) -> PathBuf {
+        self.0.join("prunings")
+    }
+
     pub fn prunings(&self) -> Result<u64> {
-        let path = self.0.join("prunings");
+        let path = self.prunings_file();
         match File::open(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
             file => read_footer(&file.at(&path)?, &path),

@@ -186,17 +186,23 @@ impl History {
             manifest.is_doubted = manifest.through != trusted;
             manifests.insert(shard, Arc::new(manifest));
         }
-        if prunings_in(&head)? < dir.prunings()? {
-            return Err(Error::corrupt(&dir.history()));
-        }
-        Ok(Self {
+        let history = Self {
             dir: dir.clone(),
             head,
             manifests: Mutex::new(manifests).into(),
             writes: database.keyspace("writes", || rows().with_kv_separation(Some(apart)))?,
             index: database.keyspace("index", rows)?,
             database,
-        })
+        };
+        let prunings = dir.prunings().or_else(|error| match error {
+            // No checksum covers that file's version. Another release's store says so in its head.
+            Error::Version(_) => history.head().and(Err(Error::corrupt(&dir.prunings_file()))),
+            _ => Err(error),
+        })?;
+        if prunings_in(&history.head)? < prunings {
+            return Err(Error::corrupt(&dir.history()));
+        }
+        Ok(history)
     }
 
     pub fn batch(&self) -> Batch<'_> {

@@ -712,6 +712,16 @@ fn the_blocks_beside_a_stores_corrupt_head_are_used() {
     });
 }
 
+#[test]
+fn a_flipped_version_in_a_stores_count_is_damage() {
+    survives(&["--force"], |network| {
+        network.lose_voters();
+        for path in CHAIN_NODES.map(|node| network.path(&format!("data/{node}/store/prunings"))) {
+            flip(&path, fs::read(&path).unwrap().len() - 1);
+        }
+    });
+}
+
 fn in_histories(network: &Network, is_chosen: fn(&str) -> bool, damage: fn(&Path)) {
     for node in CHAIN_NODES {
         let files = fs::read_dir(network.path(&format!("data/{node}/store/history"))).unwrap();

@@ -6,14 +6,15 @@
 //! So the same audit completes third copies, refills a wiped or old disk, and makes up for a dead node. A copy that is
 //! another node's to make is checked again until that [confirms](super::debts) it.
 //!
-//! A node is ready once those audits have covered all that was committed before it started. Then another may go.
-//! It stays so only while it keeps up with the leader.
+//! A node is ready once those audits have covered all that was committed before it started, or before it came back
+//! from being counted as dead. Then another may go. It stays so only while it keeps up with the leader.
 
 use super::{
     ArchiveError, Error, Voter,
     archiver::{Archiver, Failure},
     debts::{Debt, Debts},
     mender::Mender,
+    roster::STORE_TIMEOUT,
     routes::Shelves,
     trimmer::Trimmer,
 };
@@ -37,7 +38,10 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// Also how long a copy that is on its way has to arrive before it is fetched.
@@ -61,7 +65,7 @@ pub(super) struct Keeper {
     refill: watch::Sender<Refill>,
 }
 
-/// What a node that has started must still make sure of.
+/// What a node that has started, or come back, must still make sure of.
 #[derive(Clone, Copy)]
 enum Refill {
     Unknown,
@@ -87,7 +91,7 @@ impl Keeper {
     }
 
     pub async fn run(self) -> Result<(), Error> {
-        let (unfinal, history) = (self.audit_unfinal(), self.audit_history());
+        let (unfinal, history) = (self.audit_while_present(), self.audit_history());
         let upkeep = try_join5(self.report(), unfinal, history, self.archive(), self.trim());
         tokio::select! {
             biased;
@@ -200,6 +204,26 @@ impl Keeper {
                 }
             }
             sleep(REPORT_INTERVAL).await;
+        }
+    }
+
+    /// Begins again after every absence, in which frames were written without this node.
+    async fn audit_while_present(&self) -> Result<(), Error> {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.absence() => drop(self.refill.send_replace(Refill::Unknown)),
+                ended = self.audit_unfinal() => return ended,
+            }
+            self.fresh_duties().await;
+        }
+    }
+
+    /// Waits until the leader may count this node as dead. After a pause, an answer can come before the timeout.
+    async fn absence(&self) {
+        let mut heard = Instant::now();
+        while timeout(STORE_TIMEOUT, self.fresh_duties()).await.is_ok() && heard.elapsed() < STORE_TIMEOUT {
+            heard = Instant::now();
         }
     }
 

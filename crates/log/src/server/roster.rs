@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 const VERIFIER_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Long enough that a quick restart does not set off a round of repairs.
-const STORE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Every running node that follows the log or verifies calls the leader well within this.
 const ROLE_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -158,6 +158,7 @@ async fn keep(node: &Shelves, caller: Caller, body: Body, share: Option<Share>) 
 pub(super) fn of_voter(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> Router {
     let router = Routes(router, voter.clone())
         .add(None, |voter, caller, AwaitLead(seen)| async move {
+            voter.searches.note(&caller);
             seen.into_iter().for_each(|seen| voter.trust.hear(&caller.name, seen));
             _ = timeout(IDLE_POLL, voter.leading.subscribe().wait_for(|leading| *leading)).await;
             let answer = voter.lead(|roster, _| roster.hear(&caller));
@@ -302,7 +303,7 @@ async fn write(voter: &Voter, author: &str, command: Command) -> Result<Outcome,
 }
 
 async fn poll(voter: &Voter, pacer: &Pacer, caller: Caller, request: Poll) -> Result<Polled, NotLeader> {
-    voter.lead(|roster, _| roster.hear(&caller))?;
+    voter.hear(&caller)?;
     let Poll { with_frames, after } = request;
     // A new leader may not have applied all that the follower has seen.
     let is_ahead = |ledger: &Ledger| after.index > ledger.index();
@@ -331,10 +332,8 @@ async fn work(
     caller: Caller,
     GetWork { seen_version, cores }: GetWork,
 ) -> Result<Work, NotLeader> {
-    voter.lead(|roster, _| {
-        roster.hear(&caller);
-        roster.hear_verifier(caller.name, cores);
-    })?;
+    voter.lead(|roster, _| roster.hear_verifier(caller.name.clone(), cores))?;
+    voter.hear(&caller)?;
     voter.feed.wait_for_work(seen_version, IDLE_POLL).await;
     let verifiers = voter.lead(|roster, _| roster.live_verifiers())?;
     Ok(voter.feed.read(|ledger| Work {

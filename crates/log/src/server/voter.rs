@@ -5,13 +5,13 @@ use super::{
     attendance::{self, Attendance},
     feed::Feed,
     guard::Guard,
-    raft::{self, LEAD_EXPIRY, Machine, Mandate, Raft, Rejoin, Seekers, Wal},
+    raft::{self, LEAD_EXPIRY, Machine, Mandate, Raft, Rejoin, Searches, Seekers, Succession, Wal},
     roster::Roster,
     store::Store,
     trust::Trust,
 };
 use crate::{LogClient, client::Safety, disk::Hangs, ledger::Ledger, messages::NotLeader};
-use flotilla_net::{Node, Peer};
+use flotilla_net::{Caller, Node, Peer};
 use flotilla_protocol::{Placement, cluster::Role};
 use futures::{
     FutureExt,
@@ -51,6 +51,8 @@ pub(super) struct Voter {
     /// Held while an operator's revocation is checked and written.
     pub revoking: tokio::sync::Mutex<()>,
     pub seekers: Seekers,
+    pub searches: Searches,
+    pub succession: Succession,
     last_term_led: AtomicU64,
     /// It acts as leader only while this is sure.
     pub trust: Arc<Trust>,
@@ -94,6 +96,8 @@ impl Voter {
             roster: Mutex::default(),
             revoking: Default::default(),
             seekers: Seekers::default(),
+            searches: Searches::default(),
+            succession: Succession::default(),
             last_term_led: 0.into(),
             trust,
             leading: watch::Sender::new(false),
@@ -124,7 +128,7 @@ impl Voter {
         let catch_up = async {
             self.rejoin.catch_up().await;
             tracing::info!("caught up with the other voters");
-            raft::allow_elections(self.id, raft, &self.wal, &self.peers).await;
+            raft::allow_elections(self.id, raft, &self.wal, &self.peers, &self.succession).await;
             Ok(())
         };
         let guard = Guard::new(&node, &self, &host).run();
@@ -191,6 +195,12 @@ impl Voter {
         let (roster, end) = roster.get_or_insert_with(|| (start(), mandate.end()));
         *end = mandate.end();
         Ok(act(roster, acked))
+    }
+
+    /// Notes a caller that polls, and fails if it should look for the leader.
+    pub fn hear(&self, caller: &Caller) -> Result<(), NotLeader> {
+        self.lead(|roster, _| roster.hear(caller))?;
+        if self.searches.is_due(caller) { Err(NotLeader) } else { Ok(()) }
     }
 
     /// Makes sure that no other voter had been elected when this call began. That is free within the lease.

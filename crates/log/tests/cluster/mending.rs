@@ -73,3 +73,25 @@ async fn the_log_keeps_its_copy_of_a_record_that_it_can_no_longer_read_back() {
     eventually("its frames deleted", async || (copies(&of_lost) == 0).then_some(())).await;
     builder.assert_readable(&log.client("gateway-0"), ALL).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N298:")]
+async fn known_n298_a_record_that_is_removed_as_its_last_copy_expires_is_written_again() {
+    let tuning = Tuning { segment_bytes: 8 << 10, ..Tuning::default() };
+    let (mut log, mut builder, dir) = with_archived_slots(tuning).await;
+    builder.verified_slots(&log, 24).await;
+    let frames = builder.frames.iter().filter(|frame| frame.header.position.slot == 2);
+    let frames = Vec::from_iter(frames.cloned());
+    let is_expired = || ["log-0", "log-1", "log-2"].iter().all(|voter| stored(&log, voter, &frames) == 0);
+    eventually("its frames deleted", async || is_expired().then_some(())).await;
+    // A node that has just started has no copy in memory.
+    for voter in ["log-0", "log-1", "log-2"] {
+        log.stop_node(voter).await;
+    }
+    let lost = record(&log, &dir, 2);
+    fs::remove_file(&lost).unwrap();
+    log.start_all().await;
+    builder.verified_slots(&log, 1).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(lost.exists(), "N298: no copy is left to write it from");
+}

@@ -1,6 +1,6 @@
 //! Scripted cases in which only a node's own audit can give it a copy.
 
-use crate::{dice::Dice, for_seeds, network::Name, seeds, world::World};
+use crate::{cut, dice::Dice, for_seeds, network::Name, seeds, world::World};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -76,6 +76,29 @@ fn an_emptied_node_is_not_ready_until_it_has_its_share_so_all_can_be_replaced_in
             timeout(Duration::from_secs(30), ready.wait()).await.expect("a refill");
         }
         world.settle().await;
+        Some(())
+    });
+    assert!(runs.iter().any(Option::is_some));
+}
+
+#[test]
+fn a_node_that_was_cut_off_is_not_ready_until_it_has_the_bodies_that_it_missed() {
+    let runs = for_seeds(seeds(0..12), async |dice| {
+        let world = calm_world(dice.clone(), 0).await?;
+        let leader = world.wait_for("the leader", |_| true).await.leader;
+        let absent = world.disks.keys().find(|name| ***name != *leader).unwrap();
+        let ready = &world.ready[absent];
+        ready.wait().await;
+        cut(&world, |name| name == absent, |name| name != absent);
+        sleep(Duration::from_secs(dice.pick(&[4, 15]))).await;
+        let missed = world.stored_on(&leader);
+        world.calm();
+        world.net.weather.lock().muted = Some((absent.clone(), "log.body"));
+        let early = timeout(Duration::from_secs(10), ready.wait()).await;
+        assert!(early.is_err(), "it is ready without them");
+        world.calm();
+        timeout(Duration::from_secs(30), ready.wait()).await.expect("a refill");
+        assert!(missed.is_subset(&world.stored_on(absent)));
         Some(())
     });
     assert!(runs.iter().any(Option::is_some));

@@ -1,22 +1,81 @@
 //! Round trips between voters that are as long as the leader's lease, or longer.
 
-use crate::{dice::Dice, for_seeds, network::Name, seeds, world::World};
+use crate::{cut, dice::Dice, for_seeds, network::Name, seeds, world::World};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// A world in which the links that `is_slow` picks, given the leader and their ends, have this round trip.
 async fn slowed(dice: Dice, round_trip_ms: u64, is_slow: fn(&Name, [&Name; 2]) -> bool) -> World {
+    let (world, leader) = led(dice).await;
+    slow(&world, round_trip_ms, |ends| is_slow(&leader, ends));
+    sleep(Duration::from_secs(7)).await;
+    world
+}
+
+async fn led(dice: Dice) -> (World, Name) {
     let world = World::new(dice.clone(), dice.pick(&[3, 5]), 0);
     world.oracle.lock().careful = true;
     let leader = Name::from(world.wait_for("a final slot", |status| status.finalized > 0).await.leader);
+    (world, leader)
+}
+
+fn slow(world: &World, round_trip_ms: u64, is_slow: impl Fn([&Name; 2]) -> bool) {
     for (from, to) in world.disks.keys().flat_map(|from| world.disks.keys().map(move |to| (from, to))) {
-        if from != to && is_slow(&leader, [from, to]) {
+        if from != to && is_slow([from, to]) {
             let one_way = Duration::from_millis(round_trip_ms / 2);
             world.net.weather.lock().slow.insert((from.clone(), to.clone()), one_way);
         }
     }
-    sleep(Duration::from_secs(7)).await;
-    world
+}
+
+/// Puts a voter this far from the others, and lets some role call no other. Builders and verifiers need more than
+/// one log node for their bodies, whoever leads.
+fn set_apart_with_a_role(world: &World, voter: &Name, round_trip_ms: u64) {
+    slow(world, round_trip_ms, |ends| ends.contains(&voter));
+    let role = world.dice.pick(&["chain", "gateway"]);
+    for caller in world.names().into_iter().filter(|name| name.starts_with(role)) {
+        let others = world.disks.keys().filter(|other| *other != voter);
+        world.net.weather.lock().undialled.extend(others.map(|other| (caller.clone(), other.clone())));
+    }
+}
+
+async fn stays_and_serves(world: &World, leader: &Name) {
+    for _ in 0..5 {
+        let (before, end) = (world.oracle.lock().finals.len(), Instant::now() + Duration::from_secs(4));
+        while Instant::now() < end {
+            assert_eq!(*world.wait_for("the leader", |_| true).await.leader, **leader);
+        }
+        assert!(world.oracle.lock().finals.len() > before, "nothing became final");
+    }
+}
+
+#[test]
+fn a_far_leader_hands_over_only_once_its_callers_reach_the_heir() {
+    for_seeds(seeds(0..12), async |dice| {
+        let (mut world, leader) = led(dice).await;
+        sleep(Duration::from_secs(3)).await;
+        set_apart_with_a_role(&world, &leader, 190);
+        stays_and_serves(&world, &leader).await;
+        world.net.weather.lock().undialled.clear();
+        sleep(Duration::from_secs(5)).await;
+        assert_ne!(*world.wait_for("the leader", |_| true).await.leader, *leader);
+        world.settle().await;
+    });
+}
+
+#[test]
+fn a_far_voter_that_alone_is_reached_gets_the_office_and_keeps_it() {
+    for round_trip_ms in [130, 190] {
+        for_seeds(seeds(0..8), async |dice| {
+            let (mut world, leader) = led(dice).await;
+            let heir =
+                world.dice.pick(&Vec::from_iter(world.disks.keys().filter(|name| **name != leader))).clone();
+            set_apart_with_a_role(&world, &heir, round_trip_ms);
+            world.wait_for("the heir", |status| *status.leader == *heir).await;
+            stays_and_serves(&world, &heir).await;
+            world.settle().await;
+        });
+    }
 }
 
 /// Finality moves in every three seconds, under one builder, and its standby has a frame in the log within `takeover` of its death.
@@ -102,4 +161,32 @@ fn known_n314_a_standby_that_cannot_call_the_leader_takes_over_in_two_seconds() 
         first_frame().unwrap() - died
     });
     assert!(took[0] <= Duration::from_secs(2), "N314: the leader hands over only once it misses builders");
+}
+
+#[test]
+#[should_panic(expected = "N315:")]
+fn known_n315_a_leader_whose_syncs_take_four_seconds_hands_over() {
+    let has_moved = for_seeds(0..1, async |dice| {
+        let (world, leader) = led(dice).await;
+        world.disks[&leader].lock().lag_ms = 4000;
+        sleep(Duration::from_secs(30)).await;
+        world.disks[&leader].lock().lag_ms = 0;
+        *world.wait_for("the leader", |_| true).await.leader != *leader
+    });
+    assert_eq!(has_moved, [true], "N315: a disk counts as hung only from 5 s");
+}
+
+#[test]
+#[should_panic(expected = "N322:")]
+fn known_n322_followers_that_cannot_reach_each_other_are_not_ready() {
+    let are_all_ready = for_seeds(0..1, async |dice| {
+        let (world, leader) = led(dice).await;
+        let is_follower = |name: &Name| world.disks.contains_key(name) && *name != leader;
+        for follower in world.disks.keys().filter(|name| is_follower(name)) {
+            cut(&world, |name| name == follower, |name| is_follower(name) && name != follower);
+        }
+        sleep(Duration::from_secs(30)).await;
+        world.disks.keys().all(|name| world.ready[name].get())
+    });
+    assert_eq!(are_all_ready, [false], "N322: readiness looks only at a node's own link to the leader");
 }

@@ -1,4 +1,4 @@
-//! Gives elections more time while disks are slow, or rounds fail.
+//! Gives elections more time while disks are slow, rounds fail, or a leader hands over.
 //!
 //! Raft's timeout is short and fixed, and a round takes several syncs. On slow disks each would be cut off by the next.
 
@@ -7,6 +7,7 @@ use flotilla_net::Peer;
 use flotilla_protocol::request;
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -18,6 +19,31 @@ const MAX_DOUBLINGS: u32 = 3;
 const LONGEST_ROUND: Duration = SECOND_ROUND.saturating_mul(1 << MAX_DOUBLINGS);
 /// Both sides store the vote and then its success, and then comes the first entry.
 const SYNCS_IN_ROUND: u32 = 5;
+/// An heir needs up to four round trips, and may be nearly a lease away.
+const HEIRS_ROUND: Duration = Duration::from_secs(1);
+
+/// The newest handover: the term that it ends, and when it began. No voter stands until the heir has had its time.
+#[derive(Default)]
+pub(in crate::server) struct Succession(Mutex<Option<(u64, Instant)>>);
+
+impl Succession {
+    pub(super) async fn hand_over(&self, raft: &Raft, heir: u64) {
+        self.begin(raft.metrics().borrow_watched().current_term);
+        _ = raft.trigger().transfer_leader(heir).await;
+    }
+
+    pub(super) fn begin(&self, term: u64) {
+        let mut newest = self.0.lock();
+        if newest.is_none_or(|(known, _)| known < term) {
+            *newest = Some((term, Instant::now()));
+        }
+    }
+
+    /// `applied` is the term of this voter's newest applied entry.
+    fn is_open(&self, applied: Option<u64>) -> bool {
+        self.0.lock().is_some_and(|(term, began)| applied <= Some(term) && began.elapsed() < HEIRS_ROUND)
+    }
+}
 
 /// How long the voter's last write took.
 #[derive(Serialize, Deserialize)]
@@ -25,7 +51,13 @@ pub(super) struct GetLag;
 request!(GetLag, "raft.lag", Duration);
 
 /// Lets this voter stand for election, whenever the last round has had its time. Never returns.
-pub(in crate::server) async fn allow_elections(id: u64, raft: &Raft, wal: &Wal, voters: &[Peer]) {
+pub(in crate::server) async fn allow_elections(
+    id: u64,
+    raft: &Raft,
+    wal: &Wal,
+    voters: &[Peer],
+    succession: &Succession,
+) {
     let term = || wal.standing().0.leader_id.term;
     let (mut newest, mut began, mut rounds) = (term(), Instant::now(), 0u32);
     let (mut lags, mut slowest) = (FuturesUnordered::new(), Duration::ZERO);
@@ -35,14 +67,16 @@ pub(in crate::server) async fn allow_elections(id: u64, raft: &Raft, wal: &Wal, 
             let others = (0..).zip(voters).filter(|(other, _)| *other != id);
             lags = others.map(|(_, voter)| voter.call(&GetLag, SECOND_ROUND)).collect();
         }
-        if raft.metrics().borrow_watched().last_applied.is_some_and(|entry| entry.leader_id.term == newest) {
+        let applied = raft.metrics().borrow_watched().last_applied.map(|entry| entry.leader_id.term);
+        if applied == Some(newest) {
             (rounds, slowest) = (0, Duration::ZERO);
         }
         let doubled = |doublings: u32| SECOND_ROUND * (1 << doublings.min(MAX_DOUBLINGS));
         let backoff = rounds.checked_sub(2).map_or(Duration::ZERO, doubled);
         let time = slowest.saturating_mul(SYNCS_IN_ROUND).clamp(backoff, LONGEST_ROUND);
         // Voters differ, so that they do not all stand at once.
-        raft.runtime_config().elect(began.elapsed() >= time.mul_f64(1.0 + id as f64 / 8.0));
+        let is_due = began.elapsed() >= time.mul_f64(1.0 + id as f64 / 8.0);
+        raft.runtime_config().elect(is_due && !succession.is_open(applied));
         tokio::select! {
             biased;
             Some(lag) = lags.next() => slowest = slowest.max(lag.unwrap_or_default()),

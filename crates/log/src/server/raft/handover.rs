@@ -74,7 +74,7 @@ pub(in crate::server) async fn hand_over_when_unreachable(
                 heir,
                 "too few nodes that do this one's work reach this leader, which hands over"
             );
-            _ = raft.trigger().transfer_leader(heir).await;
+            voter.succession.hand_over(raft, heir).await;
         }
     }
 }

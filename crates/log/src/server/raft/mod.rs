@@ -13,8 +13,8 @@ mod rejoin;
 mod rejoin_tests;
 mod wal;
 
-pub(super) use backoff::allow_elections;
-pub(super) use distance::hand_over_when_far;
+pub(super) use backoff::{Succession, allow_elections};
+pub(super) use distance::{Searches, hand_over_when_far};
 pub(super) use handover::{Seekers, hand_over_when_unreachable};
 pub(super) use machine::Machine;
 pub(super) use mandate::Mandate;

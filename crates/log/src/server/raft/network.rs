@@ -5,7 +5,7 @@ use super::{
     addresses::Addresses,
     backoff::GetLag,
     ballot::Ballots,
-    distance::{IsNear, is_near_a_quorum},
+    distance::{MayInherit, may_inherit},
     handover::GetSeekers,
     rejoin::{Boot, GetEntries, GetStanding},
 };
@@ -83,10 +83,11 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     let router = route(router, voter, |voter, _, GetSeekers| async move {
         voter.is_fit_to_lead().then(|| voter.seekers.current())
     });
-    let router = route(router, voter, |voter, _, IsNear| async move {
-        (voter.is_fit_to_lead() && is_near_a_quorum(&voter).await).then_some(())
+    let router = route(router, voter, |voter, _, MayInherit(callers)| async move {
+        may_inherit(&voter, &callers).await.then_some(())
     });
     let router = route(router, voter, |voter, raft, Transfer(request)| async move {
+        voter.succession.begin(request.from_leader().leader_id.term);
         voter.rejoin.admit(*request.from_leader(), raft.handle_transfer_leader(request)).await.ok()?.ok()
     });
     let wal = voter.wal.clone();

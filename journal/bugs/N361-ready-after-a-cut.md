@@ -1,0 +1,13 @@
+# N361: a log node that was cut off was ready without the bodies that it had missed
+
+**Found by** a model developer, as what [N295's fix](N295-ready-while-behind.md) left. Ready must mean that the next machine may go, which could have left those bodies with one copy.
+
+**Cause.** A node made sure of its share only at its start. After a cut it waited for Raft's entries alone.
+
+**Fix.** A node that has had no answer to its reports for 3 s, after which the leader counts it as dead, begins that check again. This covers cuts, pauses and hung disks.
+
+**Left.** After a shorter cut it stays ready while its audits fetch what it missed.
+
+**Test.** `a_node_that_was_cut_off_is_not_ready_until_it_has_the_bodies_that_it_missed`, in the log's simulation. Every seed that runs it failed without the fix.
+
+**Cost.** After 3 s without a leader no log node is ready, until about a second after the election.
