@@ -8,7 +8,10 @@ The payment was dropped, both vaults moved, and five coins for Alice's vault bec
 **Fix.** A transaction that is passed also counts for its own sender's account, whatever its gas. So later revoked calls can take neither its nonce nor its coin.
 Counting it for its whole chain would have made every waiting payment hold up the creations of its frame.
 
+That first fix missed an account that only a competing transaction delegates, since no frame shows its code. Any call, new or revoked, could then drop its sends. So an account that has code now is also hidden while it is owed a send.
+
 **Tests.** `a_revoked_call_takes_neither_the_nonce_nor_the_coin_of_a_cheap_send_that_waits` and `whatever_waits_its_sends_and_its_creations_keep_their_nonces`, which runs random frames, failed before.
+`an_account_that_a_competing_transaction_has_delegated_keeps_its_owed_nonces_too` failed with the first fix. On a cluster such a call dropped the payment before, and now waits.
 On a cluster the tester's script now ends with the payment final and both vaults where they were.
 
-**Cost.** In a redo that has given up its order, revoked calls to a delegated account wait behind any of its sends that waits.
+**Cost.** In a redo that has given up its order, revoked calls to a delegated account wait behind any of its sends that waits. In any redo, a frame takes one more look at each account that it reaches.

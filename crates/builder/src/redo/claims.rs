@@ -98,6 +98,10 @@ impl Claims {
         self.changes.get(&(chain, address)).map(SmallVec::as_slice)
     }
 
+    pub fn of_sender(&self, (home, signer): Sender) -> Option<&Claim> {
+        self.signers.get(&signer)?.iter().find(|(chain, _)| *chain == home).map(|(_, claim)| claim)
+    }
+
     /// The cursor that a new transaction waits for. One with authorizations waits for every claim, because finding
     /// out who signed those would take the execution thread too long.
     pub fn until(&self, pending: &Pending) -> u64 {
@@ -109,14 +113,13 @@ impl Claims {
 
     /// Whether the redo may have this very transaction.
     pub fn may_include(&self, pending: &Pending) -> bool {
-        self.of(pending)
-            .any(|(home, claim)| *home == pending.sender().0 && Some(pending.nonce) <= claim.highest_nonce)
+        self.of_sender(pending.sender()).is_some_and(|claim| Some(pending.nonce) <= claim.highest_nonce)
     }
 
     /// The nonce after the highest that the redo has for this sender, if it has any. Code that the redo delegates
     /// the account to may use any number more.
     pub fn next_nonce(&self, pending: &Pending) -> Option<u64> {
-        let (_, claim) = self.of(pending).find(|(home, _)| *home == pending.sender().0)?;
+        let claim = self.of_sender(pending.sender())?;
         Some(if claim.delegates { u64::MAX } else { claim.highest_nonce?.saturating_add(1) })
     }
 

@@ -39,16 +39,13 @@ impl Creators {
         self.sends.extend(item.transaction.as_ref().map(|it| ((it.home, it.signer), item.place)));
     }
 
-    pub fn first(&self, account: Sender, places: &Range<u64>) -> Option<u64> {
-        first_of(&self.anywhere, account.0, places)
-            .into_iter()
-            .chain(first_of(&self.sends, account, places))
-            .min()
+    pub fn first(&self, chain: Chain, places: &Range<u64>) -> Option<u64> {
+        self.anywhere.range((chain, places.start)..(chain, places.end)).next().map(|(_, place)| *place)
     }
-}
 
-fn first_of<T: Copy + Ord>(all: &BTreeSet<(T, u64)>, of: T, places: &Range<u64>) -> Option<u64> {
-    all.range((of, places.start)..(of, places.end)).next().map(|(_, place)| *place)
+    pub fn first_send(&self, sender: Sender) -> Option<u64> {
+        self.sends.range((sender, 0)..(sender, u64::MAX)).next().map(|(_, place)| *place)
+    }
 }
 
 impl Pass {

@@ -50,27 +50,41 @@ impl<'a> Veil<'a> {
 
     /// If it hides this account, the places that may yet change it.
     pub fn created_in(&self, key: &ChainKey) -> Option<Range<u64>> {
-        let mut owed = self.owed(key)?;
-        let first = owed.next()?;
-        Some(first.frame.start..owed.next_back().unwrap_or(first).frame.end)
+        let frames = self.owed(key).into_iter().flatten().map(|it| it.frame.clone());
+        let all = frames.chain(self.sends_until(key).map(|until| 0..until));
+        all.reduce(|all, it| all.start.min(it.start)..all.end.max(it.end))
     }
 
     fn hides(&self, key: &ChainKey) -> bool {
-        self.owed(key).is_some_and(|mut owed| owed.next().is_some())
+        self.owed(key).is_some_and(|mut owed| owed.next().is_some()) || self.sends_until(key).is_some()
+    }
+
+    /// Whether it hides an account for its own sends too. `None` if it does not hide it at all.
+    fn counts_sends(&self, key: &ChainKey) -> Option<bool> {
+        match self.scope {
+            Scope::All => Some(true),
+            Scope::Only(these) => these.contains_key(key).then_some(true),
+            Scope::ChangingAnd(these) => Some(these.contains(key)),
+        }
     }
 
     /// The changes for which it hides an account, in order.
-    fn owed(&self, key: &ChainKey) -> Option<impl DoubleEndedIterator<Item = &'a Change>> {
+    fn owed(&self, key: &ChainKey) -> Option<impl Iterator<Item = &'a Change>> {
         let ((claims, cursor), (chain, Key::Account(address))) = (self.redo?, key) else { return None };
-        let changes = claims.changes(*chain, *address)?;
-        let counts_sends = match self.scope {
-            Scope::Only(these) if !these.contains_key(key) => return None,
-            Scope::ChangingAnd(these) => these.contains(key),
-            Scope::All | Scope::Only(_) => true,
-        };
+        let (changes, counts_sends) = (claims.changes(*chain, *address)?, self.counts_sends(key)?);
         let nonce = self.view.get(*chain, &key.1)?.as_account().nonce;
         let coming = &changes[changes.partition_point(|it| it.frame.end <= cursor)..];
         Some(coming.iter().filter(move |it| nonce < if counts_sends { it.nonce } else { it.before_sends }))
+    }
+
+    /// If it hides an account with code for its own sends, the cursor by which those are dealt with. The frames do not
+    /// show that code if only a competing transaction has given it.
+    fn sends_until(&self, key: &ChainKey) -> Option<u64> {
+        let ((claims, cursor), (chain, Key::Account(address))) = (self.redo?, key) else { return None };
+        self.counts_sends(key).filter(|counts| *counts)?;
+        let account = self.view.get(*chain, &key.1)?.as_account();
+        let claim = account.code_hash.and_then(|_| claims.of_sender((*chain, *address)))?;
+        (Some(account.nonce) <= claim.highest_nonce && cursor < claim.until).then_some(claim.until)
     }
 
     /// Executes new transactions. If they take a nonce or coin from an account that is owed its sends, the result is
@@ -149,14 +163,14 @@ impl<'a> Veil<'a> {
         let mut left_out = Creators::default();
         outcome.left_out.iter().for_each(|(index, _)| left_out.add(items[*index]));
         let first_passed = |key: ChainKey| {
-            let (chain, Key::Account(address)) = key else { return None };
-            let in_frame = |it: &Change| {
-                [&left_out, queue.creators()]
-                    .iter()
-                    .filter_map(|all| all.first((chain, address), &it.frame))
-                    .min()
+            let (chain, Key::Account(address)) = Some(key).filter(|key| self.hides(key))? else {
+                return None;
             };
-            Some((key, self.owed(&key)?.find_map(in_frame).filter(|place| *place < items[last].place)?))
+            let passed = [&left_out, queue.creators()];
+            let in_frame = |it: &Change| passed.iter().filter_map(|all| all.first(chain, &it.frame)).min();
+            let creator = self.owed(&key).and_then(|mut owed| owed.find_map(in_frame));
+            let sends = passed.iter().filter_map(|all| all.first_send((chain, address)));
+            Some((key, sends.chain(creator).min().filter(|place| *place < items[last].place)?))
         };
         let reached =
             outcome.batch.changes.iter().flat_map(|(chain, it)| it.keys().map(|key| (*chain, *key)));

@@ -130,3 +130,34 @@ fn whatever_waits_its_sends_and_its_creations_keep_their_nonces() {
         assert!(order.iter().filter(|place| with_nonces.contains(place)).eq(&with_nonces), "seed {seed}");
     }
 }
+
+#[test]
+fn an_account_that_a_competing_transaction_has_delegated_keeps_its_owed_nonces_too() {
+    let (competing, send) =
+        (sign_delegating(2, 0, (0, 0), Address::repeat_byte(8)), sign(0, 1, address(6), 1));
+    let later_change = sign_delegating(12, 0, (0, 2), Address::repeat_byte(7));
+    // How many of the call and that change are revoked. If neither is, the call is new.
+    for (purpose, revoked) in (0..3).flat_map(|revoked| [(CREATES, revoked), (DRAINS, revoked)]) {
+        let call = sign(8, 0, address(0), purpose);
+        let old =
+            [sign(0, 0, address(6), 1), sign_abroad(0, 0), send.clone(), call.clone(), later_change.clone()];
+        let mut sources = old_branch_on(with_wallet, &Vec::from_iter(old[..3 + revoked].chunks(1)));
+        sources[0] = source(&competing);
+        sources[2] = Source { start: 2, ..source(&sign_abroad_with_gas(0, 0, CHASER, 1_000_000)) };
+        let (mut bench, mut chunk) = (Bench { state: with_wallet, ..idle() }, Chunk::of(&sources));
+        chunk.items[2].effort = Effort::after_using(22_000);
+        bench.reorg(sources.len() as u64);
+        bench.handle(Input::Run(RunNews::Surveyed(Survey::claims(&sources))));
+        bench.handle(Input::Run(RunNews::Redo(chunk)));
+        bench.run_for(0.5);
+        assert_eq!(bench.executed, [competing.hash]);
+        if revoked == 0 {
+            bench.submit([&call]);
+        }
+        assert_eq!(
+            bench.finish(&[(send.clone(), 0)]),
+            [0],
+            "call {purpose} dropped it, with {revoked} revoked"
+        );
+    }
+}
