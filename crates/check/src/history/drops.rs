@@ -31,7 +31,7 @@ pub fn check(case: Case<'_>) {
 
     let mut late = 0;
     for &(place, told) in &history.drops {
-        let attempt @ Attempt { send: index, wait } = &history.attempts[place];
+        let attempt @ Attempt { send: index, wait, .. } = &history.attempts[place];
         let (index, send) = (*index as usize, send_of(attempt));
         let with_nonce = |nonce| by_nonce.get(&(wait.signer, wait.home, nonce)).into_iter().flatten();
         let is_rival = |other: &&Attempt| {

@@ -58,6 +58,18 @@ pub struct Attempt {
     /// An index into [`History::sends`].
     pub send: u32,
     pub wait: Wait,
+    /// It has had an answer other than its hash.
+    has_heard: bool,
+}
+
+/// An answer to an [`Attempt`] that was neither an outcome nor a hash.
+pub struct Setback {
+    pub attempt: usize,
+    pub at: Micros,
+    /// The gateway whose connection ended while it owed an answer.
+    pub lost: Option<GatewayId>,
+    /// The client stopped waiting, and sent the transaction again or gave up.
+    pub ends_wait: bool,
 }
 
 pub struct Received {
@@ -96,12 +108,18 @@ pub struct History {
     pub refusals: Vec<(u32, Micros, GatewayId)>,
     /// The sends that a gateway was left with, or answered with no outcome. It may have refused them unheard.
     pub unheard: HashSet<(u32, GatewayId)>,
+    /// The sends that a gateway gave a hash. Their refusals are heard only by asking.
+    pub hashed: HashSet<(u32, GatewayId)>,
+    /// The other answers that were no outcome, ordered by attempt and then by time.
+    pub setbacks: Vec<Setback>,
     /// Each attempt whose client was told that it was dropped, and when.
     pub drops: Vec<(usize, Micros)>,
     /// By attempt.
     pub in_doubt: HashMap<usize, InDoubt>,
     pub reads: Vec<StateRead>,
     pub faults: Vec<FaultNote>,
+    /// By [`GatewayId`]. Empty if the generators differ.
+    pub gateways: Vec<String>,
     /// Every generator's file is here, to its end.
     pub complete: bool,
     pub origin_unix_us: u64,
@@ -214,14 +232,16 @@ impl Loader<'_> {
         self.history.probe_ids.extend((class == Class::Probe).then_some((*place as usize, id)));
         let send = &mut sends[*place as usize];
         (send.sent, send.unrefused) = (send.sent.min(sent), send.unrefused.saturating_add(1));
-        self.history.attempts.push(Attempt { send: *place, wait });
+        self.history.attempts.push(Attempt { send: *place, wait, has_heard: false });
         self.history.attempts.len() - 1
     }
 
     fn add_answer(&mut self, attempt: usize, Answer { at, gateway, outcome, .. }: Answer) {
         let Self { history, ledger, tally, .. } = self;
-        let Attempt { send: index, wait } = &mut history.attempts[attempt];
-        let is_first = !wait.answered;
+        let Attempt { send: index, wait, has_heard } = &mut history.attempts[attempt];
+        let is_hash = matches!(&outcome, Outcome::Unknown(cause) if cause == history::HASH_ONLY);
+        let is_first = !*has_heard;
+        *has_heard |= !is_hash;
         wait.answer(at, &outcome);
         let (index, sent) = (*index as usize, wait.sent);
         let send = &mut history.sends[index];
@@ -241,6 +261,8 @@ impl Loader<'_> {
             || matches!(&outcome, Outcome::Unknown(cause) if cause.starts_with("overloaded"))
         {
             history.refusals.push((index as u32, at, gateway));
+        } else if is_hash {
+            history.hashed.insert((index as u32, gateway));
         } else if matches!(outcome, Outcome::Unknown(_)) {
             history.unheard.insert((index as u32, gateway));
         }
@@ -264,10 +286,12 @@ impl Loader<'_> {
                     history.changed.push(Received { send: index, at, receipt });
                 }
             }
-            Outcome::Unknown(cause) if cause == history::HASH_ONLY => {
-                tally.compared("plain sends' hashes", 1)
+            Outcome::Unknown(_) if is_hash => tally.compared("plain sends' hashes", 1),
+            Outcome::Unknown(cause) if cause != history::NOT_SENT => {
+                let ends_wait = cause != history::LOST_EARLIER;
+                let lost = (cause == history::LOST || !ends_wait).then_some(gateway);
+                history.setbacks.push(Setback { attempt, at, lost, ends_wait });
             }
-            Outcome::Unknown(cause) if cause != history::NOT_SENT => {}
             Outcome::Refused(_) | Outcome::Unknown(_) => send.unrefused = send.unrefused.saturating_sub(1),
             Outcome::Revoked => send.told_revoked = true,
             Outcome::Dropped => {
@@ -311,10 +335,13 @@ impl History {
         let mut loader =
             Loader { history, ledger, by_fate: vec![NO_PLACE; finals], by_hash: HashMap::default(), tally };
         let (mut generators, mut ended) = (1, 0);
-        for file in &files {
+        for (number, file) in files.iter().enumerate() {
             let (reader, this) = (Reader::open(file)?, &mut loader.history);
             let header = &reader.header;
             generators = header.generators.max(generators);
+            if this.gateways != header.gateways {
+                this.gateways = if number == 0 { header.gateways.clone() } else { Vec::new() };
+            }
             this.first_slot = header.first_slot.min(this.first_slot);
             this.origin_unix_us = header.origin_unix_us;
             this.duration = header.duration_us.max(this.duration);
@@ -324,6 +351,7 @@ impl History {
         let this = &mut loader.history;
         this.complete = ended >= generators;
         this.refusals.par_sort_unstable();
+        this.setbacks.par_sort_unstable_by_key(|setback| (setback.attempt, setback.at));
         this.statuses.par_sort_unstable_by_key(|(send, status)| (*send, status.asked.end));
         this.changed.par_sort_unstable_by_key(|received| (received.send, received.at));
         this.last_slot = this.heads.iter().map(|head| head.sealed).fold(this.last_slot, Slot::max);
@@ -352,6 +380,11 @@ impl History {
     /// When its first receipt arrived, whether or not it lasted.
     pub fn first_receipt(&self, send: usize) -> Option<Micros> {
         self.first_changed(send).into_iter().chain(self.sends[send].receipted()).min()
+    }
+
+    pub fn setbacks_of(&self, attempt: usize) -> impl Iterator<Item = &Setback> {
+        let later = &self.setbacks[self.setbacks.partition_point(|setback| setback.attempt < attempt)..];
+        later.iter().take_while(move |setback| setback.attempt == attempt)
     }
 
     pub fn keys_read(&self) -> impl Iterator<Item = (Chain, Key)> {

@@ -5,7 +5,7 @@ use super::{
     index::{Attempt, Send},
 };
 use crate::findings::{Coverage, OUTCOME_RULE, Rigour, report};
-use flotilla_load::history::{Class, InDoubt, Micros, NEVER, Wait};
+use flotilla_load::history::{Class, InDoubt, Micros, NEVER, RETRY_DELAY, Wait};
 use rayon::prelude::*;
 
 const LIMIT: Micros = SECOND;
@@ -26,18 +26,19 @@ pub fn check(case: Case<'_>) {
 
 /// Nobody can refuse an attempt that was lost in a fault. If it ran, though, its sender was due the receipt.
 fn excused_doubt(Case { history, conditions, .. }: Case<'_>, place: usize) -> Option<&InDoubt> {
-    let Attempt { send, wait } = &history.attempts[place];
+    let Attempt { send, wait, .. } = &history.attempts[place];
     let send = &history.sends[*send as usize];
-    history.in_doubt.get(&place).filter(|doubt| {
+    history.in_doubt.get(&place).filter(|_| {
         let ran_untold = send.fate().is_some() && send.receipted().is_none();
+        let mut losses = history.setbacks_of(place).filter_map(|setback| Some((setback.lost?, setback.at)));
         wait.outcome == NEVER
             && !ran_untold
-            && conditions.is_disturbed(&(doubt.since..doubt.since.saturating_add(1)))
+            && losses.any(|(gateway, at)| conditions.may_disconnect(gateway, at))
     })
 }
 
 fn judge(case: Case<'_>, place: usize, gap_closed: Micros) -> Rigour {
-    let Attempt { send, wait } = &case.history.attempts[place];
+    let Attempt { send, wait, .. } = &case.history.attempts[place];
     let send = &case.history.sends[*send as usize];
     // What a fault hands to the log, or sends to stop a builder, expects no answer.
     if wait.withheld || (send.class == Class::Probe && !wait.answered) {
@@ -45,8 +46,12 @@ fn judge(case: Case<'_>, place: usize, gap_closed: Micros) -> Rigour {
     }
     let time = |sent, outcome| time(case, send, Timed { sent, outcome, answered: wait.answered }, gap_closed);
     match excused_doubt(case, place) {
-        Some(InDoubt { since, last, .. }) => {
-            time(wait.sent, *since);
+        Some(InDoubt { last, .. }) => {
+            let mut began = wait.sent;
+            for ended in case.history.setbacks_of(place).filter(|it| it.ends_wait && it.at < last.end) {
+                time(began, ended.at);
+                began = ended.at + RETRY_DELAY;
+            }
             time(last.start, last.end)
         }
         None => time(wait.sent, wait.outcome),

@@ -22,12 +22,20 @@ pub fn check(case: Case<'_>, forks: &Forks) {
     let mut tears: Vec<Tear<'_>> = history.probes.iter().filter(is_tear).collect();
     tears.sort_by_key(|(_, probe)| probe.asked.end);
     let seen = tears.len();
-    for lie in history.faults.iter().filter(|fault| fault.kind == "half_call") {
-        let frames =
-            possible_ends(case, forks, lie).filter_map(|fork| FaultyFrame::new(case, lie, fork, &tears));
+    let mut lies = Vec::from_iter(history.faults.iter().filter(|fault| fault.kind == "half_call"));
+    lies.sort_by_key(|lie| lie.start);
+    let mut ended = Vec::new();
+    for (first, lie) in lies.iter().enumerate() {
+        // An earlier one that the same fork ended has already counted this one.
+        let ends = possible_ends(case, forks, lie).filter(|fork| !ended.contains(&fork.slot));
         let unexplained =
-            frames.map(|frame| Vec::from_iter(tears.iter().copied().filter(|tear| !frame.explains(tear))));
-        tears = unexplained.min_by_key(Vec::len).unwrap_or(tears);
+            ends.map(|fork| (fork.slot, FaultyFrames::new(case, &lies[first..], fork, &tears).leave(&tears)));
+        if let Some((slot, rest)) = unexplained.min_by_key(|(_, rest)| rest.len())
+            && rest.len() < tears.len()
+        {
+            ended.push(slot);
+            tears = rest;
+        }
     }
     for tear @ (send, probe) in &tears {
         let Send { hash, declared, .. } = &history.sends[*send];
@@ -66,28 +74,46 @@ fn possible_ends<'a>(
     forks.still_to_come(lie.start).take(1 + usize::from(is_raced))
 }
 
-/// What the history shows of the frame that a `half_call` hit, if this fork abandoned it.
-struct FaultyFrame<'a> {
+/// What the history shows of the frames that `half_call`s hit, one each, if this fork abandoned them.
+struct FaultyFrames<'a> {
     case: Case<'a>,
-    lie: &'a FaultNote,
+    /// In order, and at least one.
+    lies: &'a [&'a FaultNote],
     fork: &'a Fork,
-    first_seen: Micros,
-    /// The chain whose part is empty, if a read shows which.
-    chain: Option<Chain>,
+    /// When the newest of the frames that the reads so far need was first seen.
+    last_seen: Micros,
+    /// The chains that reads show to have an empty part, in the order seen, and at most one for each lie.
+    chains: Vec<Chain>,
 }
 
-impl<'a> FaultyFrame<'a> {
-    /// `None` if no read can have seen it. The tears are in order.
-    fn new(case: Case<'a>, lie: &'a FaultNote, fork: &'a Fork, tears: &[Tear<'_>]) -> Option<Self> {
-        let frame = Self { case, lie, fork, first_seen: 0, chain: None };
-        let mut sightings = tears.iter().filter(|(_, probe)| frame.is_visible_to(probe)).peekable();
-        let first_seen = sightings.peek()?.1.asked.end;
-        // A second one before the reorg empties another part, and a sum may lack both.
-        let mut lies = case.history.faults.iter().filter(|fault| fault.kind == "half_call");
-        if lies.any(|other| lie.start < other.start && other.start <= fork.known_by) {
-            return Some(Self { first_seen: fork.known_by, ..frame });
+impl<'a> FaultyFrames<'a> {
+    /// For the first of these lies, and those that came before the fork was known. The tears are in order.
+    fn new(case: Case<'a>, lies: &'a [&'a FaultNote], fork: &'a Fork, tears: &[Tear<'_>]) -> Self {
+        let lies = &lies[..lies.partition_point(|lie| lie.start <= fork.known_by)];
+        let frames = Self { case, lies, fork, last_seen: 0, chains: Vec::new() };
+        let mut chains = Vec::new();
+        for tear in tears.iter().filter(|(_, probe)| frames.is_visible_to(probe)) {
+            let has_room = chains.len() < frames.told_by(tear.1.asked.end);
+            chains.extend(lacking_chain(case, tear).filter(|chain| has_room && !chains.contains(chain)));
         }
-        Some(Self { first_seen, chain: sightings.find_map(|tear| lacking_chain(case, tear)), ..frame })
+        Self { chains, ..frames }
+    }
+
+    fn told_by(&self, time: Micros) -> usize {
+        self.lies.partition_point(|lie| lie.start <= time)
+    }
+
+    /// The tears that they do not explain. A further frame is assumed only when a read needs one.
+    fn leave<'t>(mut self, tears: &[Tear<'t>]) -> Vec<Tear<'t>> {
+        let mut frames = 0;
+        let is_left = |tear: &Tear<'t>| {
+            let ProbeRead { asked, .. } = tear.1;
+            if self.is_visible_to(&tear.1) && frames < self.told_by(asked.end) && !self.explains(tear) {
+                (frames, self.last_seen) = (frames + 1, asked.end);
+            }
+            !self.explains(tear)
+        };
+        tears.iter().copied().filter(is_left).collect()
     }
 
     fn is_visible_to(&self, ProbeRead { asked, level, .. }: &ProbeRead) -> bool {
@@ -96,30 +122,32 @@ impl<'a> FaultyFrame<'a> {
             Level::Slot(slot) => slot > self.fork.slot,
             Level::Finalized => false,
         };
-        is_abandoned && self.lie.start <= asked.end && asked.start <= self.fork.known_by
+        is_abandoned && self.lies[0].start <= asked.end && asked.start <= self.fork.known_by
     }
 
     fn explains(&self, tear @ (send, probe): Tear<'_>) -> bool {
+        let mut emptied = self.chains.iter().take(self.told_by(probe.asked.end));
         let may_be_empty =
-            |chain| chain != self.case.history.sends[*send].home && self.chain.is_none_or(|it| it == chain);
+            |chain| chain != self.case.history.sends[*send].home && emptied.any(|it| *it == chain);
         let is_own_half = || lacking_chain(self.case, tear).is_some_and(may_be_empty) && self.may_hold(*send);
         self.is_visible_to(probe)
             && (!is_half(self.case, tear) || is_own_half())
             && (probe.total.is_zero() || self.may_lose(probe.total.wrapping_neg()))
     }
 
-    /// Whether this probe can have called the emptied chain in this frame.
+    /// Whether this probe can have called an emptied chain in one of these frames.
     fn may_hold(&self, index: usize) -> bool {
         let (Case { history, ledger, .. }, send) = (self.case, &self.case.history.sends[index]);
-        let is_new = history.first_receipt(index).is_none_or(|at| self.lie.start <= at);
+        let is_new = history.first_receipt(index).is_none_or(|at| self.lies[0].start <= at);
         // One that had a receipt before the fault is there only by a redo, and then lost two.
         let was_abandoned = self.case.fate(send).is_none_or(|fate| {
             self.fork.point <= fate.before && (is_new || ledger.revisions(&send.hash, fate) >= 2)
         });
         was_abandoned
             && send.plan == Plan::Succeed
-            && send.sent <= self.first_seen
-            && self.chain.is_none_or(|chain| chain != send.home && send.declared.contains(chain))
+            && send.sent <= self.last_seen
+            && (self.chains.len() < self.lies.len()
+                || self.chains.iter().any(|chain| *chain != send.home && send.declared.contains(*chain)))
     }
 
     /// Each probe moves its mark to each far chain. So this lies between the least and the most that some number can.

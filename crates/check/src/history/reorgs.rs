@@ -1,9 +1,8 @@
 //! The reorgs that the final records show, and whether the history accounts for them.
 
 use super::{
-    Case, History,
+    Case,
     clock::{Clock, Floor},
-    service::WINDOW,
 };
 use crate::{findings::report, ledger::Point};
 use flotilla_load::history::{GatewayId, Lapse, Micros};
@@ -42,7 +41,7 @@ impl Forks {
         self.0.iter().filter(move |fork| time <= fork.known_by)
     }
 
-    pub fn check(&self, Case { history, ledger, tally, .. }: Case<'_>) {
+    pub fn check(&self, case @ Case { history, ledger, tally, .. }: Case<'_>) {
         let first_head = history.heads.iter().map(|head| head.branch).min();
         let at_start =
             first_head.or(ledger.record(history.first_slot).map(|record| record.branch)).unwrap_or(0);
@@ -60,7 +59,7 @@ impl Forks {
                     "branch {branch} forks at slot {slot}; {caused} reorgs were caused"
                 );
             }
-            if !history.reorgs.iter().any(|notice| notice.fork == slot) && !began_in_lapses(history, branch) {
+            if !history.reorgs.iter().any(|notice| notice.fork == slot) && !began_in_lapses(case, fork) {
                 report!(tally, RevocationHidden, "no subscriber heard of the reorg back to slot {slot}");
             }
         }
@@ -86,14 +85,18 @@ fn reorgs_through(branches: impl Iterator<Item = Branch> + Clone, mut vouches: u
 }
 
 /// Whether faults had cut every gateway's subscription when this branch began, and each new socket then showed it.
-fn began_in_lapses(history: &History, branch: Branch) -> bool {
-    let covers = |lapse: &&Lapse| {
-        let mut causes = history.faults.iter().filter(|fault| !fault.reorgs);
-        lapse.before < branch
-            && branch <= lapse.after
-            && causes.any(|fault| {
-                fault.start <= lapse.at && fault.undone.is_none_or(|undone| lapse.at < undone + WINDOW)
-            })
+fn began_in_lapses(
+    Case { history, conditions, .. }: Case<'_>,
+    &Fork { branch, known_by, .. }: &Fork,
+) -> bool {
+    let older = history.heads.iter().filter(|head| head.branch < branch && head.asked.start <= known_by);
+    let not_before = older.map(|head| head.asked.start).max().unwrap_or(0);
+    let covers = |&&Lapse { gateway, at, before, after }: &&Lapse| {
+        // A gateway takes no subscription while it cannot reach the log.
+        let may_have_lasted = not_before <= at
+            || conditions.may_disconnect(gateway, not_before)
+            || conditions.follows_outage(not_before);
+        before < branch && branch <= after && conditions.may_disconnect(gateway, at) && may_have_lasted
     };
     let cut: BTreeSet<GatewayId> = history.lapses.iter().filter(covers).map(|lapse| lapse.gateway).collect();
     !cut.is_empty() && history.heads.iter().all(|head| cut.contains(&head.asked.gateway))

@@ -2,7 +2,7 @@
 
 use super::{Case, SECOND, index::History, reorgs::Forks};
 use crate::findings::report;
-use flotilla_load::history::{Asked, Micros, Outcome, Resend, TxState};
+use flotilla_load::history::{Asked, Micros, Outcome, POLL_DELAY_BEHIND_A_GAP, Resend, TxState};
 
 /// A refusal that was given before a resend came may reach its own client this long after the resend left.
 const IN_FLIGHT: Micros = SECOND / 10;
@@ -59,11 +59,13 @@ pub fn check(case: Case<'_>, forks: &Forks) {
 fn was_refused_before(history: &History, send: u32, resend: &Asked) -> bool {
     let heard_by = (resend.start + IN_FLIGHT).max(resend.end + TOGETHER);
     let given_before = (resend.start + IN_FLIGHT).max(resend.end.saturating_sub(TOGETHER));
-    let heard = &history.refusals[..history.refusals.partition_point(|it| (it.0, it.1) <= (send, heard_by))];
-    let mut newest_first = heard.iter().rev().take_while(|(refused, ..)| *refused == send).peekable();
+    let of_send = &history.refusals[history.refusals.partition_point(|(refused, ..)| *refused < send)..];
+    let heard = |by| of_send.iter().take_while(move |(refused, at, _)| *refused == send && *at <= by);
     let shown = last_shown(history, send as usize, resend);
-    newest_first.peek().is_some_and(|(_, at, _)| *at <= given_before)
-        && (newest_first.any(|&(_, at, gateway)| gateway == resend.gateway && shown <= at)
+    let is_polled = history.hashed.contains(&(send, resend.gateway));
+    let own_heard_by = heard_by + if is_polled { POLL_DELAY_BEHIND_A_GAP } else { 0 };
+    heard(heard_by).last().is_some_and(|(_, at, _)| *at <= given_before)
+        && (heard(own_heard_by).any(|&(_, at, gateway)| gateway == resend.gateway && shown <= at)
             || history.unheard.contains(&(send, resend.gateway)))
 }
 

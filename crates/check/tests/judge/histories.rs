@@ -217,22 +217,26 @@ fn a_reorg_that_nobody_caused_or_heard_of() {
 #[test]
 fn a_reorg_needs_no_notice_only_if_faults_had_cut_every_subscription() {
     let hidden = &[RevocationHidden][..];
-    for (is_killed, lapses, expected) in [
-        (true, &[(0, 0, 1), (1, 0, 1)][..], &[][..]),
-        (false, &[(0, 0, 1), (1, 0, 1)], hidden),
-        (true, &[(0, 0, 1)], hidden),
-        (true, &[(0, 0, 1), (1, 1, 1)], hidden),
-        (true, &[(0, 0, 1), (1, 0, 0)], hidden),
+    let (gateways, both) = (&["gateway", "gateway_spare"][..], &[(0, 0, 1), (1, 0, 1)][..]);
+    for (killed, lapses, seconds_to_reorg, expected) in [
+        (gateways, both, 10, &[][..]),
+        (gateways, both, 12, hidden),
+        (&[], both, 0, hidden),
+        (&["gateway"], both, 0, hidden),
+        (&["verifier", "standby", "log_follower"], both, 0, hidden),
+        (gateways, &[(0, 0, 1)], 0, hidden),
+        (gateways, &[(0, 0, 1), (1, 1, 1)], 0, hidden),
+        (gateways, &[(0, 0, 1), (1, 0, 0)], 0, hidden),
     ] {
-        let mut run = eventful_run();
+        let mut run = Run::new();
+        run.transact(0, Cross);
+        run.seal(1);
+        killed.iter().for_each(|node| run.kill(node, SECOND));
+        let at = run.tick();
+        run.now += seconds_to_reorg * SECOND;
+        run.head().asked.gateway = 1;
+        run.reorg(run.network.clone());
         run.items.retain(|item| !matches!(item, Item::Reorg(_)));
-        run.head();
-        let Some(Item::Head(head)) = run.items.last_mut() else { unreachable!() };
-        head.asked.gateway = 1;
-        let at = head.asked.end + SECOND;
-        if is_killed {
-            run.kill("gateway", SECOND);
-        }
         let lapse = |&(gateway, before, after)| Item::Lapse(Lapse { gateway, at, before, after });
         run.items.extend(lapses.iter().map(lapse));
         assert_finds(&run.judge(), expected);

@@ -231,18 +231,18 @@ static NODES: std::sync::LazyLock<Vec<NodeSpec>> = std::sync::LazyLock::new(|| {
     let names: [(Role, &[&str]); 4] = [
         (Role::Builder, &["builder", "standby"]),
         (Role::Log, &["log_leader", "log_follower", "log_spare"]),
-        (Role::Gateway, &["gateway", "gateway_spare"]),
+        (Role::Gateway, &["gateway", "gateway_spare", "gateway_sender"]),
         (Role::Verifier, &["verifier", "verifier_spare"]),
     ];
     let node = |role, name: &str| NodeSpec {
         name: name.into(),
         role,
-        host: String::new(),
+        host: name.into(),
         zone: None,
         port: 0,
         metrics_port: 0,
-        sends_only: false,
-        rpc_port: None,
+        sends_only: name == "gateway_sender",
+        rpc_port: (role == Role::Gateway).then_some(8545),
         voter: role == Role::Log,
         shards: Vec::new(),
         threads: 1,

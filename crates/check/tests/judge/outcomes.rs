@@ -117,21 +117,26 @@ fn a_run_that_judges_nothing_does_not_pass() {
     assert_eq!(never_back.verdict(), Err(Failure::NothingJudged));
 }
 
-/// A send that waits `first`, is lost with its connection, and is given up after a last refusal that takes `last`.
-fn in_doubt(first: Micros, last: Micros, is_fault: bool, executes: bool) -> Findings {
+/// A send that gets these answers from a gateway, each after so many seconds, and is given up after a last refusal.
+fn in_doubt(
+    fault: impl Fn(&mut Run),
+    gateway: GatewayId,
+    answers: &[(u64, &str)],
+    last: u64,
+    executes: bool,
+) -> Findings {
     let mut run = Run::new();
     let (id, transaction) = run.send(0, Cross);
-    if is_fault {
-        run.kill("gateway", 60 * SECOND);
+    fault(&mut run);
+    let since = run.now + answers[0].0 * SECOND;
+    for (seconds, cause) in answers {
+        run.now += seconds * SECOND;
+        run.answer_from(gateway, id, Outcome::Unknown((*cause).into()));
     }
-    run.now += first;
-    run.answer(id, Outcome::Unknown("the connection was lost".into()));
-    let since = run.now;
-    run.now += 10 * SECOND;
-    let last = Asked { gateway: 1, start: run.now, end: run.now + last };
-    run.now = last.end;
-    run.items.push(Item::InDoubt(InDoubt { id, since, last }));
+    let start = run.now + RETRY_DELAY;
+    run.now = start + last * SECOND;
     run.answer(id, Outcome::Unknown(OVERLOADED.into()));
+    run.items.push(Item::InDoubt(InDoubt { id, since, last: Asked { gateway: 0, start, end: run.now } }));
     if executes {
         run.execute(&transaction);
     }
@@ -140,14 +145,49 @@ fn in_doubt(first: Micros, last: Micros, is_fault: bool, executes: bool) -> Find
 }
 
 #[test]
-fn a_send_stays_in_doubt_only_if_a_fault_lost_it_and_its_attempts_were_timely() {
-    let excused = in_doubt(9 * SECOND, 9 * SECOND, true, false);
+fn a_send_stays_in_doubt_only_if_every_attempt_was_timely() {
+    let judge = |[first, middle, last]: [u64; 3], executes| {
+        let answers = [(first, LOST), (middle, "timeout")];
+        in_doubt(|run| run.kill("gateway", 60 * SECOND), 0, &answers, last, executes)
+    };
+    let excused = judge([9, 9, 9], false);
     assert_finds(&excused, &[]);
     assert!(excused.skipped.iter().any(|what| what.contains("1 sends in doubt")), "{excused}");
-    assert_finds(&in_doubt(11 * SECOND, 0, true, false), &[SlowOutcome]);
-    assert_finds(&in_doubt(0, 11 * SECOND, true, false), &[SlowOutcome]);
-    assert_finds(&in_doubt(0, 0, false, false), &[SilentlyDropped]);
-    assert_finds(&in_doubt(0, 0, true, true), &[SlowOutcome]);
+    for waits in [[11, 0, 0], [0, 11, 0], [0, 0, 11]] {
+        assert_finds(&judge(waits, false), &[SlowOutcome]);
+    }
+    assert_finds(&judge([0; 3], true), &[SlowOutcome]);
+    // Nor does an earlier attempt's loss end the wait for this one.
+    let answers = [(0, "the gateway went silent"), (6, LOST_EARLIER), (6, OVERLOADED)];
+    assert_finds(&in_doubt(|run| run.kill("gateway", 60 * SECOND), 0, &answers, 0, false), &[SlowOutcome]);
+}
+
+#[test]
+fn a_send_stays_in_doubt_only_if_a_fault_can_have_closed_its_socket() {
+    // Gateway 2 only sends.
+    for (kind, node, gateway, answer, is_excused) in [
+        ("kill", "gateway", 0, (0, LOST), true),
+        ("kill", "gateway", 0, (0, LOST_EARLIER), true),
+        ("kill", "gateway", 0, (0, "timeout"), false),
+        ("kill", "gateway", 1, (0, LOST), false),
+        ("kill", "gateway", 2, (0, LOST), true),
+        ("kill", "gateway_sender", 0, (0, LOST), false),
+        ("kill", "gateway", 7, (0, LOST), true),
+        ("wrong_clock", "gateway", 0, (0, LOST), false),
+        ("kill", "verifier", 0, (0, LOST), false),
+        ("kill", "standby", 2, (0, LOST), false),
+        ("reorg", "", 0, (0, LOST), false),
+        ("partition", "log_leader", 0, (3, LOST), false),
+        ("partition", "log_leader", 0, (9, LOST), true),
+    ] {
+        let findings = in_doubt(|run| run.fault(kind, node), gateway, &[answer], 0, false);
+        assert_eq!(
+            findings.found.contains_key(&SilentlyDropped),
+            !is_excused,
+            "{kind} {node} {gateway} {answer:?}"
+        );
+    }
+    assert_finds(&in_doubt(|_| {}, 0, &[(0, LOST)], 0, false), &[SilentlyDropped]);
 }
 
 #[test]
@@ -171,7 +211,7 @@ fn a_refusal_that_ends_a_doubt_is_timed_and_binding() {
 
 #[test]
 fn a_hash_is_no_outcome() {
-    let refused = || Some(Outcome::Refused("after its hash, overloaded: execution".into()));
+    let refused = || Some(Outcome::Refused(OVERLOADED.into()));
     for (wait, outcome, executes, expected) in [
         (9 * TENTH, refused(), false, &[][..]),
         (11 * TENTH, refused(), false, &[SlowOutcome]),

@@ -97,6 +97,22 @@ fn refusals_that_are_slow() {
 }
 
 #[test]
+fn a_refusal_after_a_hash_is_timed_from_its_send() {
+    let mut run = run_of(&[&[], &[(Other, 5, 150)]]);
+    let with_hash = |item: Item| match item {
+        Item::Sent(Sent { id, sent: at, .. }) => {
+            vec![
+                item,
+                Item::Answer(Answer { id, at, gateway: 0, outcome: Outcome::Unknown(HASH_ONLY.into()) }),
+            ]
+        }
+        _ => vec![item],
+    };
+    run.items = run.items.into_iter().flat_map(with_hash).collect();
+    assert_limit_of_100_ms(&run, SlowRefusal);
+}
+
+#[test]
 fn a_storm_that_delays_unrelated_traffic() {
     assert_limit_of_100_ms(&run_of(&[&[(Other, 100, 0)], &[(Hot, 50, 50), (Other, 100, 0)]]), Delayed);
 }

@@ -126,3 +126,42 @@ fn a_reorg_that_began_before_a_planted_half_call_does_not_end_it_but_one_frame_i
     assert_finds(&judge(false, false), &[HalfApplied]);
     assert_finds(&judge(true, true), &[HalfApplied]);
 }
+
+/// Each step plants a half call, or sends a probe to four chains and sees it lack this one.
+fn among_half_calls(steps: &[Option<u8>], at_the_end: impl Fn(&mut Run)) -> Findings {
+    let mut run = Run::new();
+    run.transact(0, Probe);
+    run.seal(1);
+    let fork = run.network.clone();
+    for (signer, step) in (1..).zip(steps) {
+        let Some(lacking) = step else {
+            run.fault("half_call", "");
+            continue;
+        };
+        let (id, _) = run.send(signer, Probe);
+        let Some(Item::Sent(sent)) = run.items.last_mut() else { unreachable!() };
+        sent.declared = ChainSet::first(4);
+        see(&mut run, Level::Latest, id, &Vec::from_iter((1..=4).filter(|it| it != lacking)), &[]);
+    }
+    at_the_end(&mut run);
+    run.reorg(fork);
+    run.judge()
+}
+
+#[test]
+fn two_planted_half_calls_excuse_two_frames_and_one_chain_in_each() {
+    let two = [None, Some(2), None, Some(3)];
+    assert_finds(&among_half_calls(&two, |run| see(run, Level::Latest, KEPT, &[1, 2], &[1, 2])), &[]);
+    assert_finds(&among_half_calls(&[None, None, Some(2), Some(2)], |_| {}), &[]);
+    for steps in [
+        &[None, Some(2), None, Some(3), Some(4)][..],
+        &[None, None, Some(2), Some(2), Some(2)],
+        &[None, Some(2), Some(3), None],
+    ] {
+        assert_eq!(crate::counts(&among_half_calls(steps, |_| {})), [(HalfApplied, 1)], "{steps:?}");
+    }
+    // A probe that both frames can hold is in only one, and lacks one of their chains.
+    for chains in [&[1, 4][..], &[1, 2, 3]] {
+        assert_finds(&among_half_calls(&two, |run| see(run, Level::Latest, 1, chains, &[])), &[HalfApplied]);
+    }
+}

@@ -98,8 +98,12 @@ impl Run {
     }
 
     pub fn answer(&mut self, id: SendId, outcome: Outcome) {
+        self.answer_from(0, id, outcome);
+    }
+
+    pub fn answer_from(&mut self, gateway: GatewayId, id: SendId, outcome: Outcome) {
         let at = self.tick();
-        self.items.push(Item::Answer(Answer { id, at, gateway: 0, outcome }));
+        self.items.push(Item::Answer(Answer { id, at, gateway, outcome }));
     }
 
     /// Executes a sent transaction in a frame of its own, and returns the receipt without delivering it.
@@ -233,7 +237,9 @@ impl Run {
 
     /// Ends the load, lets everything become final, and writes the history.
     pub fn end(mut self) -> (Network, tempfile::TempDir) {
-        let header = Header { generators: 1, first_slot: 1, duration_us: self.now + 1, ..Header::default() };
+        let gateways = ["", "_spare", "_sender"].map(|name| format!("http://gateway{name}:8545")).into();
+        let header =
+            Header { gateways, generators: 1, first_slot: 1, duration_us: self.now + 1, ..Header::default() };
         self.head();
         self.seal(FINALITY_DEPTH + 1);
         self.network.sealed.truncate(self.finalized as usize);

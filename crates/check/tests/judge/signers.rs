@@ -240,6 +240,29 @@ fn a_resends_refusal_is_excused_only_by_that_gateways_own_since_it_showed_the_st
 }
 
 #[test]
+fn a_hash_excuses_a_resends_refusal_only_if_its_own_shows_at_the_next_poll() {
+    for (shows_after, expected) in
+        [(Some(500), &[][..]), (Some(1_500), &[KnownRefused]), (None, &[KnownRefused])]
+    {
+        let mut run = Run::new();
+        let (earlier, transaction) = run.send(0, Cross);
+        run.fault("kill", "verifier");
+        run.answer(earlier, Outcome::Refused(OVERLOADED.into()));
+        let id = run.note_send(&transaction, Cross);
+        run.answer(id, Outcome::Unknown(HASH_ONLY.into()));
+        run.status(id, TxState::Pending, None);
+        resend(&mut run, id, TxState::Pending, Outcome::Refused(OVERLOADED.into()));
+        if let Some(ms) = shows_after {
+            run.now += ms * 1000;
+            run.answer(id, Outcome::Unknown(OVERLOADED.into()));
+        }
+        let receipt = run.execute(&transaction);
+        run.answer(id, receipt);
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
 fn a_resend_that_is_given_a_receipt_which_a_reorg_had_already_revoked() {
     for (is_after, expected) in [(false, &[][..]), (true, &[ReceiptChanged])] {
         let mut run = Run::new();

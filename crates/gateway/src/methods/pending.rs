@@ -84,15 +84,13 @@ impl Amendment {
                 restate(result, &["unknown", "dropped"], json!({ "state": "pending", "chains": [home.id()] }))
             }
             Self::Refused(home, refusal) => {
-                let reason = match refusal {
-                    Refusal::Overloaded { reason, .. } => format!("overloaded: {}", reason.name()),
-                    refusal => refusal.to_string(),
-                };
-                restate(
-                    result,
-                    &["unknown"],
-                    json!({ "state": "refused", "chains": [home.id()], "reason": reason }),
-                )
+                let mut fields =
+                    json!({ "state": "refused", "chains": [home.id()], "reason": refusal.to_string() });
+                if let Refusal::Overloaded { reason, retry_after_ms } = refusal {
+                    fields["reason"] = format!("overloaded: {}", reason.name()).into();
+                    fields["retryAfterMs"] = retry_after_ms.into();
+                }
+                restate(result, &["unknown"], fields)
             }
         }
     }
@@ -113,4 +111,23 @@ fn restate(result: Json, states: &[&str], fields: Value) -> Json {
 
 fn value(result: &Json) -> Value {
     serde_json::from_str(&result.to_string()).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_protocol::Overload;
+    use std::time::Duration;
+
+    #[test]
+    fn a_status_that_was_refused_for_load_says_when_to_retry() {
+        let refusal = Overload::Execution.retry_in(Duration::from_millis(200));
+        let status =
+            Amendment::Refused(Chain::new(1).unwrap(), refusal).apply(Json::of(&json!({"state": "unknown"})));
+        let status = value(&status);
+        assert_eq!(
+            (&status["reason"], &status["retryAfterMs"]),
+            (&json!("overloaded: execution"), &json!(200))
+        );
+    }
 }

@@ -76,6 +76,10 @@ pub enum Item {
 }
 
 pub const HEAVY_GAS: u64 = 1_000_000;
+/// A send is sent again this long after an answer that leaves it in doubt.
+pub const RETRY_DELAY: Micros = 200_000;
+/// How often a send that has its hash is asked after while an earlier nonce is missing.
+pub const POLL_DELAY_BEHIND_A_GAP: Micros = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sent {
@@ -181,6 +185,12 @@ pub const NOT_SENT: &str = "not sent: too many sends have no answer";
 
 /// The cause in an [`Outcome::Unknown`] for the hash that `eth_sendRawTransaction` gives, which is no outcome.
 pub const HASH_ONLY: &str = "it has its hash";
+
+/// The cause in an [`Outcome::Unknown`] when the connection to the gateway that is waited for ends.
+pub const LOST: &str = "the connection was lost";
+
+/// The same for a gateway that was no longer waited for, but still owed an answer.
+pub const LOST_EARLIER: &str = "an earlier attempt's connection was lost";
 
 /// The home chain's receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -75,9 +75,11 @@ impl Attempts {
         self.doubted = Some(Doubted { first: self.doubted.map_or(now, |doubted| doubted.first), last: now });
     }
 
-    /// The connection to the gateway has ended.
-    pub fn lose(&mut self, gateway: GatewayId) {
-        self.is_lost |= self.owed_by(gateway).is_some();
+    /// The connection to the gateway has ended. Says whether it owed an answer.
+    pub fn lose(&mut self, gateway: GatewayId) -> bool {
+        let was_owed = self.owed_by(gateway).is_some();
+        self.is_lost |= was_owed;
         self.close(gateway);
+        was_owed
     }
 }

@@ -17,8 +17,8 @@ use super::{
 };
 use crate::{
     history::{
-        Answer, Asked, GatewayId, HASH_ONLY, HEAVY_GAS, InDoubt, Item, Micros, Outcome, ReorgNotice, SendId,
-        TxState,
+        Answer, Asked, GatewayId, HASH_ONLY, HEAVY_GAS, InDoubt, Item, LOST, LOST_EARLIER, Micros, Outcome,
+        POLL_DELAY_BEHIND_A_GAP, RETRY_DELAY, ReorgNotice, SendId, TxState,
     },
     traffic::{Account, Generated, Lane},
 };
@@ -33,14 +33,12 @@ use subscription::Subscription;
 
 /// Past this many unanswered sends, a lane records further ones as unanswered without sending them.
 const MAX_IN_FLIGHT: usize = 1 << 20;
-const RETRY_DELAY: Micros = 200_000;
 /// For how long a transaction with a lost attempt is sent again when it is refused.
 const DOUBT_PATIENCE: Micros = 10_000_000;
 /// Every so many misses, a revoked transaction's status is asked for, in case it was dropped.
 const MISSES_PER_STATUS: u32 = 4;
-/// How often a send that has its hash is asked after, and how often while an earlier nonce is missing.
+/// How often a send that has its hash is asked after.
 const POLL_DELAY: Micros = 50_000;
-const POLL_DELAY_BEHIND_A_GAP: Micros = 1_000_000;
 
 /// A request's id is a send's id with one of these in its low two bits.
 const SEND: u64 = 0;
@@ -224,8 +222,14 @@ impl Session {
                 self.gateways.set_link(gateway, None);
                 self.subscriptions[usize::from(gateway)].lose(now);
                 self.unsubscribed.retain(|other| *other != gateway);
-                self.leave(now, gateway, "the connection was lost");
-                self.in_flight.values_mut().for_each(|send| send.attempts.lose(gateway));
+                let moved = self.leave(now, gateway, LOST);
+                let owed =
+                    self.in_flight.iter_mut().filter_map(|(id, it)| it.attempts.lose(gateway).then_some(*id));
+                let mut earlier = Vec::from_iter(owed.filter(|id| moved.binary_search(id).is_err()));
+                earlier.sort_unstable();
+                for id in earlier {
+                    self.answer(id, now, gateway, Outcome::Unknown(LOST_EARLIER.into()));
+                }
             }
             LinkEvent::Reply(at, text) => match serde_json::from_str::<Receipted>(&text) {
                 Ok(Receipted { id: request, result }) if request & 3 == SEND => {
@@ -424,8 +428,8 @@ impl Session {
         }
     }
 
-    /// Moves everything that waits on `gateway` elsewhere, in the order first sent.
-    fn leave(&mut self, now: Micros, gateway: GatewayId, cause: &str) {
+    /// Moves everything that waits on `gateway` elsewhere, in the order first sent, and gives those.
+    fn leave(&mut self, now: Micros, gateway: GatewayId, cause: &str) -> Vec<SendId> {
         self.seeker.leave(gateway);
         let mut moved = Vec::new();
         for send in self.in_flight.values_mut().filter(|send| send.attempts.is_at(gateway)) {
@@ -433,10 +437,11 @@ impl Session {
             moved.push(send.tracked.id);
         }
         moved.sort_unstable();
-        for id in moved {
+        for &id in &moved {
             self.answer(id, now, gateway, Outcome::Unknown(cause.into()));
             self.attempt(now, id);
         }
+        moved
     }
 
     fn answer(&mut self, id: SendId, at: Micros, gateway: GatewayId, outcome: Outcome) {

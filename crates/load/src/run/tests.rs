@@ -9,7 +9,10 @@ use super::{
 };
 use crate::{
     Population, Traffic, Workload,
-    history::{Answer, Asked, GatewayId, Header, InDoubt, Item, Micros, Outcome, Overload, SendId, Writer},
+    history::{
+        Answer, Asked, GatewayId, Header, InDoubt, Item, LOST_EARLIER, Micros, Outcome, Overload, SendId,
+        Writer,
+    },
 };
 use alloy_primitives::B256;
 use flotilla_protocol::Chain;
@@ -275,7 +278,14 @@ fn a_send_in_doubt_that_is_refused_for_long_enough_is_given_up_but_never_called_
         script.fail(&again, 6, "nonce too high: next nonce 0, tx nonce 1");
     }
     assert!(script.session.is_settled());
-    assert_eq!(script.outcomes(0), ["unknown"; 3]);
+    assert_eq!(script.outcomes(0), ["unknown"; 4]);
+    let outcome = Outcome::Unknown(LOST_EARLIER.into());
+    assert!(script.session.items.contains(&Item::Answer(Answer {
+        id: 0,
+        at: 1,
+        gateway: first.gateway,
+        outcome
+    })));
     let last = Asked { gateway: 1 - first.gateway, start: script.now - 5, end: script.now };
     assert!(script.session.items.contains(&Item::InDoubt(InDoubt { id: 0, since: 1, last })));
 }
@@ -381,6 +391,28 @@ fn a_hash_is_no_outcome_so_its_gateway_is_asked_until_there_is_one() {
         }
         assert_eq!(script.outcomes(0), ["unknown", outcome]);
         assert_eq!(script.send().0, u64::from(outcome == "receipt"));
+    }
+}
+
+#[test]
+fn a_refusal_after_a_hash_is_recorded_as_any_other_for_load() {
+    for retry_after_ms in [None, Some(200)] {
+        let mut script = Script::new();
+        script.send_plain();
+        let request = script.only("eth_getTransactionReceipt");
+        script.answer(&request, Value::Null);
+        let request = script.only("flotilla_getTransactionStatus");
+        let mut status = json!({"state": "refused", "chains": [], "revisions": 0});
+        (status["reason"], status["retryAfterMs"]) = (json!("overloaded: execution"), json!(retry_after_ms));
+        script.answer(&request, status);
+        let Some(Item::Answer(Answer { outcome: Outcome::Refused(cause), .. })) = script.session.items.last()
+        else {
+            panic!("it is refused")
+        };
+        assert_eq!(
+            Overload::parse(cause),
+            Some(Overload { retry_after_ms, reason: Some("execution".into()) })
+        );
     }
 }
 

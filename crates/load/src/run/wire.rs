@@ -4,7 +4,7 @@ use crate::history::{LogsDigest, Overload, Receipt, TxState};
 use alloy_primitives::{Address, B256, Bytes, U8, U32, U64};
 use flotilla_protocol::{Branch, RecordHash, Slot};
 use serde::Deserialize;
-use serde_json::{Value, value::RawValue};
+use serde_json::{Value, json, value::RawValue};
 
 /// The usual reply, which is worth parsing in one pass.
 #[derive(Deserialize)]
@@ -123,21 +123,23 @@ pub struct BlockInfo {
 
 /// `flotilla_getTransactionStatus`.
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct TxStatus {
     pub state: TxState,
     pub slot: Option<Slot>,
     pub chains: Vec<u64>,
     pub revisions: u16,
     pub reason: Option<String>,
+    pub retry_after_ms: Option<u32>,
 }
 
 impl TxStatus {
-    /// The refusal that a `refused` status stands for. It has no time to retry, so it is not worded as one for load.
+    /// The refusal that a `refused` status stands for.
     pub fn refusal(self) -> ReplyError {
-        let reason = self.reason.unwrap_or_default();
-        let message =
-            if Overload::parse(&reason).is_some() { format!("after its hash, {reason}") } else { reason };
-        ReplyError { code: -32000, message, data: Value::Null }
+        let message = self.reason.unwrap_or_default();
+        let data =
+            json!({"retryAfterMs": self.retry_after_ms, "reason": message.strip_prefix("overloaded: ")});
+        ReplyError { code: -32000, message, data }
     }
 }
 
