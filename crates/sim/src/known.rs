@@ -2,17 +2,10 @@
 //!
 //! Each has a test in `tests/seeds.rs` that provokes it. When that passes, delete the bug here.
 
-use super::{
-    nemesis::{Kind, Script},
-    scenario::{SURGE, Scenario},
-};
 use clap::ValueEnum;
 use flotilla_check::Violation;
-use flotilla_load::{
-    history::{FaultNote, Micros},
-    workload::Target,
-};
-use flotilla_protocol::cluster::Role;
+use flotilla_load::history::{FaultNote, Micros};
+use flotilla_protocol::cluster::{NodeSpec, Role};
 use std::{fmt, ops::Range};
 
 const SECOND: Micros = 1_000_000;
@@ -35,57 +28,61 @@ impl fmt::Display for Bug {
     }
 }
 
-impl Bug {
-    /// Changes a seed's scenario so that it meets this bug's condition.
-    pub fn provoke(self, seed: u64) -> Scenario {
-        let (bottleneck, script): (_, Script) = match self {
-            Self::K44 => (Some(Role::Builder), &[]),
-            Self::N275 => {
-                (Some(Role::Builder), &[(Kind::Pause, Target::LogLeader), (Kind::Pause, Target::Builder)])
-            }
-        };
-        Scenario { script: Some(script), ..Scenario::draw_with(seed, |_| bottleneck) }
-    }
-}
-
 /// What a run was up against, in the times of its history.
 pub struct Circumstances<'a> {
-    pub bottleneck: Option<Role>,
+    /// When one role's machines were slowed.
+    pub slowed: Option<Range<Micros>>,
     pub faults: &'a [FaultNote],
+    pub nodes: &'a [NodeSpec],
 }
 
 impl Circumstances<'_> {
-    /// The bug that accounts for one occurrence, given as `check` words it.
+    /// The bug that accounts for one occurrence, given as `check` words it. None accounts for an answer that never came,
+    /// or that was still late when counted from the end of its cause.
     pub fn explain(&self, violation: Violation, example: &str) -> Option<Bug> {
         let number = |before: &str| example.split_once(before)?.1.split(' ').next()?.parse::<Micros>().ok();
+        let ms = |before| Some(number(before)? * 1000);
+        let slowed_until = |start| {
+            let slowed =
+                self.slowed.as_ref().filter(|slowed| slowed.start <= start + SECOND && start < slowed.end);
+            // A fault may keep them from catching up.
+            slowed.map(|slowed| self.unhindered_from(slowed.end, |_| true))
+        };
         match violation {
             Violation::SlowRefusal => {
                 let start = number("from ")? * SECOND;
-                self.is_slowed(start..start + SECOND + 1).then_some(Bug::K44)
+                (start + ms("took over ")? <= slowed_until(start)? + TAKEOVER).then_some(Bug::K44)
             }
             Violation::SlowOutcome => {
-                let sent = number("sent at ")? * 1000;
-                self.is_slowed(sent..sent + SECOND).then_some(Bug::K44)
+                let sent = ms("sent at ")?;
+                (sent + ms("waited ")? <= slowed_until(sent)? + ms(" of ")?).then_some(Bug::K44)
             }
             Violation::SlowTakeover => {
-                let failed = number(" at ").filter(|_| !example.contains("never"))? * 1000;
-                let takeover = failed..failed + TAKEOVER;
-                // One of them is the builder's own.
-                let faults = self.faults.iter().filter(|fault| hinders(fault, &takeover)).count();
-                (faults > 1 || self.is_slowed(takeover)).then_some(Bug::N275)
+                let (failed, took) = (ms(" at ")?, example.split(' ').next()?.parse::<Micros>().ok()? * 1000);
+                let is_own =
+                    |fault: &FaultNote| fault.target == "builder" && fault.start / 1000 == failed / 1000;
+                let from =
+                    self.unhindered_from(failed, |fault| !is_own(fault) && self.hinders_takeover(fault));
+                (failed + took <= from + TAKEOVER).then_some(Bug::N275)
             }
             _ => None,
         }
     }
 
-    fn is_slowed(&self, span: Range<Micros>) -> bool {
-        self.bottleneck.is_some() && span.start < SURGE.end * SECOND && SURGE.start * SECOND < span.end
+    /// The first moment from `start` on that begins 2 s with no slowed machines and none of these faults.
+    fn unhindered_from(&self, start: Micros, hinders: impl Fn(&FaultNote) -> bool) -> Micros {
+        let faults = self.faults.iter().filter(|fault| hinders(fault));
+        let spans = faults.map(|fault| fault.start..fault.undone.unwrap_or(fault.applied) + REJOINING);
+        let mut spans = Vec::from_iter(spans.chain(self.slowed.clone()));
+        spans.sort_by_key(|span| span.start);
+        spans
+            .iter()
+            .fold(start, |from, span| if span.start < from + TAKEOVER { from.max(span.end) } else { from })
     }
-}
 
-/// An operator's reorg and a wrong clock take no node away.
-fn hinders(fault: &FaultNote, takeover: &Range<Micros>) -> bool {
-    ![Kind::Reorg, Kind::WrongClock].iter().any(|kind| kind.name() == fault.kind)
-        && fault.start < takeover.end
-        && takeover.start < fault.undone.unwrap_or(fault.applied) + REJOINING
+    /// An operator's reorg and a wrong clock take no node away, and a receipt needs no verifier.
+    fn hinders_takeover(&self, fault: &FaultNote) -> bool {
+        let is_needed = |node: &NodeSpec| node.name == fault.node && node.role != Role::Verifier;
+        fault.kind != "wrong_clock" && (fault.target == "all" || self.nodes.iter().any(is_needed))
+    }
 }

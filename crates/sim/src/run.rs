@@ -5,7 +5,7 @@ use super::{
     known::{Bug, Circumstances},
     nemesis::Nemesis,
     os::{self, Hardware},
-    scenario::Scenario,
+    scenario::{SURGE, Scenario},
     transcript,
     world::World,
 };
@@ -65,7 +65,7 @@ impl fmt::Display for Summary {
 
 /// Writes the [`Summary`] to standard output, and ends the process.
 pub fn simulate(seed: u64, provoked: Option<Bug>) -> ! {
-    let scenario = provoked.map_or_else(|| Scenario::draw(seed), |bug| bug.provoke(seed));
+    let scenario = provoked.map_or_else(|| Scenario::draw(seed), |bug| Scenario::provoking(bug, seed));
     os::boot(seed, scenario.wake, "clients", CLIENTS);
     transcript::start();
     std::panic::set_hook(Box::new(|panic| {
@@ -137,7 +137,8 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     if let Err(failure @ (Failure::Gaps | Failure::NothingJudged)) = findings.verdict() {
         summary.failures.insert("unjudged".into(), failure.to_string());
     }
-    let circumstances = Circumstances { bottleneck: scenario.bottleneck, faults: &notes };
+    let slowed = scenario.bottleneck.map(|_| SURGE.start * 1_000_000..SURGE.end * 1_000_000);
+    let circumstances = Circumstances { slowed, faults: &notes, nodes: &world.cluster.nodes };
     for (violation, Occurrences { count, examples }) in findings.found {
         let bugs: Vec<_> = examples.iter().map(|example| circumstances.explain(violation, example)).collect();
         let unexplained = bugs.iter().position(Option::is_none);

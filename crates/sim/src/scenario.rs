@@ -1,7 +1,11 @@
 //! What a seed decides before the run: the cluster, its settings, its hardware and its workload.
 
-use super::{nemesis::Script, os::Hardware};
-use flotilla_load::Workload;
+use super::{
+    known::Bug,
+    nemesis::{Kind, Script},
+    os::Hardware,
+};
+use flotilla_load::{Workload, workload::Target};
 use flotilla_log::server::Tuning;
 use flotilla_net::testing::specs;
 use flotilla_protocol::{
@@ -49,8 +53,17 @@ impl Scenario {
         Self::draw_with(seed, |drawn| drawn)
     }
 
+    /// The same, changed so that it meets this bug's condition.
+    pub fn provoking(bug: Bug, seed: u64) -> Self {
+        let script: Script = match bug {
+            Bug::K44 => &[],
+            Bug::N275 => &[(Kind::Pause, Target::LogLeader), (Kind::Pause, Target::Builder)],
+        };
+        Self { script: Some(script), ..Self::draw_with(seed, |_| Some(Role::Builder)) }
+    }
+
     /// `bottleneck` may replace the one that was drawn.
-    pub fn draw_with(seed: u64, bottleneck: impl FnOnce(Option<Role>) -> Option<Role>) -> Self {
+    fn draw_with(seed: u64, bottleneck: impl FnOnce(Option<Role>) -> Option<Role>) -> Self {
         let random = &mut Random::seed_from_u64(seed);
         let params = Params {
             chains: random.random_range(2..=4),

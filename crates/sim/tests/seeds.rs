@@ -2,7 +2,17 @@
 
 #![cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
 
+#[path = "../src/known.rs"]
+mod known;
+
+use flotilla_check::Violation::*;
+use flotilla_load::history::FaultNote;
+use flotilla_net::testing::specs;
+use flotilla_protocol::cluster::Role;
+use known::{Bug, Circumstances};
 use std::process::{Command, Stdio};
+
+const SECOND: u64 = 1_000_000;
 
 /// Each transcript has every node's log, and a digest of the time and content of every byte on the network.
 #[test]
@@ -41,4 +51,52 @@ fn known_k44_a_slowed_builder_refuses_a_surge_promptly() {
 #[should_panic(expected = "N275:")]
 fn known_n275_a_slowed_standby_takes_over_in_time() {
     assert_not_shown("N275", "slow-takeover");
+}
+
+/// One that lasts a second.
+fn fault(kind: &str, target: &str, node: &str, start: u64) -> FaultNote {
+    let (kind, target, node, start) = (kind.into(), target.into(), node.into(), start * SECOND);
+    FaultNote { kind, target, node, start, applied: start, undone: Some(start + SECOND), reorgs: false }
+}
+
+#[test]
+fn k44_excuses_only_an_answer_that_comes_in_time_once_the_machines_are_fast_again() {
+    let slowed = Circumstances { slowed: Some(5 * SECOND..10 * SECOND), faults: &[], nodes: &[] };
+    for (violation, example, expected) in [
+        (SlowOutcome, "0x01, sent at 6000 ms, waited 4900 ms of 1000 allowed", Some(Bug::K44)),
+        (SlowOutcome, "0x01, sent at 6000 ms, waited 9000 ms of 1000 allowed", None),
+        (SlowOutcome, "0x01, sent at 6000 ms, ran in slot 3 and got no receipt", None),
+        (SlowOutcome, "0x01, sent at 3000 ms, waited 1100 ms of 1000 allowed", None),
+        (SlowRefusal, "from 6 s, a quarter took over 4000 ms", Some(Bug::K44)),
+        (SlowRefusal, "from 6 s, a quarter took over 9000 ms", None),
+        (SlowRefusal, "from 10 s, a quarter took over 200 ms", None),
+    ] {
+        assert_eq!(slowed.explain(violation, example), expected, "{example}");
+    }
+    for (start, expected) in [(11, Some(Bug::K44)), (12, None)] {
+        let circumstances = Circumstances {
+            slowed: slowed.slowed.clone(),
+            faults: &[fault("kill", "", "log-0", start)],
+            nodes: &[],
+        };
+        assert_eq!(circumstances.explain(SlowRefusal, "from 6 s, a quarter took over 9000 ms"), expected);
+    }
+}
+
+#[test]
+fn n275_excuses_a_takeover_only_for_as_long_as_a_node_that_it_needs_was_away() {
+    let nodes = [Role::Builder, Role::Log, Role::Verifier].map(|role| specs(role, 2)).concat();
+    for (kind, node, start, took_ms, expected) in [
+        ("kill", "log-0", 7, 6_900, Some(Bug::N275)),
+        ("kill", "log-0", 7, 7_100, None),
+        ("kill", "log-0", 9, 2_100, None),
+        ("kill", "verifier-0", 7, 2_100, None),
+        ("wrong_clock", "log-0", 7, 2_100, None),
+        ("reorg", "", 7, 2_100, None),
+    ] {
+        let faults = [fault("kill", "builder", "builder-0", 6), fault(kind, "", node, start)];
+        let circumstances = Circumstances { slowed: None, faults: &faults, nodes: &nodes };
+        let example = format!("{took_ms} ms after the builder's kill at 6000 ms");
+        assert_eq!(circumstances.explain(SlowTakeover, &example), expected, "{faults:?}: {example}");
+    }
 }
