@@ -283,3 +283,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N319: payments to a delegated account were refused while a redo owed it a send](N319-payments-to-a-delegated-account.md)
 - [N321, N322: what testers of the log's leader left open](N317-costs-of-the-deadline.md)
 - [N331: in a redo, a delegated account's `CREATE` took the nonce of its own revoked payment](N331-cheap-send-loses-its-nonce.md)
+- [N370 to N375: the judge and the tests excused more than the promises allow](N370-tests-grown-loose.md)

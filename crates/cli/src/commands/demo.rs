@@ -106,6 +106,7 @@ fn swap_settle_and_pay(gateway: &Http) -> Result<Slot> {
                 if let Some(ms) = refusal.data["retryAfterMs"].as_u64()
                     && sent.elapsed() < RESEND_FOR =>
             {
+                println!("   refused for {}, so it is sent again", refusal.data["reason"]);
                 std::thread::sleep(Duration::from_millis(ms))
             }
             answer => break answer?,

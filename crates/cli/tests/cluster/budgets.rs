@@ -6,7 +6,7 @@ pub mod asm;
 #[path = "../../../engine/tests/engine/heavy.rs"]
 mod heavy;
 
-use crate::harness::{Cluster, Gateway, Node, despite_deadlines, exits, flotilla, slot_of, until};
+use crate::harness::{Cluster, Gateway, Node, STALLS, despite_deadlines, exits, flotilla, slot_of, until};
 use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
 use alloy_eips::Encodable2718;
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
@@ -90,19 +90,22 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
     kinds.shuffle(rng);
     kinds.extend([Kind::LoggedZeros; 100]);
     let (payee, signer) = (Address::repeat_byte(9), &mut Signer::new(seed));
-    let (mut sent, mut first_slot) = (Vec::new(), None);
+    let (mut sent, mut first_slot, mut refused) = (Vec::new(), None, 0);
     for (nonce, kind) in (0..).zip(&kinds) {
         let (heavy, payment) =
             (at_the_cap(0, nonce, |tx| kind.shape(tx, FAR, rng)), Unsigned::transfer(HOME, payee, 1));
         let payment = payment.sign(dev_accounts()[1], nonce, signer);
-        let receipt =
-            despite_deadlines(|| client.call(Some(HOME), "eth_sendRawTransactionSync", json!([heavy.raw])))
-                .unwrap();
+        // On a busy machine, thousands of cold reads outlast several deadlines, and verifiers fall behind.
+        let send = || client.call(Some(HOME), "eth_sendRawTransactionSync", json!([heavy.raw]));
+        let (receipt, resent) = despite_deadlines(&[&STALLS[..], &["verification"]].concat(), 3, send);
+        let receipt = receipt.unwrap();
+        refused += usize::from(resent > 0);
         assert_eq!(receipt["status"] == "0x1", *kind != Kind::RevertData, "{kind:?}");
         first_slot.get_or_insert(slot_of(&receipt));
         gateway.send(&payment);
         sent.extend([heavy, payment]);
     }
+    assert!(refused <= kinds.len() / 4, "{refused} heavy calls were refused");
     let depth = cluster.status()["sealed_slot"].as_u64().unwrap() + 1 - first_slot.unwrap();
     exits(0, &mut cluster.command(&["reorg", "--depth", &depth.min(3).to_string()]));
 

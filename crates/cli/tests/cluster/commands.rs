@@ -2,7 +2,7 @@
 
 use crate::{
     SETTLE_ON,
-    harness::{Cluster, exits, flotilla, ports, read_json, until},
+    harness::{Cluster, STALLS, exits, flotilla, ports, read_json, until},
     trade,
 };
 use alloy_primitives::{U256, address};
@@ -24,6 +24,9 @@ fn the_demo_runs_the_main_job() {
     for expected in ["on chain 12", "on chain 40", "is valid on all 64 chains", "reorg"] {
         assert!(printed.contains(expected), "no {expected:?} in:\n{printed}");
     }
+    let refusals = Vec::from_iter(printed.lines().filter(|line| line.contains("so it is sent again")));
+    let is_stall = |line: &&str| STALLS.iter().any(|reason| line.contains(reason));
+    assert!(refusals.len() <= 1 && refusals.iter().all(is_stall), "{printed}");
 }
 
 #[test]

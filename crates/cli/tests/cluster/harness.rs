@@ -11,6 +11,7 @@ use flotilla_protocol::{Chain, rpc::builder::Misbehave};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::{
+    cell::Cell,
     io::{BufRead, BufReader},
     net::TcpListener,
     path::Path,
@@ -241,23 +242,40 @@ fn successful(signed: &Signed, answer: Result<Value, RpcFailure>) -> Value {
     receipt
 }
 
-/// If a busy machine makes a send outlast its deadline, the builder must refuse it. It is then sent again, as the refusal
-/// advises, up to three times. Any other refusal stands, as does one before that deadline.
-pub fn despite_deadlines(send: impl Fn() -> Result<Value, RpcFailure>) -> Result<Value, RpcFailure> {
+/// What a builder blames if its host stalls until a send's deadline: its own turn, or the keys that it has asked for.
+pub const STALLS: [&str; 3] = ["execution", "cold_reads", "shard_unavailable"];
+
+/// If a send outlasts its deadline for one of these reasons, the builder must refuse it. It is then sent again as the
+/// refusal advises, at most so often. Any other refusal stands, as does one before that deadline. Also counts the resends.
+pub fn despite_deadlines(
+    reasons: &[&str],
+    most: u32,
+    send: impl Fn() -> Result<Value, RpcFailure>,
+) -> (Result<Value, RpcFailure>, u32) {
     const DEADLINE: Duration = Duration::from_millis(600);
-    const WAITS: [&str; 5] = ["execution", "verification", "cold_reads", "shard_unavailable", "redo_stalled"];
-    for _ in 0..3 {
+    for resends in 0..most {
         let sent = Instant::now();
         match send() {
             Err(RpcFailure::Answered(refusal))
-                if sent.elapsed() >= DEADLINE && WAITS.iter().any(|wait| refusal.data["reason"] == *wait) =>
+                if sent.elapsed() >= DEADLINE
+                    && reasons.iter().any(|reason| refusal.data["reason"] == *reason) =>
             {
-                std::thread::sleep(Duration::from_millis(refusal.data["retryAfterMs"].as_u64().unwrap()))
+                println!("sent again after {:?}: {}", sent.elapsed(), refusal.data);
+                std::thread::sleep(Duration::from_millis(refusal.data["retryAfterMs"].as_u64().unwrap()));
             }
-            answer => return answer,
+            answer => return (answer, resends),
         }
     }
-    send()
+    (send(), most)
+}
+
+/// A stall is rare, so a test's thread may resend one send once, and one more for every twenty sends.
+fn despite_a_rare_stall(send: impl Fn() -> Result<Value, RpcFailure>) -> Result<Value, RpcFailure> {
+    const SENDS_PER_STALL: u32 = 20;
+    thread_local!(static CREDIT: Cell<u32> = const { Cell::new(SENDS_PER_STALL) });
+    let (answer, resends) = despite_deadlines(&STALLS, (CREDIT.get() >= SENDS_PER_STALL).into(), send);
+    CREDIT.set(CREDIT.get() + 1 - resends * SENDS_PER_STALL);
+    answer
 }
 
 pub struct Gateway(Http);
@@ -292,13 +310,14 @@ impl Gateway {
 
     /// Its receipt, whether or not it succeeds.
     pub fn outcome(&self, signed: &Signed) -> Value {
-        despite_deadlines(|| self.try_send(signed)).unwrap_or_else(|error| panic!("{}: {error}", signed.hash))
+        despite_a_rare_stall(|| self.try_send(signed))
+            .unwrap_or_else(|error| panic!("{}: {error:?}", signed.hash))
     }
 
     /// Sends it as a wallet does, and gives the hash.
     pub fn submit(&self, signed: &Signed) -> Value {
         let send = || self.0.call(Some(signed.home), "eth_sendRawTransaction", json!([signed.raw]));
-        despite_deadlines(send).unwrap_or_else(|error| panic!("eth_sendRawTransaction: {error}"))
+        despite_a_rare_stall(send).unwrap_or_else(|error| panic!("eth_sendRawTransaction: {error}"))
     }
 
     fn try_send(&self, signed: &Signed) -> Result<Value, RpcFailure> {
@@ -320,4 +339,27 @@ impl Gateway {
             (status["state"] == state).then_some(status)
         })
     }
+}
+
+#[test]
+fn only_a_rare_stall_is_a_reason_to_send_again() {
+    // Each send is refused for these reasons in turn, at its deadline.
+    let passes = |sends: &[&[&str]]| {
+        let passes = |reasons: &&[&str]| {
+            let turn = Cell::new(0);
+            let send = || {
+                let Some(reason) = reasons.get(turn.replace(turn.get() + 1)) else { return Ok(Value::Null) };
+                std::thread::sleep(Duration::from_millis(600));
+                let error =
+                    json!({"code": -32005, "message": "", "data": {"retryAfterMs": 0, "reason": reason}});
+                Err(RpcFailure::Answered(serde_json::from_value(error).unwrap()))
+            };
+            despite_a_rare_stall(send).is_ok()
+        };
+        std::thread::scope(|scope| scope.spawn(|| sends.iter().all(passes)).join().unwrap())
+    };
+    assert!(passes(&[&["execution"], &[]]));
+    assert!(!passes(&[&["execution", "execution"]]));
+    assert!(!passes(&[&["cold_reads"], &[], &["cold_reads"]]));
+    assert!(!passes(&[&["redo_stalled"]]));
 }

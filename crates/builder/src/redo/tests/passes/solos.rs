@@ -45,7 +45,12 @@ impl Contest {
         if has_receipt {
             *send = (sign(0, send.0.nonce() + 1, LOTTERY, 1), bench.now);
         }
-        if has_receipt || bench.refused.pop().is_some() {
+        let is_refused = bench.refused.pop().is_some();
+        assert!(
+            !is_refused || bench.now - self.offered >= Duration::from_millis(600),
+            "refused before its deadline"
+        );
+        if has_receipt || is_refused {
             let transactions = vec![Pending::new(send.0.clone(), 0, bench.now)];
             bench.sequencer.handle(Input::Submitted { epoch: 1, transactions }, bench.now);
             self.offered = bench.now;
