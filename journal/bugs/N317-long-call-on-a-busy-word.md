@@ -12,4 +12,4 @@ Of the word's writers, 81 of 462 were refused before and 18 of 148 after, and no
 
 **Cost.** For a client that follows the advice, the word's writers wait for the whole run, once. They used to wait up to 800 ms, again and again.
 
-**Left.** The refusal and the resend must together take under 200 ms, so a distant or slow client still loses the run.
+**Left.** The refusal and the resend must together take under 200 ms, so a distant or slow client still loses the run (`known_n317_…`).

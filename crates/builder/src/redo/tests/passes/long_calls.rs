@@ -31,13 +31,14 @@ fn scanner(state: fn(&Key) -> Value, counts: u64) -> Bench {
     bench
 }
 
-#[test]
-fn a_call_that_outlasts_its_deadline_on_a_busy_word_executes_if_it_is_resent_as_advised() {
+/// Whether a call that takes a second and reads a busy word executes, if each resend comes so much later than advised.
+fn executes_on_a_busy_word(delay: Duration) -> bool {
     let (mut bench, long) = (scanner(scanning::<100>, 100), call(10, 0, SCANNER));
     let (mut advice, mut resend_at) = (Vec::new(), Some(bench.now));
     for _ in 0..100 {
         if bench.executed.contains(&long.hash) {
-            return assert_eq!(advice[0], 1000, "its first run has no keys to lose");
+            assert_eq!(advice[0], 1000, "its first run has no keys to lose");
+            return true;
         }
         let write = sign(0, bench.executed.len() as u64, RELAY, 1);
         match resend_at.take_if(|at| *at < bench.now + Duration::from_millis(100)) {
@@ -47,10 +48,22 @@ fn a_call_that_outlasts_its_deadline_on_a_busy_word_executes_if_it_is_resent_as_
         let refusal = bench.refused.drain(..).zip(bench.refusals.drain(..)).find(|it| it.0 == long.hash);
         if let Some((_, Refusal::Overloaded { retry_after_ms, .. })) = refusal {
             advice.push(retry_after_ms);
-            resend_at = Some(bench.now + Duration::from_millis(retry_after_ms.into()));
+            resend_at = Some(bench.now + Duration::from_millis(retry_after_ms.into()) + delay);
         }
     }
-    panic!("it was refused every time, with this advice: {advice:?}");
+    assert!(advice.len() >= 4, "{advice:?}");
+    false
+}
+
+#[test]
+fn a_call_that_outlasts_its_deadline_on_a_busy_word_executes_if_it_is_resent_as_advised() {
+    assert!(executes_on_a_busy_word(Duration::ZERO));
+}
+
+#[test]
+#[should_panic(expected = "N317:")]
+fn known_n317_so_it_does_for_a_slow_client() {
+    assert!(executes_on_a_busy_word(Duration::from_millis(800)), "N317: its reservation lapsed each time");
 }
 
 #[test]
