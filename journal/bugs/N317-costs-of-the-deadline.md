@@ -1,6 +1,6 @@
 # N321, N322: what testers of the log's leader left open
 
-**Found by** model testers of its fixes. Neither has a test, and no fix was tried.
+**Found by** model testers of its fixes. No fix was tried for N322.
 
 | Id | What happened | Cause | To try |
 |---|---|---|---|

@@ -276,6 +276,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N321: a handover to a distant voter never succeeded](N321-distant-heir.md)
 - [N360: a far leader handed over to a voter that its callers did not reach](N360-heir-that-nobody-reaches.md)
 - [N361: a log node that was cut off was ready without the bodies that it had missed](N361-ready-after-a-cut.md)
+- [N337: the network stopped while its clocks were half corrected](N337-disputed-clocks-stop-seals.md)
+- [N338: a minority of clocks that drifted moved time ahead (fixed in part)](N338-drifting-clocks.md)
 - [K66: CI left out every workload that is known to fail (fixed in part)](K66-workloads-left-out.md)
 - [N316, N320: a send that had its hash was refused while it waited for an earlier nonce](N316-hashed-send-lost.md)
 - [N317: a call of over 600 ms that read a busy word was refused at every resend (fixed in part)](N317-long-call-on-a-busy-word.md)

@@ -2,7 +2,7 @@
 //!
 //! Timestamps never go back, so a jump ahead would last. A clock is *sound* while it has agreed with the network's
 //! time and has not been set since, as its own node's monotonic clock shows. Sound clocks on two machines
-//! outvote any number of others. One alone does not: it may be the only clock that has not been corrected.
+//! outvote any number that are not. One alone does not: it may be the only clock that has not been corrected.
 
 use flotilla_net::ClockReading;
 use std::{
@@ -53,7 +53,10 @@ impl Clocks {
             return undisputed(samples).filter(|time| has_every_voter && are_unanimous(time));
         }
         let backers = |time: Duration| machines(samples.iter().filter(|sample| sample.agrees_with(time)));
-        self.sound_time(samples).filter(|time| are_unanimous(time) || backers(*time) > 1)
+        // Sound clocks that differ have drifted, and any of them may be the right one.
+        let has_drift =
+            |time| samples.iter().any(|sample| self.is_sound(sample) && !sample.agrees_with(time));
+        self.sound_time(samples).filter(|time| are_unanimous(time) || backers(*time) > 1 && !has_drift(*time))
     }
 
     /// The time by every clock that can be heard: that of most of `all_machines`, so that silence sways nothing.
@@ -211,6 +214,29 @@ mod tests {
         let errors =
             [1, 2, 3, 4, 5].map(|off| error(&mut clocks, &[RIGHT, set(off), set(off), RIGHT]).unwrap());
         assert_eq!(errors, [1, 2, 0, 0, 0]);
+    }
+
+    /// Its monotonic clock has gone with it, so it does not look set.
+    fn slewed(error: i64) -> Clock {
+        Clock { error, ..RIGHT }
+    }
+
+    #[test]
+    fn a_minority_of_clocks_that_drift_is_outvoted() {
+        for sign in [1, -1] {
+            let mut clocks = running();
+            let shown = |off| [RIGHT, slewed(sign * off), slewed(sign * off), RIGHT, RIGHT, RIGHT];
+            let errors = [1, 2, 3, 4, 15].map(|off| error(&mut clocks, &shown(off)).unwrap());
+            assert_eq!(errors, [sign, 2 * sign, 0, 0, 0]);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "N338:")]
+    fn known_n338_one_drifting_clock_is_outvoted_while_another_of_three_machines_is_down() {
+        let heard = [sample("main", 0, slewed(15)), sample("main", 1, RIGHT)];
+        let taken = running().judge_afresh(&heard, 3).map(|time| time.as_secs() as i64 - NOW);
+        assert_eq!(taken, Some(0), "N338: the builder counts on by its own clock, which may be the fast one");
     }
 
     #[test]

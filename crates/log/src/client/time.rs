@@ -24,6 +24,8 @@ pub struct Timekeeper {
     net: Network,
     cluster: Arc<Cluster>,
     clocks: Clocks,
+    /// The last time that the clocks gave, and when it was that.
+    last: Option<(Duration, Instant)>,
 }
 
 impl LogClient {
@@ -33,12 +35,14 @@ impl LogClient {
             net: self.0.stores.network.clone(),
             cluster: self.0.cluster.clone(),
             clocks: Clocks::default(),
+            last: None,
         }
     }
 }
 
 impl Timekeeper {
     /// The time since the Unix epoch. Nodes other than the voters are asked only if those leave a doubt.
+    /// While the clocks give no time, it counts on from the last that they gave.
     pub async fn time(&mut self) -> Result<Duration, TimeError> {
         let (asked, voters) = (Instant::now(), crate::voters(&self.cluster).count());
         let mut samples = self.read(|node| node.voter, asked).await?;
@@ -47,22 +51,28 @@ impl Timekeeper {
             latest_voter.filter(|_| samples.len() >= voters.min(2)).ok_or(TimeError::Unavailable)?;
         let has_every_voter = samples.len() == voters;
         samples.extend(self.read(|node| node.name == self.net.name(), asked).await?);
-        let time = match self.clocks.judge(&samples, has_every_voter) {
-            Some(time) => time,
+        let judged = match self.clocks.judge(&samples, has_every_voter) {
+            Some(time) => Ok(time),
             None => {
                 let others = self.read(|node| !node.voter && node.name != self.net.name(), asked).await?;
                 let heard = [&samples[..], &others].concat();
                 let machines = BTreeSet::from_iter(self.cluster.nodes.iter().map(|node| self.machine(node)));
-                let Some(time) = self.clocks.judge_afresh(&heard, machines.len()) else {
-                    let error = TimeError::Disputed(clocks::describe(&heard));
-                    tracing::warn!("{error}");
-                    sleep(TIMEOUT).await;
-                    return Err(error);
-                };
-                time
+                let time = self.clocks.judge_afresh(&heard, machines.len());
+                time.ok_or_else(|| TimeError::Disputed(clocks::describe(&heard)))
             }
         };
-        self.clocks.note(&samples, time);
+        let time = match judged {
+            Ok(time) => {
+                self.clocks.note(&samples, time);
+                self.last = Some((time, asked));
+                time
+            }
+            Err(error) => {
+                tracing::warn!("{error}");
+                sleep(TIMEOUT).await;
+                self.last.map(|(time, at)| time.saturating_add(asked - at)).ok_or(error)?
+            }
+        };
         // The log takes no seal that is ahead of every voter.
         Ok(time.min(latest_voter).saturating_add(asked.elapsed()))
     }
