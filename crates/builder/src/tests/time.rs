@@ -21,6 +21,12 @@ impl Rig {
         skew(&self.log, node, seconds).await;
     }
 
+    async fn skew_all(&self, seconds: i64) {
+        for node in VOTERS.into_iter().chain(["builder-0", "chain-0"]) {
+            self.skew(node, seconds).await;
+        }
+    }
+
     async fn assert_time_passes(&mut self) {
         let later = now() + 3;
         self.follow_until(|rig| rig.opened.last().unwrap().timestamp >= later).await;
@@ -92,9 +98,7 @@ async fn nor_does_a_machine_that_has_the_builder_and_one_of_the_two_voters_left(
 async fn a_transaction_gets_a_new_slot_if_the_open_one_is_old() {
     let mut rig = Rig::start(slots_of(3_600_000), 1).await;
     for (user, stopped) in [(1, 0), (2, 30), (3, 60)] {
-        for node in VOTERS.into_iter().chain(["builder-0", "chain-0"]) {
-            rig.skew(node, stopped).await;
-        }
+        rig.skew_all(stopped).await;
         rig.settle().await;
         if user == 3 {
             rig.log.operator().reorg(1, Vec::new()).await.unwrap();
@@ -106,7 +110,20 @@ async fn a_transaction_gets_a_new_slot_if_the_open_one_is_old() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn redone_transactions_get_the_timestamps_that_they_had() {
+    assert_timestamps_survive_a_reorg(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn they_get_them_though_the_clocks_have_been_set_back_since() {
+    assert_timestamps_survive_a_reorg(3_600).await;
+}
+
+/// Every clock is `ahead` until just before the reorg.
+async fn assert_timestamps_survive_a_reorg(ahead: i64) {
     let mut rig = Rig::start(slots_of(1_500), 1).await;
+    rig.skew_all(ahead).await;
+    let skewed = now() + ahead as u64;
+    rig.follow_until(|rig| rig.opened.last().is_some_and(|env| env.timestamp >= skewed)).await;
     let timestamps = |rig: &Rig, receipts: &[(TxHash, Position, LogIndex)]| {
         let slot =
             |at: &Position| rig.opened.iter().find(|env| (env.branch, env.slot) == (at.branch, at.slot));
@@ -116,6 +133,7 @@ async fn redone_transactions_get_the_timestamps_that_they_had() {
         let slot = rig.pay(user).await.slot;
         rig.follow_until(|rig| rig.sealed >= slot).await;
     }
+    rig.skew_all(0).await;
     rig.log.operator().reorg(rig.sealed + 1 - rig.receipts[0].1.slot, Vec::new()).await.unwrap();
     rig.follow_until(|rig| rig.receipts.len() == 6).await;
 

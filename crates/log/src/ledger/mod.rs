@@ -290,11 +290,6 @@ impl Ledger {
     }
 
     /// The open slot's.
-    pub fn timestamp(&self) -> u64 {
-        self.tip.env().timestamp
-    }
-
-    /// The open slot's.
     pub fn rules(&self) -> Rules {
         self.tip.env().rules
     }

@@ -71,6 +71,15 @@ pub(super) enum Cause {
 }
 
 impl Ledger {
+    /// The open slot's, or a later one that the branch's redo must return to. The log has accepted each before.
+    pub fn latest_timestamp(&self) -> u64 {
+        let sources = self.recovery.reorg.iter().flat_map(|(reorg, _)| &reorg.redo.sources);
+        sources.fold(self.tip.env().timestamp, |latest, source| match source {
+            RedoSource::Time(time) => latest.max(*time),
+            _ => latest,
+        })
+    }
+
     pub(super) fn inject(
         &mut self,
         branch: Branch,

@@ -28,7 +28,7 @@ pub(super) async fn vet(voter: &Voter, items: &[Item]) -> Result<Result<(), Reje
                 }
             }
         };
-        if timestamp > voter.feed.read(Ledger::timestamp) && !has_come(voter, timestamp).await? {
+        if timestamp > voter.feed.read(Ledger::latest_timestamp) && !has_come(voter, timestamp).await? {
             return Ok(Err(Rejection::Invalid(format!(
                 "timestamp {timestamp} is ahead of the voters' clocks"
             ))));
