@@ -428,13 +428,16 @@ async fn lookup(
     if !with_frames && slot > status.finalized || slot > status.sealed {
         is_leader?;
     }
+    let archive = shelves.archive.as_ref().filter(|_| slot <= status.archived);
     match held {
+        // Nobody restores an archived slot's bodies, though the ledger may list it for as long as finality waits.
+        Some(listing) if slot > 0 && archive.is_some() => return Ok(Found::InArchive(trim(listing))),
         Some(listing) => return Ok(Found::OnLog(trim(listing))),
         None if slot > status.sealed => return Ok(Found::NotSealed),
         None => {}
     }
     let stored = shelves.store.listing(slot).await.ok().flatten().map(trim);
-    Ok(match (stored, shelves.archive.as_ref().filter(|_| slot <= status.archived)) {
+    Ok(match (stored, archive) {
         (Some(listing), Some(_)) => Found::InArchive(listing),
         (Some(listing), None) => Found::OnLog(listing),
         (None, None) => Found::Missing,

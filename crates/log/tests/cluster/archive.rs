@@ -391,6 +391,21 @@ async fn what_the_log_still_holds_is_read_while_the_archive_is_away() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_newest_final_records_are_read_after_every_node_was_replaced_in_a_stall() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = stopped_with_archive(dir.path(), config(3));
+    log.start_all().await;
+    let mut builder = Builder::take_over(log.client("builder-0")).await;
+    archive_slots(&log, &mut builder, 14).await;
+    for voter in VOTERS {
+        wipe(&mut log, voter).await;
+        log.start_node(voter);
+        log.ready(voter).await;
+    }
+    builder.assert_readable(&log.client("gateway-0"), ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_archive_that_is_slow_to_read_back_still_fills() {
     let mut config = config(3);
     config.params.slot_ms = 10_000;
