@@ -22,6 +22,8 @@ pub enum Error {
         "the data directory holds shards that the config does not give this node; copy the newest config.toml here, or empty the directory"
     )]
     OtherShards,
+    #[error("its store is another cluster's, or `params` in config.toml have changed")]
+    OtherCluster,
     #[error("this node stops; empty its data directory if it does so again")]
     OtherHistory(#[from] flotilla_log::OtherHistory),
     #[error("the leaves given for {0} repeat a key, are out of order or belong to another shard")]

@@ -30,6 +30,7 @@ mod follow;
 mod history;
 mod index;
 mod keeper;
+mod label;
 mod ledger;
 mod leftovers;
 mod os;
@@ -48,6 +49,7 @@ mod window;
 mod witnesses;
 
 pub use error::Error;
+pub use label::check_network;
 pub use ledger::Ledger;
 pub use reheading::rehead;
 pub use salvage::{ChainDisk, Soundness, check_snapshot};
@@ -140,13 +142,14 @@ async fn work(keeper: Keeper, disk: Option<ChainDisk>, publisher: follow::Publis
     if let Some(disk) = disk.filter(|disk| !disk.shards.is_empty()) {
         keeper.log.confirm_final(disk.slot, disk.record).await?;
     }
-    let settings = keeper.settings.clone();
+    let (settings, cluster) = (keeper.settings.clone(), keeper.node.cluster.clone());
     let ledger = in_thread(move || {
         if !StoreDir::of(&settings.data_dir).exists()? {
             let dir = StoreDir::incoming(&settings.data_dir)?;
             history::History::open(&dir, settings.budget)?.complete(&history::Head::default())?;
             dir.adopt()?;
         }
+        label::write(&StoreDir::of(&settings.data_dir), &cluster.params)?;
         Ledger::open(settings)
     })
     .await?;

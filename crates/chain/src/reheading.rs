@@ -16,8 +16,10 @@ use flotilla_trie::{combine, verify};
 
 /// The search covers a pause this long after the parent,
 const PAUSE_SECONDS: usize = 24 * 3600;
-/// this many reorgs at the slot,
+/// this many reorgs at the slot, or more if the pause was short,
 const REORGS: u64 = 3;
+const REORGS_IN_SHORT_PAUSE: u64 = 64;
+const SHORT_PAUSE_SECONDS: usize = 600;
 /// and this many frames with no parts at its end.
 const EMPTY_FRAMES: u32 = 2;
 
@@ -55,12 +57,13 @@ fn variants<'a>(params: &Params, least: &'a RecordHeader) -> impl Iterator<Item 
     let SlotEnv { timestamp, branch, rules, .. } = least.env;
     // A network's time starts at zero.
     let times = std::iter::once(timestamp).chain((timestamp.max(params.timestamp)..).take(PAUSE_SECONDS));
-    let envs = times.flat_map(move |timestamp| {
+    let envs = times.enumerate().flat_map(move |(pause, timestamp)| {
+        let reorgs = if pause <= SHORT_PAUSE_SECONDS { REORGS_IN_SHORT_PAUSE } else { REORGS };
         let on = move |branch| SlotEnv { timestamp, branch, ..least.env.clone() };
         let upgraded = move |env: SlotEnv| {
             (rules < Rules::V2).then(|| env.clone().upgraded(Rules::V2)).into_iter().chain([env])
         };
-        (branch..=branch + REORGS).map(on).flat_map(upgraded)
+        (branch..=branch + reorgs).map(on).flat_map(upgraded)
     });
     envs.flat_map(move |env| {
         let frames = least.frames..=least.frames.saturating_add(EMPTY_FRAMES);
@@ -78,4 +81,26 @@ fn roots_of(chain: Chain, slot: Slot, parts: &[EncodedPart], pieces: &[&Unheaded
     let (before, shards): (Vec<_>, Vec<_>) =
         (0..=MAX_SHARD_BITS).find_map(|bits| Shard::all(chain, bits).map(prove).collect())?;
     Some(ChainRoots { before: combine(&before), after: combine(&shards), shards })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_searched(pause: u64, reorgs: u64) -> bool {
+        let params = Params { rules: Rules::V2, timestamp: 0, chains: 1, ..Params::default() };
+        let least = RecordHeader::genesis(&params);
+        variants(&params, &least).any(|header| (header.env.timestamp, header.env.branch) == (pause, reorgs))
+    }
+
+    #[test]
+    fn a_header_is_found_after_many_reorgs_at_its_slot() {
+        assert!(is_searched(3, 4) && is_searched(300, 50));
+    }
+
+    #[test]
+    #[should_panic(expected = "N328:")]
+    fn known_n328_a_header_is_found_after_a_stop_of_two_days() {
+        assert!(is_searched(48 * 3600, 0), "N328: the search ends before that");
+    }
 }

@@ -362,6 +362,75 @@ fn machines_put_together_what_none_has_whole() {
 }
 
 #[test]
+fn machines_mend_any_number_of_damaged_records_in_one_round() {
+    let mut network = Network::up(&[]);
+    (0..4).for_each(|_| network.go_on());
+    network.stop_once_archived();
+    network.lose_voters();
+    network.told.iter().for_each(|(receipt, _)| damage(&network.record(slot_of(receipt))));
+    for node in CHAIN_NODES {
+        network.cluster.command(&["restore", "--name", node]).output().unwrap();
+    }
+    for voter in VOTERS {
+        network.restore(0, &["--name", voter]);
+    }
+    network.cluster.resume(&[]);
+    network.go_on();
+}
+
+#[test]
+fn a_torn_newest_record_does_not_cost_the_slots_after_it() {
+    let mut network = Network::up(&[]);
+    network.go_on();
+    network.go_on();
+    network.stop_once_archived();
+    network.lose(&CHAIN_NODES);
+    let slot = slot_of(&network.told[1].0);
+    network.unarchive_from(slot);
+    fs::write(network.record(slot - 1), []).unwrap();
+    let printed = network.restore(0, &["--force"]);
+    assert!(!printed.contains("LOST"), "{printed}");
+    network.cluster.resume(&[]);
+    network.go_on();
+}
+
+/// Has lost its voters' disks, and has another cluster's in place of `chain-1`'s.
+fn with_a_foreign_disk() -> Network {
+    let [other, network] = [(); 2].map(|()| {
+        let mut network = Network::up(&[]);
+        network.go_on();
+        network.stop_once_archived();
+        network
+    });
+    network.lose_voters();
+    network.lose(&["chain-1"]);
+    copy(&other.path("data/chain-1"), &network.path("data"));
+    network
+}
+
+#[test]
+fn another_clusters_chain_disk_is_refused_and_leaves_no_trace() {
+    let mut network = with_a_foreign_disk();
+    assert!(network.restore(1, &["--force"]).contains("another cluster's"));
+    network.lose(&["chain-1"]);
+    network.restore(0, &[]);
+    network.cluster.resume(&[]);
+    network.go_on();
+}
+
+#[test]
+#[should_panic(expected = "N339:")]
+fn known_n339_another_clusters_chain_disk_from_an_earlier_release_is_refused() {
+    let network = with_a_foreign_disk();
+    let files = fs::read_dir(network.path("data/chain-1/store")).unwrap().flatten();
+    let mut labels = files.filter(|file| file.file_name().to_string_lossy().starts_with("network-"));
+    fs::remove_file(labels.next().unwrap().path()).unwrap();
+    let output = network.cluster.command(&["restore", "--force"]).output().unwrap();
+    let printed = String::from_utf8(output.stderr).unwrap();
+    assert!(printed.contains("another cluster's"), "N339: it is taken for one of this cluster's: {printed}");
+}
+
+#[test]
 fn one_voter_of_five_and_the_chain_nodes_keep_every_sealed_slot() {
     let mut network =
         Network { cluster: Cluster::up(&["--log-nodes", "5", "--slot-ms", "1000"]), told: Vec::new() };

@@ -1,7 +1,7 @@
 //! What one node's data directory holds.
 
 use anyhow::{Context, Result};
-use flotilla_chain::{ChainDisk, Settings};
+use flotilla_chain::{ChainDisk, Settings, check_network};
 use flotilla_log::{
     SlotInfo,
     server::restore::{self, LastLedger, LogDisk, Remains},
@@ -69,7 +69,7 @@ impl<'a> Disk<'a> {
                     Contents::Log(log.into())
                 })
             }
-            _ => match ChainDisk::open(&settings) {
+            _ => match check_network(&data_dir, &cluster.params).and_then(|()| ChainDisk::open(&settings)) {
                 Err(corrupt @ flotilla_chain::Error::Corrupt(_)) => {
                     damage = Some(corrupt.to_string());
                     Ok(Contents::Chain(ChainDisk::headless(&settings)))

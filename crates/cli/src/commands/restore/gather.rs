@@ -16,6 +16,7 @@ use flotilla_log::{
     },
 };
 use flotilla_protocol::{RecordHash, RecordHeader, Slot, SlotEnv, cluster::Cluster};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,6 +29,7 @@ const LEDGERS: &str = "ledgers";
 const CLAIMS: &str = "claims";
 const FORGONE: &str = "forgone";
 const REMAINS: &str = "remains";
+const PARALLEL_READS: usize = 32;
 
 /// The archive, this machine's disks, and what runs on any machine have left.
 pub struct Pool<'a> {
@@ -161,18 +163,21 @@ impl<'a> Pool<'a> {
         Ok(())
     }
 
-    /// Deals with each of these slots that the archive lacks, oldest first.
+    /// Deals with each of these slots whose header the archive lacks or has damaged, oldest first. Its neighbours are
+    /// placed by it.
     pub async fn gather(&mut self, slots: impl RangeBounds<Slot>) -> Result<()> {
         let known = self.disks.iter().flat_map(Disk::slots).chain(self.left.keys().copied());
-        let wanted = |slot: &Slot| *slot > 0 && slots.contains(slot) && !self.archived.contains(slot);
-        for slot in BTreeSet::from_iter(known.filter(wanted)) {
+        let known = BTreeSet::from_iter(known.filter(|slot| *slot > 0 && slots.contains(slot)));
+        let lacks = async |slot| anyhow::Ok(self.header(slot).await?.is_none().then_some(slot));
+        let wanted: Vec<_> = stream::iter(known).map(lacks).buffered(PARALLEL_READS).try_collect().await?;
+        for slot in wanted.into_iter().flatten() {
             self.recover(slot).await?;
         }
         Ok(())
     }
 
-    /// Whether the slot's record has been archived, in place of any damaged one.
-    pub async fn recover(&mut self, slot: Slot) -> Result<bool> {
+    /// Archives the slot's record, in place of any damaged one, or else leaves this machine's part of it.
+    pub async fn recover(&mut self, slot: Slot) -> Result<()> {
         let (before, child) = (self.record_header(slot - 1).await?, self.header(slot + 1).await?);
         let parent = before.as_ref().map(|before| before.hash());
         let mut remains = self.local(slot).await;
@@ -187,13 +192,17 @@ impl<'a> Pool<'a> {
         if let Some(info) = remains.header(parent).filter(|info| info.is_final && is_placed)
             && let Some(record) = remains.record(&info.header)
         {
-            if !self.archived.insert(slot) {
+            let is_damaged = !self.archived.insert(slot);
+            if is_damaged {
                 self.archive.set_aside(slot).await?;
             }
             self.archive.write(info.clone(), record).await?;
-            return Ok(true);
+            if is_damaged {
+                println!("the archived record of slot {slot} was damaged, and has been written again");
+            }
+            return Ok(());
         }
-        self.leave_remains(slot).await.map(|()| false)
+        self.leave_remains(slot).await
     }
 
     async fn leave_remains(&mut self, slot: Slot) -> Result<()> {

@@ -173,20 +173,24 @@ fn newest_run(slots: &BTreeSet<Slot>, limit: Slot) -> Option<RangeInclusive<Slot
     Some((1..=last).rev().take_while(|slot| slots.contains(slot)).last()?..=last)
 }
 
-/// Replaces damaged records from the disks.
+/// Replaces damaged records from the disks. It goes on past one that it cannot replace, so that other machines' runs
+/// get this one's part of them all.
 async fn survey(pool: &mut Pool<'_>, slots: RangeInclusive<Slot>) -> Result<Option<SlotInfo>> {
-    let mut replaced = BTreeSet::new();
-    loop {
+    let read = async |archive: &Archive, from| {
         let bar = ProgressBar::new(*slots.end());
-        let surveyed = pool.archive.survey(slots.clone(), |slot| bar.set_position(slot)).await;
+        let surveyed = archive.survey(from..=*slots.end(), |slot| bar.set_position(slot)).await;
         bar.finish_and_clear();
-        match surveyed {
-            Err(ArchiveError::Damaged { slot, .. })
-                if replaced.insert(slot) && pool.recover(slot).await? =>
-            {
-                println!("the archived record of slot {slot} was damaged, and has been written again");
+        surveyed
+    };
+    let mut from = *slots.start();
+    loop {
+        match read(pool.archive, from).await {
+            Err(ArchiveError::Damaged { slot, .. }) => {
+                pool.recover(slot).await?;
+                from = slot + 1;
             }
-            surveyed => return Ok(surveyed?),
+            surveyed if from == *slots.start() => return Ok(surveyed?),
+            _ => return Ok(read(pool.archive, *slots.start()).await?),
         }
     }
 }

@@ -1,0 +1,11 @@
+# N328: `restore` could not make an old slot's header after four reorgs there (fixed in part)
+
+**Found by** a model tester of upgrades. A network of 0.2.0 with no archive had four reorgs at one slot, and lost its log. `restore` could use nothing from that slot on.
+
+**Cause.** Those stores keep no headers, so `restore` searches for the branch and timestamp that give the record's hash. It tried three reorgs.
+
+**Fix.** It tries 64 if the slot opened within ten minutes of its parent.
+
+**Left.** Any search has an end: a stop of over a day is past it (`known_n328_…`). `restore` then refuses, and changes nothing without `--force`.
+
+**Test.** `a_header_is_found_after_many_reorgs_at_its_slot`. It was not run without the fix. **Cost.** About 600 more hashes for each such slot.

@@ -1,0 +1,12 @@
+# N332 and N333: `restore` handled a damaged record worse than a missing one
+
+**Found by** a model tester of the operator's tools. With the archive's newest record torn, `restore --force` mended it and then gave up 226 of 451 final transactions that a disk had whole (N332).
+With ten damaged records whose blocks were on three machines, it took five rounds on every machine, not two (N333).
+
+**Cause.** Records were gathered before damage was looked for, and a slot after a damaged one had no neighbour to place it. The later survey stopped at the first record that it could not mend, so each run left its part of only that one.
+
+**Fix.** A record with a damaged header is gathered like a missing one, in order. That also lets a snapshot at such a slot count. The survey goes on past damage, and reports the first that remains.
+
+**Tests.** `a_torn_newest_record_does_not_cost_the_slots_after_it` and `machines_mend_any_number_of_damaged_records_in_one_round`. Both failed without the fix.
+
+**Cost.** `restore` reads the archived header of every slot that a local disk has, 32 at a time. It was not timed.
