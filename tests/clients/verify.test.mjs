@@ -8,7 +8,8 @@ import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { toHex, zeroHash } from "viem";
+import { blake3 } from "@noble/hashes/blake3";
+import { concat, hexToBytes, keccak256, pad, toHex, zeroHash } from "viem";
 import { openProof } from "./proof.mjs";
 import { GATEWAY, SYSTEM, ask, calldata, chainId, failure, httpUrl, newCounter, newUser, reached, rpc } from "./support.mjs";
 
@@ -70,6 +71,28 @@ test("a proof gives the values and the root of its own slot", async () => {
   }
   assert.equal((await failure(2, "flotilla_getProof", far, Array(65).fill("0x0"), first)).code, -32602);
   assert.match((await failure(2, "flotilla_getProof", far, [], "pending")).message, /not verified yet/);
+});
+
+test("the proof checker takes no field on the reply's word", async () => {
+  const proof = await rpc(2, "flotilla_getProof", far, ["0x0"], first);
+  for (const lie of [{ balance: "0x1" }, { nonce: "0x2" }, { codeHash: zeroHash }, { storage: [{ key: zeroHash, value: "0x0" }] }]) {
+    assert.throws(() => openProof({ ...proof, ...lie }), /the proof shows/);
+  }
+  const signer = await rpc(1, "flotilla_getProof", (await rpc(1, "eth_getBlockByNumber", first, true)).transactions[0].from, [], first);
+  assert.equal(openProof(signer).stateRoot, signer.stateRoot);
+});
+
+test("the proof checker lets no leaf hide in another shard", () => {
+  // A chain whose only leaf is one account's, with a nonce of 1. Either of two shards gives the same root with it.
+  const [path, value] = [blake3(pad(hexToBytes(far), { dir: "right", size: 64 })), Uint8Array.of(1, 1, 1, 0, 0)];
+  const valueHash = blake3(concat([pad(value, { dir: "right", size: 63 }), Uint8Array.of(value.length)]));
+  const leaf = blake3(concat([path, valueHash])).map((byte, at) => (at > 0 ? byte : byte | 0x80));
+  const witness = (/** @type {number[]} */ ...bytes) => toHex(Uint8Array.of(2, 1, ...bytes));
+  /** @param {`0x${string}`} nonce @param {`0x${string}`[]} pair The account's own shard first. */
+  const open = (nonce, pair) => openProof({ address: far, nonce, balance: "0x0", codeHash: keccak256("0x"), storage: [], proof: path[0] < 0x80 ? pair : pair.toReversed() });
+  assert.equal(open("0x1", [witness(2, value.length, ...value), witness(0)]).stateRoot, toHex(leaf));
+  assert.throws(() => open("0x0", [witness(0), witness(1, ...leaf)]), /only leaf is hidden/);
+  assert.throws(() => open("0x0", [witness(0), witness(3, ...path, ...valueHash)]), /out of place/);
 });
 
 test("it rebuilds witnesses that the network no longer has", { skip }, async (t) => {
