@@ -39,7 +39,7 @@ export function connect(number, account) {
     id: 7_350_000 + number,
     name: `Flotilla ${number}`,
     nativeCurrency: { name: "Coin", symbol: "COIN", decimals: 18 },
-    rpcUrls: { default: { http: [`${gateway}/chain/${number}`] } },
+    rpcUrls: { default: { http: [`${gateway.replace(/\/$/, "")}/chain/${number}`] } },
   });
   return createWalletClient({ account, chain, transport: http() }).extend(publicActions);
 }

@@ -1,7 +1,7 @@
 // An order book on chain 7 settles on chain 12, and a bot makes its market.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { on, once } from "node:events";
 import { getContractAddress } from "viem";
 import { call, chainId, compile, connect, declare, deploy, devAccount, printJournal, read, send } from "../flotilla.mjs";
 import { FAIR_PRICE, HALF_SPREAD, startMaker } from "./maker.mjs";
@@ -24,7 +24,7 @@ await assert.rejects(send(takerClient, { ...call(book, "place", [true, 2000n, 1n
 await send(ledger, { ...call(clearing, "deposit", [taker.address]), value: 100_000n });
 
 let [shares, coins] = [0n, 100_000n];
-for (const amount of [3n, 10n, -4n, 7n, -10n, -6n]) {
+for (const amount of [3n, 10n, -4n, 7n, -10n, -6n, 10n]) {
   const buys = amount > 0n;
   const price = await read(book, "bestPrice", [!buys]);
   assert.equal(price, FAIR_PRICE + shares + (buys ? HALF_SPREAD : -HALF_SPREAD));
@@ -42,6 +42,13 @@ for (const amount of [3n, 10n, -4n, 7n, -10n, -6n]) {
   console.log(`${buys ? "bought" : "sold"} ${buys ? amount : -amount} at ${price}; the maker knew ${Math.abs(lag).toFixed(1)} ms ${lag < 0 ? "before" : "after"} the taker`);
   assert.deepEqual([await read(clearing, "balanceOf", [SHARES, taker.address]), await read(clearing, "balanceOf", [COINS, taker.address])], [shares, coins]);
 }
+
+// The bot can be the taker too. After this sale, its new ask meets a bid that was waiting behind its own.
+const [bid, quotes] = [await read(book, "bestPrice", [true]), on(bot.events, "quoted", { signal: AbortSignal.timeout(60_000) })];
+await send(takerClient, { ...call(book, "place", [true, bid, 4n]), accessList });
+await send(takerClient, { ...call(book, "place", [false, bid, 10n]), accessList });
+for await (const [position] of quotes) if (position === -4n) break;
+coins += 6n * bid;
 await bot.stop();
 
 console.log(`the taker withdraws its ${coins} wei on chain 12`);

@@ -5,7 +5,8 @@ import { decodeEventLog, encodeEventTopics, webSocket } from "viem";
 import { leg, run, send } from "../flotilla.mjs";
 
 /** @import { Contract } from "../flotilla.mjs" */
-/** @import { AccessList, RpcLog } from "viem" */
+/** @import { AccessList, Address, RpcLog } from "viem" */
+/** @typedef {{ maker: Address, taker: Address, makerBuys: boolean, size: bigint }} Fill */
 
 export const FAIR_PRICE = 1000n;
 export const HALF_SPREAD = 5n;
@@ -37,8 +38,11 @@ export async function startMaker(book, accessList) {
   let quoting = Promise.resolve();
   /** @param {RpcLog} log */
   function onFill(log) {
-    const { makerBuys, size } = /** @type {{ makerBuys: boolean, size: bigint }} */ (/** @type {unknown} */ (decodeEventLog({ abi, ...log }).args));
-    const bought = makerBuys ? size : -size;
+    const { maker, taker, makerBuys, size } = /** @type {Fill} */ (/** @type {unknown} */ (decodeEventLog({ abi, ...log }).args));
+    // Its own new quote can meet an order that waits, so it may be on either side.
+    const side = BigInt(maker === client.account.address) - BigInt(taker === client.account.address);
+    if (side === 0n) return;
+    const bought = side * (makerBuys ? size : -size);
     // A reorg sends the log again with `removed`, and its redo sends whatever then happens.
     position += log.removed ? -bought : bought;
     stale = true;
@@ -48,7 +52,7 @@ export async function startMaker(book, accessList) {
 
   // Fills during a lost connection would be missed, so that is an error. Start again from the clearing's balances.
   const socket = webSocket(client.chain.rpcUrls.default.http[0].replace(/^http/, "ws"), { reconnect: false })({}).value;
-  const topics = encodeEventTopics({ abi, eventName: "Filled", args: { maker: client.account.address } });
+  const topics = encodeEventTopics({ abi, eventName: "Filled" });
   const subscription = await socket?.subscribe({
     // @ts-expect-error: viem's types list only Ethereum's subscriptions.
     params: ["flotilla_executedLogs", { address, topics }],

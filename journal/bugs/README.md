@@ -286,3 +286,11 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N321, N322: what testers of the log's leader left open](N317-costs-of-the-deadline.md)
 - [N331: in a redo, a delegated account's `CREATE` took the nonce of its own revoked payment](N331-cheap-send-loses-its-nonce.md)
 - [N370 to N375: the judge and the tests excused more than the promises allow](N370-tests-grown-loose.md)
+- [N323 to N327 and N336: small faults in what clients are told](N323-small-faults-for-clients.md)
+- [N330: a reorg just after the clocks were set back stopped the network](N330-redo-after-clocks-go-back.md)
+- [N332 and N333: `restore` handled a damaged record worse than a missing one](N332-damaged-records-in-a-restore.md)
+- [N335: the manual's proof checker accepted a false proof](N335-proof-checker-accepts-false.md)
+- [N339: `restore` took another cluster's chain disk for its own (fixed in part)](N339-foreign-chain-disk.md)
+- [N328: `restore` could not make an old slot's header after four reorgs there (fixed in part)](N328-header-search-ends-early.md)
+- [N329: replacing every log machine while finality waited stopped the network for good](N329-archived-slots-said-to-be-on-the-log.md)
+- [N380: the order book's bot missed its own trades](N380-maker-misses-own-trades.md)

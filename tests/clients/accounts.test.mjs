@@ -6,8 +6,9 @@ import { test } from "node:test";
 import { parseAbi, parseEventLogs, zeroAddress } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { EXECUTOR, setUpModular } from "./accounts/modular.mjs";
-import { SafeLink, setUpSafes, signed } from "./accounts/safe.mjs";
+import { SafeLink, setUpSafes, signed, signedBatch } from "./accounts/safe.mjs";
 import { balances, call, chainIds, declaring, leg, read, revertData, reverted, send, system, twin } from "./contracts.mjs";
+import { known } from "./known.mjs";
 import { Counter, FAUCET, calldata, compileFile, connect, failure, newCounter } from "./support.mjs";
 
 /** @import { Hex } from "viem" */
@@ -194,6 +195,13 @@ for (const [how, linked, changeAndUndo] of UNDONE) {
     assert.deepEqual(await balances([2], payee), [1n]);
   });
 }
+
+known("N324", "a change of owners that is undone within one batch ends the link", async () => {
+  const { safe, payee } = await guardedSafe();
+  await send(2, await signedBatch(2, safe, [1n, 2n].map((threshold) => call(safe, "changeThreshold", threshold))));
+  await send(1, await run(1, safe, [pay(2, payee, 1n)])).catch(() => {});
+  assert.deepEqual(await balances([2], payee), [0n], "N324: the link still obeys");
+});
 
 test("a link that was disabled stays cut when it is enabled again", async () => {
   const { safe, payee } = await guardedSafe();

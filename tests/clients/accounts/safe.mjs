@@ -1,7 +1,7 @@
 // Safe 1.5.0, as its package builds it.
 // @ts-check
 
-import { concat, parseEventLogs, zeroAddress } from "viem";
+import { concat, encodePacked, parseEventLogs, size, zeroAddress } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { call, chainIds, declaring, deploy, packaged, read, send } from "../contracts.mjs";
 import { compileFile } from "../support.mjs";
@@ -11,6 +11,7 @@ import { compileFile } from "../support.mjs";
 /** @typedef {Contract & { owners: PrivateKeyAccount[] }} Safe */
 
 const BUILD = "@safe-global/safe-smart-account/build/artifacts/contracts";
+const DELEGATE_CALL = 1;
 export const { SafeLink } = compileFile("../../contracts/accounts/SafeLink.sol");
 
 /** Deploys Safe's contracts and the module on `chains`. @param {number[]} chains */
@@ -42,10 +43,18 @@ export async function setUpSafes(chains) {
 }
 
 /** The `execTransaction` that anyone can relay. @param {number} chain @param {Safe} safe @param {Call} call */
-export async function signed(chain, safe, { to, value = 0n, data = "0x" }, safeTxGas = 0n) {
-  const fields = [to, value, data, 0, safeTxGas, 0n, 0n, zeroAddress, zeroAddress];
+export async function signed(chain, safe, { to, value = 0n, data = "0x" }, safeTxGas = 0n, operation = 0) {
+  const fields = [to, value, data, operation, safeTxGas, 0n, 0n, zeroAddress, zeroAddress];
   /** @type {Hex} */
   const hash = await read(chain, safe, "getTransactionHash", ...fields, await read(chain, safe, "nonce"));
   const signers = safe.owners.toSorted((a, b) => (BigInt(a.address) < BigInt(b.address) ? -1 : 1));
   return call(safe, "execTransaction", ...fields, concat(await Promise.all(signers.map((owner) => owner.sign({ hash })))));
+}
+
+/** The same for several calls, through Safe's MultiSend. @param {number} chain @param {Safe} safe @param {Call[]} calls */
+export async function signedBatch(chain, safe, calls) {
+  const multiSend = await deploy([chain], packaged(`${BUILD}/libraries/MultiSendCallOnly.sol/MultiSendCallOnly`));
+  const types = ["uint8", "address", "uint256", "uint256", "bytes"];
+  const packed = calls.map(({ to, data = "0x" }) => encodePacked(types, [0, to, 0n, BigInt(size(data)), data]));
+  return signed(chain, safe, call(multiSend, "multiSend", concat(packed)), 0n, DELEGATE_CALL);
 }

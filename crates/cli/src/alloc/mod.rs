@@ -3,7 +3,7 @@
 use crate::files;
 use alloy_consensus::proofs::storage_root_unhashed;
 use alloy_primitives::{Address, B256, Bytes, U64, U256, keccak256};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use flotilla_protocol::{
     Chain, SYSTEM_ADDRESS,
     genesis::{Alloc, Genesis, GenesisAccount},
@@ -121,6 +121,13 @@ pub fn add(genesis: &mut Genesis, argument: &str, chains: u8) -> Result<()> {
     genesis.validate().with_context(|| path.to_owned())
 }
 
+/// A second list is refused, since one of the two would be lost.
+#[derive(Deserialize)]
+struct Wrapper<'a> {
+    #[serde(borrow, alias = "accounts")]
+    alloc: Option<&'a RawValue>,
+}
+
 /// Keys are parsed as they are read, so that the last listing wins however it is spelt.
 fn parse(file: &RawValue) -> Result<Alloc> {
     const SHAPE: &str = "expected a JSON object of accounts by address, alone or under `alloc` or `accounts`";
@@ -129,7 +136,11 @@ fn parse(file: &RawValue) -> Result<Alloc> {
         top.get("next").is_none_or(|next| next.get() == "null"),
         "this dump is one page of several: it has a `next`"
     );
-    let accounts = top.get("alloc").or(top.get("accounts")).unwrap_or(&file).get();
+    let Wrapper { alloc } = serde_json::from_str(file.get())?;
+    if let Some(stray) = top.keys().find(|key| alloc.is_some() && key.parse::<Address>().is_ok()) {
+        bail!("{stray} is beside `alloc` or `accounts`, not under it");
+    }
+    let accounts = alloc.unwrap_or(file).get();
     ensure!(accounts.starts_with('{'), SHAPE);
     let account = |(Holder(address), fields): (Holder, &RawValue)| {
         ensure!(address != SYSTEM_ADDRESS, "{SYSTEM_ADDRESS} is the system contract's address");

@@ -86,6 +86,8 @@ fn a_dump_that_is_not_whole_is_refused() {
         (json!({HOLDER.to_string(): {"root": ROOT, "storage": {"0x02": "0x2a"}}}), "dump the storage too"),
         (json!({"accounts": {}, "next": "AAE="}), "one page of several"),
         (json!({"accounts": {"pre(0x01)": {}}}), r#""pre(0x01)" is not an address"#),
+        (json!({"alloc": {}, HOLDER.to_string(): {}}), "is beside `alloc`"),
+        (json!({"alloc": {}, "accounts": {}}), "duplicate field `alloc`"),
         (json!("0x1f8b08"), "expected a JSON object of accounts"),
     ] {
         let error = parse(&file).unwrap_err().to_string();

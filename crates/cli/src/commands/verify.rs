@@ -3,6 +3,7 @@
 use crate::{export_dir, export_rpc};
 use anyhow::{Context, Result, ensure};
 use flotilla_protocol::{Chain, Slot, codec::DecodeError};
+use flotilla_trie::WitnessError;
 use flotilla_verifier::{Export, ExportError};
 use std::{
     io,
@@ -38,6 +39,7 @@ fn read(export: &Path, chain: Option<Chain>) -> Result<Export> {
 fn verdict(error: anyhow::Error) -> anyhow::Error {
     let is_unjudged = error.is::<io::Error>()
         || matches!(error.downcast_ref(), Some(ExportError::Rules(_) | ExportError::Version(_)))
+        || matches!(error.downcast_ref(), Some(ExportError::Witness(_, WitnessError::Version(_))))
         || matches!(error.downcast_ref(), Some(DecodeError::Version(_)));
     error.context(if is_unjudged { "not checked" } else { "invalid" })
 }

@@ -62,6 +62,14 @@ fn an_export_verifies_offline_until_it_is_changed() {
         let printed = verify(1, flags);
         assert!(printed.starts_with("error: not checked: cannot read "), "{printed}");
     }
+    let path = export.join("witness/12.bin");
+    let intact = fs::read(&path).unwrap();
+    let mut witnesses: Vec<Vec<u8>> = codec::decode(&intact).unwrap();
+    witnesses[0][0] += 1;
+    fs::write(&path, codec::encode(&witnesses)).unwrap();
+    let printed = verify(1, &["--chain", "12"]);
+    assert!(printed.starts_with("error: not checked: ") && printed.contains("witness version"), "{printed}");
+    fs::write(&path, intact).unwrap();
     let mut roots = read_json(&export.join("roots.json"));
     for unreadable in [&b""[..], b"\xff\xfe{\0}\0"] {
         fs::write(export.join("roots.json"), unreadable).unwrap();

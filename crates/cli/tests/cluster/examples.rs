@@ -7,6 +7,8 @@ use std::{path::Path, process::Command};
 fn stock_viem_crosses_chains_and_every_example_runs() {
     let cluster = Cluster::up(&["--slot-ms", "500"]);
     let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    // As `up` prints it.
+    let url = cluster.url(0) + "/";
     for script in [
         "tests/swap-settle-fee.mjs",
         "examples/swap-settle-fee/main.mjs",
@@ -14,6 +16,6 @@ fn stock_viem_crosses_chains_and_every_example_runs() {
         "examples/flash-loan/main.mjs",
         "examples/order-book/main.mjs",
     ] {
-        exits(0, Command::new("node").arg(repository.join(script)).arg(cluster.url(0)));
+        exits(0, Command::new("node").arg(repository.join(script)).arg(&url));
     }
 }
