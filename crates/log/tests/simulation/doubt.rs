@@ -66,31 +66,44 @@ fn the_wait_for_emptied_disks_outlasts_restarts() {
     });
 }
 
+/// `is_unheard` loses the questions that the vouched voter puts to leaders.
+async fn next_leader_reorgs_after_a_vouch(dice: Dice, is_unheard: bool) -> bool {
+    let mut world = World::new(dice.clone(), 3, 0);
+    world.oracle.lock().careful = true;
+    world.wait_for("a final slot", |status| status.finalized > 0).await;
+    let mut voters = Vec::from_iter(world.disks.keys().cloned());
+    voters.rotate_left(dice.index(3));
+    let [away, vouched, patient] = &voters[..] else { unreachable!() };
+    cut(&world, |name| name == away, |name| name == vouched || name == patient);
+    [vouched, patient].into_iter().for_each(|name| world.cut_power(name));
+    [vouched, patient].into_iter().for_each(|name| world.start(name));
+    sleep(Duration::from_secs(6) + dice.millis(1000)).await;
+    // One passes over the voter that is away, while the other hears it and needs no new branch.
+    world.vouch(vouched).await;
+    sleep(dice.millis(6000)).await;
+    world.calm();
+    world.net.weather.lock().muted = is_unheard.then(|| (vouched.clone(), "log.status"));
+    cut(&world, |name| name == away, |name| name == vouched);
+    world.wait_for("a leader", |_| true).await;
+    world.net.weather.lock().cuts.clear();
+    sleep(Duration::from_secs(3)).await;
+    let before = world.wait_for("the leader", |_| true).await;
+    world.cut_power(&before.leader.into());
+    world.wait_for("another leader", |_| true).await.branch != before.branch
+}
+
 #[test]
 fn a_later_leader_does_not_reorg_for_a_vouch_that_the_first_did_not_need() {
-    for_seeds(seeds(0..40), async |dice| {
-        let mut world = World::new(dice.clone(), 3, 0);
-        world.oracle.lock().careful = true;
-        world.wait_for("a final slot", |status| status.finalized > 0).await;
-        let mut voters = Vec::from_iter(world.disks.keys().cloned());
-        voters.rotate_left(dice.index(3));
-        let [away, vouched, patient] = &voters[..] else { unreachable!() };
-        cut(&world, |name| name == away, |name| name == vouched || name == patient);
-        [vouched, patient].into_iter().for_each(|name| world.cut_power(name));
-        [vouched, patient].into_iter().for_each(|name| world.start(name));
-        sleep(Duration::from_secs(6) + dice.millis(1000)).await;
-        // One passes over the voter that is away, while the other hears it and needs no new branch.
-        world.vouch(vouched).await;
-        sleep(dice.millis(6000)).await;
-        world.calm();
-        cut(&world, |name| name == away, |name| name == vouched);
-        world.wait_for("a leader", |_| true).await;
-        world.calm();
-        sleep(Duration::from_secs(3)).await;
-        let before = world.wait_for("the leader", |_| true).await;
-        world.cut_power(&before.leader.into());
-        assert_eq!(world.wait_for("another leader", |_| true).await.branch, before.branch);
-    });
+    for_seeds(seeds(0..40), async |dice| assert!(!next_leader_reorgs_after_a_vouch(dice, false).await));
+}
+
+#[test]
+#[should_panic(expected = "N194:")]
+fn known_n194_nor_does_one_that_no_leader_has_answered() {
+    let reorgs =
+        |seed| crate::simulate(seed, async |dice| next_leader_reorgs_after_a_vouch(dice, true).await);
+    // About one seed in eight shows it.
+    assert!(!(0..200).any(reorgs), "N194: it reorgs");
 }
 
 #[test]
