@@ -13,6 +13,6 @@ Guarding sync sends that had their receipts too: programs that follow 0.2.0's ma
 
 **Left.** A receipt that is lost after the gateway has made it counts as given ([N237](N237-dropped-send-frees-its-nonce.md)).
 
-**Tests.** Three in `sends.test.mjs` demand that neither a status nor a refused resend frees the nonce. All three failed on a cluster with only the first fix. `a_receipt_stands_only_if_…` has the late code 4. Both of the finder's scripts passed with the first fix.
+**Tests.** Three in `sends.test.mjs` demand that neither a status nor a refused resend frees the nonce. All three failed on a cluster with only the first fix. The first also fails if a status frees the nonce. `a_receipt_stands_only_if_…` has the late code 4, and fails if that receipt is not remembered. Both of the finder's scripts passed with the first fix.
 
 **Cost.** A wallet that has read `dropped` or `refused`, or whose resend is refused as invalid, must set the nonce that the error names, or wait five minutes.

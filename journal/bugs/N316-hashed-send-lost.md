@@ -13,7 +13,7 @@ In N320 a queue of 2,500 cold calls from one account was refused after its hashe
 **Not chosen.** Making offers free for every send that was ever early. Each send of a queue would then be offered for a minute after its turn had come, and feed an overload.
 
 **Tests.** `behind_a_refused_or_pending_nonce_…`, `once_the_nonce_before_it_has_executed_…` and `a_queue_that_moves_is_not_refused` failed before the fix.
-The first replaces a test that demanded the refusal at 7 s. `a_sender_that_is_over_its_limits_…` holds the two exceptions.
+The first replaces a test that demanded the refusal at 7 s. `with_its_hash_it_waits_for_the_resend_…` fails without the first fix. `a_sender_that_is_over_its_limits_…` holds the two exceptions.
 
 | On a cluster | Before | After |
 |---|---|---|

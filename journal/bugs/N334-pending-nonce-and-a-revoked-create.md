@@ -8,6 +8,6 @@
 
 **Left.** A redone call may create more than it did at first, which is N176.
 
-**Test.** `a_nonce_that_an_accounts_code_used_is_owed_too`. The finder's script failed before the fix, and passes.
+**Test.** `a_nonce_that_an_accounts_code_used_is_owed_too` fails without the fix. The finder's script failed before the fix, and passes.
 
 **Cost.** The first `pending` nonce of a chain in a redo decodes its abandoned parts twice. That of a factory, or of a contract whose creation is revoked, waits too.
