@@ -201,6 +201,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N175: filters ended at random behind a proxy](N175-filters-end-behind-a-proxy.md)
 - [N176: the `pending` nonce was a used one for EIP-7702 accounts (fixed in part)](N176-pending-nonce-and-delegation.md)
 - [N334: in a redo, the `pending` nonce left out a revoked CREATE](N334-pending-nonce-and-a-revoked-create.md)
+- [N349: a proof at `safe` failed with a definite error at a reorg](N349-proof-at-safe-in-a-reorg.md)
 - [N177: `pending` nonces that waited for a redo blocked other reads](N177-waiting-nonces-hold-turns.md)
 - [N181: `restore` put back a voter's log from before an earlier restore](N181-log-from-before-a-restore.md)
 - [N182: `restore` brought back slots that a reorg had dropped](N182-restore-undoes-a-reorg.md)

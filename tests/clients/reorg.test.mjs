@@ -4,10 +4,11 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { keccak256, toHex } from "viem";
 import { openSocket } from "./socket.mjs";
-import { SYSTEM, calldata, chainId, eventually, failure, newCounter, newUser, reached, rpc, socketUrl } from "./support.mjs";
+import { SYSTEM, ask, calldata, chainId, eventually, failure, httpUrl, newCounter, newUser, reached, rpc, socketUrl } from "./support.mjs";
 
 const { FLOTILLA_BINARY: binary = "", FLOTILLA_DIR: dir = "" } = process.env;
 const skip = !(binary && dir) && "no operator's directory was given";
@@ -50,4 +51,12 @@ test("foundry 9933 and reth 5677: a reorg reaches statuses, subscriptions and fi
   assert.deepEqual(added.map((/** @type {any} */ log) => [Number(log.data), log.removed]), [[100, false], [105, false]]);
   assert.deepEqual(heard, [oldLog, removed, ...added]);
   assert.deepEqual(await rpc(2, "eth_getLogs", { ...criteria, fromBlock: reorgs[0].forkSlot }), added);
+});
+
+test("a proof at `safe` that waits for finality starts again after a reorg", { skip }, async () => {
+  const proof = ask(httpUrl(1), "flotilla_getProof", SYSTEM, [], "safe");
+  await sleep(100);
+  await promisify(execFile)(binary, ["reorg", "--dir", dir, "--depth", "3"]);
+  const { result, error } = await proof;
+  assert.ok(result || error?.code === -32002, error?.message);
 });

@@ -162,17 +162,15 @@ impl Api {
         }
     }
 
-    /// Waits while a slot is verified but not final.
-    pub(super) async fn await_finality(&self, slot: Slot) -> Result<(), RpcError> {
-        while self
-            .mirror
-            .ledger()
-            .map(|it| it.heights())
-            .map(|at| at.finalized < slot && slot <= at.verified)?
-        {
+    /// Waits while a slot is verified but not final. Says whether it is final, since a reorg ends the wait too.
+    pub(super) async fn await_finality(&self, slot: Slot) -> Result<bool, RpcError> {
+        loop {
+            let at = self.mirror.ledger()?.heights();
+            if slot <= at.finalized || at.verified < slot {
+                return Ok(slot <= at.finalized);
+            }
             tokio::time::sleep(FINALITY_POLL).await;
         }
-        Ok(())
     }
 }
 

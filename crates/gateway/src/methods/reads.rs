@@ -196,13 +196,13 @@ impl Client {
         loop {
             match self.read_in_turn(url, method, pinned.as_deref().or(params), polling).await {
                 Err(RpcError::Unfinal(slot)) => {
-                    // Its tag may name a later slot by then.
                     let asked = Params::parse(params)?;
                     let [address, keys]: [&RawValue; 2] = [asked.required(0)?, asked.required(1)?];
-                    pinned = Some(format!("[{address},{keys},{}]", Json::quantity(slot)));
-                    timeout_at(deadline, self.api.await_finality(slot))
+                    let is_final = timeout_at(deadline, self.api.await_finality(slot))
                         .await
                         .or(Err(RpcError::Unfinal(slot)))??;
+                    // Its tag may name a later slot by now. After a reorg it must be resolved again.
+                    pinned = is_final.then(|| format!("[{address},{keys},{}]", Json::quantity(slot)));
                 }
                 Err(RpcError::Unsealed(slot)) => {
                     timeout_at(deadline, mirror.await_seal(slot))
