@@ -17,6 +17,10 @@
 - The heavy calls' test still resends three times, though for at most a quarter of its calls. With one resend it failed 2 of 2 runs on shared cores, where a call outlasts several deadlines (K42). With four cores to itself it needed none.
 - A gateway that only sends closes its sockets when it turns to another full one, so faults of log and chain nodes count for it.
 
+**A model checker who wrote none of it** read these changes, and ran nothing. The probes, resends, refusals after a hash and the simulation are at least as strict as at d83d4f6. Sends in doubt and lapses are looser only where no right system can do better.
+The cluster harness, the heavy calls' test, the demo and the solo test still allow refusals at the deadline, which did not exist then. Two excuses are a little wider than their cause: two log faults that are 9 s apart, and K44's wait for a send behind a gap.
+On its advice, a resend for `cold_reads` is again allowed once for every send, as it was then.
+
 **Failed attempt.** Counting K44's limit from the surge's end alone failed seed 9, where refusals took 4.8 s as faults hit the builders and all three voters just after the surge.
 
 **Cost.** `check` keeps 24 bytes for each answer that is no outcome. A history from before this change does not show a loss after a gateway's silence, so such a send in doubt counts as dropped.

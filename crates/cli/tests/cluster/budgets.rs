@@ -99,7 +99,7 @@ fn heavy_transactions_of_every_kind_become_final_through_a_reorg_and_cost_nobody
         let send = || client.call(Some(HOME), "eth_sendRawTransactionSync", json!([heavy.raw]));
         let (receipt, resent) = despite_deadlines(&[&STALLS[..], &["verification"]].concat(), 3, send);
         let receipt = receipt.unwrap();
-        refused += usize::from(resent > 0);
+        refused += usize::from(!resent.is_empty());
         assert_eq!(receipt["status"] == "0x1", *kind != Kind::RevertData, "{kind:?}");
         first_slot.get_or_insert(slot_of(&receipt));
         gateway.send(&payment);

@@ -246,35 +246,40 @@ fn successful(signed: &Signed, answer: Result<Value, RpcFailure>) -> Value {
 pub const STALLS: [&str; 3] = ["execution", "cold_reads", "shard_unavailable"];
 
 /// If a send outlasts its deadline for one of these reasons, the builder must refuse it. It is then sent again as the
-/// refusal advises, at most so often. Any other refusal stands, as does one before that deadline. Also counts the resends.
+/// refusal advises, at most so often. Any other refusal stands, as does one before that deadline. Also gives the reasons met.
 pub fn despite_deadlines(
     reasons: &[&str],
     most: u32,
     send: impl Fn() -> Result<Value, RpcFailure>,
-) -> (Result<Value, RpcFailure>, u32) {
+) -> (Result<Value, RpcFailure>, Vec<Value>) {
     const DEADLINE: Duration = Duration::from_millis(600);
-    for resends in 0..most {
+    let mut met = Vec::new();
+    for _ in 0..most {
         let sent = Instant::now();
         match send() {
             Err(RpcFailure::Answered(refusal))
                 if sent.elapsed() >= DEADLINE
                     && reasons.iter().any(|reason| refusal.data["reason"] == *reason) =>
             {
+                met.push(refusal.data["reason"].clone());
                 println!("sent again after {:?}: {}", sent.elapsed(), refusal.data);
                 std::thread::sleep(Duration::from_millis(refusal.data["retryAfterMs"].as_u64().unwrap()));
             }
-            answer => return (answer, resends),
+            answer => return (answer, met),
         }
     }
-    (send(), most)
+    (send(), met)
 }
 
-/// A stall is rare, so a test's thread may resend one send once, and one more for every twenty sends.
+/// A stall is rare, so a test's thread may resend one send once, and one more for every twenty sends. Every start is cold,
+/// so any send may be resent once for its cold reads.
 fn despite_a_rare_stall(send: impl Fn() -> Result<Value, RpcFailure>) -> Result<Value, RpcFailure> {
     const SENDS_PER_STALL: u32 = 20;
     thread_local!(static CREDIT: Cell<u32> = const { Cell::new(SENDS_PER_STALL) });
-    let (answer, resends) = despite_deadlines(&STALLS, (CREDIT.get() >= SENDS_PER_STALL).into(), send);
-    CREDIT.set(CREDIT.get() + 1 - resends * SENDS_PER_STALL);
+    let has_credit = CREDIT.get() >= SENDS_PER_STALL;
+    let (answer, reasons) = despite_deadlines(if has_credit { &STALLS } else { &["cold_reads"] }, 1, send);
+    let has_stalled = reasons.iter().any(|reason| reason != "cold_reads");
+    CREDIT.set(CREDIT.get() + 1 - u32::from(has_stalled) * SENDS_PER_STALL);
     answer
 }
 
@@ -360,6 +365,7 @@ fn only_a_rare_stall_is_a_reason_to_send_again() {
     };
     assert!(passes(&[&["execution"], &[]]));
     assert!(!passes(&[&["execution", "execution"]]));
-    assert!(!passes(&[&["cold_reads"], &[], &["cold_reads"]]));
+    assert!(!passes(&[&["execution"], &[], &["shard_unavailable"]]));
+    assert!(passes(&[&["execution"], &["cold_reads"]]) && !passes(&[&["cold_reads", "cold_reads"]]));
     assert!(!passes(&[&["redo_stalled"]]));
 }

@@ -78,8 +78,10 @@ fn it_adds_what_it_holds_to_a_full_gateways_answers() {
     let http = Http::new(&cluster.url(2), Duration::from_secs(60));
     let next =
         || http.call::<Value>(Some(SWAP_ON), "eth_getTransactionCount", json!([sender, "pending"])).ok();
-    assert_eq!(next(), None, "only a resend frees its nonce");
-    until("its nonce is free", || gateway.offer(&unaffordable).or_else(next).filter(|nonce| nonce == "0x2"));
+    assert_eq!(next(), None, "a refusal does not free its nonce");
+    assert_eq!(gateway.offer(&unaffordable).or_else(next), None, "nor does that of a resend");
+    gateway.send(&payment(0, 2, 1, 1));
+    until("its nonce is used", || next().filter(|nonce| nonce == "0x3"));
 }
 
 #[test]
