@@ -295,3 +295,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N328: `restore` could not make an old slot's header after four reorgs there (fixed in part)](N328-header-search-ends-early.md)
 - [N329: replacing every log machine while finality waited stopped the network for good](N329-archived-slots-said-to-be-on-the-log.md)
 - [N380: the order book's bot missed its own trades](N380-maker-misses-own-trades.md)
+- [N382: a cold builder refused at the deadline, not on arrival](N382-misses-counted-as-service.md)

@@ -14,6 +14,8 @@ pub struct Turn {
     pub offered: usize,
     /// Those that have left the line.
     pub finished: usize,
+    /// Those of them that missed keys. They will be back, so they do not count as served.
+    pub missed: usize,
     /// Those that came back because their contract had used its share of the turn.
     pub throttled: usize,
     /// Those that are in line but need no room: they are being worked on, or have only just joined.
@@ -70,13 +72,13 @@ impl<Q> Line<Q> {
 
     pub fn end_turn(&mut self, tuning: &Tuning, now: Instant) {
         let left = self.left();
-        let Turn { offered, finished, throttled, .. } = std::mem::take(&mut self.turn);
+        let Turn { offered, finished, missed, throttled, .. } = std::mem::take(&mut self.turn);
         if left == 0 {
             self.place = 0;
         }
         self.is_needed |= left > 0;
         self.turns_passed = if left > 0 && finished + throttled == 0 { self.turns_passed + 1 } else { 0 };
-        self.drain.end_turn(finished, left, tuning, now);
+        self.drain.end_turn(finished - missed, left, tuning, now);
         let is_long = self.drain.projected_wait(left, tuning) > tuning.calm.overload;
         self.is_overloaded =
             left > 0 && (self.is_overloaded || is_long || self.drain.busy_for() > 2 * tuning.linger);

@@ -294,6 +294,19 @@ fn a_chase_that_can_end_by_the_deadline_is_served_and_any_other_is_refused_by_th
     }
 }
 
+/// As in a builder's first seconds, when it has neither the state nor programs that predict the keys.
+#[test]
+fn an_excess_of_calls_that_keep_missing_keys_is_refused_on_arrival() {
+    for (cold_rounds, per_frame) in [(2, 40), (3, 20), (5, 12), (8, 20)] {
+        let cost = Duration::from_micros(100);
+        let [_, cold] =
+            Rig::new().run(3 * SECOND, [PAYMENTS, Source { per_frame, cost, cold_rounds, ..SWAPS }]);
+        // Half of each frame is left, and each call is executed once more for every miss.
+        let room = 3 * SECOND * 50 / usize::from(cold_rounds + 1);
+        assert!(cold.late == 0 && cold.served * 10 >= room * 9, "{cold_rounds} misses: {cold:?}");
+    }
+}
+
 #[test]
 fn at_three_times_capacity_all_kinds_are_served_promptly_and_service_then_recovers() {
     let mut rig = Rig::new();

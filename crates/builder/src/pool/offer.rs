@@ -222,7 +222,10 @@ impl Pool {
                 _ if has_moved => {}
                 Some(LeftOut::Throttled { .. }) => tally.throttled += kept,
                 _ if is_underway => tally.underway += turn.queue.len(),
-                Some(LeftOut::Missing(_)) => tally.finished += kept,
+                Some(LeftOut::Missing(_)) => {
+                    tally.finished += kept;
+                    tally.missed += kept;
+                }
                 _ => {}
             }
             if has_moved

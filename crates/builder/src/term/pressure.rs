@@ -7,14 +7,10 @@ use std::time::{Duration, Instant};
 
 /// Gathering a round and fetching its keys takes up to this long with no backlog at all.
 const USUAL_INTAKE: Duration = Duration::from_millis(40);
-/// A builder's first backlog meets an empty cache and no programs, and drains far sooner than its first frames suggest.
-/// So for this long its waits are reported at half.
-const WARM_UP: Duration = Duration::from_secs(1);
 
 pub struct Gauge {
     pub tuning: Tuning,
     recovers_at: Instant,
-    first_backlog: Option<Instant>,
     /// The least that a batch has lately taken to reach the pool, and when that one did.
     intake: (Duration, Instant),
     /// When the last report was made, and whether it had nothing to say.
@@ -23,7 +19,7 @@ pub struct Gauge {
 
 impl Gauge {
     pub fn new(tuning: Tuning, now: Instant) -> Self {
-        Self { tuning, recovers_at: now, first_backlog: None, intake: (Duration::ZERO, now), reported: None }
+        Self { tuning, recovers_at: now, intake: (Duration::ZERO, now), reported: None }
     }
 
     /// Notes a takeover, a reorg or a stall of the log. The backlog that it leaves is given time to drain.
@@ -63,9 +59,6 @@ impl Gauge {
             backlog.waits.iter_mut().for_each(|(_, wait)| *wait += before_pool);
         }
         let is_quiet = !is_halted && backlog.waits.iter().all(|(_, wait)| wait.is_zero());
-        if !is_quiet && now < *self.first_backlog.get_or_insert(now) + WARM_UP && now >= self.recovers_at {
-            backlog.waits.iter_mut().for_each(|(_, wait)| *wait /= 2);
-        }
         if is_quiet && self.reported.is_some_and(|last| last.1 && since(last) < self.tuning.heartbeat) {
             return None;
         }
