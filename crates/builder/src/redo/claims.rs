@@ -108,7 +108,7 @@ impl Claims {
         if pending.has_authorizations {
             return self.end;
         }
-        self.of(pending).map(|(_, claim)| claim.until).max().unwrap_or(0)
+        self.of_signer(pending.sender().1).map(|(_, claim)| claim.until).max().unwrap_or(0)
     }
 
     /// Whether the redo may have this very transaction.
@@ -123,8 +123,9 @@ impl Claims {
         Some(if claim.delegates { u64::MAX } else { claim.highest_nonce?.saturating_add(1) })
     }
 
-    fn of(&self, pending: &Pending) -> impl Iterator<Item = &(Chain, Claim)> {
-        self.signers.get(&pending.sender().1).into_iter().flatten()
+    /// Home by home.
+    pub fn of_signer(&self, signer: Address) -> impl Iterator<Item = &(Chain, Claim)> {
+        self.signers.get(&signer).into_iter().flatten()
     }
 }
 

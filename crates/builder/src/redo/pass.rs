@@ -3,7 +3,6 @@
 //! Two transactions keep their order if one key signed both, or an authorization in either.
 
 use super::chunk::Item;
-use crate::pending::Sender;
 use alloy_primitives::Address;
 use flotilla_engine::Order;
 use flotilla_protocol::Chain;
@@ -29,22 +28,23 @@ pub(super) struct Pass {
 pub(super) struct Creators {
     /// Chain by chain, those that may have created any account, or changed its code.
     anywhere: BTreeSet<(Chain, u64)>,
-    /// Each uses its sender's nonce however cheap it is, and the creations of a delegated account take the same nonces.
-    sends: BTreeSet<(Sender, u64)>,
+    /// Each uses its signer's nonce however cheap it is, and may spend its coin on any chain. A delegated account's code
+    /// takes the same nonces and coin.
+    sends: BTreeSet<(Address, u64)>,
 }
 
 impl Creators {
     pub fn add(&mut self, item: &Item) {
         self.anywhere.extend(item.creates_on.iter().map(|chain| (chain, item.place)));
-        self.sends.extend(item.transaction.as_ref().map(|it| ((it.home, it.signer), item.place)));
+        self.sends.extend(item.transaction.as_ref().map(|it| (it.signer, item.place)));
     }
 
     pub fn first(&self, chain: Chain, places: &Range<u64>) -> Option<u64> {
         self.anywhere.range((chain, places.start)..(chain, places.end)).next().map(|(_, place)| *place)
     }
 
-    pub fn first_send(&self, sender: Sender) -> Option<u64> {
-        self.sends.range((sender, 0)..(sender, u64::MAX)).next().map(|(_, place)| *place)
+    pub fn first_send(&self, signer: Address) -> Option<u64> {
+        self.sends.range((signer, 0)..(signer, u64::MAX)).next().map(|(_, place)| *place)
     }
 }
 

@@ -8,7 +8,13 @@
 //! A delegated account's own sends raise its nonce too. New work may reach one that is owed nothing else, unless its code
 //! would then use a nonce or coin that those sends need.
 
-use super::{Claims, RedoQueue, chunk::Item, claims::Change, pass::Creators, queue::Offer};
+use super::{
+    Claims, RedoQueue,
+    chunk::Item,
+    claims::{Change, Claim},
+    pass::Creators,
+    queue::Offer,
+};
 use flotilla_engine::{LeftOut, Outcome};
 use flotilla_protocol::{Chain, Key, Overload, Refusal, StateReader, Transaction, Value};
 use flotilla_view::{ChainKey, View};
@@ -83,8 +89,12 @@ impl<'a> Veil<'a> {
         let ((claims, cursor), (chain, Key::Account(address))) = (self.redo?, key) else { return None };
         self.counts_sends(key).filter(|counts| *counts)?;
         let account = self.view.get(*chain, &key.1)?.as_account();
-        let claim = account.code_hash.and_then(|_| claims.of_sender((*chain, *address)))?;
-        (Some(account.nonce) <= claim.highest_nonce && cursor < claim.until).then_some(claim.until)
+        let homes = account.code_hash.map(|_| claims.of_signer(*address))?;
+        // A send from another home can spend this chain's coin too.
+        let is_owed = |(home, claim): &&(Chain, Claim)| {
+            Some(if home == chain { account.nonce } else { 0 }) <= claim.highest_nonce && cursor < claim.until
+        };
+        homes.filter(is_owed).map(|(_, claim)| claim.until).max()
     }
 
     /// Executes new transactions. If they take a nonce or coin from an account that is owed its sends, the result is
@@ -169,7 +179,7 @@ impl<'a> Veil<'a> {
             let passed = [&left_out, queue.creators()];
             let in_frame = |it: &Change| passed.iter().filter_map(|all| all.first(chain, &it.frame)).min();
             let creator = self.owed(&key).and_then(|mut owed| owed.find_map(in_frame));
-            let sends = passed.iter().filter_map(|all| all.first_send((chain, address)));
+            let sends = passed.iter().filter_map(|all| all.first_send(address));
             Some((key, sends.chain(creator).min().filter(|place| *place < items[last].place)?))
         };
         let reached =

@@ -60,6 +60,14 @@ fn a_call_that_would_take_their_nonce_or_their_coin_waits_and_others_do_not() {
     }
 }
 
+/// A send whose home is another chain can spend this chain's coin through `run`.
+#[test]
+fn a_call_takes_no_coin_from_a_send_that_is_owed_on_another_chain() {
+    let new: &[&[_]] = &[&[reach(2, PAYS)], &[reach(0, DRAINS)]];
+    assert_eq!(passing(&[&[sign_abroad(DELEGATOR, 0)]], new), [0]);
+    assert_eq!(order_behind_its_costly_call(&[&[reach(0, DRAINS)]]), [0, 1]);
+}
+
 #[test]
 fn payments_still_wait_if_anything_but_its_sends_raised_its_nonce() {
     let change = |nonce| sign_delegating(2, 0, (DELEGATOR, nonce), Address::repeat_byte(7));
