@@ -13,6 +13,13 @@ use std::time::{Duration, Instant};
 /// How long an early nonce waits once its sender has the hash. The builder's own wait is shorter, so it is repeated.
 pub const ACKNOWLEDGED_NONCE_WAIT: Duration = Duration::from_secs(60);
 
+impl Waiting {
+    /// When its sender's queue last moved, as far as it knows.
+    fn moved(&self) -> Option<Instant> {
+        self.due_since.or(self.earlier_due_since)
+    }
+}
+
 impl Pending {
     pub fn executed(&mut self, hash: &TxHash, now: Instant) -> Waiters {
         let Some(waiting) = self.remove(hash, true) else { return Waiters::default() };
@@ -29,8 +36,10 @@ impl Pending {
     pub fn refused(&mut self, epoch: Epoch, hash: TxHash, refusal: Refusal, now: Instant) -> Option<Nonce> {
         let Tuning { longest_wait, recovering, .. } = self.flow.tuning;
         let first = self.first_ahead_of(&hash);
-        let (is_behind, moved) = (first.is_some(), first.and_then(|first| first.due_since));
+        let (is_behind, moved) = (first.is_some(), first.and_then(Waiting::moved));
         let waiting = self.at_stage(epoch, &hash, Stage::Forwarded)?;
+        let moved = moved.max(waiting.earlier_due_since);
+        waiting.earlier_due_since = moved;
         if matches!(refusal, Refusal::NonceTooHigh { .. }) {
             (waiting.is_early, waiting.due_since) = (true, None);
         }
@@ -95,12 +104,15 @@ impl Pending {
         self.waiting.get(hash).filter(|_| first < nonce)
     }
 
-    /// Changes the pending transactions that can execute right after this one.
+    /// Changes the pending transactions that can execute right after this one, or after an authorization that it carries.
     fn change_next(&mut self, ended: &Waiting, change: impl Fn(&mut Waiting)) {
-        let nonce = ended.nonce.nonce.saturating_add(1 + u64::from(ended.authorizations.own));
-        let next = Nonce { nonce, ..ended.nonce };
-        for (_, hash) in self.by_nonce.range((next, TxHash::ZERO)..=(next, TxHash::repeat_byte(u8::MAX))) {
-            self.waiting.get_mut(hash).into_iter().for_each(&change);
+        let nonce = ended.nonce.nonce.saturating_add(ended.authorizations.own.into());
+        for used in ended.authorizations.carried.iter().chain([&Nonce { nonce, ..ended.nonce }]) {
+            let next = Nonce { nonce: used.nonce.saturating_add(1), ..*used };
+            for (_, hash) in self.by_nonce.range((next, TxHash::ZERO)..=(next, TxHash::repeat_byte(u8::MAX)))
+            {
+                self.waiting.get_mut(hash).into_iter().for_each(&change);
+            }
         }
     }
 
@@ -116,10 +128,18 @@ impl Pending {
     pub fn conclude(&mut self, hash: &TxHash, outcome: Outcome) {
         let Some(waiting) = self.remove(hash, false) else { return };
         if matches!(outcome, Outcome::Refused(Refusal::Overloaded { .. })) {
-            self.change_next(&waiting, |next| next.is_early = true);
+            self.change_next(&waiting, |next| {
+                (next.is_early, next.earlier_due_since) = (true, waiting.moved())
+            });
         }
         let is_untold = match &outcome {
-            Outcome::Refused(_) if waiting.acknowledged.is_none() && waiting.waiters.would_all_hear() => {
+            Outcome::Refused(refusal)
+                if waiting.acknowledged.is_none() && waiting.waiters.would_all_hear() =>
+            {
+                // Whoever sent it before may not have heard.
+                if self.untold.has(hash) {
+                    self.refused.insert(*hash, (waiting.nonce.home, refusal.clone()));
+                }
                 false
             }
             Outcome::Refused(refusal) => {

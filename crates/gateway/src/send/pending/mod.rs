@@ -115,6 +115,8 @@ struct Waiting {
     is_early: bool,
     /// When this gateway saw the nonce before it execute.
     due_since: Option<Instant>,
+    /// The latest such time that it has learned of its sender's earlier nonces. Those may have been refused since.
+    earlier_due_since: Option<Instant>,
     waiters: Waiters,
 }
 
@@ -198,6 +200,7 @@ impl Pending {
             wants_hash: false,
             is_early: false,
             due_since: None,
+            earlier_due_since: None,
             waiters,
         };
         self.bytes += waiting.raw.len();

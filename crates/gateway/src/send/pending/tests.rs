@@ -171,6 +171,25 @@ fn once_the_nonce_before_it_has_executed_its_offers_count_unless_a_reorg_drops_t
 }
 
 #[test]
+fn its_offers_count_too_once_an_authorization_has_used_the_nonce_before_it() {
+    let (mut pending, start) = hashed_queue(9);
+    let carried = [Nonce { nonce: 7, ..pending.waiting[&hash(0)].nonce }].into();
+    pending.note_authorizations(&hash(0), super::Authorizations { own: 0, carried });
+    drop(pending.executed(&hash(0), start));
+    assert_eq!(given_up_at(&mut pending, 8..9, Overload::Execution, start), Some(limits::DEFERRALS.into()));
+}
+
+#[test]
+fn a_refused_resend_leaves_the_status_refused() {
+    let (mut pending, start) = hashed_queue(2);
+    pending.refused(0, hash(1), Refusal::FeeCapTooLow, start);
+    let _resend = queue(&mut pending, 1, start);
+    pending.take_batch(0, 1, start);
+    pending.refused(0, hash(1), Refusal::FeeCapTooLow, start);
+    assert!(matches!(pending.refusal(&hash(1)), Some((_, Refusal::FeeCapTooLow))));
+}
+
+#[test]
 fn a_queue_that_moves_is_not_refused() {
     let (mut pending, start) = hashed_queue(100);
     for nonce in 0..100 {
@@ -180,6 +199,18 @@ fn a_queue_that_moves_is_not_refused() {
         shed(&mut pending, nonce + 1..100, Overload::ShardUnavailable, now);
     }
     assert_eq!(pending.len(), 0);
+}
+
+#[test]
+fn an_old_queue_that_has_just_moved_waits_for_the_resend_of_its_head() {
+    let (mut pending, start) = hashed_queue(4);
+    let moved = start + 2 * ACKNOWLEDGED_NONCE_WAIT;
+    drop(pending.executed(&hash(0), moved));
+    assert_eq!(given_up_at(&mut pending, 1..2, Overload::ShardUnavailable, moved), Some(0));
+    shed(&mut pending, 2..4, Overload::ShardUnavailable, moved);
+    drop(queue(&mut pending, 1, moved));
+    let last = given_up_at(&mut pending, 2..4, Overload::ShardUnavailable, moved);
+    assert!(last >= Some(ACKNOWLEDGED_NONCE_WAIT.as_secs()), "{last:?}");
 }
 
 #[test]

@@ -78,6 +78,10 @@ impl Untold {
         }
     }
 
+    pub fn has(&self, hash: &TxHash) -> bool {
+        self.by_hash.contains_key(hash)
+    }
+
     pub fn with_nonce(&self, nonce: Nonce) -> Option<TxHash> {
         let (first, hash) = self.by_nonce.range((nonce, TxHash::ZERO)..).next()?;
         (*first == nonce).then_some(*hash)
