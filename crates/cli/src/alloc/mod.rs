@@ -137,7 +137,9 @@ fn parse(file: &RawValue) -> Result<Alloc> {
         "this dump is one page of several: it has a `next`"
     );
     let Wrapper { alloc } = serde_json::from_str(file.get())?;
-    if let Some(stray) = top.keys().find(|key| alloc.is_some() && key.parse::<Address>().is_ok()) {
+    let holds_accounts =
+        |key: &str| key.starts_with("0x") || key.parse::<Address>().is_ok() || key == "Alloc";
+    if let Some(stray) = top.keys().find(|key| alloc.is_some() && holds_accounts(key)) {
         bail!("{stray} is beside `alloc` or `accounts`, not under it");
     }
     let accounts = alloc.unwrap_or(file).get();

@@ -87,6 +87,8 @@ fn a_dump_that_is_not_whole_is_refused() {
         (json!({"accounts": {}, "next": "AAE="}), "one page of several"),
         (json!({"accounts": {"pre(0x01)": {}}}), r#""pre(0x01)" is not an address"#),
         (json!({"alloc": {}, HOLDER.to_string(): {}}), "is beside `alloc`"),
+        (json!({"alloc": {}, "0x11": {}}), "is beside `alloc`"),
+        (json!({"alloc": {}, "Alloc": {}}), "is beside `alloc`"),
         (json!({"alloc": {}, "accounts": {}}), "duplicate field `alloc`"),
         (json!("0x1f8b08"), "expected a JSON object of accounts"),
     ] {

@@ -628,8 +628,8 @@ fn an_intact_voter_on_another_machine_stops_a_restore_and_undoes_an_early_one() 
     network.resume_with(&sealed);
 }
 
-#[test]
-fn force_never_goes_back_to_a_history_that_was_given_up() {
+/// Has only the archive of a restored history, whose last slot this gives, and chain disks of the one that was given up.
+fn with_disks_of_a_given_up_history() -> (Network, u64) {
     let mut network = Network::up(&[]);
     network.go_on();
     network.stop_once_archived();
@@ -653,7 +653,25 @@ fn force_never_goes_back_to_a_history_that_was_given_up() {
     network.lose_voters();
     fs::remove_dir_all(&archive).unwrap();
     fs::rename(kept, &archive).unwrap();
+    (network, last)
+}
 
+#[test]
+fn damaged_records_are_not_mended_from_a_history_that_was_given_up() {
+    let (network, last) = with_disks_of_a_given_up_history();
+    let records = Vec::from_iter((1..last).map(|slot| network.record(slot)));
+    let whole = Vec::from_iter(records.iter().map(|record| fs::read(record).unwrap()));
+    records.iter().for_each(|record| fs::write(record, []).unwrap());
+    assert!(network.restore(1, &[]).contains("is damaged"));
+    for (record, whole) in records.iter().zip(whole) {
+        let now = fs::read(record).unwrap();
+        assert!(now.is_empty() || now == whole, "{} is of the other history", record.display());
+    }
+}
+
+#[test]
+fn force_never_goes_back_to_a_history_that_was_given_up() {
+    let (mut network, last) = with_disks_of_a_given_up_history();
     let printed = network.restore(0, &["--force"]);
     assert!(printed.contains(&format!("restored to slot {last},")), "{printed}");
     network.cluster.resume(&[]);

@@ -16,7 +16,7 @@ use flotilla_log::{
     },
 };
 use flotilla_protocol::{RecordHash, RecordHeader, Slot, SlotEnv, cluster::Cluster};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -103,16 +103,21 @@ impl<'a> Pool<'a> {
         Ok(())
     }
 
-    /// Whether any disk, or the nearest record on either side, shows a later history without this slot.
+    /// Whether any disk, or the nearest readable record on either side, shows a later history without this slot.
     pub async fn is_given_up(&self, env: &SlotEnv) -> Result<bool> {
-        let nearest =
-            [self.archived.range(..=env.slot).next_back(), self.archived.range(env.slot + 1..).next()];
-        for &slot in nearest.into_iter().flatten() {
-            if self.header(slot).await?.is_some_and(|info| supersedes(&info.header.env, env)) {
-                return Ok(true);
+        let before = self.first_header(self.archived.range(..=env.slot).rev()).await?;
+        let after = self.first_header(self.archived.range(env.slot + 1..)).await?;
+        let nearest = before.iter().chain(&after).map(|info| &info.header.env);
+        Ok(nearest.chain(&self.branches).any(|later| supersedes(later, env)))
+    }
+
+    async fn first_header(&self, slots: impl Iterator<Item = &Slot>) -> Result<Option<SlotInfo>> {
+        for &slot in slots {
+            if let Some(info) = self.header(slot).await? {
+                return Ok(Some(info));
             }
         }
-        Ok(self.branches.iter().any(|first| supersedes(first, env)))
+        Ok(None)
     }
 
     async fn drop_given_up(&self, remains: &mut Remains) -> Result<()> {
@@ -168,10 +173,17 @@ impl<'a> Pool<'a> {
     pub async fn gather(&mut self, slots: impl RangeBounds<Slot>) -> Result<()> {
         let known = self.disks.iter().flat_map(Disk::slots).chain(self.left.keys().copied());
         let known = BTreeSet::from_iter(known.filter(|slot| *slot > 0 && slots.contains(slot)));
-        let lacks = async |slot| anyhow::Ok(self.header(slot).await?.is_none().then_some(slot));
-        let wanted: Vec<_> = stream::iter(known).map(lacks).buffered(PARALLEL_READS).try_collect().await?;
+        // An archived record may not be needed, so it stops nothing here. The survey reads those that are.
+        let lacks = async |slot| matches!(self.header(slot).await, Ok(None)).then_some(slot);
+        let wanted: Vec<_> = stream::iter(known).map(lacks).buffered(PARALLEL_READS).collect().await;
         for slot in wanted.into_iter().flatten() {
-            self.recover(slot).await?;
+            let is_damaged = self.archived.contains(&slot);
+            match self.recover(slot).await {
+                Err(error) if is_damaged => {
+                    println!("cannot mend the archived record of slot {slot}: {error:#}")
+                }
+                recovered => recovered?,
+            }
         }
         Ok(())
     }
