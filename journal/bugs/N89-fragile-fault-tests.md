@@ -22,3 +22,5 @@ to run on for up to 78 ms after `SIGSTOP`, which is time to give the receipt bef
 **`heavy_transactions_of_every_kind…` failed on starved cores,** where a long call rightly meets its deadline. It resends such a call once. A first change resent without limit, and a model checker of the tests refused that.
 
 **"A proof gives the values and the root of its own slot" failed on a busy machine.** Three tests before it rebuild state from genesis, and together outlasted the 48 slots that are kept. It now runs before them.
+
+**A race in `a_drain_that_is_called_off_fails`,** seen once on a busy machine. A new cluster's drain has no old state to wait for, so it could end before `cancel` ran. The test now gives it a window that takes minutes to fill. Its assertions are the same.

@@ -210,7 +210,10 @@ fn a_cluster_gains_an_archive_and_is_restored_from_its_snapshots_without_its_fir
 
 #[test]
 fn a_drain_that_is_called_off_fails() {
-    let cluster = Cluster::up(&["--chains", "3", "--chain-nodes", "3"]);
+    // Once there is old state, the new holders need minutes to fill this window, so the drain cannot end first.
+    let cluster =
+        Cluster::up(&["--chains", "3", "--chain-nodes", "3", "--slot-ms", "400", "--state-slots", "1000"]);
+    until("there is old state", || (slot(&cluster, "final_slot") >= 4).then_some(()));
     let held = held_by(&cluster, "chain-0");
     std::thread::scope(|scope| {
         let drain = scope.spawn(|| shards(&cluster, 1, "drain chain-0"));
