@@ -8,4 +8,4 @@
 
 **Left.** Any search has an end: a stop of over a day is past it (`known_n328_…`). `restore` then refuses, and changes nothing without `--force`.
 
-**Test.** `a_header_is_found_after_many_reorgs_at_its_slot`. It was not run without the fix. **Cost.** About 600 more hashes for each such slot.
+**Test.** `a_header_is_found_after_many_reorgs_at_its_slot`. It failed without the fix. **Cost.** About 600 more hashes for each such slot.

@@ -13,7 +13,8 @@ With ten damaged records whose blocks were on three machines, it took five round
 
 ## What a model tester of this fix found
 
-**N388, which the fix caused.** An old record that could not be read or replaced stopped `restore`, though nothing needed it. Such a failure now counts only in the survey of the records that are needed. It has no test but the finder's script.
+**N388, which the fix caused.** An old record that could not be read or replaced stopped `restore`, though nothing needed it. Such a failure now counts only in the survey of the records that are needed.
+`old_records_that_cannot_be_read_or_replaced_do_not_stop_a_restore` failed without that.
 
 **N389, which is older.** With two records damaged at the fork of an earlier restore, a disk that had missed that restore mended one with the history that was given up. Only the nearest record on each side was asked, and a damaged one said nothing.
 Now the nearest readable one is. `damaged_records_are_not_mended_from_a_history_that_was_given_up` failed without that.

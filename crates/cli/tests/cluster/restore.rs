@@ -15,7 +15,10 @@ use flotilla_load::{
 };
 use flotilla_log::testing::S3Server;
 use flotilla_protocol::Chain;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    fs::{CWD, FileType, Mode, mknodat},
+    process::{Pid, Signal, kill_process},
+};
 use serde_json::{Value, json};
 use std::{
     fs,
@@ -488,8 +491,8 @@ fn intact_logs_are_left_alone_just_after_a_reorg() {
     assert!(!network.path("data/log-0/log.before-restore-1").exists());
 }
 
-#[test]
-fn a_snapshot_stands_in_for_records_only_if_all_of_it_is_whole() {
+/// Has stopped, with a snapshot that makes the first records unneeded.
+fn with_a_snapshot() -> Network {
     let mut network =
         Network { cluster: Cluster::up(&["--chains", "1", "--slot-ms", "100"]), told: Vec::new() };
     let payment = Unsigned::transfer(Chain::new(1).unwrap(), Address::repeat_byte(7), 1);
@@ -510,6 +513,25 @@ fn a_snapshot_stands_in_for_records_only_if_all_of_it_is_whole() {
         (network.cluster.status()["archived_slot"].as_u64()? >= taken).then_some(())
     });
     network.stop_once_archived();
+    network
+}
+
+#[test]
+fn old_records_that_cannot_be_read_or_replaced_do_not_stop_a_restore() {
+    let network = with_a_snapshot();
+    network.lose_voters();
+    // A socket is listed like a file, and not even root can read it. Mending the record before needs its header.
+    fs::remove_file(network.record(6)).unwrap();
+    mknodat(CWD, network.record(6), FileType::Socket, Mode::RUSR, 0).unwrap();
+    fs::write(network.record(5), []).unwrap();
+    let printed = network.restore(0, &[]);
+    assert!(printed.contains("cannot mend the archived record of slot 5"), "{printed}");
+    assert!(printed.contains("restored to slot") && !printed.contains("LOST"), "{printed}");
+}
+
+#[test]
+fn a_snapshot_stands_in_for_records_only_if_all_of_it_is_whole() {
+    let network = with_a_snapshot();
     fs::remove_dir_all(network.path("data")).unwrap();
     damage(&network.record(5));
     for objects in ["state", "index"] {
