@@ -96,8 +96,10 @@ type Layout = Vec<(Chain, Range<u64>)>;
 #[derive(Clone)]
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
-    /// The same store, for large requests.
+    /// The same store, for large writes.
     bulk: Arc<dyn ObjectStore>,
+    /// And for large reads. Those show their progress, so one that falls silent is made again.
+    bulk_reader: Arc<dyn ObjectStore>,
     /// What the URL names.
     root: Path,
     /// This network's folder in `root`.
@@ -113,8 +115,12 @@ impl Archive {
         self.prefix.clone().join(format!("{slot:012}.record"))
     }
 
-    fn store_for(&self, bytes: u64) -> &dyn ObjectStore {
+    fn writer_for(&self, bytes: u64) -> &dyn ObjectStore {
         if bytes > BULK_BYTES { &*self.bulk } else { &*self.store }
+    }
+
+    fn reader_for(&self, bytes: u64) -> &dyn ObjectStore {
+        if bytes > BULK_BYTES { &*self.bulk_reader } else { &*self.store }
     }
 
     async fn run(
@@ -159,7 +165,7 @@ impl Archive {
             return Ok(is_new);
         }
         match self
-            .store_for(contents.content_length() as u64)
+            .writer_for(contents.content_length() as u64)
             .put_opts(path, contents, PutMode::Create.into())
             .await
         {
@@ -211,7 +217,8 @@ impl Archive {
         let (path, length) = (self.path(slot), range.end - range.start);
         let is_short = async || matches!(self.unless_replaced(self.store.head(&path)).await, Ok(Ok(object)) if object.size < range.end);
         let (archive, object, wanted) = (self.clone(), path.clone(), range.clone());
-        match self.in_turn(async move { archive.store_for(length).get_range(&object, wanted).await }).await? {
+        match self.in_turn(async move { archive.reader_for(length).get_range(&object, wanted).await }).await?
+        {
             Ok(bytes) if bytes.len() as u64 == length => Ok(bytes),
             Err(error @ object_store::Error::NotFound { .. }) => Err(error.into()),
             Err(error) if !is_short().await => Err(error.into()),

@@ -37,7 +37,7 @@ impl Archive {
 
     pub async fn take<T: DeserializeOwned>(&self, folder: &str, name: &str) -> Result<T, ArchiveError> {
         let path = self.salvage(folder).join(name);
-        let bytes = self.bulk.get(&path).await?.bytes().await?;
+        let bytes = self.bulk_reader.get(&path).await?.bytes().await?;
         let is_whole = name.ends_with(&format!("{:x}", codec::hash_bytes(&bytes)));
         codec::decode(&bytes)
             .ok()

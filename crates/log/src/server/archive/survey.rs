@@ -131,7 +131,7 @@ impl Archive {
 
     /// Renames a stranded or damaged record to `<slot>.stranded-<its bytes' hash>`, so that its slot can be written.
     pub async fn set_aside(&self, slot: Slot) -> Result<(), ArchiveError> {
-        let bytes = self.bulk.get(&self.path(slot)).await?.bytes().await?;
+        let bytes = self.bulk_reader.get(&self.path(slot)).await?.bytes().await?;
         let name = format!("{slot:012}.stranded-{:x}", flotilla_protocol::codec::hash_bytes(&bytes));
         self.create(&self.prefix.clone().join(name), bytes.into()).await?;
         Ok(self.store.delete(&self.path(slot)).await?)
