@@ -3,6 +3,7 @@
 //! Two transactions keep their order if one key signed both, or an authorization in either.
 
 use super::chunk::Item;
+use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
 use flotilla_engine::Order;
 use flotilla_protocol::Chain;
@@ -23,7 +24,7 @@ pub(super) struct Pass {
     retried_keys: usize,
 }
 
-/// The places of transactions that may have raised an account's nonce.
+/// The places of transactions that may have raised an account's nonce, or taken its coin.
 #[derive(Default)]
 pub(super) struct Creators {
     /// Chain by chain, those that may have created any account, or changed its code.
@@ -31,16 +32,24 @@ pub(super) struct Creators {
     /// Each uses its signer's nonce however cheap it is, and may spend its coin on any chain. A delegated account's code
     /// takes the same nonces and coin.
     sends: BTreeSet<(Address, u64)>,
+    /// By the account that each is addressed to. Only executing one would show what else it calls.
+    calls: BTreeSet<(Chain, Address, u64)>,
 }
 
 impl Creators {
     pub fn add(&mut self, item: &Item) {
         self.anywhere.extend(item.creates_on.iter().map(|chain| (chain, item.place)));
         self.sends.extend(item.transaction.as_ref().map(|it| (it.signer, item.place)));
+        self.calls
+            .extend(item.transaction.as_ref().and_then(|it| Some((it.home, it.envelope.to()?, item.place))));
     }
 
     pub fn first(&self, chain: Chain, places: &Range<u64>) -> Option<u64> {
         self.anywhere.range((chain, places.start)..(chain, places.end)).next().map(|(_, place)| *place)
+    }
+
+    pub fn first_call(&self, chain: Chain, to: Address, until: u64) -> Option<u64> {
+        self.calls.range((chain, to, 0)..(chain, to, until)).next().map(|(.., place)| *place)
     }
 
     pub fn first_send(&self, signer: Address) -> Option<u64> {

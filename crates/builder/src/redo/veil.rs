@@ -180,7 +180,10 @@ impl<'a> Veil<'a> {
             let in_frame = |it: &Change| passed.iter().filter_map(|all| all.first(chain, &it.frame)).min();
             let creator = self.owed(&key).and_then(|mut owed| owed.find_map(in_frame));
             let sends = passed.iter().filter_map(|all| all.first_send(address));
-            Some((key, sends.chain(creator).min().filter(|place| *place < items[last].place)?))
+            // A call that waits could take what is paid in meanwhile, which the account's later sends may need.
+            let calls =
+                passed.iter().filter_map(|all| all.first_call(chain, address, self.sends_until(&key)?));
+            Some((key, sends.chain(calls).chain(creator).min().filter(|place| *place < items[last].place)?))
         };
         let reached =
             outcome.batch.changes.iter().flat_map(|(chain, it)| it.keys().map(|key| (*chain, *key)));

@@ -77,7 +77,10 @@ fn redo(owed: &[(Arc<Transaction>, u64)]) -> Bench {
 }
 
 fn redo_on(bench: Bench, owed: &[(Arc<Transaction>, u64)]) -> Bench {
-    let mut bench = Bench { commits: true, state, ..bench };
+    redo_on_its_state(Bench { commits: true, state, ..bench }, owed)
+}
+
+fn redo_on_its_state(mut bench: Bench, owed: &[(Arc<Transaction>, u64)]) -> Bench {
     bench.take_over();
     bench.reorg(owed.len() as u64);
     let sources = Vec::from_iter((0..).zip(owed).map(|(start, (it, _))| Source { start, ..source(it) }));

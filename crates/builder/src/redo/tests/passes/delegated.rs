@@ -6,17 +6,23 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 /// The delegate. A call with 2 wei creates a contract, and one with 3 gives the caller all the coin.
 const WALLET: Bytes = bytes!("34600214600f57" "34600314601557" "00" "5b5f5f5ff000" "5b5f5f5f5f47335af100");
+/// Passes a call and its value on to the delegated account, and keeps what comes back.
+const RELAY: Address = Address::repeat_byte(0xc6);
+static PASS_ON: LazyLock<Bytes> = LazyLock::new(|| {
+    [&hex!("34600410602457" "5f5f5f5f3473")[..], &DELEGATING[..], &hex!("5af1005b")].concat().into()
+});
 const PAYS: u64 = 1;
 const CREATES: u64 = 2;
 const DRAINS: u64 = 3;
 
 fn with_wallet(key: &Key) -> Value {
-    let code_hash = Some(keccak256(WALLET));
+    let contract =
+        |code: &Bytes| Value::account(Account { code_hash: Some(keccak256(code)), ..Account::default() });
     match *key {
-        Key::Account(who) if who == Address::repeat_byte(8) => {
-            Value::account(Account { code_hash, ..Account::default() })
-        }
-        Key::Code(hash) if Some(hash) == code_hash => Value::Code(WALLET),
+        Key::Account(who) if who == Address::repeat_byte(8) => contract(&WALLET),
+        Key::Account(RELAY) => contract(&PASS_ON),
+        Key::Code(hash) if hash == keccak256(WALLET) => Value::Code(WALLET),
+        Key::Code(hash) if hash == keccak256(&*PASS_ON) => Value::Code(PASS_ON.clone()),
         _ => state(key),
     }
 }
@@ -65,6 +71,10 @@ fn a_call_that_would_take_their_nonce_or_their_coin_waits_and_others_do_not() {
 fn a_call_takes_no_coin_from_a_send_that_is_owed_on_another_chain() {
     let new: &[&[_]] = &[&[reach(2, PAYS)], &[reach(0, DRAINS)]];
     assert_eq!(passing(&[&[sign_abroad(DELEGATOR, 0)]], new), [0]);
+}
+
+#[test]
+fn a_revoked_call_waits_behind_the_accounts_send_on_another_chain() {
     assert_eq!(order_behind_its_costly_call(&[&[reach(0, DRAINS)]]), [0, 1]);
 }
 
@@ -88,12 +98,21 @@ fn payments_still_wait_if_anything_but_its_sends_raised_its_nonce() {
 /// Redoes the frames while the delegated account's sends wait behind its call on another chain, which has turned costly.
 /// That call is place 0.
 fn order_behind_its_costly_call(frames: &[&[Arc<Transaction>]]) -> Vec<usize> {
-    let costly = sign_abroad_with_gas(DELEGATOR, 0, CHASER, 1_000_000);
+    order_behind(sign_abroad_with_gas(DELEGATOR, 0, CHASER, 1_000_000), frames)
+}
+
+/// The same, but it is user 10's transactions that wait.
+fn order_behind_a_strangers(frames: &[&[Arc<Transaction>]]) -> Vec<usize> {
+    order_behind(sign_with_gas(10, 0, CHASER, 0, 1_000_000), frames)
+}
+
+fn order_behind(costly: Arc<Transaction>, frames: &[&[Arc<Transaction>]]) -> Vec<usize> {
     let mut sources = old_branch_on(with_wallet, frames);
     sources[0] = source(&costly);
     let owed = Vec::from_iter([costly].into_iter().chain(frames.concat()).map(|it| (it, 0)));
     let (mut bench, mut chunk) = (Bench { state: with_wallet, ..idle() }, Chunk::of(&sources));
     chunk.items[0].effort = Effort::after_using(22_000);
+    chunk.keys.retain(|(_, key)| !matches!(key, Key::Storage(CHASER, _)));
     bench.reorg(owed.len() as u64);
     bench.handle(Input::Run(RunNews::Surveyed(Survey::claims(&sources))));
     bench.handle(Input::Run(RunNews::Redo(chunk)));
@@ -168,4 +187,76 @@ fn an_account_that_a_competing_transaction_has_delegated_keeps_its_owed_nonces_t
             "call {purpose} dropped it, with {revoked} revoked"
         );
     }
+}
+
+/// The sweep waits, and the account's payment, in place 4, waits behind a slow call of its own. The last is a stranger's.
+fn sweep_refill_and_pay(swept_through: Address) -> [Arc<Transaction>; 5] {
+    let slow = sign_abroad_with_gas(DELEGATOR, 0, CHASER, 1_000_000);
+    [sign(10, 1, swept_through, DRAINS), reach(0, PLENTY), slow, own(0), sign(2, 0, address(6), 1)]
+}
+
+#[test]
+fn a_refill_does_not_pass_a_sweep_that_waits_so_the_accounts_payment_keeps_its_coin() {
+    let old = sweep_refill_and_pay(*DELEGATING);
+    for frame in 1..=old.len() {
+        let mut order = order_behind_a_strangers(&Vec::from_iter(old.chunks(frame)));
+        order.retain(|place| *place != 3);
+        assert_eq!(order, [5, 0, 1, 2, 4]);
+    }
+}
+
+#[test]
+fn a_call_that_waits_holds_up_no_payment_to_an_account_that_is_owed_no_later_send() {
+    let (sweep, refill) = (sign(10, 1, *DELEGATING, DRAINS), reach(0, PLENTY));
+    assert_eq!(order_behind_a_strangers(&[&[sweep.clone(), refill.clone()]]), [2, 0, 1]);
+    assert_eq!(order_behind_a_strangers(&[&[own(0)], &[sweep, refill]]), [1, 3, 0, 2]);
+}
+
+/// The account is then hidden from the very call that its send waits for.
+#[test]
+fn a_costly_call_to_the_account_itself_ends_or_is_dropped_and_its_send_follows() {
+    fn chasing(key: &Key) -> Value {
+        state(if *key == Key::Account(Address::repeat_byte(8)) { &Key::Account(CHASER) } else { key })
+    }
+    for executor in [Executor::serial, Executor::stepping] {
+        for (gas, expected) in [(1_000_000, &[2, 0, 1][..]), (5_000_000, &[2, 1])] {
+            let costly = sign_with_gas(10, 0, *DELEGATING, 0, gas);
+            let owed = [costly, own(0), sign(2, 0, address(6), 1)].map(|it| (it, 22_000));
+            let mut bench =
+                redo_on_its_state(Bench { commits: true, state: chasing, ..Bench::with(executor) }, &owed);
+            assert_eq!(bench.finish(&owed), expected);
+        }
+    }
+}
+
+#[test]
+fn whatever_waits_among_sweeps_and_refills_every_send_is_redone() {
+    for seed in 0..20 {
+        let (mut rng, mut nonces, mut old) = (StdRng::seed_from_u64(seed), [1, 0, 0, 0, 0], Vec::new());
+        let mut is_empty = false;
+        while old.len() < 40 {
+            let (at, kind) = (rng.random_range(0..4), rng.random_range(0..5));
+            let (at, user) = if kind < 2 && !is_empty { (4, DELEGATOR) } else { (at, 10 + 2 * at as u8) };
+            old.push(match kind {
+                _ if user == DELEGATOR && rng.random() => own(nonces[at]),
+                _ if user == DELEGATOR => sign_with_gas(user, nonces[at], LOTTERY, 0, 100_000),
+                0..3 => {
+                    is_empty = !is_empty;
+                    sign(user, nonces[at], *DELEGATING, if is_empty { DRAINS } else { 1 << 58 })
+                }
+                _ => call(user, nonces[at], LOTTERY),
+            });
+            nonces[at] += 1;
+        }
+        let order = order_behind_a_strangers(&Vec::from_iter(old.chunks(rng.random_range(1..20))));
+        assert_eq!(order.len(), 41, "seed {seed}: {order:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "N385:")]
+fn known_n385_a_refill_does_not_pass_a_sweep_that_goes_through_another_contract() {
+    let order = order_behind_a_strangers(&Vec::from_iter(sweep_refill_and_pay(RELAY).chunks(1)));
+    assert!([1, 2, 3].iter().all(|place| order.contains(place)));
+    assert!(order.contains(&4), "N385: the account's payment was dropped");
 }

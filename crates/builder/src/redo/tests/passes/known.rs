@@ -77,6 +77,27 @@ fn known_k37_a_resend_of_a_revoked_transaction_has_its_outcome_in_ten_seconds() 
     assert!(seconds <= 10.0, "K37: it came after {seconds} s");
 }
 
+/// One of its causes. No rate can be shown in the bench's time.
+#[test]
+#[should_panic(expected = "K39:")]
+fn known_k39_a_rejected_records_redo_fetches_no_final_key_again() {
+    let owed = [(sign(0, 0, address(2), 1), 21_000)];
+    let needs_no_shard = |after_invalid_record| {
+        let mut bench = Bench { state, after_invalid_record, ..Bench::new() };
+        bench.warm(0);
+        bench.unreadable = Some(Key::Account(address(0)));
+        if after_invalid_record {
+            bench.handle(Input::Distrust);
+            bench.follow(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 });
+        }
+        let mut bench = redo_on(bench, &owed);
+        bench.run_for(1.0);
+        bench.is_redone()
+    };
+    assert!(needs_no_shard(false));
+    assert!(needs_no_shard(true), "K39: the view forgot what the shards had told it");
+}
+
 #[test]
 #[should_panic(expected = "K41:")]
 fn known_k41_k47_one_contended_contract_serves_a_hundred_calls_a_second() {
