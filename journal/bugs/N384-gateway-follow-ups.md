@@ -1,6 +1,6 @@
-# N384, N386 and N387: what a tester of the gateway's further offers found
+# N384, N386, N387 and N414 to N416: what testers of the gateway's further offers found
 
-**Found by** a model tester of the fixes for [N316](N316-hashed-send-lost.md) and N294. The tests are in `send/pending/tests.rs`, and were not run without their fixes. Each fix costs a lookup.
+**Found by** a model tester of the fixes for [N316](N316-hashed-send-lost.md) and N294. The tests are in `send/pending/tests.rs`, and fail without their fixes. Each fix costs a lookup.
 
 | Id | What happened | Cause | Fix | Test |
 |---|---|---|---|---|
@@ -8,4 +8,12 @@
 | N386 | Anyone's refused resend turned the status `refused` into `unknown`. | The resend's sender heard the refusal, so it was not kept. | It is kept if an earlier sender may not have heard. | `a_refused_resend_leaves_the_status_refused` |
 | N387 | A long call was offered for 60 s, and 29% of its busy word's writers were refused meanwhile. N316's fix caused this. | An authorization had used the nonce before it, which did not count as its turn. | It does. | `its_offers_count_too_once_an_authorization_…` |
 
-**Left.** The gateway cannot see that the turn has come through another gateway or a `CREATE`, so offers are then free for 60 s (N270). A client can do as much by resending.
+**A model tester of those fixes** found that two were incomplete, and that one had a fault of its own. The same tests have these cases, and failed without these fixes.
+
+| Id | What happened | Cause | Fix |
+|---|---|---|---|
+| N414 | N384 again, if the head's resend was refused too, or came 10 s later. | The resend's lack of a time replaced the queue's. And the wait after `nonce too high` counted only from the hash. | The later time is kept, and one rule gives every such wait. |
+| N415 | N386 again, five minutes later. | It went by a record that expires sooner than the status. | A resend remembers the status that it replaced. |
+| N416 | After a pause of 3 s, a send was refused though 245 earlier nonces were pending. N387's fix caused this. | An authorization that was skipped counted as its turn. | No send is due while an earlier nonce is pending. |
+
+**Left.** A skipped authorization still counts as the turn of a send that has no earlier nonce pending. The gateway cannot see that the turn has come through another gateway or a `CREATE`, so offers are then free for 60 s (N270). A client can do as much by resending.

@@ -76,12 +76,15 @@ fn it_adds_what_it_holds_to_a_full_gateways_answers() {
     cluster.gateway(1).send(&payment(0, 0, 1, 1));
     gateway.reaches("refused", &unaffordable);
     let http = Http::new(&cluster.url(2), Duration::from_secs(60));
-    let next =
-        || http.call::<Value>(Some(SWAP_ON), "eth_getTransactionCount", json!([sender, "pending"])).ok();
-    assert_eq!(next(), None, "a refusal does not free its nonce");
-    assert_eq!(gateway.offer(&unaffordable).or_else(next), None, "nor does that of a resend");
+    let refusal = |method, params| http.call::<Value>(Some(SWAP_ON), method, params).unwrap_err().to_string();
+    let (next, hash) = (json!([sender, "pending"]), unaffordable.hash.to_string());
+    let guarded = refusal("eth_getTransactionCount", next.clone());
+    assert!(guarded.contains(&hash), "a refusal does not free its nonce: {guarded}");
+    let again = refusal("eth_sendRawTransactionSync", json!([unaffordable.raw]));
+    assert!(again.contains("insufficient funds"), "{again}");
+    assert_eq!(refusal("eth_getTransactionCount", next.clone()), guarded, "nor does that of a resend");
     gateway.send(&payment(0, 2, 1, 1));
-    until("its nonce is used", || next().filter(|nonce| nonce == "0x3"));
+    assert_eq!(gateway.call(SWAP_ON, "eth_getTransactionCount", next), "0x3");
 }
 
 #[test]

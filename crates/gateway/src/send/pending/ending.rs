@@ -16,7 +16,7 @@ pub const ACKNOWLEDGED_NONCE_WAIT: Duration = Duration::from_secs(60);
 impl Waiting {
     /// When its sender's queue last moved, as far as it knows.
     fn moved(&self) -> Option<Instant> {
-        self.due_since.or(self.earlier_due_since)
+        self.due_since.max(self.earlier_due_since)
     }
 }
 
@@ -38,21 +38,23 @@ impl Pending {
         let first = self.first_ahead_of(&hash);
         let (is_behind, moved) = (first.is_some(), first.and_then(Waiting::moved));
         let waiting = self.at_stage(epoch, &hash, Stage::Forwarded)?;
-        let moved = moved.max(waiting.earlier_due_since);
+        let moved = moved.max(waiting.moved());
         waiting.earlier_due_since = moved;
         if matches!(refusal, Refusal::NonceTooHigh { .. }) {
             (waiting.is_early, waiting.due_since) = (true, None);
         }
         waiting.is_early |=
             is_behind || matches!(refusal, Refusal::Overloaded { reason: Overload::EarlierNonceRefused, .. });
-        let is_recent = |since| now < since + ACKNOWLEDGED_NONCE_WAIT;
-        let awaits_gap = waiting.is_early && waiting.acknowledged.is_some_and(is_recent);
+        let waits_from = waiting.acknowledged.and(waiting.acknowledged.max(moved));
+        let awaits_gap =
+            waiting.is_early && waits_from.is_some_and(|from| now < from + ACKNOWLEDGED_NONCE_WAIT);
         let has_time = now + SWEEP_INTERVAL + recovering.deadline <= waiting.since + longest_wait;
         // Only a send whose turn has come uses up its offers.
         let is_free = match refusal {
             // One sender must not fill the gateway with what the builder has no room for.
             Refusal::Overloaded { reason: Overload::SenderLimit, .. } => is_behind && has_time,
-            _ => waiting.due_since.is_none() && (awaits_gap || moved.is_some_and(is_recent)),
+            // An authorization that seemed to make it due may have been skipped.
+            _ => awaits_gap && (is_behind || waiting.due_since.is_none()),
         };
         match refusal {
             Refusal::NonceTooHigh { .. } if awaits_gap => {
@@ -118,7 +120,7 @@ impl Pending {
 
     fn note_executed(&mut self, hash: &TxHash, executed: &Waiting, now: Instant) {
         self.note_known(hash);
-        self.change_next(executed, |next| _ = next.due_since.get_or_insert(now));
+        self.change_next(executed, |next| next.due_since = Some(now));
     }
 
     fn at_stage(&mut self, epoch: Epoch, hash: &TxHash, stage: Stage) -> Option<&mut Waiting> {
@@ -129,7 +131,7 @@ impl Pending {
         let Some(waiting) = self.remove(hash, false) else { return };
         if matches!(outcome, Outcome::Refused(Refusal::Overloaded { .. })) {
             self.change_next(&waiting, |next| {
-                (next.is_early, next.earlier_due_since) = (true, waiting.moved())
+                (next.is_early, next.earlier_due_since) = (true, next.moved().max(waiting.moved()))
             });
         }
         let is_untold = match &outcome {
@@ -137,7 +139,7 @@ impl Pending {
                 if waiting.acknowledged.is_none() && waiting.waiters.would_all_hear() =>
             {
                 // Whoever sent it before may not have heard.
-                if self.untold.has(hash) {
+                if waiting.was_refused || self.untold.has(hash) {
                     self.refused.insert(*hash, (waiting.nonce.home, refusal.clone()));
                 }
                 false

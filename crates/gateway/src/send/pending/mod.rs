@@ -117,6 +117,8 @@ struct Waiting {
     due_since: Option<Instant>,
     /// The latest such time that it has learned of its sender's earlier nonces. Those may have been refused since.
     earlier_due_since: Option<Instant>,
+    /// Its status was `refused` when it was sent again.
+    was_refused: bool,
     waiters: Waiters,
 }
 
@@ -201,6 +203,7 @@ impl Pending {
             is_early: false,
             due_since: None,
             earlier_due_since: None,
+            was_refused: self.refused.get(&transaction.hash).is_some(),
             waiters,
         };
         self.bytes += waiting.raw.len();

@@ -172,21 +172,33 @@ fn once_the_nonce_before_it_has_executed_its_offers_count_unless_a_reorg_drops_t
 
 #[test]
 fn its_offers_count_too_once_an_authorization_has_used_the_nonce_before_it() {
-    let (mut pending, start) = hashed_queue(9);
-    let carried = [Nonce { nonce: 7, ..pending.waiting[&hash(0)].nonce }].into();
-    pending.note_authorizations(&hash(0), super::Authorizations { own: 0, carried });
-    drop(pending.executed(&hash(0), start));
-    assert_eq!(given_up_at(&mut pending, 8..9, Overload::Execution, start), Some(limits::DEFERRALS.into()));
+    // While earlier nonces are pending, the authorization may have been skipped.
+    for (is_behind, wait) in [(false, Duration::ZERO), (true, ACKNOWLEDGED_NONCE_WAIT)] {
+        let (mut pending, start) = hashed_queue(9);
+        if !is_behind {
+            (1..8).for_each(|nonce| _ = pending.refused(0, hash(nonce), Refusal::FeeCapTooLow, start));
+        }
+        pending.note_early(&hash(8));
+        let carried = [Nonce { nonce: 7, ..pending.waiting[&hash(0)].nonce }].into();
+        pending.note_authorizations(&hash(0), super::Authorizations { own: 0, carried });
+        drop(pending.executed(&hash(0), start));
+        let last = wait.as_secs() + u64::from(limits::DEFERRALS);
+        assert_eq!(given_up_at(&mut pending, 8..9, Overload::Execution, start), Some(last));
+    }
 }
 
 #[test]
 fn a_refused_resend_leaves_the_status_refused() {
-    let (mut pending, start) = hashed_queue(2);
-    pending.refused(0, hash(1), Refusal::FeeCapTooLow, start);
-    let _resend = queue(&mut pending, 1, start);
-    pending.take_batch(0, 1, start);
-    pending.refused(0, hash(1), Refusal::FeeCapTooLow, start);
-    assert!(matches!(pending.refusal(&hash(1)), Some((_, Refusal::FeeCapTooLow))));
+    for pause in [Duration::ZERO, 2 * limits::UNTOLD_LIFETIME] {
+        let (mut pending, start) = hashed_queue(2);
+        pending.refused(0, hash(1), Refusal::FeeCapTooLow, start);
+        let later = start + pause;
+        pending.sweep(later);
+        let _resend = queue(&mut pending, 1, later);
+        pending.take_batch(0, 1, later);
+        pending.refused(0, hash(1), Refusal::FeeCapTooLow, later);
+        assert!(matches!(pending.refusal(&hash(1)), Some((_, Refusal::FeeCapTooLow))), "{pause:?}");
+    }
 }
 
 #[test]
@@ -203,14 +215,37 @@ fn a_queue_that_moves_is_not_refused() {
 
 #[test]
 fn an_old_queue_that_has_just_moved_waits_for_the_resend_of_its_head() {
+    for refused_resends in 0..3 {
+        let (mut pending, start) = hashed_queue(4);
+        let moved = start + 2 * ACKNOWLEDGED_NONCE_WAIT;
+        drop(pending.executed(&hash(0), moved));
+        assert_eq!(given_up_at(&mut pending, 1..2, Overload::ShardUnavailable, moved), Some(0));
+        for _ in 0..refused_resends {
+            let _resend = queue(&mut pending, 1, moved);
+            pending.take_batch(0, 1, moved);
+            shed(&mut pending, 1..2, Overload::ShardUnavailable, moved);
+        }
+        shed(&mut pending, 2..4, Overload::ShardUnavailable, moved);
+        drop(queue(&mut pending, 1, moved));
+        let last = given_up_at(&mut pending, 2..4, Overload::ShardUnavailable, moved);
+        assert!(last >= Some(ACKNOWLEDGED_NONCE_WAIT.as_secs()), "{refused_resends}: {last:?}");
+    }
+}
+
+#[test]
+fn so_it_does_when_the_builder_finds_its_nonces_too_high() {
     let (mut pending, start) = hashed_queue(4);
     let moved = start + 2 * ACKNOWLEDGED_NONCE_WAIT;
     drop(pending.executed(&hash(0), moved));
     assert_eq!(given_up_at(&mut pending, 1..2, Overload::ShardUnavailable, moved), Some(0));
-    shed(&mut pending, 2..4, Overload::ShardUnavailable, moved);
-    drop(queue(&mut pending, 1, moved));
-    let last = given_up_at(&mut pending, 2..4, Overload::ShardUnavailable, moved);
-    assert!(last >= Some(ACKNOWLEDGED_NONCE_WAIT.as_secs()), "{last:?}");
+    let refused_at = (0..100).find(|second| {
+        let now = moved + Duration::from_secs(*second);
+        (2..4).for_each(|got| {
+            _ = pending.refused(0, hash(got), Refusal::NonceTooHigh { expected: 1, got }, now)
+        });
+        pending.take_batch(0, usize::MAX, now).len() < 2
+    });
+    assert_eq!(refused_at, Some(ACKNOWLEDGED_NONCE_WAIT.as_secs()));
 }
 
 #[test]
