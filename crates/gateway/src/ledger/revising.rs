@@ -26,6 +26,8 @@ pub struct Loss {
     pub chains: ChainSet,
     /// Its home chain, if it has no receipt anywhere.
     pub dropped_from: Option<Chain>,
+    /// The ledger has not seen it revoked, so a copy may stand in a slot that only the history has.
+    pub is_unsure: bool,
 }
 
 /// The revoked transactions that were not simply redone on the same chains, oldest first.
@@ -59,7 +61,7 @@ impl Ledger {
                 revising.returned.insert(hash);
             }
             if !left.is_empty() {
-                revising.losses.push(Loss { hash, chains: left, dropped_from: None });
+                revising.losses.push(Loss { hash, chains: left, dropped_from: None, is_unsure: false });
             }
             if revisions == 0 || past.is_some() || !left.is_empty() {
                 self.unusual
@@ -76,10 +78,11 @@ impl Ledger {
         for (home, hash) in listings.filter(|(_, hash)| seen.insert(*hash)) {
             let chains = self.revoked_on(&hash).fold(ChainSet::only(home), ChainSet::union);
             let stands = self.executed(&hash).is_some() || self.awaits_redo(&hash);
+            let is_unsure = self.abandoned.iter().all(|gone| gone.held.place(&hash).is_none());
             let past = self.unusual.entry(hash).or_default();
             past.chains = past.chains.union(chains);
             if !stands && past.executed_in.is_none() {
-                losses.push(Loss { hash, chains: past.chains, dropped_from: Some(home) });
+                losses.push(Loss { hash, chains: past.chains, dropped_from: Some(home), is_unsure });
             }
         }
         self.forget_oldest();

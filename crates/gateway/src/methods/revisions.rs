@@ -9,13 +9,15 @@ use crate::{
 };
 use alloy_primitives::{Address, B256, map::B256Set};
 use alloy_rpc_types_eth::FilterSet;
-use flotilla_protocol::{Chain, rpc::shard::StoredPart};
+use flotilla_protocol::{Chain, Slot, rpc::shard::StoredPart};
 use flotilla_view::SizedCache;
+use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use serde::Deserialize;
 use std::{convert::Infallible, sync::Arc};
 
 /// What a filter takes for each address.
 const ADDRESS_BYTES: usize = 48;
+const LOOKUPS_AT_ONCE: usize = 256;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -53,6 +55,7 @@ impl Api {
         let items = match step {
             None => None,
             Some(FrameStep { frame, parts, removed: false, revising: Some(revising) }) => {
+                let standing = self.executed_before(parts[0].0.slot, &revising).await?;
                 let (cache, filter) = (self.frame_revisions.clone(), filter.clone());
                 let select = move || {
                     let read = || Ok::<_, Infallible>(redone_in(&parts, &revising));
@@ -61,11 +64,15 @@ impl Api {
                         url.is_none_or(|chain| chain == it.chain) && filter.from.matches(&it.signer)
                     };
                     let redone = all.iter().filter(is_wanted).map(|it| it.json.clone());
-                    let lost = revising.losses.iter().filter_map(|loss| {
-                        let chain =
-                            url.map_or(loss.dropped_from, |url| loss.chains.contains(url).then_some(url));
-                        Some(render::dropped(chain?, &loss.hash))
-                    });
+                    let lost = revising
+                        .losses
+                        .iter()
+                        .filter(|loss| !standing.contains(&loss.hash))
+                        .filter_map(|loss| {
+                            let chain =
+                                url.map_or(loss.dropped_from, |url| loss.chains.contains(url).then_some(url));
+                            Some(render::dropped(chain?, &loss.hash))
+                        });
                     let mut wanted = redone.chain(lost).peekable();
                     if wanted.peek().is_some() {
                         items.push(Json::array(wanted))?;
@@ -78,6 +85,18 @@ impl Api {
         };
         *cursor = next;
         Ok(items)
+    }
+
+    /// Those of a frame's unsure drops that an earlier slot has executed.
+    async fn executed_before(&self, slot: Slot, revising: &Revising) -> Result<B256Set, RpcError> {
+        let unsure = revising.losses.iter().filter(|loss| loss.is_unsure);
+        let unsure = Vec::from_iter(unsure.filter_map(|loss| Some((loss.dropped_from?, loss.hash))));
+        stream::iter(unsure)
+            .map(|(home, hash)| self.mirror.transaction(home, hash))
+            .buffer_unordered(LOOKUPS_AT_ONCE)
+            .try_filter_map(|found| ready(Ok(found.filter(|it| it.block().slot < slot).map(|it| it.hash()))))
+            .try_collect()
+            .await
     }
 }
 
