@@ -198,6 +198,25 @@ test("it also waits if the sponsor has an earlier send in flight", { skip }, asy
   for (const gateway of [0, 2]) await eventually(() => check(gateway));
 });
 
+test("a revoked receipt is waited for, though its gateway hears of the reorg after the request", { skip }, async () => {
+  const { blockNumber, transactionHash } = (await sendSync(0, await (await nextUser()).sign(0))).result;
+  await reached("latest", blockNumber);
+  const socket = new WebSocket(urlAt(0, 1).replace("http", "ws"));
+  await once(socket, "open");
+  const waited = await paused("builder", async () => {
+    const [depth, answer] = [Number(await rpc(1, "eth_blockNumber")) - Number(blockNumber) + 1, once(socket, "message")];
+    const asked = await paused("gateway-0", async () => {
+      await reorg(depth);
+      const request = JSON.stringify({ jsonrpc: "2.0", id: 0, method: "eth_getTransactionReceipt", params: [transactionHash] });
+      await new Promise((sent) => socket.send(request, sent));
+      return performance.now();
+    });
+    assert.equal(JSON.parse((await answer)[0]).result, null);
+    return performance.now() - asked;
+  }).finally(() => socket.terminate());
+  assert.ok(waited >= 2_000, `${waited} ms`);
+});
+
 test("pending nonces that wait for a redo take no turns from other reads", { skip }, async () => {
   const { address, sign } = await nextUser();
   const { blockNumber } = (await sendSync(0, await sign(0))).result;

@@ -55,19 +55,19 @@ async function listen(t, gateway, agent) {
 
 test("polls that overfill a batch leave the rest of their logs for the next", { skip }, async () => {
   const { emit, filter } = await newLogger();
-  const filters = await Promise.all(GATEWAYS.map((gateway) => Promise.all([0, 1, 2].map(() => filter(gateway)))));
-  const emitted = await emit(...Array(9).fill(10_000));
+  const filters = await Promise.all(GATEWAYS.map((gateway) => Promise.all(Array.from({ length: 10 }, () => filter(gateway)))));
+  const emitted = await emit(...Array(3).fill(10_000));
   for (const gateway of GATEWAYS) {
     const seen = filters[gateway].map(() => /** @type {string[][]} */ ([]));
     for (let round = 0; round < 4; round++) {
       const polls = filters[gateway].map((filter, id) => call("eth_getFilterChanges", [filter], id));
       for (const { id, result = [] } of await (await post(urlAt(gateway, 1), polls)).json()) seen[id].push(result.map(place));
     }
-    assert.deepEqual(seen.map((polls) => polls.flat().join() === emitted.join()), [true, true, true], `gateway ${gateway}`);
+    assert.deepEqual(seen.map((polls) => polls.flat().join() === emitted.join()), Array(10).fill(true), `gateway ${gateway}`);
   }
 });
 
-test("a poll stops within a block that does not fit one reply", { skip }, async () => {
+test("a poll stops within a block that does not fit a reply that viem takes", { skip }, async () => {
   const { signed, filter } = await newLogger();
   const [id, raws] = [await filter(0), await Promise.all(Array.from({ length: 24 }, () => signed(10_000)))];
   // The last nonces wait for the first, so they execute together.
@@ -76,7 +76,7 @@ test("a poll stops within a block that does not fit one reply", { skip }, async 
   let seen = [];
   await eventually(async () => {
     const text = await (await post(urlAt(0, 1), call("eth_getFilterChanges", [id]))).text();
-    assert.ok(text.length < (64 << 20) + 100, `${text.length} bytes`);
+    assert.ok(text.length < 10 << 20, `${text.length} bytes`);
     seen = seen.concat(JSON.parse(text).result.map(place));
     return seen.length >= 240_000;
   });
@@ -117,6 +117,24 @@ test("a filter ends if its client gave up on a poll, and goes on if it only half
   /** @param {string} id */
   const news = (id) => eventually(() => ask(urlAt(0, 1), "eth_getFilterChanges", id).then(({ result, error }) => error?.message ?? (result.length && result.map(place))));
   assert.deepEqual([await news(abandoned), await news(halfClosed)], ["filter not found", later]);
+});
+
+test("a poll that waited on a socket through a long pause of its gateway moves nothing", { skip }, async (t) => {
+  const { emit, filter } = await newLogger();
+  const [id, { socket, messages }] = [await filter(0), await listen(t, 0)];
+  const emitted = await emit(1);
+  const poll = () => socket.send(JSON.stringify(call("eth_getFilterChanges", [id])));
+  await paused("gateway-0", async () => {
+    await sleep(500);
+    poll();
+    await sleep(5_000);
+  });
+  assert.match((await eventually(async () => messages.pop())).error?.message ?? "it moved", /stood still/);
+  const logs = await eventually(async () => {
+    poll();
+    return (await eventually(async () => messages.pop())).result;
+  });
+  assert.deepEqual(logs.map(place), emitted);
 });
 
 test("a filter goes on if its client reads the whole reply and then resets, as proxies do", { skip }, async () => {

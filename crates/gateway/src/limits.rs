@@ -87,6 +87,8 @@ pub const LOG_QUERY_BLOCKS: u64 = 10_000;
 pub const BLOCKS_FETCHED_AT_ONCE: usize = 16;
 /// The logs in one reply.
 pub const LOG_REPLY_BYTES: usize = 64 << 20;
+/// Those in a poll's. viem discards a reply of over 10 MiB and polls again, so it would skip them.
+pub const POLL_REPLY_BYTES: usize = 10_000_000;
 pub const FEE_HISTORY_BLOCKS: u64 = 1_024;
 /// Addresses and topics in one log query, filter or subscription.
 pub const FILTER_TERMS: usize = 10_000;

@@ -147,7 +147,7 @@ impl Api {
             (position.rest, report.next) = (Some((id, progress)), Some(progress));
             while let Some(items) = self.next_page(&mut report).await? {
                 let bytes = items.list.iter().map(|item| item.len() + 1).sum::<usize>();
-                if !changes.is_empty() && changes.bytes() + bytes > limits::LOG_REPLY_BYTES {
+                if !changes.is_empty() && changes.bytes() + bytes > limits::POLL_REPLY_BYTES {
                     return Ok(());
                 }
                 hold(bytes)?;

@@ -130,6 +130,10 @@ impl Client {
     ) -> Reply {
         let asked = Params::parse(params)?;
         let filter = asked.at_most(1).and(asked.required(0))?;
+        // On a socket, nothing shows that a client has given a poll up.
+        if self.subscriptions.is_some() && !self.api.sender.steady.holds_at(std::time::Instant::now()) {
+            return Err(RpcError::unavailable("this gateway has just stood still: poll again"));
+        }
         if !self.api.polls.open(filter).await? {
             return Ok(Json::array([]));
         }

@@ -172,12 +172,21 @@ impl Client {
         {
             return reply;
         }
-        if method == "eth_getTransactionReceipt"
-            && let Some(entry) = Box::pin(self.api.revised_entry(url, params)).await
-        {
-            return self.api.render_receipt(&self.connection, entry).await;
+        if method != "eth_getTransactionReceipt" {
+            return Box::pin(self.read_once_sealed(url, method, params, polling)).await;
         }
-        Box::pin(self.read_once_sealed(url, method, params, polling)).await
+        let branch = || self.api.mirror.ledger().ok().map(|ledger| ledger.open_env().branch);
+        loop {
+            let asked_on = branch();
+            if let Some(entry) = Box::pin(self.api.revised_entry(url, params)).await {
+                return self.api.render_receipt(&self.connection, entry).await;
+            }
+            let receipt = Box::pin(self.read_once_sealed(url, method, params, polling)).await?;
+            // The read catches up with the log, and may so learn that there is a redo to wait for.
+            if !receipt.is_null() || branch() == asked_on {
+                return Ok(receipt);
+            }
+        }
     }
 
     /// A read that names the open block gives up its turn, waits for the seal, and starts again. So does a proof,

@@ -18,6 +18,7 @@ mod outcome;
 mod pending;
 mod recent;
 mod recover;
+mod steady;
 
 pub use outcome::Outcome;
 pub use pending::Nonce;
@@ -48,6 +49,7 @@ use std::{
     },
     time::{Duration, Instant},
 };
+use steady::Steady;
 use tokio::{
     sync::{Notify, oneshot, watch},
     task::JoinSet,
@@ -76,6 +78,7 @@ pub struct Sender {
     unanswered_sweeps: AtomicU32,
     recovery: recover::Threads,
     lag: Lag,
+    pub steady: Steady,
     /// Sweeps since the log's last event.
     silent_sweeps: AtomicU32,
     /// Whether the gateway has long had neither events nor proof that there are none.
@@ -106,6 +109,7 @@ impl Sender {
             resumed: Notify::new(),
             unanswered_sweeps: AtomicU32::new(u32::MAX),
             lag: Lag::default(),
+            steady: Steady::since(Instant::now()),
             silent_sweeps: AtomicU32::new(0),
             is_cut_off: watch::Sender::new(false),
             waits: Mutex::default(),
@@ -225,6 +229,7 @@ impl Sender {
     async fn sweep(self: Arc<Self>) -> Infallible {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
+            self.steady.tick(Instant::now());
             self.silent_sweeps.fetch_add(1, Relaxed);
             _ = self.unanswered_sweeps.fetch_update(Relaxed, Relaxed, |sweeps| sweeps.checked_add(1));
             self.node.ready.set(self.is_ready() && self.mirror.ledger().is_ok());

@@ -1,0 +1,15 @@
+# N411 and N412: stock viem lost a filter's logs when it gave up a poll
+
+**Found by** a model tester of the clients. viem repeats a failed poll unseen, so its user cannot make a new filter, as the manual says to after N18.
+
+| Id | What happened | Fix | Cost |
+|---|---|---|---|
+| N411 | viem discards a reply of over 10 MiB. Behind nginx it heard 1 of 24,001 logs, with no error. | A poll gives at most 10 MB, not 64 MiB. | At one poll in 4 s, a filter keeps up with about 4,000 small logs a second. Beyond that it lags, and skips nothing. |
+| N412 | A gateway stood still for 16 s. viem gave up a poll on its WebSocket after 10 s, and the gateway then answered it. | For 3 s after a pause of 5 s or more, polls on sockets fail and move nothing. | Those errors. |
+
+**Not chosen.** Ending a filter whose polls overlap on one socket. ethers overlaps its polls, and never makes a new filter.
+
+**Left.** A batch of polls can still pass 10 MiB. A poll can also be held up on its way, or by a pause that begins while it runs. The gateway cannot tell those from a poll that is still awaited (N18).
+
+**Tests.** "a poll stops within a block…" and "a poll that waited on a socket…" in `streams.test.mjs`. Both failed without the fixes.
+The test of polls that overfill a batch now needs ten filters to do so, not three.
