@@ -9,4 +9,6 @@
 **Test.** `accounts_after_a_files_first_value_are_not_dropped_silently`, which failed without the fix. **Cost.** None.
 
 **Two more of the kind (N381),** found by a model tester of the operator's tools: accounts beside an `alloc` key, and those under the first of two, were dropped silently. Both are refused now.
-The table of refusals in `alloc/tests.rs` has them, and was not run without the fix.
+The table of refusals in `alloc/tests.rs` has them, and fails without the fix.
+
+**And two more (N418),** found by another: `Accounts` beside `alloc`, and the `chainAlloc` of a network's own `genesis.json`. That table has them too, and failed without the fix.

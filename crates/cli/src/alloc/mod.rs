@@ -136,9 +136,14 @@ fn parse(file: &RawValue) -> Result<Alloc> {
         top.get("next").is_none_or(|next| next.get() == "null"),
         "this dump is one page of several: it has a `next`"
     );
+    ensure!(
+        top.get("chainAlloc").is_none_or(|chains| chains.get() == "{}"),
+        "`chainAlloc` is not read: remove it, and give each chain's accounts as CHAIN=FILE"
+    );
     let Wrapper { alloc } = serde_json::from_str(file.get())?;
-    let holds_accounts =
-        |key: &str| key.starts_with("0x") || key.parse::<Address>().is_ok() || key == "Alloc";
+    let holds_accounts = |key: &str| {
+        key.starts_with("0x") || key.parse::<Address>().is_ok() || matches!(key, "Alloc" | "Accounts")
+    };
     if let Some(stray) = top.keys().find(|key| alloc.is_some() && holds_accounts(key)) {
         bail!("{stray} is beside `alloc` or `accounts`, not under it");
     }

@@ -89,6 +89,8 @@ fn a_dump_that_is_not_whole_is_refused() {
         (json!({"alloc": {}, HOLDER.to_string(): {}}), "is beside `alloc`"),
         (json!({"alloc": {}, "0x11": {}}), "is beside `alloc`"),
         (json!({"alloc": {}, "Alloc": {}}), "is beside `alloc`"),
+        (json!({"alloc": {}, "Accounts": {}}), "is beside `alloc`"),
+        (json!({"alloc": {}, "chainAlloc": {"2": {HOLDER.to_string(): {}}}}), "as CHAIN=FILE"),
         (json!({"alloc": {}, "accounts": {}}), "duplicate field `alloc`"),
         (json!("0x1f8b08"), "expected a JSON object of accounts"),
     ] {
