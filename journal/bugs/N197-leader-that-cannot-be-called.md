@@ -13,6 +13,6 @@ between two bad voters. That tester also showed that a moved voter's vote never 
 
 **Not changed.** If every voter lacks some role, the lead moves every 2 s. Each role then gets a turn, where a leader that stayed would stop one for good.
 
-**Tests.** In `crates/log/tests/simulation/handover.rs`. The three that expect a handover failed without their fixes. `a_voter_with_a_new_address_is_ready_and_votes_…` was not seen failing. The finder's three scripts now pass.
+**Tests.** In `crates/log/tests/simulation/handover.rs`. The three that expect a handover failed without their fixes. `a_voter_with_a_new_address_is_ready_and_votes_…` fails if votes go to the config's address. The finder's three scripts now pass.
 
 **Cost.** Four small calls a second to each follower. Up to 2.5 s of the stall remain.

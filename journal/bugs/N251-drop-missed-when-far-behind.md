@@ -19,7 +19,7 @@ These were found by reading, and not shown on a cluster. Subscriptions to reorgs
 
 **Not chosen.** Asking the history about every remembered send after a skip: that is up to 200,000 lookups, and nonces would wait for them.
 
-**Tests.** `an_executed_send_is_remembered_by_its_nonce_…`, `a_receipt_stands_only_if_…` and `no_frame_cursor_outlasts_a_new_start_…`. They use new functions, so they were not run without the fix.
+**Tests.** `an_executed_send_is_remembered_by_its_nonce_…`, `a_receipt_stands_only_if_…` and `no_frame_cursor_outlasts_a_new_start_…`. They fail without the fixes of N280 to N282.
 "Nor is the nonce of a send that a reorg dropped…" in `sends.test.mjs` now takes the only path that there is. A real skip takes over 100 s, so no test has one. The finder's script, with longer waits for a development build, now passes: both gateways started again, and guarded the nonce.
 
 **Cost.** The five minutes now start at the first refused read, not at the drop, so a wallet that never asks for a status waits them out whenever it returns.

@@ -6,6 +6,6 @@
 
 **Fix.** A lookup of a transaction or a block waits for up to 64 slots and 2.5 s. Readers ask another copy meanwhile, as for any slow node. Reads of state are unchanged.
 
-**Test.** `refuses_what_it_cannot_answer` in `crates/chain/tests/node/main.rs` requires the wait. It was not run without the fix.
+**Test.** `refuses_what_it_cannot_answer` in `crates/chain/tests/node/main.rs` requires the wait. It fails without the fix.
 
 **Cost.** If every copy is behind and stands still, the error comes 2.5 s later.

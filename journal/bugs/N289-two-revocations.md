@@ -7,4 +7,4 @@
 **Fix.** The leader takes an operator's revocation only if it includes all that the log has, one at a time. The loser is told to run again, and then does not count the revoked voter.
 A lock on the directory would have missed two operators. The check is not in the ledger, which must apply old entries as it always did.
 
-**Test.** `two_revocations_at_once_leave_a_quorum`. It was not run without the fix; the finder's script was. **Cost.** One more round trip for a revocation.
+**Test.** `two_revocations_at_once_leave_a_quorum`. It fails without the fix. **Cost.** One more round trip for a revocation.

@@ -8,6 +8,6 @@
 
 **Left.** [N361](N361-ready-after-a-cut.md) closed the case of a log node that returns. A chain node's lag does not show while finality stands still. A gateway that refuses sends as `gateway_behind` stays ready.
 
-**Tests.** `a_voter_is_not_ready_while_it_is_cut_off_…` and `a_node_is_not_ready_while_it_is_cut_off_from_the_log`. They were not run without the fix. The core tester's script now passes for both roles.
+**Tests.** `a_voter_is_not_ready_while_it_is_cut_off_…` and `a_node_is_not_ready_while_it_is_cut_off_from_the_log`. The second fails without the fix. The first does not, since N361's fix now covers that cut too. The core tester's script now passes for both roles.
 
 **Cost.** One request a second from each such node. While the log has no leader for over 10 s, none of them is ready.

@@ -10,5 +10,5 @@
 | N304 | Two `up`s at once each ran some of the nodes. | Both looked before any node had its lock. | `up` holds `DIR/start.lock` until the nodes are ready. | The second waits up to 5 s before it fails. |
 
 **Tests.** `only_the_owner_of_the_first_place_that_exists_may_restore`, `a_key_that_was_cut_short_is_not_kept_and_only_one_of_two_ups_starts` and
-`an_export_verifies_offline_until_it_is_changed`. They were not run without the fixes.
+`an_export_verifies_offline_until_it_is_changed`. They fail without the fixes of N301 to N303. N304's was not undone.
 On a cluster, root is now refused. The tester's script finds no empty key, and one `up` gives way in each of its six tries.

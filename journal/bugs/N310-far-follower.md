@@ -8,6 +8,6 @@
 
 **Left.** Such large frames keep the old limit. A standby or gateway that lags stays ready ([N295](N295-ready-while-behind.md)).
 
-**Test.** `a_far_follower_outruns_…` uses a new function, so it was not run without the fix. In the finder's script the gateway now catches up, and goes 0.9 s without a receipt at most.
+**Test.** `a_far_follower_outruns_…` fails with the old limit. In the finder's script the gateway now catches up, and goes 0.9 s without a receipt at most.
 
 **Cost.** A semaphore for each event, and larger bursts of reads at the log nodes from a follower that catches up.

@@ -8,6 +8,6 @@
 
 **Rejected.** Going by the polls of the chain nodes' progress: those are relayed, and witnesses are not.
 
-**Test.** `a_verifier_that_is_stuck_on_a_shard_covers_…` uses a new function, so it was not run without the fix. Early posting has no test of its own. The finder's script, with 64 chains, now stays at 4 unfinal slots. It had reached 32.
+**Test.** `a_verifier_that_is_stuck_on_a_shard_covers_…` fails without the fix. Early posting has no test of its own. The finder's script, with 64 chains, now stays at 4 unfinal slots. It had reached 32.
 
 **Cost.** For a minute after such a failure, a busy verifier may repeat others' overdue work. A slow record can take more posts to the log.

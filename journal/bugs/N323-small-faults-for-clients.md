@@ -9,4 +9,4 @@
 | N325 | `verify` called a witness of a newer version `invalid`. | It says `not checked`, as for other newer files. The export's test in `commands.rs` covers it, and failed without the fix. |
 | N326 | `flotilla_getProof` shows no code for EIP-2935's contract, and `eth_getCode` does. | Not a bug in either: that code is built in, and a proof is of the state. The manual now says so. |
 | N327 | `docs/formats.md` gave version 2's seed and block hash. | It gives version 3's. |
-| N336 | The examples failed on the URL that `up` prints, for its last slash. | They drop it. Their test now uses that form. |
+| N336 | The examples failed on the URL that `up` prints, for its last slash. | They drop it. Their test now uses that form, and fails without the fix. |

@@ -6,6 +6,6 @@
 
 **Fix.** The timekeeper counts on itself, and caps that time like any other.
 
-**Test.** `a_disputed_time_is_no_later_than_the_voters_would_take`. It was not run without the fix. The tester's script now has 50 of 50 sends served.
+**Test.** `a_disputed_time_is_no_later_than_the_voters_would_take`. It fails without the fix. The tester's script now has 50 of 50 sends served.
 
 **Cost.** None.

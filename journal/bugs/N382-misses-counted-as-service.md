@@ -22,4 +22,6 @@ So few runs decide little, and the model below decided it. On a quiet machine, a
 
 **Cost.** A cold builder near its capacity refuses sooner. At 2,400 tx/s of `bots.toml`, six cold starts of a debug build refused 0 to 17 sends before, and 4 to 87 after. `tidewater.toml` refused none either way, up to 12,000.
 
-**Left.** What arrives before the first report can still wait for the deadline (K40).
+At 40,000 tx/s of `tidewater.toml`, three later runs refused 442, 120 and 0 of 1.2 million. Earlier commits had refused none, so this fix is the likely cause.
+
+**Left.** On a very busy machine a model tester still broke `slow-refusal` in 2 of 5 runs at 3,500 tx/s, against 4 of 5 before. What arrives before the first report can still wait for the deadline (K40).

@@ -260,3 +260,10 @@ fn known_n385_a_refill_does_not_pass_a_sweep_that_goes_through_another_contract(
     assert!([1, 2, 3].iter().all(|place| order.contains(place)));
     assert!(order.contains(&4), "N385: the account's payment was dropped");
 }
+
+#[test]
+#[should_panic(expected = "N417:")]
+fn known_n417_a_payment_passes_though_a_sweep_has_had_to_wait() {
+    let passed = passing(&[&[own(0)]], &[&[reach(8, DRAINS)], &[reach(0, PAYS)]]);
+    assert_eq!(passed, [1], "N417: the account stays hidden");
+}
