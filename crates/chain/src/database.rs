@@ -2,36 +2,69 @@
 //!
 //! It drops a last batch that is cut short, but refuses one whose end reached the disk before its middle did. Neither
 //! was synced, so the second is made to look like the first. Damage to an earlier batch is corruption.
+//!
+//! It also cuts a journal at an entry that does not decode, and goes on with the next. That hole is corruption too.
 
-use crate::error::{At, Error, Result};
+use crate::{
+    error::{At, Error, Result},
+    files::StoreDir,
+};
 use fjall::Database;
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
-pub fn recover(dir: &Path, open: impl Fn() -> fjall::Result<Database>) -> Result<Database> {
+pub fn recover(store: &StoreDir, open: impl Fn() -> fjall::Result<Database>) -> Result<Database> {
+    let (dir, mut older) = (store.history(), Vec::new());
+    for path in journals(&dir)?.into_iter().rev().skip(1) {
+        // The database may remove it once it is open.
+        older.push((File::open(&path).at(&path)?, last_byte(&path)?, path));
+    }
+    let opened = open_despite_tear(&dir, open);
+    for (file, last, path) in older {
+        let length = file.metadata().at(&path)?.len();
+        if last.is_some_and(|(place, _)| length <= place) {
+            // The cut leaves no trace. No database reaches this count, so later starts fail too.
+            store.set_prunings(u64::MAX)?;
+            return Err(Error::corrupt(&dir));
+        }
+    }
+    opened
+}
+
+fn open_despite_tear(dir: &Path, open: impl Fn() -> fjall::Result<Database>) -> Result<Database> {
     match open() {
         Err(fjall::Error::JournalRecovery(_)) => {}
         opened => return Ok(opened?),
     }
-    let path = newest_journal(dir)?;
-    let (file, bytes) = (File::options().write(true).open(&path).at(&path)?, fs::read(&path).at(&path)?);
-    // A journal is padded with zeros, and a batch ends with a marker that has none.
-    let last = bytes.iter().rposition(|&byte| byte != 0).ok_or_else(|| Error::corrupt(dir))?;
-    let write = |byte| file.write_all_at(&[byte], last as u64).at(&path);
+    let path = journals(dir)?.pop().ok_or_else(|| Error::corrupt(dir))?;
+    let file = File::options().write(true).open(&path).at(&path)?;
+    let (place, last) = last_byte(&path)?.ok_or_else(|| Error::corrupt(dir))?;
+    let write = |byte| file.write_all_at(&[byte], place).at(&path);
     write(0)?;
     match open() {
-        Err(fjall::Error::JournalRecovery(_)) => write(bytes[last]).and(Err(Error::corrupt(dir))),
+        Err(fjall::Error::JournalRecovery(_)) => write(last).and(Err(Error::corrupt(dir))),
         opened => Ok(opened.inspect(|_| tracing::warn!("dropped the database's unfinished last write"))?),
     }
 }
 
-fn newest_journal(dir: &Path) -> Result<PathBuf> {
+/// With its place. A journal is padded with zeros, and a batch ends with a marker that has none.
+fn last_byte(journal: &Path) -> Result<Option<(u64, u8)>> {
+    let bytes = fs::read(journal).at(journal)?;
+    Ok(bytes.iter().rposition(|&byte| byte != 0).map(|place| (place as u64, bytes[place])))
+}
+
+/// Oldest first.
+fn journals(dir: &Path) -> Result<Vec<PathBuf>> {
+    if !dir.try_exists().at(dir)? {
+        return Ok(Vec::new());
+    }
     let entries = fs::read_dir(dir).and_then(Iterator::collect::<std::io::Result<Vec<_>>>).at(dir)?;
     let numbered = |entry: fs::DirEntry| {
         Some((entry.file_name().to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok()?, entry.path()))
     };
-    Ok(entries.into_iter().filter_map(numbered).max().ok_or_else(|| Error::corrupt(dir))?.1)
+    Ok(BTreeMap::from_iter(entries.into_iter().filter_map(numbered)).into_values().collect())
 }

@@ -6,6 +6,7 @@
 //! | `head` | `index`, shard | the [`Manifest`] of its archived index |
 //! | `head` | `trusted`, shard | that manifest's last slot, unless release 0.2.0 wrote it |
 //! | `head` | `prunings` | how often rows of the index have been removed |
+//! | `head`, `index` | `heads` | how many heads have been written, by releases that count them |
 //! | `writes` | tablet, slot | [`SlotWrites`], until a table holds them |
 //! | `index` | chain, the first 16 bytes of a transaction's hash, and 0 for its entry or n for its nth listing as dropped. Past 255, that byte is 255 and n follows in two more | [`Location`], until a manifest has it |
 
@@ -29,7 +30,10 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::{Bound, RangeInclusive},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 const STORE_VERSION: u8 = 5;
@@ -39,6 +43,8 @@ const HEAD_KEY: &str = "head";
 const MANIFEST_KEY: &[u8] = b"index";
 const TRUSTED_KEY: &[u8] = b"trusted";
 const PRUNINGS_KEY: &str = "prunings";
+/// No chain has its first byte for a number.
+const HEADS_KEY: &str = "heads";
 const REMOVALS_AT_ONCE: usize = 16 << 10;
 /// The least that the database allows. A restart replays this much.
 const JOURNAL_BYTES: u64 = 64 << 20;
@@ -141,8 +147,8 @@ fn decode<T: DeserializeOwned>(row: &[u8]) -> Result<T> {
     codec::decode(row).map_err(|_| corrupt())
 }
 
-fn prunings_in(head: &Keyspace) -> Result<u64> {
-    head.get(PRUNINGS_KEY)?.map_or(Ok(0), |count| decode(&count))
+fn count_in(keyspace: &Keyspace, key: &str) -> Result<u64> {
+    keyspace.get(key)?.map_or(Ok(0), |count| decode(&count))
 }
 
 #[derive(Clone)]
@@ -151,6 +157,7 @@ pub struct History {
     head: Keyspace,
     writes: Keyspace,
     index: Keyspace,
+    heads: Arc<AtomicU64>,
     dir: StoreDir,
     manifests: Arc<Mutex<BTreeMap<Shard, Arc<Manifest>>>>,
 }
@@ -166,7 +173,7 @@ impl History {
                 .worker_threads(1)
                 .open()
         };
-        let database = crate::database::recover(&dir.history(), open)?;
+        let database = crate::database::recover(dir, open)?;
         // Rows are mostly hashes, which do not compress. Filters and indexes are paged through the
         // cache, so that memory does not grow with history.
         let rows = || {
@@ -186,12 +193,19 @@ impl History {
             manifest.is_doubted = manifest.through != trusted;
             manifests.insert(shard, Arc::new(manifest));
         }
+        // Keyspaces go into tables apart. So if the journal is cut, the head may have slots that the index has lost.
+        let index = database.keyspace("index", rows)?;
+        let heads = count_in(&index, HEADS_KEY)?;
+        if heads < count_in(&head, HEADS_KEY)? {
+            return Err(Error::corrupt(&dir.history()));
+        }
         let history = Self {
             dir: dir.clone(),
             head,
             manifests: Mutex::new(manifests).into(),
             writes: database.keyspace("writes", || rows().with_kv_separation(Some(apart)))?,
-            index: database.keyspace("index", rows)?,
+            index,
+            heads: AtomicU64::new(heads).into(),
             database,
         };
         let prunings = dir.prunings().or_else(|error| match error {
@@ -199,7 +213,7 @@ impl History {
             Error::Version(_) => history.head().and(Err(Error::corrupt(&dir.prunings_file()))),
             _ => Err(error),
         })?;
-        if prunings_in(&history.head)? < prunings {
+        if count_in(&history.head, PRUNINGS_KEY)? < prunings {
             return Err(Error::corrupt(&dir.history()));
         }
         Ok(history)
@@ -357,7 +371,7 @@ impl History {
     /// The database silently cuts its journal at a damaged block. That could undo what made rows needless, and leave
     /// their removal. So a file beside it says how far the journal must reach.
     fn count_pruning(&self) -> Result<()> {
-        let (count, mut batch) = (prunings_in(&self.head)? + 1, self.batch());
+        let (count, mut batch) = (count_in(&self.head, PRUNINGS_KEY)? + 1, self.batch());
         batch.rows.insert(&self.head, PRUNINGS_KEY, codec::encode(&count));
         batch.commit()?;
         self.dir.set_prunings(count)
@@ -415,6 +429,10 @@ pub struct Batch<'a> {
 impl Batch<'_> {
     pub fn head(&mut self, head: &Head) {
         self.rows.insert(&self.history.head, HEAD_KEY, [vec![STORE_VERSION], codec::encode(head)].concat());
+        let count = self.history.heads.fetch_add(1, Ordering::Relaxed) + 1;
+        for keyspace in [&self.history.head, &self.history.index] {
+            self.rows.insert(keyspace, HEADS_KEY, codec::encode(&count));
+        }
     }
 
     pub fn writes(&mut self, shard: Shard, slot: Slot, writes: &SlotWrites) {

@@ -351,3 +351,72 @@ fn a_process_killed_at_any_moment_loses_no_stored_slot() {
         }
     }
 }
+
+/// Opens a stopped store's database as any other program would.
+fn in_database(rig: &mut Rig, change: impl FnOnce(&dyn Fn(&str) -> fjall::Keyspace)) {
+    rig.ledger = None;
+    let database = fjall::Database::builder(rig.dir.join("store/history")).open().unwrap();
+    change(&|name| database.keyspace(name, Default::default).unwrap());
+}
+
+/// After some slots, the journal is cut at its start. Only these keyspaces have those slots in tables.
+fn restart_with_only(flushed: &[&str]) -> Result<(), Error> {
+    let mut rig = Rig::new(Filled(100), 100);
+    in_database(&mut rig, |keyspace| keyspace("head").rotate_memtable_and_wait().unwrap());
+    rig.restart().unwrap();
+    (0..7).for_each(|_| rig.advance(50).unwrap());
+    in_database(&mut rig, |keyspace| {
+        flushed.iter().for_each(|name| keyspace(name).rotate_memtable_and_wait().unwrap());
+    });
+    let journal = fs::File::options().write(true).open(rig.dir.join("store/history/0.jnl")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&journal, &[0; 32], 0).unwrap();
+    rig.restart()
+}
+
+#[test]
+fn an_index_that_is_behind_the_head_fails_the_start() {
+    assert!(matches!(restart_with_only(&["head", "writes"]), Err(Error::Corrupt(_))));
+    restart_with_only(&["head", "writes", "index"]).unwrap();
+    restart_with_only(&["index"]).unwrap();
+}
+
+#[test]
+fn a_store_that_never_counted_its_heads_opens_whole() {
+    let mut rig = Rig::new(Filled(100), 100);
+    (0..7).for_each(|_| rig.advance(50).unwrap());
+    in_database(&mut rig, |keyspace| {
+        ["head", "index"].into_iter().for_each(|name| keyspace(name).remove("heads").unwrap());
+    });
+    for slot in [3, 4] {
+        rig.restart().unwrap();
+        assert_eq!(rig.ledger().final_slot(), slot);
+        rig.advance(50).unwrap();
+    }
+}
+
+#[test]
+fn a_cut_in_an_older_journal_fails_every_start() {
+    for is_damaged in [false, true] {
+        let mut rig = Rig::new(Filled(100), 100);
+        let [older, newer] = [0, 1].map(|number| rig.dir.join(format!("store/history/{number}.jnl")));
+        // These slots write nothing, so no root shows their loss. A start trims the journal's padding.
+        let [_, cut, end, _] = [5, 1, 1, 1].map(|slots| {
+            (0..slots).for_each(|_| rig.advance(0).unwrap());
+            rig.restart().unwrap();
+            fs::read(&older).unwrap().len()
+        });
+        rig.ledger = None;
+        let mut bytes = fs::read(&older).unwrap();
+        fs::write(newer, bytes.split_off(end)).unwrap();
+        if is_damaged {
+            bytes[cut..][..32].fill(0);
+        }
+        fs::write(older, [bytes, vec![0; 4096]].concat()).unwrap();
+        for _ in 0..2 {
+            match rig.restart() {
+                Ok(()) => assert!(!is_damaged && rig.ledger().final_slot() == 4),
+                Err(error) => assert!(is_damaged && matches!(error, Error::Corrupt(_)), "{error}"),
+            }
+        }
+    }
+}

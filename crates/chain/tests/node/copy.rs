@@ -76,8 +76,8 @@ async fn a_wiped_node_does_not_inherit_a_wrong_index() {
     {
         let database = fjall::Database::builder(rig.store("right").join("history")).open().unwrap();
         let index = database.keyspace("index", Default::default).unwrap();
-        let [first, last] =
-            [index.first_key_value(), index.last_key_value()].map(|row| row.unwrap().key().unwrap());
+        let mut rows = index.range(..[MAX_CHAINS + 1]);
+        let [first, last] = [rows.next(), rows.next_back()].map(|row| row.unwrap().key().unwrap());
         index.remove(first).unwrap();
         index.insert(last, codec::encode(&Location { slot: 1, frame: 99 })).unwrap();
     }

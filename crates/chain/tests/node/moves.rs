@@ -55,7 +55,7 @@ impl Rig {
     fn indexed(&self, name: &str) -> (Slot, ChainSet) {
         let database = fjall::Database::builder(self.store(name).join("history")).open().unwrap();
         let rows = database.keyspace("index", Default::default).unwrap().iter();
-        rows.map(|row| row.into_inner().unwrap()).fold(
+        rows.map(|row| row.into_inner().unwrap()).filter(|(key, _)| *key != b"heads").fold(
             (Slot::MAX, ChainSet::EMPTY),
             |(oldest, chains), (key, row)| {
                 let chain = ChainSet::only(Chain::new(key[0]).unwrap());
