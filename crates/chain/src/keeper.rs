@@ -67,10 +67,13 @@ impl Keeper {
             }
             if finest(&duties).into_iter().any(|shard| !stored.is_made_of_tablets(shard)) {
                 match Job::new(self, &stored, &duties).run().await {
-                    Ok(joiner) => return Ok(Change::Join(joiner.into())),
-                    Err(failure) => failure.report("cannot get this node's new shards yet")?,
+                    Ok(Some(joiner)) => return Ok(Change::Join(joiner.into())),
+                    Ok(None) => {}
+                    Err(failure) => {
+                        failure.report("cannot get this node's new shards yet")?;
+                        sleep(RETRY_PAUSE).await;
+                    }
                 }
-                sleep(RETRY_PAUSE).await;
                 self.sweep().await?;
                 continue;
             }
@@ -88,7 +91,7 @@ impl Keeper {
         self.published.borrow().clone().expect("the store is open")
     }
 
-    async fn newer_than(&self, placement: &Placement) {
+    pub async fn newer_than(&self, placement: &Placement) {
         _ = self.placements.clone().wait_for(|newest| newest.version != placement.version).await;
     }
 

@@ -98,7 +98,8 @@ impl<'a> Job<'a> {
     }
 
     /// Gives all the missing shards at one slot. If the node has others, it has that slot or has just had it.
-    pub async fn run(self) -> Result<Ledger, Failure> {
+    /// Gives none if the node's duties change while it waits for final slots.
+    pub async fn run(self) -> Result<Option<Ledger>, Failure> {
         tracing::info!(shards = self.missing.len(), "getting shards");
         let finalized = self.log.status().await?.finalized;
         let mut pieces = Vec::new();
@@ -133,23 +134,25 @@ impl<'a> Job<'a> {
         // Tablets that replace the node's own must first be readable as far back. But finality may be waiting for shards
         // that readers ask for already, so those do not wait for it.
         let replaces = self.missing.iter().any(|shard| shard.is_covered_by(&self.held));
-        let least = joiner.final_slot().saturating_add(if replaces && !self.is_late() {
-            self.settings.read_window
-        } else {
-            0
-        });
-        let mut published = self.keeper.published.clone();
+        let (first, mut published) = (joiner.final_slot(), self.keeper.published.clone());
         while !self.held.is_empty() {
-            let slot = self.keeper.stored().slot;
+            let (slot, placement) = (self.keeper.stored().slot, self.keeper.placements.borrow().clone());
+            let window = if replaces && !self.is_late() { self.settings.read_window } else { 0 };
             if joiner.final_slot() < slot {
                 joiner = catch_up(self.log, joiner, slot).await?;
-            } else if slot < least {
-                _ = published.changed().await;
-            } else {
+            } else if slot >= first.saturating_add(window) {
                 break;
+            } else if window > 0 && placement.duties(&self.keeper.node.spec.name, slot + 1) != self.duties {
+                // Finality may be waiting for the new ones.
+                return Ok(None);
+            } else {
+                tokio::select! {
+                    _ = published.changed() => {}
+                    () = self.keeper.newer_than(&placement) => {}
+                }
             }
         }
-        Ok(joiner)
+        Ok(Some(joiner))
     }
 
     /// Whether readers already ask this node for some of the missing shards.

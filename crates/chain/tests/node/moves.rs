@@ -549,3 +549,23 @@ async fn a_node_that_missed_a_split_takes_the_parts_into_use_with_no_new_final_s
     };
     tokio::time::timeout(PATIENCE, taken).await.expect("it waits for finality");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_split_that_is_called_off_keeps_no_new_shard_waiting_for_finality() {
+    let (all, rig) = (all_shards(), Rig::started(&["whole", "right"], 6).await);
+    let tablets = rig.files("right", "tables").len();
+    let split = [&all[..4], &Vec::from_iter(Shard::all(SPLIT, 7))].concat();
+    rig.place(&[("whole", &split), ("right", &split[3..])], false).await;
+    let change = async {
+        while rig.files("right", "tables").len() == tablets {
+            sleep(Duration::from_millis(10)).await;
+        }
+        rig.place(&[("whole", &all), ("right", &all[2..])], false).await;
+        while rig.holds("right").await != all[2..] {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, change).await.expect("it waits for finality");
+    assert!(!rig.files("right", "tables").iter().any(|name| name.starts_with("2-7-")));
+    rig.expect_witnesses("right", rig.model.newest()).await;
+}
