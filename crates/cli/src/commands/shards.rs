@@ -21,6 +21,8 @@ use tokio::time::{Instant, sleep};
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(250);
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// A sound node is not ready for a moment whenever its shards change. So that counts only once finality has stood this long.
+const STALL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -163,14 +165,17 @@ async fn begin(operator: &Operator, log: &LogClient, placement: Placement) -> Re
 /// Waits until every node has its target, through any failure of the log, and makes that the placement.
 /// Fails if someone else ends the change that has `begun` in another way.
 async fn finish(operator: &Operator, log: &LogClient, begun: Placement) -> Result<Placement> {
-    let mut reported = Instant::now();
+    let (mut reported, mut finality) = (Instant::now(), Finality::new());
     loop {
         let step = async {
             let (placement, finalized) = (log.placement().await?, log.status().await?.finalized);
             if placement.is_settled() || placement.version != begun.version {
                 return Ok(Ok(placement));
             }
-            let awaited = awaited(&placement, &holdings(operator, &placement).await, finalized);
+            finality.observe(finalized);
+            let (holdings, stuck) =
+                tokio::join!(holdings(operator, &placement), finality.stuck(operator, &placement));
+            let awaited = awaited(&placement, &holdings, &stuck, finalized);
             if awaited.is_empty() {
                 place(log, placement.arrived()).await?;
             }
@@ -185,7 +190,10 @@ async fn finish(operator: &Operator, log: &LogClient, begun: Placement) -> Resul
                 return Ok(placement);
             }
             Ok(Err(nodes)) => nodes,
-            Err(LogError::Unavailable) => "the log".into(),
+            Err(LogError::Unavailable) => {
+                finality = Finality::new();
+                "the log".into()
+            }
             Err(error) => return Err(error.into()),
         };
         if !awaited.is_empty() && reported.elapsed() > REPORT_INTERVAL {
@@ -206,10 +214,41 @@ fn gains(holder: &Holder) -> impl Iterator<Item = Shard> {
     holder.target.iter().copied().filter(|shard| !holder.shards.contains(shard))
 }
 
-/// Whether every shard has a copy up. Otherwise nothing becomes final.
-fn is_served(placement: &Placement, holdings: &[Option<Holding>]) -> bool {
+/// The newest final slot that the command has seen.
+struct Finality {
+    slot: Slot,
+    since: Instant,
+}
+
+impl Finality {
+    fn new() -> Self {
+        Self { slot: 0, since: Instant::now() }
+    }
+
+    fn observe(&mut self, slot: Slot) {
+        if slot != self.slot {
+            *self = Self { slot, since: Instant::now() };
+        }
+    }
+
+    /// The holders that say that they are not ready, while finality stands. They answer, but make no witnesses.
+    async fn stuck<'a>(&self, operator: &Operator, placement: &'a Placement) -> Vec<&'a str> {
+        if self.since.elapsed() < STALL {
+            return Vec::new();
+        }
+        let ask = async |holder: &'a Holder| {
+            let health = operator.net.peer(&holder.spec()).call(&Probe, ASK_TIMEOUT).await.ok()?;
+            (!health.ready).then_some(&*holder.name)
+        };
+        join_all(placement.holders.iter().map(ask)).await.into_iter().flatten().collect()
+    }
+}
+
+/// Whether every shard has a copy that is up and not `stuck`. Otherwise nothing becomes final.
+fn is_served(placement: &Placement, holdings: &[Option<Holding>], stuck: &[&str]) -> bool {
     let has_copy = |&shard: &Shard| {
-        let mut nodes = placement.holders.iter().zip(holdings);
+        let mut nodes =
+            placement.holders.iter().zip(holdings).filter(|(holder, _)| !stuck.contains(&&*holder.name));
         nodes
             .any(|(holder, holding)| holder.serves(shard) && holding.as_ref().is_some_and(|it| it.has(shard)))
     };
@@ -217,9 +256,14 @@ fn is_served(placement: &Placement, holdings: &[Option<Holding>]) -> bool {
 }
 
 /// The nodes that cannot yet serve all of their targets, and why.
-fn awaited(placement: &Placement, holdings: &[Option<Holding>], finalized: Slot) -> Vec<String> {
+fn awaited(
+    placement: &Placement,
+    holdings: &[Option<Holding>],
+    stuck: &[&str],
+    finalized: Slot,
+) -> Vec<String> {
     // No read window can fill while nothing becomes final.
-    let is_moving = is_served(placement, holdings);
+    let is_moving = is_served(placement, holdings, stuck);
     let obstacle = |holding: &Option<Holding>, shard: Shard| {
         let Some(holding) = holding else { return Some("does not answer") };
         match holding.shards.iter().find(|(held, _)| *held == shard) {
@@ -246,11 +290,20 @@ async fn wait_for_splits(
     only_if_served: bool,
 ) -> Result<()> {
     let Some(last) = placement.splits.last() else { return Ok(()) };
-    let mut reported = Instant::now();
-    // Chain nodes store a final slot a moment after the log has it.
-    while !log.status().await.is_ok_and(|status| status.finalized > last.through + 1) {
-        if only_if_served && !is_served(placement, &holdings(operator, placement).await) {
-            break;
+    let (mut reported, mut finality) = (Instant::now(), Finality::new());
+    loop {
+        match log.status().await {
+            // Chain nodes store a final slot a moment after the log has it.
+            Ok(status) if status.finalized > last.through + 1 => break,
+            Ok(status) => finality.observe(status.finalized),
+            Err(_) => finality = Finality::new(),
+        }
+        if only_if_served {
+            let (holdings, stuck) =
+                tokio::join!(holdings(operator, placement), finality.stuck(operator, placement));
+            if !is_served(placement, &holdings, &stuck) {
+                break;
+            }
         }
         if reported.elapsed() > REPORT_INTERVAL {
             eprintln!("waiting for the first slots after the split of chain {} to be final", last.chain);
@@ -318,7 +371,7 @@ mod tests {
             holding(vec![(b, 0)]),
             holding(vec![(a, oldest), (b, oldest)]),
         ];
-        !awaited(&placement, &holdings, 200).is_empty()
+        !awaited(&placement, &holdings, &[], 200).is_empty()
     }
 
     #[test]

@@ -64,6 +64,37 @@ fn start(cluster: &Cluster, node: &str) -> Restarted {
     started
 }
 
+fn plan_two_spares(cluster: &Cluster) {
+    let machines = cluster.dir.path().join("more.toml");
+    fs::write(
+        &machines,
+        "[[machine]]\nhost = '127.0.0.1'\ncores = 4\nmemory_gib = 2\nroles = ['chain', 'chain']",
+    )
+    .unwrap();
+    exits(0, cluster.command(&["plan", "--add"]).arg(&machines));
+}
+
+#[test]
+fn a_dead_node_is_replaced_while_the_other_copy_is_cut_off_from_the_log() {
+    let flags = "--chains 1 --slot-ms 200 --chain-nodes 2 --state-slots 128 --fault-injection";
+    let cluster = Cluster::up(&Vec::from_iter(flags.split(' ')));
+    plan_two_spares(&cluster);
+    let _spare = start(&cluster, "chain-2");
+    // The spare copies a later slot than genesis, so its read window is not full.
+    until("there is some history", || (slot(&cluster, "final_slot") > 10).then_some(()));
+    cluster.node("chain-0").kill();
+    let mut replacing =
+        Restarted(cluster.command(&["shards", "replace", "chain-0", "chain-2"]).spawn().unwrap());
+    let has_copy =
+        |line: &str| line.starts_with("chain-2") && line.contains("MiB") && !line.contains(" 0 MiB");
+    until("the spare has a copy", || shards(&cluster, 0, "").lines().any(has_copy).then_some(()));
+    cluster.isolate("chain-1", Duration::from_secs(600));
+
+    assert!(until("the change ends", || replacing.0.try_wait().unwrap()).success());
+    let before = slot(&cluster, "final_slot");
+    until("slots become final", || (slot(&cluster, "final_slot") > before + 5).then_some(()));
+}
+
 #[test]
 fn a_change_goes_by_each_nodes_own_state_slots_and_finish_claims_none_that_it_did_not_see() {
     let cluster =
@@ -84,14 +115,9 @@ fn a_change_goes_by_each_nodes_own_state_slots_and_finish_claims_none_that_it_di
 #[test]
 fn chain_nodes_come_and_go_and_a_chain_splits_under_load_and_kills() {
     let mut cluster = Cluster::up(&["--workload", EVERY_KIND, "--slot-ms", "200", "--chain-nodes", "3"]);
-    let (config, machines) = (cluster.dir.path().join("config.toml"), cluster.dir.path().join("more.toml"));
+    let config = cluster.dir.path().join("config.toml");
     let first_config = fs::read_to_string(&config).unwrap();
-    fs::write(
-        &machines,
-        "[[machine]]\nhost = '127.0.0.1'\ncores = 4\nmemory_gib = 2\nroles = ['chain', 'chain']",
-    )
-    .unwrap();
-    exits(0, cluster.command(&["plan", "--add"]).arg(&machines));
+    plan_two_spares(&cluster);
     assert!(shards(&cluster, 1, "add chain-3").contains("does not answer"));
     let mut load = cluster.command(&["load", EVERY_KIND, "--rate", "100", "--seconds", "40"]);
     let mut load = Restarted(load.stdout(Stdio::null()).spawn().unwrap());
