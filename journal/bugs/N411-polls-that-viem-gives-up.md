@@ -12,4 +12,4 @@
 **Left.** A batch of polls can still pass 10 MiB. A poll can also be held up on its way, or by a pause that begins while it runs. The gateway cannot tell those from a poll that is still awaited (N18).
 
 **Tests.** "a poll stops within a block…" and "a poll that waited on a socket…" in `streams.test.mjs`. Both failed without the fixes.
-The test of polls that overfill a batch now needs ten filters to do so, not three.
+Two tests that fill a batch or a socket with polls now need more filters to do so.

@@ -189,19 +189,24 @@ test("a subscription with no events stays open on a sending gateway", { skip }, 
 
 test("a filter whose reply is cut off between the gateways does not go on without it", { skip }, async (t) => {
   const { emit, filter } = await newLogger();
-  const [filters, { socket, messages }] = [[await filter(1), await filter(1)], await listen(t, 1)];
-  const emitted = await emit(...Array(7).fill(10_000));
-  // The first reply fills the sending gateway's room, so the second stays on its way there.
+  const [filters, { socket, messages }] = [await Promise.all(Array.from({ length: 9 }, () => filter(1))), await listen(t, 1)];
+  const emitted = await emit(10_000, 10_000);
+  // The first replies fill the sending gateway's room, so the last stay on their way there.
   socket.pause();
   filters.forEach((filter, id) => socket.send(JSON.stringify(call("eth_getFilterChanges", [filter], id))));
   await sleep(2_000);
   await paused("gateway-0", () => sleep(8_000));
   socket.resume();
-  await eventually(async () => messages.length === 2 && (await ask(urlAt(1, 1), "eth_syncing")).result === false);
+  await eventually(async () => messages.length === filters.length && (await ask(urlAt(1, 1), "eth_syncing")).result === false);
   for (const { id, result = [] } of messages) {
-    const next = await ask(urlAt(1, 1), "eth_getFilterChanges", filters[id]);
-    if (next.result) assert.equal(result.length + next.result.length, emitted.length);
-    else assert.equal(next.error?.message, "filter not found");
+    let seen = result.length;
+    const { error } = await eventually(async () => {
+      const next = await ask(urlAt(1, 1), "eth_getFilterChanges", filters[id]);
+      seen += next.result?.length ?? 0;
+      return next.result?.length || next.error?.message.includes("stood still") ? undefined : next;
+    });
+    if (error) assert.equal(error.message, "filter not found");
+    else assert.equal(seen, emitted.length);
   }
 });
 
