@@ -304,3 +304,6 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N413: a revoked transaction's receipt was `null` at once](N413-null-before-the-redo.md)
 - [N417: in a redo, one sweep of a delegated account shuts out all payments to it (open)](N417-sweep-shuts-out-payments.md)
 - [N418: `--alloc` dropped a genesis file's `chainAlloc`](N288-trailing-json.md)
+- [N390: a bad block in a chain node's journal still lost its index in silence](N390-cut-journal-loses-index.md)
+- [N391: a cancelled split kept its nodes from taking new shards](N391-cancelled-split-blocks-repair.md)
+- [N392: `shards replace` waited for finality beside a copy that was cut off from the log](N392-replace-beside-stuck-copy.md)
