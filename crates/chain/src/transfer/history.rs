@@ -1,4 +1,4 @@
-//! Rebuilds the recent blocks, index and witnesses of some shards, from their chains' checked blocks.
+//! Rebuilds the recent blocks, headers, index and witnesses of some shards, from their chains' checked blocks.
 //!
 //! A shard stores only some of its chain's blocks, but indexes transactions from all of them. So it reads all.
 
@@ -12,6 +12,7 @@ use crate::{
     history::History,
     in_thread,
     ledger::{block, check_root},
+    records,
     window::Window,
     witnesses,
 };
@@ -66,8 +67,7 @@ pub async fn copy(
         failed: Mutex::default(),
     };
     // A node that has other shards leaves these blocks to the log, since its files for them are written.
-    let mut kept =
-        job.held.is_empty().then(|| blocks::open(&job.dir, job.settings.block_bytes, 0)).transpose()?;
+    let mut kept = job.held.is_empty().then(|| Windows::emptied(job)).transpose()?;
     let mut blocks =
         stream::iter(slots.start + 1..=slots.end).map(|slot| fetcher.of(slot)).buffered(SLOTS_AT_ONCE);
     let mut first_witnessed = (slots.end + 1).saturating_sub(MAX_WITNESS_SLOTS as u64);
@@ -77,8 +77,9 @@ pub async fn copy(
     };
     while let Some((header, roots, parts)) = blocks.next().await {
         let (slot, record) = (header.slot(), header.hash());
-        let (database, indexed) = (job.history.clone(), shards.to_vec());
-        let store = move || Ok((store_blocks(&database, kept.as_mut(), &indexed, slot, &parts)?, kept));
+        let (database, indexed, verified) = (job.history.clone(), shards.to_vec(), roots.clone());
+        let store =
+            move || Ok((store_slot(&database, kept.as_mut(), &indexed, &header, &verified, &parts)?, kept));
         let accesses;
         (accesses, kept) = in_thread(store).await?;
         let before = parent_roots.replace(roots.clone());
@@ -109,13 +110,28 @@ pub async fn copy(
     Ok(())
 }
 
-fn store_blocks(
+/// Blocks make a record whole again only with its header, so the two are stored together.
+struct Windows {
+    blocks: Window,
+    records: Window,
+}
+
+impl Windows {
+    fn emptied(job: &Job<'_>) -> crate::error::Result<Self> {
+        let bytes = job.settings.block_bytes;
+        Ok(Self { blocks: blocks::open(&job.dir, bytes, 0)?, records: records::open(&job.dir, bytes, 0)? })
+    }
+}
+
+fn store_slot(
     database: &History,
-    window: Option<&mut Window>,
+    windows: Option<&mut Windows>,
     shards: &[Shard],
-    slot: Slot,
+    header: &RecordHeader,
+    roots: &[ChainRoots],
     parts: &[Vec<EncodedPart>],
 ) -> crate::error::Result<BTreeMap<Chain, Arc<Accesses>>> {
+    let slot = header.slot();
     let (mut batch, mut touched, mut all_stored) = (database.batch(), BTreeMap::new(), Vec::new());
     for (shards, parts) in shards.chunk_by(|a, b| a.chain == b.chain).zip(parts) {
         let (chain, block::Taken { accesses, stored, rows }) =
@@ -124,9 +140,11 @@ fn store_blocks(
         all_stored.extend(stored.map(|block| (chain, block)));
         touched.insert(chain, accesses.into());
     }
-    if let Some(window) = window {
-        blocks::write(window, slot, &all_stored)?;
-        window.keep(slot)?;
+    if let Some(Windows { blocks, records }) = windows {
+        blocks::write(blocks, slot, &all_stored)?;
+        records::write(records, header, Some(roots))?;
+        blocks.keep(slot)?;
+        records.keep(slot)?;
     }
     batch.commit().map(|()| touched)
 }

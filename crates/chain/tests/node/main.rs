@@ -1,6 +1,7 @@
 //! Chain nodes on a real log. The test plays the builder, the verifiers and the clients.
 
 mod copy;
+mod headers;
 mod large;
 mod moves;
 #[path = "../support/mod.rs"]
