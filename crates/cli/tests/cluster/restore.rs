@@ -16,12 +16,13 @@ use flotilla_load::{
 use flotilla_log::testing::S3Server;
 use flotilla_protocol::Chain;
 use rustix::{
-    fs::{CWD, FileType, Mode, mknodat},
+    fs::{CWD, FileType, Mode, inotify, mknodat},
     process::{Pid, Signal, kill_process},
 };
 use serde_json::{Value, json};
 use std::{
     fs,
+    mem::MaybeUninit,
     path::{Path, PathBuf},
     process::Command,
     thread::sleep,
@@ -493,8 +494,7 @@ fn intact_logs_are_left_alone_just_after_a_reorg() {
 
 /// Has stopped, with a snapshot that makes the first records unneeded.
 fn with_a_snapshot() -> Network {
-    let mut network =
-        Network { cluster: Cluster::up(&["--chains", "1", "--slot-ms", "100"]), told: Vec::new() };
+    let mut network = Network::brisk();
     let payment = Unsigned::transfer(Chain::new(1).unwrap(), Address::repeat_byte(7), 1);
     let payment = payment.sign(dev_accounts()[0], 0, &mut Signer::new(0));
     // Slots this short can outrun the verifiers on a busy machine.
@@ -502,13 +502,7 @@ fn with_a_snapshot() -> Network {
     until("the index has a row to come", || {
         gateway.call::<Value>(Some(payment.home), "eth_sendRawTransactionSync", json!([payment.raw])).ok()
     });
-    let taken = until("there is a snapshot", || {
-        let mut names = fs::read_dir(network.path("archive"))
-            .ok()?
-            .flatten()
-            .find_map(|folder| fs::read_dir(folder.path().join("shards/snapshots/1-0-0")).ok())?;
-        Some(flotilla_chain::snapshot_slots(names.next()?.ok()?.file_name().to_str()?)?.0)
-    });
+    let taken = network.first_snapshot();
     until("its slot is archived", || {
         (network.cluster.status()["archived_slot"].as_u64()? >= taken).then_some(())
     });
@@ -527,6 +521,40 @@ fn old_records_that_cannot_be_read_or_replaced_do_not_stop_a_restore() {
     let printed = network.restore(0, &[]);
     assert!(printed.contains("cannot mend the archived record of slot 5"), "{printed}");
     assert!(printed.contains("restored to slot") && !printed.contains("LOST"), "{printed}");
+}
+
+#[test]
+fn the_oldest_records_may_be_out_of_reach_though_a_branch_begins_among_them() {
+    let (mut network, _) = restored_to_slot_4(|_| 10);
+    network.run_past(network.first_snapshot());
+    network.lose_voters();
+    for slot in 1..20 {
+        fs::remove_file(network.record(slot)).unwrap();
+        mknodat(CWD, network.record(slot), FileType::Socket, Mode::RUSR, 0).unwrap();
+    }
+    let printed = network.restore(0, &[]);
+    assert!(printed.contains("restored to slot") && !printed.contains("LOST"), "{printed}");
+}
+
+#[test]
+fn a_run_of_damaged_records_is_not_read_again_for_each_of_them() {
+    let mut network = Network::brisk();
+    network.run_past(60);
+    network.lose_voters();
+    let whole = network.records(1..=60);
+    whole.iter().for_each(|(path, _)| fs::write(path, []).unwrap());
+    let watcher = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+    // Closes are watched too, so that opens in a row do not count as one.
+    let events = inotify::WatchFlags::OPEN | inotify::WatchFlags::CLOSE_NOWRITE;
+    inotify::add_watch(&watcher, network.record(60), events).unwrap();
+    network.restore(0, &[]);
+    let mut buffer = [MaybeUninit::uninit(); 4096];
+    let mut events = inotify::Reader::new(&watcher, &mut buffer);
+    let is_open =
+        std::iter::from_fn(|| Some(events.next().ok()?.events().contains(inotify::ReadFlags::OPEN)));
+    let reads = is_open.filter(|is_open| *is_open).count();
+    assert!((1..15).contains(&reads), "the last damaged record was read {reads} times");
+    assert_eq!(changed(&whole), 0);
 }
 
 #[test]
@@ -984,42 +1012,154 @@ fn slots_that_a_reorg_dropped_stay_dropped_though_a_disk_missed_it() {
     network.cluster.gateway(0).reaches("final", &rival);
 }
 
-#[test]
-fn records_that_were_given_up_are_not_kept_before_a_long_gap() {
-    let mut network =
-        Network { cluster: Cluster::up(&["--chains", "1", "--slot-ms", "100"]), told: Vec::new() };
-    let stop_after = |network: &mut Network, slot: u64| {
+/// The paths and contents of archived records.
+type Records = Vec<(PathBuf, Vec<u8>)>;
+
+impl Network {
+    fn brisk() -> Self {
+        Self { cluster: Cluster::up(&["--chains", "1", "--slot-ms", "100"]), told: Vec::new() }
+    }
+
+    fn await_final(&self, slot: u64) {
         for slot in (0..slot).step_by(20).chain([slot]) {
-            until("it is final", || (network.cluster.status()["final_slot"].as_u64()? > slot).then_some(()));
+            until("it is final", || (self.cluster.status()["final_slot"].as_u64()? > slot).then_some(()));
         }
-        let later = network.cluster.status()["sealed_slot"].as_u64().unwrap() + 2;
-        let later = network.path(&format!("data/chain-0/store/blocks/{later}"));
+    }
+
+    /// Waits for it, and gives its slot.
+    fn first_snapshot(&self) -> u64 {
+        self.await_final(256);
+        until("there is a snapshot", || {
+            let mut names = fs::read_dir(self.path("archive"))
+                .ok()?
+                .flatten()
+                .find_map(|folder| fs::read_dir(folder.path().join("shards/snapshots/1-0-0")).ok())?;
+            Some(flotilla_chain::snapshot_slots(names.next()?.ok()?.file_name().to_str()?)?.0)
+        })
+    }
+
+    /// Stops once this slot is final, and gives the last that is archived.
+    fn run_past(&mut self, slot: u64) -> u64 {
+        self.await_final(slot);
+        let later = self.cluster.status()["sealed_slot"].as_u64().unwrap() + 2;
+        let later = self.path(&format!("data/chain-0/store/blocks/{later}"));
         until("a chain node has heard so", || later.exists().then_some(()));
-        network.stop_once_archived();
-        (1..).take_while(|&slot| network.record(slot).exists()).last().unwrap()
-    };
-    let given_up = stop_after(&mut network, 10);
-    let old = network.path("old");
-    fs::rename(network.path("data"), &old).unwrap();
-    let records = Vec::from_iter((5..=given_up).map(|slot| (slot, fs::read(network.record(slot)).unwrap())));
+        self.stop_once_archived();
+        (1..).take_while(|&slot| self.record(slot).exists()).last().unwrap()
+    }
+
+    fn records(&self, slots: impl Iterator<Item = u64>) -> Records {
+        slots.map(|slot| (self.record(slot), fs::read(self.record(slot)).unwrap())).collect()
+    }
+
+    /// Runs `restore` on the voters' disks in `old`.
+    fn restore_from_old_voters(&self) {
+        for voter in VOTERS {
+            let mut early = self.cluster.command(&["restore", "--name", voter]);
+            early.arg("--data-dir").arg(self.path("old").join(voter)).output().unwrap();
+        }
+    }
+
+    fn remove_everywhere(&self, slots: impl Iterator<Item = u64>) {
+        for slot in slots {
+            fs::remove_file(self.record(slot)).unwrap();
+            for node in fs::read_dir(self.path("data")).unwrap().flatten() {
+                fs::remove_file(node.path().join(format!("store/records/{slot}"))).ok();
+            }
+        }
+    }
+}
+
+fn put_back(records: &[(PathBuf, Vec<u8>)]) {
+    records.iter().for_each(|(path, record)| fs::write(path, record).unwrap());
+}
+
+fn changed(records: &Records) -> usize {
+    records.iter().filter(|(path, record)| fs::read(path).ok().as_ref() != Some(record)).count()
+}
+
+/// Is running, after a restore that gave up the records that this gives. Their disks are in `old`.
+fn restored_to_slot_4(given_up_past: fn(&Network) -> u64) -> (Network, Records) {
+    let mut network = Network::brisk();
+    let last = network.run_past(given_up_past(&network));
+    fs::rename(network.path("data"), network.path("old")).unwrap();
+    let given_up = network.records(5..=last);
     network.unarchive_from(5);
     network.restore(0, &[]);
     network.cluster.resume(&[]);
-    let gap = 5..=given_up + 260;
-    stop_after(&mut network, gap.end() + 5);
+    (network, given_up)
+}
+
+#[test]
+fn a_long_gap_is_filled_only_with_the_records_that_lead_to_its_end() {
+    let (mut network, given_up) = restored_to_slot_4(|_| 10);
+    let gap = 5..=given_up.len() as u64 + 265;
+    let last = network.run_past(gap.end() + 5);
     network.lose_voters();
-    for slot in gap {
-        fs::remove_file(network.record(slot)).unwrap();
-        for node in fs::read_dir(network.path("data")).unwrap().flatten() {
-            fs::remove_file(node.path().join(format!("store/records/{slot}"))).ok();
-        }
-    }
+    let whole = network.records(1..=last);
+    gap.clone().for_each(|slot| fs::write(network.record(slot), []).unwrap());
+    network.restore_from_old_voters();
+    assert_eq!(changed(&given_up), given_up.len(), "records of the other history were written");
+    assert!(!network.restore(0, &[]).contains("LOST"));
+    assert_eq!(changed(&whole), 0);
+
+    // The archive got them some other way, and they are before the snapshot.
+    put_back(&given_up);
+    assert!(network.restore(1, &[]).contains("a later restore gave up"));
+    network.restore(0, &["--force"]);
+    assert_eq!(changed(&whole), 0);
+}
+
+#[test]
+fn records_that_nothing_links_to_the_end_of_a_gap_are_kept_if_that_end_is_given_up() {
+    let (mut network, _) = restored_to_slot_4(|_| 10);
+    // The new branch begins in the gap, and no state belongs to the record after it.
+    let last = network.run_past(275);
+    let whole = network.records(1..=4);
+    network.lose_voters();
+    network.remove_everywhere((5..=last).filter(|slot| *slot != 270));
+    whole.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    let printed = network.restore(0, &["--force"]);
+    assert!(printed.contains("restored to slot 4,"), "{printed}");
+    assert_eq!(changed(&whole), 0);
+}
+
+/// Has no disks, and an archive in which the records of a longer history that was given up follow those up to this slot.
+fn with_a_merged_archive() -> (Network, u64) {
+    let (mut network, given_up) = restored_to_slot_4(Network::first_snapshot);
+    let last = network.run_past(10);
+    put_back(&given_up[last as usize - 4..]);
+    fs::remove_dir_all(network.path("data")).unwrap();
+    (network, last)
+}
+
+#[test]
+fn a_snapshot_does_not_bring_back_a_history_that_was_given_up() {
+    let (network, last) = with_a_merged_archive();
+    assert!(network.restore(1, &[]).contains("a later restore gave up"));
+    let printed = network.restore(0, &["--force"]);
+    assert!(printed.contains(&format!("restored to slot {last},")), "{printed}");
+}
+
+#[test]
+#[should_panic(expected = "N403:")]
+fn known_n403_a_restore_that_left_no_note_outlives_a_given_up_snapshot() {
+    let (network, last) = with_a_merged_archive();
+    fs::remove_dir_all(network.folder().join("salvage")).unwrap();
+    let printed = network.restore(0, &["--force"]);
+    assert!(printed.contains(&format!("restored to slot {last},")), "N403: {printed}");
+}
+
+#[test]
+fn records_that_were_given_up_are_not_kept_before_a_long_gap() {
+    let (mut network, given_up) = restored_to_slot_4(|_| 10);
+    let gap = 5..=given_up.len() as u64 + 264;
+    network.run_past(gap.end() + 5);
+    network.lose_voters();
+    network.remove_everywhere(gap);
     // What runs on the first history's machines would leave.
-    records.iter().for_each(|(slot, record)| fs::write(network.record(*slot), record).unwrap());
-    for voter in VOTERS {
-        let mut early = network.cluster.command(&["restore", "--name", voter]);
-        early.arg("--data-dir").arg(old.join(voter)).output().unwrap();
-    }
+    put_back(&given_up);
+    network.restore_from_old_voters();
     let printed = network.restore(0, &["--force"]);
     assert!(!network.record(5).exists() && printed.contains("LOST: the records up to slot"), "{printed}");
 }

@@ -58,6 +58,7 @@ impl History {
             };
             let Some(Bases { oldest_needed, is_complete }) = bases else {
                 limit = run.start() - 1;
+                pool.end_at(limit).await?;
                 continue;
             };
             match survey(pool, oldest_needed..=*run.end()).await? {
@@ -103,7 +104,9 @@ impl History {
         let now = Vec::from_iter(chains.iter().map(|chain| cluster.shard_bits(chain)));
         // A slot that cannot be read counts as one of the oldest, since every recent one has been checked.
         let bits_in = async |slot| {
-            let roots = pool.header(slot).await?.and_then(|info| info.roots);
+            let header = pool.header(slot).await;
+            let header = if slot < self.checked_from { header.unwrap_or(None) } else { header? };
+            let roots = header.and_then(|info| info.roots);
             let bits = |roots: &ChainRoots| roots.shards.len().max(1).ilog2() as u8;
             anyhow::Ok(roots.map(|roots| Vec::from_iter(roots.iter().map(bits))))
         };

@@ -17,6 +17,12 @@ pub fn may_supersede(last: &SlotEnv, other: &SlotEnv) -> bool {
     last.branch > other.branch && hashes(last, other).0.is_zero()
 }
 
+/// Whether `last` shows that `other` is one of its ancestors.
+pub fn descends(last: &SlotEnv, other: &SlotEnv) -> bool {
+    let (ancestor, own) = hashes(last, other);
+    ancestor == own
+}
+
 /// The hash of a block in `other`'s slot, as `last` has it (zero if it does not) and as `other` does.
 fn hashes(last: &SlotEnv, other: &SlotEnv) -> (B256, B256) {
     let chain = Chain::new(1).expect("every network has a first chain");
@@ -36,6 +42,15 @@ mod tests {
         };
         let headers = std::iter::successors(Some(RecordHeader::genesis(&Params::default())), next);
         headers.take(10).map(|header| header.env).collect()
+    }
+
+    #[test]
+    #[should_panic(expected = "N404:")]
+    fn known_n404_the_second_restore_by_0_2_0_is_the_later_history() {
+        // That release took a restore's branch from its slot, and the second restore is from an older backup.
+        let (first, mut second) = (history(6, 5 << 24), history(3, 2 << 24));
+        second[9].timestamp = first[9].timestamp + 3_600;
+        assert!(!supersedes(&first[6], &second[9]), "N404: the higher branch is taken for the later");
     }
 
     #[test]

@@ -93,8 +93,10 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
         }
     }
     if let (Some(first), Some(last)) = (pool.given_up.first(), pool.given_up.last()) {
-        let what =
-            format!("the archive's slots {first} to {last} are of a history that a later restore gave up");
+        let what = format!(
+            "{} of the archive's slots {first} to {last} are of a history that a later restore gave up, or lead only to it",
+            pool.given_up.len()
+        );
         // The stand-in for an archive has only what disks gave it, and each of those needs `--force` itself.
         ensure!(force || cluster.archive.is_none(), "nothing was changed: {what}. --force sets them aside");
         pool.leave_branches().await?;
@@ -104,6 +106,12 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
         }
     }
     let history = History::find(&cluster, &mut pool).await.context("no node's data was changed")?;
+    if let Some(slot) = pool.find_given_up().await.context("no node's data was changed")?.last() {
+        bail!(
+            "no node's data was changed: the records that were just gathered show that the archive's slot {slot} is of a \
+             history that was given up. Run this again"
+        );
+    }
     let mut misfits = Vec::new();
     for claim in disks.iter().filter_map(Disk::claim) {
         misfits.extend((!history.has(&archive, &claim).await?).then_some(claim));
@@ -136,6 +144,7 @@ pub async fn run(Args { dir, name, data_dir, replace_log, force }: Args) -> Resu
     losses.iter().for_each(|loss| println!("LOST: {loss}"));
 
     notice.replace(&archive, None).await?;
+    pool.leave_fork(sealed).await?;
     pool.forgo_claims_after(&history.newest.header.env).await?;
     for &slot in pool.archived.iter().filter(|&&slot| slot > history.last() || Some(slot) <= unlinked) {
         archive.set_aside(slot).await?;
