@@ -307,3 +307,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N390: a bad block in a chain node's journal still lost its index in silence](N390-cut-journal-loses-index.md)
 - [N391: a cancelled split kept its nodes from taking new shards](N391-cancelled-split-blocks-repair.md)
 - [N392: `shards replace` waited for finality beside a copy that was cut off from the log](N392-replace-beside-stuck-copy.md)
+- [N400: `restore` filled a long gap from a history that was given up](N400-given-up-records-in-a-long-gap.md)
+- [N401: mending a run of damaged records took a quadratic number of requests](N401-mending-was-quadratic.md)
+- [N402: an old record that could not be read still stopped `restore`](N402-unreadable-old-record.md)
+- [N403: `restore` went back to a given-up history that had a snapshot (fixed in part)](N403-given-up-snapshot.md)
+- [N404: after two restores by 0.2.0, the given-up history can be taken for the live one (open)](N404-two-restores-by-0-2-0.md)
+- [N405: a replaced chain node copied blocks without their headers](N405-copied-blocks-lack-headers.md)
