@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -52,11 +52,15 @@ if (!skip) {
     for (const node of ["chain-0", "chain-1"]) t.after(await restart(node));
     for (let slot = 20n; slot <= 300n; slot += 20n) await reached("finalized", slot);
     // These push the earlier blocks out of the chain nodes, and out of the log's segments of 64 MiB.
-    for (let nonce = 0; nonce < 1_300; ) {
+    const segments = () => [0, 1, 2].map((node) => readdirSync(`${process.env.FLOTILLA_DIR}/data/log-${node}/log`).filter((name) => name.startsWith("bodies-")));
+    const first = segments();
+    for (let nonce = 0; nonce < 1_300 || segments().some((names, node) => names.join() === first[node].join()); ) {
+      assert.ok(nonce < 5_000, "a log node takes no bodies");
       const signed = await Promise.all(Array.from({ length: 10 }, () => sign(nonce++, { gas: 5_200_000n, data: toHex(randomBytes(125_000)) })));
       await Promise.all(signed.map((raw) => eventually(async () => (await ask(httpUrl(1), "eth_sendRawTransactionSync", raw)).result)));
     }
     await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 60n);
+    await eventually(async () => segments().every((names, node) => !names.some((name) => first[node].includes(name))));
     delayMs = 200;
     const { result, error } = await ask(httpUrl(2), "eth_getLogs", { fromBlock: "0x1", toBlock: toHex(300) });
     assert.ok(result || error?.code === -32002, error?.message);
