@@ -7,22 +7,12 @@ A voter could also form one just after another's clearing had reached it.
 
 **Fix.** A voter drops its requirement once a leader has answered it, since that leader serves already. It forms none once its doubt is cleared.
 
-**Test.** `a_later_leader_does_not_reorg_for_a_vouch_that_the_first_did_not_need`. Three earlier versions passed without the fix, because the voter that needs no branch must clear the doubt seconds after the vouch.
+**Left.** A voter that is elected before any leader has answered it still reorgs. With its questions lost, 5 of 40 simulated seeds did so: `known_n194_…` is expected to fail.
 
-## A voter that no leader has answered
+**Failed attempt.** A voter also dropped the requirement when a leader of a later term than its own sent it a client's entry. None of 400 seeds then reorged, unless the voter was cut off for that leader's whole term.
+It was undone. A model tester saw by reading that a paused leader from before the vouch can have such a term, so a needed branch could be skipped. That would give two blocks one hash, which is worse than a reorg.
 
-It still reorged when it was elected: with its questions lost, in 5 of 40 simulated seeds.
-
-**Fix.** It also drops the requirement when a leader sends it a client's entry of that leader's own term, if that term began after the requirement. A leader takes no such entry before it has begun its branch.
-
-**Tests.** `nor_does_a_later_leader_whose_questions_the_first_never_answered`, which failed without the fix, and `only_a_leader_from_after_the_vouch_settles_its_branch`. **Cost.** None.
-
-**Left.** A voter that is cut off for all of the first leader's term keeps the requirement, and a voter that restarts takes it over. One that then leads, before another has served it, reorgs. 18 of 200 seeds did so (`known_n194_…`). The receipts are redone.
-
-**Rejected,** on paper. Each could skip a branch that is needed, and so give two blocks one hash:
-
-- Counting any entry of a later term in the voter's own log. After a wrong vouch, that may be one of the lost entries, of which only some came back.
-- Counting a new leader's blank entry, or its `Reopen`. That leader may die before its branch is committed.
-- Taking the word of any voter that needs no branch. The voter that it heard may be away again by the election.
-
+**Rejected** on paper, for the same risk: counting any later entry in the voter's own log, a new leader's blank entry or its `Reopen`, or the word of any voter that needs no branch.
 A sure fix has the first leader record in the ledger which doubts it has settled, which changes a stored format.
+
+**Test.** `a_later_leader_does_not_reorg_for_a_vouch_that_the_first_did_not_need`. Three earlier versions passed without the fix, because the voter that needs no branch must clear the doubt seconds after the vouch.

@@ -263,8 +263,7 @@ impl<'a> Guard<'a> {
                     // Another voter's clearing may have come meanwhile, and a leader may serve already.
                     if self.is_in_doubt() && !reach.is_new && (has_passed_over || is_emptied && is_vouched) {
                         let newest = doubts.iter().max_by_key(|doubt| doubt.branch_after(0));
-                        let least = newest.map_or(0, |doubt| doubt.branch_after(reach.branch));
-                        trust.require_branch(least, self.voter.wal.term());
+                        trust.require_branch(newest.map_or(0, |doubt| doubt.branch_after(reach.branch)));
                     }
                     trust.clear(doubts);
                 } else if has_listened && !missing.is_empty() {

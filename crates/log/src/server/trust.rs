@@ -62,8 +62,6 @@ pub(super) struct Belief {
     pub heard_for: BTreeMap<String, (Slot, RecordHash)>,
     /// The log must reach this branch before it serves, since a vouch may have given up entries.
     pub least_branch: Branch,
-    /// This voter's term when it last raised that. A leader of no later term may be from before the vouch.
-    required_in: u64,
     waits_for: Option<String>,
     /// What the log is known to have lost. It stays until the voter stops.
     loss: Option<String>,
@@ -125,21 +123,8 @@ impl Trust {
     }
 
     /// Comes before the clearing that calls for it.
-    pub fn require_branch(&self, least: Branch, term: u64) {
-        self.change(|belief| {
-            if least > belief.least_branch {
-                (belief.least_branch, belief.required_in) = (least, term);
-            }
-        });
-    }
-
-    /// The leader of this term has served a client. If it was elected since the vouch, it has settled the branch.
-    pub fn note_service(&self, term: u64) {
-        self.change(|belief| {
-            if belief.open.is_empty() && term > belief.required_in {
-                belief.least_branch = 0;
-            }
-        });
+    pub fn require_branch(&self, least: Branch) {
+        self.change(|belief| belief.least_branch = belief.least_branch.max(least));
     }
 
     /// Drops the requirement, unless it has changed meanwhile.
@@ -204,15 +189,5 @@ mod tests {
         trust.raise(old);
         assert!(trust.get().is_sure(), "a late message reopened it");
         assert!(!trust.get().vouched, "the operator's word would count for the next start");
-    }
-
-    #[test]
-    fn only_a_leader_from_after_the_vouch_settles_its_branch() {
-        let trust = Trust::default();
-        trust.require_branch(100, 7);
-        trust.note_service(7);
-        assert_eq!(trust.get().least_branch, 100);
-        trust.note_service(8);
-        assert_eq!(trust.get().least_branch, 0);
     }
 }

@@ -9,7 +9,7 @@ use super::{
     handover::GetSeekers,
     rejoin::{Boot, GetEntries, GetStanding},
 };
-use crate::{LogClient, disk::Hangs, ledger::Command, server::Voter};
+use crate::{LogClient, disk::Hangs, server::Voter};
 use bytes::Bytes;
 use flotilla_net::{Caller, Peer, Router};
 use flotilla_protocol::{request, rpc::Request};
@@ -19,7 +19,7 @@ use futures::{
     stream::{self, BoxStream, FusedStream},
 };
 use openraft::{
-    EmptyNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2,
+    EmptyNode, RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::{RPCOption, stream_append_sequential},
     raft::{
@@ -62,15 +62,10 @@ request!(Transfer, "raft.transfer", Option<TransferLeaderResponse<Types>>);
 /// Answers other voters, and nobody else.
 pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     let router = route(router, voter, |voter, raft, Append(request)| async move {
-        let (vote, has_served) = (request.vote, has_served(&request));
-        let answer = match voter.rejoin.admit(vote, raft.append_entries(request)).await {
+        Some(match voter.rejoin.admit(request.vote, raft.append_entries(request)).await {
             Ok(result) => result.ok()?.map_err(Into::into),
             Err(later) => Err(StreamAppendError::HigherVote(later)),
-        };
-        if has_served && answer.is_ok() {
-            voter.trust.note_service(vote.leader_id.term);
-        }
-        Some(answer)
+        })
     });
     let router = route(router, voter, |voter, raft, Canvass { request, binding }| async move {
         let response = match binding {
@@ -104,17 +99,6 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
     router.route_if(is_peer(&voter), move |_, request: GetStanding| {
         let voter = voter.clone();
         async move { voter.rejoin.answer(request).await }
-    })
-}
-
-/// Whether the sender took one of these entries from a client, which a leader does only once it has begun its branch.
-fn has_served(request: &AppendEntriesRequest<Types>) -> bool {
-    let mut own = request.entries.iter().filter(|entry| entry.log_id.leader_id == request.vote.leader_id);
-    own.any(|entry| match &entry.payload {
-        EntryPayload::Normal(proposal) => {
-            !matches!(proposal.command, Command::Branch { .. } | Command::Reopen(_))
-        }
-        _ => false,
     })
 }
 

@@ -124,7 +124,7 @@ impl Rejoin {
             loop {
                 _ = self.trust.watch().wait_for(|belief| !belief.open.is_empty()).await;
                 if let Ok(standing) = peer.call(&GetStanding::default(), ASK_TIMEOUT).await {
-                    self.trust.require_branch(standing.least_branch, self.wal.term());
+                    self.trust.require_branch(standing.least_branch);
                     self.trust.clear(&standing.cleared);
                 }
                 sleep(4 * RETRY_PAUSE).await;
@@ -181,10 +181,10 @@ impl Rejoin {
         if logs.map(|last| last.leader_id.term / RESTORE_STRIDE).collect::<BTreeSet<_>>().len() > 1 {
             return Err(Error::MixedRestores);
         }
-        let leader_id = answers.values().map(|peer| peer.vote.leader_id).fold(own.leader_id, Ord::max);
-        answers.values().for_each(|peer| self.trust.require_branch(peer.least_branch, leader_id.term));
+        answers.values().for_each(|peer| self.trust.require_branch(peer.least_branch));
         self.doubt_unless_sure(&answers).await;
         *self.floor.lock() = self.floor_of(&answers);
+        let leader_id = answers.values().map(|peer| peer.vote.leader_id).fold(own.leader_id, Ord::max);
         // A leader must be elected again: it may have forgotten entries that it sent in its term.
         if leader_id > own.leader_id || leader_id.node_id == self.id {
             self.wal.clone().save_vote(&Vote { leader_id, committed: false }).await?;

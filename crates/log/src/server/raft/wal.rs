@@ -136,10 +136,6 @@ impl Wal {
         (state.vote, state.last().max(state.snapshot.0.last_log_id))
     }
 
-    pub fn term(&self) -> u64 {
-        self.state.lock().vote.leader_id.term
-    }
-
     /// How long the last change took to become durable.
     pub(super) fn lag(&self) -> Duration {
         *self.lag.lock()
