@@ -23,3 +23,6 @@ An upload that was given up goes on, and the next try finds its object.
 
 **Left.** `restore` still waits up to an hour for one large *write* (`known_n216_…`), and for a mount that hangs. It can be interrupted and run again.
 A second try was not added: S3 may refuse it as a conflict while the first is open, which counts as "the object exists", and `set_aside` would then delete the only copy.
+
+**N423.** A model tester of the fix found that a read which fell silent after 180 s was not made again, for the library's default limit on retries. That limit is now the read's own.
+Only the tester's script shows it, since it takes over four minutes.

@@ -12,3 +12,4 @@
 The table of refusals in `alloc/tests.rs` has them, and fails without the fix.
 
 **And two more (N418),** found by another: `Accounts` beside `alloc`, and the `chainAlloc` of a network's own `genesis.json`. That table has them too, and failed without the fix.
+The first fix also refused a `chainAlloc` that lists no account (N421), as a model tester of it found. `a_networks_own_genesis_is_read_…` failed until that was mended.

@@ -1,4 +1,4 @@
-# N384, N386, N387 and N414 to N416: what testers of the gateway's further offers found
+# N384, N386, N387, N414 to N416 and N422: what testers of the gateway's further offers found
 
 **Found by** a model tester of the fixes for [N316](N316-hashed-send-lost.md) and N294. The tests are in `send/pending/tests.rs`, and fail without their fixes. Each fix costs a lookup.
 
@@ -15,5 +15,6 @@
 | N414 | N384 again, if the head's resend was refused too, or came 10 s later. | The resend's lack of a time replaced the queue's. And the wait after `nonce too high` counted only from the hash. | The later time is kept, and one rule gives every such wait. |
 | N415 | N386 again, five minutes later. | It went by a record that expires sooner than the status. | A resend remembers the status that it replaced. |
 | N416 | After a pause of 3 s, a send was refused though 245 earlier nonces were pending. N387's fix caused this. | An authorization that was skipped counted as its turn. | No send is due while an earlier nonce is pending. |
+| N422 | N384 again, found by a third tester, if the queue stopped at a gap or an invalid send. | Only the very next nonce was told of a move. | The first that is pending is told, whatever ended. |
 
 **Left.** A skipped authorization still counts as the turn of a send that has no earlier nonce pending. The gateway cannot see that the turn has come through another gateway or a `CREATE`, so offers are then free for 60 s (N270). A client can do as much by resending.

@@ -8,4 +8,5 @@
 
 **Test.** `tests/clients/revisions.test.mjs`, which failed without the fix. It needs the redo to outlast five slots, and otherwise shows nothing.
 
-**Cost.** On a gateway that started in a redo, a lookup for each drop and subscription.
+**Cost.** On a gateway that started in a redo, a lookup for each drop and subscription. A model tester of the fix had 1,000 subscriptions and 4,000 drops: the feeds ended 22 to 28 s after the redo, not 7 to 8 s,
+and one through a sending gateway was closed in 2 of 3 runs. With 200 and 3,000 it took 3 s.

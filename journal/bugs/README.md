@@ -297,10 +297,10 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N380: the order book's bot missed its own trades](N380-maker-misses-own-trades.md)
 - [N382: a cold builder refused at the deadline, not on arrival](N382-misses-counted-as-service.md)
 - [N383 and N385: a call to a delegated account took coin that its revoked send needed (N385 is fixed in part)](N383-coin-owed-on-another-chain.md)
-- [N384, N386, N387 and N414 to N416: what testers of the gateway's further offers found](N384-gateway-follow-ups.md)
+- [N384, N386, N387, N414 to N416 and N422: what testers of the gateway's further offers found](N384-gateway-follow-ups.md)
 - [N388 and N389: two more faults of `restore` at damaged records](N332-damaged-records-in-a-restore.md#what-a-model-tester-of-this-fix-found)
 - [N410: after a gateway's restart in a redo, `flotilla_revisions` called a final deposit dropped](N410-false-drop-after-a-restart.md)
-- [N411 and N412: stock viem lost a filter's logs when it gave up a poll](N411-polls-that-viem-gives-up.md)
+- [N411, N412 and N420: stock viem lost a filter's logs when it gave up a poll](N411-polls-that-viem-gives-up.md)
 - [N413: a revoked transaction's receipt was `null` at once](N413-null-before-the-redo.md)
 - [N417: in a redo, one sweep of a delegated account shuts out all payments to it (open)](N417-sweep-shuts-out-payments.md)
 - [N418: `--alloc` dropped a genesis file's `chainAlloc`](N288-trailing-json.md)

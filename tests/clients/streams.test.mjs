@@ -137,6 +137,19 @@ test("a poll that waited on a socket through a long pause of its gateway moves n
   assert.deepEqual(logs.map(place), emitted);
 });
 
+test("so does one that waits behind its socket's other reads until viem would give it up", { skip }, async (t) => {
+  const { emit, filter } = await newLogger();
+  const [id, { socket, messages }] = [await filter(0), await listen(t, 0)];
+  const emitted = await emit(1);
+  const { error } = await paused("chain", async () => {
+    for (let nth = 1; nth <= 8_000; nth++) socket.send(JSON.stringify(call("eth_getBalance", [`0x${`${nth}`.padStart(40, "c")}`, "latest"], nth)));
+    socket.send(JSON.stringify(call("eth_getFilterChanges", [id])));
+    return eventually(async () => messages.find((message) => message.id === 0));
+  });
+  assert.match(error?.message ?? "it moved", /poll again/);
+  assert.deepEqual((await eventually(async () => (await ask(urlAt(0, 1), "eth_getFilterChanges", id)).result)).map(place), emitted);
+});
+
 test("a filter goes on if its client reads the whole reply and then resets, as proxies do", { skip }, async () => {
   const { emit, filter } = await newLogger();
   const polls = await Promise.all(Array.from({ length: 200 }, async (_, nth) => ({ gateway: nth % 2, id: await filter(nth % 2) })));

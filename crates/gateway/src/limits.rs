@@ -97,6 +97,8 @@ pub const WATCH_BYTES: usize = 8 << 10;
 pub const FILTERS_BYTES: usize = 64 << 20;
 /// A poll that has searched for this long gives what it has found.
 pub const POLL_TIME: Duration = Duration::from_secs(5);
+/// A poll on a socket fails after this long, since viem gives it up after 10 s.
+pub const POLL_PATIENCE: Duration = Duration::from_secs(8);
 /// How long polls wait to learn whether the client got the reply to an earlier one.
 pub const POLL_OVERLAP: Duration = Duration::from_secs(1);
 pub const FILTER_IDLE: Duration = Duration::from_secs(300);

@@ -126,6 +126,9 @@ pub fn add(genesis: &mut Genesis, argument: &str, chains: u8) -> Result<()> {
 struct Wrapper<'a> {
     #[serde(borrow, alias = "accounts")]
     alloc: Option<&'a RawValue>,
+    /// A network's own `genesis.json` has this.
+    #[serde(rename = "chainAlloc", alias = "chain_alloc")]
+    by_chain: Option<BTreeMap<String, BTreeMap<String, IgnoredAny>>>,
 }
 
 /// Keys are parsed as they are read, so that the last listing wins however it is spelt.
@@ -136,14 +139,15 @@ fn parse(file: &RawValue) -> Result<Alloc> {
         top.get("next").is_none_or(|next| next.get() == "null"),
         "this dump is one page of several: it has a `next`"
     );
+    let Wrapper { alloc, by_chain } = serde_json::from_str(file.get())?;
     ensure!(
-        top.get("chainAlloc").is_none_or(|chains| chains.get() == "{}"),
+        by_chain.iter().flatten().all(|(_, accounts)| accounts.is_empty()),
         "`chainAlloc` is not read: remove it, and give each chain's accounts as CHAIN=FILE"
     );
-    let Wrapper { alloc } = serde_json::from_str(file.get())?;
-    let holds_accounts = |key: &str| {
-        key.starts_with("0x") || key.parse::<Address>().is_ok() || matches!(key, "Alloc" | "Accounts")
-    };
+    let is_misspelt =
+        |key: &str| ["alloc", "accounts"].iter().any(|it| key != *it && key.eq_ignore_ascii_case(it));
+    let holds_accounts =
+        |key: &str| key.starts_with("0x") || key.parse::<Address>().is_ok() || is_misspelt(key);
     if let Some(stray) = top.keys().find(|key| alloc.is_some() && holds_accounts(key)) {
         bail!("{stray} is beside `alloc` or `accounts`, not under it");
     }

@@ -39,6 +39,12 @@ fn what_would_be_dropped_is_refused() {
 }
 
 #[test]
+fn a_networks_own_genesis_is_read_if_no_chain_has_accounts_of_its_own() {
+    let file = json!({"alloc": {HOLDER.to_string(): {"balance": "1"}}, "chainAlloc": {"1": {}, "2": {}}});
+    assert_eq!(parse(&file).unwrap().len(), 1);
+}
+
+#[test]
 fn a_balance_that_is_blank_or_inexact_is_refused() {
     let balance = |json: &str| account(json!({"balance": json.parse::<Value>().unwrap()}));
     for (json, advice) in [

@@ -131,14 +131,27 @@ impl Client {
         let asked = Params::parse(params)?;
         let filter = asked.at_most(1).and(asked.required(0))?;
         // On a socket, nothing shows that a client has given a poll up.
-        if self.subscriptions.is_some() && !self.api.sender.steady.holds_at(std::time::Instant::now()) {
+        let (is_on_socket, deadline) = (self.subscriptions.is_some(), Instant::now() + limits::POLL_PATIENCE);
+        if is_on_socket && !self.api.sender.steady.holds_at(std::time::Instant::now()) {
             return Err(RpcError::unavailable("this gateway has just stood still: poll again"));
         }
         if !self.api.polls.open(filter).await? {
             return Ok(Json::array([]));
         }
         let moved = self.end_unless_delivered(filter);
-        let reply = self.read(chain, "eth_getFilterChanges", params, polling).await;
+        let read = self.read(chain, "eth_getFilterChanges", params, polling);
+        let reply = if is_on_socket && self.api.sender.upstream.is_none() {
+            match timeout_at(deadline, read).await {
+                Ok(reply) => reply,
+                Err(_) if polling == Polling::Steady => {
+                    Err(RpcError::unavailable("it took too long: poll again"))
+                }
+                // It runs apart, so it may have moved the filter.
+                Err(_) => return Err(RpcError::UnknownFilter),
+            }
+        } else {
+            read.await
+        };
         match &reply {
             Ok(changes) if changes.len() > "[]".len() => match &self.origin {
                 Origin::Gateway => _ = self.relayed_polls.lock().insert(filter, moved),

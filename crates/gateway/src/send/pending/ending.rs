@@ -121,6 +121,15 @@ impl Pending {
     fn note_executed(&mut self, hash: &TxHash, executed: &Waiting, now: Instant) {
         self.note_known(hash);
         self.change_next(executed, |next| next.due_since = Some(now));
+        self.note_moved(executed.nonce, Some(now));
+    }
+
+    /// Tells the first of this sender's pending transactions, from which the others learn it.
+    fn note_moved(&mut self, Nonce { home, signer, .. }: Nonce, moved: Option<Instant>) {
+        let first = self.by_nonce.range(all_of(home, signer)).next();
+        if let Some(first) = first.and_then(|(_, hash)| self.waiting.get_mut(hash)) {
+            first.earlier_due_since = first.earlier_due_since.max(moved);
+        }
     }
 
     fn at_stage(&mut self, epoch: Epoch, hash: &TxHash, stage: Stage) -> Option<&mut Waiting> {
@@ -130,10 +139,9 @@ impl Pending {
     pub fn conclude(&mut self, hash: &TxHash, outcome: Outcome) {
         let Some(waiting) = self.remove(hash, false) else { return };
         if matches!(outcome, Outcome::Refused(Refusal::Overloaded { .. })) {
-            self.change_next(&waiting, |next| {
-                (next.is_early, next.earlier_due_since) = (true, next.moved().max(waiting.moved()))
-            });
+            self.change_next(&waiting, |next| next.is_early = true);
         }
+        self.note_moved(waiting.nonce, waiting.moved());
         let is_untold = match &outcome {
             Outcome::Refused(refusal)
                 if waiting.acknowledged.is_none() && waiting.waiters.would_all_hear() =>

@@ -233,6 +233,22 @@ fn an_old_queue_that_has_just_moved_waits_for_the_resend_of_its_head() {
 }
 
 #[test]
+fn so_it_does_at_a_gap_and_behind_a_send_that_is_invalid() {
+    for is_gap in [true, false] {
+        let (mut pending, start) = hashed_queue(3);
+        let moved = start + 2 * ACKNOWLEDGED_NONCE_WAIT;
+        let refuse = |pending: &mut Pending| _ = pending.refused(0, hash(1), Refusal::FeeCapTooLow, moved);
+        if is_gap {
+            refuse(&mut pending);
+        }
+        drop(pending.executed(&hash(0), moved));
+        refuse(&mut pending);
+        pending.refused(0, hash(2), Refusal::NonceTooHigh { expected: 1, got: 2 }, moved);
+        assert_eq!(pending.refusal(&hash(2)), None, "{is_gap}");
+    }
+}
+
+#[test]
 fn so_it_does_when_the_builder_finds_its_nonces_too_high() {
     let (mut pending, start) = hashed_queue(4);
     let moved = start + 2 * ACKNOWLEDGED_NONCE_WAIT;

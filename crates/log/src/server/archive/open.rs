@@ -54,11 +54,12 @@ impl Archive {
             }
             "s3" => {
                 let keys = keys.ok_or(ArchiveError::Credentials)?;
+                let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
                 let mut builder = AmazonS3Builder::new()
                     .with_bucket_name(parsed.host_str().ok_or_else(|| unusable(&"it names no bucket"))?)
                     .with_access_key_id(keys.id)
                     .with_secret_access_key(keys.secret)
-                    .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() });
+                    .with_retry(retry.clone());
                 builder = keys.token.into_iter().fold(builder, AmazonS3Builder::with_token);
                 for (option, value) in parsed.query_pairs() {
                     builder = match &*option {
@@ -78,7 +79,8 @@ impl Archive {
                         .with_config(AmazonS3ConfigKey::Client(key), format!("{}s", limit.as_secs()))
                 };
                 let bulk = limited(&builder, ClientConfigKey::Timeout, BULK_TIMEOUT);
-                let reader = limited(&bulk, ClientConfigKey::ReadTimeout, READ_SILENCE);
+                let reader = limited(&bulk, ClientConfigKey::ReadTimeout, READ_SILENCE)
+                    .with_retry(RetryConfig { retry_timeout: BULK_TIMEOUT, ..retry });
                 ([Arc::new(builder.build()?), Arc::new(bulk.build()?), Arc::new(reader.build()?)], None)
             }
             _ => return Err(unusable(&"it must start with file:// or s3://")),
