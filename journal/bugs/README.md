@@ -313,3 +313,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N403: `restore` went back to a given-up history that had a snapshot (fixed in part)](N403-given-up-snapshot.md)
 - [N404: after two restores by 0.2.0, the given-up history can be taken for the live one (open)](N404-two-restores-by-0-2-0.md)
 - [N405: a replaced chain node copied blocks without their headers](N405-copied-blocks-lack-headers.md)
+- [N424: just after a burst of final slots, a sound log was "not answering"](N424-header-lost-in-a-burst.md)

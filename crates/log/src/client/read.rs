@@ -21,6 +21,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
+use tokio::time::Instant;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// A page of the archive may take this long, and a second more for each [`SLOW_ARCHIVE_RATE`] bytes.
@@ -30,6 +31,8 @@ const SLOW_ARCHIVE_RATE: u64 = 64 << 10;
 const LISTING_PATIENCE: Duration = Duration::from_millis(100);
 /// The same for the leader, which may have to read the archive.
 const LOOKUP_PATIENCE: Duration = Duration::from_millis(250);
+/// How long voters may take to store the listings of slots that have just become final.
+const LISTING_SYNC: Duration = Duration::from_secs(3);
 /// Long enough to wait for a turn while a node paces the reads that follow a seal.
 const BULK_PATIENCE: Duration = Duration::from_secs(1);
 /// About how much one request asks for. A frame may have to wait behind the answer.
@@ -115,14 +118,23 @@ impl LogClient {
         if !matches!(found, Found::Missing) {
             return Ok(found);
         }
-        for voter in &self.0.leader.voters {
-            if let Ok(Ok(found @ (Found::OnLog(_) | Found::InArchive(_)))) =
-                voter.call(&request, READ_TIMEOUT).await
-            {
-                return Ok(found);
+        // After a stall, slots can become final and leave the ledger before any voter has synced their listings.
+        let burst = 2 * self.0.cluster.params.max_unfinal_slots;
+        let is_recent = self.status().await.is_ok_and(|status| status.finalized < request.slot + burst);
+        let deadline = Instant::now() + LISTING_SYNC;
+        loop {
+            for voter in &self.0.leader.voters {
+                if let Ok(Ok(found @ (Found::OnLog(_) | Found::InArchive(_)))) =
+                    voter.call(&request, READ_TIMEOUT).await
+                {
+                    return Ok(found);
+                }
             }
+            if !is_recent || Instant::now() >= deadline {
+                return Err(LogError::Unavailable);
+            }
+            tokio::time::sleep(LISTING_PATIENCE).await;
         }
-        Err(LogError::Unavailable)
     }
 
     pub(crate) async fn locate(&self, hash: FrameHash) -> Result<Option<FrameRef>, LogError> {

@@ -190,3 +190,19 @@ fn known_n322_followers_that_cannot_reach_each_other_are_not_ready() {
     });
     assert_eq!(are_all_ready, [false], "N322: readiness looks only at a node's own link to the leader");
 }
+
+#[test]
+fn a_header_is_found_while_slow_disks_store_a_burst_of_final_slots() {
+    for_seeds(0..4, async |dice| {
+        let (world, _) = led(dice).await;
+        cut(&world, |name| name.starts_with("verifier"), |_| true);
+        let stalled = world.wait_for("a halt", |status| status.sealed >= status.finalized + 10).await;
+        world.calm();
+        world.disks.values().for_each(|disk| disk.lock().lag_ms = 100);
+        for _ in 0..500 {
+            assert!(world.operator.header(stalled.finalized + 1).await.unwrap().is_some());
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(world.operator.status().await.unwrap().finalized >= stalled.finalized + 6);
+    });
+}
