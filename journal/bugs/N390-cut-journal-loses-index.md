@@ -8,6 +8,9 @@
 
 **The same kind.** A cut in an older journal leaves a hole that the newest journal hides from any count. An older journal was synced whole, so one that loses more than its padding at the start is corrupt. The file `prunings` then gets a count that no database reaches, so later starts fail too.
 
+**N425.** A model tester of that fix still lost the index with one flipped bit in its list of tables, since the newest count came back from the journal. The finder's scripts had passed only because they now damaged another keyspace.
+fjall records that list's checksum, and never checks it. A node now does, before it opens the database. `any_flipped_bit_in_the_indexs_list_of_tables_fails_the_start` failed without that.
+
 **Not chosen.** The slot as the mark: a head's slot stays when shards join, and falls to 0 when all leave. A key for each batch, which would show holes: each leaves a tombstone.
 
 **Left.** Slots that an earlier release stored have no count. A node that is killed between fjall's cut of an older journal and the write of that file does not notice. Lost writes that leave a tablet's root as it was go unnoticed if the head and the index are both whole.

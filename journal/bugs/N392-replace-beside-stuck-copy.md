@@ -11,3 +11,5 @@
 **Left.** A holder that makes no witnesses and still says that it is ready counts as up. One whose disk hangs with every final slot stored might; that was not run. Stopping that node ends the wait.
 
 **Tests.** `a_dead_node_is_replaced_while_the_other_copy_is_cut_off_from_the_log`.
+
+**N428 (open).** A model tester of the fix showed such a holder: one that was cut off from the verifiers only. No fix was tried, and it has no expected failure. `status` knows which shard gives no witness, so the command could ask the verifiers too.

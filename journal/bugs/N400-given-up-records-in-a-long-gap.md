@@ -18,3 +18,10 @@ It wrote 24 of its own records. The machine with the true ones could not replace
 
 **Cost.** The headers of the disks' slots are read twice, not once: 5,919 requests where there were 4,243, with 400 of about 430 records missing.
 Records that a disk has whole stay out of the archive if more than 256 slots and a change of branch after them are lost for good.
+
+**Left.** A model tester of the fix found two more ways, both older than it. Each needs the loss of the voters and of the archive, a disk that missed an earlier restore, and `--force`. No fix was tried, and they have no expected failure but N403's and N404's.
+
+| Id | What happened | Cause |
+|---|---|---|
+| N426 | The given-up history had a reorg of its own, and its 56 records before that were served as final. | That branch's first slot, from the stale disk, vouches for them in `find_given_up`. |
+| N427 | `--force` set aside the records after a long gap, and then kept 49 given-up ones that it had refused before. | `Pool::end_at` drops the doubt with those records. `salvage/restores/` would tell. |

@@ -314,3 +314,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N404: after two restores by 0.2.0, the given-up history can be taken for the live one (open)](N404-two-restores-by-0-2-0.md)
 - [N405: a replaced chain node copied blocks without their headers](N405-copied-blocks-lack-headers.md)
 - [N424: just after a burst of final slots, a sound log was "not answering"](N424-header-lost-in-a-burst.md)
+- [N421: `--alloc` refused an empty `chainAlloc`](N288-trailing-json.md)
+- [N423: a long S3 read was not made again](N216-unanswered-upload.md)
+- [N425: a flipped bit in a list of tables lost a chain node's index](N390-cut-journal-loses-index.md)
+- [N426 and N427: `restore --force` can keep records that were given up (open)](N400-given-up-records-in-a-long-gap.md)
+- [N428: `shards replace` waits beside a copy that verifiers cannot reach (open)](N392-replace-beside-stuck-copy.md)

@@ -4,6 +4,7 @@
 //! was synced, so the second is made to look like the first. Damage to an earlier batch is corruption.
 //!
 //! It also cuts a journal at an entry that does not decode, and goes on with the next. That hole is corruption too.
+//! And it records a checksum of each keyspace's list of tables, but never checks it.
 
 use crate::{
     error::{At, Error, Result},
@@ -16,9 +17,11 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 pub fn recover(store: &StoreDir, open: impl Fn() -> fjall::Result<Database>) -> Result<Database> {
     let (dir, mut older) = (store.history(), Vec::new());
+    check_table_lists(&dir)?;
     for path in journals(&dir)?.into_iter().rev().skip(1) {
         // The database may remove it once it is open.
         older.push((File::open(&path).at(&path)?, last_byte(&path)?, path));
@@ -33,6 +36,25 @@ pub fn recover(store: &StoreDir, open: impl Fn() -> fjall::Result<Database>) -> 
         }
     }
     opened
+}
+
+fn check_table_lists(dir: &Path) -> Result<()> {
+    for keyspace in entries(&dir.join("keyspaces"))? {
+        // A keyspace has none while it is being made.
+        let path = keyspace.path().join("current");
+        if !keyspace.path().is_dir() || !path.try_exists().at(&path)? {
+            continue;
+        }
+        let current = fs::read(&path).at(&path)?;
+        let is_whole = current.split_first_chunk().is_some_and(|(version, checksum)| {
+            let list = fs::read(keyspace.path().join(format!("v{}", u64::from_le_bytes(*version))));
+            list.is_ok_and(|list| checksum.starts_with(&xxh3_128(&list).to_le_bytes()))
+        });
+        if !is_whole {
+            return Err(Error::corrupt(&path));
+        }
+    }
+    Ok(())
 }
 
 fn open_despite_tear(dir: &Path, open: impl Fn() -> fjall::Result<Database>) -> Result<Database> {
@@ -57,14 +79,17 @@ fn last_byte(journal: &Path) -> Result<Option<(u64, u8)>> {
     Ok(bytes.iter().rposition(|&byte| byte != 0).map(|place| (place as u64, bytes[place])))
 }
 
-/// Oldest first.
-fn journals(dir: &Path) -> Result<Vec<PathBuf>> {
+fn entries(dir: &Path) -> Result<Vec<fs::DirEntry>> {
     if !dir.try_exists().at(dir)? {
         return Ok(Vec::new());
     }
-    let entries = fs::read_dir(dir).and_then(Iterator::collect::<std::io::Result<Vec<_>>>).at(dir)?;
+    fs::read_dir(dir).and_then(Iterator::collect).at(dir)
+}
+
+/// Oldest first.
+fn journals(dir: &Path) -> Result<Vec<PathBuf>> {
     let numbered = |entry: fs::DirEntry| {
         Some((entry.file_name().to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok()?, entry.path()))
     };
-    Ok(BTreeMap::from_iter(entries.into_iter().filter_map(numbered)).into_values().collect())
+    Ok(BTreeMap::from_iter(entries(dir)?.into_iter().filter_map(numbered)).into_values().collect())
 }

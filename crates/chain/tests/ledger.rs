@@ -395,6 +395,25 @@ fn a_store_that_never_counted_its_heads_opens_whole() {
 }
 
 #[test]
+fn any_flipped_bit_in_the_indexs_list_of_tables_fails_the_start() {
+    let mut rig = Rig::new(Filled(100), 100);
+    (0..7).for_each(|_| rig.advance(50).unwrap());
+    in_database(&mut rig, |keyspace| keyspace("index").rotate_memtable_and_wait().unwrap());
+    let index = rig.dir.join("store/history/keyspaces/2");
+    let version = u64::from_le_bytes(fs::read(index.join("current")).unwrap()[..8].try_into().unwrap());
+    let list = index.join(format!("v{version}"));
+    let whole = fs::read(&list).unwrap();
+    for place in 0..whole.len() {
+        let mut damaged = whole.clone();
+        damaged[place] ^= 1;
+        fs::write(&list, damaged).unwrap();
+        assert!(matches!(rig.restart(), Err(Error::Corrupt(_))), "byte {place}");
+    }
+    fs::write(&list, whole).unwrap();
+    rig.restart().unwrap();
+}
+
+#[test]
 fn a_cut_in_an_older_journal_fails_every_start() {
     for is_damaged in [false, true] {
         let mut rig = Rig::new(Filled(100), 100);
