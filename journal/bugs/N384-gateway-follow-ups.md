@@ -18,3 +18,5 @@
 | N422 | N384 again, found by a third tester, if the queue stopped at a gap or an invalid send. | Only the very next nonce was told of a move. | The first that is pending is told, whatever ended. |
 
 **Left.** A skipped authorization still counts as the turn of a send that has no earlier nonce pending. The gateway cannot see that the turn has come through another gateway or a `CREATE`, so offers are then free for 60 s (N270). A client can do as much by resending.
+
+**Cost.** With these and the chain nodes' fixes N390 and N425, three alternate runs of `tidewater.toml` at 40,000 had a p50 of 33.3, 32.6 and 32.6 ms, against 33.9, 33.4 and 32.9 before. They refused 513, 0 and 0 sends, against 1,382, 0 and 169.

@@ -14,3 +14,4 @@
 
 **Tests.** "a poll stops within a block…", "a poll that waited on a socket…" and the next in `streams.test.mjs`. They failed without the fixes.
 Two tests that fill a batch or a socket with polls now need more filters to do so.
+The first cases of N18 and N19 poll only four times and twice, so they now stop before the filter's end and report a skip. Polled until the reply is empty, both get every log.
