@@ -36,9 +36,11 @@ impl Rules {
     pub const V1: Self = Self(NonZeroU16::MIN);
     /// Those of release 0.2.0.
     pub const V2: Self = Self::V1.next();
-    /// `docs/upgrading.md` lists what each changes. Once a version is released, its results never change.
+    /// Those of release 0.3.0.
     pub const V3: Self = Self::V2.next();
-    pub const NEWEST: Self = Self::V3;
+    /// `docs/upgrading.md` lists what each changes. Once a version is released, its results never change.
+    pub const V4: Self = Self::V3.next();
+    pub const NEWEST: Self = Self::V4;
 
     pub const fn new(number: NonZeroU16) -> Self {
         Self(number)
