@@ -5,17 +5,17 @@
 use super::{LogClient, LogError, stores::Store};
 use crate::messages::{GetObject, LeaveToken, ListObjects, PutObject, StoreError};
 use bytes::Bytes;
+use flotilla_archive::object_names;
 use flotilla_protocol::rpc::Request;
-use std::{iter, ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
-const SPARE_NAMES: usize = 2;
 
 impl LogClient {
     /// Returns once the archive has these bytes, which the name must identify. As for a record, no one node's word is
     /// enough: another machine reads all of them back, whoever wrote them.
     pub async fn put_object(&self, name: &str, bytes: Bytes) -> Result<(), LogError> {
-        for name in names(name) {
+        for name in object_names(name) {
             if self.create_object(&name, &bytes).await? == bytes {
                 return Ok(());
             }
@@ -59,7 +59,7 @@ impl LogClient {
         is_whole: impl Fn(&[u8]) -> bool,
     ) -> Result<Bytes, LogError> {
         let mut failure = LogError::ObjectLost(name.into());
-        for name in names(name) {
+        for name in object_names(name) {
             let (stores, request) =
                 (self.in_turn(&name), GetObject { name, range: range.clone(), token: None });
             match find(&stores, &request, Option::is_some).await {
@@ -85,11 +85,6 @@ impl LogClient {
         stores.sort_by_cached_key(|store| store.is_suspect());
         stores
     }
-}
-
-/// Where an object may be, in order.
-pub(crate) fn names(name: &str) -> impl Iterator<Item = String> {
-    iter::once(name.into()).chain((1..=SPARE_NAMES).map(move |spare| format!("spare-{spare}/{name}")))
 }
 
 /// Those on other hosts or, if the log has only one host, all others.

@@ -12,14 +12,15 @@ mod restore;
 mod review;
 
 pub use command::*;
+pub use flotilla_protocol::SlotInfo;
 pub(crate) use restore::RESTORE_STRIDE;
 pub use restore::restored_through;
 pub use review::Unverified;
 
 use flotilla_net::Revocations;
 use flotilla_protocol::{
-    ChainRoots, ChainSet, Event, FINALITY_DEPTH, FrameHash, FrameHeader, Lease, LogIndex, Params, Placement,
-    RecordHash, RecordHeader, Rules, Slot, Tip, cluster::NodeSpec, codec,
+    ChainSet, Event, FINALITY_DEPTH, FrameHash, FrameHeader, Lease, LogIndex, Params, Placement, RecordHash,
+    RecordHeader, Rules, Slot, Tip, cluster::NodeSpec, codec,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -72,15 +73,6 @@ impl FrameRef {
             bytes: header.body_bytes(),
         }
     }
-}
-
-/// A sealed slot.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SlotInfo {
-    pub header: Arc<RecordHeader>,
-    /// By chain index, once the slot is verified. Slot 0 has none: its roots are slot 1's `before`.
-    pub roots: Option<Arc<[ChainRoots]>>,
-    pub is_final: bool,
 }
 
 /// A sealed slot and its frames.

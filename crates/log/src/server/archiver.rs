@@ -3,12 +3,13 @@
 //! The writer's word is not enough: its archive may be a local folder where a mount should be. So the log lets go of
 //! a record only once another machine has read all of it back from the same place.
 
-use super::{Archive, ArchiveError, archive::BULK_TIMEOUT};
+use super::{Archive, ArchiveError};
 use crate::{
     LogClient, LogError,
     ledger::Command,
     messages::{CheckArchived, Duties},
 };
+use flotilla_archive::BULK_TIMEOUT;
 use flotilla_net::Node;
 use flotilla_protocol::{RecordHeader, Slot};
 use std::time::Duration;

@@ -2,11 +2,12 @@
 //!
 //! It may have been moved, or put back from a backup. The copies come from the log's disks or the chain nodes'.
 
-use super::{Archive, ArchiveError, Error, archive::BULK_TIMEOUT};
+use super::{Archive, ArchiveError, Error};
 use crate::{
     LogClient, LogError, SlotInfo,
     messages::{CheckArchived, GetFinalHeader},
 };
+use flotilla_archive::BULK_TIMEOUT;
 use flotilla_net::{Node, Peer};
 use flotilla_protocol::{
     BlockSummary, Chain, EncodedPart, Holder, Record, RecordHash, Shard, Slot, rpc::shard::Parts,

@@ -2,7 +2,6 @@
 
 pub mod restore;
 
-mod archive;
 mod archiver;
 mod arrivals;
 mod attendance;
@@ -24,7 +23,7 @@ mod trimmer;
 mod trust;
 mod voter;
 
-pub use archive::{Archive, ArchiveError, S3Keys};
+pub use flotilla_archive::{Archive, ArchiveError, S3Keys};
 
 use crate::{
     LogClient,

@@ -2,7 +2,6 @@
 
 use super::{
     Archive, ArchiveError, Voter,
-    archive::ARCHIVE_AHEAD,
     arrivals::{Arrival, Arrivals},
     guard,
     pacer::Pacer,
@@ -18,6 +17,7 @@ use crate::{
     messages::*,
 };
 use bytes::Bytes;
+use flotilla_archive::ARCHIVE_AHEAD;
 use flotilla_net::{Caller, Revocations, Router};
 use flotilla_protocol::{EncodedPart, Event, Placement, RecordHeader, Rules, cluster::Role, rpc::Request};
 use std::{sync::Arc, time::Duration};

@@ -2,8 +2,9 @@
 //!
 //! On a busy network the archiver's check is recent enough. Otherwise, and after a start, they are read again.
 
-use super::{Error, archive::ARCHIVE_AHEAD, mender::Mender, store::Store};
+use super::{Error, mender::Mender, store::Store};
 use crate::messages::{CheckArchived, Duties};
+use flotilla_archive::ARCHIVE_AHEAD;
 use flotilla_protocol::Slot;
 use futures::future::try_join;
 use parking_lot::Mutex;

@@ -3,7 +3,14 @@
 use super::{Archive, ArchiveError};
 use bytes::Bytes;
 use object_store::{GetOptions, path::Path};
-use std::ops::Range;
+use std::{iter, ops::Range};
+
+const SPARE_NAMES: usize = 2;
+
+/// Where an object may be, in order.
+pub fn object_names(name: &str) -> impl Iterator<Item = String> {
+    iter::once(name.into()).chain((1..=SPARE_NAMES).map(move |spare| format!("spare-{spare}/{name}")))
+}
 
 impl Archive {
     /// Each piece of the name is escaped, so none leads out of the folder.
@@ -12,13 +19,13 @@ impl Archive {
     }
 
     /// An object that exists stays as it is.
-    pub(in crate::server) async fn put_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
+    pub async fn put_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
         self.check_mounted().await?;
         let (archive, path) = (self.clone(), self.object(name));
         self.run(async move { archive.create(&path, bytes.into()).await.map(drop) }).await
     }
 
-    pub(in crate::server) async fn get_object(
+    pub async fn get_object(
         &self,
         name: &str,
         range: Option<Range<u64>>,
@@ -37,7 +44,7 @@ impl Archive {
         name: &str,
         is_whole: impl Fn(&[u8]) -> bool,
     ) -> Result<Option<Bytes>, ArchiveError> {
-        for name in crate::client::objects::names(name) {
+        for name in object_names(name) {
             if let found @ Some(_) = self.get_object(&name, None).await?.filter(|bytes| is_whole(bytes)) {
                 return Ok(found);
             }

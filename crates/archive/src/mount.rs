@@ -4,10 +4,11 @@
 //! random name, and a reader's word counts only if it sees that. S3 needs none, since its URL names one place.
 
 use super::{Archive, ArchiveError, volume::Volume};
-use crate::messages::Token;
 use object_store::{ObjectStoreExt, PutPayload, path::Path};
 use std::time::Duration;
 use tokio::time::timeout;
+
+pub type Token = Option<u128>;
 
 const TURN_WAIT: Duration = Duration::from_secs(5);
 /// For a call that moves next to no data.
@@ -59,12 +60,12 @@ impl Archive {
     }
 
     /// For a network's first records, and for a restore.
-    pub(in crate::server) async fn make_folder(&self) -> Result<(), ArchiveError> {
+    pub async fn make_folder(&self) -> Result<(), ArchiveError> {
         self.look(Volume::make_folder).await
     }
 
     /// A network's first records make its folder. After those, a directory without it may be a bare mount point.
-    pub(in crate::server) async fn check_mounted(&self) -> Result<(), ArchiveError> {
+    pub async fn check_mounted(&self) -> Result<(), ArchiveError> {
         self.look(Volume::require_folder).await
     }
 
@@ -73,7 +74,7 @@ impl Archive {
     }
 
     /// For a node that has written something, to give to the one that reads it back.
-    pub(in crate::server) async fn leave_token(&self) -> Result<Token, ArchiveError> {
+    pub async fn leave_token(&self) -> Result<Token, ArchiveError> {
         let Some(token) = self.volume.as_ref().map(|_| rand::random()) else { return Ok(None) };
         self.check_mounted().await?;
         let written = timeout(LOOK_TIMEOUT, self.create(&self.token(token), PutPayload::new())).await;
@@ -82,7 +83,7 @@ impl Archive {
     }
 
     /// Fails unless all of `read` happens where the token was left. A token serves once.
-    pub(in crate::server) async fn read_back<T>(
+    pub async fn read_back<T>(
         &self,
         token: Token,
         read: impl Future<Output = Result<T, ArchiveError>>,

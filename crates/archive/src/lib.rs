@@ -11,12 +11,13 @@ mod salvage;
 mod survey;
 mod volume;
 
+pub use mount::Token;
+pub use objects::object_names;
 pub use open::S3Keys;
 
-use crate::ledger::SlotInfo;
 use bytes::{Buf, Bytes};
 use flotilla_protocol::{
-    Chain, ChainSet, EncodedPart, Record, RecordHash, Slot,
+    Chain, ChainSet, EncodedPart, Record, RecordHash, Slot, SlotInfo,
     codec::{self, DecodeError},
 };
 use futures::future::try_join_all;
@@ -25,12 +26,12 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 /// How many slots may be on their way to the archive. So fewer than this are missing below its newest.
-pub(super) const ARCHIVE_AHEAD: usize = 32;
+pub const ARCHIVE_AHEAD: usize = 32;
 /// A check reads neighbouring blocks together, up to about this much.
 const CHECK_BYTES: u64 = 16 << 20;
 /// A request for more bytes than this has no usual limit in time, but [`BULK_TIMEOUT`].
 const BULK_BYTES: u64 = 256 << 10;
-pub(super) const BULK_TIMEOUT: Duration = Duration::from_secs(3600);
+pub const BULK_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
@@ -69,12 +70,12 @@ pub enum ArchiveError {
 }
 
 impl ArchiveError {
-    pub(super) fn is_not_found(&self) -> bool {
+    pub fn is_not_found(&self) -> bool {
         matches!(self, Self::Store(object_store::Error::NotFound { .. }))
     }
 
     /// The archive answered, and has no whole record.
-    pub(super) fn is_loss(&self) -> bool {
+    pub fn is_loss(&self) -> bool {
         self.is_not_found() || matches!(self, Self::Damaged { .. })
     }
 }
@@ -142,7 +143,7 @@ impl Archive {
     }
 
     /// The same, but it fails if a directory lacks the network's folder.
-    pub(super) async fn add(&self, info: SlotInfo, record: Record) -> Result<(), ArchiveError> {
+    pub async fn add(&self, info: SlotInfo, record: Record) -> Result<(), ArchiveError> {
         let (archive, slot, hash) = (self.clone(), info.header.slot(), info.header.hash());
         self.run(async move {
             // Looking first spares an upload, and protects objects on a server that ignores conditions.
@@ -176,7 +177,7 @@ impl Archive {
     }
 
     /// Reads all of a slot's object, which must be the record with this hash.
-    pub(super) async fn check(&self, slot: Slot, hash: RecordHash) -> Result<(), ArchiveError> {
+    pub async fn check(&self, slot: Slot, hash: RecordHash) -> Result<(), ArchiveError> {
         let archive = self.clone();
         self.run(async move {
             let (info, layout) = archive.index(slot).await?;
@@ -257,7 +258,7 @@ impl Archive {
     }
 
     /// For each of the chains, the piece of its encoded parts that is in `page`, were they all joined.
-    pub(super) async fn read(
+    pub async fn read(
         &self,
         slot: Slot,
         chains: ChainSet,

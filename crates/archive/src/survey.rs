@@ -1,8 +1,7 @@
 //! Finding out what an archive holds.
 
 use super::{ARCHIVE_AHEAD, Archive, ArchiveError, BULK_BYTES, mount::LOOK_TIMEOUT};
-use crate::ledger::SlotInfo;
-use flotilla_protocol::{RecordHash, Slot};
+use flotilla_protocol::{RecordHash, Slot, SlotInfo};
 use futures::{
     StreamExt, TryStreamExt,
     future::{ready, try_join_all},
@@ -41,10 +40,7 @@ impl Archive {
     }
 
     /// The slots whose probes fail, and why.
-    pub(in crate::server) async fn probe_all(
-        &self,
-        slots: Vec<Slot>,
-    ) -> Result<Vec<(Slot, ArchiveError)>, ArchiveError> {
+    pub async fn probe_all(&self, slots: Vec<Slot>) -> Result<Vec<(Slot, ArchiveError)>, ArchiveError> {
         self.check_directory().await?;
         let probe = |slot| async move {
             let outcome = timeout(LOOK_TIMEOUT, self.probe(slot)).await;
@@ -54,7 +50,7 @@ impl Archive {
     }
 
     /// Reads all of a slot's object, and checks it against its own header.
-    pub(in crate::server) async fn check_whole(&self, slot: Slot) -> Result<SlotInfo, ArchiveError> {
+    pub async fn check_whole(&self, slot: Slot) -> Result<SlotInfo, ArchiveError> {
         let info = self.info(slot).await?;
         self.check(slot, info.header.hash()).await.map(|()| info)
     }
@@ -72,7 +68,7 @@ impl Archive {
     }
 
     /// A later slot that the archive has, if it has any.
-    pub(in crate::server) async fn later_than(&self, slot: Slot) -> Result<Option<Slot>, ArchiveError> {
+    pub async fn later_than(&self, slot: Slot) -> Result<Option<Slot>, ArchiveError> {
         let reach = ARCHIVE_AHEAD as u64;
         if let Some(&near) = self.present(slot.saturating_sub(reach) + 1..=slot + reach).await?.last() {
             return Ok(Some(near).filter(|near| *near > slot));
@@ -84,7 +80,7 @@ impl Archive {
     }
 
     /// Fails if another network has a folder here.
-    pub(in crate::server) async fn check_unshared(&self) -> Result<(), ArchiveError> {
+    pub async fn check_unshared(&self) -> Result<(), ArchiveError> {
         self.check_directory().await?;
         let is_hash = |name: &str| name.parse::<RecordHash>().is_ok();
         let mut folders = self.store.list_with_delimiter(Some(&self.root)).await?.common_prefixes.into_iter();
