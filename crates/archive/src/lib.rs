@@ -112,6 +112,11 @@ pub struct Archive {
 }
 
 impl Archive {
+    /// Each of the network's archives, alone.
+    pub fn copies(&self) -> Vec<Self> {
+        vec![self.clone()]
+    }
+
     fn path(&self, slot: Slot) -> Path {
         self.prefix.clone().join(format!("{slot:012}.record"))
     }
