@@ -29,7 +29,7 @@ fn files_under(dir: &Path) -> Vec<PathBuf> {
 fn every_example_is_valid() {
     let examples = files_under(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads"));
     assert!(examples.len() > 3);
-    // Those need artifacts from third parties' packages. `tests/real-workloads` builds them and runs each.
+    // Those need artifacts from third parties' packages. `tests/run` builds them and runs each.
     for path in examples.into_iter().filter(|path| !path.parent().unwrap().ends_with("real")) {
         let workload = Workload::read(&path).unwrap();
         Population::of(&workload, true).supports(&workload).unwrap();

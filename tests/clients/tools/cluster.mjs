@@ -10,13 +10,12 @@ import { createInterface } from "node:readline";
 import { after } from "node:test";
 
 /**
- * Under `run --start`, gives this file a cluster of its own, 1,000 ports above the shared one.
+ * Under `run --start`, gives this file a cluster of its own, beside the shared one.
  * Call it before importing support.mjs. @param {string[]} options of `flotilla up`
  */
 export async function useOwnCluster(...options) {
-  const { FLOTILLA_BINARY: binary, FLOTILLA_GATEWAY: shared = "" } = process.env;
+  const { FLOTILLA_BINARY: binary, FLOTILLA_SECOND_PORT: port } = process.env;
   if (!binary) return;
-  const port = Number(new URL(shared).port) + 1000;
   const dir = mkdtempSync(join(tmpdir(), "flotilla-cluster-"));
   const cluster = spawn(binary, ["up", "--dir", join(dir, "net"), "--port", `${port}`, ...options], { stdio: ["ignore", "pipe", "inherit"] });
   const closed = once(cluster, "close");

@@ -1,5 +1,6 @@
 //! Drives the `flotilla` binary as a user would: commands, signals and JSON-RPC.
 
+pub use crate::ports::{Ports, ports};
 use alloy_primitives::{Address, U256};
 use flotilla_load::{
     run::{Http, RpcFailure},
@@ -13,7 +14,6 @@ use serde_json::{Value, json};
 use std::{
     cell::Cell,
     io::{BufRead, BufReader},
-    net::TcpListener,
     path::Path,
     process::{Child, Command, Output, Stdio},
     time::{Duration, Instant},
@@ -22,7 +22,6 @@ use tempfile::TempDir;
 
 /// Only a hang takes this long, even on a small and busy machine.
 const PATIENCE: Duration = Duration::from_secs(120);
-const QUEUE: Duration = Duration::from_secs(30 * 60);
 
 pub fn flotilla(arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_flotilla"));
@@ -56,22 +55,6 @@ pub fn within<T>(time: Duration, what: &str, mut found: impl FnMut() -> Option<T
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
-}
-
-/// A range of a thousand ports. Holding its last one keeps other tests out of it. A test must not wait for a second.
-pub struct Ports {
-    pub first: u16,
-    _claim: TcpListener,
-}
-
-/// `FLOTILLA_TEST_PORT` confines the tests to the one range that starts there.
-pub fn ports() -> Ports {
-    let claim = |first| Some(Ports { first, _claim: TcpListener::bind(("127.0.0.1", first + 999)).ok()? });
-    // Not at round thousands: `fetch` refuses to connect to port 6000.
-    let chosen = std::env::var("FLOTILLA_TEST_PORT").map(|port| port.parse().unwrap());
-    let starts = chosen.map_or(2_100..=7_100, |first| first..=first);
-    // The ranges limit how many clusters run at once, so the last test waits for nearly all the others.
-    within(QUEUE, "a range of ports is free", || starts.clone().step_by(1_000).find_map(claim))
 }
 
 pub struct Cluster {

@@ -11,6 +11,7 @@ mod known;
 mod load;
 mod missed_restore;
 mod operations;
+mod ports;
 mod procedures;
 mod recovery;
 mod resends;
